@@ -1,0 +1,158 @@
+//! What the author of a job writes, and what the engine gives them to work with.
+//!
+//! Keys and values are bytes. Keys are sorted bytewise, and partitions are ranges of keys, so the parts of
+//! any job, read in order, are sorted.
+
+use crate::{Failure, Seam};
+use serde::{Serialize, de::DeserializeOwned};
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+/// The result of anything that a job does.
+pub type Result<T> = std::result::Result<T, Failure>;
+
+/// A job's options: parsed from the command line at the client, then sent to every worker.
+pub trait Recipe: clap::Args + Serialize + DeserializeOwned + 'static {
+    /// The job's name on the command line.
+    const NAME: &'static str;
+    /// One line for `--help`.
+    const ABOUT: &'static str;
+
+    /// Runs once, at the client: checks the options, makes paths absolute and reads small files into them.
+    fn prepare(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Makes the job. Runs once on every worker that takes part, and at the client, so it should be cheap.
+    fn open(self, host: &Host) -> Result<Box<dyn Job>>;
+}
+
+/// What the machine that opens a job allows it.
+#[derive(Clone, Debug)]
+pub struct Host {
+    /// The only folders that the job may read.
+    pub roots: Vec<PathBuf>,
+    /// Whether the job may start other programs.
+    pub allow_programs: bool,
+    /// A folder of the job's own, which is removed when it ends.
+    pub folder: PathBuf,
+}
+
+impl Host {
+    /// Resolves `path`, links and all, and refuses it unless it lies under a root.
+    pub fn admit(&self, path: &Path) -> Result<PathBuf> {
+        let shown = path.display();
+        let real = path.canonicalize().map_err(|error| {
+            Failure::Input(format!("{shown}: {error}; check that every worker can read it"))
+        })?;
+        if self.roots.iter().filter_map(|root| root.canonicalize().ok()).any(|root| real.starts_with(root)) {
+            Ok(real)
+        } else {
+            Err(Failure::Fatal(format!("{shown} is outside this worker's roots; move it, or add a --root")))
+        }
+    }
+}
+
+/// A map-reduce job. Many threads call one value at once.
+pub trait Job: Send + Sync {
+    /// Emits the records that begin inside the split, and says where they began and ended.
+    fn map(&self, split: &Split<'_>, out: &mut dyn Emit) -> Result<Seam>;
+
+    /// Whether [`Job::combine`] is worth calling.
+    fn combines(&self) -> bool {
+        false
+    }
+
+    /// Folds `other` into `value`; both are of `key`. It may be called in any order, or never.
+    fn combine(&self, _key: &[u8], _value: &mut Vec<u8>, _other: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
+    /// The prefix of `key` that decides its partition. Keys of one group reach one reducer.
+    fn group<'k>(&self, key: &'k [u8]) -> &'k [u8] {
+        key
+    }
+
+    /// Up to 4,096 ascending groups that should divide the records evenly, if the job can tell beforehand.
+    fn landmarks(&self) -> Vec<Vec<u8>> {
+        Vec::new()
+    }
+
+    /// Turns one partition's records, ascending by key, into its part. Called for empty partitions too.
+    fn reduce(&self, partition: &Partition<'_>, records: &mut dyn Records, out: &mut dyn Write)
+    -> Result<()>;
+
+    /// Turns the parts, given in order, into the files that the user sees in `folder`. Runs at the client,
+    /// and may move the parts. By default they become `part-00000.tsv` and so on.
+    fn assemble(&self, parts: &[PathBuf], folder: &Path) -> Result<()> {
+        for (index, part) in parts.iter().enumerate() {
+            std::fs::rename(part, folder.join(format!("part-{index:05}.tsv"))).map_err(disk(part))?;
+        }
+        Ok(())
+    }
+}
+
+/// The bytes of an input file, wherever they lie.
+pub trait ReadAt: Sync {
+    /// Reads at `offset`. Returns 0 only at the end of the file, and may fill less than the buffer. Pass its
+    /// failures on unchanged: they tell the engine what to fetch or retry.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize>;
+}
+
+/// What a task may use.
+#[derive(Clone, Debug)]
+pub struct Workspace {
+    /// A folder for temporary files, shared with other tasks.
+    pub folder: PathBuf,
+    /// The most memory that it may hold.
+    pub memory_bytes: usize,
+}
+
+/// What a mapper is to read.
+pub struct Split<'a> {
+    /// The file's name, for messages and defaults.
+    pub name: &'a str,
+    /// The whole file. Reading far outside `range` may cost a transfer.
+    pub file: &'a dyn ReadAt,
+    /// The whole file's length.
+    pub file_bytes: u64,
+    /// The split owns the records that begin in these bytes.
+    pub range: Range<u64>,
+    /// The split's [`Seam::first`], if it is known for certain.
+    pub first: Option<u64>,
+    /// What the job's own code may use.
+    pub workspace: &'a Workspace,
+}
+
+/// Where a mapper puts what it finds.
+pub trait Emit {
+    /// Adds a record. Any order will do.
+    fn emit(&mut self, key: &[u8], value: &[u8]) -> Result<()>;
+    /// Adds to a sum in the job's report.
+    fn count(&mut self, counter: &str, amount: u64);
+    /// Tells every reducer of a name.
+    fn label(&mut self, label: &str);
+}
+
+/// What a reducer is to make.
+pub struct Partition<'a> {
+    /// Its place among the partitions.
+    pub index: u32,
+    /// Every label that any mapper gave.
+    pub labels: &'a BTreeSet<String>,
+    /// What the job's own code may use.
+    pub workspace: &'a Workspace,
+}
+
+/// Records, ascending by key. If the job combines, each key comes once; if not, its values ascend too.
+pub trait Records {
+    /// The next key and value.
+    fn next(&mut self) -> Result<Option<(&[u8], &[u8])>>;
+}
+
+/// Blames an I/O error at `path` on this machine's disk.
+pub fn disk(path: &Path) -> impl Fn(std::io::Error) -> Failure + '_ {
+    move |error| Failure::Disk(format!("{}: {error}", path.display()))
+}

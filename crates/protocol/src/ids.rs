@@ -1,0 +1,46 @@
+//! Names for things. An id is never used twice, so a late message about an old thing cannot be taken for
+//! news of a new one.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub u64);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+id! {
+    /// A job. The ledger numbers them from 1.
+    JobId
+}
+id! {
+    /// One try at mapping one split.
+    AttemptId
+}
+id! {
+    /// The output of some attempts on one worker, sealed together. It is used whole or not at all.
+    InstallmentId
+}
+id! {
+    /// Immutable bytes on a worker's disk: a block of a data set, or a part of a job's output.
+    BlobId
+}
+id! {
+    /// One use of one slot. Ids of a later term are greater.
+    TransferId
+}
+
+/// A leader's term of office. Nodes never go back to an earlier one.
+pub type Term = u64;
+
+/// A range of keys, by its place among the job's [`Cuts`](crate::Cuts).
+pub type Partition = u32;

@@ -1,0 +1,177 @@
+//! Jobs, as clients describe them and as they are told about them.
+
+use crate::{DataFile, JobId, Purpose};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The code that a job runs. Only clients and workers look inside.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Program {
+    /// The job's name on the command line, such as `variants`.
+    pub kind: String,
+    /// Its options, as JSON.
+    pub options: String,
+}
+
+/// Something to read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Input {
+    /// A file on shared storage.
+    File(DataFile),
+    /// Every file of a data set.
+    Dataset(String),
+}
+
+/// How the input is shared out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Strategy {
+    /// Shares follow measured speeds to the end, and map output is sealed whenever a slot would idle.
+    #[default]
+    Installments,
+    /// The classic divisible-load split: each mapper sends once, when its share is done.
+    OneInstallment,
+    /// Equal shares whatever the speeds, each sent once. For comparison.
+    Equal,
+}
+
+/// A request to run a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSpec {
+    /// Chosen by the client. Submissions by one user with one token are one job.
+    pub token: String,
+    /// The analyst whose fair share it uses. A client's credential overrides it.
+    pub user: String,
+    /// Among one analyst's jobs, higher goes first.
+    pub priority: i32,
+    /// What to run.
+    pub program: Program,
+    /// What to read.
+    pub inputs: Vec<Input>,
+    /// Groups of keys that the job expects to divide its records evenly. They temper a sample that has seen
+    /// only some of the input. May be empty.
+    pub landmarks: Vec<Vec<u8>>,
+    /// How to share the input out.
+    pub strategy: Strategy,
+    /// The largest split, if not the planner's choice.
+    pub split_bytes: Option<u64>,
+    /// The number of reducers, if not the planner's choice.
+    pub reducers: Option<u32>,
+}
+
+/// Where a job stands. The last three are final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    /// Accepted, and waiting for its turn.
+    Queued,
+    /// At work.
+    Running,
+    /// All of its output is on two machines.
+    Committed,
+    /// It has no output, and never will.
+    Failed,
+    /// As failed, by a client's wish.
+    Cancelled,
+}
+
+impl JobState {
+    /// Whether the state can never change again.
+    pub fn is_final(self) -> bool {
+        !matches!(self, JobState::Queued | JobState::Running)
+    }
+}
+
+/// What a client is told about a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobStatus {
+    /// The job.
+    pub job: JobId,
+    /// Whose it is.
+    pub user: String,
+    /// Its [`Program::kind`].
+    pub kind: String,
+    /// Where it stands.
+    pub state: JobState,
+    /// Why it failed, or what it is waiting for.
+    pub message: Option<String>,
+    /// When it was submitted, in milliseconds since 1970.
+    pub submitted_unix_ms: u64,
+    /// The data set that holds its output, from its commit until that is removed.
+    pub output: Option<String>,
+    /// How far it has come, or came.
+    pub report: JobReport,
+}
+
+/// A job's figures. Those of transfers and retries count from the last change of leader.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JobReport {
+    /// Seconds from submission to now, or to the job's end.
+    pub elapsed_s: f64,
+    /// The planner's estimate of the seconds to come.
+    pub remaining_s: Option<f64>,
+    /// The lower bound, by the speeds and starts that the engine measured.
+    pub bound_s: Option<f64>,
+    /// When the last split was mapped, in seconds from submission.
+    pub mapped_s: Option<f64>,
+    /// When the last segment reached its reducer, in seconds from submission.
+    pub shuffled_s: Option<f64>,
+    /// The input's size.
+    pub input_bytes: u64,
+    /// How much of it is mapped.
+    pub mapped_bytes: u64,
+    /// Map output sealed so far.
+    pub sealed_bytes: u64,
+    /// How much of that is at its reducers.
+    pub delivered_bytes: u64,
+    /// The size of the parts made so far.
+    pub output_bytes: u64,
+    /// Partitions in all; zero until they are cut.
+    pub partitions: u32,
+    /// Partitions reduced.
+    pub reduced: u32,
+    /// Parts that are on two machines.
+    pub copied: u32,
+    /// Workers that mapped.
+    pub mappers: u32,
+    /// Workers that were given partitions.
+    pub reducers: u32,
+    /// Installments in use.
+    pub installments: u64,
+    /// Input that had to be mapped again.
+    pub remapped_bytes: u64,
+    /// Transfers completed, by purpose.
+    pub transfers: BTreeMap<Purpose, u64>,
+    /// Their bytes.
+    pub bytes: BTreeMap<Purpose, u64>,
+    /// The job's own counters, once it is committed.
+    pub counters: BTreeMap<String, u64>,
+}
+
+/// What the planner would do with a job now.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Forecast {
+    /// The input's size.
+    pub input_bytes: u64,
+    /// Map output for each byte of input: as last measured for this kind of job, or else assumed.
+    pub gamma: f64,
+    /// Each worker's share, expected workers included.
+    pub shares: Vec<Share>,
+    /// Seconds from submission to commit.
+    pub predicted_s: f64,
+    /// What no schedule could beat.
+    pub bound_s: f64,
+}
+
+/// One worker's share of a [`Forecast`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Share {
+    /// The worker.
+    pub worker: String,
+    /// When it is expected to start, in seconds from now.
+    pub start_s: f64,
+    /// Input bytes that it maps in a second.
+    pub speed: f64,
+    /// The input that it would map.
+    pub bytes: u64,
+}

@@ -1,0 +1,29 @@
+//! The words that Sluice's nodes exchange. Plain data: no sockets, no clock, no decisions.
+//!
+//! Every worker and every client keeps one *session* with the leader. It opens with a [`Hello`], after which
+//! [`Up`] messages go to the leader and [`Down`] messages come back, each direction in order. Nothing is
+//! resent within a session. When one breaks, the node opens another and says again all that it holds, so a
+//! dropped connection, a restart and a change of leader are the same event.
+//!
+//! ```text
+//! split ─map─► run ─seal─► installment ═ segments, by transfer ═► partition ─reduce─► part ═► second copy
+//! ```
+
+mod data;
+mod ids;
+mod job;
+mod request;
+mod session;
+mod task;
+mod time;
+mod transfer;
+pub mod units;
+
+pub use data::*;
+pub use ids::*;
+pub use job::*;
+pub use request::*;
+pub use session::*;
+pub use task::*;
+pub use time::*;
+pub use transfer::*;

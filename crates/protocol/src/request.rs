@@ -1,0 +1,150 @@
+//! What clients ask and are answered. Every request can safely be repeated.
+
+use crate::{BlobId, Dataset, Forecast, JobId, JobSpec, JobStatus, Program, Purpose, Term};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A client's request. The leader answers only after confirming that it still leads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum Request {
+    /// Run a job. Answered by [`Reply::Job`] once the submission is durable.
+    Submit(JobSpec),
+    /// Answered by [`Reply::Forecast`]. Runs nothing.
+    Plan(JobSpec),
+    /// Answered by [`Reply::Job`] when the job ends or `patience` has passed, whichever is first.
+    Status { job: JobId, patience: Duration },
+    /// Answered by [`Reply::Job`], which is committed if the commit came first.
+    Cancel(JobId),
+    /// Answered by [`Reply::Jobs`].
+    Jobs,
+    /// Answered by [`Reply::Cluster`].
+    Cluster,
+    /// Answered by [`Reply::Datasets`].
+    Datasets,
+    /// Answered by [`Reply::Dataset`].
+    Dataset(String),
+    /// Upload files, given by name and length. Transfers follow on this session, and [`Reply::Done`] once
+    /// every block is synced on two machines. A repeat has the same `token`.
+    Put { name: String, token: String, files: Vec<(String, u64)>, block_bytes: Option<u64> },
+    /// Make a data set of what the workers have in `folder`, which is absolute or below one of their roots.
+    /// Answered by [`Reply::Done`].
+    Adopt { name: String, token: String, folder: String },
+    /// Send these blobs by transfers on this session. Answered by [`Reply::Done`] when all are stored.
+    Fetch(Vec<BlobId>),
+    /// Delete a data set. Answered by [`Reply::Done`].
+    Remove(String),
+    /// Change a setting of the running cluster; operators only. Answered by [`Reply::Done`].
+    Configure(Setting),
+}
+
+/// Something that an operator can change while the cluster runs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Setting {
+    /// How many transfers the switch carries at once.
+    Slots(u32),
+    /// How long outputs are kept after their commit; `None` is for ever.
+    KeepOutputs(Option<Duration>),
+    /// Give this worker no new work and copy its data elsewhere (`true`), or undo that.
+    Drain(String, bool),
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    /// It is done, durably.
+    Done,
+    /// One job.
+    Job(Box<JobStatus>),
+    /// Every job that is remembered, oldest first.
+    Jobs(Vec<JobStatus>),
+    /// A plan.
+    Forecast(Forecast),
+    /// The workers and the slots.
+    Cluster(ClusterStatus),
+    /// The catalog.
+    Datasets(Vec<DatasetSummary>),
+    /// One data set and, if it is a job's output, the program that can assemble it.
+    Dataset(Dataset, Option<Program>),
+}
+
+/// Why a request was not carried out. Nothing has changed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[error("{reason}")]
+pub struct Refusal {
+    /// What is wrong, and what to do.
+    pub reason: String,
+    /// When the same request may succeed; `None` if it never will.
+    pub retry_after: Option<Duration>,
+}
+
+impl Refusal {
+    /// A refusal that no retry will change.
+    pub fn new(reason: impl Into<String>) -> Refusal {
+        Refusal { reason: reason.into(), retry_after: None }
+    }
+}
+
+/// A line of the catalog.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DatasetSummary {
+    /// Its name.
+    pub name: String,
+    /// Who made it.
+    pub owner: String,
+    /// How many files it has.
+    pub files: u64,
+    /// Their size.
+    pub bytes: u64,
+    /// The fewest machines, among those up, that hold any one block or adopted file.
+    pub copies: u32,
+}
+
+/// The cluster as its leader sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The leader's term.
+    pub term: Term,
+    /// How many transfers may run at once.
+    pub slots: u32,
+    /// What one port carries, in bytes a second.
+    pub port_rate: u64,
+    /// Slots in use.
+    pub busy_slots: u32,
+    /// Pairs of nodes with bytes waiting for a slot.
+    pub waiting_transfers: u64,
+    /// Transfers completed in this term.
+    pub transfers: u64,
+    /// Their bytes.
+    pub bytes: BTreeMap<Purpose, u64>,
+    /// Every worker that is up or holds data.
+    pub workers: Vec<WorkerStatus>,
+}
+
+/// A worker as the leader sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    /// Its name.
+    pub name: String,
+    /// Its machine.
+    pub machine: String,
+    /// Where it takes transfers.
+    pub address: String,
+    /// Whether it has a session.
+    pub up: bool,
+    /// Whether an operator is emptying it.
+    pub draining: bool,
+    /// Whether it is draining and nothing depends on it any more.
+    pub drained: bool,
+    /// Splits that it maps at once.
+    pub threads: u32,
+    /// Splits that it is mapping.
+    pub mapping: u32,
+    /// Input bytes that it maps in a second, as last measured.
+    pub speed: f64,
+    /// The size of its blobs.
+    pub stored_bytes: u64,
+    /// Room left on its disk.
+    pub free_bytes: u64,
+}

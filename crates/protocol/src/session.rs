@@ -1,0 +1,115 @@
+//! The session between a node and the leader.
+
+use crate::*;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How often a node beats.
+pub const BEAT_EVERY: Duration = Duration::from_millis(500);
+
+/// The silence after which either side gives a session up. The leader answers every beat.
+pub const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The first message of a session.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    /// A worker's name, or a client's user.
+    pub name: String,
+    /// The machine that the node is on. Nodes of one machine share a port of the switch and fail together.
+    pub machine: String,
+    /// The cluster that this node's disk belongs to, if it has ever joined one. No other may touch it.
+    pub cluster: Option<u128>,
+    /// The node's clock.
+    pub clock: Time,
+    /// What a worker has. A client has none.
+    pub worker: Option<Inventory>,
+}
+
+/// All that a worker holds. The leader believes this, not its own memory, so a worker that comes back with
+/// an old or empty disk is never asked for what it no longer has.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inventory {
+    /// Where it takes transfers.
+    pub address: String,
+    /// Splits that it maps at once.
+    pub threads: u32,
+    /// Input bytes a second, by a short calibration. Measurements on real work replace it.
+    pub speed: f64,
+    /// Room left on its disk.
+    pub free_bytes: u64,
+    /// Its synced blobs.
+    pub blobs: Vec<BlobId>,
+    /// What it holds for jobs. This does not outlive its process.
+    pub jobs: Vec<JobHoldings>,
+}
+
+/// From a node to the leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Up {
+    /// The node is alive.
+    Beat {
+        /// Its clock, read before this was sent.
+        clock: Time,
+        /// Room left on its disk.
+        free_bytes: u64,
+    },
+    /// News of a transfer.
+    Transfer(TransferId, TransferNews),
+    /// A map is done.
+    Mapped(JobId, Mapped),
+    /// A seal is done.
+    Sealed(JobId, Installment),
+    /// A reduce is done.
+    Reduced(JobId, Part),
+    /// A task failed.
+    Failed(JobId, TaskId, Failure),
+    /// A check of the disk found this blob damaged, and the worker has dropped it.
+    LostBlob(BlobId),
+    /// The answer to [`Down::List`], with its number.
+    Listed(u64, Result<Vec<FoundFile>, String>),
+    /// A client's request, with a number that the reply repeats.
+    Request(u64, Request),
+}
+
+/// From the leader to a node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Down {
+    /// The first message. Transfers of earlier sessions have ended with them.
+    Welcome {
+        /// The cluster's identity.
+        cluster: u128,
+        /// The leader's term. A node that has seen a later one hangs up.
+        term: Term,
+        /// The limits on every transfer of this session.
+        fence: Fence,
+    },
+    /// The first and only message, from a scheduler that does not lead. It names the leader if it can.
+    Redirect(Option<String>),
+    /// The last message: the session is refused or ended, for this reason.
+    Goodbye(String),
+    /// The answer to a beat.
+    Beat,
+    /// An order about a transfer.
+    Transfer(TransferOrder),
+    /// Comes before the job's first task or transfer in each session.
+    Open(JobId, Arc<Program>),
+    /// Comes before the job's first seal or reduce in each session. A job's cuts never change.
+    Cut(JobId, Arc<Cuts>),
+    /// Map a split.
+    Map(JobId, MapTask),
+    /// Stop this attempt and drop its run, without a report.
+    Abandon(JobId, AttemptId),
+    /// Seal the runs of these attempts as one installment.
+    Seal(JobId, InstallmentId, Vec<AttemptId>),
+    /// Reduce a partition.
+    Reduce(JobId, ReduceTask),
+    /// The job has ended: stop its tasks and drop all that is held for it, except finished blobs.
+    Close(JobId),
+    /// Delete these blobs.
+    Delete(Vec<BlobId>),
+    /// List the files below a folder. A worker that lacks the folder has none.
+    List(u64, String),
+    /// The answer to [`Up::Request`].
+    Reply(u64, Result<Reply, Refusal>),
+}

@@ -1,0 +1,229 @@
+//! The three tasks of a worker (map, seal, reduce) and what it reports of them.
+
+use crate::{AttemptId, BlobId, InstallmentId, JobId, Partition, Source};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{AddAssign, Range};
+use std::time::Duration;
+
+/// A byte range of one input file. It owns the records that begin inside it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Split {
+    /// The file, by its place in the job's input.
+    pub file: u32,
+    /// The bytes.
+    pub range: Range<u64>,
+}
+
+/// Where a split's records began and ended, as positions that only the job understands.
+///
+/// A mapper that starts in mid-file may have to guess where a record begins. A job commits only if, in every
+/// file, each split's `first` is the `next` of the split before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seam {
+    /// The first record that begins at or after the split's start.
+    pub first: u64,
+    /// The first record that begins at or after the split's end.
+    pub next: u64,
+}
+
+/// A count and a checksum of records, neither of which depends on their order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// How many.
+    pub records: u64,
+    /// The wrapping sum of their hashes.
+    pub checksum: u64,
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Tally) {
+        self.records = self.records.wrapping_add(other.records);
+        self.checksum = self.checksum.wrapping_add(other.checksum);
+    }
+}
+
+/// What mappers learn besides records.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Facts {
+    /// Sums for the job's report, such as the reads that a filter dropped.
+    pub counters: BTreeMap<String, u64>,
+    /// Names that every reducer is told, such as the samples of a cohort.
+    pub labels: BTreeSet<String>,
+}
+
+impl Facts {
+    /// Adds what another mapper learned.
+    pub fn absorb(&mut self, other: &Facts) {
+        for (name, count) in &other.counters {
+            let sum = self.counters.entry(name.clone()).or_default();
+            *sum = sum.saturating_add(*count);
+        }
+        self.labels.extend(other.labels.iter().cloned());
+    }
+}
+
+/// The keys that divide a job into partitions, ascending. Partition `p` holds the groups from cut `p - 1`
+/// up to, but not including, cut `p`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cuts(pub Vec<Vec<u8>>);
+
+impl Cuts {
+    /// How many partitions there are.
+    pub fn partitions(&self) -> u32 {
+        self.0.len() as u32 + 1
+    }
+
+    /// The partition of a group of keys.
+    pub fn partition_of(&self, group: &[u8]) -> Partition {
+        self.0.partition_point(|cut| cut.as_slice() <= group) as Partition
+    }
+}
+
+/// Map one split into a run, and keep it until it is sealed or abandoned.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MapTask {
+    /// This try.
+    pub attempt: AttemptId,
+    /// What to map.
+    pub split: Split,
+    /// The file's name.
+    pub name: String,
+    /// The whole file's length.
+    pub file_bytes: u64,
+    /// Where to read it, besides the excerpts of it that this worker was sent.
+    pub source: Source,
+    /// The split's [`Seam::first`], if it is known for certain.
+    pub first: Option<u64>,
+}
+
+/// A split was mapped.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mapped {
+    /// The try.
+    pub attempt: AttemptId,
+    /// What was mapped.
+    pub split: Split,
+    /// Where its records began and ended.
+    pub seam: Seam,
+    /// The size of its run.
+    pub run_bytes: u64,
+    /// How long one thread took over it.
+    pub took: Duration,
+    /// Up to 64 groups of keys at equal steps through the run's bytes. Empty once the job has its cuts.
+    pub sample: Vec<Vec<u8>>,
+}
+
+/// The runs of some attempts, merged and cut into one segment for each partition that has records.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Installment {
+    /// Its name.
+    pub id: InstallmentId,
+    /// The input that it stands for.
+    pub splits: Vec<(AttemptId, Split, Seam)>,
+    /// Its segments, by ascending partition.
+    pub segments: Vec<Segment>,
+    /// What its mappers learned.
+    pub facts: Facts,
+}
+
+/// The sorted records of one installment for one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    /// The partition.
+    pub partition: Partition,
+    /// Its size, on disk and in a transfer.
+    pub bytes: u64,
+    /// Its records, counted as they were written.
+    pub tally: Tally,
+}
+
+/// Merge exactly these segments, reduce them, and sync the result as a blob.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReduceTask {
+    /// The partition.
+    pub partition: Partition,
+    /// The installments that have a segment for it, each sealed on this worker or sent to it.
+    pub installments: Vec<InstallmentId>,
+    /// The [`Facts::labels`] of the whole input.
+    pub labels: BTreeSet<String>,
+    /// The name for the result.
+    pub blob: BlobId,
+    /// A digest of the above, to be repeated in the [`Part`].
+    pub digest: u64,
+}
+
+/// One partition's output, synced on the worker that made it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// The partition.
+    pub partition: Partition,
+    /// The output.
+    pub blob: BlobId,
+    /// Its size.
+    pub bytes: u64,
+    /// The records that went into it, counted as they were read from their segments.
+    pub tally: Tally,
+    /// The [`ReduceTask::digest`].
+    pub digest: u64,
+}
+
+/// A task, by the id of what it was to make.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TaskId {
+    /// A map.
+    Map(AttemptId),
+    /// A seal. The runs that it was given are gone.
+    Seal(InstallmentId),
+    /// A reduce.
+    Reduce(BlobId),
+}
+
+/// Why a task failed. The kind tells the leader whether a retry can help, and where.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    /// The input is bad. Only another copy of it can help.
+    #[error("{0}")]
+    Input(String),
+    /// The input looks bad, but the mapper guessed where its first record begins and may have been wrong.
+    #[error("{0}")]
+    Doubt(String),
+    /// The job cannot go on: bad options, a path outside the roots, input that changed.
+    #[error("{0}")]
+    Fatal(String),
+    /// The job's own code failed, and may not the next time.
+    #[error("{0}")]
+    Flaky(String),
+    /// This worker's disk is full or failing. Another worker can help.
+    #[error("{0}")]
+    Disk(String),
+    /// This file can only be mapped from start to end, as one split.
+    #[error("the file cannot be split")]
+    Indivisible,
+    /// The mapper needs the file's bytes from this offset on, and they are not on this worker.
+    #[error("byte {0} of the file is on another worker")]
+    Elsewhere(u64),
+    /// This worker's copy of a blob is missing or damaged, and it has dropped it.
+    #[error("blob {0} is missing or damaged")]
+    LostBlob(BlobId),
+    /// This worker's copy of a segment is missing or damaged.
+    #[error("a segment of installment {0} is missing or damaged")]
+    LostSegment(InstallmentId),
+}
+
+/// All that a worker holds for one job, or is making.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobHoldings {
+    /// The job.
+    pub job: JobId,
+    /// Attempts that are being mapped or sealed. Their reports will follow in the new session.
+    pub busy: Vec<(AttemptId, Split)>,
+    /// Runs that wait to be sealed.
+    pub mapped: Vec<Mapped>,
+    /// Installments sealed here.
+    pub sealed: Vec<Installment>,
+    /// Segments received from other workers.
+    pub received: Vec<(InstallmentId, Partition)>,
+    /// Parts made here.
+    pub parts: Vec<Part>,
+}

@@ -1,0 +1,125 @@
+//! Transfers: the only way that bulk bytes move.
+//!
+//! ```text
+//! leader ── Stage ──► both ends      they connect; no slot is used yet
+//! leader ◄── Ready ── receiver
+//! leader ── Grant ──► both ends      a slot is free: the bytes flow
+//! leader ◄─ Progress ─ receiver      answered by a longer Grant, if the pace is good
+//! leader ◄─ Drained ── receiver      the last byte has crossed the switch: the slot is refilled
+//! leader ◄── Stored ── receiver      the bytes are checked and kept, and synced if they are blobs
+//! ```
+//!
+//! A grant is not a token that could be forged or replayed: each end hears it from the leader itself.
+
+use crate::{BlobId, Failure, InstallmentId, JobId, Partition, Source, Time, TransferId};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::time::Duration;
+
+/// Something to move. A transfer carries one or more, in order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are the names of the thing moved")]
+pub enum Item {
+    /// Map output, from its mapper to its reducer.
+    Segment { job: JobId, installment: InstallmentId, partition: Partition, bytes: u64 },
+    /// A blob, to another worker or to a client.
+    Blob { blob: BlobId, bytes: u64 },
+    /// Ranges of the file with this place in a client's upload, to be stored as one blob.
+    Upload { file: u32, extents: Vec<Range<u64>>, blob: BlobId },
+    /// A range of an input file, read from the sender's `source`, for a mapper that does not hold it.
+    Excerpt { job: JobId, file: u32, file_bytes: u64, source: Source, range: Range<u64> },
+}
+
+impl Item {
+    /// Its size.
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Item::Segment { bytes, .. } | Item::Blob { bytes, .. } => *bytes,
+            Item::Upload { extents, .. } => extents.iter().map(|extent| extent.end - extent.start).sum(),
+            Item::Excerpt { range, .. } => range.end - range.start,
+        }
+    }
+}
+
+/// Why bytes cross the switch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    /// Map output goes to its reducer.
+    Shuffle,
+    /// Input goes to a mapper that does not hold it.
+    RemoteRead,
+    /// A part gets its second copy.
+    OutputCopy,
+    /// A blob that lost a copy gets another.
+    Repair,
+    /// A client's file becomes a data set.
+    Upload,
+    /// A data set goes to a client.
+    Download,
+}
+
+/// Which end of a transfer a node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum End {
+    /// The bytes leave here.
+    Sender,
+    /// The bytes arrive here.
+    Receiver,
+}
+
+/// Get ready for a transfer, without moving any of its bytes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stage {
+    /// The transfer.
+    pub transfer: TransferId,
+    /// This node's end of it.
+    pub end: End,
+    /// The address to connect to. The other end has none, and waits to be called. Clients always call.
+    pub dial: Option<String>,
+    /// A random number that the caller presents, and that only the two ends were told.
+    pub ticket: u128,
+    /// What moves.
+    pub items: Vec<Item>,
+}
+
+/// What keeps a transfer from outliving its grant by more than the leader allows for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    /// The most that a sender's kernel may hold, and so may still send while its process is paused.
+    pub send_buffer_bytes: u32,
+    /// How long the kernel may go on resending bytes that are not acknowledged.
+    pub user_timeout: Duration,
+    /// How often a receiver reports progress.
+    pub progress_every: Duration,
+}
+
+/// What the leader tells an end of a transfer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TransferOrder {
+    /// Connect.
+    Stage(Stage),
+    /// Bytes may move until this time *on the node's own clock*. The leader reckons it from the node's last
+    /// beat, so a grant that is delayed, or read after a pause, ends no later for that. A further grant
+    /// extends the lease, but never revives one that has run out.
+    Grant(TransferId, Time),
+    /// Reset the connection and forget the transfer.
+    Abort(TransferId),
+}
+
+/// What an end of a transfer tells the leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TransferNews {
+    /// The receiver has the connection.
+    Ready,
+    /// The receiver has this many bytes so far.
+    Progress(u64),
+    /// The receiver has the last byte.
+    Drained,
+    /// The receiver has checked and kept every item.
+    Stored,
+    /// The connection could not be made, or broke, or the lease ran out.
+    Broken(String),
+    /// This end could not read or write an item.
+    Failed(Failure),
+}

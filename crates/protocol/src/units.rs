@@ -1,0 +1,74 @@
+//! Sizes, rates and spans of time as people write them.
+
+use std::time::Duration;
+
+fn scaled(text: &str, units: &[(&str, f64)], example: &str) -> Result<f64, String> {
+    let text = text.trim();
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let scale = units.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit));
+    match (number.trim().parse::<f64>(), scale) {
+        (Ok(number), Some((_, scale))) if (0.0..1e18).contains(&(number * scale)) => Ok(number * scale),
+        _ => Err(format!("cannot read `{text}`: write it like {example}")),
+    }
+}
+
+/// Reads a size such as `64MiB`, `10GB` or `4096`, in bytes.
+pub fn parse_bytes(text: &str) -> Result<u64, String> {
+    const KIB: f64 = 1024.0;
+    let decimal = [("", 1.0), ("B", 1.0), ("kB", 1e3), ("MB", 1e6), ("GB", 1e9), ("TB", 1e12)];
+    let binary = [("KiB", KIB), ("MiB", KIB.powi(2)), ("GiB", KIB.powi(3)), ("TiB", KIB.powi(4))];
+    let short = [("K", KIB), ("M", KIB.powi(2)), ("G", KIB.powi(3)), ("T", KIB.powi(4))];
+    scaled(text, &[&decimal[..], &binary, &short].concat(), "64MiB or 10GB").map(|bytes| bytes as u64)
+}
+
+/// Reads a rate such as `1Gbit`, `3.3Mbit/s`, `50M` (bits) or `2MB/s`, in bytes a second.
+pub fn parse_rate(text: &str) -> Result<u64, String> {
+    let bits = [("bit", 0.125), ("kbit", 125.0), ("Mbit", 125e3), ("Gbit", 125e6)];
+    let short = [("", 0.125), ("k", 125.0), ("M", 125e3), ("G", 125e6)];
+    let bytes = [("B", 1.0), ("kB", 1e3), ("MB", 1e6), ("GB", 1e9)];
+    match scaled(text.trim_end_matches("/s"), &[&bits[..], &short, &bytes].concat(), "1Gbit or 3.3Mbit")? {
+        rate if rate >= 1.0 => Ok(rate as u64),
+        _ => Err(format!("a rate of `{text}` carries nothing: write it like 1Gbit")),
+    }
+}
+
+/// Reads a span such as `100ms`, `2s`, `0.1` (seconds), `10m` or `7d`.
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    let units =
+        [("", 1.0), ("ms", 1e-3), ("s", 1.0), ("m", 60.0), ("min", 60.0), ("h", 3600.0), ("d", 86400.0)];
+    scaled(text, &units, "100ms, 2s or 7d").map(Duration::from_secs_f64)
+}
+
+/// Writes a size with three significant digits, such as `1.50 GB`.
+pub fn show_bytes(bytes: u64) -> String {
+    let mut value = bytes as f64;
+    for unit in ["B", "kB", "MB", "GB", "TB"] {
+        if value < 999.5 {
+            let decimals = if unit == "B" || value >= 99.95 { 0 } else { 1 + usize::from(value < 9.995) };
+            return format!("{value:.decimals$} {unit}");
+        }
+        value /= 1000.0;
+    }
+    format!("{value:.2} PB")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_what_people_write() {
+        assert_eq!(parse_bytes("64MiB"), Ok(64 << 20));
+        assert_eq!(parse_bytes("1.5 gb"), Ok(1_500_000_000));
+        assert_eq!(parse_rate("8Mbit/s"), Ok(1_000_000));
+        assert_eq!(parse_duration("0.1"), Ok(Duration::from_millis(100)));
+        assert_eq!(show_bytes(1_500_000_000), "1.50 GB");
+    }
+
+    #[test]
+    fn refuses_nonsense() {
+        for text in ["", "-1", "NaN", "inf", "3 furlongs", "99999999999999999999"] {
+            assert!(parse_bytes(text).is_err() && parse_rate(text).is_err() && parse_duration(text).is_err());
+        }
+    }
+}
