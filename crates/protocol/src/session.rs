@@ -113,3 +113,17 @@ pub enum Down {
     /// The answer to [`Up::Request`].
     Reply(u64, Result<Reply, Refusal>),
 }
+
+/// What a credential allows its holder to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// A member of the schedulers' quorum.
+    Scheduler,
+    /// A node that holds data and runs tasks.
+    Worker,
+    /// A client who may also change settings, and cancel or remove what is another's.
+    Operator,
+    /// An analyst.
+    Client,
+}
