@@ -1,0 +1,63 @@
+#!/bin/bash
+# Installs what this machine lacks, and nothing else. Usage: scripts/setup.sh [build|lint|test]
+#
+# Debian packages are installed with apt-get, through sudo unless run as root. Rust is only checked: where
+# a toolchain comes from is for the machine's owner to say.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+PATH=$PATH:/usr/sbin:/sbin
+
+# Each entry is COMMAND:PACKAGE, or /PATH:PACKAGE for a package without a command.
+to_build=(cc:build-essential make:make gzip:gzip)
+to_test=(
+    samtools:samtools bcftools:bcftools bgzip:tabix bwa:bwa jellyfish:jellyfish python3:python3
+    ip:iproute2 tc:iproute2 nft:nftables ethtool:ethtool tcpdump:tcpdump unshare:util-linux
+)
+
+fail() {
+    echo "setup: $*" >&2
+    exit 1
+}
+
+install_lacking() {
+    local entry lacking=() as_root=()
+    for entry in "$@"; do
+        command -v "${entry%:*}" >/dev/null || [[ $entry == /* && -e ${entry%:*} ]] || lacking+=("${entry#*:}")
+    done
+    ((${#lacking[@]})) || return 0
+    command -v apt-get >/dev/null || fail "no apt-get here; install your system's equivalents of: ${lacking[*]}"
+    if ((EUID != 0)); then
+        command -v sudo >/dev/null || fail "no sudo here; as root, run: apt-get install ${lacking[*]}"
+        as_root=(sudo)
+    fi
+    echo "setup: installing ${lacking[*]}" >&2
+    "${as_root[@]}" apt-get update -qq || echo "setup: could not refresh the package lists; using the old ones" >&2
+    "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${lacking[@]}" ||
+        fail "could not install: ${lacking[*]}"
+}
+
+check_rust() {
+    local needed found
+    needed=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+    command -v cargo >/dev/null && found=$(rustc --version | cut -d' ' -f2) ||
+        fail "Rust $needed or later is needed, and there is none on PATH. Install it from https://rustup.rs"
+    printf '%s\n' "$needed" "$found" | sort --version-sort --check=quiet ||
+        fail "Rust $needed or later is needed, and this is $found. Run: rustup update stable"
+}
+
+add_rust_component() {
+    cargo "$1" --version >/dev/null 2>&1 || rustup component add "$2" ||
+        fail "\`cargo $1\` is missing; install $2 for your Rust toolchain"
+}
+
+check_rust
+case ${1:-test} in
+build) install_lacking "${to_build[@]}" ;;
+test) install_lacking "${to_build[@]}" "${to_test[@]}" ;;
+lint)
+    install_lacking "${to_build[@]}"
+    add_rust_component fmt rustfmt
+    add_rust_component clippy clippy
+    ;;
+*) fail "usage: scripts/setup.sh [build|lint|test]" ;;
+esac
