@@ -1,0 +1,22 @@
+//! A worker's disk: immutable blobs that are whole or absent, and never read back wrong.
+//!
+//! ```text
+//! DIR/lock              held for as long as a process uses the folder
+//! DIR/cluster-<id>      empty; its name says whose blobs these are
+//! DIR/blobs/<id>        a blob, in the format of [`checked`]
+//! DIR/blobs/draft-*     a blob being written; removed at the next start
+//! DIR/scratch/          never synced; emptied at every start
+//! ```
+//!
+//! A blob is listed only once it would survive a loss of power. Every read is verified, and a blob that fails
+//! is dropped on the spot, so that the leader replaces it from its other copy.
+
+mod blob;
+pub mod checked;
+mod folder;
+mod scrub;
+mod store;
+
+pub use blob::{Blob, Draft};
+pub use scrub::Scrub;
+pub use store::Store;

@@ -1,0 +1,175 @@
+//! The set of blobs. Questions about it are answered from memory, so they never wait for the disk.
+
+use crate::folder::{Folder, sync_folder};
+use sluice_protocol::{BlobId, Failure};
+use std::collections::BTreeSet;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::{fmt, fs};
+use tempfile::TempPath;
+
+pub(crate) const DRAFT_PREFIX: &str = "draft-";
+
+/// The blobs in one folder. Clones share it.
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+struct Shared {
+    folder: Folder,
+    cluster: OnceLock<u128>,
+    /// The durable blobs. Never held while the disk is touched.
+    index: Mutex<BTreeSet<BlobId>>,
+    /// Blobs that have their name but are not yet durable. Held for every rename and unlink, so that deleting
+    /// an old copy cannot take a new one with it.
+    landing: Mutex<Vec<BlobId>>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Store {
+    /// Takes the folder for this process, and clears away what an earlier one left unfinished.
+    pub fn open(path: &Path) -> io::Result<Store> {
+        let folder = Folder::claim(path)?;
+        let mut index = BTreeSet::new();
+        for entry in fs::read_dir(&folder.blobs)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if let Ok(id) = name.parse() {
+                index.insert(BlobId(id));
+            } else if name.starts_with(DRAFT_PREFIX) {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        if !index.is_empty() {
+            // The last process may have died between naming a blob and syncing the name.
+            sync_folder(&folder.blobs)?;
+        }
+        let cluster = folder.cluster()?.map_or_else(OnceLock::new, OnceLock::from);
+        Ok(Store(Arc::new(Shared { folder, cluster, index: Mutex::new(index), landing: Mutex::default() })))
+    }
+
+    /// The cluster that these blobs belong to. Their ids mean nothing in any other.
+    pub fn cluster(&self) -> Option<u128> {
+        self.0.cluster.get().copied()
+    }
+
+    /// Binds the folder to a cluster, durably and for good.
+    pub fn join(&self, cluster: u128) -> io::Result<()> {
+        if self.cluster().is_none() {
+            self.0.folder.join(cluster)?;
+        }
+        match *self.0.cluster.get_or_init(|| cluster) {
+            own if own == cluster => Ok(()),
+            own => Err(io::Error::other(format!(
+                "this folder belongs to cluster {own:032x}, not to {cluster:032x}; use an empty one"
+            ))),
+        }
+    }
+
+    /// A folder for files that need not outlive the process.
+    pub fn scratch(&self) -> &Path {
+        &self.0.folder.scratch
+    }
+
+    /// The room left for blobs and scratch files. A disk that cannot say has none.
+    pub fn free_bytes(&self) -> u64 {
+        self.0.folder.free_bytes().unwrap_or(0)
+    }
+
+    /// Fails unless `bytes` more would fit.
+    pub fn check_room(&self, bytes: u64) -> Result<(), Failure> {
+        match self.0.folder.free_bytes() {
+            Ok(free) if free > bytes => Ok(()),
+            Ok(_) => Err(self.failing("the disk is full; remove data sets or add workers")),
+            Err(error) => Err(self.failing(error)),
+        }
+    }
+
+    /// The durable blobs, ascending.
+    pub fn blobs(&self) -> Vec<BlobId> {
+        lock(&self.0.index).iter().copied().collect()
+    }
+
+    /// Whether this blob is here and durable.
+    pub fn contains(&self, id: BlobId) -> bool {
+        lock(&self.0.index).contains(&id)
+    }
+
+    /// Forgets blobs at once, and returns the slow half of the work: a call that frees their room. That call
+    /// spares any that have been stored again in the meantime.
+    #[must_use = "the files stay until this is called"]
+    pub fn delete(&self, ids: Vec<BlobId>) -> impl FnOnce() + Send + use<> {
+        let mut index = lock(&self.0.index);
+        ids.iter().for_each(|id| _ = index.remove(id));
+        let store = self.clone();
+        move || {
+            for id in ids {
+                let landing = lock(&store.0.landing);
+                if !landing.contains(&id) && !store.contains(id) {
+                    store.unlink(id);
+                }
+            }
+        }
+    }
+
+    /// Gives a synced draft its name. A copy that is already here is replaced, as it may be damaged.
+    pub(crate) fn land(&self, id: BlobId, draft: TempPath) -> io::Result<()> {
+        {
+            let mut landing = lock(&self.0.landing);
+            draft.persist(self.path(id))?;
+            landing.push(id);
+        }
+        let synced = sync_folder(self.folder());
+        let mut landing = lock(&self.0.landing);
+        if let Some(place) = landing.iter().position(|other| *other == id) {
+            landing.swap_remove(place);
+        }
+        if synced.is_ok() {
+            lock(&self.0.index).insert(id);
+        } else if !landing.contains(&id) && !self.contains(id) {
+            self.unlink(id);
+        }
+        synced
+    }
+
+    /// Drops the copy in the file `inode`, which is damaged, or a copy whose file could not be found. Says
+    /// whether the blob is now absent: it is not if a new copy has taken the old one's place.
+    pub(crate) fn condemn(&self, id: BlobId, inode: Option<u64>) -> bool {
+        let _landing = lock(&self.0.landing);
+        if fs::metadata(self.path(id)).is_ok_and(|now| Some(now.ino()) != inode) {
+            return false;
+        }
+        lock(&self.0.index).remove(&id);
+        self.unlink(id);
+        true
+    }
+
+    pub(crate) fn first_from(&self, id: BlobId) -> Option<BlobId> {
+        lock(&self.0.index).range(id..).next().copied()
+    }
+
+    pub(crate) fn folder(&self) -> &Path {
+        &self.0.folder.blobs
+    }
+
+    pub(crate) fn path(&self, id: BlobId) -> PathBuf {
+        self.folder().join(id.to_string())
+    }
+
+    pub(crate) fn failing(&self, why: impl fmt::Display) -> Failure {
+        Failure::Disk(format!("{}: {why}", self.folder().display()))
+    }
+
+    /// Not synced: a blob that comes back after a crash is reported, and deleted again.
+    fn unlink(&self, id: BlobId) {
+        if let Err(error) = fs::remove_file(self.path(id))
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(blob = %id, %error, "cannot delete a blob");
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! What a store does when its disk, or the process before it, has let it down.
+
+use proptest::prelude::*;
+use sluice_protocol::{BlobId, Failure};
+use sluice_store::checked::CHUNK_BYTES;
+use sluice_store::{Blob, Draft, Scrub, Store};
+use std::fs;
+use std::path::PathBuf;
+use tempfile::TempDir;
+
+const ID: BlobId = BlobId(7);
+const FRAME_BYTES: usize = CHUNK_BYTES + 4;
+
+struct Disk {
+    store: Store,
+    folder: TempDir,
+}
+
+fn content(bytes: usize) -> Vec<u8> {
+    (0..bytes as u32).map(|at| (at.wrapping_mul(0x9e37_79b1) >> 24) as u8).collect()
+}
+
+impl Disk {
+    fn new() -> Disk {
+        let folder = TempDir::new().unwrap();
+        Disk { store: Store::open(folder.path()).unwrap(), folder }
+    }
+
+    fn restart(self) -> Disk {
+        drop(self.store);
+        Disk { store: Store::open(self.folder.path()).unwrap(), folder: self.folder }
+    }
+
+    fn put(&self, id: BlobId, bytes: &[u8]) {
+        let mut draft = Draft::create(&self.store, id).unwrap();
+        bytes.chunks(7001).for_each(|piece| draft.append(piece).unwrap());
+        assert_eq!(draft.keep(), Ok(bytes.len() as u64));
+    }
+
+    fn get(&self, id: BlobId) -> Result<Vec<u8>, Failure> {
+        let mut blob = Blob::open(&self.store, id)?;
+        let mut bytes = vec![0; blob.bytes() as usize];
+        blob.read_exact_at(0, &mut bytes).map(|()| bytes)
+    }
+
+    fn path(&self, id: BlobId) -> PathBuf {
+        self.folder.path().join(format!("blobs/{id}"))
+    }
+
+    fn tamper(&self, id: BlobId, change: impl FnOnce(&mut Vec<u8>)) {
+        let mut raw = fs::read(self.path(id)).unwrap();
+        change(&mut raw);
+        fs::write(self.path(id), raw).unwrap();
+    }
+
+    fn files(&self) -> usize {
+        fs::read_dir(self.folder.path().join("blobs")).unwrap().count()
+    }
+
+    #[track_caller]
+    fn assert_lost(&self, id: BlobId) {
+        assert_eq!(self.get(id), Err(Failure::LostBlob(id)));
+        assert!(!self.store.contains(id) && !self.path(id).exists());
+    }
+}
+
+fn lengths() -> impl Strategy<Value = usize> {
+    prop_oneof![
+        0..600_000usize,
+        (0..35usize, 0..2usize).prop_map(|(chunks, over)| chunks * CHUNK_BYTES + over)
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn any_range_reads_back(bytes in lengths(), ranges: Vec<(usize, usize)>) {
+        let (disk, content) = (Disk::new(), content(bytes));
+        disk.put(ID, &content);
+        let mut blob = Blob::open(&disk.store, ID).unwrap();
+        for (start, length) in ranges {
+            let start = start % (bytes + 1);
+            let mut buffer = vec![0; length % (bytes - start + 1)];
+            blob.read_exact_at(start as u64, &mut buffer).unwrap();
+            prop_assert!(content[start..].starts_with(&buffer));
+        }
+        prop_assert!(disk.get(ID) == Ok(content));
+    }
+
+    #[test]
+    fn any_flipped_bit_loses_the_blob(bytes in lengths(), at: usize, in_trailer: bool, bit in 0..8u8) {
+        let disk = Disk::new();
+        disk.put(ID, &content(bytes));
+        disk.tamper(ID, |raw| {
+            let at = raw.len() - 1 - at % if in_trailer { 12 } else { raw.len() };
+            raw[at] ^= 1u8 << bit;
+        });
+        disk.assert_lost(ID);
+    }
+}
+
+#[test]
+fn a_changed_length_loses_the_blob() {
+    let disk = Disk::new();
+    for length in
+        [0, 5, FRAME_BYTES, FRAME_BYTES + 12, 3 * FRAME_BYTES, 3 * FRAME_BYTES + 11, 4 * FRAME_BYTES]
+    {
+        disk.put(ID, &content(3 * CHUNK_BYTES));
+        disk.tamper(ID, |raw| raw.resize(length, 0));
+        disk.assert_lost(ID);
+    }
+}
+
+#[test]
+fn good_bytes_in_the_wrong_place_are_not_believed() {
+    let disk = Disk::new();
+    disk.put(ID, &content(2 * CHUNK_BYTES));
+    fs::copy(disk.path(ID), disk.path(BlobId(8))).unwrap();
+    disk.tamper(ID, |raw| raw[..2 * FRAME_BYTES].rotate_left(FRAME_BYTES));
+    let disk = disk.restart();
+    assert_eq!(disk.store.blobs(), [ID, BlobId(8)]);
+    disk.assert_lost(ID);
+    disk.assert_lost(BlobId(8));
+}
+
+#[test]
+fn a_read_touches_only_its_own_chunks() {
+    let disk = Disk::new();
+    disk.put(ID, &content(3 * CHUNK_BYTES));
+    disk.tamper(ID, |raw| [0, 2 * FRAME_BYTES].into_iter().for_each(|at| raw[at] ^= 1));
+    let mut blob = Blob::open(&disk.store, ID).unwrap();
+    assert_eq!(blob.read_exact_at(CHUNK_BYTES as u64, &mut [0; CHUNK_BYTES]), Ok(()));
+    for _ in 0..2 {
+        assert_eq!(blob.read_exact_at(0, &mut [0]), Err(Failure::LostBlob(ID)));
+    }
+}
+
+#[test]
+fn asking_for_too_much_does_not_cost_the_copy() {
+    let disk = Disk::new();
+    disk.put(ID, b"four");
+    let read = Blob::open(&disk.store, ID).unwrap().read_exact_at(0, &mut [0; 5]);
+    assert!(matches!(read, Err(Failure::Disk(_))) && disk.store.contains(ID));
+}
+
+#[test]
+fn a_crash_leaves_whole_blobs_and_nothing_else() {
+    let disk = Disk::new();
+    disk.put(ID, b"kept");
+    let mut draft = Draft::create(&disk.store, BlobId(8)).unwrap();
+    draft.append(&content(600_000)).unwrap();
+    fs::write(disk.store.scratch().join("run"), b"half").unwrap();
+    // A copy of the folder as it is now is what a killed process would leave.
+    let folder = TempDir::new().unwrap();
+    let copy = std::process::Command::new("cp").arg("-rT").args([disk.folder.path(), folder.path()]).status();
+    assert!(copy.unwrap().success());
+    let after = Disk { store: Store::open(folder.path()).unwrap(), folder };
+    assert_eq!((disk.files(), after.files(), after.store.blobs()), (2, 1, vec![ID]));
+    assert_eq!(after.get(ID).unwrap(), b"kept");
+    assert_eq!(fs::read_dir(after.store.scratch()).unwrap().count(), 0);
+    drop(draft);
+    assert_eq!(disk.files(), 1);
+}
+
+#[test]
+fn the_end_of_an_old_copy_spares_the_new_one() {
+    let disk = Disk::new();
+    disk.put(ID, b"bytes");
+    let free_room = disk.store.delete(vec![ID]);
+    assert_eq!(disk.get(ID), Err(Failure::LostBlob(ID)));
+    disk.put(ID, b"bytes");
+    free_room();
+    disk.tamper(ID, |raw| raw[0] ^= 1);
+    let mut damaged = Blob::open(&disk.store, ID).unwrap();
+    disk.put(ID, b"bytes");
+    assert!(matches!(damaged.read_exact_at(0, &mut [0]), Err(Failure::Disk(_))));
+    assert_eq!(disk.get(ID).unwrap(), b"bytes");
+    disk.store.delete(vec![ID])();
+    assert_eq!(disk.files(), 0);
+}
+
+#[test]
+fn a_scrub_finds_what_nobody_reads() {
+    let disk = Disk::new();
+    (1..=5).for_each(|id| disk.put(BlobId(id), &content(300_000)));
+    disk.tamper(BlobId(2), |raw| raw[299_000] ^= 1);
+    fs::remove_file(disk.path(BlobId(5))).unwrap();
+    let (mut scrub, mut lost, mut steps) = (Scrub::new(&disk.store), Vec::new(), 0);
+    while !scrub.is_done() {
+        lost.extend(scrub.step(100_000));
+        steps += 1;
+    }
+    assert!(steps >= 8, "1.2 MB were read in {steps} steps");
+    assert_eq!(lost, [2, 5].map(BlobId));
+    assert_eq!(disk.store.blobs(), [1, 3, 4].map(BlobId));
+}
+
+#[test]
+fn a_folder_has_one_process_and_one_cluster() {
+    let disk = Disk::new();
+    assert!(Store::open(disk.folder.path()).is_err_and(|error| error.to_string().contains("another worker")));
+    assert_eq!(disk.store.cluster(), None);
+    disk.store.join(42).unwrap();
+    let disk = disk.restart();
+    assert_eq!(disk.store.cluster(), Some(42));
+    assert!(disk.store.join(42).is_ok() && disk.store.join(43).is_err());
+}
