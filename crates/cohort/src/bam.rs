@@ -1,0 +1,205 @@
+//! Writes reads as BAM, with the names and tags that an Illumina run has after bwa.
+//!
+//! Blocks are cut as htslib cuts them: the header in blocks of its own, and no record across two blocks.
+
+use crate::genome::Genome;
+use crate::sequencer::{Op, Read};
+use libdeflater::{CompressionLvl, Compressor};
+use std::fmt::Write as _;
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+
+const BLOCK_BYTES: usize = 0xff00;
+const BLOCK_HEADER: [u8; 16] = [31, 139, 8, 4, 0, 0, 0, 0, 0, 255, 6, 0, b'B', b'C', 2, 0];
+/// A sample is sequenced on this many lanes, each a read group.
+const LANES: u64 = 4;
+
+/// What all the files of one sample have in common.
+pub struct Header {
+    bytes: Vec<u8>,
+    flow_cell: String,
+    /// How each read's name begins.
+    run: String,
+}
+
+impl Header {
+    /// The `@SQ` lines, which are the same for every sample.
+    pub fn dictionary(genome: &Genome) -> String {
+        let line = |name, bases: &[u8]| {
+            format!("@SQ\tSN:{name}\tLN:{}\tM5:{:x}\n", bases.len(), md5::compute(bases))
+        };
+        genome.contigs.iter().map(|contig| line(contig.name, &contig.bases)).collect()
+    }
+
+    pub fn new(genome: &Genome, dictionary: &str, sample: &str, run: u32) -> Self {
+        let flow_cell = format!("H{:04X}CCXY", run >> 16);
+        let mut text = format!("@HD\tVN:1.6\tSO:coordinate\n{dictionary}");
+        for lane in 1..=LANES {
+            let _ = writeln!(text, "@RG\tID:{flow_cell}.{lane}\tPL:ILLUMINA\tLB:{sample}-1\tSM:{sample}");
+        }
+        text.push_str("@PG\tID:sluice-cohort\tPN:sluice-cohort\n");
+
+        let mut bytes = b"BAM\x01".to_vec();
+        bytes.extend((text.len() as u32).to_le_bytes());
+        bytes.extend(text.bytes());
+        bytes.extend((genome.contigs.len() as u32).to_le_bytes());
+        for contig in &genome.contigs {
+            bytes.extend((contig.name.len() as u32 + 1).to_le_bytes());
+            bytes.extend(contig.name.bytes().chain([0]));
+            bytes.extend((contig.bases.len() as u32).to_le_bytes());
+        }
+        let run = format!("ST-E00{}:{}:{flow_cell}", 100 + run % 400, 100 + (run >> 8) % 800);
+        Self { bytes, flow_cell, run }
+    }
+
+    /// Replaces `out` with the record of `read`, which lies on the contig with this number and these bases.
+    pub fn encode(&self, read: &Read, contig: usize, reference: &[u8], out: &mut Vec<u8>) {
+        let place = read.placement;
+        let bits = |from: u32, below: u64| ((place.cluster >> from & 0xf_ffff) % below) as usize;
+        let lane = 1 + bits(0, LANES);
+        let tile = 1101 + 1000 * bits(2, 2) + 100 * bits(3, 2) + bits(4, 24);
+        let spanned = read.cigar.iter().filter(|(op, _)| matches!(op, Op::Match | Op::Delete));
+        let span = spanned.map(|&(_, length)| length as u32).sum::<u32>().max(1);
+
+        out.clear();
+        out.extend([0, contig as u32, place.position].map(u32::to_le_bytes).as_flattened());
+        out.extend([0, place.mapq]);
+        let bin = bin(place.position, place.position + span - 1);
+        out.extend([bin, read.cigar.len() as u16, place.flags].map(u16::to_le_bytes).as_flattened());
+        let fields = [read.bases.len() as u32, contig as u32, place.mate_position, place.fragment as u32];
+        out.extend(fields.map(u32::to_le_bytes).as_flattened());
+
+        let name_starts = out.len();
+        out.extend(self.run.as_bytes());
+        for number in [lane, tile, 1000 + bits(24, 31_000), 1000 + bits(44, 72_000)] {
+            out.push(b':');
+            decimal(number, out);
+        }
+        out.push(0);
+        out[12] = (out.len() - name_starts) as u8;
+
+        out.extend(read.cigar.iter().flat_map(|&(op, n)| ((n as u32) << 4 | op as u32).to_le_bytes()));
+        out.extend(read.bases.chunks_exact(2).map(|pair| nibble(pair[0]) << 4 | nibble(pair[1])));
+        out.extend(&read.qualities);
+        if !read.cigar.is_empty() {
+            aligner_tags(read, reference, out);
+        }
+        out.extend(b"RGZ");
+        out.extend(self.flow_cell.as_bytes());
+        out.extend([b'.', b'0' + lane as u8, 0]);
+        let length = out.len() as u32 - 4;
+        out[..4].copy_from_slice(&length.to_le_bytes());
+    }
+}
+
+/// `MD` and `NM`, the differences from the reference; `AS` and `XS`, the best two scores; `MQ`, the mate's.
+fn aligner_tags(read: &Read, reference: &[u8], out: &mut Vec<u8>) {
+    let (mut bases, mut reference) = (&read.bases[..], &reference[read.placement.position as usize..]);
+    let (mut same, mut edits, mut score) = (0, 0, 0);
+    out.extend(b"MDZ");
+    for &(op, length) in &read.cigar {
+        match op {
+            Op::Match => {
+                score += length as i32;
+                for (base, &expected) in bases[..length].iter().zip(reference) {
+                    if *base == expected {
+                        same += 1;
+                    } else {
+                        decimal(std::mem::take(&mut same), out);
+                        out.push(expected);
+                        (edits, score) = (edits + 1, score - 5);
+                    }
+                }
+            }
+            Op::Delete => {
+                decimal(std::mem::take(&mut same), out);
+                out.push(b'^');
+                out.extend(&reference[..length]);
+            }
+            Op::Insert | Op::Clip => {}
+        }
+        if matches!(op, Op::Insert | Op::Delete) {
+            (edits, score) = (edits + length, score - 6 - length as i32);
+        }
+        bases = &bases[if op == Op::Delete { 0 } else { length }..];
+        reference = &reference[if matches!(op, Op::Match | Op::Delete) { length } else { 0 }..];
+    }
+    decimal(same, out);
+    out.push(0);
+    let (score, mapq) = (score.max(0) as u8, read.placement.mapq);
+    let chance = (read.placement.cluster.rotate_left(read.placement.position) % 40) as u8;
+    let runner_up = if mapq < 60 { score.saturating_sub(mapq / 4) } else { chance * u8::from(chance > 18) };
+    for (tag, value) in [(b"NMC", edits as u8), (b"ASC", score), (b"XSC", runner_up), (b"MQC", mapq)] {
+        out.extend(tag);
+        out.push(value);
+    }
+}
+
+fn decimal(number: usize, out: &mut Vec<u8>) {
+    if number >= 10 {
+        decimal(number / 10, out);
+    }
+    out.push(b'0' + (number % 10) as u8);
+}
+
+/// BAM's code for one of `ACGTN`, whose second to fourth bits happen to tell them apart.
+fn nibble(base: u8) -> u8 {
+    [1, 2, 8, 4, 15, 15, 15, 15][usize::from(base >> 1 & 7)]
+}
+
+/// The smallest bin of a BAM index that holds both positions.
+fn bin(first: u32, last: u32) -> u16 {
+    let levels = [(14, 4681), (17, 585), (20, 73), (23, 9), (26, 1)];
+    let level = levels.into_iter().find(|(shift, _)| first >> shift == last >> shift);
+    level.map_or(0, |(shift, offset)| (offset + (first >> shift)) as u16)
+}
+
+/// One BAM file.
+pub struct Writer {
+    file: File,
+    compressor: Compressor,
+    pending: Vec<u8>,
+    /// The length of the file so far.
+    pub bytes: u64,
+}
+
+impl Writer {
+    pub fn create(path: &Path, header: &Header) -> io::Result<Self> {
+        let compressor = Compressor::new(CompressionLvl::default());
+        let mut writer =
+            Self { file: File::create(path)?, compressor, pending: header.bytes.clone(), bytes: 0 };
+        writer.end_block()?;
+        Ok(writer)
+    }
+
+    pub fn write(&mut self, record: &[u8]) -> io::Result<()> {
+        if self.pending.len() + record.len() > BLOCK_BYTES {
+            self.end_block()?;
+        }
+        self.pending.extend_from_slice(record);
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> io::Result<()> {
+        if !self.pending.is_empty() {
+            self.end_block()?;
+        }
+        self.file.write_all(&[&BLOCK_HEADER[..], &[27, 0, 3, 0], &[0; 8]].concat())
+    }
+
+    fn end_block(&mut self) -> io::Result<()> {
+        let mut block = vec![0; 1 << 16];
+        let deflated =
+            self.compressor.deflate_compress(&self.pending, &mut block[18..]).map_err(io::Error::other)?;
+        block.truncate(18 + deflated);
+        block.extend(crc32fast::hash(&self.pending).to_le_bytes());
+        block.extend((self.pending.len() as u32).to_le_bytes());
+        let last = block.len() as u16 - 1;
+        block[..16].copy_from_slice(&BLOCK_HEADER);
+        block[16..18].copy_from_slice(&last.to_le_bytes());
+        self.pending.clear();
+        self.bytes += block.len() as u64;
+        self.file.write_all(&block)
+    }
+}

@@ -1,0 +1,42 @@
+//! Seeded synthetic inputs, each with the answer that a job must give on it.
+//!
+//! [`Cohort`] is for `variants`, [`Records`] for `sort` and [`Text`] for `wordcount`. The same seed gives the
+//! same bytes on any number of threads. This crate depends on no other part of Sluice, so that a mistake in
+//! the engine cannot also be in the answer that it is checked against.
+
+mod bam;
+mod cohort;
+mod genome;
+mod library;
+mod records;
+mod sequencer;
+mod text;
+mod truth;
+mod vcf;
+
+pub use cohort::{Cohort, Shape};
+pub use records::Records;
+pub use text::Text;
+pub use truth::Truth;
+
+use anyhow::{Context, Result};
+use rand::{SeedableRng, rngs::SmallRng};
+use std::path::{Path, PathBuf};
+
+/// The random numbers of one sample or file, which no other draws from.
+fn stream(seed: u64, purpose: &str) -> SmallRng {
+    SmallRng::seed_from_u64(xxhash_rust::xxh3::xxh3_64_with_seed(purpose.as_bytes(), seed))
+}
+
+/// The `part-*` files of a job's output, in order.
+fn parts(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut parts = Vec::new();
+    for entry in folder.read_dir().with_context(|| format!("listing {}", folder.display()))? {
+        let entry = entry?;
+        if entry.file_name().as_encoded_bytes().starts_with(b"part-") {
+            parts.push(entry.path());
+        }
+    }
+    parts.sort();
+    Ok(parts)
+}

@@ -1,0 +1,108 @@
+//! The expected answer as VCF text, and its comparison with a job's output: every row and every number.
+
+use crate::truth::{Allele, Cell, Truth};
+use anyhow::{Context, Result, bail, ensure};
+use flate2::read::MultiGzDecoder;
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+
+const KEYS: [&str; 4] = ["DP", "AD", "ADF", "ADR"];
+/// `ID`, `QUAL` and `FILTER`, of which the rules say nothing.
+const FREE_COLUMNS: [usize; 3] = [2, 5, 6];
+const INFO_COLUMN: usize = 7;
+
+impl Cell {
+    /// The values of [`KEYS`].
+    fn values(&self) -> [String; 4] {
+        let Self { depth, reference: [ref_forward, ref_reverse], alternative: [forward, reverse] } = self;
+        [
+            depth.to_string(),
+            format!("{},{}", ref_forward + ref_reverse, forward + reverse),
+            format!("{ref_forward},{forward}"),
+            format!("{ref_reverse},{reverse}"),
+        ]
+    }
+
+    fn plus(self, other: &Self) -> Self {
+        let add = |a: [u32; 2], b: [u32; 2]| [a[0] + b[0], a[1] + b[1]];
+        Self {
+            depth: self.depth + other.depth,
+            reference: add(self.reference, other.reference),
+            alternative: add(self.alternative, other.alternative),
+        }
+    }
+}
+
+impl Truth {
+    /// Writes the table as a plain VCF with the least header that bcftools accepts.
+    pub fn write_vcf(&self, out: &mut dyn Write) -> std::io::Result<()> {
+        writeln!(out, "##fileformat=VCFv4.2")?;
+        for contig in &self.contigs {
+            writeln!(out, "##contig=<ID={contig}>")?;
+        }
+        writeln!(out, "##INFO=<ID=NS,Number=1,Type=Integer,Description=\"Samples with depth\">")?;
+        for (kind, key) in ["INFO", "FORMAT"].into_iter().flat_map(|kind| KEYS.map(|key| (kind, key))) {
+            let number = if key == "DP" { "1" } else { "R" };
+            writeln!(out, "##{kind}=<ID={key},Number={number},Type=Integer,Description=\"Reads\">")?;
+        }
+        writeln!(out, "{}", self.heading())?;
+        self.rows.iter().try_for_each(|(allele, cells)| writeln!(out, "{}", self.row(allele, cells)))
+    }
+
+    /// Compares a `variants.vcf.gz` with the table.
+    ///
+    /// # Errors
+    /// Names the first difference.
+    pub fn check(&self, vcf: &Path) -> Result<()> {
+        let file = File::open(vcf).with_context(|| format!("opening {}", vcf.display()))?;
+        let mut lines = BufReader::new(MultiGzDecoder::new(file))
+            .lines()
+            .skip_while(|line| line.as_ref().is_ok_and(|line| line.starts_with("##")));
+        let (found, heading) = (lines.next().context("the VCF is empty")??, self.heading());
+        ensure!(found == heading, "the columns are {found:?}, and should be {heading:?}");
+        for (index, (allele, cells)) in self.rows.iter().enumerate() {
+            let found = lines.next().with_context(|| format!("only {index} of {} rows", self.rows()))??;
+            let site =
+                || format!("row {}, {}:{}", index + 1, self.contigs[allele.contig], allele.position + 1);
+            compare(&heading, &self.row(allele, cells), &found).with_context(site)?;
+        }
+        match lines.next().transpose()? {
+            Some(extra) => bail!("a row too many: {extra:.60}"),
+            None => Ok(()),
+        }
+    }
+
+    fn heading(&self) -> String {
+        format!("#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t{}", self.samples.join("\t"))
+    }
+
+    fn row(&self, allele: &Allele, cells: &[Cell]) -> String {
+        let [depth, both, forward, reverse] = cells.iter().fold(Cell::default(), Cell::plus).values();
+        let covered = cells.iter().filter(|cell| cell.depth > 0).count();
+        let cells: Vec<_> = cells.iter().map(|cell| cell.values().join(":")).collect();
+        format!(
+            "{}\t{}\t.\t{}\t{}\t.\t.\tNS={covered};DP={depth};AD={both};ADF={forward};ADR={reverse}\t{}\t{}",
+            self.contigs[allele.contig],
+            allele.position + 1,
+            allele.reference.escape_ascii(),
+            allele.alternative.escape_ascii(),
+            KEYS.join(":"),
+            cells.join("\t"),
+        )
+    }
+}
+
+fn compare(heading: &str, expected: &str, found: &str) -> Result<()> {
+    let mut found = found.split('\t');
+    for (index, (column, expected)) in heading.split('\t').zip(expected.split('\t')).enumerate() {
+        let found = found.next().with_context(|| format!("{column} is missing"))?;
+        let agrees = match index {
+            INFO_COLUMN => expected.split(';').all(|entry| found.split(';').any(|other| other == entry)),
+            _ => FREE_COLUMNS.contains(&index) || found == expected,
+        };
+        ensure!(agrees, "{column} is {found}, and should be {expected}");
+    }
+    ensure!(found.next().is_none(), "it has too many columns");
+    Ok(())
+}
