@@ -1,0 +1,73 @@
+//! The time that no schedule can beat.
+
+use crate::{Load, Mapper, Switch};
+
+/// When the input is all mapped, if every mapper works from its start and none is ever short of input.
+/// Infinite without mappers.
+pub fn map_time(mappers: &[Mapper], input_bytes: f64) -> f64 {
+    let mut mappers = mappers.to_vec();
+    mappers.sort_by(|a, b| a.start_s.total_cmp(&b.start_s));
+    level(mappers, input_bytes)
+}
+
+/// [`map_time`] for mappers that are in order of their starts.
+pub(crate) fn level(by_start: impl IntoIterator<Item = Mapper>, bytes: f64) -> f64 {
+    let (mut time, mut speed) = (f64::INFINITY, 0.0);
+    for mapper in by_start {
+        if mapper.start_s >= time {
+            break;
+        }
+        // The newcomer takes over some of what the others would have mapped after its start.
+        let left = if speed == 0.0 { bytes } else { (time - mapper.start_s) * speed };
+        speed += mapper.speed;
+        time = mapper.start_s + left / speed;
+    }
+    time
+}
+
+/// The earliest possible commit.
+///
+/// At any moment until the maps end, the output of all that is still unmapped has yet to cross the switch,
+/// and so has the second copy of the job's output, since no key is final before the last split is mapped.
+/// The bound is the latest such moment plus crossing time.
+pub fn lower_bound(mappers: &[Mapper], load: Load, switch: Switch) -> f64 {
+    let end = map_time(mappers, load.input_bytes);
+    // Mapping only speeds up, so the maximum lies where a mapper starts or where the maps end.
+    let moments = mappers.iter().map(|mapper| mapper.start_s).filter(|&start| start < end).chain([end]);
+    let finish = |time: f64| {
+        let mapped: f64 = mappers.iter().map(|m| m.speed * (time - m.start_s).max(0.0)).sum();
+        let to_cross = (load.shuffle_bytes - load.gamma() * mapped).max(0.0) + load.output_bytes;
+        time + to_cross / switch.capacity()
+    };
+    moments.map(finish).fold(0.0, f64::max)
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    pub fn mappers() -> impl Strategy<Value = Vec<Mapper>> {
+        let mapper = (0.0..100.0, 0.1..10.0).prop_map(|(start_s, speed)| Mapper { start_s, speed });
+        prop::collection::vec(mapper, 1..30)
+    }
+
+    #[test]
+    fn a_narrow_switch_or_slow_maps_set_the_bound() {
+        let mappers = [Mapper { start_s: 0.0, speed: 1.0 }, Mapper { start_s: 10.0, speed: 9.0 }];
+        let load = Load { input_bytes: 110.0, shuffle_bytes: 110.0, output_bytes: 10.0 };
+        assert_eq!(map_time(&mappers, 110.0), 20.0);
+        assert_eq!(lower_bound(&mappers, load, Switch { slots: 2, port_rate: 10.0 }), 20.5);
+        // Until 10 s the switch is starved; 100 bytes and the output then remain.
+        assert_eq!(lower_bound(&mappers, load, Switch { slots: 2, port_rate: 1.0 }), 65.0);
+    }
+
+    proptest! {
+        #[test]
+        fn by_the_map_time_exactly_the_input_is_mapped(mappers in mappers(), bytes in 1.0..1e4) {
+            let end = map_time(&mappers, bytes);
+            let mapped: f64 = mappers.iter().map(|m| m.speed * (end - m.start_s).max(0.0)).sum();
+            prop_assert!((mapped - bytes).abs() < 1e-6 * bytes);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Where to cut the keys so that partitions hold equal bytes.
+
+/// Up to `partitions - 1` ascending cuts, from keys that each stand for some bytes.
+///
+/// A sample of sorted input comes in clumps, with stretches of keys that it has not seen at all. If the job
+/// has `landmarks`, they are therefore given as much weight as the sample: whichever of the two is right, no
+/// partition gets more than twice its due. A key that outweighs a partition gets one to itself, and the
+/// other keys share the rest evenly.
+pub fn choose_cuts(
+    mut sample: Vec<(Vec<u8>, f64)>,
+    landmarks: &[Vec<u8>],
+    partitions: usize,
+) -> Vec<Vec<u8>> {
+    let sampled = sample.iter().map(|(_, bytes)| bytes).sum::<f64>().max(1.0);
+    sample.extend(landmarks.iter().map(|key| (key.clone(), sampled / landmarks.len() as f64)));
+    sample.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+    sample.dedup_by(|again, first| {
+        let same = again.0 == first.0;
+        first.1 += if same { again.1 } else { 0.0 };
+        same
+    });
+
+    let due = due(sample.iter().map(|(_, bytes)| *bytes).collect(), partitions);
+    let (mut cuts, mut before, mut current) = (Vec::new(), 0.0, None);
+    for (key, bytes) in sample {
+        // A key goes where its middle falls.
+        let bytes = bytes.min(due);
+        let partition = (((before + bytes / 2.0) / due) as usize).min(partitions.saturating_sub(1));
+        if current.replace(partition).is_some_and(|previous| previous != partition) {
+            cuts.push(key);
+        }
+        before += bytes;
+    }
+    cuts
+}
+
+/// The bytes for each partition, once every key that is heavier than that has taken one.
+fn due(mut weights: Vec<f64>, partitions: usize) -> f64 {
+    weights.sort_unstable_by(|a, b| b.total_cmp(a));
+    let mut rest: f64 = weights.iter().sum();
+    let mut left = partitions.min(weights.len()).max(1) as f64;
+    for weight in weights {
+        if left == 1.0 || weight <= rest / left {
+            break;
+        }
+        rest -= weight;
+        left -= 1.0;
+    }
+    rest / left
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    fn keys(weights: &[f64]) -> Vec<(Vec<u8>, f64)> {
+        (0..).zip(weights).map(|(key, weight)| (vec![key], *weight)).collect()
+    }
+
+    #[test]
+    fn a_hot_key_gets_a_partition_to_itself() {
+        let cuts = choose_cuts(keys(&[1.0, 1.0, 100.0, 1.0, 1.0, 1.0, 1.0]), &[], 4);
+        assert_eq!(cuts, [[2], [3], [5]]);
+    }
+
+    #[test]
+    fn landmarks_divide_what_the_sample_has_not_seen() {
+        let landmarks: Vec<_> = (0..100).map(|key| vec![key]).collect();
+        let cuts = choose_cuts(keys(&[1.0; 10]), &landmarks, 10);
+        assert!(cuts.iter().filter(|cut| cut[0] > 10).count() >= 4, "{cuts:?}");
+    }
+
+    proptest! {
+        #[test]
+        fn no_partition_is_over_its_due_by_more_than_one_key(
+            weights in prop::collection::vec(0.01..10.0f64, 0..200), partitions in 1..50usize,
+        ) {
+            let cuts = choose_cuts(keys(&weights), &[], partitions);
+            prop_assert!(cuts.len() < partitions && cuts.is_sorted_by(|a, b| a < b));
+            let mut loads = vec![0.0; partitions];
+            for (key, weight) in keys(&weights) {
+                loads[cuts.partition_point(|cut| *cut <= key)] += weight;
+            }
+            let due = weights.iter().sum::<f64>() / partitions as f64;
+            prop_assert!(loads.iter().all(|load| *load <= due + 10.0 + 1e-9));
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! How many reducers a job gets, and how many partitions.
+
+use crate::Switch;
+
+/// The shape of a shuffle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layout {
+    /// Workers that receive it.
+    pub reducers: u32,
+    /// Ranges of keys: a few for each reducer, so that a lost reducer's work is spread over several ports,
+    /// and one part is copied while the next is made.
+    pub partitions: u32,
+}
+
+/// The layout for `shuffle_bytes`, with `up` workers here and `coming` more expected.
+///
+/// Every worker that is already up reduces, unless the job is so small that its transfers would be mostly
+/// overhead. Workers yet to come are waited for only as far as it takes to fill the slots: a reducer takes one
+/// transfer at a time, and one that is late holds up everything addressed to it.
+pub fn choose_layout(shuffle_bytes: f64, up: u32, coming: u32, switch: Switch) -> Layout {
+    const PORTS_PER_SLOT: u32 = 3;
+    const MOST_PARTITIONS_EACH: f64 = 4.0;
+    let least_per_reducer = (switch.port_rate / 4.0).min(1e6);
+    let least_per_partition = (switch.port_rate * 2.0).min(4e6);
+
+    let available = (up + coming).min(switch.slots.saturating_mul(PORTS_PER_SLOT)).max(up);
+    let reducers = ((shuffle_bytes / least_per_reducer).ceil() as u32).min(available).max(1);
+    let each = (shuffle_bytes / f64::from(reducers) / least_per_partition).clamp(1.0, MOST_PARTITIONS_EACH);
+    Layout { reducers, partitions: reducers * each as u32 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_jobs_spread_and_small_ones_do_not() {
+        let switch = Switch { slots: 48, port_rate: 125e6 };
+        assert_eq!(choose_layout(5e12, 400, 0, switch), Layout { reducers: 400, partitions: 1600 });
+        assert_eq!(choose_layout(5e12, 20, 380, switch).reducers, 144);
+        assert_eq!(choose_layout(1e5, 400, 0, switch), Layout { reducers: 1, partitions: 1 });
+    }
+}
