@@ -1,0 +1,71 @@
+//! What can be made to go wrong.
+
+use crate::Node;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A fault, or the end of one. It is in force when [`Lab::fault`](crate::Lab::fault) returns.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fault {
+    /// Kills every process on the node, without warning.
+    Kill(Node),
+    /// Kills the node if it is alive, and starts it again on the same disk.
+    Restart(Node),
+    /// Freezes every process on the node. Its kernel goes on.
+    Pause(Node),
+    /// Wakes it.
+    Resume(Node),
+    /// Drops packets between two groups of nodes. Cuts add up until [`Fault::Heal`].
+    Partition {
+        /// One group.
+        side: Vec<Node>,
+        /// The other. If empty, every node that is not in `side`.
+        other: Vec<Node>,
+        /// Drop only what `side` sends.
+        one_way: bool,
+    },
+    /// Drops this fraction of the packets to and from the node. 0 ends it.
+    Loss(Node, f64),
+    /// Sets the node's port to this many bytes a second. `None` ends it.
+    SlowLink(Node, Option<u64>),
+    /// Ends every partition, loss and slow link.
+    Heal,
+    /// Kills the node and empties its folder. Its input folder stays.
+    Wipe(Node),
+    /// Kills the node and empties its folder and its input folder: the machine is gone.
+    Destroy(Node),
+    /// Copies the node's folder as it is at one instant, for [`Fault::RollBack`].
+    Snapshot(Node),
+    /// Kills the node and puts its folder back as it was at the last snapshot.
+    RollBack(Node),
+    /// Makes writes to the node's folder fail for lack of space, or work again.
+    DiskFull(Node, bool),
+    /// Flips one bit in one file, both chosen by the seed. Fails if there is no file to damage.
+    Corrupt {
+        /// Whose file.
+        node: Node,
+        /// The part of its folder to choose from, such as `blobs`. Empty for all of it.
+        under: String,
+        /// The seed.
+        seed: u64,
+    },
+    /// Makes each sync take this much longer. Zero ends it.
+    SlowSync(Node, Duration),
+    /// Sets how many bytes of input and blobs the node reads a second. `None` lifts the limit.
+    ReadRate(Node, Option<u64>),
+    /// Sets the node's wall clock this many milliseconds from the true time. 0 ends it.
+    Clock(Node, i64),
+}
+
+impl Fault {
+    /// The node whose own box has to act. The switch does the rest.
+    pub(crate) fn on_machine(&self) -> Option<Node> {
+        use Fault::*;
+        match *self {
+            Partition { .. } | Loss(..) | Heal => None,
+            Kill(node) | Restart(node) | Pause(node) | Resume(node) | SlowLink(node, _) => Some(node),
+            Wipe(node) | Destroy(node) | Snapshot(node) | RollBack(node) | Corrupt { node, .. } => Some(node),
+            DiskFull(node, _) | SlowSync(node, _) | ReadRate(node, _) | Clock(node, _) => Some(node),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! What the meter reports.
+
+use crate::Node;
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+/// One direction of a connection on a data port, for as long as new payload kept coming.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Transfer {
+    /// The sender.
+    pub from: Node,
+    /// The receiver.
+    pub to: Node,
+    /// When its first packet left the core, in nanoseconds since 1970.
+    pub first_ns: u64,
+    /// When its last one did.
+    pub last_ns: u64,
+    /// Its TCP payload, each byte once.
+    pub bytes: u64,
+}
+
+/// One step of the timeline.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Moment {
+    /// When the step begins, in seconds after the first transfer did.
+    pub at_s: f64,
+    /// The most transfers at one instant.
+    pub peak: u32,
+    /// Their mean number.
+    pub mean: f64,
+}
+
+/// All that the meter saw since it was reset.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Reading {
+    /// The lab's slots.
+    pub slots: u32,
+    /// The most transfers at one instant.
+    pub peak_transfers: u32,
+    /// The first such instant, in seconds since 1970.
+    pub peak_unix_s: f64,
+    /// How many transfers there were.
+    pub transfers: u64,
+    /// Their payload, each byte once.
+    pub payload_bytes: u64,
+    /// When the first began, in seconds since 1970.
+    pub first_unix_s: f64,
+    /// When the last ended.
+    pub last_unix_s: f64,
+    /// `payload_bytes` over the time between those two.
+    pub goodput_bytes_per_s: f64,
+    /// New payload on the data ports that was taken for requests and handshakes.
+    pub left_out_bytes: u64,
+    /// Payload that crossed the core more than once.
+    pub resent_bytes: u64,
+    /// Packets that crossed the core.
+    pub packets: u64,
+    /// Bytes of those that were not TCP on a data port, headers included.
+    pub other_bytes: u64,
+    /// Packets on the control ports.
+    pub control_packets: u64,
+    /// Their bytes, IP headers included.
+    pub control_bytes: u64,
+    /// Packets that found the core's queue full.
+    pub core_drops: u64,
+    /// Packets that found the queue of their receiver's port full.
+    pub port_drops: u64,
+    /// Packets dropped by a partition or by injected loss.
+    pub cut_packets: u64,
+    /// Concurrent transfers over time.
+    pub timeline: Vec<Moment>,
+}
+
+/// What as many long transfers as there are slots carried through this switch, on this host.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Calibration {
+    /// How many ran: the slots, or fewer if there are fewer ports.
+    pub streams: u32,
+    /// What they should have carried, headers included.
+    pub configured_bytes_per_s: f64,
+    /// What they did carry, headers included.
+    pub carried_bytes_per_s: f64,
+    /// Their payload alone.
+    pub goodput_bytes_per_s: f64,
+}
+
+impl Calibration {
+    /// Fails unless the switch carried its configured rate, within 5%. Nothing may be timed otherwise.
+    pub fn require(&self) -> Result<()> {
+        let share = self.carried_bytes_per_s / self.configured_bytes_per_s;
+        ensure!(
+            (0.95..=1.05).contains(&share),
+            "this host carried {:.0}% of the switch's {:.1} Mbit/s, so a timing would measure the host: \
+             lower the port rate or the slots, or stop other work",
+            share * 100.0,
+            self.configured_bytes_per_s / 125e3
+        );
+        Ok(())
+    }
+}

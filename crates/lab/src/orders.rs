@@ -1,0 +1,57 @@
+//! What a keeper can be asked: a line of JSON, answered by a line of JSON.
+
+use crate::{Fault, Node};
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::io::{BufRead, Read, Write};
+
+/// Enough for a list of some millions of transfers.
+const MAX_LINE_BYTES: u64 = 1 << 30;
+
+/// An order from a [`Lab`](crate::Lab), whose methods say what each one means.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Order {
+    Describe,
+    Detach,
+    Down,
+    /// Starts these nodes, a stagger apart.
+    Start(Vec<Node>),
+    Started,
+    Exits,
+    Fault(Fault),
+    Usage(Vec<Node>),
+    Deliver,
+    /// Asks for the keeper's descriptor of a node's network namespace: of the least busy client, if none is
+    /// named. The node counts as busy while the connection lasts.
+    Enter(Option<Node>),
+    Calibrate,
+    Calibration,
+    Reset,
+    Reading,
+    Transfers,
+    Carried,
+    /// Asks how much of the pcap file is complete.
+    Pcap,
+}
+
+pub fn send(to: &mut impl Write, message: &impl Serialize) -> Result<()> {
+    let mut line = serde_json::to_vec(message)?;
+    line.push(b'\n');
+    to.write_all(&line)?;
+    Ok(to.flush()?)
+}
+
+pub fn receive<T: DeserializeOwned>(from: &mut impl BufRead) -> Result<T> {
+    let mut line = Vec::new();
+    from.take(MAX_LINE_BYTES).read_until(b'\n', &mut line)?;
+    ensure!(line.ends_with(b"\n"), "the lab's keeper has ended");
+    serde_json::from_slice(&line).context("the keeper is from another build of sluice-lab")
+}
+
+pub fn answer<T: Serialize>(to: &mut impl Write, outcome: Result<T>) -> Result<()> {
+    send(to, &outcome.map_err(|error| format!("{error:#}")))
+}
+
+pub fn outcome<T: DeserializeOwned>(from: &mut impl BufRead) -> Result<T> {
+    receive::<Result<T, String>>(from)?.map_err(|error| anyhow!(error))
+}

@@ -1,0 +1,152 @@
+//! What a lab is made of.
+
+use crate::{CONTROL_PORT, DATA_PORT, Node, WEB_PORT};
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use std::net::Ipv4Addr;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+/// The most nodes of one kind. The keeper holds a file descriptor for each.
+const MAX_NODES: usize = 4000;
+
+/// One worker's hardware.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Machine {
+    /// How fast it reads input and blobs, in bytes a second. `None` is as fast as the host.
+    pub read_rate: Option<u64>,
+    /// The cores that it may use, such as 0.5. Needs a writable cgroup.
+    pub cpu_share: Option<f64>,
+    /// Its port's rate in bytes a second, if that is not the lab's.
+    pub port_rate: Option<u64>,
+    /// The worker's `--threads`.
+    pub threads: usize,
+    /// The worker's `--memory`, if not its default.
+    pub memory_bytes: Option<u64>,
+}
+
+impl Default for Machine {
+    fn default() -> Machine {
+        Machine { read_rate: None, cpu_share: None, port_rate: None, threads: 1, memory_bytes: None }
+    }
+}
+
+/// A lab's nodes, its switch, and how the engine is run on them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shape {
+    /// The workers, by number.
+    pub workers: Vec<Machine>,
+    /// How many schedulers there are.
+    pub schedulers: usize,
+    /// How many ports there are for clients.
+    pub clients: usize,
+    /// The core carries this many ports' worth.
+    pub slots: u32,
+    /// What a port carries each way, in bytes a second, headers included.
+    pub port_rate: u64,
+    /// The core's drop-tail queue.
+    pub core_buffer_bytes: u64,
+    /// Each port's drop-tail queue.
+    pub port_buffer_bytes: u64,
+    /// TCP ports whose connections the meter counts as transfers.
+    pub data_ports: Vec<RangeInclusive<u16>>,
+    /// TCP ports whose traffic is counted and can be cut, but is not shaped.
+    pub control_ports: Vec<u16>,
+    /// The time between two workers' starts. The schedulers are told it, and how many workers to expect.
+    pub stagger: Duration,
+    /// Whether nodes use TLS, or plain text.
+    pub tls: bool,
+    /// Without the engine the nodes are bare machines, for [`Lab::command`](crate::Lab::command).
+    pub engine: bool,
+    /// A program and its first arguments, to run in place of `sluice scheduler`.
+    pub scheduler_program: Option<Vec<String>>,
+    /// More flags for every scheduler. One that the lab would set, such as `--slots`, replaces the lab's.
+    pub scheduler_flags: Vec<String>,
+    /// More flags for every worker, likewise.
+    pub worker_flags: Vec<String>,
+    /// Leave the nodes' folders and logs behind when the lab ends.
+    pub keep_files: bool,
+    /// The addresses of all boxes, this one first, if the workers are to be spread over the others.
+    pub boxes: Vec<Ipv4Addr>,
+    /// The port between boxes: UDP for the nodes' packets, TCP for the keepers.
+    pub trunk_port: u16,
+}
+
+impl Shape {
+    /// Like workers and three schedulers, with TLS and shallow buffers.
+    pub fn new(workers: usize, slots: u32, port_rate: u64) -> Shape {
+        Shape {
+            workers: vec![Machine::default(); workers],
+            schedulers: 3,
+            clients: 8,
+            slots,
+            port_rate,
+            core_buffer_bytes: 96_000,
+            port_buffer_bytes: 32_000,
+            data_ports: vec![DATA_PORT..=DATA_PORT],
+            control_ports: vec![CONTROL_PORT, WEB_PORT],
+            stagger: Duration::ZERO,
+            tls: true,
+            engine: true,
+            scheduler_program: None,
+            scheduler_flags: Vec::new(),
+            worker_flags: Vec::new(),
+            keep_files: false,
+            boxes: Vec::new(),
+            trunk_port: 4789,
+        }
+    }
+
+    /// Every node: schedulers, workers, clients.
+    pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        let schedulers = (0..self.schedulers).map(Node::Scheduler);
+        schedulers.chain(self.worker_nodes()).chain((0..self.clients).map(Node::Client))
+    }
+
+    /// Every worker.
+    pub fn worker_nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        (0..self.workers.len()).map(Node::Worker)
+    }
+
+    /// What the core carries, in bytes a second.
+    pub fn core_rate(&self) -> u64 {
+        self.port_rate.saturating_mul(self.slots.into())
+    }
+
+    /// A node's hardware. Schedulers and clients have the default.
+    pub fn machine(&self, node: Node) -> Machine {
+        match node {
+            Node::Worker(number) => self.workers.get(number).cloned().unwrap_or_default(),
+            Node::Scheduler(_) | Node::Client(_) => Machine::default(),
+        }
+    }
+
+    /// The rate of a node's port.
+    pub fn port_rate_of(&self, node: Node) -> u64 {
+        self.machine(node).port_rate.unwrap_or(self.port_rate)
+    }
+
+    /// The place in `boxes` of a node's box. The first has the switch, the schedulers and the clients.
+    pub fn box_of(&self, node: Node) -> usize {
+        match node {
+            Node::Worker(number) if self.boxes.len() > 1 => 1 + number % (self.boxes.len() - 1),
+            _ => 0,
+        }
+    }
+
+    pub(crate) fn check(&self) -> Result<()> {
+        let most = self.workers.len().max(self.schedulers).max(self.clients);
+        ensure!(most <= MAX_NODES, "a lab has at most {MAX_NODES} nodes of a kind");
+        ensure!(self.clients > 0 && self.slots > 0, "a lab needs a client port and a slot");
+        ensure!(self.nodes().count() >= 2, "a lab needs two nodes");
+        ensure!(self.schedulers > 0 || !self.engine, "the engine needs a scheduler");
+        ensure!(self.nodes().all(|node| self.port_rate_of(node) >= 1000), "a port needs at least 8 kbit/s");
+        let smallest = self.core_buffer_bytes.min(self.port_buffer_bytes);
+        ensure!(smallest >= crate::meter::FULL_PACKET_BYTES, "a buffer must hold a full packet, 1,514 bytes");
+        for port in &self.control_ports {
+            let metered = self.data_ports.iter().any(|ports| ports.contains(port));
+            ensure!(!metered, "port {port} cannot be both a control port and a data port");
+        }
+        Ok(())
+    }
+}
