@@ -1,0 +1,31 @@
+//! The clock that leases are measured on. It never jumps back, and it runs on while the machine sleeps, so
+//! a laptop that wakes in the middle of an upload finds that its lease is over.
+
+use sluice_protocol::Time;
+use std::sync::LazyLock;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Each process counts from its own origin, so that confusing two clocks shows even on one machine.
+static ORIGIN_US: LazyLock<u64> = LazyLock::new(since_boot_us);
+
+/// Reads this process's clock.
+pub fn now() -> Time {
+    let origin_us = *ORIGIN_US;
+    Time(since_boot_us() - origin_us)
+}
+
+/// When this process's clock will read `time`, for setting a timer. A time that has passed is the present.
+pub fn instant(time: Time) -> Instant {
+    const NEVER: Duration = Duration::from_secs(365 * 24 * 3600);
+    let ahead = (time - now()).min(NEVER);
+    Instant::now() + ahead
+}
+
+fn since_boot_us() -> u64 {
+    let mut reading = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call writes one `timespec`, and is given one.
+    let status = unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut reading) };
+    assert_eq!(status, 0, "Linux has had CLOCK_BOOTTIME since 2.6.39");
+    reading.tv_sec as u64 * 1_000_000 + reading.tv_nsec as u64 / 1_000
+}

@@ -1,0 +1,220 @@
+//! Finds the leader.
+//!
+//! From outside, a paused scheduler looks like a busy leader that is confirming its quorum, so no timeout
+//! suits both. The dialer does not choose: it leaves a slow call open and keeps asking the other schedulers,
+//! and takes the first welcome. A paused scheduler thus delays nobody, and a busy one is called only once.
+
+use crate::session::Welcomed;
+use crate::{MAX_FRAME_BYTES, Role, Security, Session, at, framed, now};
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{Down, Hello, Term};
+use std::collections::HashSet;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::net::lookup_host;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+/// How long the likeliest leader is the only one asked.
+const HEAD_START: Duration = Duration::from_millis(100);
+
+/// While a call is open, how often the schedulers that have answered are asked again.
+const ASK_AGAIN: Duration = Duration::from_millis(400);
+
+/// The longest pass.
+const PATIENCE: Duration = Duration::from_secs(6);
+
+/// The first frame on a scheduler's port.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Opening {
+    /// A worker or a client wants a session.
+    Session(Hello),
+    /// Another scheduler calls, and consensus traffic follows.
+    Peer,
+}
+
+/// Opens sessions with whichever scheduler leads, and never with an earlier leader than the last.
+pub struct Dialer {
+    schedulers: Vec<String>,
+    security: Security,
+    last_leader: Option<String>,
+    /// The cluster of the last session, and the highest term seen in it.
+    latest: Option<(u128, Term)>,
+}
+
+impl Dialer {
+    /// A dialer for the schedulers at these addresses. One is enough, while it is up.
+    pub fn new(schedulers: Vec<String>, security: Security) -> Dialer {
+        Dialer { schedulers, security, last_leader: None, latest: None }
+    }
+
+    /// Makes one pass over the schedulers, which ends when all have answered or after a few seconds. The
+    /// error's kind is `PermissionDenied` if the node is refused for good; otherwise pause and try again.
+    ///
+    /// `hello` is called once, at the start. Whatever happens after that is news for the session.
+    pub async fn open(&mut self, hello: impl FnOnce() -> Hello) -> io::Result<Session> {
+        let hello = hello();
+        let free_bytes = hello.worker.as_ref().map_or(0, |inventory| inventory.free_bytes);
+        let mut pass = Pass::new(self.security.clone(), hello);
+        let Some(likeliest) = self.last_leader.as_ref().or(self.schedulers.first()) else {
+            return Err(io::Error::new(ErrorKind::InvalidInput, "no scheduler is named; give --cluster"));
+        };
+        pass.ask(likeliest);
+        let deadline = Instant::now() + PATIENCE;
+        let mut next_round = Instant::now() + HEAD_START;
+        loop {
+            if pass.calls.is_empty() {
+                self.schedulers.iter().for_each(|address| pass.ask(address));
+            }
+            let (address, answer) = tokio::select! {
+                biased;
+                call = pass.calls.join_next() => match call {
+                    Some(call) => call?,
+                    None => return Err(pass.failure()),
+                },
+                () = sleep_until(deadline) => return Err(pass.failure()),
+                () = sleep_until(next_round) => {
+                    pass.asked.retain(|address| pass.open.contains(address));
+                    self.schedulers.iter().for_each(|address| pass.ask(address));
+                    next_round = Instant::now() + ASK_AGAIN;
+                    continue;
+                }
+            };
+            pass.open.remove(&address);
+            match answer {
+                Ok(Answer::Welcome(welcomed)) if self.is_deposed(&welcomed) => {
+                    pass.note(&address, "led in an earlier term");
+                }
+                Ok(Answer::Welcome(welcomed)) => {
+                    self.latest = Some((welcomed.cluster, welcomed.term));
+                    self.last_leader = Some(address.clone());
+                    return Ok(Session::start(address, welcomed, free_bytes));
+                }
+                Ok(Answer::Redirect(Some(leader))) => {
+                    pass.note(&address, &format!("says that {leader} leads"));
+                    pass.ask(&leader);
+                }
+                Ok(Answer::Redirect(None)) => pass.note(&address, "knows of no leader"),
+                Ok(Answer::Goodbye(why)) => {
+                    return Err(at(address, io::Error::new(ErrorKind::PermissionDenied, why)));
+                }
+                Ok(Answer::Alias) => {}
+                Err(error) => pass.record(address, error),
+            }
+        }
+    }
+
+    fn is_deposed(&self, welcomed: &Welcomed) -> bool {
+        self.latest.is_some_and(|(cluster, term)| cluster == welcomed.cluster && welcomed.term < term)
+    }
+}
+
+enum Answer {
+    Welcome(Welcomed),
+    Redirect(Option<String>),
+    Goodbye(String),
+    /// Not called: a call to the same scheduler is open under another name.
+    Alias,
+}
+
+/// The calls of one [`Dialer::open`]. Dropping it hangs them up.
+struct Pass {
+    caller: Arc<Caller>,
+    calls: JoinSet<(String, io::Result<Answer>)>,
+    /// The addresses that have been called in this round, which ends a circle of redirects.
+    asked: HashSet<String>,
+    /// Those that have yet to answer.
+    open: HashSet<String>,
+    /// What last went wrong at each address.
+    problems: Vec<(String, io::Error)>,
+}
+
+impl Pass {
+    fn new(security: Security, hello: Hello) -> Pass {
+        let caller = Arc::new(Caller { security, hello, engaged: Mutex::default() });
+        Pass {
+            caller,
+            calls: JoinSet::new(),
+            asked: HashSet::new(),
+            open: HashSet::new(),
+            problems: Vec::new(),
+        }
+    }
+
+    fn ask(&mut self, address: &str) {
+        if self.asked.insert(address.to_owned()) {
+            self.open.insert(address.to_owned());
+            let (caller, address) = (self.caller.clone(), address.to_owned());
+            self.calls.spawn(async move {
+                let answer = caller.call_once(&address).await;
+                (address, answer)
+            });
+        }
+    }
+
+    fn note(&mut self, address: &str, problem: &str) {
+        self.record(address.to_owned(), io::Error::other(format!("{address} {problem}")));
+    }
+
+    fn record(&mut self, address: String, error: io::Error) {
+        self.problems.retain(|(other, _)| *other != address);
+        self.problems.push((address, error));
+    }
+
+    /// One scheduler with the wrong credential must not turn a node away for good, so a refusal counts only
+    /// if no other scheduler talked to us.
+    fn failure(mut self) -> io::Error {
+        let any = |kind| self.problems.iter().any(|(_, error)| error.kind() == kind);
+        let refused = any(ErrorKind::PermissionDenied) && !any(ErrorKind::Other);
+        for address in std::mem::take(&mut self.open) {
+            if !self.problems.iter().any(|(other, _)| *other == address) {
+                self.note(&address, "does not answer");
+            }
+        }
+        self.problems.sort_by(|(a, _), (b, _)| a.cmp(b));
+        let problems: Vec<_> = self.problems.iter().map(|(_, error)| error.to_string()).collect();
+        let kind = if refused { ErrorKind::PermissionDenied } else { ErrorKind::NotConnected };
+        io::Error::new(kind, format!("found no leader: {}", problems.join("; ")))
+    }
+}
+
+struct Caller {
+    security: Security,
+    hello: Hello,
+    /// Where calls are open. A leader that got two from one worker would drop the one that we took.
+    engaged: Mutex<HashSet<SocketAddr>>,
+}
+
+impl Caller {
+    async fn call_once(&self, address: &str) -> io::Result<Answer> {
+        let sockets: Vec<_> = lookup_host(address).await.map_err(|error| at(address, error))?.collect();
+        let engaged = || self.engaged.lock().expect("nothing panics under this lock");
+        {
+            let mut engaged = engaged();
+            if sockets.iter().any(|socket| engaged.contains(socket)) {
+                return Ok(Answer::Alias);
+            }
+            engaged.extend(&sockets);
+        }
+        let answer = self.call(address).await;
+        engaged().retain(|socket| !sockets.contains(socket));
+        answer
+    }
+
+    async fn call(&self, address: &str) -> io::Result<Answer> {
+        let stream = self.security.connect(address, Role::Scheduler).await?;
+        let (mut downs, mut ups) = framed(stream, MAX_FRAME_BYTES);
+        // If this fails, the read below says why: a refusal may be waiting there.
+        let _ = ups.send(&Opening::Session(Hello { clock: now(), ..self.hello.clone() })).await;
+        match downs.recv().await.map_err(|error| at(address, error))? {
+            Down::Welcome { cluster, term, fence } => {
+                Ok(Answer::Welcome(Welcomed { cluster, term, fence, downs, ups: ups.retype() }))
+            }
+            Down::Redirect(leader) => Ok(Answer::Redirect(leader)),
+            Down::Goodbye(why) => Ok(Answer::Goodbye(why)),
+            _ => Err(io::Error::new(ErrorKind::InvalidData, format!("{address} spoke before its welcome"))),
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! Connections between Sluice's nodes.
+//!
+//! From the bottom up:
+//!
+//! - an [`Authority`] makes a cluster's credentials, each of which names a [`Role`];
+//! - [`Security`] turns a TCP connection into a [`Stream`] whose other end is known to hold such a role;
+//! - [`framed`] carries messages over a stream, in bounded memory whatever the other end sends;
+//! - a [`Dialer`] finds the leader, and a [`Session`] keeps in touch with it.
+
+mod authority;
+mod clock;
+mod dialer;
+mod frame;
+mod identity;
+mod security;
+mod session;
+mod stream;
+mod tls;
+
+pub use authority::Authority;
+pub use clock::{instant, now};
+pub use dialer::{Dialer, Opening};
+pub use frame::{MAX_FRAME_BYTES, Receiver, Sender, VERSION, decode, framed};
+pub use identity::Identity;
+pub use security::{Security, SecurityArgs};
+pub use session::{Session, Uplink};
+pub use sluice_protocol::Role;
+pub use stream::Stream;
+
+/// Says where an error happened, and keeps its kind.
+fn at(place: impl std::fmt::Display, error: std::io::Error) -> std::io::Error {
+    std::io::Error::new(error.kind(), format!("{place}: {error}"))
+}

@@ -1,0 +1,174 @@
+//! Who may be at the other end of a connection.
+//!
+//! With a credential, both ends prove that the cluster's authority gave them a role. Without one nobody proves
+//! anything, so plain text neither listens nor dials beyond loopback unless the operator asked for that.
+
+use crate::identity::word;
+use crate::stream::Transport;
+use crate::tls::{Tls, explain};
+use crate::{Identity, Role, Stream, at};
+use rustls::pki_types::ServerName;
+use rustls::{CommonState, ServerConfig};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// How long a connection may stay anonymous. It allows for a few lost packets.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Every node of a large cluster calls a new leader at the same moment.
+const BACKLOG: u32 = 4096;
+
+/// The command line's choice of security.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct SecurityArgs {
+    /// The credential to use TLS with, made by `sluice credentials`
+    #[arg(long, env = "SLUICE_CREDENTIAL", value_name = "FILE.pem")]
+    pub credential: Option<PathBuf>,
+    /// Without a credential, allow unencrypted and unauthenticated connections beyond loopback
+    #[arg(long, env = "SLUICE_PLAINTEXT", value_parser = clap::builder::FalseyValueParser::new())]
+    pub plaintext: bool,
+}
+
+impl SecurityArgs {
+    /// Reads the credential, if one is named. It wins over `--plaintext`.
+    pub fn load(&self) -> io::Result<Security> {
+        match &self.credential {
+            Some(path) => Security::load(path),
+            None => Ok(Security::plaintext(self.plaintext)),
+        }
+    }
+}
+
+/// How this node makes and takes connections. Cheap to clone.
+#[derive(Clone)]
+pub struct Security(Mode);
+
+#[derive(Clone)]
+enum Mode {
+    Tls(Arc<Tls>),
+    Plain { beyond_loopback: bool },
+}
+
+impl Security {
+    /// Mutual TLS, with a credential from an [`Authority`](crate::Authority).
+    pub fn load(pem: &Path) -> io::Result<Security> {
+        let bundle = std::fs::read(pem).map_err(|error| at(pem.display(), error))?;
+        let tls = Tls::from_bundle(&bundle).map_err(|error| {
+            let problem = format!("not a credential ({error}); `sluice credentials` makes them");
+            at(pem.display(), io::Error::new(ErrorKind::InvalidData, problem))
+        })?;
+        Ok(Security(Mode::Tls(Arc::new(tls))))
+    }
+
+    /// No encryption and no authentication.
+    pub fn plaintext(beyond_loopback: bool) -> Security {
+        Security(Mode::Plain { beyond_loopback })
+    }
+
+    /// Whether connections use TLS.
+    pub fn is_tls(&self) -> bool {
+        self.tls().is_some()
+    }
+
+    /// Whom this node's credential names.
+    pub fn identity(&self) -> Option<&Identity> {
+        self.tls().map(|tls| &tls.identity)
+    }
+
+    /// For a web port: it shows this node's certificate, and asks the browser for none.
+    pub fn server_config(&self) -> Option<Arc<ServerConfig>> {
+        self.tls().map(|tls| tls.web.clone())
+    }
+
+    /// Refuses an address at which plain text would be exposed without the operator's consent.
+    pub fn check_listen(&self, address: SocketAddr) -> io::Result<()> {
+        self.check_reach(address).map_err(|error| at(format_args!("cannot listen on {address}"), error))
+    }
+
+    /// Listens at an address that [`check_listen`](Self::check_listen) allows, with a long backlog. It must be
+    /// called within a runtime.
+    pub fn listen(&self, address: SocketAddr) -> io::Result<TcpListener> {
+        let listen = || {
+            self.check_reach(address)?;
+            let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            socket.listen(BACKLOG)
+        };
+        listen().map_err(|error| at(format_args!("cannot listen on {address}"), error))
+    }
+
+    /// Calls `HOST:PORT`, which must prove to hold the role `expect`. The error's kind is `PermissionDenied`
+    /// if a retry cannot help. If it is our credential that is refused, the first read says so.
+    pub async fn connect(&self, address: &str, expect: Role) -> io::Result<Stream> {
+        let call = async {
+            let candidates: Vec<_> = lookup_host(address).await?.collect();
+            candidates.iter().try_for_each(|&candidate| self.check_reach(candidate))?;
+            let tcp = TcpStream::connect(&candidates[..]).await?;
+            tcp.set_nodelay(true)?;
+            let Some(tls) = self.tls() else { return Ok(Stream(Transport::Plain(tcp))) };
+            let host = ServerName::from(tcp.peer_addr()?.ip());
+            let stream = TlsConnector::from(tls.caller.clone()).connect(host, tcp).await?;
+            match peer(stream.get_ref().1)?.role {
+                role if role == expect => Ok(Stream(Transport::Tls(Box::new(stream.into())))),
+                role => Err(denied(format!("it is a {}, not a {}", word(role), word(expect)))),
+            }
+        };
+        in_time(call).await.map_err(|error| at(address, error))
+    }
+
+    /// Answers a call, in bounded time and memory. The caller's identity is `None` in plain text.
+    pub async fn accept(&self, tcp: TcpStream) -> io::Result<(Stream, Option<Identity>)> {
+        in_time(async {
+            self.check_reach(tcp.peer_addr()?)?;
+            tcp.set_nodelay(true)?;
+            let Some(tls) = self.tls() else {
+                // Once the runtime knows the socket to be writable, `framed` can greet without waiting.
+                tcp.writable().await?;
+                return Ok((Stream(Transport::Plain(tcp)), None));
+            };
+            let stream = TlsAcceptor::from(tls.callee.clone()).accept(tcp).await?;
+            let identity = peer(stream.get_ref().1)?;
+            Ok((Stream(Transport::Tls(Box::new(stream.into()))), Some(identity)))
+        })
+        .await
+    }
+
+    fn tls(&self) -> Option<&Tls> {
+        match &self.0 {
+            Mode::Tls(tls) => Some(tls),
+            Mode::Plain { .. } => None,
+        }
+    }
+
+    fn check_reach(&self, address: SocketAddr) -> io::Result<()> {
+        match self.0 {
+            Mode::Plain { beyond_loopback: false } if !address.ip().to_canonical().is_loopback() => {
+                Err(denied(
+                    "beyond loopback, give --credential FILE.pem, or --plaintext to do without encryption",
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+async fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    let late = |_| io::Error::new(ErrorKind::TimedOut, format!("no handshake within {HANDSHAKE_TIMEOUT:?}"));
+    timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(late)?.map_err(explain)
+}
+
+fn peer(connection: &CommonState) -> io::Result<Identity> {
+    let certificate = connection.peer_certificates().and_then(<[_]>::first);
+    certificate.and_then(Identity::of).ok_or_else(|| denied("its certificate names no role"))
+}
+
+fn denied(why: impl Into<String>) -> io::Error {
+    io::Error::new(ErrorKind::PermissionDenied, why.into())
+}

@@ -1,0 +1,138 @@
+//! A node's side of its session with the leader.
+//!
+//! Messages arrive in order and without gaps, or the session ends. An idle session costs one small write and
+//! one small read for each beat.
+
+use crate::{Receiver, Sender, at, now};
+use sluice_protocol::{BEAT_EVERY, Down, Fence, SESSION_TIMEOUT, Term, Up};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use tokio::sync::mpsc;
+use tokio::sync::mpsc::error::TrySendError;
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, interval};
+
+/// A leader that is this many messages behind has stopped reading.
+const MAX_QUEUED: usize = 1 << 18;
+
+/// The most messages in one write.
+const BATCH: usize = 256;
+
+/// An open session. Dropping it closes the connection, and unsent messages are lost.
+pub struct Session {
+    /// The cluster's identity.
+    pub cluster: u128,
+    /// The leader's term.
+    pub term: Term,
+    /// The limits on every transfer of this session.
+    pub fence: Fence,
+    /// The leader's address.
+    pub leader: String,
+    downs: Receiver<Down>,
+    uplink: Uplink,
+    free_bytes: Arc<AtomicU64>,
+    /// One task, which ends with the session.
+    speaker: JoinSet<io::Result<()>>,
+}
+
+/// A connection on which a leader has said [`Down::Welcome`].
+pub(crate) struct Welcomed {
+    pub cluster: u128,
+    pub term: Term,
+    pub fence: Fence,
+    pub downs: Receiver<Down>,
+    pub ups: Sender<Up>,
+}
+
+impl Session {
+    pub(crate) fn start(leader: String, welcomed: Welcomed, free_bytes: u64) -> Session {
+        let Welcomed { cluster, term, fence, downs, ups } = welcomed;
+        let (uplink, queue) = Uplink::channel();
+        let free_bytes = Arc::new(AtomicU64::new(free_bytes));
+        let mut speaker = JoinSet::new();
+        speaker.spawn(speak(ups, queue, uplink.overflowed.clone(), free_bytes.clone()));
+        Session { cluster, term, fence, leader, downs, uplink, free_bytes, speaker }
+    }
+
+    /// A handle for sending to the leader.
+    pub fn uplink(&self) -> Uplink {
+        self.uplink.clone()
+    }
+
+    /// Sets the room on disk that beats report.
+    pub fn set_free_bytes(&self, free_bytes: u64) {
+        self.free_bytes.store(free_bytes, Ordering::Relaxed);
+    }
+
+    /// The leader's next message other than a beat. An error ends the session. Cancelling loses nothing.
+    pub async fn recv(&mut self) -> io::Result<Down> {
+        let error = loop {
+            tokio::select! {
+                // What the leader said before it hung up explains more than a failed write does.
+                biased;
+                down = self.downs.recv_unless_silent(SESSION_TIMEOUT) => match down {
+                    Ok(Down::Beat) => {}
+                    Ok(down) => return Ok(down),
+                    Err(error) => break error,
+                },
+                ended = self.speaker.join_next() => match ended {
+                    Some(Ok(Err(error))) => break error,
+                    _ => break io::Error::new(ErrorKind::NotConnected, "the session is over"),
+                },
+            }
+        };
+        self.speaker.abort_all();
+        Err(at(format_args!("the leader at {}", self.leader), error))
+    }
+}
+
+/// Sends to the leader of one session, from any thread.
+#[derive(Clone)]
+pub struct Uplink {
+    queue: mpsc::Sender<Up>,
+    overflowed: Arc<AtomicBool>,
+}
+
+impl Uplink {
+    /// An uplink and its far end, with no connection between them: for playing the leader in one process.
+    pub fn channel() -> (Uplink, mpsc::Receiver<Up>) {
+        let (queue, far_end) = mpsc::channel(MAX_QUEUED);
+        (Uplink { queue, overflowed: Arc::default() }, far_end)
+    }
+
+    /// Queues a message, without blocking. Once the session is over, messages are dropped.
+    pub fn send(&self, up: Up) {
+        if let Err(TrySendError::Full(_)) = self.queue.try_send(up) {
+            self.overflowed.store(true, Ordering::SeqCst);
+        }
+    }
+}
+
+/// Writes beats and queued messages, as many at once as are waiting.
+async fn speak(
+    mut ups: Sender<Up>,
+    mut queue: mpsc::Receiver<Up>,
+    overflowed: Arc<AtomicBool>,
+    free_bytes: Arc<AtomicU64>,
+) -> io::Result<()> {
+    let mut beats = interval(BEAT_EVERY);
+    beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut batch = Vec::new();
+    loop {
+        tokio::select! {
+            biased;
+            _ = beats.tick() => {
+                batch.push(Up::Beat { clock: now(), free_bytes: free_bytes.load(Ordering::Relaxed) });
+            }
+            count = queue.recv_many(&mut batch, BATCH) => if count == 0 {
+                return Ok(());
+            },
+        }
+        if overflowed.load(Ordering::SeqCst) {
+            return Err(io::Error::other(format!("it is more than {MAX_QUEUED} messages behind")));
+        }
+        batch.drain(..).for_each(|up| ups.feed(&up));
+        ups.flush().await?;
+    }
+}

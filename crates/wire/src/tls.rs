@@ -1,0 +1,123 @@
+//! TLS 1.3, set up for many short connections: one key share, one small certificate each way and no tickets,
+//! so that every flight of a handshake fits one packet.
+
+use crate::Identity;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{Resumption, verify_server_cert_signed_by_trust_anchor};
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring, verify_tls13_signature};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
+use std::error::Error;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+/// A credential, ready for use.
+pub(crate) struct Tls {
+    pub identity: Identity,
+    pub caller: Arc<ClientConfig>,
+    pub callee: Arc<ServerConfig>,
+    pub web: Arc<ServerConfig>,
+}
+
+impl Tls {
+    pub fn from_bundle(pem: &[u8]) -> Result<Tls, Box<dyn Error>> {
+        let certificates = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>()?;
+        let [authority, own] = <[_; 2]>::try_from(certificates).map_err(|_| "it needs two certificates")?;
+        let key = PrivateKeyDer::from_pem_slice(pem)?;
+        let identity = Identity::of(&own).ok_or("its certificate names no role")?;
+        let mut roots = RootCertStore::empty();
+        roots.add(authority)?;
+        let roots = Arc::new(roots);
+        #[allow(deprecated, reason = "ring lacks post-quantum key shares, which would not fit our flights")]
+        let usual = ring::default_provider();
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![ring::kx_group::X25519],
+            ..usual.clone()
+        });
+
+        let any_host =
+            AnyHost { roots: roots.clone(), algorithms: provider.signature_verification_algorithms };
+        let mut caller = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(any_host))
+            .with_client_auth_cert(vec![own.clone()], key.clone_key())?;
+        caller.resumption = Resumption::disabled();
+
+        let members = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let mut callee = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(members.clear_root_hint_subjects().build()?)
+            .with_single_cert(vec![own.clone()], key.clone_key())?;
+        callee.send_tls13_tickets = 0;
+
+        let web = ServerConfig::builder_with_provider(Arc::new(usual))
+            .with_protocol_versions(&[&TLS13])?
+            .with_no_client_auth()
+            .with_single_cert(vec![own], key)?;
+        Ok(Tls { identity, caller: Arc::new(caller), callee: Arc::new(callee), web: Arc::new(web) })
+    }
+}
+
+/// Turns the TLS errors that no retry can cure into `PermissionDenied`, with advice.
+pub(crate) fn explain(error: io::Error) -> io::Error {
+    use rustls::Error::{AlertReceived, InvalidCertificate, InvalidMessage};
+    let advice = match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(InvalidCertificate(_)) => "its credential is not one that this cluster gave a node",
+        Some(AlertReceived(_)) => "it refused our credential; use one that its cluster issued",
+        Some(InvalidMessage(rustls::InvalidMessage::InvalidContentType)) => {
+            "it does not speak TLS; give both ends --credential, or neither"
+        }
+        _ => return error,
+    };
+    io::Error::new(ErrorKind::PermissionDenied, format!("{advice} ({error})"))
+}
+
+/// Checks all that the usual verifier does, except the host name: machines come and go under one credential,
+/// and what matters is the role, which [`Security::connect`](crate::Security::connect) checks.
+#[derive(Debug)]
+struct AnyHost {
+    roots: Arc<RootCertStore>,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl ServerCertVerifier for AnyHost {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer,
+        _intermediates: &[CertificateDer],
+        _host: &ServerName,
+        _ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        let certificate = ParsedCertificate::try_from(certificate)?;
+        verify_server_cert_signed_by_trust_anchor(&certificate, &self.roots, &[], now, self.algorithms.all)?;
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _message: &[u8],
+        _certificate: &CertificateDer,
+        _signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        verify_tls13_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ECDSA_NISTP256_SHA256]
+    }
+}
