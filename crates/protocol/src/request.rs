@@ -120,6 +120,21 @@ pub struct ClusterStatus {
     pub bytes: BTreeMap<Purpose, u64>,
     /// Every worker that is up or holds data.
     pub workers: Vec<WorkerStatus>,
+    /// Every scheduler. The leader's state machine knows of none and leaves this for its shell to fill in.
+    pub schedulers: Vec<SchedulerStatus>,
+}
+
+/// A scheduler as the leader sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SchedulerStatus {
+    /// Its number in `--peers`.
+    pub id: u64,
+    /// Where it takes sessions.
+    pub address: String,
+    /// Whether it is the leader.
+    pub leads: bool,
+    /// Whether it has lately taken part in the quorum.
+    pub up: bool,
 }
 
 /// A worker as the leader sees it.
