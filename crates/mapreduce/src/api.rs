@@ -156,3 +156,8 @@ pub trait Records {
 pub fn disk(path: &Path) -> impl Fn(std::io::Error) -> Failure + '_ {
     move |error| Failure::Disk(format!("{}: {error}", path.display()))
 }
+
+/// Blames an error in writing a part on this machine's disk.
+pub fn unwritable(error: std::io::Error) -> Failure {
+    Failure::Disk(format!("cannot write the output: {error}"))
+}

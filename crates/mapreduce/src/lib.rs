@@ -1,6 +1,33 @@
 //! The map-reduce API, and the runs, spills and merges behind it.
+//!
+//! The author of a job implements [`Recipe`] and [`Job`]. The engine calls three tasks, on a cluster or
+//! through [`run_locally`]:
+//!
+//! ```text
+//! split ─map─► run ─┐                       ┌─ segment ─┐
+//! split ─map─► run ─┴─seal─► run, cut into ─┼─ segment  ├─reduce─► part
+//!                                           └─ ...     ─┘ (one from each sealed run)
+//! ```
+//!
+//! Every task stays within its [`Workspace`], whatever the number of records or segments, and allocates only
+//! as it needs. The exception is a record too large for the budget, of which a few copies are held.
 
 mod api;
+mod block;
+mod buffer;
+mod input;
+mod local;
+mod merge;
+mod registry;
+mod run;
+mod sample;
+mod segment;
+mod tasks;
 
 pub use api::*;
+pub use input::{Lines, Reader};
+pub use local::{LocalOptions, LocalOutput, run_locally};
+pub use registry::Registry;
+pub use run::{Run, Stretch};
 pub use sluice_protocol::{Cuts, Facts, Failure, Program, Seam, Tally};
+pub use tasks::{MapOutput, map, reduce, seal};

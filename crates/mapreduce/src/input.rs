@@ -1,0 +1,155 @@
+//! Ways for a mapper to read its split: in order through a buffer, or line by line.
+//!
+//! Bytes beyond a split may be slow to come by, so these read in large steps up to the split's end, and from
+//! there in steps that start small.
+
+use crate::{Failure, ReadAt, Result, Seam, Split};
+
+const STEP_BYTES: u64 = 256 << 10;
+const FIRST_STEP_BEYOND_BYTES: u64 = 4 << 10;
+
+impl ReadAt for Vec<u8> {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let rest = self.get(offset as usize..).unwrap_or_default();
+        let bytes = rest.len().min(buffer.len());
+        buffer[..bytes].copy_from_slice(&rest[..bytes]);
+        Ok(bytes)
+    }
+}
+
+/// Reads a split's file in order, from any offset to the file's end if need be.
+pub struct Reader<'a> {
+    split: &'a Split<'a>,
+    buffer: Vec<u8>,
+    /// `buffer[start..end]` is read but not consumed, and begins at `position` in the file.
+    start: usize,
+    end: usize,
+    position: u64,
+}
+
+impl<'a> Reader<'a> {
+    /// A reader that stands at `position` in the file.
+    pub fn new(split: &'a Split<'a>, position: u64) -> Self {
+        Reader { split, buffer: Vec::new(), start: 0, end: 0, position }
+    }
+
+    /// The offset in the file of the next byte.
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    /// The next bytes, without consuming them: at least `least` of them, unless the file ends first.
+    #[inline]
+    pub fn peek(&mut self, least: usize) -> Result<&[u8]> {
+        while self.end - self.start < least && self.read_more()? {}
+        Ok(&self.buffer[self.start..self.end])
+    }
+
+    /// Consumes and returns `bytes` of those that were peeked at.
+    #[inline]
+    pub fn consume(&mut self, bytes: usize) -> &[u8] {
+        let taken = &self.buffer[self.start..self.end][..bytes];
+        self.start += bytes;
+        self.position += bytes as u64;
+        taken
+    }
+
+    /// Consumes and returns the bytes before the delimiter that `find` points out, or before the file's end.
+    /// They are held in memory together, however many they are.
+    #[inline]
+    pub fn take_until(&mut self, find: impl Fn(&[u8]) -> Option<usize>) -> Result<&[u8]> {
+        let mut searched = 0;
+        loop {
+            let ahead = self.peek(searched + 1)?;
+            match find(&ahead[searched..]) {
+                Some(at) => return Ok(self.consume(searched + at)),
+                None if ahead.len() == searched => return Ok(self.consume(searched)),
+                None => searched = ahead.len(),
+            }
+        }
+    }
+
+    /// Skips to the delimiter that `find` points out. Returns false if there is none before the offset `limit`.
+    #[inline]
+    pub fn skip_until(&mut self, limit: u64, find: impl Fn(&[u8]) -> Option<usize>) -> Result<bool> {
+        while self.position < limit.min(self.split.file_bytes) {
+            let ahead = self.peek(1)?;
+            let (found, bytes) = find(ahead).map_or((false, ahead.len()), |at| (true, at));
+            self.consume(bytes);
+            if found {
+                return Ok(self.position < limit);
+            }
+        }
+        Ok(false)
+    }
+
+    #[cold]
+    fn read_more(&mut self) -> Result<bool> {
+        let Split { name, file, file_bytes, ref range, .. } = *self.split;
+        let offset = self.position + (self.end - self.start) as u64;
+        if offset >= file_bytes {
+            return Ok(false);
+        }
+        let wanted = match offset.checked_sub(range.end) {
+            None => range.end - offset,
+            Some(beyond) => beyond.max(FIRST_STEP_BEYOND_BYTES),
+        };
+        let step = wanted.min(STEP_BYTES).min(file_bytes - offset) as usize;
+        if self.start > 0 {
+            self.buffer.copy_within(self.start..self.end, 0);
+            (self.start, self.end) = (0, self.end - self.start);
+        }
+        if self.buffer.len() < self.end + step {
+            self.buffer.resize(self.end + step, 0);
+        }
+        match file.read_at(offset, &mut self.buffer[self.end..self.end + step])? {
+            0 => {
+                Err(Failure::Fatal(format!("{name} ends at byte {offset}, not {file_bytes}: it has changed")))
+            }
+            bytes => {
+                self.end += bytes;
+                Ok(true)
+            }
+        }
+    }
+}
+
+/// The lines that a split owns, of any length.
+///
+/// A line belongs to the split that holds the newline *before* it, and the first line to the first split. So
+/// no split looks back or guesses, and one that lies inside a long line reads no further than its own end.
+pub struct Lines<'a> {
+    reader: Reader<'a>,
+    at_first_line: bool,
+}
+
+impl<'a> Lines<'a> {
+    /// Stands before the split's first line.
+    pub fn new(split: &'a Split<'a>) -> Self {
+        let at_first_line = split.range.start == 0 && !split.range.is_empty();
+        Lines { reader: Reader::new(split, split.range.start), at_first_line }
+    }
+
+    /// The next line, without its newline. The file's last line need not have one.
+    pub fn next_line(&mut self) -> Result<Option<&[u8]>> {
+        let newline = |bytes: &[u8]| memchr::memchr(b'\n', bytes);
+        if !std::mem::take(&mut self.at_first_line) {
+            if !self.reader.skip_until(self.reader.split.range.end, newline)? {
+                return Ok(None);
+            }
+            self.reader.consume(1);
+        }
+        if self.reader.position == self.reader.split.file_bytes {
+            return Ok(None);
+        }
+        self.reader.take_until(newline).map(Some)
+    }
+}
+
+impl Split<'_> {
+    /// The seam of a mapper that never guesses, such as one that reads [`Lines`]: any split can tell from the
+    /// bytes alone which records are its own, so the offsets themselves chain.
+    pub fn exact_seam(&self) -> Seam {
+        Seam { first: self.range.start, next: self.range.end }
+    }
+}

@@ -1,0 +1,84 @@
+//! Input files on this machine: each is there, is given once, and does not change while it is read.
+
+use crate::{Failure, ReadAt, Result};
+use std::collections::HashMap;
+use std::fs::{File, Metadata};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+
+pub struct InputFile {
+    pub name: String,
+    pub bytes: u64,
+    path: PathBuf,
+    stamp: Stamp,
+}
+
+#[derive(PartialEq)]
+struct Stamp {
+    identity: (u64, u64),
+    bytes: u64,
+    modified: (i64, i64),
+}
+
+impl Stamp {
+    fn of(metadata: &Metadata) -> Self {
+        let modified = (metadata.mtime(), metadata.mtime_nsec());
+        Stamp { identity: (metadata.dev(), metadata.ino()), bytes: metadata.len(), modified }
+    }
+}
+
+pub fn open_all(paths: &[PathBuf]) -> Result<Vec<InputFile>> {
+    let mut seen = HashMap::new();
+    let mut files = Vec::new();
+    for path in paths {
+        let name = path.display().to_string();
+        let metadata = path.metadata().map_err(|error| unreadable(&name, error))?;
+        if !metadata.is_file() {
+            return Err(Failure::Input(format!(
+                "{name} is not a regular file; give files, not folders or pipes"
+            )));
+        }
+        let stamp = Stamp::of(&metadata);
+        if let Some(twin) = seen.insert(stamp.identity, name.clone()) {
+            return Err(Failure::Fatal(format!(
+                "{name} is given twice (also as {twin}); give each file once"
+            )));
+        }
+        files.push(InputFile { name, bytes: stamp.bytes, path: path.clone(), stamp });
+    }
+    Ok(files)
+}
+
+impl InputFile {
+    /// Each task opens the file for itself, so there may be more files than descriptors.
+    pub fn open(&self) -> Result<OpenFile<'_>> {
+        let file = File::open(&self.path).map_err(|error| unreadable(&self.name, error))?;
+        Ok(OpenFile { name: &self.name, file })
+    }
+
+    pub fn check_unchanged(&self) -> Result<()> {
+        if self.path.metadata().is_ok_and(|now| Stamp::of(&now) == self.stamp) {
+            return Ok(());
+        }
+        Err(Failure::Fatal(format!(
+            "{} changed while the job read it; run again once it is complete",
+            self.name
+        )))
+    }
+}
+
+pub struct OpenFile<'a> {
+    name: &'a str,
+    file: File,
+}
+
+impl ReadAt for OpenFile<'_> {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        self.file.read_at(buffer, offset).map_err(|error| unreadable(self.name, error))
+    }
+}
+
+fn unreadable(name: &str, error: io::Error) -> Failure {
+    Failure::Input(format!("cannot read {name}: {error}"))
+}

@@ -1,0 +1,68 @@
+//! The jobs that a binary knows, by name: what turns a command line into a [`Program`], and that into a [`Job`].
+
+use crate::tasks::catching_panics;
+use crate::{Failure, Host, Job, Program, Recipe, Result};
+use clap::{ArgMatches, Command};
+
+/// A set of recipes. Clients and workers must be built with the same one.
+#[derive(Clone, Default)]
+pub struct Registry {
+    entries: Vec<Entry>,
+}
+
+/// A recipe with its type erased.
+#[derive(Clone)]
+struct Entry {
+    name: &'static str,
+    command: fn() -> Command,
+    prepare: fn(&ArgMatches) -> Result<String>,
+    open: fn(&str, &Host) -> Result<Box<dyn Job>>,
+}
+
+impl Registry {
+    /// Adds a recipe, in place of any other of its name.
+    pub fn with<R: Recipe>(mut self) -> Self {
+        self.entries.retain(|entry| entry.name != R::NAME);
+        self.entries.push(Entry {
+            name: R::NAME,
+            command: || R::augment_args(Command::new(R::NAME)).about(R::ABOUT),
+            prepare: |matches| {
+                let mut recipe = R::from_arg_matches(matches).map_err(bad_options::<R>)?;
+                recipe.prepare()?;
+                serde_json::to_string(&recipe).map_err(bad_options::<R>)
+            },
+            open: |options, host| serde_json::from_str::<R>(options).map_err(bad_options::<R>)?.open(host),
+        });
+        self
+    }
+
+    /// One command for each recipe, with the recipe's own options only.
+    pub fn commands(&self) -> Vec<Command> {
+        self.entries.iter().map(|entry| (entry.command)()).collect()
+    }
+
+    /// Turns what one of [`Registry::commands`] parsed into what is sent to the workers.
+    pub fn prepare(&self, kind: &str, matches: &ArgMatches) -> Result<Program> {
+        let entry = self.find(kind)?;
+        Ok(Program { kind: kind.to_owned(), options: catching_panics(|| (entry.prepare)(matches))? })
+    }
+
+    /// Makes the job that a program describes.
+    pub fn open(&self, program: &Program, host: &Host) -> Result<Box<dyn Job>> {
+        let entry = self.find(&program.kind)?;
+        catching_panics(|| (entry.open)(&program.options, host))
+    }
+
+    fn find(&self, kind: &str) -> Result<&Entry> {
+        self.entries.iter().find(|entry| entry.name == kind).ok_or_else(|| {
+            let known = self.entries.iter().map(|entry| entry.name).collect::<Vec<_>>().join(", ");
+            Failure::Fatal(format!(
+                "this build has no job `{kind}`, only {known}; run the same binary as client and as worker"
+            ))
+        })
+    }
+}
+
+fn bad_options<R: Recipe>(error: impl std::fmt::Display) -> Failure {
+    Failure::Fatal(format!("the options of `{}` are not valid: {error}", R::NAME))
+}

@@ -1,0 +1,177 @@
+//! Runs: temporary files of sorted records, with one segment for each partition that has any.
+
+use crate::sample::Sampler;
+use crate::segment::{self, SegmentWriter};
+use crate::{Cuts, Failure, Job, Records, Result, Tally, disk};
+use sluice_protocol::Segment;
+use std::fs::File;
+use std::hash::{Hash, Hasher};
+use std::io::{self, BufWriter, Read, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
+use tempfile::TempPath;
+
+/// Where one segment lies. Its bytes are self-contained and checksummed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stretch {
+    /// The file.
+    pub path: PathBuf,
+    /// Where in it the segment begins.
+    pub offset: u64,
+    /// The segment's size.
+    pub bytes: u64,
+}
+
+/// A file of segments, deleted on drop.
+#[derive(Debug)]
+pub struct Run {
+    path: TempPath,
+    segments: Vec<Segment>,
+    offsets: Vec<u64>,
+    cuts_digest: u64,
+}
+
+impl Run {
+    /// The file, which holds the segments back to back and nothing else.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The file's size.
+    pub fn bytes(&self) -> u64 {
+        self.offsets.last().zip(self.segments.last()).map_or(0, |(offset, last)| offset + last.bytes)
+    }
+
+    /// Its segments, by ascending partition.
+    pub fn segments(&self) -> &[Segment] {
+        &self.segments
+    }
+
+    /// Where a partition's segment lies, if it has one.
+    pub fn stretch(&self, partition: u32) -> Option<Stretch> {
+        self.find(partition).map(|(_, stretch)| stretch)
+    }
+
+    pub(crate) fn find(&self, partition: u32) -> Option<(Segment, Stretch)> {
+        let index = self.segments.binary_search_by_key(&partition, |segment| segment.partition).ok()?;
+        let segment = self.segments[index];
+        Some((
+            segment,
+            Stretch { path: self.path.to_path_buf(), offset: self.offsets[index], bytes: segment.bytes },
+        ))
+    }
+
+    pub(crate) fn stretches(&self) -> impl Iterator<Item = Stretch> {
+        self.segments.iter().filter_map(|segment| self.stretch(segment.partition))
+    }
+
+    pub(crate) fn is_cut_by(&self, cuts_digest: u64) -> bool {
+        self.cuts_digest == cuts_digest
+    }
+}
+
+pub(crate) fn digest(cuts: &Cuts) -> u64 {
+    let mut hasher = xxhash_rust::xxh3::Xxh3Default::new();
+    cuts.0.hash(&mut hasher);
+    hasher.finish()
+}
+
+/// What a run is before the cuts are chosen: a single partition.
+pub(crate) static UNCUT: Cuts = Cuts(Vec::new());
+
+/// Writes ascending records as a run.
+pub(crate) struct RunWriter<'a> {
+    job: &'a dyn Job,
+    cuts: &'a Cuts,
+    run: Run,
+    file: BufWriter<File>,
+    segment: SegmentWriter,
+    partition: u32,
+    tally: Tally,
+    pub sampler: Option<Sampler>,
+}
+
+impl<'a> RunWriter<'a> {
+    /// For a run that may cross the network.
+    pub fn new(job: &'a dyn Job, cuts: &'a Cuts, folder: &Path) -> Result<Self> {
+        let (file, path) =
+            tempfile::Builder::new().prefix("run-").tempfile_in(folder).map_err(disk(folder))?.into_parts();
+        Ok(RunWriter {
+            job,
+            cuts,
+            run: Run { path, segments: Vec::new(), offsets: Vec::new(), cuts_digest: digest(cuts) },
+            file: BufWriter::with_capacity(128 << 10, file),
+            segment: SegmentWriter::compressing(),
+            partition: 0,
+            tally: Tally::default(),
+            sampler: None,
+        })
+    }
+
+    /// For a run that this task will read back at once, which is not worth compressing.
+    pub fn spill(job: &'a dyn Job, folder: &Path) -> Result<Self> {
+        Ok(RunWriter { segment: SegmentWriter::default(), ..Self::new(job, &UNCUT, folder)? })
+    }
+
+    pub fn append(&mut self, records: &mut impl Records) -> Result<()> {
+        while let Some((key, value)) = records.next()? {
+            let group = self.job.group(key);
+            self.enter_partition_of(group)?;
+            let bytes = self.segment.push(key, value, &mut self.file).map_err(disk(&self.run.path))?;
+            self.tally += segment::tally(key, value);
+            if let Some(sampler) = &mut self.sampler {
+                sampler.observe(group, bytes as u64);
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends a whole segment as it is. Its checksums go with it, so damage is still caught when it is read.
+    pub fn copy(&mut self, segment: Segment, stretch: &Stretch) -> Result<()> {
+        self.end_segment()?;
+        let mut source = File::open(&stretch.path).map_err(disk(&stretch.path))?;
+        source.seek(SeekFrom::Start(stretch.offset)).map_err(disk(&stretch.path))?;
+        if io::copy(&mut source.take(stretch.bytes), &mut self.file).map_err(disk(&self.run.path))?
+            < stretch.bytes
+        {
+            return Err(disk(&stretch.path)(io::ErrorKind::UnexpectedEof.into()));
+        }
+        self.list(segment);
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Run> {
+        self.end_segment()?;
+        self.file.into_inner().map_err(|error| disk(&self.run.path)(error.into_error()))?;
+        Ok(self.run)
+    }
+
+    #[inline]
+    fn enter_partition_of(&mut self, group: &[u8]) -> Result<()> {
+        let (passed, ahead) = self.cuts.0.split_at(self.partition as usize);
+        if passed.last().is_some_and(|cut| group < cut.as_slice()) {
+            return Err(Failure::Fatal(
+                "the job's groups do not ascend with its keys; fix its `group`".into(),
+            ));
+        }
+        if ahead.first().is_some_and(|cut| group >= cut.as_slice()) {
+            self.end_segment()?;
+            self.partition = self.cuts.partition_of(group);
+        }
+        Ok(())
+    }
+
+    fn end_segment(&mut self) -> Result<()> {
+        if self.tally.records > 0 {
+            let bytes = self.segment.finish(&mut self.file).map_err(disk(&self.run.path))?;
+            let tally = std::mem::take(&mut self.tally);
+            self.list(Segment { partition: self.partition, bytes, tally });
+        }
+        Ok(())
+    }
+
+    fn list(&mut self, segment: Segment) {
+        let offset = self.run.bytes();
+        self.run.offsets.push(offset);
+        self.run.segments.push(segment);
+    }
+}

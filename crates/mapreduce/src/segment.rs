@@ -1,0 +1,177 @@
+//! Segments: sorted records as self-contained bytes, which may be copied anywhere and read there.
+//!
+//! A segment is one or more [blocks](crate::block) and a final byte, its *width*: the number of bits in the
+//! length of its largest block. The width tells a merge what memory a segment needs before it is opened, and
+//! keeps a damaged length from being believed. A reader hands out no record of a block that fails its check.
+
+use crate::block::{self, BLOCK_BYTES, CRC_BYTES, Header, MAX_VARINT_BYTES, Squeezer, damaged};
+use crate::{Stretch, Tally};
+use std::fs::File;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// The tally of one record.
+#[inline]
+pub fn tally(key: &[u8], value: &[u8]) -> Tally {
+    Tally { records: 1, checksum: xxh3_64_with_seed(value, xxh3_64(key)) }
+}
+
+fn width_of(bytes: u64) -> u8 {
+    (u64::BITS - bytes.leading_zeros()) as u8
+}
+
+/// Writes segments, one after another.
+#[derive(Default)]
+pub struct SegmentWriter {
+    squeezer: Option<Squeezer>,
+    records: Vec<u8>,
+    key: Vec<u8>,
+    crc: u32,
+    width: u8,
+    bytes: u64,
+}
+
+impl SegmentWriter {
+    /// A writer that compresses where it gains. The default one never does.
+    pub fn compressing() -> Self {
+        SegmentWriter { squeezer: Some(Squeezer::default()), ..Self::default() }
+    }
+
+    /// Adds a record, and returns its size before compression.
+    pub fn push(&mut self, key: &[u8], value: &[u8], out: &mut impl Write) -> io::Result<usize> {
+        let most_bytes = key.len() + value.len() + 3 * MAX_VARINT_BYTES;
+        if !self.records.is_empty() && self.records.len() + most_bytes >= BLOCK_BYTES {
+            self.write_block(false, out)?;
+        }
+        let before = self.records.len();
+        block::put_record(&mut self.records, &self.key, key, value);
+        self.key.clear();
+        self.key.extend_from_slice(&key[..key.len().min(BLOCK_BYTES)]);
+        Ok(self.records.len() - before)
+    }
+
+    /// Ends the segment, and returns its size.
+    pub fn finish(&mut self, out: &mut impl Write) -> io::Result<u64> {
+        self.write_block(true, out)?;
+        out.write_all(&[self.width])?;
+        (self.crc, self.width) = (0, 0);
+        Ok(std::mem::take(&mut self.bytes) + 1)
+    }
+
+    fn write_block(&mut self, last: bool, out: &mut impl Write) -> io::Result<()> {
+        let frame = self.squeezer.as_mut().and_then(|squeezer| squeezer.squeeze(&self.records));
+        let payload = frame.unwrap_or(&self.records);
+        let mut header = Vec::new();
+        Header { payload_bytes: payload.len() as u64, last, compressed: frame.is_some() }.put(&mut header);
+        self.crc = block::chain_crc(self.crc, &header, payload);
+        for piece in [&header, payload, &self.crc.to_le_bytes()] {
+            out.write_all(piece)?;
+            self.bytes += piece.len() as u64;
+        }
+        self.width = self.width.max(width_of(self.records.len() as u64));
+        self.records.clear();
+        self.records.shrink_to(2 * BLOCK_BYTES);
+        self.key.clear();
+        Ok(())
+    }
+}
+
+/// Reads one segment. It opens the file for each block, so that any number of readers need no descriptors.
+pub struct SegmentReader {
+    /// Where the blocks lie that are still to be read.
+    unread: Range<u64>,
+    width: u8,
+    widest_seen: u8,
+    crc: u32,
+    ended: bool,
+    records: Vec<u8>,
+    key: Vec<u8>,
+    value: Range<usize>,
+}
+
+impl SegmentReader {
+    /// A reader that stands before the first record, and holds no memory yet.
+    pub fn open(stretch: &Stretch) -> io::Result<Self> {
+        let end = stretch.bytes.checked_sub(1).and_then(|bytes| bytes.checked_add(stretch.offset));
+        let end = end.ok_or_else(|| damaged("a segment has an impossible size"))?;
+        let mut width = [0];
+        File::open(&stretch.path)?.read_exact_at(&mut width, end)?;
+        if width[0] > width_of(stretch.bytes.max(BLOCK_BYTES as u64)) {
+            return Err(damaged("a segment has an impossible width"));
+        }
+        Ok(SegmentReader {
+            unread: stretch.offset..end,
+            width: width[0],
+            widest_seen: 0,
+            crc: 0,
+            ended: false,
+            records: Vec::new(),
+            key: Vec::new(),
+            value: 0..0,
+        })
+    }
+
+    /// The memory that reading will take: the largest block, and a key.
+    pub fn memory_bytes(&self) -> usize {
+        let block_bytes = 1usize << self.width.min(40);
+        block_bytes + if block_bytes > BLOCK_BYTES { block_bytes } else { block_bytes / 4 } + 256
+    }
+
+    #[inline]
+    pub fn record(&self) -> (&[u8], &[u8]) {
+        (&self.key, &self.records[self.value.clone()])
+    }
+
+    /// Moves to the next record of the stretch that the reader was opened on, if there is one.
+    #[inline]
+    pub fn advance(&mut self, stretch: &Stretch) -> io::Result<bool> {
+        while self.value.end == self.records.len() {
+            if self.ended {
+                return Ok(false);
+            }
+            self.read_block(stretch)?;
+        }
+        self.value = block::take_record(&self.records, self.value.end, &mut self.key)
+            .ok_or_else(|| damaged("a record overruns its block"))?;
+        Ok(true)
+    }
+
+    fn read_block(&mut self, stretch: &Stretch) -> io::Result<()> {
+        let file = File::open(&stretch.path)?;
+        let left = self.unread.end - self.unread.start;
+        let head = &mut [0; MAX_VARINT_BYTES][..left.min(MAX_VARINT_BYTES as u64) as usize];
+        file.read_exact_at(head, self.unread.start)?;
+        let mut header_bytes = 0;
+        let header = Header::take(head, &mut header_bytes).ok_or_else(|| damaged("a block has no header"))?;
+        let block_bytes = header.payload_bytes + (header_bytes + CRC_BYTES) as u64;
+        if block_bytes > left || width_of(header.payload_bytes) > self.width {
+            return Err(damaged("a block has an impossible length"));
+        }
+
+        let payload_bytes = header.payload_bytes as usize;
+        self.records.reserve_exact((payload_bytes + CRC_BYTES).saturating_sub(self.records.len()));
+        self.records.resize(payload_bytes + CRC_BYTES, 0);
+        file.read_exact_at(&mut self.records, self.unread.start + header_bytes as u64)?;
+        let (payload, crc) = self.records.split_at(payload_bytes);
+        self.crc = block::chain_crc(self.crc, &head[..header_bytes], payload);
+        if crc != self.crc.to_le_bytes() {
+            return Err(damaged("a block fails its checksum"));
+        }
+        self.records.truncate(payload_bytes);
+        if header.compressed {
+            block::inflate(&mut self.records)?;
+        }
+
+        self.unread.start += block_bytes;
+        self.widest_seen = self.widest_seen.max(width_of(self.records.len() as u64));
+        self.ended = header.last;
+        if self.ended && !(self.unread.is_empty() && self.widest_seen == self.width) {
+            return Err(damaged("a segment does not end where it should"));
+        }
+        self.key.clear();
+        self.value = 0..0;
+        Ok(())
+    }
+}

@@ -1,0 +1,178 @@
+//! The three tasks: map, seal and reduce.
+//!
+//! They hold against careless job code. A panic becomes a failure of the job and not of the worker, and a
+//! failure of the engine's ends the task even if the job swallows it.
+
+use crate::buffer::SortBuffer;
+use crate::merge::{Merge, Source, merge};
+use crate::run::{self, RunWriter, UNCUT};
+use crate::sample::Sampler;
+use crate::{
+    Cuts, Emit, Facts, Failure, Job, Partition, Records, Result, Run, Seam, Split, Stretch, Tally, Workspace,
+    unwritable,
+};
+use sluice_protocol::InstallmentId;
+use std::io::{BufWriter, Write};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// What came of a split.
+#[derive(Debug)]
+pub struct MapOutput {
+    /// Its records.
+    pub run: Run,
+    /// Where they began and ended.
+    pub seam: Seam,
+    /// What else the mapper learned.
+    pub facts: Facts,
+    /// Up to 64 groups at equal steps through the run's bytes. Empty if the cuts were given.
+    pub sample: Vec<Vec<u8>>,
+}
+
+/// Maps a split into a run: cut if the cuts are chosen, and otherwise sampled. The job's code gets half of the
+/// split's workspace, and the sort buffer the rest.
+pub fn map(job: &dyn Job, split: &Split<'_>, cuts: Option<&Cuts>) -> Result<MapOutput> {
+    catching_panics(|| {
+        let workspace = &half_of(split.workspace);
+        let mut collector = Collector {
+            job,
+            workspace,
+            buffer: SortBuffer::new(workspace.memory_bytes),
+            spills: Vec::new(),
+            facts: Facts::default(),
+            failure: None,
+        };
+        let seam = job.map(&Split { range: split.range.clone(), workspace, ..*split }, &mut collector);
+        let seam = collector.failure.take().map_or(seam, Err)?;
+
+        let mut writer = RunWriter::new(job, cuts.unwrap_or(&UNCUT), &workspace.folder)?;
+        writer.sampler = cuts.is_none().then(Sampler::new);
+        if collector.spills.is_empty() {
+            writer.append(&mut collector.buffer.drain(job))?;
+        } else {
+            collector.spill()?;
+            writer.append(&mut merge(job, collector.spills, workspace)?)?;
+        }
+        let sample = writer.sampler.take().map(Sampler::finish).unwrap_or_default();
+        Ok(MapOutput { run: writer.finish()?, seam, facts: collector.facts, sample })
+    })
+}
+
+/// Merges and combines runs into one that is cut by `cuts`, whatever they were cut by before.
+pub fn seal(job: &dyn Job, runs: Vec<Run>, cuts: &Cuts, workspace: &Workspace) -> Result<Run> {
+    catching_panics(|| {
+        let workspace = &half_of(workspace);
+        let digest = run::digest(cuts);
+        let (mut cut, uncut): (Vec<_>, Vec<_>) = runs.into_iter().partition(|run| run.is_cut_by(digest));
+        if !uncut.is_empty() {
+            let sources = uncut.iter().flat_map(Run::stretches).map(Source::within_run);
+            let mut writer = RunWriter::new(job, cuts, &workspace.folder)?;
+            writer.append(&mut merge(job, sources, workspace)?)?;
+            cut.push(writer.finish()?);
+            drop(uncut);
+        }
+        if cut.len() == 1 {
+            return Ok(cut.remove(0));
+        }
+
+        let mut writer = RunWriter::new(job, cuts, &workspace.folder)?;
+        for partition in 0..cuts.partitions() {
+            let found: Vec<_> = cut.iter().filter_map(|run| run.find(partition)).collect();
+            if let [(segment, stretch)] = &found[..] {
+                writer.copy(*segment, stretch)?;
+            } else {
+                let sources = found.into_iter().map(|(_, stretch)| Source::within_run(stretch));
+                writer.append(&mut merge(job, sources, workspace)?)?;
+            }
+        }
+        writer.finish()
+    })
+}
+
+/// Merges a partition's segments and reduces them into `out`. Returns the tally of all the segments' records,
+/// however many of them the job read. A segment that is missing or damaged is [`Failure::LostSegment`].
+pub fn reduce(
+    job: &dyn Job,
+    partition: &Partition<'_>,
+    segments: &[(InstallmentId, Stretch)],
+    out: &mut dyn Write,
+) -> Result<Tally> {
+    catching_panics(|| {
+        let workspace = &half_of(partition.workspace);
+        let merged = merge(job, segments.iter().map(Source::Given), workspace)?;
+        let mut feed = Feed { merged, failure: None };
+        let mut out = BufWriter::with_capacity(64 << 10, out);
+        let reduced = job.reduce(&Partition { workspace, ..*partition }, &mut feed, &mut out);
+        feed.failure.map_or(reduced, Err)?;
+        out.flush().map_err(unwritable)?;
+        feed.merged.finish()
+    })
+}
+
+pub(crate) fn catching_panics<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
+        Err(Failure::Fatal(format!("the job's code panicked: {text}")))
+    })
+}
+
+fn half_of(workspace: &Workspace) -> Workspace {
+    Workspace { folder: workspace.folder.clone(), memory_bytes: workspace.memory_bytes / 2 }
+}
+
+/// What a mapper emits into.
+struct Collector<'a> {
+    job: &'a dyn Job,
+    workspace: &'a Workspace,
+    buffer: SortBuffer,
+    spills: Vec<Source<'a>>,
+    facts: Facts,
+    failure: Option<Failure>,
+}
+
+impl Collector<'_> {
+    fn spill(&mut self) -> Result<()> {
+        let mut sorted = self.buffer.drain(self.job);
+        let mut writer = RunWriter::spill(self.job, &self.workspace.folder)?;
+        writer.append(&mut sorted)?;
+        self.spills.extend(Source::spill(writer.finish()?));
+        Ok(())
+    }
+}
+
+impl Emit for Collector<'_> {
+    fn emit(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+        self.buffer
+            .push(key, value)
+            .and_then(|()| if self.buffer.is_full() { self.spill() } else { Ok(()) })
+            .inspect_err(|failure| self.failure = Some(failure.clone()))
+    }
+
+    fn count(&mut self, counter: &str, amount: u64) {
+        match self.facts.counters.get_mut(counter) {
+            Some(sum) => *sum = sum.saturating_add(amount),
+            None => _ = self.facts.counters.insert(counter.to_owned(), amount),
+        }
+    }
+
+    fn label(&mut self, label: &str) {
+        if !self.facts.labels.contains(label) {
+            self.facts.labels.insert(label.to_owned());
+        }
+    }
+}
+
+/// What a reducer reads from.
+struct Feed<'a> {
+    merged: Merge<'a>,
+    failure: Option<Failure>,
+}
+
+impl Records for Feed<'_> {
+    fn next(&mut self) -> Result<Option<(&[u8], &[u8])>> {
+        if let Some(failure) = &self.failure {
+            return Err(failure.clone());
+        }
+        self.merged.next().inspect_err(|failure| self.failure = Some(failure.clone()))
+    }
+}

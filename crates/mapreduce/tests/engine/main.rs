@@ -1,0 +1,4 @@
+//! The engine, through its public interface, with jobs made for the purpose.
+
+mod pairs;
+mod tasks;

@@ -1,0 +1,89 @@
+//! A job that emits the records that it is told to, and the steps that take them through the engine.
+
+use sluice_mapreduce::*;
+use sluice_protocol::InstallmentId;
+use std::collections::BTreeSet;
+use std::io::Write;
+use tempfile::TempDir;
+
+pub type Pair = (Vec<u8>, Vec<u8>);
+
+/// Its input is a list of pairs in postcard, and so is its output. It combines by bytewise addition.
+pub struct Pairs {
+    pub combines: bool,
+}
+
+pub fn add(value: &mut Vec<u8>, other: &[u8]) {
+    value.resize(value.len().max(other.len()), 0);
+    value.iter_mut().zip(other).for_each(|(sum, byte)| *sum = sum.wrapping_add(*byte));
+}
+
+pub fn decode(mut bytes: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    std::iter::from_fn(move || {
+        let pair;
+        (pair, bytes) = postcard::take_from_bytes(bytes).ok()?;
+        Some(pair)
+    })
+}
+
+pub fn encode<'a>(pairs: impl IntoIterator<Item = &'a Pair>) -> Vec<u8> {
+    pairs.into_iter().fold(Vec::new(), |bytes, pair| postcard::to_extend(pair, bytes).unwrap())
+}
+
+impl Job for Pairs {
+    fn map(&self, split: &Split<'_>, out: &mut dyn Emit) -> Result<Seam> {
+        let mut reader = Reader::new(split, 0);
+        decode(reader.peek(usize::MAX)?).try_for_each(|(key, value)| out.emit(key, value))?;
+        Ok(split.exact_seam())
+    }
+
+    fn combines(&self) -> bool {
+        self.combines
+    }
+
+    fn combine(&self, _: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {
+        add(value, other);
+        Ok(())
+    }
+
+    fn reduce(&self, _: &Partition<'_>, records: &mut dyn Records, out: &mut dyn Write) -> Result<()> {
+        while let Some(pair) = records.next()? {
+            postcard::to_io(&pair, &mut *out).unwrap();
+        }
+        Ok(())
+    }
+}
+
+/// A workspace in a folder of its own.
+pub struct Bench {
+    pub folder: TempDir,
+    pub workspace: Workspace,
+}
+
+impl Bench {
+    pub fn new(memory_bytes: usize) -> Self {
+        let folder = TempDir::new().unwrap();
+        Bench { workspace: Workspace { folder: folder.path().into(), memory_bytes }, folder }
+    }
+
+    pub fn map(&self, job: &dyn Job, pairs: &[Pair], cuts: Option<&Cuts>) -> Result<MapOutput> {
+        let (file, workspace) = (&encode(pairs), &self.workspace);
+        let file_bytes = file.len() as u64;
+        map(
+            job,
+            &Split { name: "pairs", file, file_bytes, range: 0..file_bytes, first: None, workspace },
+            cuts,
+        )
+    }
+
+    /// The segments are numbered from 0.
+    pub fn reduce(&self, job: &dyn Job, stretches: Vec<Stretch>, out: &mut dyn Write) -> Result<Tally> {
+        let segments: Vec<_> = (0..).map(InstallmentId).zip(stretches).collect();
+        let partition = Partition { index: 0, labels: &BTreeSet::new(), workspace: &self.workspace };
+        reduce(job, &partition, &segments, out)
+    }
+
+    pub fn files(&self) -> usize {
+        self.folder.path().read_dir().unwrap().count()
+    }
+}
