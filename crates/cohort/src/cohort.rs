@@ -3,15 +3,19 @@
 use crate::bam::{Header, Writer};
 use crate::genome::Genome;
 use crate::library::{READ_BASES, place};
+use crate::pileup::Pileup;
 use crate::sequencer::Sequencer;
-use crate::stream;
-use crate::truth::{Pileup, Truth};
+use crate::truth::Truth;
+use crate::{list, stream};
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, rngs::SmallRng};
 use rand_distr::LogNormal;
 use rayon::prelude::*;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
+const REFERENCE: &str = "reference.fa";
+const EXPECTED: &str = "expected.vcf";
 const MEAN_COVERAGE: f64 = 30.0;
 /// The deviation of a sample's coverage from the mean: 19 in 20 lie between 19× and 45×.
 const COVERAGE_SPREAD: f64 = 0.22;
@@ -42,15 +46,15 @@ pub struct Cohort {
 }
 
 impl Cohort {
-    /// Writes `reference.fa` and the BAM files into `folder`, on all cores. Holds about 0.7 bytes of memory
-    /// for each byte written until it returns.
+    /// Writes `reference.fa`, the BAM files and `expected.vcf` into `folder`, on all cores. Until it returns,
+    /// it holds about as much memory as half of what it writes.
     pub fn generate(folder: &Path, shape: Shape) -> Result<Self> {
         ensure!(shape.samples > 0, "a cohort needs at least one sample");
         let reads = shape.bytes as f64 / BYTES_PER_READ / shape.samples as f64;
         let bases = (reads * READ_BASES as f64 / MEAN_COVERAGE) as usize;
         ensure!(bases < 1 << 30, "that is over a billion bases a sample; ask for more samples");
         let genome = Genome::new(bases, shape.samples, &mut stream(shape.seed, "genome"));
-        let reference = folder.join("reference.fa");
+        let reference = folder.join(REFERENCE);
         std::fs::create_dir_all(folder)
             .and_then(|()| genome.write(&reference))
             .with_context(|| format!("writing {}", reference.display()))?;
@@ -65,7 +69,22 @@ impl Cohort {
                 study.sequence(name).with_context(|| format!("writing {name} in {}", folder.display()))
             })
             .collect::<Result<_>>()?;
-        Ok(Self { reference, files: files.concat(), truth: Truth::new(&study.genome, samples, &pileups) })
+        let truth = Truth::new(&study.genome, &samples, &pileups);
+        // It appears last and whole, so it marks the cohort as complete.
+        let (draft, expected) = (folder.join("expected.draft"), folder.join(EXPECTED));
+        File::create(&draft)
+            .and_then(|mut file| truth.write_vcf(&mut file))
+            .and_then(|()| std::fs::rename(&draft, &expected))
+            .with_context(|| format!("writing {}", expected.display()))?;
+        Ok(Self { reference, files: files.concat(), truth })
+    }
+
+    /// Finds the cohort that [`Cohort::generate`] left in `folder`. Fails unless that ran to its end.
+    pub fn open(folder: &Path) -> Result<Self> {
+        let truth = Truth::read(&folder.join(EXPECTED))
+            .with_context(|| format!("{} holds no complete cohort", folder.display()))?;
+        let files = list(folder, |name| name.ends_with(b".bam"))?;
+        Ok(Self { reference: folder.join(REFERENCE), files, truth })
     }
 }
 

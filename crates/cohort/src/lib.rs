@@ -8,11 +8,11 @@ mod bam;
 mod cohort;
 mod genome;
 mod library;
+mod pileup;
 mod records;
 mod sequencer;
 mod text;
 mod truth;
-mod vcf;
 
 pub use cohort::{Cohort, Shape};
 pub use records::Records;
@@ -30,13 +30,18 @@ fn stream(seed: u64, purpose: &str) -> SmallRng {
 
 /// The `part-*` files of a job's output, in order.
 fn parts(folder: &Path) -> Result<Vec<PathBuf>> {
-    let mut parts = Vec::new();
+    list(folder, |name| name.starts_with(b"part-"))
+}
+
+/// The files in `folder` whose names are `wanted`, in order.
+fn list(folder: &Path, wanted: impl Fn(&[u8]) -> bool) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
     for entry in folder.read_dir().with_context(|| format!("listing {}", folder.display()))? {
         let entry = entry?;
-        if entry.file_name().as_encoded_bytes().starts_with(b"part-") {
-            parts.push(entry.path());
+        if wanted(entry.file_name().as_encoded_bytes()) {
+            files.push(entry.path());
         }
     }
-    parts.sort();
-    Ok(parts)
+    files.sort();
+    Ok(files)
 }

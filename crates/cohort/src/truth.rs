@@ -1,131 +1,125 @@
-//! The expected answer: the default rules of `docs/counting.md`, applied base by base to each read as it is
-//! made. It is meant to be too plain to be wrong, and never sees a BAM file.
+//! The expected answer as VCF text, and its comparison with a job's output: every row and every number.
 
 use crate::genome::Genome;
-use crate::library::flag;
-use crate::sequencer::{Op, Read};
+use crate::pileup::{Allele, Cell, Pileup, table};
+use anyhow::{Context, Result, bail, ensure};
+use flate2::read::MultiGzDecoder;
 use rayon::prelude::*;
-use std::collections::{BTreeSet, HashMap};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
 
-const EXCLUDED_FLAGS: u16 = 0x704;
-const MIN_BASE_QUALITY: u8 = 13;
-const MIN_ALT_READS: u16 = 3;
+const KEYS: [&str; 4] = ["DP", "AD", "ADF", "ADR"];
+/// `ID`, `QUAL` and `FILTER`, of which the rules say nothing.
+const FREE_COLUMNS: [usize; 3] = [2, 5, 6];
+const INFO_COLUMN: usize = 7;
 
-/// An allele. The fields are in the order that sorts a VCF's rows.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Allele {
-    pub contig: usize,
-    /// Counted from 0.
-    pub position: usize,
-    pub reference: Vec<u8>,
-    pub alternative: Vec<u8>,
-}
-
-/// Reads on the forward and on the reverse strand. The hottest site has a tenth of what 16 bits can hold.
-type Strands = [u16; 2];
-
-#[derive(Clone, Copy, Default)]
-struct Site {
-    depth: u16,
-    reference: Strands,
-}
-
-/// One sample's counts at every position of the genome.
-pub(crate) struct Pileup {
-    sites: Vec<Vec<Site>>,
-    alleles: HashMap<Allele, Strands>,
-}
-
-impl Pileup {
-    pub fn new(genome: &Genome) -> Self {
-        let sites = genome.contigs.iter().map(|contig| vec![Site::default(); contig.bases.len()]).collect();
-        Self { sites, alleles: HashMap::new() }
+impl Cell {
+    /// The values of [`KEYS`].
+    fn values(&self) -> [String; 4] {
+        let Self { depth, reference: [ref_forward, ref_reverse], alternative: [forward, reverse] } = self;
+        [
+            depth.to_string(),
+            format!("{},{}", ref_forward + ref_reverse, forward + reverse),
+            format!("{ref_forward},{forward}"),
+            format!("{ref_reverse},{reverse}"),
+        ]
     }
 
-    pub fn add(&mut self, read: &Read, contig: usize, reference: &[u8]) {
-        if read.placement.flags & EXCLUDED_FLAGS != 0 {
-            return;
-        }
-        let strand = usize::from(read.placement.flags & flag::REVERSE != 0);
-        let sites = &mut self.sites[contig];
-        let mut support = |position, from: &[u8], to: &[u8]| {
-            let allele = Allele { contig, position, reference: from.into(), alternative: to.into() };
-            self.alleles.entry(allele).or_default()[strand] += 1;
-        };
-        let counts = |offset: usize| read.qualities.get(offset).is_some_and(|&it| it >= MIN_BASE_QUALITY);
-        let (mut position, mut offset) = (read.placement.position as usize, 0);
-        for (index, &(op, length)) in read.cigar.iter().enumerate() {
-            for left in (0..length).rev() {
-                if matches!(op, Op::Match | Op::Delete) && counts(offset) {
-                    sites[position].depth += 1;
-                }
-                if op == Op::Match && counts(offset) {
-                    let (base, anchor) = (read.bases[offset], reference[position]);
-                    if base != anchor && base != b'N' {
-                        support(position, &[anchor], &[base]);
-                    }
-                    match read.cigar.get(index + 1).filter(|_| left == 0) {
-                        Some(&(Op::Insert, n)) => {
-                            support(
-                                position,
-                                &[anchor],
-                                &[&[anchor], &read.bases[offset + 1..][..n]].concat(),
-                            );
-                        }
-                        Some(&(Op::Delete, n)) => support(position, &reference[position..][..=n], &[anchor]),
-                        _ => sites[position].reference[strand] += u16::from(base == anchor),
-                    }
-                }
-                position += usize::from(matches!(op, Op::Match | Op::Delete));
-                offset += usize::from(op != Op::Delete);
-            }
+    fn plus(self, other: &Self) -> Self {
+        let add = |a: [u32; 2], b: [u32; 2]| [a[0] + b[0], a[1] + b[1]];
+        Self {
+            depth: self.depth + other.depth,
+            reference: add(self.reference, other.reference),
+            alternative: add(self.alternative, other.alternative),
         }
     }
-
-    fn cell(&self, allele: &Allele) -> Cell {
-        let Site { depth, reference } = self.sites[allele.contig][allele.position];
-        let alternative = self.alleles.get(allele).copied().unwrap_or_default();
-        Cell {
-            depth: depth.into(),
-            reference: reference.map(u32::from),
-            alternative: alternative.map(u32::from),
-        }
-    }
-}
-
-/// What one sample, or the whole cohort, has for one allele.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Cell {
-    pub depth: u32,
-    pub reference: [u32; 2],
-    pub alternative: [u32; 2],
 }
 
 /// The table that `variants` must give with its default options.
 pub struct Truth {
-    pub(crate) contigs: Vec<&'static str>,
-    pub(crate) samples: Vec<String>,
-    pub(crate) rows: Vec<(Allele, Vec<Cell>)>,
+    /// A plain VCF, with the least header that bcftools accepts.
+    text: String,
 }
 
 impl Truth {
     /// `samples` are in byte order, and `pileups` in theirs.
-    pub(crate) fn new(genome: &Genome, samples: Vec<String>, pileups: &[Pileup]) -> Self {
-        let alleles: BTreeSet<&Allele> = pileups
-            .par_iter()
-            .flat_map_iter(|pileup| &pileup.alleles)
-            .filter(|(_, [forward, reverse])| forward + reverse >= MIN_ALT_READS)
-            .map(|(allele, _)| allele)
-            .collect();
-        let rows = alleles
-            .into_par_iter()
-            .map(|allele| (allele.clone(), pileups.iter().map(|pileup| pileup.cell(allele)).collect()))
-            .collect();
-        Self { contigs: genome.contigs.iter().map(|contig| contig.name).collect(), samples, rows }
+    pub(crate) fn new(genome: &Genome, samples: &[String], pileups: &[Pileup]) -> Self {
+        let mut text = String::from("##fileformat=VCFv4.2\n");
+        text.extend(genome.contigs.iter().map(|contig| format!("##contig=<ID={}>\n", contig.name)));
+        text += "##INFO=<ID=NS,Number=1,Type=Integer,Description=\"Samples with depth\">\n";
+        for (kind, key) in ["INFO", "FORMAT"].into_iter().flat_map(|kind| KEYS.map(|key| (kind, key))) {
+            let number = if key == "DP" { "1" } else { "R" };
+            text += &format!("##{kind}=<ID={key},Number={number},Type=Integer,Description=\"Reads\">\n");
+        }
+        text += &format!("#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t{}\n", samples.join("\t"));
+        text.par_extend(table(pileups).map(|(allele, cells)| row(genome, allele, &cells)));
+        Self { text }
+    }
+
+    pub(crate) fn read(path: &Path) -> std::io::Result<Self> {
+        std::fs::read_to_string(path).map(|text| Self { text })
+    }
+
+    /// Writes the table as a plain VCF.
+    pub fn write_vcf(&self, out: &mut dyn Write) -> std::io::Result<()> {
+        out.write_all(self.text.as_bytes())
     }
 
     /// How many alleles have a row.
     pub fn rows(&self) -> usize {
-        self.rows.len()
+        self.text.lines().filter(|line| !line.starts_with('#')).count()
     }
+
+    /// Compares a `variants.vcf.gz` with the table.
+    ///
+    /// # Errors
+    /// Names the first difference.
+    pub fn check(&self, vcf: &Path) -> Result<()> {
+        let file = File::open(vcf).with_context(|| format!("opening {}", vcf.display()))?;
+        let mut lines = BufReader::new(MultiGzDecoder::new(file))
+            .lines()
+            .skip_while(|line| line.as_ref().is_ok_and(|line| line.starts_with("##")));
+        let mut rows = self.text.lines().skip_while(|line| line.starts_with("##"));
+        let heading = rows.next().context("the expected answer is empty")?;
+        let found = lines.next().context("the VCF is empty")??;
+        ensure!(found == heading, "the columns are {found:?}, and should be {heading:?}");
+        for (index, row) in rows.enumerate() {
+            let found = lines.next().with_context(|| format!("only {index} of {} rows", self.rows()))??;
+            compare(heading, row, &found).with_context(|| format!("row {}, `{row:.24}`", index + 1))?;
+        }
+        match lines.next().transpose()? {
+            Some(extra) => bail!("a row too many: {extra:.60}"),
+            None => Ok(()),
+        }
+    }
+}
+
+fn row(genome: &Genome, allele: &Allele, cells: &[Cell]) -> String {
+    let [depth, both, forward, reverse] = cells.iter().fold(Cell::default(), Cell::plus).values();
+    let covered = cells.iter().filter(|cell| cell.depth > 0).count();
+    let cells: Vec<_> = cells.iter().map(|cell| cell.values().join(":")).collect();
+    format!(
+        "{}\t{}\t.\t{}\t{}\t.\t.\tNS={covered};DP={depth};AD={both};ADF={forward};ADR={reverse}\t{}\t{}\n",
+        genome.contigs[allele.contig].name,
+        allele.position + 1,
+        allele.reference.escape_ascii(),
+        allele.alternative.escape_ascii(),
+        KEYS.join(":"),
+        cells.join("\t"),
+    )
+}
+
+fn compare(heading: &str, expected: &str, found: &str) -> Result<()> {
+    let mut found = found.split('\t');
+    for (index, (column, expected)) in heading.split('\t').zip(expected.split('\t')).enumerate() {
+        let found = found.next().with_context(|| format!("{column} is missing"))?;
+        let agrees = match index {
+            INFO_COLUMN => expected.split(';').all(|entry| found.split(';').any(|other| other == entry)),
+            _ => FREE_COLUMNS.contains(&index) || found == expected,
+        };
+        ensure!(agrees, "{column} is {found}, and should be {expected}");
+    }
+    ensure!(found.next().is_none(), "it has too many columns");
+    Ok(())
 }
