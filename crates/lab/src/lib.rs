@@ -9,6 +9,7 @@
 //! in a lab, and the meter believes nothing that the engine says.
 
 pub mod cli;
+pub mod cohort;
 mod fault;
 mod handle;
 mod layout;

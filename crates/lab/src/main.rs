@@ -9,12 +9,14 @@ use std::process::ExitCode;
 enum Command {
     #[command(flatten)]
     Lab(sluice_lab::cli::Command),
+    Cohort(sluice_lab::cohort::Command),
 }
 
 fn main() -> ExitCode {
     // Start no thread before this point: only a process with one thread can change its namespaces.
     let outcome = match Command::parse() {
         Command::Lab(command) => command.run(),
+        Command::Cohort(command) => command.run(),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
