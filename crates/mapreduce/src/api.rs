@@ -30,10 +30,12 @@ pub trait Recipe: clap::Args + Serialize + DeserializeOwned + 'static {
 }
 
 /// What the machine that opens a job allows it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Host {
     /// The only folders that the job may read.
     pub roots: Vec<PathBuf>,
+    /// The node's own folder and credential, which a root that contains them does not open.
+    pub private: Vec<PathBuf>,
     /// Whether the job may start other programs.
     pub allow_programs: bool,
     /// A folder of the job's own, which is removed when it ends.
@@ -47,12 +49,26 @@ impl Host {
         let real = path.canonicalize().map_err(|error| {
             Failure::Input(format!("{shown}: {error}; check that every worker can read it"))
         })?;
-        if self.roots.iter().filter_map(|root| root.canonicalize().ok()).any(|root| real.starts_with(root)) {
-            Ok(real)
-        } else {
+        if !resolved(&self.roots).any(|root| real.starts_with(root)) {
             Err(Failure::Fatal(format!("{shown} is outside this worker's roots; move it, or add a --root")))
+        } else if self.is_private(&real) {
+            Err(Failure::Fatal(format!("{shown} is one of the worker's own files, which no job may read")))
+        } else {
+            Ok(real)
         }
     }
+
+    /// Whether a resolved path is one of the node's own. A root strictly inside a private folder is not.
+    pub fn is_private(&self, real: &Path) -> bool {
+        resolved(&self.private).filter(|private| real.starts_with(private)).any(|private| {
+            !resolved(&self.roots)
+                .any(|root| real.starts_with(&root) && root.starts_with(&private) && root != private)
+        })
+    }
+}
+
+fn resolved(paths: &[PathBuf]) -> impl Iterator<Item = PathBuf> {
+    paths.iter().filter_map(|path| path.canonicalize().ok())
 }
 
 /// A map-reduce job. Many threads call one value at once.
