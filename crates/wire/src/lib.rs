@@ -14,6 +14,7 @@ mod frame;
 mod identity;
 mod security;
 mod session;
+mod socket;
 mod stream;
 mod tls;
 

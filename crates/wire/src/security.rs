@@ -4,6 +4,7 @@
 //! anything, so plain text neither listens nor dials beyond loopback unless the operator asked for that.
 
 use crate::identity::word;
+use crate::socket::Socket;
 use crate::stream::Transport;
 use crate::tls::{Tls, explain};
 use crate::{Identity, Role, Stream, at};
@@ -112,9 +113,9 @@ impl Security {
             candidates.iter().try_for_each(|&candidate| self.check_reach(candidate))?;
             let tcp = TcpStream::connect(&candidates[..]).await?;
             tcp.set_nodelay(true)?;
-            let Some(tls) = self.tls() else { return Ok(Stream(Transport::Plain(tcp))) };
+            let Some(tls) = self.tls() else { return Ok(Stream(Transport::Plain(Socket::new(tcp)))) };
             let host = ServerName::from(tcp.peer_addr()?.ip());
-            let stream = TlsConnector::from(tls.caller.clone()).connect(host, tcp).await?;
+            let stream = TlsConnector::from(tls.caller.clone()).connect(host, Socket::new(tcp)).await?;
             match peer(stream.get_ref().1)?.role {
                 role if role == expect => Ok(Stream(Transport::Tls(Box::new(stream.into())))),
                 role => Err(denied(format!("it is a {}, not a {}", word(role), word(expect)))),
@@ -131,9 +132,9 @@ impl Security {
             let Some(tls) = self.tls() else {
                 // Once the runtime knows the socket to be writable, `framed` can greet without waiting.
                 tcp.writable().await?;
-                return Ok((Stream(Transport::Plain(tcp)), None));
+                return Ok((Stream(Transport::Plain(Socket::new(tcp))), None));
             };
-            let stream = TlsAcceptor::from(tls.callee.clone()).accept(tcp).await?;
+            let stream = TlsAcceptor::from(tls.callee.clone()).accept(Socket::new(tcp)).await?;
             let identity = peer(stream.get_ref().1)?;
             Ok((Stream(Transport::Tls(Box::new(stream.into()))), Some(identity)))
         })

@@ -1,6 +1,8 @@
 //! A connection, with or without TLS.
 
+use crate::socket::Socket;
 use crate::tls::explain;
+use sluice_protocol::Time;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -12,22 +14,42 @@ use tokio_rustls::TlsStream;
 pub struct Stream(pub(crate) Transport);
 
 pub(crate) enum Transport {
-    Plain(TcpStream),
-    Tls(Box<TlsStream<TcpStream>>),
+    Plain(Socket),
+    Tls(Box<TlsStream<Socket>>),
 }
 
 impl Stream {
     /// The socket, for its addresses and options.
     pub fn tcp(&self) -> &TcpStream {
         match &self.0 {
-            Transport::Plain(tcp) => tcp,
-            Transport::Tls(tls) => tls.get_ref().0,
+            Transport::Plain(socket) => &socket.tcp,
+            Transport::Tls(tls) => &tls.get_ref().0.tcp,
+        }
+    }
+
+    /// From this time on, reads and writes fail with `TimedOut`. The clock is read directly before each system
+    /// call, beneath TLS. A call that is already waiting is not woken.
+    pub fn set_deadline(&mut self, deadline: Time) {
+        self.socket().deadline = Some(deadline);
+    }
+
+    /// Lets TLS take this many bytes from the kernel in one call. By itself it takes 4 kB, which suits messages.
+    pub fn read_ahead(&mut self, bytes: usize) {
+        if let Transport::Tls(tls) = &mut self.0 {
+            tls.get_mut().0.read_ahead(bytes);
+        }
+    }
+
+    fn socket(&mut self) -> &mut Socket {
+        match &mut self.0 {
+            Transport::Plain(socket) => socket,
+            Transport::Tls(tls) => tls.get_mut().0,
         }
     }
 
     fn writer(self: Pin<&mut Self>) -> Pin<&mut (dyn AsyncWrite + Unpin)> {
         match &mut self.get_mut().0 {
-            Transport::Plain(tcp) => Pin::new(tcp),
+            Transport::Plain(socket) => Pin::new(socket),
             Transport::Tls(tls) => Pin::new(&mut **tls),
         }
     }
@@ -36,7 +58,7 @@ impl Stream {
 impl AsyncRead for Stream {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         match &mut self.get_mut().0 {
-            Transport::Plain(tcp) => Pin::new(tcp).poll_read(cx, buffer),
+            Transport::Plain(socket) => Pin::new(socket).poll_read(cx, buffer),
             Transport::Tls(tls) => Pin::new(tls).poll_read(cx, buffer).map_err(explain),
         }
     }
