@@ -1,0 +1,117 @@
+//! How the two ends of a transfer meet.
+//!
+//! The caller presents the transfer's id and ticket, and gets no answer: the callee either keeps the connection
+//! or resets it. A ticket works once. Calls that have not shown one are bounded in number and in time.
+
+use crate::exchange::Table;
+use sluice_protocol::{End, Item, Role, Stage, TransferId};
+use sluice_wire::{Security, Stream, VERSION};
+use socket2::SockRef;
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{sleep, timeout};
+
+const GREETING: [u8; 4] = [b'S', b'L', b'D', VERSION];
+const CALL_BYTES: usize = GREETING.len() + size_of::<u64>() + size_of::<u128>();
+
+/// How long a call may take to show its ticket and to find its transfer staged. The leader stages both ends at
+/// once, but the callee may hear of it later.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Beyond this the oldest call is dropped, so that idle strangers cannot keep a real caller out.
+const MAX_UNMATCHED: usize = 1024;
+
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// Calls the other end of a transfer.
+pub(crate) async fn dial(
+    security: &Security,
+    address: &str,
+    transfer: TransferId,
+    ticket: u128,
+) -> io::Result<Stream> {
+    let mut stream = security.connect(address, Role::Worker).await?;
+    stream.write_all(&[&GREETING[..], &transfer.0.to_le_bytes(), &ticket.to_le_bytes()].concat()).await?;
+    stream.flush().await?;
+    Ok(stream)
+}
+
+/// A staged transfer that waits to be called.
+pub(crate) struct Expected {
+    ticket: u128,
+    open_to_clients: bool,
+    pub handover: oneshot::Sender<Stream>,
+}
+
+impl Expected {
+    pub fn new(stage: &Stage) -> (Expected, oneshot::Receiver<Stream>) {
+        let (handover, called) = oneshot::channel();
+        let open_to_clients = stage.items.iter().all(|item| {
+            matches!(
+                (item, stage.end),
+                (Item::Upload { .. }, End::Receiver) | (Item::Blob { .. }, End::Sender)
+            )
+        });
+        (Expected { ticket: stage.ticket, open_to_clients, handover }, called)
+    }
+
+    /// Even with the ticket, a client can only upload and download. In plain text there are no roles.
+    pub fn admits(&self, ticket: u128, role: Option<Role>) -> bool {
+        ticket == self.ticket
+            && match role {
+                None | Some(Role::Worker) => true,
+                Some(Role::Operator | Role::Client) => self.open_to_clients,
+                Some(Role::Scheduler) => false,
+            }
+    }
+}
+
+/// Takes calls for ever.
+pub(crate) async fn listen(listener: TcpListener, security: Security, table: Arc<Table>) {
+    let mut calls = JoinSet::new();
+    let mut by_age = VecDeque::<AbortHandle>::new();
+    loop {
+        let (tcp, caller) = match listener.accept().await {
+            Ok(call) => call,
+            Err(error) => {
+                tracing::warn!(%error, "cannot take a call on the data port");
+                sleep(ACCEPT_PAUSE).await;
+                continue;
+            }
+        };
+        while calls.try_join_next().is_some() {}
+        by_age.retain(|call| !call.is_finished());
+        if by_age.len() == MAX_UNMATCHED {
+            by_age.pop_front().inspect(AbortHandle::abort);
+        }
+        let (security, table) = (security.clone(), table.clone());
+        by_age.push_back(calls.spawn(async move {
+            let outcome = timeout(PATIENCE, answer(tcp, &security, &table)).await;
+            if let Err(error) = outcome.unwrap_or_else(|late| Err(late.into())) {
+                tracing::debug!(%caller, %error, "refused a call on the data port");
+            }
+        }));
+    }
+}
+
+async fn answer(tcp: TcpStream, security: &Security, table: &Table) -> io::Result<()> {
+    SockRef::from(&tcp).set_linger(Some(Duration::ZERO))?;
+    let (mut stream, caller) = security.accept(tcp).await?;
+    let mut call = [0; CALL_BYTES];
+    stream.read_exact(&mut call).await?;
+    let (transfer, ticket) = parse(&call).ok_or_else(|| io::Error::other("not a call of this version"))?;
+    let expected = table.claim(transfer, ticket, caller.map(|caller| caller.role)).await;
+    let expected = expected.ok_or_else(|| io::Error::other(format!("no right to transfer {transfer}")))?;
+    expected.handover.send(stream).map_err(|_| io::Error::other(format!("transfer {transfer} is over")))
+}
+
+fn parse(call: &[u8]) -> Option<(TransferId, u128)> {
+    let (transfer, ticket) = call.strip_prefix(&GREETING)?.split_first_chunk()?;
+    Some((TransferId(u64::from_le_bytes(*transfer)), u128::from_le_bytes(ticket.try_into().ok()?)))
+}

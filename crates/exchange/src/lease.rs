@@ -1,0 +1,96 @@
+//! Leases. A [`Grant`] value exists only after the leader has granted the transfer, and there is no other way
+//! to make one. A lease can be extended while it runs; once it has run out it stays so.
+
+use crate::Stop;
+use sluice_protocol::Time;
+use sluice_wire::{instant, now};
+use tokio::sync::watch;
+use tokio::time::sleep_until;
+
+/// A transfer's lease, not yet granted: the side that hears the leader, and the side that obeys.
+pub(crate) fn lease() -> (Grantor, Lease) {
+    let (grantor, lease) = watch::channel(None);
+    (Grantor(grantor), Lease(lease))
+}
+
+pub(crate) struct Grantor(watch::Sender<Option<Time>>);
+
+impl Grantor {
+    /// Starts the lease, or extends one that is still running.
+    pub fn grant(&self, until: Time) {
+        self.0.send_if_modified(|end| {
+            let first = end.is_none();
+            if end.is_none_or(|end| now() < end && end < until) {
+                *end = Some(until);
+            }
+            // An extension wakes nobody: it is seen when the old end comes.
+            first
+        });
+    }
+}
+
+pub(crate) struct Lease(watch::Receiver<Option<Time>>);
+
+impl Lease {
+    /// Waits for the leader's first grant, which may have run out already.
+    pub async fn granted(mut self) -> Result<Grant, Stop> {
+        let granted = self.0.wait_for(Option::is_some).await.is_ok();
+        granted.then_some(Grant(self.0)).ok_or_else(|| Stop::Broken("aborted".into()))
+    }
+}
+
+/// The leader's leave to move one transfer's bytes, until a time.
+pub(crate) struct Grant(watch::Receiver<Option<Time>>);
+
+impl Grant {
+    /// When the lease ends, as things stand.
+    pub fn end(&self) -> Time {
+        self.0.borrow().unwrap_or_default()
+    }
+
+    /// Runs `work` for as long as the lease lasts, whatever it is waiting for.
+    pub async fn cover<T>(&self, work: impl Future<Output = Result<T, Stop>>) -> Result<T, Stop> {
+        let run_out = async {
+            while now() < self.end() {
+                sleep_until(instant(self.end())).await;
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = work => Some(outcome),
+            () = run_out => None,
+        };
+        match outcome {
+            Some(Err(Stop::Broken(_))) if now() >= self.end() => None,
+            outcome => outcome,
+        }
+        .unwrap_or_else(|| Err(Stop::Broken("the lease ran out".into())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[tokio::test]
+    async fn a_running_lease_grows_and_never_shrinks() {
+        let hours = |count: u64| Time(0) + Duration::from_secs(count * 3600);
+        let (grantor, lease) = lease();
+        grantor.grant(hours(2));
+        let grant = lease.granted().await.unwrap();
+        grantor.grant(hours(1));
+        assert_eq!(grant.end(), hours(2));
+        grantor.grant(hours(3));
+        assert_eq!(grant.end(), hours(3));
+    }
+
+    #[tokio::test]
+    async fn a_lease_that_has_run_out_is_not_revived_even_if_nobody_noticed() {
+        let (grantor, lease) = lease();
+        let past = now();
+        grantor.grant(past);
+        grantor.grant(Time(u64::MAX));
+        assert_eq!(lease.granted().await.unwrap().end(), past);
+    }
+}

@@ -1,0 +1,118 @@
+//! A transfer's socket. It cannot be read or written without a [`Grant`], and however it ends, by a drop or by
+//! the death of the process, it is reset: the bytes that the kernel still holds are never sent, and neither end
+//! is left in `TIME_WAIT`.
+//!
+//! # What can outlive a lease
+//!
+//! If either end is running when the lease ends, it resets the connection. If both are paused, the sender's
+//! kernel sends what it holds, for no longer than the fence's user timeout if the bytes are not taken.
+//!
+//! One hole is left, because no system call writes "unless it is later than". A sender that is paused between
+//! reading the clock and the next instruction, while its receiver is paused too, makes one late write when it
+//! wakes. That is at most [`WRITE_BYTES`], and the reset that follows at once discards what has not yet left.
+
+use crate::lease::Grant;
+use sluice_protocol::Fence;
+use sluice_wire::Stream;
+use socket2::SockRef;
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+/// The most that is written on one look at the clock.
+const WRITE_BYTES: usize = 64 << 10;
+
+/// The handshake has promised the sender a window of 64 kB, and a smaller buffer would drop what was promised.
+const MIN_RECEIVE_BYTES: u32 = 128 << 10;
+
+pub(crate) struct Link(Stream);
+
+impl Link {
+    /// The sending end, within the fence.
+    pub fn outgoing(stream: Stream, fence: &Fence) -> io::Result<Link> {
+        let socket = SockRef::from(stream.tcp());
+        socket.set_linger(Some(Duration::ZERO))?;
+        // The kernel doubles this, and with large packets fills nearly all of it with payload. A low
+        // `net.core.wmem_max` only makes the buffer smaller, which is safe.
+        socket.set_send_buffer_size(fence.send_buffer_bytes as usize / 2)?;
+        socket.set_tcp_user_timeout(Some(fence.user_timeout).filter(|timeout| !timeout.is_zero()))?;
+        Ok(Link(stream))
+    }
+
+    /// The receiving end, which takes in little more than the sender may hold.
+    pub fn incoming(stream: Stream, fence: &Fence) -> io::Result<Link> {
+        let socket = SockRef::from(stream.tcp());
+        socket.set_linger(Some(Duration::ZERO))?;
+        let bytes = fence.send_buffer_bytes.clamp(MIN_RECEIVE_BYTES, i32::MAX as u32 / 2);
+        socket.set_recv_buffer_size(bytes as usize)?;
+        // A buffer of fixed size no longer widens the window by itself.
+        clamp_window(&socket, bytes as libc::c_int)?;
+        Ok(Link(stream))
+    }
+
+    /// Prepares for reading this many bytes.
+    pub fn expect(&mut self, bytes: u64) {
+        self.0.read_ahead(bytes.min(WRITE_BYTES as u64) as usize);
+    }
+
+    /// Hands all of `bytes` to the kernel.
+    pub async fn write(&mut self, grant: &Grant, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let piece = &bytes[..bytes.len().min(WRITE_BYTES)];
+            match self.under(grant, |stream, cx| stream.poll_write(cx, piece)).await? {
+                0 => return Err(ErrorKind::WriteZero.into()),
+                written => bytes = &bytes[written..],
+            }
+        }
+        self.under(grant, |stream, cx| stream.poll_flush(cx)).await
+    }
+
+    /// Reads at least one byte. Cancelling loses nothing.
+    pub async fn read(&mut self, grant: &Grant, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut buffer = ReadBuf::new(buffer);
+        self.under(grant, |stream, cx| stream.poll_read(cx, &mut buffer)).await?;
+        match buffer.filled().len() {
+            0 => Err(hung_up()),
+            count => Ok(count),
+        }
+    }
+
+    /// Waits, without reading, until the other end has sent something or has gone. Only the first is `Ok`.
+    pub async fn stirred(&self) -> io::Result<()> {
+        match self.0.tcp().peek(&mut [0]).await? {
+            0 => Err(hung_up()),
+            _ => Ok(()),
+        }
+    }
+
+    async fn under<T>(
+        &mut self,
+        grant: &Grant,
+        mut poll: impl FnMut(Pin<&mut Stream>, &mut Context) -> Poll<T>,
+    ) -> T {
+        poll_fn(|cx| {
+            self.0.set_deadline(grant.end());
+            poll(Pin::new(&mut self.0), cx)
+        })
+        .await
+    }
+}
+
+fn hung_up() -> io::Error {
+    io::Error::new(ErrorKind::UnexpectedEof, "the other end hung up")
+}
+
+fn clamp_window(socket: &SockRef, bytes: libc::c_int) -> io::Result<()> {
+    let (value, length) = ((&raw const bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
+    // SAFETY: the socket is open, and the kernel only reads the one integer that `value` points to.
+    match unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, value, length)
+    } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}

@@ -1,0 +1,138 @@
+//! A transfer as a row of bytes: each item, then its CRC-32. Both ends have the items' sizes from the leader,
+//! so there are no headers, and nothing that the other end says is taken for a length.
+//!
+//! The row is packed and unpacked in chunks that may begin and end anywhere. An item is kept only if it matches
+//! its checksum.
+
+use crate::{Cargo, Incoming, Outgoing, Stop};
+use crc32fast::Hasher;
+use sluice_protocol::Item;
+use std::collections::VecDeque;
+use std::mem::take;
+use std::sync::Arc;
+
+const CHECKSUM_BYTES: usize = size_of::<u32>();
+
+/// Keeping may sync a disk, which is better done after the slot is free. But a waiting item may hold a file open.
+const MAX_UNKEPT: usize = 16;
+
+/// The length of the row.
+pub(crate) fn packed_bytes(items: &[Item]) -> u64 {
+    items.iter().fold(0, |sum, item| sum.saturating_add(item.bytes()).saturating_add(CHECKSUM_BYTES as u64))
+}
+
+/// The item that a chunk's edge falls in.
+struct Current<Handle> {
+    item: Item,
+    handle: Handle,
+    left_bytes: u64,
+    hasher: Hasher,
+    /// How much of its checksum has passed.
+    checksum_at: usize,
+}
+
+impl<Handle> Current<Handle> {
+    fn new(handle: Handle, item: Item) -> Self {
+        Current { left_bytes: item.bytes(), item, handle, hasher: Hasher::new(), checksum_at: 0 }
+    }
+
+    /// How much of `room` the item's own bytes take.
+    fn advance(&mut self, room: usize) -> usize {
+        let count = self.left_bytes.min(room as u64);
+        self.left_bytes -= count;
+        count as usize
+    }
+
+    /// As much of the rest of the checksum as fits in `room`.
+    fn checksum(&mut self, room: usize) -> impl Iterator<Item = u8> + use<Handle> {
+        let from = self.checksum_at;
+        self.checksum_at = CHECKSUM_BYTES.min(from + room);
+        self.hasher.clone().finalize().to_le_bytes().into_iter().take(self.checksum_at).skip(from)
+    }
+
+    fn is_done(&self) -> bool {
+        self.checksum_at == CHECKSUM_BYTES
+    }
+}
+
+pub(crate) struct Packer {
+    cargo: Arc<dyn Cargo>,
+    items: VecDeque<Item>,
+    current: Option<Current<Box<dyn Outgoing>>>,
+}
+
+impl Packer {
+    pub fn new(cargo: Arc<dyn Cargo>, items: Vec<Item>) -> Packer {
+        Packer { cargo, items: items.into(), current: None }
+    }
+
+    /// Fills `chunk` with the next bytes of the row.
+    pub fn pack(&mut self, mut chunk: &mut [u8]) -> Result<(), Stop> {
+        while !chunk.is_empty() {
+            let mut current = match self.current.take() {
+                Some(current) => current,
+                None => {
+                    let item = self.items.pop_front().expect("chunks end with the row");
+                    Current::new(self.cargo.read(&item)?, item)
+                }
+            };
+            let count = current.advance(chunk.len());
+            let (body, rest) = take(&mut chunk).split_at_mut(count);
+            if !body.is_empty() {
+                current.handle.fill(body)?;
+                current.hasher.update(body);
+            }
+            let count = current.checksum(rest.len()).zip(&mut *rest).map(|(byte, to)| *to = byte).count();
+            chunk = &mut rest[count..];
+            self.current = (!current.is_done()).then_some(current);
+        }
+        Ok(())
+    }
+}
+
+pub(crate) struct Unpacker {
+    cargo: Arc<dyn Cargo>,
+    items: VecDeque<Item>,
+    current: Option<Current<Box<dyn Incoming>>>,
+    /// Whole and checked.
+    unkept: Vec<Box<dyn Incoming>>,
+}
+
+impl Unpacker {
+    pub fn new(cargo: Arc<dyn Cargo>, items: Vec<Item>) -> Unpacker {
+        Unpacker { cargo, items: items.into(), current: None, unkept: Vec::new() }
+    }
+
+    /// Takes the next bytes of the row. After the last of them, every item has been kept.
+    pub fn unpack(&mut self, mut chunk: &[u8]) -> Result<(), Stop> {
+        while !chunk.is_empty() {
+            let mut current = match self.current.take() {
+                Some(current) => current,
+                None => {
+                    let item = self.items.pop_front().expect("chunks end with the row");
+                    Current::new(self.cargo.write(&item)?, item)
+                }
+            };
+            let (body, rest) = chunk.split_at(current.advance(chunk.len()));
+            if !body.is_empty() {
+                current.hasher.update(body);
+                current.handle.take(body)?;
+            }
+            chunk = rest;
+            for expected in current.checksum(rest.len()) {
+                if chunk.split_off_first() != Some(&expected) {
+                    return Err(Stop::Broken(format!("damaged on the way: {:?}", current.item)));
+                }
+            }
+            if !current.is_done() {
+                self.current = Some(current);
+                continue;
+            }
+            self.unkept.push(current.handle);
+            if self.items.is_empty() || self.unkept.len() == MAX_UNKEPT {
+                self.unkept.drain(..).try_for_each(Incoming::keep)?;
+            }
+        }
+        Ok(())
+    }
+}

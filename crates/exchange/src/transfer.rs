@@ -1,0 +1,173 @@
+//! The life of a sender and of a receiver.
+//!
+//! All that can be done without a slot is done before the grant or after the last byte. Bad news goes to the
+//! leader only after the connection is reset, or if no byte was written, so an end that reports it is silent.
+
+use crate::disk::Disk;
+use crate::lease::{Grant, Lease};
+use crate::link::Link;
+use crate::packing::{Packer, Unpacker, packed_bytes};
+use crate::{Cargo, Stop, call};
+use sluice_protocol::{End, Fence, Item, TransferId, TransferNews, Up};
+use sluice_wire::{Security, Stream, Uplink};
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
+
+/// How long a sender that cannot read its first chunk leaves a caller waiting, unless aborted. Were the caller
+/// hung up on at once, its `Broken` could reach the leader first and hide the cause.
+const HEAD_START: Duration = Duration::from_secs(1);
+
+/// The runtime's timers are no finer.
+const MIN_PROGRESS_EVERY: Duration = Duration::from_millis(1);
+
+/// How this end gets its connection.
+pub(crate) enum Meeting {
+    Dial { security: Security, address: String, ticket: u128 },
+    Await(oneshot::Receiver<Stream>),
+}
+
+pub(crate) struct Transfer {
+    pub id: TransferId,
+    pub uplink: Uplink,
+    pub fence: Fence,
+    pub cargo: Arc<dyn Cargo>,
+}
+
+impl Transfer {
+    /// Plays one end, and tells the leader how it went. A sender that has done its part says nothing.
+    pub async fn run(&self, end: End, items: Vec<Item>, meeting: Meeting, lease: Lease) {
+        let outcome = match end {
+            End::Sender => self.send(items, meeting, lease).await,
+            End::Receiver => self.receive(items, meeting, lease).await,
+        };
+        if let Err(stop) = outcome {
+            self.report(stop);
+        }
+    }
+
+    async fn send(&self, items: Vec<Item>, meeting: Meeting, lease: Lease) -> Result<(), Stop> {
+        let bytes = packed_bytes(&items);
+        let mut packer = Packer::new(self.cargo.clone(), items);
+        let mut disk = Disk::new(bytes, move |chunk| packer.pack(chunk));
+        disk.submit(disk.fit(Vec::new()))?;
+        let mut next = match disk.collect().await {
+            Ok(first) => first,
+            Err(stop) => {
+                self.report(stop);
+                sleep(HEAD_START).await;
+                return Ok(());
+            }
+        };
+        let mut link = Link::outgoing(self.meet(meeting).await?, &self.fence)?;
+        let grant = lease.granted().await?;
+        let pour = async {
+            let mut spare = Vec::new();
+            while let Some(chunk) = next {
+                let read_ahead = async {
+                    while disk.wants_more() && disk.has_room() {
+                        disk.submit(disk.fit(std::mem::take(&mut spare)))?;
+                    }
+                    Ok(())
+                };
+                // The socket gets what it can take first; the disk works while it waits.
+                tokio::try_join!(biased; async { Ok::<_, Stop>(link.write(&grant, &chunk).await?) }, read_ahead)?;
+                spare = chunk;
+                next = disk.collect().await?;
+            }
+            Ok(())
+        };
+        grant.cover(pour).await?;
+        // The kernel may still hold bytes, so the lease applies until the receiver hangs up. Only the receiver
+        // knows whether they all came.
+        let _ = grant.cover(async { Ok(link.stirred().await?) }).await;
+        Ok(())
+    }
+
+    async fn receive(&self, items: Vec<Item>, meeting: Meeting, lease: Lease) -> Result<(), Stop> {
+        let bytes = packed_bytes(&items);
+        let item_bytes = items.iter().map(Item::bytes).fold(0, u64::saturating_add);
+        let mut unpacker = Unpacker::new(self.cargo.clone(), items);
+        let mut disk = Disk::new(bytes, move |chunk| unpacker.unpack(chunk));
+        let mut link = Link::incoming(self.meet(meeting).await?, &self.fence)?;
+        self.tell(TransferNews::Ready);
+        let grant = tokio::select! {
+            biased;
+            grant = lease.granted() => grant?,
+            // Bytes may overtake this end's grant, and wait in the kernel. A dead connection needs no slot.
+            Err(error) = link.stirred() => return Err(error.into()),
+        };
+        link.expect(bytes);
+        let last = grant.cover(self.drain(&mut link, &grant, &mut disk, item_bytes)).await?;
+        self.tell(TransferNews::Drained);
+        // If the session's task shares this thread, it frees the slot before anything else is done.
+        tokio::task::yield_now().await;
+        drop(link);
+        disk.submit(last)?;
+        while disk.collect().await?.is_some() {}
+        self.tell(TransferNews::Stored);
+        Ok(())
+    }
+
+    /// Reads the whole row, and returns its last chunk, which the disk has room for but has not seen.
+    async fn drain(
+        &self,
+        link: &mut Link,
+        grant: &Grant,
+        disk: &mut Disk,
+        item_bytes: u64,
+    ) -> Result<Vec<u8>, Stop> {
+        let every = self.fence.progress_every.max(MIN_PROGRESS_EVERY);
+        let mut reports = interval_at(Instant::now() + every, every);
+        reports.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let received_bytes = AtomicU64::new(0);
+        let reading = async {
+            loop {
+                let spare = if disk.has_room() { None } else { disk.collect().await? };
+                let mut chunk = disk.fit(spare.unwrap_or_default());
+                let mut filled = 0;
+                while filled < chunk.len() {
+                    let count = link.read(grant, &mut chunk[filled..]).await?;
+                    filled += count;
+                    received_bytes.fetch_add(count as u64, Relaxed);
+                }
+                if disk.wants_only_one() {
+                    return Ok(chunk);
+                }
+                disk.submit(chunk)?;
+            }
+        };
+        let mut reading = pin!(reading);
+        loop {
+            tokio::select! {
+                biased;
+                _ = reports.tick() => self.tell(TransferNews::Progress(received_bytes.load(Relaxed).min(item_bytes))),
+                last = &mut reading => return last,
+            }
+        }
+    }
+
+    async fn meet(&self, meeting: Meeting) -> Result<Stream, Stop> {
+        match meeting {
+            Meeting::Dial { security, address, ticket } => {
+                Ok(call::dial(&security, &address, self.id, ticket).await?)
+            }
+            Meeting::Await(called) => called.await.map_err(|_| Stop::Broken("aborted".into())),
+        }
+    }
+
+    fn report(&self, stop: Stop) {
+        tracing::debug!(transfer = %self.id, ?stop, "a transfer ended early");
+        self.tell(match stop {
+            Stop::Broken(why) => TransferNews::Broken(why),
+            Stop::Failed(failure) => TransferNews::Failed(failure),
+        });
+    }
+
+    fn tell(&self, news: TransferNews) {
+        self.uplink.send(Up::Transfer(self.id, news));
+    }
+}

@@ -1,0 +1,201 @@
+//! Transfers that go well, and what the leader hears when cargo fails.
+
+mod rig;
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use rig::*;
+use sluice_protocol::TransferNews::*;
+use sluice_protocol::*;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+const CHUNK: u64 = 256 << 10;
+
+/// Stages a transfer and grants it once it is ready.
+async fn start(sender: &Node, receiver: &mut Node, caller: End, items: &[Item]) {
+    sender.stage(ID, End::Sender, (caller == End::Sender).then_some(&receiver.address), items);
+    receiver.stage(ID, End::Receiver, (caller == End::Receiver).then_some(&sender.address), items);
+    assert_eq!(receiver.news().await, Ready);
+    sender.grant(ID, far_future());
+    receiver.grant(ID, far_future());
+}
+
+#[tokio::test]
+async fn items_of_every_shape_arrive_whole() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut shapes = vec![vec![], vec![0], vec![0, 0, 1, 0], vec![15_000], vec![20 * CHUNK + 1, 7]];
+    // A chunk's edge falls before, within and after a checksum.
+    shapes.extend((0..6).flat_map(|short| [vec![CHUNK - short], vec![CHUNK - short, 0, 9]]));
+    shapes.push((0..700).map(|_| random.random_range(0..3000)).collect());
+    for security in plain_and_tls() {
+        for caller in [End::Sender, End::Receiver] {
+            for sizes in &shapes {
+                let items: Vec<_> = (0..).zip(sizes).map(|(number, &bytes)| blob(number, bytes)).collect();
+                let (mut sender, mut receiver) = (Node::new(&security), Node::new(&security));
+                start(&sender, &mut receiver, caller, &items).await;
+                assert_eq!([receiver.news().await, receiver.news().await], [Drained, Stored], "{sizes:?}");
+                assert!(receiver.has_exactly(&items), "{sizes:?}");
+                sender.idle().await;
+                receiver.idle().await;
+                assert!(items.is_empty() || sender.ups.try_recv().is_err(), "the sender has nothing to say");
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn hundreds_of_transfers_run_at_once() {
+    for security in plain_and_tls() {
+        let (sender, mut receiver) = (Node::new(&security), Node::new(&security));
+        let items: Vec<_> = (0..200).map(|number| blob(number, 2_000 * number)).collect();
+        for item in items.chunks(1) {
+            let id = TransferId(number(&item[0]));
+            sender.stage(id, End::Sender, Some(&receiver.address), item);
+            receiver.stage(id, End::Receiver, None, item);
+        }
+        for _ in &items {
+            assert_eq!(receiver.news().await, Ready);
+        }
+        for id in items.iter().map(number).map(TransferId) {
+            sender.grant(id, far_future());
+            receiver.grant(id, far_future());
+        }
+        for _ in 0..2 * items.len() {
+            assert!(matches!(receiver.news().await, Drained | Stored));
+        }
+        assert!(receiver.has_exactly(&items));
+    }
+}
+
+#[tokio::test]
+async fn a_call_may_come_before_its_transfer_is_staged() {
+    let (sender, mut receiver, items) = (Node::new(&plain()), Node::new(&plain()), [blob(1, 100)]);
+    sender.stage(ID, End::Sender, Some(&receiver.address), &items);
+    a_while().await;
+    receiver.stage(TransferId(99), End::Receiver, None, &items);
+    a_while().await;
+    receiver.stage(ID, End::Receiver, None, &items);
+    assert_eq!(receiver.next().await, (ID, Ready));
+}
+
+#[tokio::test]
+#[allow(clippy::await_holding_lock, reason = "that is the hung disk")]
+async fn the_slot_is_freed_while_the_disk_hangs() {
+    for bytes in [15_000, 3 * CHUNK] {
+        let (sender, mut receiver, items) = (Node::new(&plain()), Node::new(&plain()), [blob(1, bytes)]);
+        let shelf = receiver.shelf.clone();
+        let hung = shelf.stall.lock().unwrap();
+        start(&sender, &mut receiver, End::Sender, &items).await;
+        assert_eq!(receiver.news().await, Drained);
+        sender.idle().await;
+        assert!(receiver.ups.try_recv().is_err());
+        drop(hung);
+        assert_eq!(receiver.news().await, Stored);
+    }
+}
+
+#[tokio::test]
+async fn progress_counts_the_bytes_so_far() {
+    let (mut receiver, items) = (Node::new(&plain()), [blob(1, 5000)]);
+    receiver.new_session(Fence { progress_every: Duration::from_millis(2), ..FENCE });
+    receiver.stage(ID, End::Receiver, None, &items);
+    let mut stream = call(&plain(), &receiver, ID, TICKET).await;
+    assert_eq!(receiver.news().await, Ready);
+    receiver.grant(ID, far_future());
+    assert_eq!(receiver.news().await, Progress(0));
+    stream.write_all(&row(&items)[..1234]).await.unwrap();
+    while receiver.news().await == Progress(0) {}
+    assert_eq!(receiver.news().await, Progress(1234));
+}
+
+#[tokio::test]
+async fn no_payload_follows_the_last_byte_in_either_direction() {
+    for security in plain_and_tls() {
+        let (mut node, items) = (Node::new(&security), [blob(1, 15_000)]);
+        node.stage(ID, End::Receiver, None, &items);
+        let mut stream = call(&security, &node, ID, TICKET).await;
+        assert_eq!(node.news().await, Ready);
+        node.grant(ID, far_future());
+        stream.write_all(&row(&items)).await.unwrap();
+        stream.flush().await.unwrap();
+        assert_eq!(
+            stream.tcp().peek(&mut [0]).await.unwrap_err().kind(),
+            std::io::ErrorKind::ConnectionReset
+        );
+
+        let other = TransferId(2);
+        node.stage(other, End::Sender, None, &items);
+        let mut stream = call(&security, &node, other, TICKET).await;
+        node.grant(other, far_future());
+        let mut bytes = row(&items);
+        stream.read_exact(&mut bytes).await.unwrap();
+        assert_eq!(bytes, row(&items));
+        node.exchange.order(TransferOrder::Abort(other));
+        assert_eq!(
+            stream.tcp().peek(&mut [0]).await.unwrap_err().kind(),
+            std::io::ErrorKind::ConnectionReset
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_sender_reads_its_first_chunk_and_no_more_while_staged() {
+    let (sender, items) = (Node::new(&plain()), [blob(1, CHUNK), blob(2, CHUNK)]);
+    sender.stage(ID, End::Sender, None, &items);
+    until(|| sender.shelf.opened.load(SeqCst) > 0).await;
+    a_while().await;
+    assert_eq!(sender.shelf.opened.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn the_end_whose_cargo_fails_says_so() {
+    let lost = Failed(Failure::LostBlob(BlobId(2)));
+    let items = [blob(1, 2 * CHUNK), blob(2, 40 * CHUNK)];
+    for faulty in [End::Sender, End::Receiver] {
+        let (mut sender, mut receiver) = (Node::new(&plain()), Node::new(&plain()));
+        *(if faulty == End::Sender { &sender } else { &receiver }).shelf.faulty.lock().unwrap() = Some(2);
+        start(&sender, &mut receiver, End::Sender, &items).await;
+        let (culprit, other) =
+            if faulty == End::Sender { (&mut sender, &mut receiver) } else { (&mut receiver, &mut sender) };
+        assert_eq!(culprit.news().await, lost);
+        other.broken().await;
+        assert!(receiver.has_exactly(&[]));
+    }
+
+    let mut sender = Node::new(&plain());
+    *sender.shelf.faulty.lock().unwrap() = Some(2);
+    sender.stage(ID, End::Sender, None, &items[1..]);
+    assert_eq!(sender.news().await, lost, "no grant is needed to find out");
+}
+
+#[tokio::test]
+async fn every_flipped_bit_is_caught_and_the_damaged_item_is_not_kept() {
+    let items = [blob(1, 5), blob(2, 0), blob(3, 6)];
+    for bit in 0..8 * row(&items).len() {
+        let mut receiver = Node::new(&plain());
+        receiver.stage(ID, End::Receiver, None, &items);
+        let mut stream = call(&plain(), &receiver, ID, TICKET).await;
+        assert_eq!(receiver.news().await, Ready);
+        receiver.grant(ID, far_future());
+        let mut bytes = row(&items);
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        stream.write_all(&bytes).await.unwrap();
+        assert_eq!(receiver.news().await, Drained);
+        assert!(receiver.broken().await.contains("damaged"));
+        assert!(receiver.has_exactly(&[]));
+    }
+}
+
+#[tokio::test]
+async fn a_transfer_that_is_cut_short_keeps_nothing() {
+    let (mut receiver, items) = (Node::new(&plain()), [blob(1, 2 * CHUNK)]);
+    receiver.stage(ID, End::Receiver, None, &items);
+    let mut stream = call(&plain(), &receiver, ID, TICKET).await;
+    assert_eq!(receiver.news().await, Ready);
+    receiver.grant(ID, far_future());
+    stream.write_all(row(&items).split_last().unwrap().1).await.unwrap();
+    drop(stream);
+    receiver.broken().await;
+    assert!(receiver.has_exactly(&[]));
+}

@@ -1,0 +1,230 @@
+//! Exchanges on loopback, with the test as their leader.
+
+#![allow(dead_code, reason = "each test file uses a part")]
+
+use sluice_exchange::{Cargo, Exchange, Incoming, Outgoing};
+use sluice_protocol::*;
+use sluice_wire::{Authority, Identity, Security, Stream, Uplink, VERSION, now};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::mpsc;
+
+pub const TICKET: u128 = 0x5eed_0f7e_57ed;
+pub const ID: TransferId = TransferId(1);
+pub const FENCE: Fence = Fence {
+    send_buffer_bytes: 256 << 10,
+    user_timeout: Duration::ZERO,
+    progress_every: Duration::from_secs(3600),
+};
+
+/// Only a hung test waits this long.
+const HUNG: Duration = Duration::from_secs(60);
+
+pub fn far_future() -> Time {
+    now() + Duration::from_secs(3600)
+}
+
+pub fn blob(number: u64, bytes: u64) -> Item {
+    Item::Blob { blob: BlobId(number), bytes }
+}
+
+pub fn number(item: &Item) -> u64 {
+    match item {
+        Item::Blob { blob, .. } | Item::Upload { blob, .. } => blob.0,
+        Item::Segment { installment, .. } => installment.0,
+        Item::Excerpt { file, .. } => u64::from(*file),
+    }
+}
+
+fn byte(number: u64, offset: u64) -> u8 {
+    ((number << 32 ^ offset).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
+}
+
+/// What every sender has for this item.
+pub fn content(item: &Item) -> Vec<u8> {
+    (0..item.bytes()).map(|offset| byte(number(item), offset)).collect()
+}
+
+/// What an honest sender writes.
+pub fn row(items: &[Item]) -> Vec<u8> {
+    let contents = items.iter().map(content);
+    contents.flat_map(|bytes| [&bytes[..], &crc32fast::hash(&bytes).to_le_bytes()].concat()).collect()
+}
+
+/// Cargo in memory.
+#[derive(Default)]
+pub struct Shelf {
+    pub kept: Mutex<BTreeMap<u64, Vec<u8>>>,
+    pub opened: AtomicUsize,
+    /// The item that can be neither read nor written.
+    pub faulty: Mutex<Option<u64>>,
+    /// While a test holds this, the disk hangs.
+    pub stall: Mutex<()>,
+}
+
+struct Hold(Arc<Shelf>);
+struct Reading(u64, u64);
+struct Writing(Arc<Shelf>, u64, Vec<u8>);
+
+impl Hold {
+    fn open(&self, item: &Item) -> Result<u64, Failure> {
+        drop(self.0.stall.lock());
+        self.0.opened.fetch_add(1, SeqCst);
+        let number = number(item);
+        if *self.0.faulty.lock().unwrap() == Some(number) {
+            Err(Failure::LostBlob(BlobId(number)))
+        } else {
+            Ok(number)
+        }
+    }
+}
+
+impl Cargo for Hold {
+    fn read(&self, item: &Item) -> Result<Box<dyn Outgoing>, Failure> {
+        Ok(Box::new(Reading(self.open(item)?, 0)))
+    }
+
+    fn write(&self, item: &Item) -> Result<Box<dyn Incoming>, Failure> {
+        Ok(Box::new(Writing(self.0.clone(), self.open(item)?, Vec::new())))
+    }
+}
+
+impl Outgoing for Reading {
+    fn fill(&mut self, buffer: &mut [u8]) -> Result<(), Failure> {
+        (self.1..).zip(&mut *buffer).for_each(|(offset, to)| *to = byte(self.0, offset));
+        self.1 += buffer.len() as u64;
+        Ok(())
+    }
+}
+
+impl Incoming for Writing {
+    fn take(&mut self, bytes: &[u8]) -> Result<(), Failure> {
+        self.2.extend(bytes);
+        Ok(())
+    }
+
+    fn keep(self: Box<Self>) -> Result<(), Failure> {
+        assert!(self.0.kept.lock().unwrap().insert(self.1, self.2).is_none(), "kept twice");
+        Ok(())
+    }
+}
+
+/// A cluster's credentials.
+pub struct Keys(TempDir);
+
+impl Keys {
+    pub fn new() -> Keys {
+        let dir = tempfile::tempdir().unwrap();
+        Authority::create(dir.path()).unwrap();
+        Keys(dir)
+    }
+
+    pub fn of(&self, role: Role) -> Security {
+        let authority = Authority::open(self.0.path()).unwrap();
+        Security::load(&authority.issue(&Identity { role, name: "test".into() }).unwrap()).unwrap()
+    }
+}
+
+pub fn plain() -> Security {
+    Security::plaintext(false)
+}
+
+pub fn plain_and_tls() -> [Security; 2] {
+    [plain(), Keys::new().of(Role::Worker)]
+}
+
+pub struct Node {
+    pub exchange: Exchange,
+    pub shelf: Arc<Shelf>,
+    pub address: String,
+    pub ups: mpsc::Receiver<Up>,
+}
+
+impl Node {
+    pub fn new(security: &Security) -> Node {
+        let listener = security.listen("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let shelf = Arc::<Shelf>::default();
+        let exchange = Exchange::new(security.clone(), Arc::new(Hold(shelf.clone())), Some(listener));
+        let (uplink, ups) = Uplink::channel();
+        exchange.attach(uplink, FENCE);
+        Node { exchange, shelf, address, ups }
+    }
+
+    pub fn new_session(&mut self, fence: Fence) {
+        let (uplink, ups) = Uplink::channel();
+        self.exchange.attach(uplink, fence);
+        self.ups = ups;
+    }
+
+    pub fn stage(&self, transfer: TransferId, end: End, dial: Option<&str>, items: &[Item]) {
+        let stage =
+            Stage { transfer, end, dial: dial.map(Into::into), ticket: TICKET, items: items.to_vec() };
+        self.exchange.order(TransferOrder::Stage(stage));
+    }
+
+    pub fn grant(&self, transfer: TransferId, until: Time) {
+        self.exchange.order(TransferOrder::Grant(transfer, until));
+    }
+
+    pub async fn next(&mut self) -> (TransferId, TransferNews) {
+        match tokio::time::timeout(HUNG, self.ups.recv()).await.expect("no news") {
+            Some(Up::Transfer(transfer, news)) => (transfer, news),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub async fn news(&mut self) -> TransferNews {
+        self.next().await.1
+    }
+
+    pub async fn broken(&mut self) -> String {
+        match self.news().await {
+            TransferNews::Broken(why) => why,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub async fn idle(&self) {
+        until(|| self.exchange.transfers() == 0).await;
+    }
+
+    pub fn has_exactly(&self, items: &[Item]) -> bool {
+        *self.shelf.kept.lock().unwrap() == items.iter().map(|item| (number(item), content(item))).collect()
+    }
+}
+
+pub async fn until(condition: impl Fn() -> bool) {
+    let poll = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::time::timeout(HUNG, poll).await.expect("it never happened");
+}
+
+/// Time in which something that must not happen could.
+pub async fn a_while() {
+    tokio::time::sleep(Duration::from_millis(100)).await;
+}
+
+/// Calls a node by hand, so that the test can be the other end.
+pub async fn call(security: &Security, node: &Node, transfer: TransferId, ticket: u128) -> Stream {
+    let mut stream = security.connect(&node.address, Role::Worker).await.unwrap();
+    let message =
+        [&[b'S', b'L', b'D', VERSION][..], &transfer.0.to_le_bytes(), &ticket.to_le_bytes()].concat();
+    stream.write_all(&message).await.unwrap();
+    stream.flush().await.unwrap();
+    stream
+}
+
+/// All that comes before the connection ends.
+pub async fn rest(stream: &mut Stream) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let _ = tokio::time::timeout(HUNG, stream.read_to_end(&mut bytes)).await.expect("it stays open");
+    bytes
+}
