@@ -1,0 +1,53 @@
+//! A disk that really fills: a small file system, mounted in a namespace of the test's own.
+
+use sluice_protocol::{BlobId, Failure};
+use sluice_store::{Draft, Store};
+use std::path::Path;
+use std::process::Command;
+use std::{env, fs};
+
+const MOUNTED_AT: &str = "SLUICE_TEST_SMALL_DISK";
+
+#[test]
+fn a_full_disk_fails_the_write_and_leaves_no_debris() {
+    if let Some(disk) = env::var_os(MOUNTED_AT) {
+        return fill(Path::new(&disk));
+    }
+    let disk = tempfile::TempDir::new().unwrap();
+    let on_small_disk = |program: &Path| {
+        let script = format!("mount -t tmpfs -o size=16m tmpfs \"${MOUNTED_AT}\" && exec \"$0\"");
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c", &script]).arg(program);
+        command.env(MOUNTED_AT, disk.path()).status().is_ok_and(|status| status.success())
+    };
+    if on_small_disk(Path::new("true")) {
+        assert!(on_small_disk(&env::current_exe().unwrap()));
+    } else {
+        assert!(env::var("CI").as_deref() != Ok("true"), "this test needs user namespaces");
+        // Written past the harness, which would hide it.
+        let warning = b"SKIPPED: the full-disk test needs user namespaces\n";
+        std::io::Write::write_all(&mut std::io::stderr(), warning).unwrap();
+    }
+}
+
+fn fill(disk: &Path) {
+    let store = Store::open(&disk.join("store")).unwrap();
+    let room_bytes = store.free_bytes();
+    assert!((15 << 20..16 << 20).contains(&room_bytes), "{room_bytes} bytes should leave a reserve");
+
+    let mut draft = Draft::create(&store, BlobId(1)).unwrap();
+    let failure = (0..17).find_map(|_| draft.append(&vec![1; 1 << 20]).err());
+    assert!(matches!(failure, Some(Failure::Disk(_))));
+    assert!(draft.keep().is_err(), "a draft with a gap was kept");
+
+    // Somebody else takes the room after the store has looked.
+    let mut draft = Draft::create(&store, BlobId(2)).unwrap();
+    draft.append(b"small").unwrap();
+    assert!(fs::write(disk.join("filler"), vec![1; 17 << 20]).is_err());
+    assert!(matches!(draft.keep(), Err(Failure::Disk(_))));
+    assert!(matches!(Draft::create(&store, BlobId(3)), Err(Failure::Disk(_))));
+
+    fs::remove_file(disk.join("filler")).unwrap();
+    assert_eq!((store.blobs(), store.free_bytes()), (vec![], room_bytes));
+    assert_eq!(Draft::create(&store, BlobId(3)).unwrap().keep(), Ok(0));
+}
