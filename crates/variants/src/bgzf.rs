@@ -1,0 +1,118 @@
+//! BGZF, the container of BAM and of our VCF: a row of small gzip members, each of which states its size.
+
+use libdeflater::{CompressionLvl, Compressor, Decompressor, crc32};
+use std::io::{self, Read, Write};
+
+/// How every block begins.
+pub const MAGIC: &[u8; 4] = b"\x1f\x8b\x08\x04";
+/// The header of a block that has no other field than its size.
+pub const HEADER_BYTES: usize = 18;
+/// The most that a block holds, inflated or not.
+pub const BLOCK_BYTES: usize = 1 << 16;
+/// The empty block that ends a file.
+pub const END_MARKER: &[u8; 28] = b"\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0\x1b\0\x03\0\0\0\0\0\0\0\0\0";
+
+const TRAILER_BYTES: usize = 8;
+/// Leaves room for text that does not compress.
+const TEXT_BYTES: usize = 0xff00;
+const LEVEL: i32 = 2;
+
+/// A place in the inflated data, as indexes give it: the block's offset in the file, then the offset within it.
+pub fn virtual_offset(block: u64, within: usize) -> u64 {
+    block << 16 | within as u64
+}
+
+/// The length of the header that `bytes` begin with.
+pub fn header_bytes(bytes: &[u8]) -> Option<usize> {
+    let fixed = bytes.first_chunk::<12>().filter(|fixed| fixed.starts_with(MAGIC))?;
+    Some(12 + usize::from(u16::from_le_bytes([fixed[10], fixed[11]])))
+}
+
+/// The length of the block whose whole header `bytes` begin with.
+pub fn block_bytes(bytes: &[u8]) -> Option<usize> {
+    let header = header_bytes(bytes)?;
+    let mut fields = bytes.get(12..header)?;
+    loop {
+        match *fields {
+            [b'B', b'C', 2, 0, low, high, ..] => {
+                let length = usize::from(u16::from_le_bytes([low, high])) + 1;
+                return (length >= header + TRAILER_BYTES).then_some(length);
+            }
+            [_, _, low, high, ref rest @ ..] => {
+                fields = rest.get(u16::from_le_bytes([low, high]).into()..)?
+            }
+            _ => return None,
+        }
+    }
+}
+
+/// Inflates a whole block into the start of `out`, checks it, and returns its length.
+pub fn inflate(inflater: &mut Decompressor, block: &[u8], out: &mut [u8]) -> Option<usize> {
+    let (deflated, trailer) = block.get(header_bytes(block)?..)?.split_last_chunk::<TRAILER_BYTES>()?;
+    let length = inflater.deflate_decompress(deflated, &mut out[..BLOCK_BYTES]).ok()?;
+    (u64::from_le_bytes(*trailer) == (length as u64) << 32 | u64::from(crc32(&out[..length])))
+        .then_some(length)
+}
+
+/// Calls `visit` with the offset in the file and the text of each block, and returns the file's length.
+pub fn for_each_block(
+    mut file: impl Read,
+    mut visit: impl FnMut(u64, &[u8]) -> io::Result<()>,
+) -> io::Result<u64> {
+    let (mut inflater, mut block, mut text) = (Decompressor::new(), Vec::new(), vec![0; BLOCK_BYTES]);
+    let mut offset = 0;
+    loop {
+        let damaged = || io::Error::other(format!("the block at byte {offset} is damaged"));
+        block.clear();
+        if (&mut file).take(HEADER_BYTES as u64).read_to_end(&mut block)? == 0 {
+            return Ok(offset);
+        }
+        block.resize(block_bytes(&block).ok_or_else(damaged)?, 0);
+        file.read_exact(&mut block[HEADER_BYTES..])?;
+        let length = inflate(&mut inflater, &block, &mut text).ok_or_else(damaged)?;
+        visit(offset, &text[..length])?;
+        offset += block.len() as u64;
+    }
+}
+
+/// Writes blocks but no end marker, so that what several writers wrote can be joined.
+pub struct Writer<W> {
+    /// What is yet to be written. Append to it, and call [`Writer::drain`] now and then.
+    pub text: Vec<u8>,
+    out: W,
+    deflater: Option<Compressor>,
+    block: Vec<u8>,
+}
+
+impl<W: Write> Writer<W> {
+    pub fn new(out: W) -> Writer<W> {
+        Writer { text: Vec::new(), out, deflater: None, block: Vec::new() }
+    }
+
+    /// Writes the blocks that are full.
+    pub fn drain(&mut self) -> io::Result<()> {
+        self.write(self.text.len() / TEXT_BYTES * TEXT_BYTES)
+    }
+
+    /// Writes all that is left.
+    pub fn finish(mut self) -> io::Result<()> {
+        self.write(self.text.len())
+    }
+
+    fn write(&mut self, bytes: usize) -> io::Result<()> {
+        for text in self.text[..bytes].chunks(TEXT_BYTES) {
+            let level = CompressionLvl::new(LEVEL).unwrap_or_default();
+            let deflater = self.deflater.get_or_insert_with(|| Compressor::new(level));
+            self.block.resize(BLOCK_BYTES, 0);
+            let room = &mut self.block[HEADER_BYTES..BLOCK_BYTES - TRAILER_BYTES];
+            let end = HEADER_BYTES + deflater.deflate_compress(text, room).map_err(io::Error::other)?;
+            let block = &mut self.block[..end + TRAILER_BYTES];
+            block[..16].copy_from_slice(&END_MARKER[..16]);
+            block[16..HEADER_BYTES].copy_from_slice(&((end + TRAILER_BYTES - 1) as u16).to_le_bytes());
+            block[end..].copy_from_slice(&((text.len() as u64) << 32 | u64::from(crc32(text))).to_le_bytes());
+            self.out.write_all(block)?;
+        }
+        self.text.drain(..bytes);
+        Ok(())
+    }
+}

@@ -1,0 +1,203 @@
+//! Turns one read into cells of piles. Only a read's ends and its exceptions cost anything.
+
+use super::compare::{LANES, compare};
+use super::piles::{Pile, Piles};
+use super::read::{Operation, REVERSE, Read, code_at};
+use crate::pileup::{Allele, Change, Track};
+use crate::reference::{PAGE_LEAD, Pages};
+use crate::window::{WIDTH, Window};
+use sluice_mapreduce::Result;
+use std::ops::Range;
+
+/// The letter of each code in an allele.
+const LETTERS: &[u8; 16] = b"NACNGNNNTNNNNNNN";
+
+/// A window's worth of the bases of a read without `SEQ`.
+static UNKNOWN_BASES: [u8; WIDTH as usize] = [0xff; _];
+
+/// From this many on, faint bases at a stretch's end take fewer bits as a shorter stretch than as holes.
+const FAINT_TAIL: usize = 4;
+
+pub struct Kernel<'a> {
+    pub piles: Piles<'a>,
+    pages: Pages<'a>,
+    min_baseq: u8,
+    /// The leading candidate of a running majority vote on the reads' length, and its lead.
+    usual_length: (u16, u32),
+    cigar: Vec<(Operation, u32)>,
+}
+
+/// A read, and whose it is.
+struct Placed<'r> {
+    read: &'r Read<'r>,
+    contig: u32,
+    sample: u32,
+    strand: usize,
+}
+
+impl<'a> Kernel<'a> {
+    pub fn new(piles: Piles<'a>, pages: Pages<'a>, min_baseq: u8) -> Kernel<'a> {
+        Kernel { piles, pages, min_baseq, usual_length: (0, 0), cigar: Vec::new() }
+    }
+
+    /// Counts a read that has a [`Read::span`] and begins at `position` of the reference's `contig`.
+    pub fn add(&mut self, read: &Read<'_>, contig: u32, mut position: u32, sample: u32) -> Result<()> {
+        if read.length == 0 && self.min_baseq > 0 {
+            return Ok(());
+        }
+        self.vote(read.length.min(WIDTH as usize) as u16);
+        let placed = Placed { read, contig, sample, strand: usize::from(read.flags & REVERSE != 0) };
+        read.tidy_cigar(&mut self.cigar);
+        let mut index = 0;
+        for step in 0..self.cigar.len() {
+            let (operation, length) = self.cigar[step];
+            match operation {
+                Operation::Bases => {
+                    let (last, last_index) = (position + length - 1, index + length as usize - 1);
+                    let last_is_blank = match self.cigar.get(step + 1) {
+                        Some(&next) => self.indel(&placed, last, last_index, next)?,
+                        None => false,
+                    };
+                    self.bases(&placed, position..last + u32::from(!last_is_blank), index)?;
+                    (position, index) = (last + 1, last_index + 1);
+                }
+                Operation::Deletion | Operation::Skip => {
+                    if read.quality(index) >= self.min_baseq {
+                        for (window, offsets) in pieces(contig, position..position + length) {
+                            blank(self.piles.get((window, sample), self.usual_length.0)?, offsets);
+                        }
+                    }
+                    position += length;
+                }
+                Operation::Insertion | Operation::SoftClip => index += length as usize,
+                Operation::HardClip => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn vote(&mut self, length: u16) {
+        self.usual_length = match self.usual_length {
+            (_, 0) => (length, 1),
+            (usual, lead) if usual == length => (usual, (lead + 1).min(64)),
+            (usual, lead) => (usual, lead - 1),
+        };
+    }
+
+    /// Counts the indel, if `next` is one, that follows the read's base `index`. Returns whether that base was
+    /// counted too, as a blank: it cannot support the reference, but it can still be an SNV.
+    fn indel(
+        &mut self,
+        placed: &Placed<'_>,
+        position: u32,
+        index: usize,
+        next: (Operation, u32),
+    ) -> Result<bool> {
+        let read = placed.read;
+        let change = match next {
+            _ if read.quality(index) < self.min_baseq => return Ok(false),
+            (Operation::Deletion, length) => Change::Deletion(length),
+            (Operation::Insertion, length) => {
+                let codes = (1..=length as usize).map(|after| read.code(index + after));
+                Change::Insertion(codes.map(|code| LETTERS[usize::from(code)]).collect())
+            }
+            _ => return Ok(false),
+        };
+        let (window, offset) = (Window::of(placed.contig, position), (position % WIDTH) as usize);
+        let code = read.code(index);
+        let is_snv = code.is_power_of_two() && code != self.pages.get(window)?[PAGE_LEAD + offset];
+        let pile = self.piles.get((window, placed.sample), self.usual_length.0)?;
+        pile.add_indel(Allele { offset: offset as u16, change }, placed.strand);
+        if !is_snv {
+            blank(pile, offset..offset + 1);
+        }
+        Ok(!is_snv)
+    }
+
+    /// Counts the bases at `positions`, the first of which is the read's base `index`.
+    fn bases(&mut self, placed: &Placed<'_>, mut positions: Range<u32>, mut index: usize) -> Result<()> {
+        let Placed { read, strand, .. } = *placed;
+        // Without SEQ a read gets here only if every quality passes, and without QUAL every quality does.
+        let threshold = if read.length == 0 || read.qualities[0] == u8::MAX { 0 } else { self.min_baseq };
+        if threshold > 0 {
+            let qualities = &read.qualities[index..index + positions.len()];
+            let head = faint_run(qualities.iter(), threshold);
+            positions.end -= faint_run(qualities[head..].iter().rev(), threshold) as u32;
+            positions.start += head as u32;
+            index += head;
+        }
+        for (window, offsets) in pieces(placed.contig, positions) {
+            let page = self.pages.get(window)?;
+            let pile = self.piles.get((window, placed.sample), self.usual_length.0)?;
+            if offsets.len() == usize::from(pile.usual_length) {
+                pile.add(Track::Whole, 2 * offsets.start + strand);
+            } else {
+                pile.add(Track::Open, 2 * offsets.start + strand);
+                if offsets.end < WIDTH as usize {
+                    pile.add(Track::Close, 2 * offsets.end + strand);
+                }
+            }
+
+            // Comparisons begin on a whole byte of the read, which may be one base early.
+            let early = index % 2;
+            let (packed, qualities) = match read.length {
+                0 => (&UNKNOWN_BASES[..], &UNKNOWN_BASES[..]),
+                _ => (&read.packed[index / 2..], &read.qualities[index - early..]),
+            };
+            let (mut done, total, mut wanted) = (0, early + offsets.len(), u64::MAX << early);
+            while done < total {
+                wanted &= u64::MAX >> (done + LANES).saturating_sub(total);
+                let first = (offsets.start + done).wrapping_sub(early);
+                let codes = page[first.wrapping_add(PAGE_LEAD)..].first_chunk().expect("pages have a margin");
+                let rest = qualities.get(done..).unwrap_or_default();
+                let found = compare(&packed[done / 2..], rest, codes, threshold);
+                pile.add_each(Track::Hole, first.wrapping_mul(2).wrapping_add(strand), found.faint & wanted);
+                let mut different = found.different & !found.faint & wanted;
+                while different != 0 {
+                    let lane = different.trailing_zeros() as usize;
+                    mismatch(pile, first.wrapping_add(lane), code_at(packed, done + lane), strand);
+                    different &= different - 1;
+                }
+                (done, wanted) = (done + LANES, u64::MAX);
+            }
+            index += offsets.len();
+        }
+        Ok(())
+    }
+}
+
+/// Counts a base whose code is not the reference's.
+fn mismatch(pile: &mut Pile, offset: usize, code: u8, strand: usize) {
+    match code {
+        // `=` stands for the reference, whatever that is.
+        0 => {}
+        1 | 2 | 4 | 8 => pile.add(Track::Snv, 8 * offset + 2 * code.trailing_zeros() as usize + strand),
+        _ => {
+            pile.add(Track::Hole, 2 * offset + strand);
+            blank(pile, offset..offset + 1);
+        }
+    }
+}
+
+fn blank(pile: &mut Pile, offsets: Range<usize>) {
+    pile.add(Track::Blank, 2 * offsets.start);
+    if offsets.end < WIDTH as usize {
+        pile.add(Track::Blank, 2 * offsets.end + 1);
+    }
+}
+
+/// How many faint qualities come first, if they are enough to be worth trimming.
+fn faint_run<'q>(qualities: impl Iterator<Item = &'q u8>, threshold: u8) -> usize {
+    let run = qualities.take_while(|quality| **quality < threshold).count();
+    if run >= FAINT_TAIL { run } else { 0 }
+}
+
+/// `positions`, cut at the edges of windows.
+fn pieces(contig: u32, mut positions: Range<u32>) -> impl Iterator<Item = (Window, Range<usize>)> {
+    std::iter::from_fn(move || {
+        let (window, offset) = (Window::of(contig, positions.start), positions.start % WIDTH);
+        let length = (positions.end - positions.start).min(WIDTH - offset);
+        positions.start += length;
+        (length > 0).then_some((window, offset as usize..(offset + length) as usize))
+    })
+}

@@ -1,0 +1,106 @@
+//! The mapper behind every format: decides whether a read counts and whose it is, and piles it up.
+
+mod compare;
+mod kernel;
+mod piles;
+mod read;
+
+pub use read::Read;
+
+use crate::Variants;
+use crate::input::Header;
+use crate::reference::{Pages, Reference};
+use kernel::Kernel;
+use piles::Piles;
+use read::UNMAPPED;
+use sluice_mapreduce::{Emit, Failure, Result, Split};
+use std::fmt::Display;
+
+/// What became of a read.
+#[derive(Clone, Copy)]
+enum Fate {
+    Counted,
+    Unmapped,
+    Flagged,
+    LowMapq,
+    PastTheEnd,
+}
+
+/// The job's counters, by [`Fate`].
+const COUNTERS: [&str; 5] = [
+    "reads_counted",
+    "reads_dropped_unmapped",
+    "reads_dropped_by_flags",
+    "reads_dropped_by_mapq",
+    "reads_dropped_past_contig_end",
+];
+
+/// Counts the reads of one split.
+pub struct Counter<'a> {
+    options: &'a Variants,
+    reference: &'a Reference,
+    header: &'a Header,
+    file: &'a str,
+    kernel: Kernel<'a>,
+    fates: [u64; COUNTERS.len()],
+    saw_ungrouped: bool,
+}
+
+impl<'a> Counter<'a> {
+    pub fn new(
+        options: &'a Variants,
+        reference: &'a Reference,
+        header: &'a Header,
+        split: &Split<'a>,
+        out: &'a mut dyn Emit,
+    ) -> Counter<'a> {
+        if split.range.start == 0 {
+            header.declared_samples().for_each(|sample| out.label(sample));
+        }
+        let memory_bytes = split.workspace.memory_bytes;
+        let piles = Piles::new(&header.samples, out, memory_bytes / 3);
+        let kernel = Kernel::new(piles, Pages::new(reference, memory_bytes / 4), options.min_baseq);
+        Counter { options, reference, header, file: split.name, kernel, fates: [0; _], saw_ungrouped: false }
+    }
+
+    /// Counts a read, or says what is wrong with it. `place` is where it lies in the file.
+    #[inline]
+    pub fn add(&mut self, read: &Read<'_>, place: &dyn Display) -> Result<()> {
+        let file = self.file;
+        let bad = |problem: String| {
+            Failure::Input(format!("{file}: {place}: read {}: {problem}", read.name.escape_ascii()))
+        };
+        read.span().map_err(|problem| bad(problem + "; align or convert the file again"))?;
+        let fate = match read.place {
+            None => Fate::Unmapped,
+            _ if read.flags & UNMAPPED != 0 || read.cigar.is_empty() => Fate::Unmapped,
+            _ if read.flags & self.options.exclude_flags != 0 => Fate::Flagged,
+            _ if read.mapq < self.options.min_mapq => Fate::LowMapq,
+            Some((contig, position)) => {
+                let listed = &self.header.contigs[contig as usize];
+                let contig = listed.in_reference(self.reference)?.map_err(bad)?;
+                if u64::from(position) < listed.length {
+                    let sample = self.header.sample_of(read.group);
+                    self.saw_ungrouped |= sample == Header::UNGROUPED;
+                    self.kernel.add(read, contig, position, sample)?;
+                    Fate::Counted
+                } else {
+                    Fate::PastTheEnd
+                }
+            }
+        };
+        self.fates[fate as usize] += 1;
+        Ok(())
+    }
+
+    /// Emits what is still held.
+    pub fn finish(mut self) -> Result<()> {
+        self.kernel.piles.flush()?;
+        let out = self.kernel.piles.out;
+        COUNTERS.iter().zip(self.fates).for_each(|(counter, reads)| out.count(counter, reads));
+        if self.saw_ungrouped {
+            out.label(&self.header.samples[Header::UNGROUPED as usize]);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,172 @@
+//! Pileups in the making.
+//!
+//! A *pile* is a log of the cells that reads have added one to. Appending costs the same whatever the order of
+//! the reads or the number of samples, and memory follows what was seen, not the size of the genome. When the
+//! budget is used up, all piles are tallied and emitted; a window that is emitted twice is combined later.
+
+use crate::pileup::{Allele, Change, Column, Pileup, Strands, Track};
+use crate::window::Window;
+use rustc_hash::FxHashMap;
+use sluice_mapreduce::{Emit, Result};
+
+/// Keeps every count of one tally far inside 32 bits.
+const MOST_BYTES: usize = 256 << 20;
+
+/// A window, and a sample by its place in the file's header.
+type Place = (Window, u32);
+
+pub struct Pile {
+    place: Place,
+    pub usual_length: u16,
+    log: Vec<u16>,
+    indels: Vec<(Allele, Strands)>,
+    letters: usize,
+}
+
+impl Pile {
+    #[inline]
+    pub fn add(&mut self, track: Track, cell: usize) {
+        self.log.push(track.first() + cell as u16);
+    }
+
+    /// Adds one to the cell `first + 2 * n` for each bit `n` of `mask`.
+    #[inline]
+    pub fn add_each(&mut self, track: Track, first: usize, mut mask: u64) {
+        let first = track.first().wrapping_add(first as u16);
+        self.log.extend((0..mask.count_ones()).map(|_| {
+            let bit = mask.trailing_zeros() as u16;
+            mask &= mask - 1;
+            first.wrapping_add(2 * bit)
+        }));
+    }
+
+    pub fn add_indel(&mut self, allele: Allele, strand: usize) {
+        if let Change::Insertion(letters) = &allele.change {
+            // The allocator's smallest block is far larger than most insertions.
+            self.letters += letters.len() + 32;
+        }
+        self.indels.push((allele, [1 - strand as u64, strand as u64]));
+    }
+
+    fn bytes(&self) -> usize {
+        let indels = self.indels.capacity() * size_of::<(Allele, Strands)>();
+        3 * size_of::<Pile>() + 2 * self.log.capacity() + indels + self.letters
+    }
+}
+
+/// All piles of one mapper.
+pub struct Piles<'a> {
+    pub out: &'a mut dyn Emit,
+    samples: &'a [String],
+    piles: Vec<Pile>,
+    indexes: FxHashMap<Place, usize>,
+    /// The pile last used, which the next read most likely needs too.
+    current: usize,
+    /// The memory of all piles but the current one.
+    resting_bytes: usize,
+    limit_bytes: usize,
+    tally: Tally,
+}
+
+impl<'a> Piles<'a> {
+    pub fn new(samples: &'a [String], out: &'a mut dyn Emit, memory_bytes: usize) -> Piles<'a> {
+        Piles {
+            out,
+            samples,
+            piles: Vec::new(),
+            indexes: FxHashMap::default(),
+            current: 0,
+            resting_bytes: 0,
+            limit_bytes: memory_bytes.clamp(16 << 10, MOST_BYTES),
+            tally: Tally::default(),
+        }
+    }
+
+    /// The pile of a place. A new one gets `usual_length`.
+    #[inline]
+    pub fn get(&mut self, place: Place, usual_length: u16) -> Result<&mut Pile> {
+        let fits = |pile: &Pile| self.resting_bytes + pile.bytes() <= self.limit_bytes;
+        if !self.piles.get(self.current).is_some_and(|pile| pile.place == place && fits(pile)) {
+            self.turn_to(place, usual_length)?;
+        }
+        Ok(&mut self.piles[self.current])
+    }
+
+    fn turn_to(&mut self, place: Place, usual_length: u16) -> Result<()> {
+        self.resting_bytes += self.piles.get(self.current).map_or(0, Pile::bytes);
+        if self.resting_bytes > self.limit_bytes {
+            self.flush()?;
+        }
+        self.current = *self.indexes.entry(place).or_insert(self.piles.len());
+        match self.piles.get(self.current) {
+            Some(pile) => self.resting_bytes -= pile.bytes(),
+            None => self.piles.push(Pile { place, usual_length, log: vec![], indels: vec![], letters: 0 }),
+        }
+        Ok(())
+    }
+
+    /// Emits every pile, and forgets it.
+    pub fn flush(&mut self) -> Result<()> {
+        let (mut pileup, mut key, mut value) = (Pileup::default(), Vec::new(), Vec::new());
+        for mut pile in self.piles.drain(..) {
+            pileup.usual_length = pile.usual_length;
+            pileup.set_indels(pile.indels);
+            self.tally.count(&mut pile.log, &mut pileup.columns);
+            pileup.encode(&mut value);
+            key.clear();
+            key.extend(pile.place.0.key());
+            key.extend(self.samples[pile.place.1 as usize].as_bytes());
+            self.out.emit(&key, &value)?;
+        }
+        self.indexes.clear();
+        self.resting_bytes = 0;
+        Ok(())
+    }
+}
+
+/// A counter and a bit for every cell, all zero between uses, and not allocated until a log is long.
+#[derive(Default)]
+struct Tally {
+    counts: Vec<u32>,
+    used: Vec<u64>,
+}
+
+impl Tally {
+    /// A log shorter than this is sorted sooner than the bits are scanned.
+    const SHORT_LOG: usize = 128;
+
+    fn count(&mut self, log: &mut [u16], columns: &mut [Column; Track::ALL.len()]) {
+        columns.iter_mut().for_each(Column::clear);
+        let track_of =
+            |cell: u16| Track::ALL[usize::from(cell / Track::Open.first()).min(Track::Snv as usize)];
+        if log.len() < Tally::SHORT_LOG {
+            log.sort_unstable();
+            for same in log.chunk_by(u16::eq) {
+                let track = track_of(same[0]);
+                columns[track as usize].push(same[0] - track.first(), same.len() as u64);
+            }
+            return;
+        }
+        self.counts.resize(Track::CELLS, 0);
+        self.used.resize(Track::CELLS / 64, 0);
+        for cell in log.iter().map(|cell| usize::from(*cell)) {
+            self.counts[cell] += 1;
+            self.used[cell / 64] |= 1 << (cell % 64);
+        }
+        for (index, word) in self.used.iter_mut().enumerate().filter(|(_, word)| **word != 0) {
+            let track = track_of(64 * index as u16);
+            let first = 64 * index as u16 - track.first();
+            columns[track as usize].cells.extend((0..word.count_ones()).map(|_| {
+                let bit = word.trailing_zeros() as u16;
+                *word &= *word - 1;
+                first + bit
+            }));
+        }
+        for (track, Column { cells, counts }) in Track::ALL.into_iter().zip(columns) {
+            let of_track = &mut self.counts[track.first().into()..];
+            counts.extend(
+                cells.iter().map(|cell| u64::from(std::mem::take(&mut of_track[usize::from(*cell)]))),
+            );
+        }
+    }
+}

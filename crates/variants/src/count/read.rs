@@ -1,0 +1,99 @@
+//! One aligned read, laid out as in BAM so that a BAM record needs no copying.
+
+/// The flag of a read that has no place on the reference.
+pub const UNMAPPED: u16 = 0x4;
+/// The flag of a read on the reverse strand.
+pub const REVERSE: u16 = 0x10;
+
+/// The letters of the CIGAR operations, by their number in BAM.
+pub const OPERATIONS: &[u8; 9] = b"MIDNSHP=X";
+
+pub struct Read<'a> {
+    pub name: &'a [u8],
+    pub flags: u16,
+    pub mapq: u8,
+    /// The contig, by its place in the file's header, and the position from 0.
+    pub place: Option<(u32, u32)>,
+    pub cigar: &'a [[u8; 4]],
+    /// The number of bases; zero without `SEQ`.
+    pub length: usize,
+    /// Two codes a byte. Like `qualities`, it may run on past the read, which lets vectors load it in place.
+    pub packed: &'a [u8],
+    /// The first is 255 if the read has no `QUAL`.
+    pub qualities: &'a [u8],
+    /// The `RG` tag.
+    pub group: Option<&'a [u8]>,
+}
+
+/// The kinds of CIGAR operation that differ in how they count.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Operation {
+    Bases,
+    Insertion,
+    Deletion,
+    Skip,
+    SoftClip,
+    HardClip,
+}
+
+impl Read<'_> {
+    /// How many positions the CIGAR spans, if it agrees with the rest of the read.
+    pub fn span(&self) -> Result<u64, String> {
+        let (mut bases, mut span) = (0, 0);
+        for word in self.cigar.iter().map(|word| u32::from_le_bytes(*word)) {
+            let (kind, length) = (word % 16, u64::from(word / 16));
+            if kind as usize >= OPERATIONS.len() {
+                return Err(format!("its CIGAR has the unknown operation {kind}"));
+            }
+            bases += length * (0b1_1001_0011 >> kind & 1);
+            span += length * (0b1_1000_1101 >> kind & 1);
+        }
+        let aligned = self.flags & UNMAPPED == 0 && !self.cigar.is_empty();
+        if aligned && self.length > 0 && bases != self.length as u64 {
+            return Err(format!("its CIGAR covers {bases} bases, but it has {}", self.length));
+        }
+        if aligned && bases.max(span) > i32::MAX as u64 {
+            return Err("its CIGAR is longer than any contig can be".into());
+        }
+        Ok(span)
+    }
+
+    /// Replaces `tidy` with the CIGAR less padding and empty operations, and with equal neighbours merged.
+    /// The read must have a [`Read::span`].
+    pub fn tidy_cigar(&self, tidy: &mut Vec<(Operation, u32)>) {
+        tidy.clear();
+        for word in self.cigar.iter().map(|word| u32::from_le_bytes(*word)).filter(|word| word / 16 > 0) {
+            let operation = match OPERATIONS[word as usize % 16] {
+                b'P' => continue,
+                b'I' => Operation::Insertion,
+                b'D' => Operation::Deletion,
+                b'N' => Operation::Skip,
+                b'S' => Operation::SoftClip,
+                b'H' => Operation::HardClip,
+                _ => Operation::Bases,
+            };
+            match tidy.last_mut() {
+                Some((last, length)) if *last == operation => *length = length.saturating_add(word / 16),
+                _ => tidy.push((operation, word / 16)),
+            }
+        }
+    }
+
+    /// The code of a base; N for one that the read lacks.
+    pub fn code(&self, index: usize) -> u8 {
+        if index < self.length { code_at(self.packed, index) } else { 15 }
+    }
+
+    /// The quality of a base; 0 for one that the read lacks.
+    pub fn quality(&self, index: usize) -> u8 {
+        match index < self.length {
+            true if self.qualities[0] == u8::MAX => u8::MAX,
+            true => self.qualities[index],
+            false => 0,
+        }
+    }
+}
+
+pub fn code_at(packed: &[u8], index: usize) -> u8 {
+    packed[index / 2] >> (4 - index % 2 * 4) & 15
+}

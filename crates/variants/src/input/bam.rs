@@ -1,0 +1,105 @@
+//! Reads a split of a BAM file. A split owns the records that begin in the blocks that begin in it, and its
+//! seam is a pair of virtual offsets.
+
+use super::blocks::{Blocks, Place};
+use super::header::{Header, Listed};
+use super::record::{self, FIXED_BYTES, Fixed};
+use super::source::{RESTORE, Source};
+use super::{doubt, guess, unknown_format};
+use crate::bgzf::END_MARKER;
+use crate::count::Counter;
+use crate::job::Counting;
+use sluice_mapreduce::{Emit, Result, Seam};
+
+pub fn map(job: &Counting, mut source: Source<'_>, out: &mut dyn Emit) -> Result<Seam> {
+    let split = source.split;
+    let identity = job.headers.identify(&mut source)?;
+    let mut blocks = Blocks::new(source);
+    let header = job.headers.get(identity, || read_header(job, &mut blocks))?;
+    Source::new(split).check_end(END_MARKER, "the end marker of a BAM file")?;
+    blocks.source.eager = true;
+
+    let known = split.first.or((split.range.start <= header.end >> 16).then_some(header.end));
+    let mut counter = Counter::new(&job.options, job.reference()?, &header, split, out);
+    let mut count = || {
+        let contigs = header.contigs.len();
+        let first = known.map_or_else(|| guess::first_record(&mut blocks, split.range.start, contigs), Ok)?;
+        Ok(Seam { first, next: count_records(&mut blocks, first, contigs, &mut counter)? })
+    };
+    let seam = count().map_err(|failure| if known.is_some() { failure } else { doubt(failure) })?;
+    counter.finish()?;
+    Ok(seam)
+}
+
+/// Counts from the record at `first` to the split's end, and returns where the next record begins.
+fn count_records(
+    blocks: &mut Blocks<'_>,
+    first: u64,
+    contigs: usize,
+    counter: &mut Counter<'_>,
+) -> Result<u64> {
+    let split = blocks.source.split;
+    let (end, largest) = (split.range.end.min(split.file_bytes), blocks.source.largest_record());
+    if first >> 16 >= end {
+        return Ok(first);
+    }
+    blocks.seek(first)?;
+    loop {
+        let place = Place(blocks.position());
+        if place.0 >> 16 >= end {
+            return Ok(place.0);
+        }
+        if blocks.ready().is_empty() {
+            // The block may be empty, so look again at whose the next one is.
+            blocks.load()?;
+            continue;
+        }
+        let contradiction = |problem| {
+            Source::new(split).bad(&place, &format!("a record contradicts itself: {problem}"), RESTORE)
+        };
+        blocks.fill(FIXED_BYTES)?;
+        let fixed = Fixed(blocks.ready().first_chunk().ok_or_else(|| contradiction("it is cut short"))?);
+        fixed.check(contigs).map_err(contradiction)?;
+        let bytes = fixed.record_bytes();
+        if bytes > largest {
+            return Err(blocks.source.too_large(place, bytes));
+        }
+        if !blocks.fill(bytes)? {
+            return Err(contradiction("it runs past the end of the file"));
+        }
+        counter.add(&record::parse(blocks.take(bytes)?).map_err(contradiction)?, &place)?;
+    }
+}
+
+fn read_header(job: &Counting, blocks: &mut Blocks<'_>) -> Result<Header> {
+    if !blocks.fill(4)? || !blocks.take(4)?.starts_with(b"BAM\x01") {
+        return Err(unknown_format(&blocks.source));
+    }
+    let text = field(blocks)?;
+    let mut contigs = Vec::new();
+    for _ in 0..number(blocks)? {
+        let mut name = field(blocks)?;
+        if name.pop() != Some(0) {
+            return Err(blocks.source.bad(
+                Place(blocks.position()),
+                "the header's contigs are corrupt",
+                RESTORE,
+            ));
+        }
+        contigs.push(Listed::new(name, number(blocks)?.into()));
+    }
+    Header::new(&job.options, &blocks.source, &text, Some(contigs), blocks.position())
+}
+
+fn number(blocks: &mut Blocks<'_>) -> Result<u32> {
+    Ok(u32::from_le_bytes(blocks.take(4)?.as_chunks().0[0]))
+}
+
+/// Bytes that follow their length.
+fn field(blocks: &mut Blocks<'_>) -> Result<Vec<u8>> {
+    let bytes = number(blocks)? as usize;
+    if bytes > blocks.source.largest_record() {
+        return Err(blocks.source.too_large("header", bytes));
+    }
+    Ok(blocks.take(bytes)?[..bytes].to_vec())
+}

@@ -1,0 +1,178 @@
+//! What a file's header says of its contigs and samples, whatever the format.
+
+use super::source::Source;
+use crate::Variants;
+use crate::reference::Reference;
+use rustc_hash::FxHashMap;
+use sluice_mapreduce::Result;
+use std::collections::VecDeque;
+use std::path::Path;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A contig as a header lists it.
+pub struct Listed {
+    pub name: Vec<u8>,
+    pub length: u64,
+    md5: Option<Vec<u8>>,
+    matched: OnceLock<u32>,
+}
+
+impl Listed {
+    pub fn new(name: Vec<u8>, length: u64) -> Listed {
+        Listed { name, length, md5: None, matched: OnceLock::new() }
+    }
+
+    /// Its place in the reference, or how the two disagree. Headers often list contigs that no read is on, so
+    /// this is not asked until one is.
+    #[inline]
+    pub fn in_reference(&self, reference: &Reference) -> Result<std::result::Result<u32, String>> {
+        self.matched.get().map_or_else(|| self.compare(reference), |number| Ok(Ok(*number)))
+    }
+
+    #[cold]
+    fn compare(&self, reference: &Reference) -> Result<std::result::Result<u32, String>> {
+        let (name, path) = (self.name.escape_ascii(), reference.path().display());
+        let differs = |how: String| {
+            Ok(Err(format!(
+                "it is on contig {name}, {how}; give the --reference that the reads were aligned to"
+            )))
+        };
+        let Some(number) = reference.number(&self.name) else {
+            return differs(format!("which {path} lacks"));
+        };
+        let length = reference.contigs()[number as usize].length;
+        if length != self.length {
+            return differs(format!("whose length is {} here but {length} in {path}", self.length));
+        }
+        if let Some(listed) = &self.md5 {
+            let md5 = reference.md5(number)?;
+            if !listed.eq_ignore_ascii_case(md5.as_bytes()) {
+                return differs(format!("whose M5 is {} here but {md5} in {path}", listed.escape_ascii()));
+            }
+        }
+        Ok(Ok(*self.matched.get_or_init(|| number)))
+    }
+}
+
+pub struct Header {
+    pub contigs: Vec<Listed>,
+    /// Each name once. The first is for reads without a known group.
+    pub samples: Vec<String>,
+    groups: FxHashMap<Vec<u8>, u32>,
+    /// Where the first record begins, as seams give it.
+    pub end: u64,
+}
+
+impl Header {
+    /// The sample of reads without a known group.
+    pub const UNGROUPED: u32 = 0;
+
+    /// Parses the header's `text`. BAM lists its `contigs` apart from the text, and that list prevails.
+    pub fn new(
+        options: &Variants,
+        source: &Source<'_>,
+        text: &[u8],
+        contigs: Option<Vec<Listed>>,
+        end: u64,
+    ) -> Result<Header> {
+        let bad = |problem: &str| source.bad("header", problem, "correct it with samtools reheader");
+        let file = source.split.name;
+        let stem = Path::new(file).file_stem().and_then(|stem| stem.to_str()).unwrap_or(file);
+        let ungrouped = if options.pooled { "pooled" } else { stem };
+
+        let mut samples = vec![ungrouped.to_owned()];
+        let mut numbers = FxHashMap::from_iter([(ungrouped, Header::UNGROUPED)]);
+        let mut groups = FxHashMap::default();
+        for line in lines(text, b"@RG\t").filter(|_| !options.pooled) {
+            let id = tag(line, b"ID:").ok_or_else(|| bad("a read group has no ID"))?;
+            let sample =
+                tag(line, b"SM:").filter(|name| !name.is_empty()).map_or(Ok(ungrouped), str::from_utf8);
+            let sample = sample.map_err(|_| bad("a sample's name is not UTF-8"))?;
+            let number = numbers.entry(sample).or_insert_with(|| {
+                samples.push(sample.to_owned());
+                samples.len() as u32 - 1
+            });
+            groups.insert(id.to_vec(), *number);
+        }
+        if let Some(sample) = samples.iter().find(|name| name.is_empty() || name.contains(['\t', '\n', '\r']))
+        {
+            let problem = format!("{sample:?} cannot be the name of a sample in a VCF file");
+            return Err(source.bad("header", &problem, "rename the file or the sample"));
+        }
+
+        let sequences = || lines(text, b"@SQ\t");
+        let listed = |line| {
+            let length = str::from_utf8(tag(line, b"LN:")?).ok()?.parse().ok()?;
+            Some(Listed::new(tag(line, b"SN:")?.to_vec(), length))
+        };
+        let contigs = contigs.or_else(|| sequences().map(listed).collect());
+        let mut contigs = contigs.ok_or_else(|| bad("a contig lacks its name or its length"))?;
+        let md5s: FxHashMap<_, _> =
+            sequences().filter_map(|line| tag(line, b"SN:").zip(tag(line, b"M5:"))).collect();
+        for contig in &mut contigs {
+            contig.md5 = md5s.get(&contig.name[..]).map(|md5| md5.to_vec());
+        }
+        Ok(Header { contigs, samples, groups, end })
+    }
+
+    #[inline]
+    pub fn sample_of(&self, group: Option<&[u8]>) -> u32 {
+        group.and_then(|group| self.groups.get(group)).copied().unwrap_or(Header::UNGROUPED)
+    }
+
+    /// The samples that get a column even if they have no reads.
+    pub fn declared_samples(&self) -> impl Iterator<Item = &String> {
+        let ungrouped =
+            self.groups.is_empty() || self.groups.values().any(|sample| *sample == Header::UNGROUPED);
+        self.samples.iter().skip(usize::from(!ungrouped))
+    }
+
+    fn entries(&self) -> usize {
+        8 + self.contigs.len() + self.groups.len()
+    }
+}
+
+fn lines<'t>(text: &'t [u8], kind: &'static [u8]) -> impl Iterator<Item = &'t [u8]> {
+    text.split(|byte| matches!(byte, b'\n' | b'\r' | 0)).filter_map(move |line| line.strip_prefix(kind))
+}
+
+fn tag<'t>(line: &'t [u8], name: &[u8]) -> Option<&'t [u8]> {
+    line.split(|byte| *byte == b'\t').find_map(|field| field.strip_prefix(name))
+}
+
+/// A file's name, its length and a hash of its first bytes.
+#[derive(PartialEq)]
+pub struct Identity(String, u64, u64);
+
+/// The headers last read, since every split of a file needs its header.
+#[derive(Default)]
+pub struct Headers(Mutex<VecDeque<(Identity, Arc<Header>)>>);
+
+impl Headers {
+    /// Bounds the cache to a few megabytes.
+    const MOST_ENTRIES: usize = 16 << 10;
+    const HASHED_BYTES: usize = 256;
+
+    pub fn identify(&self, source: &mut Source<'_>) -> Result<Identity> {
+        let start = source.at(0, Headers::HASHED_BYTES)?;
+        let hash = xxh3_64(&start[..start.len().min(Headers::HASHED_BYTES)]);
+        Ok(Identity(source.split.name.to_owned(), source.split.file_bytes, hash))
+    }
+
+    pub fn get(&self, file: Identity, read: impl FnOnce() -> Result<Header>) -> Result<Arc<Header>> {
+        let cache = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, header)) = cache().iter().find(|entry| entry.0 == file) {
+            return Ok(header.clone());
+        }
+        let header = Arc::new(read()?);
+        let mut cache = cache();
+        let mut entries = header.entries();
+        cache.retain(|(_, older)| {
+            entries += older.entries();
+            entries <= Headers::MOST_ENTRIES
+        });
+        cache.push_front((file, header.clone()));
+        Ok(header)
+    }
+}

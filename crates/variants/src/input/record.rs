@@ -1,0 +1,115 @@
+//! A BAM record, checked and viewed in place.
+
+use crate::count::Read;
+
+/// A record's length and its fields of fixed size.
+pub const FIXED_BYTES: usize = 36;
+
+const BAD_TAGS: &str = "its tags are malformed";
+
+pub struct Fixed<'a>(pub &'a [u8; FIXED_BYTES]);
+
+impl Fixed<'_> {
+    fn word(&self, index: usize) -> u32 {
+        u32::from_le_bytes(self.0.as_chunks().0[index])
+    }
+
+    /// The length of the whole record.
+    pub fn record_bytes(&self) -> usize {
+        4 + self.word(0) as usize
+    }
+
+    pub fn name_bytes(&self) -> usize {
+        self.0[12].into()
+    }
+
+    fn bases(&self) -> usize {
+        self.word(5) as usize
+    }
+
+    /// Where the CIGAR, the bases, the qualities and the tags begin.
+    fn layout(&self) -> [usize; 4] {
+        let cigar = FIXED_BYTES + self.name_bytes();
+        let packed = cigar + 4 * (self.word(4) as usize & 0xffff);
+        let qualities = packed + self.bases().div_ceil(2);
+        [cigar, packed, qualities, qualities + self.bases()]
+    }
+
+    /// Whether these fields agree with each other, and with a header that lists so many contigs.
+    #[inline]
+    pub fn check(&self, contigs: usize) -> Result<(), &'static str> {
+        // Both a contig and a position are -1 when there is none.
+        let [contig, position, mate_contig] =
+            [1, 2, 6].map(|index| self.word(index).wrapping_add(1) as usize);
+        if self.layout()[3] > self.record_bytes() {
+            Err("its fields are longer than the record")
+        } else if contig > contigs || mate_contig > contigs {
+            Err("it names a contig that the header does not list")
+        } else if position > 1 << 31 {
+            Err("its position is negative")
+        } else if self.name_bytes() == 0 {
+            Err("it has no name")
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// The read in the record that `bytes` begin with, which is all there and has passed [`Fixed::check`].
+#[inline]
+pub fn parse(bytes: &[u8]) -> Result<Read<'_>, &'static str> {
+    let fixed = Fixed(bytes.first_chunk().ok_or("it is cut short")?);
+    let [cigar, packed, qualities, tags] = fixed.layout();
+    let (contig, position) = (fixed.word(1), fixed.word(2));
+    let name = &bytes[FIXED_BYTES..cigar];
+    let mut read = Read {
+        name: name.strip_suffix(b"\0").unwrap_or(name),
+        flags: (fixed.word(4) >> 16) as u16,
+        mapq: fixed.0[13],
+        place: (contig != u32::MAX && position != u32::MAX).then_some((contig, position)),
+        cigar: bytes[cigar..packed].as_chunks().0,
+        length: fixed.bases(),
+        packed: &bytes[packed..],
+        qualities: &bytes[qualities..],
+        group: None,
+    };
+    let mut tags = &bytes[tags..fixed.record_bytes()];
+    while !tags.is_empty() {
+        let (&[first, second, kind], rest) = tags.split_first_chunk().ok_or(BAD_TAGS)?;
+        let value;
+        (value, tags) =
+            value_bytes(kind, rest).and_then(|length| rest.split_at_checked(length)).ok_or(BAD_TAGS)?;
+        match (&[first, second, kind], value) {
+            (b"RGZ", [group @ .., 0]) if read.group.is_none() => read.group = Some(group),
+            // A CIGAR of over 65,535 operations lies in this tag, and one that clips every base stands in.
+            (b"CGB", [b'I' | b'i', _, _, _, _, long @ ..]) => {
+                let clip = (read.length as u32) << 4 | 4;
+                if read.cigar.first() == Some(&clip.to_le_bytes()) && long.len() / 4 >= read.cigar.len() {
+                    read.cigar = long.as_chunks().0;
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(read)
+}
+
+/// The length of the value of type `kind` that `bytes` begin with.
+#[inline]
+fn value_bytes(kind: u8, bytes: &[u8]) -> Option<usize> {
+    let number_bytes = |kind| match kind {
+        b'A' | b'c' | b'C' => Some(1),
+        b's' | b'S' => Some(2),
+        b'i' | b'I' | b'f' => Some(4),
+        b'd' => Some(8),
+        _ => None,
+    };
+    match kind {
+        b'Z' | b'H' => Some(memchr::memchr(0, bytes)? + 1),
+        b'B' => {
+            let (kind, rest) = bytes.split_first()?;
+            Some(5 + number_bytes(*kind)? * u32::from_le_bytes(*rest.first_chunk()?) as usize)
+        }
+        _ => number_bytes(kind),
+    }
+}

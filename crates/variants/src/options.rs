@@ -1,0 +1,72 @@
+//! The job's options, as the analyst gives them and as workers receive them.
+
+use crate::job::Counting;
+use crate::reference::Fingerprint;
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::{Failure, Host, Job, Recipe, Result};
+use std::path::PathBuf;
+
+/// Counts the reads that support each allele in each sample.
+#[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
+pub struct Variants {
+    /// The FASTA file that the reads were aligned to. Every worker needs it at the same path
+    #[arg(long, value_name = "FASTA")]
+    pub(crate) reference: PathBuf,
+
+    /// Put all reads in one sample, named "pooled"
+    #[arg(long)]
+    pub(crate) pooled: bool,
+
+    /// Skip reads that have any of these flags. Unmapped reads are always skipped
+    #[arg(long, value_name = "FLAGS", default_value = "0x704", value_parser = flags)]
+    pub(crate) exclude_flags: u16,
+
+    /// Skip reads whose mapping quality is lower
+    #[arg(long, value_name = "Q", default_value_t = 0)]
+    pub(crate) min_mapq: u8,
+
+    /// Do not count bases whose quality is lower
+    #[arg(long, value_name = "Q", default_value_t = 13)]
+    pub(crate) min_baseq: u8,
+
+    /// An allele gets a row if some sample has this many reads for it
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    pub(crate) min_alt_reads: u64,
+
+    /// ...and if they are this fraction of that sample's depth
+    #[arg(long, value_name = "F", default_value_t = 0.0, value_parser = fraction)]
+    pub(crate) min_alt_fraction: f64,
+
+    #[arg(skip)]
+    pub(crate) fingerprint: Fingerprint,
+}
+
+impl Recipe for Variants {
+    const NAME: &'static str = "variants";
+    const ABOUT: &'static str = "Count the reads that support each allele in each sample";
+
+    fn prepare(&mut self) -> Result<()> {
+        self.reference = std::path::absolute(&self.reference)
+            .map_err(|error| Failure::Input(format!("--reference: {error}; name a FASTA file")))?;
+        self.fingerprint = Fingerprint::take(&self.reference)?.0;
+        Ok(())
+    }
+
+    fn open(self, host: &Host) -> Result<Box<dyn Job>> {
+        Ok(Box::new(Counting::new(self, host.clone())))
+    }
+}
+
+fn flags(text: &str) -> std::result::Result<u16, &'static str> {
+    let (digits, radix) = match text.get(..2) {
+        Some("0x" | "0X") => (&text[2..], 16),
+        Some("0o") => (&text[2..], 8),
+        Some("0b") => (&text[2..], 2),
+        _ => (text, 10),
+    };
+    u16::from_str_radix(digits, radix).map_err(|_| "expected a number such as 1796 or 0x704")
+}
+
+fn fraction(text: &str) -> std::result::Result<f64, &'static str> {
+    text.parse().ok().filter(|value| (0.0..=1.0).contains(value)).ok_or("expected a number from 0 to 1")
+}

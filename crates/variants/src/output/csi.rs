@@ -1,0 +1,123 @@
+//! The CSI index, by which bcftools and tabix find the rows of a region.
+//!
+//! The genome is divided into bins at seven levels, each eight times as wide as the one below. A row belongs to
+//! the smallest bin that holds all of its `REF`, and the index lists where each bin's rows lie in the file.
+
+use super::lines::{Row, for_each_line};
+use crate::bgzf::{self, END_MARKER, virtual_offset};
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::path::Path;
+
+/// The smallest bins are `1 << MIN_SHIFT` wide, and there are `DEPTH` levels below the one bin for everything.
+const MIN_SHIFT: u32 = 14;
+const DEPTH: u32 = 6;
+
+/// Rows that follow each other and share a bin.
+pub struct Stretch {
+    contig: Vec<u8>,
+    bin: u32,
+    /// Where the bin begins, and where the furthest of the rows ends, on the contig.
+    bin_start: u64,
+    reach: u64,
+    /// Virtual offsets.
+    offsets: Range<u64>,
+    rows: u64,
+}
+
+/// The stretches of a part that will lie at `offset` of the whole file.
+pub fn survey(part: &Path, offset: u64) -> io::Result<Vec<Stretch>> {
+    let mut stretches: Vec<Stretch> = Vec::new();
+    let bytes = for_each_line(part, |line, start| {
+        let Some(row) = Row::parse(line)? else { return Ok(()) };
+        let (start, reach) =
+            (virtual_offset(offset, 0) + start, row.position - 1 + row.reference.len() as u64);
+        let (bin, bin_start) = bin_of(row.position - 1..reach);
+        if let Some(last) = stretches.last_mut() {
+            if last.bin == bin && last.contig == row.contig {
+                (last.reach, last.rows) = (last.reach.max(reach), last.rows + 1);
+                return Ok(());
+            }
+            last.offsets.end = start;
+        }
+        let contig = row.contig.to_vec();
+        stretches.push(Stretch { contig, bin, bin_start, reach, offsets: start..start, rows: 1 });
+        Ok(())
+    })?;
+    if let Some(last) = stretches.last_mut() {
+        last.offsets.end = virtual_offset(offset + bytes, 0);
+    }
+    Ok(stretches)
+}
+
+/// The number of the first bin of a level.
+fn first_bin(level: u32) -> u32 {
+    ((1 << (3 * level)) - 1) / 7
+}
+
+/// The smallest bin that holds `positions`, and where it begins.
+fn bin_of(positions: Range<u64>) -> (u32, u64) {
+    let holding = |level| {
+        let shift = MIN_SHIFT + 3 * (DEPTH - level);
+        let index = positions.start >> shift;
+        (index == (positions.end - 1) >> shift).then_some((first_bin(level) + index as u32, index << shift))
+    };
+    (1..=DEPTH).rev().find_map(holding).unwrap_or((0, 0))
+}
+
+/// Writes the index of a file that has these stretches, in this order.
+pub fn write(stretches: &[Stretch], mut file: impl Write) -> io::Result<()> {
+    let contigs: Vec<_> = stretches.chunk_by(|a, b| a.contig == b.contig).collect();
+    let names: Vec<u8> =
+        contigs.iter().flat_map(|contig| contig[0].contig.iter().copied().chain([0])).collect();
+    let mut out = bgzf::Writer::new(&mut file);
+    out.text.extend(b"CSI\x01");
+    // As tabix describes VCF: the format, the columns of contig, start and end, the comment mark, lines to skip.
+    let tabix = [2, 1, 2, 0, b'#'.into(), 0, names.len() as u32];
+    words(&[MIN_SHIFT, DEPTH, (size_of_val(&tabix) + names.len()) as u32], &mut out.text);
+    words(&tabix, &mut out.text);
+    out.text.extend(names);
+    words(&[contigs.len() as u32], &mut out.text);
+    for contig in contigs {
+        write_contig(contig, &mut out.text);
+        out.drain()?;
+    }
+    out.text.extend(0u64.to_le_bytes());
+    out.finish()?;
+    file.write_all(END_MARKER)
+}
+
+fn write_contig(stretches: &[Stretch], out: &mut Vec<u8>) {
+    let furthest = |so_far: &mut u64, stretch: &Stretch| {
+        *so_far = stretch.reach.max(*so_far);
+        Some(*so_far)
+    };
+    let reaches: Vec<u64> = stretches.iter().scan(0, furthest).collect();
+    // For each bin, the first row that reaches it or beyond, and the chunks of the file that hold its own rows.
+    let mut bins = BTreeMap::<u32, (u64, Vec<Range<u64>>)>::new();
+    for stretch in stretches {
+        let first = &stretches[reaches.partition_point(|reach| *reach <= stretch.bin_start)];
+        let (_, chunks) = bins.entry(stretch.bin).or_insert((first.offsets.start, Vec::new()));
+        match chunks.last_mut() {
+            Some(last) if last.end == stretch.offsets.start => last.end = stretch.offsets.end,
+            _ => chunks.push(stretch.offsets.clone()),
+        }
+    }
+    // One more bin, past the real ones, holds the contig's extent and its number of rows.
+    let extent = stretches[0].offsets.start..stretches[stretches.len() - 1].offsets.end;
+    let rows = Range { start: stretches.iter().map(|stretch| stretch.rows).sum(), end: 0 };
+    bins.insert(first_bin(DEPTH + 1) + 1, (0, vec![extent, rows]));
+
+    words(&[bins.len() as u32], out);
+    for (bin, (first, chunks)) in bins {
+        words(&[bin], out);
+        out.extend(first.to_le_bytes());
+        words(&[chunks.len() as u32], out);
+        out.extend(chunks.iter().flat_map(|chunk| [chunk.start, chunk.end]).flat_map(u64::to_le_bytes));
+    }
+}
+
+fn words(words: &[u32], out: &mut Vec<u8>) {
+    out.extend(words.iter().flat_map(|word| word.to_le_bytes()));
+}

@@ -1,0 +1,35 @@
+//! From pileups to the files that the analyst gets. A part is BGZF blocks of VCF text, so the parts in a row,
+//! with an end marker, are the whole file.
+
+mod csi;
+mod lines;
+mod rows;
+mod shelf;
+mod vcf;
+
+pub use rows::reduce;
+
+use crate::bgzf::END_MARKER;
+use rayon::prelude::*;
+use sluice_mapreduce::{Result, disk};
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+/// Writes `variants.vcf.gz` and its index.
+pub fn assemble(parts: &[PathBuf], folder: &Path) -> Result<()> {
+    let path = folder.join("variants.vcf.gz");
+    let mut file = File::create(&path).map_err(disk(&path))?;
+    let (mut offsets, mut end) = (Vec::new(), 0);
+    for part in parts {
+        offsets.push(end);
+        end += io::copy(&mut File::open(part).map_err(disk(part))?, &mut file).map_err(disk(&path))?;
+    }
+    file.write_all(END_MARKER).map_err(disk(&path))?;
+
+    let surveys =
+        parts.par_iter().zip(offsets).map(|(part, offset)| csi::survey(part, offset).map_err(disk(part)));
+    let stretches: Vec<_> = surveys.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
+    let path = path.with_added_extension("csi");
+    File::create(&path).and_then(|file| csi::write(&stretches, file)).map_err(disk(&path))
+}

@@ -1,0 +1,141 @@
+//! The reducer: finds each window's rows, then fills in every sample's counts.
+
+use super::shelf::Shelf;
+use super::vcf::{self, Counts};
+use crate::pileup::{Allele, Change, Pileup};
+use crate::reference::Reference;
+use crate::window::{WIDTH, Window, garbled};
+use crate::{Variants, bgzf};
+use sluice_mapreduce::{Partition, Records, Result, unwritable};
+use std::collections::BTreeSet;
+use std::io::Write;
+
+/// Writes a partition's rows as BGZF blocks of VCF text. The first partition's begin with the header.
+pub fn reduce(
+    options: &Variants,
+    reference: &Reference,
+    partition: &Partition<'_>,
+    records: &mut dyn Records,
+    out: &mut dyn Write,
+) -> Result<()> {
+    let mut reducer = Reducer {
+        options,
+        reference,
+        samples: partition.labels.iter().map(String::as_str).collect(),
+        most_counts: partition.workspace.memory_bytes / 4 / size_of::<Counts>(),
+        shelf: Shelf::new(partition.workspace),
+        alleles: BTreeSet::new(),
+        pileup: Pileup::default(),
+        out: bgzf::Writer::new(out),
+    };
+    if partition.index == 0 {
+        vcf::header(reference.contigs(), &reducer.samples, &mut reducer.out.text);
+    }
+    let mut current = None;
+    while let Some((key, value)) = records.next()? {
+        let (window, sample) = Window::from_key(key)?;
+        if let Some(finished) = current.replace(window).filter(|before| *before != window) {
+            reducer.write_rows(finished)?;
+        }
+        reducer.add(sample, value)?;
+    }
+    if let Some(last) = current {
+        reducer.write_rows(last)?;
+    }
+    reducer.out.finish().map_err(unwritable)
+}
+
+struct Reducer<'a> {
+    options: &'a Variants,
+    reference: &'a Reference,
+    samples: Vec<&'a str>,
+    /// How many counts may be held at once. A window with more is filled in several passes.
+    most_counts: usize,
+    shelf: Shelf<'a>,
+    /// The alleles of the current window that have earned a row.
+    alleles: BTreeSet<Allele>,
+    pileup: Pileup,
+    out: bgzf::Writer<&'a mut dyn Write>,
+}
+
+impl Reducer<'_> {
+    /// Takes in one sample's pileup of the current window.
+    fn add(&mut self, sample: &[u8], value: &[u8]) -> Result<()> {
+        let sample =
+            self.samples.binary_search_by(|name| name.as_bytes().cmp(sample)).map_err(|_| garbled())?;
+        self.shelf.push(sample, value)?;
+        self.pileup.decode_alleles(value).ok_or_else(garbled)?;
+        let candidates = self.pileup.alleles(self.options.min_alt_reads);
+        let mut new: Vec<_> = candidates.filter(|(allele, _)| !self.alleles.contains(allele)).collect();
+        let fraction = self.options.min_alt_fraction;
+        if fraction > 0.0 && !new.is_empty() {
+            self.pileup.decode(value).ok_or_else(garbled)?;
+            new.sort_unstable();
+            let mut site = self.pileup.sites();
+            new.retain(|(allele, reads)| *reads as f64 >= fraction * site(allele.offset).depth as f64);
+        }
+        self.alleles.extend(new.into_iter().map(|(allele, _)| allele));
+        Ok(())
+    }
+
+    /// Writes the rows of the current window, and forgets it.
+    fn write_rows(&mut self, window: Window) -> Result<()> {
+        let mut alleles = Vec::from_iter(std::mem::take(&mut self.alleles));
+        if !alleles.is_empty() {
+            let contig = &self.reference.contigs().get(window.contig as usize).ok_or_else(garbled)?.name;
+            let letters = self.letters(window, &alleles)?;
+            alleles.sort_by(|a, b| {
+                a.offset.cmp(&b.offset).then_with(|| spell(a, &letters).cmp(&spell(b, &letters)))
+            });
+            for batch in alleles.chunks((self.most_counts / self.samples.len()).max(1)) {
+                let counts = self.count(batch)?;
+                for (allele, counts) in batch.iter().zip(counts.chunks(self.samples.len())) {
+                    let position = window.start() + u64::from(allele.offset) + 1;
+                    let (before, after) = spell(allele, &letters);
+                    vcf::row(contig, position, before, &after, counts, &mut self.out.text);
+                    self.out.drain().map_err(unwritable)?;
+                }
+            }
+        }
+        self.shelf.clear();
+        Ok(())
+    }
+
+    /// The reference from the window's start to the end of its longest deletion, in `ACGTN`.
+    fn letters(&self, window: Window, alleles: &[Allele]) -> Result<Vec<u8>> {
+        let reach = |allele: &Allele| match allele.change {
+            Change::Deletion(length) => u64::from(allele.offset) + 1 + u64::from(length),
+            _ => 0,
+        };
+        let end = window.start() + alleles.iter().map(reach).fold(WIDTH.into(), u64::max);
+        let mut letters = Vec::new();
+        self.reference.read(window.contig, window.start()..end, &mut letters)?;
+        letters.iter_mut().for_each(|letter| *letter = vcf::letter(*letter));
+        Ok(letters)
+    }
+
+    /// Every sample's counts for each of `alleles` in turn.
+    fn count(&mut self, alleles: &[Allele]) -> Result<Vec<Counts>> {
+        let samples = self.samples.len();
+        let mut counts = vec![Counts::default(); alleles.len() * samples];
+        self.shelf.for_each(|sample, value| {
+            self.pileup.decode(value).ok_or_else(garbled)?;
+            let mut site = self.pileup.sites();
+            for (allele, row) in alleles.iter().zip(counts.chunks_mut(samples)) {
+                row[sample] = Counts { site: site(allele.offset), allele: self.pileup.support(allele) };
+            }
+            Ok(())
+        })?;
+        Ok(counts)
+    }
+}
+
+/// An allele's `REF` and `ALT`, given the letters of its window.
+fn spell<'l>(allele: &Allele, letters: &'l [u8]) -> (&'l [u8], Vec<u8>) {
+    let from = &letters[allele.offset.into()..];
+    match &allele.change {
+        Change::Snv(base) => (&from[..1], vec![b"ACGT"[usize::from(*base)]]),
+        Change::Insertion(inserted) => (&from[..1], [&from[..1], inserted].concat()),
+        Change::Deletion(length) => (&from[..=*length as usize], vec![from[0]]),
+    }
+}

@@ -1,0 +1,109 @@
+//! The text of the VCF. Nothing in it depends on when, where or how the job ran.
+
+use crate::pileup::{Site, Strands};
+use crate::reference::Contig;
+
+const DEFINITIONS: &str = r#"##INFO=<ID=NS,Number=1,Type=Integer,Description="Samples with depth at the site">
+##INFO=<ID=DP,Number=1,Type=Integer,Description="Depth, summed over the samples">
+##INFO=<ID=AD,Number=R,Type=Integer,Description="Reads for each allele, summed over the samples">
+##INFO=<ID=ADF,Number=R,Type=Integer,Description="Forward reads for each allele, summed over the samples">
+##INFO=<ID=ADR,Number=R,Type=Integer,Description="Reverse reads for each allele, summed over the samples">
+##FORMAT=<ID=DP,Number=1,Type=Integer,Description="Depth: the bases and gaps that count">
+##FORMAT=<ID=AD,Number=R,Type=Integer,Description="Reads for the reference and for the allele">
+##FORMAT=<ID=ADF,Number=R,Type=Integer,Description="Forward reads for the reference and for the allele">
+##FORMAT=<ID=ADR,Number=R,Type=Integer,Description="Reverse reads for the reference and for the allele">
+"#;
+
+/// One sample's counts for one allele.
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub site: Site,
+    pub allele: Strands,
+}
+
+impl Counts {
+    /// The values of `DP`, `AD`, `ADF` and `ADR`.
+    fn numbers(&self) -> [u64; 7] {
+        let Counts { site: Site { depth, reference }, allele } = *self;
+        [
+            depth,
+            reference[0] + reference[1],
+            allele[0] + allele[1],
+            reference[0],
+            allele[0],
+            reference[1],
+            allele[1],
+        ]
+    }
+}
+
+/// How a letter of the reference is written in `REF` and `ALT`.
+pub fn letter(letter: u8) -> u8 {
+    match letter.to_ascii_uppercase() {
+        plain @ (b'A' | b'C' | b'G' | b'T') => plain,
+        _ => b'N',
+    }
+}
+
+pub fn header(contigs: &[Contig], samples: &[&str], text: &mut Vec<u8>) {
+    text.extend(b"##fileformat=VCFv4.2\n##source=sluice variants\n");
+    for Contig { name, length, .. } in contigs {
+        text.extend(format!("##contig=<ID={name},length={length}>\n").as_bytes());
+    }
+    text.extend(DEFINITIONS.as_bytes());
+    text.extend(b"#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT");
+    for sample in samples {
+        text.push(b'\t');
+        text.extend(sample.as_bytes());
+    }
+    text.push(b'\n');
+}
+
+/// Appends one allele's line. `position` counts from 1.
+pub fn row(
+    contig: &str,
+    position: u64,
+    reference: &[u8],
+    allele: &[u8],
+    samples: &[Counts],
+    text: &mut Vec<u8>,
+) {
+    text.extend(contig.as_bytes());
+    number(b'\t', position, text);
+    for field in [b"\t.\t", reference, b"\t", allele, b"\t.\t.\tNS"] {
+        text.extend(field);
+    }
+    number(b'=', samples.iter().filter(|counts| counts.site.depth > 0).count() as u64, text);
+    let mut sums = [0u64; 7];
+    for counts in samples {
+        sums.iter_mut().zip(counts.numbers()).for_each(|(sum, value)| *sum += value);
+    }
+    for (key, sum) in [";DP", ";AD", "", ";ADF", "", ";ADR", ""].into_iter().zip(sums) {
+        text.extend(key.as_bytes());
+        number(if key.is_empty() { b',' } else { b'=' }, sum, text);
+    }
+    text.extend(b"\tDP:AD:ADF:ADR");
+    for counts in samples {
+        b"\t:,:,:,".iter().zip(counts.numbers()).for_each(|(lead, value)| number(*lead, value, text));
+    }
+    text.push(b'\n');
+}
+
+/// Appends `lead` and then `value` in decimal.
+#[inline]
+fn number(lead: u8, value: u64, text: &mut Vec<u8>) {
+    if value < 100 {
+        // Counts hover around ten, so a branch on their width would be mispredicted.
+        let (tens, ones, short) = (b'0' + value as u8 / 10, b'0' + value as u8 % 10, value < 10);
+        let length = text.len() + 3 - usize::from(short);
+        text.extend_from_slice(&[lead, if short { ones } else { tens }, ones]);
+        text.truncate(length);
+    } else {
+        long_number(lead, value, text);
+    }
+}
+
+fn long_number(lead: u8, value: u64, text: &mut Vec<u8>) {
+    number(lead, value / 100, text);
+    text.extend([b'0' + (value / 10 % 10) as u8, b'0' + (value % 10) as u8]);
+}

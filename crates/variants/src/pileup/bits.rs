@@ -1,0 +1,137 @@
+//! Streams of bits, lowest first, and the two integer codes that pileups use. Neither needs a table, so a
+//! pileup of one read is as compact as one of thousands.
+
+/// The most bits that one step can move.
+const STEP: u32 = 56;
+
+/// Appends bits to a vector.
+pub struct Writer<'a> {
+    bytes: &'a mut Vec<u8>,
+    pending: u64,
+    pending_bits: u32,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(bytes: &'a mut Vec<u8>) -> Writer<'a> {
+        Writer { bytes, pending: 0, pending_bits: 0 }
+    }
+
+    /// Writes `value`, which fits `bits`, which is at most [`STEP`].
+    #[inline]
+    pub fn put(&mut self, value: u64, bits: u32) {
+        self.pending |= value << self.pending_bits;
+        self.pending_bits += bits;
+        // Storing all eight bytes and keeping the full ones costs less than a branch.
+        let (length, full) = (self.bytes.len(), self.pending_bits / 8);
+        self.bytes.extend_from_slice(&self.pending.to_le_bytes());
+        self.bytes.truncate(length + full as usize);
+        self.pending >>= full * 8;
+        self.pending_bits %= 8;
+    }
+
+    /// A Rice code, for gaps between random events: the low `shift` bits as they are, the rest in unary.
+    #[inline]
+    pub fn rice(&mut self, value: u32, shift: u32) {
+        let mut zeros = value >> shift;
+        while zeros > 32 {
+            self.put(0, 32);
+            zeros -= 32;
+        }
+        let low = u64::from(value) & ((1 << shift) - 1);
+        self.put((low << 1 | 1) << zeros, zeros + 1 + shift);
+    }
+
+    /// An exponential Golomb code, for numbers of any size that are mostly below `1 << shift`.
+    pub fn golomb(&mut self, value: u64, shift: u32) {
+        let biased = u128::from(value) + (1 << shift);
+        let bits = biased.ilog2();
+        self.rice(bits - shift, 0);
+        let rest = (biased - (1 << bits)) as u64;
+        self.put(rest & 0xffff_ffff, bits.min(32));
+        if bits > 32 {
+            self.put(rest >> 32, bits - 32);
+        }
+    }
+
+    /// Pads the last byte.
+    pub fn finish(mut self) {
+        self.put(0, 7);
+    }
+}
+
+/// Reads what a [`Writer`] wrote. Past the end there are only zeros, which end in `None` as codes.
+pub struct Reader<'a> {
+    bytes: &'a [u8],
+    at_bit: usize,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(bytes: &'a [u8]) -> Reader<'a> {
+        Reader { bytes, at_bit: 0 }
+    }
+
+    pub fn bits_left(&self) -> usize {
+        (self.bytes.len() * 8).saturating_sub(self.at_bit)
+    }
+
+    /// At least the next [`STEP`] bits.
+    #[inline]
+    fn peek(&self) -> u64 {
+        let rest = self.bytes.get(self.at_bit / 8..).unwrap_or_default();
+        let word = match rest.first_chunk() {
+            Some(word) => u64::from_le_bytes(*word),
+            None => rest.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte)),
+        };
+        word >> (self.at_bit % 8)
+    }
+
+    #[inline]
+    pub fn take(&mut self, bits: u32) -> u64 {
+        let value = self.peek() & ((1 << bits) - 1);
+        self.at_bit += bits as usize;
+        value
+    }
+
+    pub fn rice(&mut self, shift: u32) -> Option<u32> {
+        let mut zeros = 0u32;
+        while self.peek().trailing_zeros() >= STEP {
+            (self.bits_left() > 0).then_some(())?;
+            self.at_bit += STEP as usize;
+            zeros = zeros.checked_add(STEP)?;
+        }
+        let more = self.peek().trailing_zeros();
+        self.at_bit += more as usize + 1;
+        Some(zeros.checked_add(more)? << shift | self.take(shift) as u32)
+    }
+
+    /// Fills `values` with Rice codes, taking as many from each word as it holds.
+    pub fn rices(&mut self, shift: u32, values: &mut [u16]) -> Option<()> {
+        let (mask, mut filled) = ((1 << shift) - 1, 0);
+        while filled < values.len() {
+            let (mut word, mut used) = (self.peek(), 0);
+            for value in &mut values[filled..] {
+                let zeros = word.trailing_zeros();
+                let bits = zeros + 1 + shift;
+                if used + bits > STEP {
+                    break;
+                }
+                *value = (zeros << shift | (word >> (zeros + 1)) as u32 & mask) as u16;
+                word >>= bits;
+                used += bits;
+                filled += 1;
+            }
+            self.at_bit += used as usize;
+            if used == 0 {
+                values[filled] = self.rice(shift)? as u16;
+                filled += 1;
+            }
+        }
+        Some(())
+    }
+
+    pub fn golomb(&mut self, shift: u32) -> Option<u64> {
+        let bits = self.rice(0)?.checked_add(shift).filter(|bits| *bits <= 64)?;
+        let rest = self.take(bits.min(32)) | if bits > 32 { self.take(bits - 32) << 32 } else { 0 };
+        ((1u128 << bits) + u128::from(rest) - (1 << shift)).try_into().ok()
+    }
+}

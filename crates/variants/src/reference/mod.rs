@@ -1,0 +1,166 @@
+//! The reference genome, read a window at a time and never held whole.
+//!
+//! A mapper sends only how reads differ from the reference, so a worker with another reference would make
+//! counts that look right and are wrong. The client therefore hashes the file in chunks, and a worker checks
+//! each chunk before it first uses a byte of it.
+
+mod index;
+mod pages;
+
+pub use index::Contig;
+pub use pages::{PAGE_LEAD, Pages};
+
+use md5::{Digest, Md5};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::{Failure, Result};
+use std::fs::File;
+use std::io::BufReader;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use xxhash_rust::xxh3::Xxh3;
+
+const MOST_CHUNKS: u64 = 256;
+const READ_BYTES: u64 = 64 << 10;
+
+/// What the client saw of the reference.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Fingerprint {
+    bytes: u64,
+    index: u64,
+    chunks: Vec<u64>,
+}
+
+impl Fingerprint {
+    /// Reads the whole file, trusting no `.fai`, and returns its contigs too.
+    pub fn take(path: &Path) -> Result<(Fingerprint, Vec<Contig>)> {
+        let file = File::open(path).map_err(unreadable(path))?;
+        let contigs = scan(path, &file)?;
+        let bytes = file.metadata().map_err(unreadable(path))?.len();
+        let mut print = Fingerprint { bytes, index: index::digest(&contigs), chunks: Vec::new() };
+        let hashes = (0..bytes.div_ceil(print.chunk_bytes())).map(|chunk| print.hash(&file, chunk));
+        print.chunks = hashes.collect::<std::io::Result<_>>().map_err(unreadable(path))?;
+        Ok((print, contigs))
+    }
+
+    fn chunk_bytes(&self) -> u64 {
+        self.bytes.div_ceil(MOST_CHUNKS).max(READ_BYTES)
+    }
+
+    fn hash(&self, file: &File, chunk: u64) -> std::io::Result<u64> {
+        let end = self.bytes.min((chunk + 1) * self.chunk_bytes());
+        let (mut hash, mut buffer) = (Xxh3::new(), vec![0; READ_BYTES as usize]);
+        for offset in (chunk * self.chunk_bytes()..end).step_by(READ_BYTES as usize) {
+            let piece = &mut buffer[..(end - offset).min(READ_BYTES) as usize];
+            file.read_exact_at(piece, offset)?;
+            hash.update(piece);
+        }
+        Ok(hash.digest())
+    }
+}
+
+/// An open FASTA file.
+pub struct Reference {
+    path: PathBuf,
+    file: File,
+    contigs: Vec<Contig>,
+    numbers: FxHashMap<Box<[u8]>, u32>,
+    md5s: Vec<OnceLock<Result<String>>>,
+    fingerprint: Fingerprint,
+    checked: Vec<OnceLock<Result<()>>>,
+}
+
+impl Reference {
+    /// Opens the file that the client fingerprinted, or a copy of it.
+    pub fn open(path: &Path, fingerprint: Fingerprint) -> Result<Reference> {
+        let file = File::open(path).map_err(unreadable(path))?;
+        let fits = |contigs: &Vec<Contig>| index::digest(contigs) == fingerprint.index;
+        let contigs = index::read_fai(path).filter(fits).map_or_else(|| scan(path, &file), Ok)?;
+        if !fits(&contigs) || file.metadata().map_err(unreadable(path))?.len() != fingerprint.bytes {
+            return Err(differs(path));
+        }
+        Ok(Reference {
+            path: path.to_owned(),
+            file,
+            numbers: contigs.iter().map(|contig| contig.name.as_bytes().into()).zip(0..).collect(),
+            md5s: vec![OnceLock::new(); contigs.len()],
+            checked: vec![OnceLock::new(); fingerprint.chunks.len()],
+            contigs,
+            fingerprint,
+        })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn contigs(&self) -> &[Contig] {
+        &self.contigs
+    }
+
+    /// A contig's place in the reference.
+    pub fn number(&self, name: &[u8]) -> Option<u32> {
+        self.numbers.get(name).copied()
+    }
+
+    /// Replaces `letters` with the bases in `range`, as the file spells them. Past the contig's end they are N.
+    pub fn read(&self, contig: u32, range: Range<u64>, letters: &mut Vec<u8>) -> Result<()> {
+        let contig = &self.contigs[contig as usize];
+        let end = range.end.min(contig.length);
+        letters.clear();
+        if range.start < end {
+            let (first, last) = (contig.offset_of(range.start), contig.offset_of(end - 1));
+            let chunk_bytes = self.fingerprint.chunk_bytes();
+            (first / chunk_bytes..=last / chunk_bytes).try_for_each(|chunk| self.check(chunk))?;
+            letters.resize((last + 1 - first) as usize, 0);
+            self.file.read_exact_at(letters, first).map_err(unreadable(&self.path))?;
+            contig.join_lines(range.start, letters);
+        }
+        letters.resize((range.end - range.start) as usize, b'N');
+        Ok(())
+    }
+
+    /// The contig's checksum as a header's `M5` gives it. Computed once.
+    pub fn md5(&self, contig: u32) -> Result<String> {
+        let length = self.contigs[contig as usize].length;
+        let compute = || {
+            let (mut hash, mut letters) = (Md5::new(), Vec::new());
+            for start in (0..length).step_by(READ_BYTES as usize) {
+                self.read(contig, start..length.min(start + READ_BYTES), &mut letters)?;
+                letters.make_ascii_uppercase();
+                hash.update(&letters);
+            }
+            Ok(format!("{:x}", hash.finalize()))
+        };
+        self.md5s[contig as usize].get_or_init(compute).clone()
+    }
+
+    fn check(&self, chunk: u64) -> Result<()> {
+        let compare = || {
+            let hash = self.fingerprint.hash(&self.file, chunk).map_err(unreadable(&self.path))?;
+            if hash == self.fingerprint.chunks[chunk as usize] { Ok(()) } else { Err(differs(&self.path)) }
+        };
+        self.checked.get(chunk as usize).ok_or_else(|| differs(&self.path))?.get_or_init(compare).clone()
+    }
+}
+
+fn scan(path: &Path, file: &File) -> Result<Vec<Contig>> {
+    index::scan(BufReader::with_capacity(READ_BYTES as usize, file)).map_err(|problem| {
+        let path = path.display();
+        Failure::Fatal(format!("{path}: {problem}; give --reference a plain FASTA file with even lines"))
+    })
+}
+
+fn unreadable(path: &Path) -> impl Fn(std::io::Error) -> Failure + '_ {
+    move |error| Failure::Fatal(format!("{}: {error}; check the path of --reference", path.display()))
+}
+
+fn differs(path: &Path) -> Failure {
+    Failure::Fatal(format!(
+        "{}: this reference differs from the one that the job was submitted with; put the same file on every \
+         machine, and submit again",
+        path.display()
+    ))
+}

@@ -1,0 +1,70 @@
+//! One mapper's cache of reference windows, in the four-bit codes that BAM uses for bases.
+
+use super::Reference;
+use crate::window::{WIDTH, Window};
+use sluice_mapreduce::Result;
+
+/// Bytes before a page's first base, so that a comparison can begin one base early, on a whole byte of a read.
+pub const PAGE_LEAD: usize = 1;
+
+/// A window's codes, one to a byte, with room for a comparison to run over either end.
+pub type Page = [u8; PAGE_LEAD + WIDTH as usize + 64];
+
+const MOST_PAGES: usize = 2048;
+
+const CODES: [u8; 256] = {
+    let (letters, mut codes, mut code) = (b"=ACMGRSVTWYHKDBN", [15; 256], 0);
+    while code < letters.len() {
+        codes[letters[code] as usize] = code as u8;
+        codes[letters[code].to_ascii_lowercase() as usize] = code as u8;
+        code += 1;
+    }
+    codes
+};
+
+/// The code of a letter in either case. What is not an IUPAC letter is N.
+pub fn code(letter: u8) -> u8 {
+    CODES[usize::from(letter)]
+}
+
+type Slot = (Option<Window>, Box<Page>);
+
+/// A direct-mapped cache: neighbouring windows never evict each other, and a lookup is one comparison.
+pub struct Pages<'a> {
+    reference: &'a Reference,
+    slots: Vec<Option<Slot>>,
+    letters: Vec<u8>,
+}
+
+impl<'a> Pages<'a> {
+    pub fn new(reference: &'a Reference, memory_bytes: usize) -> Pages<'a> {
+        let slots = 1 << (memory_bytes / size_of::<Page>()).clamp(4, MOST_PAGES).ilog2();
+        Pages { reference, slots: vec![None; slots], letters: Vec::new() }
+    }
+
+    #[inline]
+    pub fn get(&mut self, window: Window) -> Result<&Page> {
+        let slot = (window.contig as usize * 0x9e37 + window.index as usize) & (self.slots.len() - 1);
+        let (held, page) = self.slots[slot].get_or_insert_with(|| (None, Box::new([0; _])));
+        if *held != Some(window) {
+            let range = window.start()..window.start() + u64::from(WIDTH);
+            self.reference.read(window.contig, range, &mut self.letters)?;
+            encode(&self.letters, &mut page[PAGE_LEAD..]);
+            *held = Some(window);
+        }
+        Ok(page)
+    }
+}
+
+/// As [`code`] for each letter, but by comparisons that the compiler vectorises while all are `ACGTN`.
+fn encode(letters: &[u8], codes: &mut [u8]) {
+    let mut rare = false;
+    for (letter, code) in letters.iter().zip(&mut *codes) {
+        let is = |upper: u8, code: u8| if letter & !0x20 == upper { code } else { 0 };
+        *code = is(b'A', 1) | is(b'C', 2) | is(b'G', 4) | is(b'T', 8) | is(b'N', 15);
+        rare |= *code == 0;
+    }
+    if rare {
+        letters.iter().zip(codes).for_each(|(letter, slot)| *slot = code(*letter));
+    }
+}
