@@ -1,0 +1,164 @@
+//! Where the items of a transfer lie on this worker, and where they go when they arrive.
+
+use crate::excerpts::ExcerptDraft;
+use crate::inbox::{Berth, SegmentId};
+use crate::input::Input;
+use crate::site::Site;
+use crate::worker::Worker;
+use sluice_exchange::{Cargo, Incoming, Outgoing};
+use sluice_mapreduce::{Result, disk};
+use sluice_protocol::{Failure, InstallmentId, Item};
+use sluice_store::{Blob, Draft, checked};
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+impl Cargo for Worker {
+    fn read(&self, item: &Item) -> Result<Box<dyn Outgoing>> {
+        match *item {
+            Item::Segment { job, installment, partition, bytes } => {
+                let found = self.with_job(job, |holdings| holdings.segment(installment, partition))??;
+                if found.bytes != bytes {
+                    return Err(Failure::LostSegment(installment));
+                }
+                let file = File::open(&found.path).map_err(segment_failure(installment, &found.path))?;
+                Ok(Box::new(SegmentOut { installment, file, offset: found.offset, path: found.path }))
+            }
+            Item::Blob { blob, bytes } => match Blob::open(&self.store, blob)? {
+                blob if blob.bytes() == bytes => Ok(Box::new(BlobOut { blob, offset: 0 })),
+                other => Err(Failure::Disk(format!("blob {blob} has {} bytes, not {bytes}", other.bytes()))),
+            },
+            Item::Excerpt { file_bytes, ref source, ref range, .. } => Ok(Box::new(ExcerptOut {
+                input: Input::open(self, source, file_bytes)?,
+                left: range.clone(),
+            })),
+            Item::Upload { .. } => Err(Failure::Fatal("only a client can send an upload".into())),
+        }
+    }
+
+    fn write(&self, item: &Item) -> Result<Box<dyn Incoming>> {
+        self.store.check_room(item.bytes())?;
+        let site_of = |job| self.with_job(job, |holdings| holdings.site.clone());
+        match *item {
+            Item::Segment { job, installment, partition, bytes } => {
+                let site = site_of(job)?;
+                Ok(Box::new(SegmentIn {
+                    id: (installment, partition),
+                    berth: site.inbox.reserve(bytes)?,
+                    site,
+                }))
+            }
+            Item::Blob { blob, .. } | Item::Upload { blob, .. } => {
+                Ok(Box::new(BlobIn(Draft::create(&self.store, blob)?)))
+            }
+            Item::Excerpt { job, file, ref range, .. } => {
+                let site = site_of(job)?;
+                Ok(Box::new(ExcerptIn {
+                    draft: ExcerptDraft::create(site.folder()?, file, range.clone())?,
+                    site,
+                }))
+            }
+        }
+    }
+}
+
+fn segment_failure(installment: InstallmentId, path: &Path) -> impl Fn(io::Error) -> Failure {
+    move |error| if checked::is_loss(&error) { Failure::LostSegment(installment) } else { disk(path)(error) }
+}
+
+struct SegmentOut {
+    installment: InstallmentId,
+    file: File,
+    offset: u64,
+    path: PathBuf,
+}
+
+impl Outgoing for SegmentOut {
+    fn fill(&mut self, buffer: &mut [u8]) -> Result<()> {
+        self.file
+            .read_exact_at(buffer, self.offset)
+            .map_err(segment_failure(self.installment, &self.path))?;
+        self.offset += buffer.len() as u64;
+        Ok(())
+    }
+}
+
+struct SegmentIn {
+    id: SegmentId,
+    berth: Berth,
+    site: Arc<Site>,
+}
+
+impl Incoming for SegmentIn {
+    fn take(&mut self, bytes: &[u8]) -> Result<()> {
+        self.site.inbox.fill(&mut self.berth, bytes)
+    }
+
+    fn keep(self: Box<Self>) -> Result<()> {
+        self.site.inbox.keep(self.id, self.berth);
+        Ok(())
+    }
+}
+
+struct BlobOut {
+    blob: Blob,
+    offset: u64,
+}
+
+impl Outgoing for BlobOut {
+    fn fill(&mut self, buffer: &mut [u8]) -> Result<()> {
+        self.blob.read_exact_at(self.offset, buffer)?;
+        self.offset += buffer.len() as u64;
+        Ok(())
+    }
+}
+
+struct BlobIn(Draft);
+
+impl Incoming for BlobIn {
+    fn take(&mut self, bytes: &[u8]) -> Result<()> {
+        self.0.append(bytes)
+    }
+
+    fn keep(self: Box<Self>) -> Result<()> {
+        self.0.keep().map(drop)
+    }
+}
+
+struct ExcerptOut {
+    input: Input,
+    left: Range<u64>,
+}
+
+impl Outgoing for ExcerptOut {
+    fn fill(&mut self, mut buffer: &mut [u8]) -> Result<()> {
+        while !buffer.is_empty() {
+            let bytes = match self.input.read_at(self.left.start, buffer, None)? {
+                0 => return Err(Failure::Fatal("an excerpt reaches past the end of its file".into())),
+                bytes => bytes,
+            };
+            self.left.start += bytes as u64;
+            buffer = &mut buffer[bytes..];
+        }
+        // The receiver keeps nothing without the last bytes, so holding those back is enough.
+        if self.left.is_empty() { self.input.check_unchanged() } else { Ok(()) }
+    }
+}
+
+struct ExcerptIn {
+    draft: ExcerptDraft,
+    site: Arc<Site>,
+}
+
+impl Incoming for ExcerptIn {
+    fn take(&mut self, bytes: &[u8]) -> Result<()> {
+        self.draft.append(bytes)
+    }
+
+    fn keep(self: Box<Self>) -> Result<()> {
+        self.site.excerpts.keep(self.draft)
+    }
+}

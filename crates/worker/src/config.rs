@@ -1,0 +1,97 @@
+//! A worker's settings, and the defaults that depend on its machine.
+
+use sluice_protocol::units::parse_bytes;
+use sluice_wire::{Security, SecurityArgs};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use tokio::net::{UdpSocket, lookup_host};
+
+const DATA_PORT: u16 = 7401;
+
+/// The flags of `sluice worker`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Config {
+    /// The folder for this worker's blobs and temporary files
+    #[arg(long, value_name = "DIR")]
+    pub dir: PathBuf,
+    /// The schedulers' addresses, with commas
+    #[arg(long, env = "SLUICE_CLUSTER", value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+    pub cluster: Vec<String>,
+    /// A name that no other worker has, and that stays across restarts [default: MACHINE:PORT]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// The machine that it is on; two copies never share one [default: the host name]
+    #[arg(long, env = "SLUICE_MACHINE")]
+    pub machine: Option<String>,
+    /// Where to take transfers [default: 0.0.0.0:7401, or 127.0.0.1:7401 without --credential or --plaintext]
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: Option<SocketAddr>,
+    /// The address that other nodes should call [default: the one that leads to the schedulers]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+    /// Splits to map at once, if the memory allows [default: the number of cores]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+    /// The memory to stay within; what does not fit goes to disk
+    #[arg(long, value_name = "BYTES", default_value = "1GiB", value_parser = parse_bytes)]
+    pub memory: u64,
+    /// A folder that jobs may read; give it once for each
+    #[arg(long = "root", value_name = "DIR")]
+    pub roots: Vec<PathBuf>,
+    /// Let `stream` jobs run their own programs here, as this user
+    #[arg(long)]
+    pub allow_stream: bool,
+    /// How connections are protected.
+    #[command(flatten)]
+    pub security: SecurityArgs,
+}
+
+impl Config {
+    pub(crate) fn machine(&self) -> String {
+        let host = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+        self.machine.clone().unwrap_or_else(host)
+    }
+
+    pub(crate) fn listen(&self, security: &Security) -> SocketAddr {
+        let anywhere = SocketAddr::from((Ipv4Addr::UNSPECIFIED, DATA_PORT));
+        let allowed = security.check_listen(anywhere).is_ok();
+        self.listen.unwrap_or(if allowed { anywhere } else { (Ipv4Addr::LOCALHOST, DATA_PORT).into() })
+    }
+
+    /// Asked anew for each session, since the network may come up after the worker does.
+    pub(crate) async fn advertise(&self, listening: SocketAddr) -> io::Result<String> {
+        if let Some(address) = &self.advertise {
+            let host = address.strip_suffix(":0");
+            return Ok(host.map_or(address.clone(), |host| format!("{host}:{}", listening.port())));
+        }
+        if !listening.ip().is_unspecified() {
+            return Ok(listening.to_string());
+        }
+        let mut loopback = None;
+        for scheduler in &self.cluster {
+            for remote in lookup_host(scheduler).await.into_iter().flatten() {
+                let Ok(local) = route_to(remote).await else { continue };
+                let address = SocketAddr::new(local, listening.port()).to_string();
+                match local {
+                    IpAddr::V6(_) if listening.is_ipv4() => {}
+                    // A scheduler on this very host says nothing of how other hosts reach us.
+                    _ if local.is_loopback() => loopback = Some(address),
+                    _ => return Ok(address),
+                }
+            }
+        }
+        loopback
+            .ok_or_else(|| io::Error::other("no route leads to a scheduler; check --cluster and --listen"))
+    }
+}
+
+/// Our own address on the route to `remote`. Connecting a UDP socket sends nothing.
+async fn route_to(remote: SocketAddr) -> io::Result<IpAddr> {
+    let any: IpAddr =
+        if remote.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((any, 0)).await?;
+    socket.connect(remote).await?;
+    Ok(socket.local_addr()?.ip())
+}

@@ -1,0 +1,128 @@
+//! What a worker holds for one job, and is making. Plain bookkeeping: nothing here waits for the disk, except
+//! dropping it, which deletes its files.
+
+use crate::site::Site;
+use sluice_mapreduce::{Run, Stretch};
+use sluice_protocol::*;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// Tells a task that nobody wants its result. It is raised under the worker's lock, and a task looks at it
+/// under that lock before it reports, so a stopped task is never heard of again.
+#[derive(Clone, Default)]
+pub struct Stop(Arc<AtomicBool>);
+
+impl Stop {
+    pub fn raise(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_raised(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    /// Fails once it is raised, which unwinds the job's code.
+    pub fn check(&self) -> Result<(), Failure> {
+        if self.is_raised() { Err(Failure::Flaky("the task was stopped".into())) } else { Ok(()) }
+    }
+}
+
+/// The result of a map, waiting for its seal.
+pub struct Unsealed {
+    pub mapped: Mapped,
+    pub run: Run,
+    pub facts: Facts,
+}
+
+pub enum Attempt {
+    Mapping(Split, Stop),
+    Mapped(Box<Unsealed>),
+    Sealing(Split),
+}
+
+pub struct Holdings {
+    pub attempts: BTreeMap<AttemptId, Attempt>,
+    pub sealed: BTreeMap<InstallmentId, (Installment, Run)>,
+    pub reducing: BTreeMap<BlobId, Stop>,
+    pub parts: BTreeMap<BlobId, Part>,
+    /// Raised when the job ends.
+    pub closed: Stop,
+    pub site: Arc<Site>,
+}
+
+impl Holdings {
+    pub fn new(site: Site) -> Holdings {
+        Holdings {
+            attempts: BTreeMap::new(),
+            sealed: BTreeMap::new(),
+            reducing: BTreeMap::new(),
+            parts: BTreeMap::new(),
+            closed: Stop::default(),
+            site: Arc::new(site),
+        }
+    }
+
+    /// Stops a map, or hands over its run to be dropped. An attempt that is being sealed is past recall: the
+    /// others in its seal still need their report, and the leader is free to ignore the installment.
+    pub fn abandon(&mut self, id: AttemptId) -> Option<Attempt> {
+        match self.attempts.get(&id)? {
+            Attempt::Mapping(_, stop) => stop.raise(),
+            Attempt::Mapped(_) => {}
+            Attempt::Sealing(_) => return None,
+        }
+        self.attempts.remove(&id)
+    }
+
+    /// Hands over an attempt's run, if it has one.
+    pub fn begin_sealing(&mut self, id: AttemptId) -> Option<Unsealed> {
+        let attempt = self.attempts.get_mut(&id)?;
+        let Attempt::Mapped(unsealed) = attempt else { return None };
+        let sealing = Attempt::Sealing(unsealed.mapped.split.clone());
+        match std::mem::replace(attempt, sealing) {
+            Attempt::Mapped(unsealed) => Some(*unsealed),
+            _ => None,
+        }
+    }
+
+    pub fn stop_all(&self) {
+        self.closed.raise();
+        self.reducing.values().for_each(Stop::raise);
+        for attempt in self.attempts.values() {
+            if let Attempt::Mapping(_, stop) = attempt {
+                stop.raise();
+            }
+        }
+    }
+
+    /// Where a segment lies, whether it was sealed here or sent here.
+    pub fn segment(&self, installment: InstallmentId, partition: Partition) -> Result<Stretch, Failure> {
+        let own = self.sealed.get(&installment).and_then(|(_, run)| run.stretch(partition));
+        own.or_else(|| self.site.inbox.find((installment, partition)))
+            .ok_or(Failure::LostSegment(installment))
+    }
+
+    /// `blobs`, which ascend, are those that the same inventory lists.
+    pub fn describe(&self, job: JobId, blobs: &[BlobId]) -> JobHoldings {
+        let (mut busy, mut mapped) = (Vec::new(), Vec::new());
+        for (id, attempt) in &self.attempts {
+            match attempt {
+                Attempt::Mapping(split, _) | Attempt::Sealing(split) => busy.push((*id, split.clone())),
+                Attempt::Mapped(unsealed) => mapped.push(unsealed.mapped.clone()),
+            }
+        }
+        JobHoldings {
+            job,
+            busy,
+            mapped,
+            sealed: self.sealed.values().map(|(installment, _)| installment.clone()).collect(),
+            received: self.site.inbox.segments(),
+            parts: self
+                .parts
+                .values()
+                .filter(|part| blobs.binary_search(&part.blob).is_ok())
+                .copied()
+                .collect(),
+        }
+    }
+}

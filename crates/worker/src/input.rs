@@ -1,0 +1,140 @@
+//! One input file, pieced together from whatever this worker has of it: the file itself, blobs, or excerpts.
+
+use crate::excerpts::{Excerpt, Excerpts};
+use crate::lock;
+use crate::plain::Plain;
+use crate::worker::Worker;
+use sluice_mapreduce::{Result, disk};
+use sluice_protocol::{BlobId, Failure, Source};
+use sluice_store::{Blob, Store, checked};
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+pub struct Input {
+    bytes: u64,
+    backing: Backing,
+}
+
+enum Backing {
+    Plain(Plain),
+    Pieces { store: Store, extents: Vec<Extent>, open: Mutex<Open> },
+}
+
+/// A range of the file that a blob holds.
+struct Extent {
+    range: Range<u64>,
+    blob: BlobId,
+    offset_in_blob: u64,
+}
+
+/// Reads are mostly in order, so it is enough to keep open what was read last.
+#[derive(Default)]
+struct Open {
+    blob: Option<Blob>,
+    excerpt: Option<(Arc<Excerpt>, checked::Reader)>,
+}
+
+impl Input {
+    pub fn open(worker: &Worker, source: &Source, bytes: u64) -> Result<Input> {
+        let backing = match source {
+            Source::Plain(listed) => Backing::Plain(Plain::open(&worker.host, listed, bytes)?),
+            Source::Blobs(blobs) => {
+                let mut extents = Vec::new();
+                for (blob, ranges) in blobs {
+                    let mut offset_in_blob = 0u64;
+                    for range in ranges {
+                        extents.push(Extent { range: range.clone(), blob: *blob, offset_in_blob });
+                        offset_in_blob = offset_in_blob.saturating_add(range.end.saturating_sub(range.start));
+                    }
+                }
+                Backing::Pieces { store: worker.store.clone(), extents, open: Mutex::default() }
+            }
+        };
+        Ok(Input { bytes, backing })
+    }
+
+    /// Reads up to the end of one piece, which may be among the `excerpts` of the file with that number.
+    pub fn read_at(
+        &self,
+        offset: u64,
+        buffer: &mut [u8],
+        excerpts: Option<(&Excerpts, u32)>,
+    ) -> Result<usize> {
+        let buffer = clip(buffer, offset, self.bytes);
+        match &self.backing {
+            _ if buffer.is_empty() => Ok(0),
+            Backing::Plain(plain) => plain.read_exact_at(offset, buffer).map(|()| buffer.len()),
+            Backing::Pieces { store, extents, open } => {
+                let mut open = lock(open);
+                // Every blob has the file's header, so prefer the one that is open: it is known to be here.
+                let rank = |extent: &&Extent| {
+                    (open.blob.as_ref().map(Blob::id) == Some(extent.blob), extent.range.end)
+                };
+                let extent = extents.iter().filter(|extent| extent.range.contains(&offset)).max_by_key(rank);
+                match (extent, excerpts) {
+                    (Some(extent), _) => open.read_blob(store, extent, offset, buffer),
+                    (None, Some((excerpts, file))) => open.read_excerpt(excerpts, file, offset, buffer),
+                    (None, None) => Err(Failure::Elsewhere(offset)),
+                }
+            }
+        }
+    }
+
+    /// Nothing that was read counts until this has passed.
+    pub fn check_unchanged(&self) -> Result<()> {
+        match &self.backing {
+            Backing::Plain(plain) => plain.check_unchanged(),
+            Backing::Pieces { .. } => Ok(()),
+        }
+    }
+}
+
+impl Open {
+    fn read_blob(&mut self, store: &Store, extent: &Extent, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let blob = match &mut self.blob {
+            Some(blob) if blob.id() == extent.blob => blob,
+            other => other.insert(Blob::open(store, extent.blob)?),
+        };
+        let buffer = clip(buffer, offset, extent.range.end);
+        blob.read_exact_at(extent.offset_in_blob.saturating_add(offset - extent.range.start), buffer)?;
+        Ok(buffer.len())
+    }
+
+    fn read_excerpt(
+        &mut self,
+        excerpts: &Excerpts,
+        file: u32,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> Result<usize> {
+        let (excerpt, reader) = match self.excerpt.take().filter(|(open, _)| open.range.contains(&offset)) {
+            Some((excerpt, reader)) => (excerpt, Ok(reader)),
+            None => {
+                let excerpt = excerpts.find(file, offset).ok_or(Failure::Elsewhere(offset))?;
+                (excerpt.clone(), excerpt.open())
+            }
+        };
+        let buffer = clip(buffer, offset, excerpt.range.end);
+        let read = |mut reader: checked::Reader| {
+            reader.read_exact_at(offset - excerpt.range.start, buffer).map(|()| reader)
+        };
+        match reader.and_then(read) {
+            Ok(reader) => {
+                self.excerpt = Some((excerpt, reader));
+                Ok(buffer.len())
+            }
+            Err(error) if checked::is_loss(&error) => {
+                tracing::warn!(path = %excerpt.path().display(), %error, "dropped a damaged excerpt");
+                excerpts.discard(&excerpt);
+                self.read_excerpt(excerpts, file, offset, buffer)
+            }
+            Err(error) => Err(disk(excerpt.path())(error)),
+        }
+    }
+}
+
+/// As much of `buffer` as lies before `end`, if it begins at `offset`.
+fn clip(buffer: &mut [u8], offset: u64, end: u64) -> &mut [u8] {
+    let bytes = end.saturating_sub(offset).min(buffer.len() as u64);
+    &mut buffer[..bytes as usize]
+}

@@ -1,0 +1,248 @@
+//! The worker's process: it starts up, then keeps a session with whichever scheduler leads, for ever.
+
+use crate::budget::Budget;
+use crate::worker::Worker;
+use crate::{Config, list, speed};
+use anyhow::Context;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sluice_exchange::Exchange;
+use sluice_mapreduce::{Host, Registry};
+use sluice_protocol::{Down, Hello, Inventory, Up};
+use sluice_store::{Scrub, Store};
+use sluice_wire::{Dialer, Session};
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+
+/// The pause between calls grows with the outage, so an election is over at once and a long wait is cheap.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// Each thread keeps some memory of its own, and a disk gains nothing from more.
+const MAX_DISK_THREADS: usize = 32;
+const MEASURE_ROOM_EVERY: Duration = Duration::from_secs(2);
+/// An idle worker checks about 70 GB a day.
+const SCRUB_STEP: (u64, Duration) = (8 << 20, Duration::from_secs(10));
+const SCRUB_REST: Duration = Duration::from_secs(3600);
+/// How long a worker that is told to end waits for its tasks to stop.
+const GRACE: Duration = Duration::from_secs(1);
+
+/// Runs a worker until SIGTERM or SIGINT. It fails only at the start.
+pub fn serve(config: Config, registry: Registry) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(MAX_DISK_THREADS)
+        .enable_all()
+        .build()?;
+    let served = runtime.block_on(async {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let signalled = async {
+            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+        };
+        serve_until(config, registry, signalled).await
+    });
+    runtime.shutdown_timeout(GRACE);
+    served
+}
+
+/// Runs a worker on the caller's runtime until `end`.
+pub async fn serve_until(
+    config: Config,
+    registry: Registry,
+    end: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let mut node = Node::start(config, registry)?;
+    let worker = node.worker.clone();
+    tokio::select! {
+        never = node.keep_in_session() => match never {},
+        never = scrub(&worker) => match never {},
+        () = end => {}
+    }
+    node.exchange.detach();
+    worker.jobs().into_iter().for_each(|job| worker.close(job));
+    let began = Instant::now();
+    while !worker.lanes.are_idle() && began.elapsed() < GRACE {
+        sleep(GRACE / 100).await;
+    }
+    Ok(())
+}
+
+struct Node {
+    config: Config,
+    name: String,
+    machine: String,
+    listening: SocketAddr,
+    speed: f64,
+    worker: Arc<Worker>,
+    dialer: Dialer,
+    exchange: Exchange,
+}
+
+impl Node {
+    fn start(config: Config, registry: Registry) -> anyhow::Result<Node> {
+        // Merges open many files. Where the limit cannot be raised, a task that meets it says so.
+        let files = getrlimit(Resource::Nofile).maximum;
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files });
+
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let budget = Budget::new(config.memory, config.threads.map_or(cores, usize::from))?;
+        let security = config.security.load()?;
+        let store =
+            Store::open(&config.dir).with_context(|| format!("cannot use {}", config.dir.display()))?;
+        let listener = security.listen(config.listen(&security))?;
+        let listening = listener.local_addr()?;
+        let host = Host {
+            roots: config.roots.clone(),
+            private: config.security.credential.iter().chain([&config.dir]).cloned().collect(),
+            allow_programs: config.allow_stream,
+            folder: store.scratch().to_owned(),
+        };
+        let worker = Arc::new(Worker::new(store, registry, host, budget));
+        let machine = config.machine();
+        let name = config.name.clone().unwrap_or_else(|| format!("{machine}:{}", listening.port()));
+        tracing::info!(name, %listening, threads = budget.threads, "the worker has started");
+        Ok(Node {
+            speed: speed::calibrate(budget.threads.min(cores)),
+            dialer: Dialer::new(config.cluster.clone(), security.clone()),
+            exchange: Exchange::new(security, worker.clone(), Some(listener)),
+            config,
+            name,
+            machine,
+            listening,
+            worker,
+        })
+    }
+
+    async fn keep_in_session(&mut self) -> Infallible {
+        let (mut alone_since, mut last_complaint) = (Instant::now(), String::new());
+        loop {
+            let error = match self.connect().await {
+                Ok(session) => {
+                    let Err(error) = self.follow(session).await;
+                    alone_since = Instant::now();
+                    last_complaint.clear();
+                    error
+                }
+                Err(error) => error,
+            };
+            self.exchange.detach();
+            self.worker.detach();
+            if error.to_string() != last_complaint {
+                last_complaint = error.to_string();
+                tracing::warn!(%error, "no session with a leader; trying again");
+            }
+            // Even a refusal may be mended at the other end, and then nobody need restart a thousand workers.
+            let pause = match error.kind() {
+                ErrorKind::PermissionDenied => LONGEST_PAUSE,
+                _ => (alone_since.elapsed() / 20).clamp(SHORTEST_PAUSE, LONGEST_PAUSE),
+            };
+            sleep(pause.mul_f64(rand::random_range(0.75..1.5))).await;
+        }
+    }
+
+    async fn connect(&mut self) -> io::Result<Session> {
+        let address = self.config.advertise(self.listening).await?;
+        let store = self.worker.store.clone();
+        let hello = || {
+            let (blobs, jobs) = self.worker.take_inventory();
+            let (threads, speed) = (self.worker.budget.threads as u32, self.speed);
+            Hello {
+                name: self.name.clone(),
+                machine: self.machine.clone(),
+                cluster: store.cluster(),
+                clock: sluice_wire::now(),
+                worker: Some(Inventory {
+                    address,
+                    threads,
+                    speed,
+                    free_bytes: store.free_bytes(),
+                    blobs,
+                    jobs,
+                }),
+            }
+        };
+        let session = self.dialer.open(hello).await?;
+        let cluster = session.cluster;
+        if store.cluster() != Some(cluster) {
+            let joined = spawn_blocking(move || store.join(cluster)).await?;
+            joined.map_err(|error| io::Error::new(ErrorKind::PermissionDenied, error))?;
+        }
+        Ok(session)
+    }
+
+    async fn follow(&mut self, mut session: Session) -> io::Result<Infallible> {
+        tracing::info!(leader = session.leader, term = session.term, "in session");
+        self.worker.attach(session.uplink());
+        self.exchange.attach(session.uplink(), session.fence);
+        let mut measure = interval(MEASURE_ROOM_EVERY);
+        measure.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                order = session.recv() => self.obey(order?, &session)?,
+                _ = measure.tick() => session.set_free_bytes(self.worker.store.free_bytes()),
+            }
+        }
+    }
+
+    fn obey(&mut self, order: Down, session: &Session) -> io::Result<()> {
+        let worker = &self.worker;
+        match order {
+            Down::Transfer(order) => self.exchange.order(order),
+            Down::Open(job, program) => worker.open(job, program),
+            Down::Cut(job, cuts) => {
+                if !worker.cut(job, cuts) {
+                    // The next inventory tells the leader that all of it is gone.
+                    worker.close(job);
+                    return Err(io::Error::other(format!("the cuts of job {job} have changed")));
+                }
+            }
+            Down::Map(job, task) => worker.map(job, task),
+            Down::Abandon(job, attempt) => worker.abandon(job, attempt),
+            Down::Seal(job, installment, attempts) => worker.seal(job, installment, attempts),
+            Down::Reduce(job, task) => worker.reduce(job, task),
+            Down::Close(job) => worker.close(job),
+            Down::Delete(blobs) => worker.delete(blobs),
+            Down::List(number, folder) => {
+                // The number means nothing outside this session, so the answer bypasses the outbox.
+                let (worker, uplink) = (worker.clone(), session.uplink());
+                spawn_blocking(move || {
+                    let found = list::list(&worker.host, &folder).map_err(|failure| failure.to_string());
+                    uplink.send(Up::Listed(number, found));
+                });
+            }
+            Down::Goodbye(why) => {
+                return Err(io::Error::other(format!("the leader ended the session: {why}")));
+            }
+            Down::Welcome { .. } | Down::Redirect(_) | Down::Beat | Down::Reply(..) => {}
+        }
+        Ok(())
+    }
+}
+
+/// Checks the blobs slowly, and only while no task wants the disk.
+async fn scrub(worker: &Arc<Worker>) -> Infallible {
+    let (step_bytes, step_every) = SCRUB_STEP;
+    let mut pass = Scrub::new(&worker.store);
+    loop {
+        sleep(step_every.mul_f64(rand::random_range(0.5..1.5))).await;
+        if !worker.lanes.are_idle() {
+            continue;
+        }
+        let reporter = worker.clone();
+        let stepped = spawn_blocking(move || {
+            pass.step(step_bytes).into_iter().for_each(|blob| reporter.report(Up::LostBlob(blob)));
+            pass
+        });
+        pass = match stepped.await {
+            Ok(pass) if !pass.is_done() => pass,
+            _ => {
+                sleep(SCRUB_REST).await;
+                Scrub::new(&worker.store)
+            }
+        };
+    }
+}

@@ -1,0 +1,128 @@
+//! The bodies of the three tasks. They run on lanes, and may take as long as they need.
+
+use crate::holdings::{Stop, Unsealed};
+use crate::input::Input;
+use crate::site::Site;
+use crate::worker::Worker;
+use sluice_mapreduce::{self as mapreduce, ReadAt, Result, Run, Workspace};
+use sluice_protocol::*;
+use sluice_store::Draft;
+use std::io::{self, Write};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Instant;
+
+/// Runs a task unless it was stopped while it waited. A panic in a job's code costs that task only.
+pub fn guarded<T>(stop: &Stop, task: impl FnOnce() -> Result<T>) -> Result<T> {
+    stop.check()?;
+    catch_unwind(AssertUnwindSafe(task)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        Err(Failure::Flaky(format!("the job's code panicked: {}", text.unwrap_or("no message"))))
+    })
+}
+
+fn workspace(worker: &Worker, site: &Site) -> Result<Workspace> {
+    Ok(Workspace { folder: site.folder()?.to_owned(), memory_bytes: worker.budget.lane_bytes })
+}
+
+pub fn map(worker: &Worker, site: &Site, task: &MapTask, stop: &Stop) -> Result<Unsealed> {
+    worker.store.check_room(0)?;
+    let job = site.job(&worker.registry, &worker.host)?;
+    // Opening the job is paid once, and would make the worker look slow.
+    let began = Instant::now();
+    let input = Input::open(worker, &task.source, task.file_bytes)?;
+    let split = mapreduce::Split {
+        name: &task.name,
+        file: &SplitFile { input: &input, site, file: task.split.file, stop },
+        file_bytes: task.file_bytes,
+        range: task.split.range.clone(),
+        first: task.first,
+        workspace: &workspace(worker, site)?,
+    };
+    let output = mapreduce::map(&*job, &split, site.cuts.get().map(|cuts| &**cuts));
+    // First, because a file that is being rewritten also looks damaged.
+    input.check_unchanged()?;
+    let mapreduce::MapOutput { run, seam, facts, sample } = output?;
+    let (attempt, split) = (task.attempt, task.split.clone());
+    let mapped = Mapped { attempt, split, seam, run_bytes: run.bytes(), took: began.elapsed(), sample };
+    Ok(Unsealed { mapped, run, facts })
+}
+
+/// `inputs` are the runs that were found for the attempts that were `ordered`.
+pub fn seal(
+    worker: &Worker,
+    site: &Site,
+    id: InstallmentId,
+    ordered: &[AttemptId],
+    inputs: Vec<Unsealed>,
+) -> Result<(Installment, Run)> {
+    if inputs.len() != ordered.len() {
+        return Err(Failure::Flaky(format!("installment {id} names a run that is not on this worker")));
+    }
+    let cuts =
+        site.cuts.get().ok_or_else(|| Failure::Flaky(format!("installment {id} came before its cuts")))?;
+    let job = site.job(&worker.registry, &worker.host)?;
+    let (mut splits, mut runs, mut facts) = (Vec::new(), Vec::new(), Facts::default());
+    for input in inputs {
+        splits.push((input.mapped.attempt, input.mapped.split, input.mapped.seam));
+        runs.push(input.run);
+        facts.absorb(&input.facts);
+    }
+    let run = mapreduce::seal(&*job, runs, cuts, &workspace(worker, site)?)?;
+    Ok((Installment { id, splits, segments: run.segments().to_vec(), facts }, run))
+}
+
+pub fn reduce(worker: &Worker, job: JobId, site: &Site, task: &ReduceTask, stop: &Stop) -> Result<Part> {
+    let ReduceTask { partition, blob, digest, .. } = *task;
+    let segments: Vec<_> = worker.with_job(job, |holdings| {
+        task.installments.iter().map(|id| Ok((*id, holdings.segment(*id, partition)?))).collect::<Result<_>>()
+    })??;
+    let code = site.job(&worker.registry, &worker.host)?;
+    let workspace = workspace(worker, site)?;
+    let about = mapreduce::Partition { index: partition, labels: &task.labels, workspace: &workspace };
+    let mut out = PartFile { draft: Draft::create(&worker.store, blob)?, stop, failure: None };
+    let reduced = mapreduce::reduce(&*code, &about, &segments, &mut out);
+    if let Err(Failure::LostSegment(lost)) = &reduced
+        && let Some((_, stretch)) = segments.iter().find(|(id, _)| id == lost)
+    {
+        site.inbox.discard((*lost, partition), stretch);
+    }
+    // The job saw only an I/O error, and may have blamed anything for it, or nothing.
+    let tally = out.failure.map_or(reduced, Err)?;
+    stop.check()?;
+    Ok(Part { partition, blob, bytes: out.draft.keep()?, tally, digest })
+}
+
+/// What a mapper reads.
+struct SplitFile<'a> {
+    input: &'a Input,
+    site: &'a Site,
+    file: u32,
+    stop: &'a Stop,
+}
+
+impl ReadAt for SplitFile<'_> {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        self.stop.check()?;
+        self.input.read_at(offset, buffer, Some((&self.site.excerpts, self.file)))
+    }
+}
+
+/// What a reducer writes.
+struct PartFile<'a> {
+    draft: Draft,
+    stop: &'a Stop,
+    failure: Option<Failure>,
+}
+
+impl Write for PartFile<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self.stop.check().and_then(|()| self.draft.append(bytes)) {
+            Ok(()) => Ok(bytes.len()),
+            Err(failure) => Err(io::Error::other(self.failure.insert(failure).clone())),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

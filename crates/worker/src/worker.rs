@@ -1,0 +1,214 @@
+//! The worker's state, and how each order of the leader changes it.
+//!
+//! Orders take effect at once and in order; whatever is slow in them goes to another thread. Every task ends in
+//! exactly one of three ways: it is reported, it is in or missing from a later inventory, or it was stopped.
+
+use crate::budget::Budget;
+use crate::holdings::{Attempt, Holdings, Stop, Unsealed};
+use crate::lanes::{Kind, Lanes};
+use crate::outbox::Outbox;
+use crate::site::Site;
+use crate::{lock, tasks};
+use sluice_mapreduce::{Host, Registry};
+use sluice_protocol::*;
+use sluice_store::Store;
+use sluice_wire::Uplink;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use tokio::task::spawn_blocking;
+
+pub struct Worker {
+    pub store: Store,
+    pub registry: Registry,
+    pub host: Host,
+    pub budget: Budget,
+    pub lanes: Lanes,
+    /// Never held while the disk is touched or a job's code runs.
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    jobs: BTreeMap<JobId, Holdings>,
+    outbox: Outbox,
+    /// How many sites have been made. A job may be opened again while its old folder is still being removed.
+    sites: u64,
+}
+
+impl Worker {
+    pub fn new(store: Store, registry: Registry, host: Host, budget: Budget) -> Worker {
+        Worker { store, registry, host, budget, lanes: Lanes::new(budget.threads), state: Mutex::default() }
+    }
+
+    /// All that is here now. Whatever happens from now on is reported after [`Worker::attach`].
+    pub fn take_inventory(&self) -> (Vec<BlobId>, Vec<JobHoldings>) {
+        let mut state = lock(&self.state);
+        state.outbox.hold();
+        // A part that is stored but not yet reported would look like litter, and be deleted.
+        let mut blobs = self.store.blobs();
+        blobs.retain(|blob| !state.jobs.values().any(|holdings| holdings.reducing.contains_key(blob)));
+        let jobs = state.jobs.iter().map(|(job, holdings)| holdings.describe(*job, &blobs)).collect();
+        (blobs, jobs)
+    }
+
+    pub fn attach(&self, uplink: Uplink) {
+        lock(&self.state).outbox.open(uplink);
+    }
+
+    pub fn detach(&self) {
+        lock(&self.state).outbox.shut();
+    }
+
+    pub fn report(&self, report: Up) {
+        lock(&self.state).outbox.send(report);
+    }
+
+    pub fn jobs(&self) -> Vec<JobId> {
+        lock(&self.state).jobs.keys().copied().collect()
+    }
+
+    /// Looks at a job's holdings, under the lock.
+    pub fn with_job<T>(&self, job: JobId, look: impl FnOnce(&Holdings) -> T) -> Result<T, Failure> {
+        lock(&self.state).jobs.get(&job).map(look).ok_or_else(|| not_open(job))
+    }
+
+    pub fn open(&self, job: JobId, program: Arc<Program>) {
+        let State { jobs, sites, .. } = &mut *lock(&self.state);
+        jobs.entry(job).or_insert_with(|| {
+            *sites += 1;
+            Holdings::new(Site::new(program, self.store.scratch().join(format!("job-{job}.{sites}"))))
+        });
+    }
+
+    /// Says whether these are the cuts that the job's runs were made with.
+    pub fn cut(&self, job: JobId, cuts: Arc<Cuts>) -> bool {
+        self.with_job(job, |holdings| *holdings.site.cuts.get_or_init(|| cuts.clone()) == cuts)
+            .unwrap_or(true)
+    }
+
+    pub fn map(self: &Arc<Self>, job: JobId, task: MapTask) {
+        let (attempt, stop) = (task.attempt, Stop::default());
+        let State { jobs, outbox, .. } = &mut *lock(&self.state);
+        let Some(holdings) = jobs.get_mut(&job) else {
+            return outbox.send(Up::Failed(job, TaskId::Map(attempt), not_open(job)));
+        };
+        if holdings.attempts.contains_key(&attempt) {
+            return;
+        }
+        holdings.attempts.insert(attempt, Attempt::Mapping(task.split.clone(), stop.clone()));
+        let (worker, site) = (self.clone(), holdings.site.clone());
+        self.lanes.post(Kind::Map, move || {
+            let result = tasks::guarded(&stop, || tasks::map(&worker, &site, &task, &stop));
+            worker.finish(job, &stop, result, |holdings, outbox, result| match result {
+                Ok(unsealed) => {
+                    outbox.send(Up::Mapped(job, unsealed.mapped.clone()));
+                    holdings.attempts.insert(attempt, Attempt::Mapped(Box::new(unsealed)));
+                }
+                Err(failure) => {
+                    outbox.send(Up::Failed(job, TaskId::Map(attempt), failure));
+                    holdings.attempts.remove(&attempt);
+                }
+            });
+        });
+    }
+
+    pub fn abandon(&self, job: JobId, attempt: AttemptId) {
+        let attempt = lock(&self.state).jobs.get_mut(&job).and_then(|holdings| holdings.abandon(attempt));
+        spawn_blocking(move || drop(attempt));
+    }
+
+    pub fn seal(self: &Arc<Self>, job: JobId, id: InstallmentId, attempts: Vec<AttemptId>) {
+        let State { jobs, outbox, .. } = &mut *lock(&self.state);
+        let Some(holdings) = jobs.get_mut(&job) else {
+            return outbox.send(Up::Failed(job, TaskId::Seal(id), not_open(job)));
+        };
+        let runs: Vec<Unsealed> = attempts.iter().filter_map(|id| holdings.begin_sealing(*id)).collect();
+        let taken: Vec<AttemptId> = runs.iter().map(|run| run.mapped.attempt).collect();
+        let (worker, site, stop) = (self.clone(), holdings.site.clone(), holdings.closed.clone());
+        let ordered_in = outbox.session();
+        self.lanes.post(Kind::Seal, move || {
+            let result = tasks::guarded(&stop, || tasks::seal(&worker, &site, id, &attempts, runs));
+            worker.finish(job, &stop, result, |holdings, outbox, result| {
+                taken.iter().for_each(|attempt| _ = holdings.attempts.remove(attempt));
+                match result {
+                    Ok((installment, run)) => {
+                        outbox.send(Up::Sealed(job, installment.clone()));
+                        holdings.sealed.insert(id, (installment, run));
+                    }
+                    Err(failure) if outbox.session() == ordered_in => {
+                        outbox.send(Up::Failed(job, TaskId::Seal(id), failure));
+                    }
+                    // This session has never heard of the seal. It waits for the attempts, as busy ones.
+                    Err(failure) => taken.iter().for_each(|attempt| {
+                        outbox.send(Up::Failed(job, TaskId::Map(*attempt), failure.clone()));
+                    }),
+                }
+            });
+        });
+    }
+
+    pub fn reduce(self: &Arc<Self>, job: JobId, task: ReduceTask) {
+        let (blob, stop) = (task.blob, Stop::default());
+        let State { jobs, outbox, .. } = &mut *lock(&self.state);
+        let Some(holdings) = jobs.get_mut(&job) else {
+            return outbox.send(Up::Failed(job, TaskId::Reduce(blob), not_open(job)));
+        };
+        // A blob is made once: a second run of a job that is not deterministic could differ from a copy.
+        if let Some(part) = holdings.parts.get(&blob).filter(|_| self.store.contains(blob)) {
+            return outbox.send(Up::Reduced(job, *part));
+        }
+        if holdings.reducing.contains_key(&blob) {
+            return;
+        }
+        holdings.reducing.insert(blob, stop.clone());
+        let (worker, site) = (self.clone(), holdings.site.clone());
+        self.lanes.post(Kind::Reduce, move || {
+            let result = tasks::guarded(&stop, || tasks::reduce(&worker, job, &site, &task, &stop));
+            let unwanted = worker.finish(job, &stop, result, |holdings, outbox, result| {
+                holdings.reducing.remove(&blob);
+                holdings.parts.extend(result.iter().map(|part| (blob, *part)));
+                outbox.send(match result {
+                    Ok(part) => Up::Reduced(job, part),
+                    Err(failure) => Up::Failed(job, TaskId::Reduce(blob), failure),
+                });
+            });
+            if unwanted.is_some() {
+                worker.store.delete(vec![blob])();
+            }
+        });
+    }
+
+    pub fn close(&self, job: JobId) {
+        let holdings = lock(&self.state).jobs.remove(&job).inspect(Holdings::stop_all);
+        spawn_blocking(move || drop(holdings));
+    }
+
+    pub fn delete(&self, blobs: Vec<BlobId>) {
+        for holdings in lock(&self.state).jobs.values_mut() {
+            for blob in &blobs {
+                holdings.parts.remove(blob);
+                holdings.reducing.remove(blob).inspect(Stop::raise);
+            }
+        }
+        spawn_blocking(self.store.delete(blobs));
+    }
+
+    /// Records and reports a task's result in one step. What a stopped task made is handed back instead, to
+    /// be dropped outside the lock.
+    fn finish<T>(
+        &self,
+        job: JobId,
+        stop: &Stop,
+        result: Result<T, Failure>,
+        record: impl FnOnce(&mut Holdings, &mut Outbox, Result<T, Failure>),
+    ) -> Option<T> {
+        let State { jobs, outbox, .. } = &mut *lock(&self.state);
+        let Some(holdings) = jobs.get_mut(&job).filter(|_| !stop.is_raised()) else { return result.ok() };
+        record(holdings, outbox, result);
+        None
+    }
+}
+
+fn not_open(job: JobId) -> Failure {
+    Failure::Flaky(format!("job {job} is not open on this worker"))
+}

@@ -1,0 +1,73 @@
+//! Which ordinary files a worker will read and list.
+
+use crate::probe::Gate;
+use crate::script::*;
+use sluice_protocol::*;
+use std::fs;
+use std::os::unix::fs::symlink;
+
+#[tokio::test]
+async fn a_job_reads_under_the_roots_but_never_the_workers_own_files() {
+    let rig = Rig::start().await;
+    let mut leader = rig.session().await;
+    let outside = tempfile::NamedTempFile::new().unwrap();
+    symlink(outside.path(), rig.path("way-out")).unwrap();
+    symlink(rig.path("dir/lock"), rig.path("way-in")).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, rig.path("pipe"), rustix::fs::Mode::RWXU).unwrap();
+    fs::create_dir(rig.path("dir/inside")).unwrap();
+    let refused = [
+        (outside.path().to_owned(), "outside"),
+        (rig.path("way-out"), "outside"),
+        (rig.path("dir/lock"), "own files"),
+        (rig.path("way-in"), "own files"),
+        (rig.path("dir/inside/../lock"), "own files"),
+        (rig.path("pipe"), "not a regular file"),
+    ];
+    for (attempt, (path, why)) in (1..).zip(refused) {
+        let result = leader.map(task_over(attempt, &path)).await;
+        assert!(matches!(&result, Err(Failure::Fatal(text)) if text.contains(why)), "{path:?}: {result:?}");
+    }
+    fs::write(rig.path("dir/inside/data"), "fig\n").unwrap();
+    leader.map(task_over(9, &rig.path("dir/inside/data"))).await.unwrap();
+}
+
+#[tokio::test]
+async fn input_that_changes_before_or_during_a_map_is_fatal() {
+    let rig = Rig::start().await;
+    let (mut leader, gate) = (rig.session().await, Gate::new(rig.root.path()));
+    let changed =
+        |failure: &Failure| matches!(failure, Failure::Fatal(text) if text.contains("input-1 has changed"));
+    let task = rig.task(1, "fig\n");
+    fs::write(rig.path("input-1"), "figs\n").unwrap();
+    assert!(changed(&leader.map(task.clone()).await.unwrap_err()));
+    fs::remove_file(rig.path("input-1")).unwrap();
+    assert!(matches!(leader.map(task).await, Err(Failure::Input(_))));
+
+    leader.send(Down::Map(JOB, rig.task(1, &gate.line("map"))));
+    gate.reached().await;
+    fs::File::open(rig.path("input-1")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    gate.open();
+    assert!(matches!(leader.hear().await, Some(Up::Failed(JOB, _, failure)) if changed(&failure)));
+}
+
+#[tokio::test]
+async fn a_listing_has_the_data_files_and_nothing_from_beyond_the_roots() {
+    let rig = Rig::start().await;
+    let mut leader = rig.session().await;
+    fs::create_dir_all(rig.path("reads/deep")).unwrap();
+    for (name, last) in [("a.bam", 0), ("a.bam.bai", 0), (".hidden", 0), ("deep/b.bam", 1)] {
+        fs::write(rig.path("reads").join(name), [&[7; 20_000][..], &[last]].concat()).unwrap();
+    }
+    symlink("a.bam", rig.path("reads/c.bam")).unwrap();
+    let found = leader.list("reads").await.unwrap();
+    assert_eq!(found.iter().map(|file| &*file.name).collect::<Vec<_>>(), ["a.bam", "c.bam", "deep/b.bam"]);
+    assert!(found[0].fingerprint == found[1].fingerprint && found[0].fingerprint != found[2].fingerprint);
+    assert_eq!(leader.list(rig.path("reads").to_str().unwrap()).await.as_ref(), Ok(&found));
+    assert_eq!(leader.list(".").await.unwrap().len(), 3, "the worker's own folder is left out");
+
+    for folder in ["reads/..", "/", "dir"] {
+        assert!(leader.list(folder).await.is_err(), "{folder} was listed");
+    }
+    symlink("/etc", rig.path("reads/way-out")).unwrap();
+    assert!(leader.list("reads").await.unwrap_err().contains("outside"));
+}

@@ -1,0 +1,285 @@
+//! A worker, and the leader's end of its session.
+
+use crate::probe::Probe;
+use clap::Parser;
+use sluice_mapreduce::Registry;
+use sluice_protocol::*;
+use sluice_store::checked;
+use sluice_wire::{MAX_FRAME_BYTES, Opening, Receiver, Security, Sender, framed};
+use sluice_worker::Config;
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{sleep, timeout};
+
+pub const JOB: JobId = JobId(1);
+pub const CLUSTER: u128 = 77;
+/// Only so that a test that hangs says where.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub async fn until(what: &str, holds: impl Fn() -> bool) {
+    let wait = async {
+        while !holds() {
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    timeout(PATIENCE, wait).await.unwrap_or_else(|_| panic!("it never happened that {what}"));
+}
+
+#[derive(Parser)]
+struct Flags {
+    #[command(flatten)]
+    config: Config,
+}
+
+/// A worker with one thread, whose folder `dir` lies inside its root.
+pub struct Rig {
+    pub root: TempDir,
+    listener: TcpListener,
+    running: Option<(oneshot::Sender<()>, JoinHandle<anyhow::Result<()>>)>,
+}
+
+impl Rig {
+    pub async fn start() -> Rig {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut rig = Rig { root: TempDir::new().unwrap(), listener, running: None };
+        rig.restart().await;
+        rig
+    }
+
+    pub async fn restart(&mut self) {
+        if let Some((end, worker)) = self.running.take() {
+            drop(end);
+            worker.await.unwrap().unwrap();
+            until("the folder is free", || File::open(self.path("dir/lock")).unwrap().try_lock().is_ok())
+                .await;
+        }
+        let (root, leader) = (self.root.path().display(), self.listener.local_addr().unwrap());
+        let flags = format!(
+            "worker --dir {root}/dir --root {root} --root {root}/dir/inside --cluster {leader} \
+             --listen 127.0.0.1:0 --threads 1"
+        );
+        let config = Flags::parse_from(flags.split_whitespace()).config;
+        let (end, ended) = oneshot::channel();
+        let serve = sluice_worker::serve_until(config, Registry::default().with::<Probe>(), async {
+            _ = ended.await
+        });
+        self.running = Some((end, tokio::spawn(serve)));
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    /// Takes the worker's next call, and does not answer yet.
+    pub async fn called(&self) -> Call {
+        let (tcp, _) = timeout(PATIENCE, self.listener.accept()).await.unwrap().unwrap();
+        let (stream, _) = Security::plaintext(false).accept(tcp).await.unwrap();
+        let (mut ups, downs) = framed::<Opening, Down>(stream, MAX_FRAME_BYTES);
+        let Opening::Session(hello) = ups.recv().await.unwrap() else { panic!("a worker is no peer") };
+        Call { hello, ups: ups.retype(MAX_FRAME_BYTES), downs }
+    }
+
+    /// A session in which the job is open and cut at `m`.
+    pub async fn session(&self) -> Leader {
+        let leader = self.called().await.welcome(CLUSTER).await;
+        leader.send(Down::Open(JOB, Arc::new(Program { kind: "probe".into(), options: "{}".into() })));
+        leader.send(Down::Cut(JOB, Arc::new(Cuts(vec![b"m".to_vec()]))));
+        leader
+    }
+
+    /// Writes a file, and describes mapping all of it.
+    pub fn task(&self, attempt: u64, text: &str) -> MapTask {
+        let path = self.path(&format!("input-{attempt}"));
+        fs::write(&path, text).unwrap();
+        task_over(attempt, &path)
+    }
+
+    pub fn blob(&self, id: u64) -> String {
+        let file = File::open(self.path(&format!("dir/blobs/{id}"))).unwrap();
+        let mut reader = checked::Reader::open(file, id).unwrap();
+        let mut bytes = vec![0; reader.bytes() as usize];
+        reader.read_exact_at(0, &mut bytes).unwrap();
+        String::from_utf8(bytes).unwrap()
+    }
+
+    /// The files of the job whose names begin so.
+    pub fn scratch_files(&self, prefix: &str) -> Vec<PathBuf> {
+        let entries = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten();
+        let files = entries(self.path("dir/scratch")).flat_map(|site| entries(site.path()));
+        files
+            .filter(|file| file.file_name().to_string_lossy().starts_with(prefix))
+            .map(|file| file.path())
+            .collect()
+    }
+}
+
+pub fn task_over(attempt: u64, path: &Path) -> MapTask {
+    let metadata = path.metadata().unwrap();
+    let modified_ns = metadata.mtime() * 1_000_000_000 + metadata.mtime_nsec();
+    MapTask {
+        attempt: AttemptId(attempt),
+        split: Split { file: 0, range: 0..metadata.len() },
+        name: "input".into(),
+        file_bytes: metadata.len(),
+        source: Source::Plain(PlainFile { path: path.display().to_string(), modified_ns }),
+        first: None,
+    }
+}
+
+pub fn flip_a_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[2] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+pub struct Call {
+    pub hello: Hello,
+    ups: Receiver<Up>,
+    downs: Sender<Down>,
+}
+
+impl Call {
+    pub async fn welcome(self, cluster: u128) -> Leader {
+        let Call { hello, mut ups, mut downs } = self;
+        let fence = Fence { send_buffer_bytes: 1 << 20, user_timeout: PATIENCE, progress_every: PATIENCE };
+        downs.send(&Down::Welcome { cluster, term: 1, fence }).await.unwrap();
+        let ((orders, mut to_send), (heard, reports)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let mut connection = JoinSet::new();
+        connection.spawn(async move {
+            loop {
+                let down = tokio::select! {
+                    Some(order) = to_send.recv() => order,
+                    up = ups.recv() => match up {
+                        Ok(Up::Beat { .. }) => Down::Beat,
+                        Ok(report) => { _ = heard.send(report); continue }
+                        Err(_) => return,
+                    },
+                };
+                _ = downs.send(&down).await;
+            }
+        });
+        Leader { inventory: hello.worker.unwrap(), orders, reports, _connection: connection }
+    }
+}
+
+/// Dropping it hangs up.
+pub struct Leader {
+    pub inventory: Inventory,
+    orders: mpsc::UnboundedSender<Down>,
+    reports: mpsc::UnboundedReceiver<Up>,
+    _connection: JoinSet<()>,
+}
+
+impl Leader {
+    pub fn send(&self, order: Down) {
+        _ = self.orders.send(order);
+    }
+
+    /// The next report, unless the worker hangs up.
+    pub async fn hear(&mut self) -> Option<Up> {
+        timeout(PATIENCE, self.reports.recv()).await.expect("the worker says nothing")
+    }
+
+    pub async fn map(&mut self, task: MapTask) -> Result<Mapped, Failure> {
+        let attempt = task.attempt;
+        self.send(Down::Map(JOB, task));
+        match self.hear().await {
+            Some(Up::Mapped(JOB, mapped)) if mapped.attempt == attempt => Ok(mapped),
+            Some(Up::Failed(JOB, task, failure)) if task == TaskId::Map(attempt) => Err(failure),
+            other => panic!("a map was answered by {other:?}"),
+        }
+    }
+
+    pub fn begin_seal(&self, id: u64, attempts: &[u64]) {
+        self.send(Down::Seal(JOB, InstallmentId(id), attempts.iter().copied().map(AttemptId).collect()));
+    }
+
+    pub async fn seal(&mut self, id: u64, attempts: &[u64]) -> Result<Installment, Failure> {
+        self.begin_seal(id, attempts);
+        match self.hear().await {
+            Some(Up::Sealed(JOB, installment)) if installment.id.0 == id => Ok(installment),
+            Some(Up::Failed(JOB, TaskId::Seal(failed), failure)) if failed.0 == id => Err(failure),
+            other => panic!("a seal was answered by {other:?}"),
+        }
+    }
+
+    pub fn begin_reduce(&self, blob: u64, partition: Partition, installments: &[u64]) {
+        let installments = installments.iter().copied().map(InstallmentId).collect();
+        let task = ReduceTask { partition, installments, labels: [].into(), blob: BlobId(blob), digest: 5 };
+        self.send(Down::Reduce(JOB, task));
+    }
+
+    pub async fn reduce(
+        &mut self,
+        blob: u64,
+        partition: Partition,
+        installments: &[u64],
+    ) -> Result<Part, Failure> {
+        self.begin_reduce(blob, partition, installments);
+        match self.hear().await {
+            Some(Up::Reduced(JOB, part)) if part.blob.0 == blob => Ok(part),
+            Some(Up::Failed(JOB, TaskId::Reduce(failed), failure)) if failed.0 == blob => Err(failure),
+            other => panic!("a reduce was answered by {other:?}"),
+        }
+    }
+
+    pub async fn list(&mut self, folder: &str) -> Result<Vec<FoundFile>, String> {
+        self.send(Down::List(3, folder.into()));
+        match self.hear().await {
+            Some(Up::Listed(3, found)) => found,
+            other => panic!("a listing was answered by {other:?}"),
+        }
+    }
+
+    /// Returns once the worker has taken in every earlier order, and has had nothing to say.
+    pub async fn settle(&mut self) {
+        assert_eq!(self.list("no such folder").await, Ok(Vec::new()));
+    }
+
+    /// The news that ends a transfer.
+    async fn outcome(&mut self) -> TransferNews {
+        loop {
+            match self.hear().await {
+                Some(Up::Transfer(
+                    _,
+                    TransferNews::Ready | TransferNews::Progress(_) | TransferNews::Drained,
+                )) => {}
+                Some(Up::Transfer(_, news)) => return news,
+                other => panic!("a transfer was answered by {other:?}"),
+            }
+        }
+    }
+
+    fn stage(&self, receiver: &Leader, items: &[Item]) {
+        let transfer = TransferId(rand::random());
+        let ends =
+            [(receiver, End::Receiver, None), (self, End::Sender, Some(receiver.inventory.address.clone()))];
+        for (leader, end, dial) in ends {
+            let stage = Stage { transfer, end, dial, ticket: 9, items: items.to_vec() };
+            leader.send(Down::Transfer(TransferOrder::Stage(stage)));
+            leader.send(Down::Transfer(TransferOrder::Grant(transfer, sluice_wire::now() + PATIENCE)));
+        }
+    }
+
+    pub async fn transfer(&self, receiver: &mut Leader, items: &[Item]) {
+        self.stage(receiver, items);
+        assert_eq!(receiver.outcome().await, TransferNews::Stored);
+    }
+
+    /// Why the sender cannot send this.
+    pub async fn fail_to_transfer(&mut self, receiver: &Leader, item: Item) -> Failure {
+        self.stage(receiver, &[item]);
+        match self.outcome().await {
+            TransferNews::Failed(failure) => failure,
+            other => panic!("the sender says {other:?}"),
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Each kind of item, moved between two workers, and damaged at either.
+
+use crate::script::*;
+use sluice_protocol::*;
+
+const LOST: InstallmentId = InstallmentId(10);
+
+fn segments(installment: &Installment) -> Vec<Item> {
+    let item = |&Segment { partition, bytes, .. }| Item::Segment {
+        job: JOB,
+        installment: installment.id,
+        partition,
+        bytes,
+    };
+    installment.segments.iter().map(item).collect()
+}
+
+/// Makes blob 20, with these lines, which ascend and come before `m`.
+async fn make_blob(rig: &Rig, leader: &mut Leader, text: &str) -> Item {
+    leader.map(rig.task(1, text)).await.unwrap();
+    leader.seal(10, &[1]).await.unwrap();
+    let part = leader.reduce(20, 0, &[10]).await.unwrap();
+    Item::Blob { blob: part.blob, bytes: part.bytes }
+}
+
+#[tokio::test]
+async fn segments_may_come_twice_and_a_damaged_one_is_forgotten() {
+    let (mapper, reducer) = (Rig::start().await, Rig::start().await);
+    let (mut from, mut to) = (mapper.session().await, reducer.session().await);
+    from.map(mapper.task(1, "fig\npear\n")).await.unwrap();
+    let items = segments(&from.seal(10, &[1]).await.unwrap());
+    from.transfer(&mut to, &items).await;
+    flip_a_bit(&reducer.scratch_files("inbox")[0]);
+    assert_eq!(to.reduce(20, 0, &[10]).await, Err(Failure::LostSegment(LOST)));
+
+    drop(to);
+    let mut to = reducer.session().await;
+    assert_eq!(to.inventory.jobs[0].received, [(LOST, 1)]);
+    from.transfer(&mut to, &items).await;
+    to.map(reducer.task(2, "plum\n")).await.unwrap();
+    to.seal(11, &[2]).await.unwrap();
+    to.reduce(21, 0, &[10]).await.unwrap();
+    to.reduce(22, 1, &[10, 11]).await.unwrap();
+    assert_eq!([reducer.blob(21), reducer.blob(22)], ["fig\n", "pear\nplum\n"]);
+}
+
+#[tokio::test]
+async fn a_blob_is_copied_but_a_damaged_one_is_dropped_instead() {
+    let (first, second) = (Rig::start().await, Rig::start().await);
+    let (mut from, mut to) = (first.session().await, second.session().await);
+    let text: String = (0..100_000).map(|line| format!("{line:06}\n")).collect();
+    let item = make_blob(&first, &mut from, &text).await;
+    for _ in 0..2 {
+        from.transfer(&mut to, std::slice::from_ref(&item)).await;
+    }
+    flip_a_bit(&first.path("dir/blobs/20"));
+    assert_eq!(from.fail_to_transfer(&to, item).await, Failure::LostBlob(BlobId(20)));
+    assert!(second.blob(20) == text);
+    drop(from);
+    let inventory = first.session().await.inventory;
+    assert!(inventory.blobs.is_empty() && inventory.jobs[0].parts.is_empty());
+}
+
+#[tokio::test]
+async fn a_mapper_reads_across_blobs_and_excerpts_and_asks_for_the_rest() {
+    let (holder, mapper) = (Rig::start().await, Rig::start().await);
+    let (mut from, mut to) = (holder.session().await, mapper.session().await);
+    let whole = holder.task(1, "aa\nbb\ncc\ndd\n");
+    make_blob(&mapper, &mut to, "aa\ncc\n").await;
+    let source = Source::Blobs(vec![(BlobId(20), vec![0..3, 6..9])]);
+    let task = |attempt| MapTask { attempt: AttemptId(attempt), source: source.clone(), ..whole.clone() };
+    let excerpt =
+        |range| [Item::Excerpt { job: JOB, file: 0, file_bytes: 12, source: whole.source.clone(), range }];
+
+    assert_eq!(to.map(task(2)).await, Err(Failure::Elsewhere(3)));
+    from.transfer(&mut to, &excerpt(2..7)).await;
+    assert_eq!(to.map(task(3)).await, Err(Failure::Elsewhere(9)));
+    flip_a_bit(&mapper.scratch_files("excerpt")[0]);
+    assert_eq!(to.map(task(4)).await, Err(Failure::Elsewhere(3)));
+    from.transfer(&mut to, &[excerpt(3..6), excerpt(9..12)].concat()).await;
+    to.map(task(5)).await.unwrap();
+    to.seal(11, &[5]).await.unwrap();
+    to.reduce(21, 0, &[11]).await.unwrap();
+    assert_eq!(mapper.blob(21), "aa\nbb\ncc\ndd\n");
+
+    flip_a_bit(&mapper.path("dir/blobs/20"));
+    assert_eq!(to.map(task(6)).await, Err(Failure::LostBlob(BlobId(20))));
+    holder.task(1, "changed\n");
+    let [item] = excerpt(0..3);
+    assert!(matches!(from.fail_to_transfer(&to, item).await, Failure::Fatal(_)));
+}
