@@ -4,6 +4,7 @@
 //! there in steps that start small.
 
 use crate::{Failure, ReadAt, Result, Seam, Split};
+use std::io::{self, BufRead, Read};
 
 const STEP_BYTES: u64 = 256 << 10;
 const FIRST_STEP_BEYOND_BYTES: u64 = 4 << 10;
@@ -111,6 +112,27 @@ impl<'a> Reader<'a> {
                 Ok(true)
             }
         }
+    }
+}
+
+/// For decoders and parsers. Their errors wrap a [`Failure`], which [`io::Error::downcast`] gives back.
+impl BufRead for Reader<'_> {
+    #[inline]
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        self.peek(1).map_err(io::Error::other)
+    }
+
+    #[inline]
+    fn consume(&mut self, bytes: usize) {
+        Reader::consume(self, bytes);
+    }
+}
+
+impl Read for Reader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.fill_buf()?.len().min(buffer.len());
+        buffer[..bytes].copy_from_slice(self.consume(bytes));
+        Ok(bytes)
     }
 }
 
