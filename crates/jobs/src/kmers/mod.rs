@@ -1,0 +1,106 @@
+//! `kmers`: how often each canonical k-mer occurs in FASTA and FASTQ files, as `jellyfish count -C` has it.
+//!
+//! Case is ignored, and no k-mer spans anything but A, C, G and T. Records and lines of any length are read as
+//! a stream. A file's format is told from its first bytes, and a gzipped file is one split.
+
+mod counter;
+mod fasta;
+mod fastq;
+mod scanner;
+
+use crate::counts;
+use counter::Counter;
+use flate2::bufread::MultiGzDecoder;
+use scanner::Scanner;
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::*;
+use std::io::{BufRead, BufReader, Write};
+
+const MOST_BASES: u16 = 1024;
+
+/// Counts k-mers.
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct Kmers {
+    /// The length of a k-mer. Up to 32 is fastest
+    #[arg(short, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=MOST_BASES as i64))]
+    k: u16,
+}
+
+impl Recipe for Kmers {
+    const NAME: &'static str = "kmers";
+    const ABOUT: &'static str = "Count canonical k-mers in FASTA or FASTQ files, plain or gzipped";
+
+    fn open(self, _: &Host) -> Result<Box<dyn Job>> {
+        if !(1..=MOST_BASES).contains(&self.k) {
+            return Err(Failure::Fatal(format!("k is {}, and must be from 1 to {MOST_BASES}", self.k)));
+        }
+        Ok(Box::new(self))
+    }
+}
+
+impl Job for Kmers {
+    fn map(&self, split: &Split<'_>, out: &mut dyn Emit) -> Result<Seam> {
+        let mut counter = Counter::new(self.k.into(), out, split.workspace.memory_bytes);
+        let mut sink = |bases: &[u8]| counter.extend(bases);
+        let head = Split { range: 0..2, ..*split };
+        let seam = match Reader::new(&head, 0).peek(2)? {
+            [] => split.exact_seam(),
+            [b'>', ..] => fasta::read_split(split, usize::from(self.k) - 1, &mut sink)?,
+            [b'@', ..] => fastq::read_split(split, &mut sink)?,
+            [0x1f, 0x8b, ..] if split.range == (0..split.file_bytes) => {
+                let text = BufReader::with_capacity(64 << 10, MultiGzDecoder::new(Reader::new(split, 0)));
+                read_whole(Scanner::new(text, &format!("{} (unzipped)", split.name), 0), &mut sink)?;
+                split.exact_seam()
+            }
+            [0x1f, 0x8b, ..] => return Err(Failure::Indivisible),
+            _ => return Err(unknown_format(split.name)),
+        };
+        counter.flush()?;
+        Ok(seam)
+    }
+
+    fn combines(&self) -> bool {
+        true
+    }
+
+    fn combine(&self, _: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {
+        counts::add(value, other);
+        Ok(())
+    }
+
+    fn reduce(&self, _: &Partition<'_>, records: &mut dyn Records, out: &mut dyn Write) -> Result<()> {
+        let mut line = Vec::new();
+        while let Some((key, count)) = records.next()? {
+            counter::spell(key, self.k.into(), &mut line);
+            counts::write_line(out, &mut line, count)?;
+        }
+        Ok(())
+    }
+}
+
+/// Takes sequence, piece by piece. Between records it is given [`BREAK`].
+trait Sink: FnMut(&[u8]) -> Result<()> {}
+impl<F: FnMut(&[u8]) -> Result<()>> Sink for F {}
+
+const BREAK: &[u8] = b"N";
+
+fn read_whole(mut text: Scanner<'_, impl BufRead>, sink: &mut impl Sink) -> Result<()> {
+    match text.peek()? {
+        None => Ok(()),
+        Some(b'>') => fasta::read_whole(text, sink),
+        Some(b'@') => fastq::read_records(&mut text, u64::MAX, sink),
+        Some(_) => Err(unknown_format(text.name)),
+    }
+}
+
+fn unknown_format(name: &str) -> Failure {
+    Failure::Input(format!("{name} is neither FASTA nor FASTQ: it begins with neither `>` nor `@`"))
+}
+
+/// What looks like damage may only be a wrong guess of where a split begins.
+fn doubt_if(guessed: bool) -> impl Fn(Failure) -> Failure {
+    move |failure| match failure {
+        Failure::Input(why) if guessed => Failure::Doubt(why),
+        failure => failure,
+    }
+}

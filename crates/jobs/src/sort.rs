@@ -1,0 +1,59 @@
+//! `sort`: records of 100 bytes, by their first 10, as in the Sort Benchmark.
+//!
+//! Records with equal keys are ordered by the rest of their bytes, so the output is the same on every run.
+
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::*;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+const RECORD_BYTES: usize = 100;
+const KEY_BYTES: usize = 10;
+
+/// Sorts fixed-size records.
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct Sort {}
+
+impl Recipe for Sort {
+    const NAME: &'static str = "sort";
+    const ABOUT: &'static str = "Sort 100-byte records by their 10-byte keys";
+
+    fn open(self, _: &Host) -> Result<Box<dyn Job>> {
+        Ok(Box::new(self))
+    }
+}
+
+impl Job for Sort {
+    fn map(&self, split: &Split<'_>, out: &mut dyn Emit) -> Result<Seam> {
+        let Split { name, file_bytes, .. } = *split;
+        if !file_bytes.is_multiple_of(RECORD_BYTES as u64) {
+            return Err(Failure::Input(format!(
+                "{name} has {file_bytes} bytes, not a whole number of {RECORD_BYTES}-byte records; is it cut short?"
+            )));
+        }
+        let [first, next] =
+            [split.range.start, split.range.end].map(|at| at.next_multiple_of(RECORD_BYTES as u64));
+        let mut reader = Reader::new(split, first);
+        while reader.position() < next {
+            reader.peek(RECORD_BYTES)?;
+            let (key, rest) = reader.consume(RECORD_BYTES).split_at(KEY_BYTES);
+            out.emit(key, rest)?;
+        }
+        out.count("records", (next - first) / RECORD_BYTES as u64);
+        Ok(Seam { first, next })
+    }
+
+    fn reduce(&self, _: &Partition<'_>, records: &mut dyn Records, out: &mut dyn Write) -> Result<()> {
+        while let Some((key, rest)) = records.next()? {
+            out.write_all(key).and_then(|()| out.write_all(rest)).map_err(unwritable)?;
+        }
+        Ok(())
+    }
+
+    fn assemble(&self, parts: &[PathBuf], folder: &Path) -> Result<()> {
+        for (index, part) in parts.iter().enumerate() {
+            std::fs::rename(part, folder.join(format!("part-{index:05}.bin"))).map_err(disk(part))?;
+        }
+        Ok(())
+    }
+}

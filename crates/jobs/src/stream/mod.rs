@@ -1,0 +1,214 @@
+//! `stream`: any programs as mapper, combiner and reducer, with lines as in Hadoop Streaming.
+//!
+//! A mapper reads the lines of a split. Each line that it prints is a record, whose key ends at the first tab.
+//! A combiner reads one mapper's records, sorted, and prints others in their place. A reducer reads a
+//! partition's records, sorted, and prints the part. All of them run [confined](confine).
+
+mod confine;
+mod script;
+mod shipped;
+
+use script::Launcher;
+use serde::{Deserialize, Serialize};
+use shipped::Shipped;
+use sluice_mapreduce::*;
+use sluice_protocol::InstallmentId;
+use std::collections::BTreeSet;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// A line is held in memory whole, so a program must not be able to print one without end.
+const LONGEST_LINE_BYTES: usize = 16 << 20;
+
+/// Runs other programs.
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct Stream {
+    /// A shell command that reads lines of input and prints lines of KEY, tab, VALUE
+    #[arg(long, value_name = "COMMAND")]
+    mapper: String,
+    /// A shell command that reads one mapper's lines, sorted, and prints fewer
+    #[arg(long, value_name = "COMMAND")]
+    combiner: Option<String>,
+    /// A shell command that reads sorted lines and prints output [default: the lines are the output]
+    #[arg(long, value_name = "COMMAND")]
+    reducer: Option<String>,
+    /// A file to put in the commands' working folder on every worker. May be repeated, up to 1 MiB in all
+    #[arg(long = "file", value_name = "FILE")]
+    #[serde(skip)]
+    files_to_ship: Vec<PathBuf>,
+    /// Kill and retry a command that neither reads nor prints for this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 600, value_parser = clap::value_parser!(u32).range(1..))]
+    hang_timeout: u32,
+    #[arg(skip)]
+    shipped: Shipped,
+}
+
+impl Recipe for Stream {
+    const NAME: &'static str = "stream";
+    const ABOUT: &'static str = "Run any programs as mapper and reducer, over tab-separated lines";
+
+    fn prepare(&mut self) -> Result<()> {
+        self.shipped = Shipped::pack(&self.files_to_ship)?;
+        Ok(())
+    }
+
+    fn open(self, host: &Host) -> Result<Box<dyn Job>> {
+        if !host.allow_programs {
+            return Err(Failure::Fatal(
+                "this worker does not run `stream` jobs; its operator can start it with --allow-stream"
+                    .into(),
+            ));
+        }
+        let launcher = Launcher {
+            shipped: self.shipped.unpack(&host.folder)?,
+            secrets: host.private.clone(),
+            patience: Duration::from_secs(self.hang_timeout.into()),
+        };
+        Ok(Box::new(Streaming {
+            launcher,
+            mapper: self.mapper,
+            combiner: self.combiner,
+            reducer: self.reducer,
+        }))
+    }
+}
+
+struct Streaming {
+    launcher: Launcher,
+    mapper: String,
+    combiner: Option<String>,
+    reducer: Option<String>,
+}
+
+impl Streaming {
+    fn stage<'a>(&'a self, role: &'a str, reducer: Option<&'a str>) -> Stage<'a> {
+        Stage { launcher: &self.launcher, mapper: &self.mapper, role, reducer }
+    }
+}
+
+impl Job for Streaming {
+    fn map(&self, split: &Split<'_>, out: &mut dyn Emit) -> Result<Seam> {
+        let stage = self.stage("combiner", self.combiner.as_deref());
+        if self.combiner.is_none() {
+            return stage.map(split, out);
+        }
+        // To combine is to run a small job on one split, whose output is records again.
+        let MapOutput { run, seam, facts, .. } = map(&stage, split, Some(&Cuts::default()))?;
+        facts.counters.iter().for_each(|(counter, amount)| out.count(counter, *amount));
+        let segments = Vec::from_iter(run.stretch(0).map(|stretch| (InstallmentId(0), stretch)));
+        let partition = Partition { index: 0, labels: &BTreeSet::new(), workspace: split.workspace };
+        let mut emitter = Emitter { out, unfinished: Vec::new() };
+        reduce(&stage, &partition, &segments, &mut emitter).map_err(|failure| match failure {
+            Failure::LostSegment(_) => disk(run.path())(io::ErrorKind::InvalidData.into()),
+            failure => failure,
+        })?;
+        emitter.finish().map(|()| seam)
+    }
+
+    fn reduce(
+        &self,
+        partition: &Partition<'_>,
+        records: &mut dyn Records,
+        out: &mut dyn Write,
+    ) -> Result<()> {
+        self.stage("reducer", self.reducer.as_deref()).reduce(partition, records, out)
+    }
+}
+
+/// The mapper, and one program that reads sorted records.
+struct Stage<'a> {
+    launcher: &'a Launcher,
+    mapper: &'a str,
+    role: &'a str,
+    reducer: Option<&'a str>,
+}
+
+impl Job for Stage<'_> {
+    fn map(&self, split: &Split<'_>, out: &mut dyn Emit) -> Result<Seam> {
+        let (mut lines, mut lines_read) = (Lines::new(split), 0);
+        let feed = |input: &mut Vec<u8>| {
+            let Some(line) = lines.next_line()? else { return Ok(false) };
+            input.extend_from_slice(line);
+            input.push(b'\n');
+            lines_read += 1;
+            Ok(true)
+        };
+        let mut emitter = Emitter { out, unfinished: Vec::new() };
+        let who = format!("the mapper of {}, bytes {:?},", split.name, split.range);
+        let variable = ("SLUICE_INPUT", split.name);
+        self.launcher.start(who, self.mapper, variable, split.workspace)?.converse(feed, &mut emitter)?;
+        emitter.finish()?;
+        out.count("lines", lines_read);
+        Ok(split.exact_seam())
+    }
+
+    fn reduce(
+        &self,
+        partition: &Partition<'_>,
+        records: &mut dyn Records,
+        out: &mut dyn Write,
+    ) -> Result<()> {
+        let mut feed = |input: &mut Vec<u8>| {
+            let Some((key, rest)) = records.next()? else { return Ok(false) };
+            [key, rest, b"\n"].iter().for_each(|piece| input.extend_from_slice(piece));
+            Ok(true)
+        };
+        let Some(reducer) = self.reducer else {
+            let mut line = Vec::new();
+            while feed(&mut line)? {
+                out.write_all(&line).map_err(unwritable)?;
+                line.clear();
+            }
+            return Ok(());
+        };
+        let variable = ("SLUICE_PARTITION", &*partition.index.to_string());
+        self.launcher
+            .start(format!("the {}", self.role), reducer, variable, partition.workspace)?
+            .converse(feed, out)
+    }
+}
+
+/// Emits each line written to it. The value keeps its tab, so that a line comes back exactly as it was.
+struct Emitter<'a> {
+    out: &'a mut dyn Emit,
+    unfinished: Vec<u8>,
+}
+
+impl Emitter<'_> {
+    fn take(&mut self, mut bytes: &[u8]) -> Result<()> {
+        while let Some(end) = memchr::memchr(b'\n', bytes) {
+            if self.unfinished.is_empty() {
+                emit_line(self.out, &bytes[..end])?;
+            } else {
+                self.unfinished.extend_from_slice(&bytes[..end]);
+                emit_line(self.out, &std::mem::take(&mut self.unfinished))?;
+            }
+            bytes = &bytes[end + 1..];
+        }
+        if self.unfinished.len() + bytes.len() > LONGEST_LINE_BYTES {
+            return Err(Failure::Fatal("a mapper or combiner printed a line of over 16 MiB".into()));
+        }
+        self.unfinished.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finish(self) -> Result<()> {
+        if self.unfinished.is_empty() { Ok(()) } else { emit_line(self.out, &self.unfinished) }
+    }
+}
+
+fn emit_line(out: &mut dyn Emit, line: &[u8]) -> Result<()> {
+    let (key, rest) = line.split_at(memchr::memchr(b'\t', line).unwrap_or(line.len()));
+    out.emit(key, rest)
+}
+
+impl Write for Emitter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.take(bytes).map(|()| bytes.len()).map_err(io::Error::other)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,175 @@
+//! One run of a user's command: fed, heard and timed from one thread, and gone afterwards with all that it started.
+
+use super::confine::confine;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{
+    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, kill_process_group, pidfd_open, waitid,
+};
+use sluice_mapreduce::{Failure, Result, Workspace, disk, unwritable};
+use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+
+const CHUNK_BYTES: usize = 64 << 10;
+/// How much of the end of standard error goes into a failure.
+const COMPLAINT_BYTES: usize = 2 << 10;
+
+/// What all of a job's commands share.
+pub struct Launcher {
+    pub shipped: TempDir,
+    pub secrets: Vec<PathBuf>,
+    pub patience: Duration,
+}
+
+impl Launcher {
+    /// Starts `command` in a new folder, with an environment that holds nothing of this process's.
+    pub fn start(
+        &self,
+        who: String,
+        command: &str,
+        variable: (&str, &str),
+        workspace: &Workspace,
+    ) -> Result<Script> {
+        let folder =
+            TempDir::with_prefix_in("script-", &workspace.folder).map_err(disk(&workspace.folder))?;
+        let (home, shipped) = (folder.path(), self.shipped.path());
+        for file in shipped.read_dir().map_err(disk(shipped))? {
+            file.and_then(|file| std::os::unix::fs::symlink(file.path(), home.join(file.file_name())))
+                .map_err(disk(home))?;
+        }
+        // Without pipefail, a crash early in a pipeline would pass for a short answer.
+        let mut shell = Command::new("/bin/bash");
+        shell.args(["-o", "pipefail", "-c", command]).current_dir(home).process_group(0);
+        shell.env_clear().envs([("HOME", home), ("TMPDIR", home)]);
+        shell.envs([("PATH", ".:/usr/local/bin:/usr/bin:/bin"), ("LC_ALL", "C"), variable]);
+        shell.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        confine(&mut shell, shipped, home, &self.secrets).map_err(|why| {
+            Failure::Fatal(format!(
+                "`stream` runs only where it can confine programs, and here it cannot: {why}"
+            ))
+        })?;
+        let child = shell.spawn().map_err(|error| Failure::Flaky(format!("{who} did not start: {error}")))?;
+        Ok(Script { who, child, patience: self.patience, complaint: Vec::new(), _folder: folder })
+    }
+}
+
+pub struct Script {
+    who: String,
+    child: Child,
+    patience: Duration,
+    complaint: Vec<u8>,
+    _folder: TempDir,
+}
+
+impl Script {
+    /// Gives the command what `feed` appends, until that returns false, and writes what it prints to `out`.
+    pub fn converse(
+        mut self,
+        feed: impl FnMut(&mut Vec<u8>) -> Result<bool>,
+        out: &mut dyn Write,
+    ) -> Result<()> {
+        let what = match self.pump(feed, out).map_err(io::Error::downcast) {
+            Ok(0) => return Ok(()),
+            Ok(status) => format!("failed with status {status}"),
+            Err(Ok(failure)) => return Err(failure),
+            Err(Err(error)) if error.kind() == io::ErrorKind::TimedOut => {
+                format!("neither read nor printed for {} s (see --hang-timeout)", self.patience.as_secs())
+            }
+            Err(Err(error)) => format!("could not be followed: {error}"),
+        };
+        let complaint = String::from_utf8_lossy(&self.complaint);
+        Err(Failure::Flaky(match complaint.trim_end() {
+            "" => format!("{} {what}, and wrote nothing to standard error", self.who),
+            complaint => format!("{} {what}. Its standard error ended:\n{complaint}", self.who),
+        }))
+    }
+
+    /// Runs until the command has exited and its output is closed, and returns its status as a shell would.
+    fn pump(
+        &mut self,
+        mut feed: impl FnMut(&mut Vec<u8>) -> Result<bool>,
+        out: &mut dyn Write,
+    ) -> io::Result<i32> {
+        let exit = pidfd_open(Pid::from_child(&self.child), PidfdFlags::empty())?;
+        let Child { stdin, stdout, stderr, .. } = &mut self.child;
+        stdin.iter().try_for_each(|pipe| rustix::io::ioctl_fionbio(pipe, true))?;
+        let (mut input, mut sent, mut more_input) = (Vec::new(), 0, true);
+        let mut chunk = vec![0; CHUNK_BYTES];
+        let (mut running, mut idle) = (true, Duration::ZERO);
+        loop {
+            if stdin.is_some() && sent == input.len() {
+                input.clear();
+                sent = 0;
+                while more_input && input.len() < CHUNK_BYTES {
+                    more_input = feed(&mut input).map_err(io::Error::other)?;
+                }
+                stdin.take_if(|_| input.is_empty());
+            }
+
+            // Only time spent waiting for the command counts against it, and not that spent on our own disk.
+            let is_over = !running && stdout.is_none();
+            let left = self.patience.checked_sub(idle).ok_or(io::ErrorKind::TimedOut)?;
+            let waiting_since = Instant::now();
+            let [writable, printed, complained, exited] = wait_for(
+                [
+                    stdin.as_ref().map(|pipe| (pipe.as_fd(), PollFlags::OUT)),
+                    stdout.as_ref().map(|pipe| (pipe.as_fd(), PollFlags::IN)),
+                    stderr.as_ref().map(|pipe| (pipe.as_fd(), PollFlags::IN)),
+                    running.then(|| (exit.as_fd(), PollFlags::IN)),
+                ],
+                if is_over { Duration::ZERO } else { left },
+            )?;
+            idle = if writable || printed { Duration::ZERO } else { idle + waiting_since.elapsed() };
+            running &= !exited;
+
+            if let Some(pipe) = stdin.as_mut().filter(|_| writable) {
+                match pipe.write(&input[sent..]) {
+                    Ok(bytes) => sent += bytes,
+                    // It wants no more, as `head` does. Its status will tell whether that was on purpose.
+                    Err(error) if error.kind() == io::ErrorKind::BrokenPipe => *stdin = None,
+                    Err(error) => return Err(error),
+                }
+            }
+            if printed {
+                let failed = |error: io::Error| io::Error::other(error.downcast().unwrap_or_else(unwritable));
+                out.write_all(read_or_close(stdout, &mut chunk)?).map_err(failed)?;
+            }
+            if complained {
+                self.complaint.extend_from_slice(read_or_close(stderr, &mut chunk)?);
+                self.complaint.drain(..self.complaint.len().saturating_sub(COMPLAINT_BYTES));
+            }
+            if is_over {
+                // It is left unreaped, so that its number is still its own when its group is killed.
+                let options = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+                let status = waitid(WaitId::PidFd(exit.as_fd()), options)?.ok_or(io::ErrorKind::NotFound)?;
+                return Ok(status.exit_status().unwrap_or(128 + status.terminating_signal().unwrap_or(0)));
+            }
+        }
+    }
+}
+
+impl Drop for Script {
+    fn drop(&mut self) {
+        let _ = kill_process_group(Pid::from_child(&self.child), Signal::KILL);
+        let _ = self.child.wait();
+    }
+}
+
+/// Which of the descriptors are ready, after at most `timeout`.
+fn wait_for(wanted: [Option<(BorrowedFd<'_>, PollFlags)>; 4], timeout: Duration) -> io::Result<[bool; 4]> {
+    let mut polled: Vec<_> = wanted.iter().flatten().map(|(fd, events)| PollFd::new(fd, *events)).collect();
+    let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
+    rustix::io::retry_on_intr(|| poll(&mut polled, Some(&timeout)))?;
+    let mut ready = polled.iter().map(|fd| !fd.revents().is_empty());
+    Ok(wanted.map(|fd| fd.is_some() && ready.next() == Some(true)))
+}
+
+fn read_or_close<'a>(pipe: &mut Option<impl Read>, chunk: &'a mut [u8]) -> io::Result<&'a [u8]> {
+    let bytes = pipe.as_mut().map_or(Ok(0), |pipe| pipe.read(chunk))?;
+    pipe.take_if(|_| bytes == 0);
+    Ok(&chunk[..bytes])
+}

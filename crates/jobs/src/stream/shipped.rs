@@ -1,0 +1,59 @@
+//! The files that travel to the workers inside a job's options.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::{Failure, Result, disk};
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use tempfile::TempDir;
+
+/// Options go through the schedulers' log and to every worker without a grant, so they must be small.
+const MOST_BYTES: u64 = 1 << 20;
+
+/// Contents in base64, by name.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Shipped(BTreeMap<String, String>);
+
+impl Shipped {
+    pub fn pack(paths: &[PathBuf]) -> Result<Self> {
+        let (mut files, mut left_bytes) = (BTreeMap::new(), MOST_BYTES);
+        for path in paths {
+            let refuse = |why: &str| Failure::Fatal(format!("cannot ship {}: {why}", path.display()));
+            let name = path
+                .file_name()
+                .and_then(|name| name.to_str())
+                .ok_or_else(|| refuse("it has no usable name"))?;
+            let mut contents = Vec::new();
+            File::open(path)
+                .and_then(|file| file.take(left_bytes + 1).read_to_end(&mut contents))
+                .map_err(|error| refuse(&error.to_string()))?;
+            left_bytes = left_bytes.checked_sub(contents.len() as u64).ok_or_else(|| {
+                refuse("the files come to over 1 MiB; install large ones on the workers, under /opt")
+            })?;
+            if files.insert(name.to_owned(), BASE64_STANDARD.encode(contents)).is_some() {
+                return Err(refuse("another file has the same name"));
+            }
+        }
+        Ok(Shipped(files))
+    }
+
+    /// Writes the files, all executable, to a new folder within `parent`. It does not trust their names.
+    pub fn unpack(&self, parent: &Path) -> Result<TempDir> {
+        fs::create_dir_all(parent).map_err(disk(parent))?;
+        let folder = TempDir::with_prefix_in("shipped-", parent).map_err(disk(parent))?;
+        for (name, contents) in &self.0 {
+            let is_plain_name = Path::new(name).file_name().is_some_and(|last| last == name.as_str());
+            let contents = BASE64_STANDARD.decode(contents).ok().filter(|_| is_plain_name);
+            let contents =
+                contents.ok_or_else(|| Failure::Fatal(format!("the shipped file {name:?} is not valid")))?;
+            let path = folder.path().join(name);
+            fs::write(&path, contents)
+                .and_then(|()| fs::set_permissions(&path, fs::Permissions::from_mode(0o700)))
+                .map_err(disk(&path))?;
+        }
+        Ok(folder)
+    }
+}
