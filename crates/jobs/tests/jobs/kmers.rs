@@ -1,0 +1,175 @@
+use crate::sandbox::{Sandbox, WHOLE};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use sluice_mapreduce::Failure;
+
+/// Reads from a small genome, so that k-mers repeat, with some lower case and some unknown bases.
+struct Reads {
+    rng: SmallRng,
+    genome: Vec<u8>,
+}
+
+impl Reads {
+    fn new() -> Self {
+        let mut rng = SmallRng::seed_from_u64(3);
+        let genome = (0..3000).map(|_| b"ACGTacgt"[rng.random_range(0..8)]).collect();
+        Reads { rng, genome }
+    }
+
+    fn bases(&mut self, count: usize) -> Vec<u8> {
+        let genome = self.genome.iter().cycle().skip(self.rng.random_range(0..3000)).take(count);
+        genome.map(|&base| if self.rng.random_ratio(1, 200) { b'N' } else { base }).collect()
+    }
+
+    fn fasta(&mut self, lengths: &[usize], width: usize) -> Vec<u8> {
+        let record = |&length| [b">ACGTACGT GATTACA\n".to_vec(), wrap(&self.bases(length), width)].concat();
+        lengths.iter().flat_map(record).collect()
+    }
+
+    /// The qualities look as much like names, separators and bases as they can.
+    fn fastq(&mut self, lengths: &[usize], width: usize) -> Vec<u8> {
+        let record = |&length| {
+            let qualities: Vec<_> = (0..length).map(|_| b"@+AC"[self.rng.random_range(0..4)]).collect();
+            [b"@ACGT\n".to_vec(), wrap(&self.bases(length), width), b"+\n".to_vec(), wrap(&qualities, width)]
+                .concat()
+        };
+        lengths.iter().flat_map(record).collect()
+    }
+
+    fn lengths(&mut self, count: usize, most: usize) -> Vec<usize> {
+        (0..count).map(|_| self.rng.random_range(1..most)).collect()
+    }
+}
+
+const UNWRAPPED: usize = usize::MAX;
+
+fn wrap(text: &[u8], width: usize) -> Vec<u8> {
+    text.chunks(width).flat_map(|line| [line, b"\n"].concat()).collect()
+}
+
+fn jellyfish(sandbox: &Sandbox, k: u32, files: &str) -> Vec<u8> {
+    sandbox.shell(&format!("jellyfish count -C -m {k} -s 1M -o jf {files} && jellyfish dump -ct jf | sort"))
+}
+
+#[track_caller]
+fn compare(text: &[u8], k: u32, split_sizes: &[u64]) {
+    let sandbox = Sandbox::new();
+    sandbox.write("reads", text);
+    sandbox.expect(
+        &["kmers", "-k", &k.to_string()],
+        &["reads"],
+        split_sizes,
+        &jellyfish(&sandbox, k, "reads"),
+    );
+}
+
+#[test]
+fn equals_jellyfish_for_every_kind_of_k() {
+    let mut reads = Reads::new();
+    let lengths = reads.lengths(200, 300);
+    let (fasta, fastq) = (reads.fasta(&lengths, 60), reads.fastq(&lengths, UNWRAPPED));
+    for k in [1, 2, 4, 15, 21, 31, 32, 33, 64, 65, 101] {
+        compare(&fasta, k, &[500, WHOLE]);
+        compare(&fastq, k, &[500, WHOLE]);
+    }
+}
+
+#[test]
+fn a_split_may_end_at_any_byte() {
+    let mut reads = Reads::new();
+    let lengths = reads.lengths(40, 30);
+    for width in [1, 3, UNWRAPPED] {
+        compare(&reads.fasta(&lengths, width), 5, &[1, 2, 7, 40]);
+        compare(&reads.fastq(&lengths, width), 5, &[1, 2, 7, 40]);
+    }
+}
+
+#[test]
+fn records_lines_and_names_may_be_far_longer_than_a_split() {
+    let mut reads = Reads::new();
+    let lengths = [300_000, 50, 100_000];
+    for width in [70, UNWRAPPED] {
+        let long_name = [b">", &reads.bases(20_000)[..], b"\n", &reads.bases(50)].concat();
+        compare(&[reads.fasta(&lengths, width), long_name].concat(), 21, &[3000, 4096, 70_000]);
+        compare(&reads.fastq(&lengths, width), 21, &[9000, 70_000]);
+    }
+}
+
+#[test]
+fn line_endings_blank_lines_and_empty_records_change_nothing() {
+    let sandbox = Sandbox::new();
+    sandbox.write("plain", ">a\nACGTTGCAAT\n>b\nGGGTACCA\n");
+    sandbox.write("fa", ">a\r\nACGTT\r\n\r\nGCAAT\r\n>none\r\n>b\r\nGGGTACCA");
+    sandbox.write("fq", "@a\r\nACGTTGCAAT\r\n+a\r\n@@@@@@@@@@\r\n\n@none\n\n+\n\n@b\nGGGTACCA\n+\nIIIIIIII");
+    sandbox.write("empty", "");
+    for file in ["fa", "fq"] {
+        sandbox.expect(&["kmers", "-k4"], &[file, "empty"], &[1, 5, WHOLE], &jellyfish(&sandbox, 4, "plain"));
+    }
+}
+
+#[test]
+fn gzipped_files_are_read_whole_beside_plain_ones() {
+    let mut sandbox = Sandbox::new();
+    let mut reads = Reads::new();
+    sandbox.write("fa", reads.fasta(&[50_000, 40], 60));
+    sandbox.write("fq", reads.fastq(&[150; 2000], UNWRAPPED));
+    sandbox.shell("gzip -c fa fa > twice.fa.gz; bgzip -c fq > fq.gz");
+    let expected = jellyfish(&sandbox, 25, "fa fa fq fq");
+    sandbox.expect(&["kmers", "-k25"], &["twice.fa.gz", "fq.gz", "fq"], &[2000, WHOLE], &expected);
+    sandbox.memory_bytes = 128 << 10;
+    sandbox.expect(&["kmers", "-k25"], &["twice.fa.gz", "fq.gz", "fq"], &[WHOLE], &expected);
+}
+
+#[test]
+fn damage_is_rejected_by_name_wherever_the_splits_fall() {
+    let sandbox = Sandbox::new();
+    let mut reads = Reads::new();
+    sandbox.write("fa", reads.fasta(&[20_000], UNWRAPPED));
+    sandbox.write("fq", reads.fastq(&[100; 100], UNWRAPPED));
+    for (name, recipe, complaint) in [
+        ("cut.fq", "head -c -50 fq", "100 bases and 51 qualities"),
+        ("cut-early.fq", "head -n 202 fq", "no qualities"),
+        ("line-lost.fq", "sed 201d fq", "should begin here"),
+        ("hole.fa", "head -c 15000 fa; head -c 9 /dev/zero; tail -c 99 fa", "at byte 15000"),
+        ("cut.fq.gz", "gzip < fq | head -c -9", "cut short"),
+        ("wrong-crc.fq.gz", "gzip < fq | head -c -8; printf 12345678", "damaged"),
+        ("prose.txt", "echo ACGT", "neither FASTA nor FASTQ"),
+    ] {
+        sandbox.write(name, sandbox.shell(recipe));
+        for split_bytes in [100, 1001, WHOLE] {
+            let failure = sandbox.run(&["kmers", "-k9"], &[name], split_bytes).unwrap_err();
+            let is_named =
+                matches!(&failure, Failure::Input(why) if why.contains(name) && why.contains(complaint));
+            assert!(is_named, "{name}, splits of {split_bytes}: {failure:?}");
+        }
+    }
+}
+
+#[test]
+fn a_mutated_file_gives_one_outcome_however_it_is_split() {
+    let sandbox = Sandbox::new();
+    let mut reads = Reads::new();
+    let (mut accepted, mut rejected) = (0, 0);
+    for seed in 0..600 {
+        let (lengths, width) = (reads.lengths(8, 30), [4, UNWRAPPED][seed / 2 % 2]);
+        let mut text =
+            if seed % 2 == 0 { reads.fasta(&lengths, width) } else { reads.fastq(&lengths, width) };
+        for _ in 0..reads.rng.random_range(1..3) {
+            let at = reads.rng.random_range(0..text.len());
+            match reads.rng.random_range(0..3) {
+                0 => _ = text.remove(at),
+                1 => text.insert(at, b"\n\r@+>A"[reads.rng.random_range(0..6)]),
+                _ => text[at] = reads.rng.random(),
+            }
+        }
+        sandbox.write("reads", &text);
+        let outcome = |split_bytes| match sandbox.run(&["kmers", "-k3"], &["reads"], split_bytes) {
+            Ok(counts) => Some(counts),
+            Err(Failure::Input(_)) => None,
+            Err(failure) => panic!("{failure:?} on {}", text.escape_ascii()),
+        };
+        let whole = outcome(WHOLE);
+        assert!(outcome(reads.rng.random_range(5..60)) == whole, "{}", text.escape_ascii());
+        *if whole.is_some() { &mut accepted } else { &mut rejected } += 1;
+    }
+    assert!(accepted > 100 && rejected > 100, "{accepted} accepted, {rejected} rejected");
+}
