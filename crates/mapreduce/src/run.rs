@@ -21,6 +21,15 @@ pub struct Stretch {
     pub bytes: u64,
 }
 
+impl Stretch {
+    /// Reads the whole segment, only to check it.
+    pub fn verify(&self) -> io::Result<()> {
+        let mut reader = segment::SegmentReader::open(self)?;
+        while reader.advance(self)? {}
+        Ok(())
+    }
+}
+
 /// A file of segments, deleted on drop.
 #[derive(Debug)]
 pub struct Run {

@@ -110,6 +110,8 @@ pub struct Mapped {
     pub run_bytes: u64,
     /// How long one thread took over it.
     pub took: Duration,
+    /// How much of that it waited for its input.
+    pub reading: Duration,
     /// Up to 64 groups of keys at equal steps through the run's bytes. Empty once the job has its cuts.
     pub sample: Vec<Vec<u8>>,
 }

@@ -24,6 +24,10 @@ impl Cargo for Worker {
                 if found.bytes != bytes {
                     return Err(Failure::LostSegment(installment));
                 }
+                // A reducer that finds a segment damaged asks again, and would for ever if the damage is here.
+                if self.site(job)?.is_resending((installment, partition)) {
+                    found.verify().map_err(segment_failure(installment, &found.path))?;
+                }
                 let file = File::open(&found.path).map_err(segment_failure(installment, &found.path))?;
                 Ok(Box::new(SegmentOut { installment, file, offset: found.offset, path: found.path }))
             }
@@ -41,10 +45,9 @@ impl Cargo for Worker {
 
     fn write(&self, item: &Item) -> Result<Box<dyn Incoming>> {
         self.store.check_room(item.bytes())?;
-        let site_of = |job| self.with_job(job, |holdings| holdings.site.clone());
         match *item {
             Item::Segment { job, installment, partition, bytes } => {
-                let site = site_of(job)?;
+                let site = self.site(job)?;
                 Ok(Box::new(SegmentIn {
                     id: (installment, partition),
                     berth: site.inbox.reserve(bytes)?,
@@ -55,7 +58,7 @@ impl Cargo for Worker {
                 Ok(Box::new(BlobIn(Draft::create(&self.store, blob)?)))
             }
             Item::Excerpt { job, file, ref range, .. } => {
-                let site = site_of(job)?;
+                let site = self.site(job)?;
                 Ok(Box::new(ExcerptIn {
                     draft: ExcerptDraft::create(site.folder()?, file, range.clone())?,
                     site,

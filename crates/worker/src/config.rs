@@ -40,6 +40,9 @@ pub struct Config {
     /// A folder that jobs may read; give it once for each
     #[arg(long = "root", value_name = "DIR")]
     pub roots: Vec<PathBuf>,
+    /// A folder under a root that jobs may not read, besides --dir and --credential
+    #[arg(long, value_name = "DIR")]
+    pub private: Vec<PathBuf>,
     /// Let `stream` jobs run their own programs here, as this user
     #[arg(long)]
     pub allow_stream: bool,

@@ -97,7 +97,14 @@ impl Node {
         let listening = listener.local_addr()?;
         let host = Host {
             roots: config.roots.clone(),
-            private: config.security.credential.iter().chain([&config.dir]).cloned().collect(),
+            private: config
+                .security
+                .credential
+                .iter()
+                .chain([&config.dir])
+                .chain(&config.private)
+                .cloned()
+                .collect(),
             allow_programs: config.allow_stream,
             folder: store.scratch().to_owned(),
         };

@@ -2,6 +2,7 @@
 
 use crate::holdings::{Stop, Unsealed};
 use crate::input::Input;
+use crate::lock;
 use crate::site::Site;
 use crate::worker::Worker;
 use sluice_mapreduce::{self as mapreduce, ReadAt, Result, Run, Workspace};
@@ -9,7 +10,8 @@ use sluice_protocol::*;
 use sluice_store::Draft;
 use std::io::{self, Write};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::time::Instant;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 /// Runs a task unless it was stopped while it waited. A panic in a job's code costs that task only.
 pub fn guarded<T>(stop: &Stop, task: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -30,9 +32,10 @@ pub fn map(worker: &Worker, site: &Site, task: &MapTask, stop: &Stop) -> Result<
     // Opening the job is paid once, and would make the worker look slow.
     let began = Instant::now();
     let input = Input::open(worker, &task.source, task.file_bytes)?;
+    let file = SplitFile { input: &input, site, file: task.split.file, stop, waited: Mutex::default() };
     let split = mapreduce::Split {
         name: &task.name,
-        file: &SplitFile { input: &input, site, file: task.split.file, stop },
+        file: &file,
         file_bytes: task.file_bytes,
         range: task.split.range.clone(),
         first: task.first,
@@ -43,7 +46,8 @@ pub fn map(worker: &Worker, site: &Site, task: &MapTask, stop: &Stop) -> Result<
     input.check_unchanged()?;
     let mapreduce::MapOutput { run, seam, facts, sample } = output?;
     let (attempt, split) = (task.attempt, task.split.clone());
-    let mapped = Mapped { attempt, split, seam, run_bytes: run.bytes(), took: began.elapsed(), sample };
+    let (took, reading) = (began.elapsed(), *lock(&file.waited));
+    let mapped = Mapped { attempt, split, seam, run_bytes: run.bytes(), took, reading, sample };
     Ok(Unsealed { mapped, run, facts })
 }
 
@@ -98,12 +102,16 @@ struct SplitFile<'a> {
     site: &'a Site,
     file: u32,
     stop: &'a Stop,
+    waited: Mutex<Duration>,
 }
 
 impl ReadAt for SplitFile<'_> {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
         self.stop.check()?;
-        self.input.read_at(offset, buffer, Some((&self.site.excerpts, self.file)))
+        let began = Instant::now();
+        let read = self.input.read_at(offset, buffer, Some((&self.site.excerpts, self.file)));
+        *lock(&self.waited) += began.elapsed();
+        read
     }
 }
 

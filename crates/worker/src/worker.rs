@@ -1,7 +1,7 @@
 //! The worker's state, and how each order of the leader changes it.
 //!
 //! Orders take effect at once and in order; whatever is slow in them goes to another thread. Every task ends in
-//! exactly one of three ways: it is reported, it is in or missing from a later inventory, or it was stopped.
+//! exactly one of three ways: it is reported, it is accounted for by a later inventory, or it was stopped.
 
 use crate::budget::Budget;
 use crate::holdings::{Attempt, Holdings, Stop, Unsealed};
@@ -70,6 +70,10 @@ impl Worker {
     /// Looks at a job's holdings, under the lock.
     pub fn with_job<T>(&self, job: JobId, look: impl FnOnce(&Holdings) -> T) -> Result<T, Failure> {
         lock(&self.state).jobs.get(&job).map(look).ok_or_else(|| not_open(job))
+    }
+
+    pub fn site(&self, job: JobId) -> Result<Arc<Site>, Failure> {
+        self.with_job(job, |holdings| holdings.site.clone())
     }
 
     pub fn open(&self, job: JobId, program: Arc<Program>) {
