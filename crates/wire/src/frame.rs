@@ -9,9 +9,11 @@ use serde::de::DeserializeOwned;
 use std::io::{self, ErrorKind};
 use std::marker::PhantomData;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 /// The version of every message between nodes. Postcard does not describe itself, so any change to one of
@@ -37,10 +39,22 @@ pub fn framed<In, Out>(stream: Stream, max_frame_bytes: usize) -> (Receiver<In>,
         Poll::Ready(Ok(sent)) => sent,
         _ => 0,
     };
-    let inbox = Inbox { read, buffer: Vec::new(), taken: 0, greeted: false, heard: Instant::now() };
+    let inbox =
+        Inbox { read, buffer: Vec::new(), taken: 0, greeted: false, heard: Instant::now(), share: None };
     let sender =
         Sender { write, buffer: GREETING[sent..].to_vec(), sent: 0, spoilt: false, kind: PhantomData };
     (Receiver { inbox, max_frame_bytes, kind: PhantomData }, sender)
+}
+
+/// Hands both halves of a connection over to the current runtime, whose thread then wakes for it directly.
+pub fn rehome<In, Out>(
+    mut receiver: Receiver<In>,
+    mut sender: Sender<Out>,
+) -> io::Result<(Receiver<In>, Sender<Out>)> {
+    let mut stream = receiver.inbox.read.unsplit(sender.write);
+    stream.rehome()?;
+    (receiver.inbox.read, sender.write) = tokio::io::split(stream);
+    Ok((receiver, sender))
 }
 
 /// Decodes the body of a frame, all of which must be one message.
@@ -85,6 +99,12 @@ impl<In: DeserializeOwned> Receiver<In> {
 }
 
 impl<In> Receiver<In> {
+    /// Counts large unfinished messages against a budget of one permit a byte, which many connections share.
+    /// A connection that would overdraw it fails; one with small messages never does.
+    pub fn share_budget(&mut self, budget: Arc<Semaphore>) {
+        self.inbox.share = budget.try_acquire_many_owned(0).ok();
+    }
+
     /// Goes on with another kind of message and another limit, as after an [`Opening`](crate::Opening).
     pub fn retype<Next>(self, max_frame_bytes: usize) -> Receiver<Next> {
         Receiver { inbox: self.inbox, max_frame_bytes, kind: PhantomData }
@@ -98,6 +118,8 @@ struct Inbox {
     taken: usize,
     greeted: bool,
     heard: Instant,
+    /// A permit for each byte of the buffer beyond [`KEPT_BYTES`], if there is a budget.
+    share: Option<OwnedSemaphorePermit>,
 }
 
 impl Inbox {
@@ -119,11 +141,24 @@ impl Inbox {
         Ok(Some(body))
     }
 
+    fn settle_share(&mut self) -> io::Result<()> {
+        let Some(share) = &mut self.share else { return Ok(()) };
+        let (held, needed) = (share.num_permits(), self.buffer.len().saturating_sub(KEPT_BYTES));
+        if needed < held {
+            drop(share.split(held - needed));
+        } else if needed > held {
+            let more = share.semaphore().clone().try_acquire_many_owned((needed - held) as u32);
+            share.merge(more.map_err(|_| io::Error::other("too many large messages are arriving at once"))?);
+        }
+        Ok(())
+    }
+
     async fn read_more(&mut self) -> io::Result<()> {
         self.buffer.drain(..std::mem::take(&mut self.taken));
         if self.buffer.len() < READ_BYTES {
             self.buffer.shrink_to(KEPT_BYTES);
         }
+        self.settle_share()?;
         self.buffer.reserve(READ_BYTES);
         match self.read.read_buf(&mut self.buffer).await {
             Ok(1..) => self.heard = Instant::now(),

@@ -21,7 +21,7 @@ mod tls;
 pub use authority::Authority;
 pub use clock::{instant, now};
 pub use dialer::{Dialer, Opening};
-pub use frame::{MAX_FRAME_BYTES, Receiver, Sender, VERSION, decode, framed};
+pub use frame::{MAX_FRAME_BYTES, Receiver, Sender, VERSION, decode, framed, rehome};
 pub use identity::Identity;
 pub use security::{Security, SecurityArgs};
 pub use session::{Session, Uplink};

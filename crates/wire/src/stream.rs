@@ -4,6 +4,7 @@ use crate::socket::Socket;
 use crate::tls::explain;
 use sluice_protocol::Time;
 use std::io;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -45,6 +46,16 @@ impl Stream {
             Transport::Plain(socket) => socket,
             Transport::Tls(tls) => tls.get_mut().0,
         }
+    }
+
+    /// Has the current runtime watch the socket, in place of the one that made it.
+    pub(crate) fn rehome(&mut self) -> io::Result<()> {
+        let tcp = match &mut self.0 {
+            Transport::Plain(tcp) => tcp,
+            Transport::Tls(tls) => tls.get_mut().0,
+        };
+        *tcp = TcpStream::from_std(tcp.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
     }
 
     fn writer(self: Pin<&mut Self>) -> Pin<&mut (dyn AsyncWrite + Unpin)> {
