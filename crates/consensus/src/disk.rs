@@ -1,0 +1,158 @@
+//! A member's vote, log and snapshot in one `redb` file.
+//!
+//! Each batch of writes is atomic and synced. The file is read once, at the start, when every page is checked
+//! against its checksum.
+
+use crate::MemberId;
+use crate::store::{Image, Write};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::panic;
+use std::path::{Path, PathBuf};
+
+const FILE: &str = "raft.redb";
+const DAMAGED_FILE: &str = "raft.redb.damaged";
+const CACHE_BYTES: usize = 16 << 20;
+
+const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
+const VALUES: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
+
+pub struct Disk {
+    database: Database,
+    path: PathBuf,
+}
+
+/// Where a damaged file is set aside. While one lies there, an empty log does not mean a new cluster.
+pub fn damaged_file(folder: &Path) -> PathBuf {
+    folder.join(DAMAGED_FILE)
+}
+
+impl Disk {
+    /// Opens the file in `folder`. A missing one is made, and a damaged one is set aside for an empty one.
+    pub fn open(folder: &Path, members: &BTreeSet<MemberId>) -> io::Result<(Disk, Image)> {
+        let path = folder.join(FILE);
+        let failed = |error| io::Error::other(format!("cannot open {}: {error}", path.display()));
+        if !path.try_exists()? {
+            create(folder, members).map_err(failed)?;
+        }
+        // The library trusts some bytes before it has checked them.
+        let outcome = panic::catch_unwind(|| read(&path));
+        match outcome.unwrap_or_else(|_| Err(redb::Error::Corrupted("it cannot be parsed".into()))) {
+            Ok((database, stored, image)) if stored == *members => Ok((Disk { database, path }, image)),
+            Ok((_, stored, _)) => Err(io::Error::other(format!(
+                "{} belongs to a cluster of schedulers {stored:?}, but --peers names {members:?}: \
+                 a scheduler's address can change, but the set of ids cannot",
+                path.display()
+            ))),
+            Err(error) if is_damage(&error) => {
+                tracing::error!("{} is damaged, and is set aside: {error}", path.display());
+                fs::rename(&path, damaged_file(folder))?;
+                create(folder, members).map_err(failed)?;
+                let (database, _, image) = read(&path).map_err(failed)?;
+                Ok((Disk { database, path }, image))
+            }
+            Err(error) => Err(failed(error)),
+        }
+    }
+
+    /// Makes all of these writes durable, or none.
+    pub fn sync<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) -> io::Result<()> {
+        let commit = || -> Result<(), redb::Error> {
+            let transaction = self.database.begin_write()?;
+            writes.into_iter().try_for_each(|write| record(&transaction, write))?;
+            Ok(transaction.commit()?)
+        };
+        commit().map_err(|error| io::Error::other(format!("cannot write {}: {error}", self.path.display())))
+    }
+}
+
+fn is_damage(error: &redb::Error) -> bool {
+    match error {
+        redb::Error::Io(error) => matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof),
+        redb::Error::DatabaseAlreadyOpen => false,
+        _ => true,
+    }
+}
+
+/// Makes the file under another name first, so that a crash cannot leave one that looks damaged.
+fn create(folder: &Path, members: &BTreeSet<MemberId>) -> Result<(), redb::Error> {
+    fs::create_dir_all(folder)?;
+    let draft = folder.join(FILE).with_extension("new");
+    File::create(&draft)?;
+    let database = Database::create(&draft)?;
+    let transaction = database.begin_write()?;
+    set(&transaction, "members", members)?;
+    record(&transaction, &Write::Replace(Image::default()))?;
+    transaction.commit()?;
+    drop(database);
+    fs::rename(&draft, folder.join(FILE))?;
+    Ok(File::open(folder)?.sync_all()?)
+}
+
+fn read(path: &Path) -> Result<(Database, BTreeSet<MemberId>, Image), redb::Error> {
+    let database =
+        Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).open(path)?;
+    let transaction = database.begin_read()?;
+    let values = transaction.open_table(VALUES)?;
+    let mut image = Image {
+        vote: get(&values, "vote")?,
+        purged: get(&values, "purged")?,
+        snapshot: get(&values, "snapshot")?,
+        log: Default::default(),
+    };
+    for row in transaction.open_table(LOG)?.range(..)? {
+        let (index, entry) = row?;
+        image.log.insert(index.value(), decode(entry.value())?);
+    }
+    Ok((database, get(&values, "members")?, image))
+}
+
+fn record(transaction: &WriteTransaction, write: &Write) -> Result<(), redb::Error> {
+    match write {
+        Write::Vote(vote) => set(transaction, "vote", &Some(vote)),
+        Write::Snapshot(snapshot) => set(transaction, "snapshot", &Some(snapshot)),
+        Write::Append(entries) => {
+            let mut log = transaction.open_table(LOG)?;
+            for entry in entries {
+                log.insert(entry.log_id.index, &encode(entry)?[..])?;
+            }
+            Ok(())
+        }
+        Write::TruncateFrom(index) => Ok(transaction.open_table(LOG)?.retain_in(*index.., |_, _| false)?),
+        Write::Purge(last) => {
+            transaction.open_table(LOG)?.retain_in(..=last.index, |_, _| false)?;
+            set(transaction, "purged", &Some(last))
+        }
+        Write::Replace(Image { vote, purged, snapshot, log }) => {
+            record(transaction, &Write::TruncateFrom(0))?;
+            record(transaction, &Write::Append(log.values().cloned().collect()))?;
+            set(transaction, "vote", vote)?;
+            set(transaction, "purged", purged)?;
+            set(transaction, "snapshot", snapshot)
+        }
+    }
+}
+
+fn get<T: DeserializeOwned>(
+    values: &impl ReadableTable<&'static str, &'static [u8]>,
+    name: &str,
+) -> Result<T, redb::Error> {
+    decode(values.get(name)?.ok_or_else(|| redb::Error::Corrupted(format!("it has no {name}")))?.value())
+}
+
+fn set(transaction: &WriteTransaction, name: &str, value: &impl Serialize) -> Result<(), redb::Error> {
+    transaction.open_table(VALUES)?.insert(name, &encode(value)?[..])?;
+    Ok(())
+}
+
+fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
+    postcard::to_stdvec(value).map_err(io::Error::other)
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {
+    postcard::from_bytes(bytes).map_err(|error| redb::Error::Corrupted(error.to_string()))
+}

@@ -1,0 +1,159 @@
+//! Turns committed entries into the [`State`], and the state into snapshots.
+//!
+//! The state lives in memory only. After a start it is rebuilt from the last snapshot and the log.
+
+use crate::raft::{Entry, LogId, Snapshot, SnapshotMeta, Types};
+use crate::store::{Store, Write};
+use crate::{News, State};
+use bytes::Bytes;
+use futures_util::{Stream, TryStreamExt};
+use openraft::alias::StoredMembershipOf;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
+use serde::de::DeserializeOwned;
+use sluice_protocol::Term;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::{io, mem};
+use tokio::sync::mpsc::UnboundedSender;
+use tokio::task::spawn_blocking;
+
+#[derive(Clone)]
+pub struct Machine<S: State> {
+    applied: Arc<Mutex<Applied<S>>>,
+    store: Store,
+}
+
+struct Applied<S: State> {
+    meta: SnapshotMeta,
+    state: S,
+    /// The pieces so far of a batch whose last piece is still to come.
+    unfinished: Vec<u8>,
+    /// Who is told of the changes made in this term.
+    listener: Option<(Term, UnboundedSender<News<S::Change>>)>,
+}
+
+impl<S: State> Machine<S> {
+    pub fn new(store: Store) -> Machine<S> {
+        let applied =
+            Applied { meta: Default::default(), state: S::default(), unfinished: Vec::new(), listener: None };
+        Machine { applied: Arc::new(Mutex::new(applied)), store }
+    }
+
+    /// Returns the state as it is now, and from now on sends `listener` each change made in `term`.
+    pub fn follow(&self, term: Term, listener: UnboundedSender<News<S::Change>>) -> S {
+        let mut applied = self.lock();
+        applied.listener = Some((term, listener));
+        applied.state.clone()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Applied<S>> {
+        self.applied.lock().expect("a change that panics stops the member")
+    }
+
+    /// Runs work whose length depends on the size of the state where it cannot hold up a heartbeat.
+    async fn aside<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(Self) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let machine = self.clone();
+        spawn_blocking(move || work(machine)).await?
+    }
+}
+
+impl<S: State> Applied<S> {
+    fn apply(&mut self, Entry { log_id, payload }: Entry) -> io::Result<()> {
+        self.meta.last_log_id = Some(log_id);
+        match payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Membership(members) => {
+                self.meta.last_membership = StoredMembership::new(Some(log_id), members);
+            }
+            EntryPayload::Normal(piece) => {
+                if piece.first {
+                    self.unfinished.clear();
+                }
+                self.unfinished.extend_from_slice(&piece.bytes);
+                if piece.last {
+                    let batch: Vec<S::Change> = decode(&mem::take(&mut self.unfinished))?;
+                    batch.into_iter().for_each(|change| self.change(log_id.leader_id.term, change));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn change(&mut self, term: Term, change: S::Change) {
+        self.state.apply(&change);
+        if let Some((_, listener)) = self.listener.as_ref().filter(|(wanted, _)| *wanted == term) {
+            // The tenure may be over.
+            let _ = listener.send(News::Applied(change));
+        }
+    }
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| {
+        io::Error::other(format!("cannot read the log ({error}): was it written by another version?"))
+    })
+}
+
+impl<S: State> RaftStateMachine<Types> for Machine<S> {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        let meta = self.lock().meta.clone();
+        Ok((meta.last_log_id, meta.last_membership))
+    }
+
+    async fn apply<E>(&mut self, mut entries: E) -> io::Result<()>
+    where
+        E: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.aside(|machine| machine.lock().apply(entry)).await?;
+            if let Some(responder) = responder {
+                responder.send(());
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, bytes: Bytes) -> io::Result<()> {
+        let (meta, snapshot) = (meta.clone(), (meta.clone(), bytes.clone()));
+        self.aside(move |machine| {
+            let (state, unfinished) = decode(&bytes)?;
+            *machine.lock() = Applied { meta, state, unfinished, listener: None };
+            Ok(())
+        })
+        .await?;
+        self.store.write(Write::Snapshot(snapshot)).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self
+            .store
+            .read(|image| image.snapshot.clone())
+            .map(|(meta, snapshot)| Snapshot { meta, snapshot }))
+    }
+}
+
+impl<S: State> RaftSnapshotBuilder<Types> for Machine<S> {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let build = |machine: Self| {
+            let applied = machine.lock();
+            let (meta, content) = (applied.meta.clone(), (applied.state.clone(), applied.unfinished.clone()));
+            drop(applied);
+            Ok((meta, Bytes::from(postcard::to_stdvec(&content).map_err(io::Error::other)?)))
+        };
+        let (meta, snapshot) = self.aside(build).await?;
+        self.store.write(Write::Snapshot((meta.clone(), snapshot.clone()))).await?;
+        Ok(Snapshot { meta, snapshot })
+    }
+}

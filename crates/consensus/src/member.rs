@@ -1,0 +1,170 @@
+//! One member: it rejoins, answers its peers, and now and then leads.
+
+use crate::machine::Machine;
+use crate::peers::{Call, Greeting, MAX_CALL_BYTES, Peers, Reply};
+use crate::raft::{self, Snapshot};
+use crate::rejoin::{Standing, rejoin};
+use crate::store::Store;
+use crate::tenure::{self, Raft, Tenure};
+use crate::{MemberId, State};
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::AppendError;
+use sluice_protocol::{SchedulerStatus, Term};
+use sluice_wire::{Opening, Receiver, Security, Sender};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+use tokio::sync::OnceCell;
+use tokio::time::{sleep, timeout};
+
+const GREETING_BYTES: usize = 4 << 10;
+const GREETING_PATIENCE: Duration = Duration::from_secs(5);
+
+/// When a line is given up, whose caller may have vanished without a word.
+const IDLE_LINE: Duration = Duration::from_secs(600);
+
+/// Who a member is, and who the others are.
+#[derive(Clone)]
+pub struct Config {
+    /// This member.
+    pub id: MemberId,
+    /// Every member's address, this one's too. The ids are fixed when the cluster is founded.
+    pub members: BTreeMap<MemberId, String>,
+    /// Where the log is kept.
+    pub folder: PathBuf,
+    /// How peers are called.
+    pub security: Security,
+    /// Members not to wait for at the start. If this disk is old, what only they remember is lost.
+    pub presume_lost: BTreeSet<MemberId>,
+}
+
+impl Config {
+    pub(crate) fn ids(&self) -> BTreeSet<MemberId> {
+        self.members.keys().copied().collect()
+    }
+}
+
+/// The cluster as one member sees it. It may be out of date, so it is for people and for redirects only.
+#[derive(Clone, Debug)]
+pub struct Status {
+    /// This member.
+    pub id: MemberId,
+    /// Whether it has checked its disk against its peers', and so takes part.
+    pub caught_up: bool,
+    /// The latest term that it knows of.
+    pub term: Term,
+    /// Every member. Only the leader knows whether the others are up.
+    pub members: Vec<SchedulerStatus>,
+}
+
+impl Status {
+    /// The member that is believed to lead.
+    pub fn leader(&self) -> Option<&SchedulerStatus> {
+        self.members.iter().find(|member| member.leads)
+    }
+}
+
+/// A member. Its owner passes it the calls of peers, and keeps asking for the [`next_tenure`](Self::next_tenure).
+pub struct Member<S: State> {
+    config: Arc<Config>,
+    store: Store,
+    peers: Peers,
+    machine: Machine<S>,
+    /// Empty until the member has rejoined, so that until then it *cannot* vote or acknowledge.
+    raft: OnceCell<Raft<S>>,
+    last_tenure: AtomicU64,
+}
+
+impl<S: State> Member<S> {
+    /// Reads the member's disk.
+    pub fn open(config: Config) -> io::Result<Member<S>> {
+        let ids = config.ids();
+        if let Some(stranger) = config.presume_lost.iter().chain([&config.id]).find(|id| !ids.contains(id)) {
+            return Err(io::Error::other(format!("scheduler {stranger} is not among the peers, {ids:?}")));
+        }
+        let (store, config) = (Store::open(&config.folder, &ids)?, Arc::new(config));
+        let (peers, machine) = (Peers::new(config.clone(), store.clone()), Machine::new(store.clone()));
+        Ok(Member { config, store, peers, machine, raft: OnceCell::new(), last_tenure: AtomicU64::new(0) })
+    }
+
+    /// Takes part until this member leads, and returns its tenure with the state that it starts from. The first
+    /// call starts Raft on the current runtime. An error, such as a failed disk, is the end of the member.
+    pub async fn next_tenure(&self) -> io::Result<(Tenure<S>, S)> {
+        let raft = self.raft.get_or_try_init(|| self.start()).await?;
+        loop {
+            let elected =
+                raft.wait(None).metrics(|now| now.state.is_leader() || now.running_state.is_err(), "").await;
+            raft.metrics().borrow_watched().running_state.clone().map_err(io::Error::other)?;
+            elected.map_err(io::Error::other)?;
+            match tenure::confirm(raft).await {
+                Ok(term) if self.last_tenure.fetch_max(term, Ordering::Relaxed) < term => {
+                    return Ok(Tenure::begin(raft.clone(), &self.machine, term));
+                }
+                // The quorum came back after the tenure had ended. Raft has no call for resigning, but a leader
+                // whose hand-over comes to nothing stands again, for a later term.
+                Ok(_) => raft.trigger().transfer_leader(self.config.id).await.map_err(io::Error::other)?,
+                Err(_) => sleep(Duration::from_millis(20)).await,
+            }
+        }
+    }
+
+    async fn start(&self) -> io::Result<Raft<S>> {
+        rejoin(&self.config, &self.store, &self.peers).await?;
+        tracing::info!("scheduler {} has caught up with its peers", self.config.id);
+        let (peers, store, machine) = (self.peers.clone(), self.store.clone(), self.machine.clone());
+        Raft::new(self.config.id, Arc::new(raft::config()), peers, store, machine)
+            .await
+            .map_err(io::Error::other)
+    }
+
+    /// The cluster as this member sees it.
+    pub fn status(&self) -> Status {
+        let view = self.raft.get().map(|raft| {
+            let metrics = raft.metrics();
+            let metrics = metrics.borrow_watched();
+            (metrics.current_term, metrics.current_leader)
+        });
+        let (me, caught_up, (term, leader)) = (self.config.id, view.is_some(), view.unwrap_or_default());
+        let status = |(id, address, follows)| {
+            let up = if id == me { caught_up } else { follows };
+            SchedulerStatus { id, address, leads: leader == Some(id), up }
+        };
+        Status { id: me, caught_up, term, members: self.peers.roll().into_iter().map(status).collect() }
+    }
+
+    /// Answers a peer's calls until it hangs up. The caller has read [`Opening::Peer`] from it, and has checked
+    /// that it holds a scheduler's credential.
+    pub async fn answer<Out>(&self, receiver: Receiver<Opening>, sender: Sender<Out>) -> io::Result<()> {
+        let (mut receiver, mut sender) = (receiver.retype::<Greeting>(GREETING_BYTES), sender.retype());
+        if let Err(why) = self.peers.admit(timeout(GREETING_PATIENCE, receiver.recv()).await??) {
+            return sender.send(&Reply::Refused(why)).await;
+        }
+        let mut receiver = receiver.retype(MAX_CALL_BYTES);
+        loop {
+            let call = receiver.recv_unless_silent(IDLE_LINE).await?;
+            let reply = self.reply(call).await.unwrap_or_else(|error| Reply::Refused(error.to_string()));
+            timeout(IDLE_LINE, sender.send(&reply)).await??;
+        }
+    }
+
+    async fn reply(&self, call: Call) -> Result<Reply, Box<dyn std::error::Error + Send + Sync>> {
+        let raft = self.raft.get().ok_or("it has not caught up with its peers yet");
+        Ok(match call {
+            Call::Standing => Reply::Standing(self.store.read(Standing::of)),
+            Call::Image => Reply::Image(Box::new(self.store.read(Clone::clone))),
+            Call::PreVote(request) => Reply::Vote(raft?.pre_vote(request).await?),
+            Call::Vote(request) => Reply::Vote(raft?.vote(request).await?),
+            Call::Append(request) => match raft?.append_entries(request).await? {
+                Ok(last) => Reply::Appended(last),
+                Err(AppendError::Conflict { log_id, .. }) => Reply::Conflict(log_id),
+                Err(AppendError::HigherVote(vote)) => Reply::HigherVote(vote),
+            },
+            Call::Snapshot(vote, meta, snapshot) => {
+                Reply::Installed(raft?.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?.vote)
+            }
+        })
+    }
+}

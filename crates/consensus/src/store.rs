@@ -1,0 +1,193 @@
+//! What a member must remember: read from memory, and written behind by one thread.
+//!
+//! Writes reach the disk in order, so a crash leaves some earlier [`Image`]. Raft never waits for a sync
+//! unless it is about to promise something, which keeps a slow disk from looking like a dead member.
+
+use crate::MemberId;
+use crate::disk::Disk;
+use crate::raft::{Entry, LogId, SnapshotMeta, Types, Vote};
+use bytes::Bytes;
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogState, RaftLogReader};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
+use std::ops::RangeBounds;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::time::{Duration, Instant};
+use std::{io, iter, thread};
+use tokio::sync::oneshot;
+
+/// All that a member remembers.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Image {
+    pub vote: Option<Vote>,
+    /// The last entry that was dropped from the log because a snapshot covers it.
+    pub purged: Option<LogId>,
+    pub log: BTreeMap<u64, Entry>,
+    pub snapshot: Option<(SnapshotMeta, Bytes)>,
+}
+
+pub enum Write {
+    Vote(Vote),
+    Append(Vec<Entry>),
+    TruncateFrom(u64),
+    Purge(LogId),
+    Snapshot((SnapshotMeta, Bytes)),
+    Replace(Image),
+}
+
+impl Image {
+    /// The last entry that it holds, in the log or in the snapshot.
+    pub fn last(&self) -> Option<LogId> {
+        self.last_in_log().max(self.last_in_snapshot())
+    }
+
+    fn last_in_log(&self) -> Option<LogId> {
+        self.log.values().next_back().map(|entry| entry.log_id).or(self.purged)
+    }
+
+    fn last_in_snapshot(&self) -> Option<LogId> {
+        self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id)
+    }
+
+    fn apply(&mut self, write: &Write) {
+        match write {
+            Write::Vote(vote) => self.vote = Some(*vote),
+            Write::Append(entries) => self.log.extend(entries.iter().map(|e| (e.log_id.index, e.clone()))),
+            Write::TruncateFrom(index) => drop(self.log.split_off(index)),
+            Write::Purge(last) => {
+                self.log = self.log.split_off(&(last.index + 1));
+                self.purged = Some(*last);
+            }
+            Write::Snapshot(snapshot) => self.snapshot = Some(snapshot.clone()),
+            Write::Replace(image) => *self = image.clone(),
+        }
+    }
+}
+
+type OnSynced = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+#[derive(Clone)]
+pub struct Store(Arc<Mutex<Inner>>);
+
+struct Inner {
+    image: Image,
+    voted_at: Instant,
+    /// Bounded by Raft, which waits for each vote and snapshot, and compacts the log only after a snapshot.
+    queue: mpsc::Sender<(Write, OnSynced)>,
+    /// Comes after `queue`, which is dropped first and so ends the thread.
+    _writer: JoinOnDrop,
+}
+
+struct JoinOnDrop(Option<thread::JoinHandle<()>>);
+
+impl Drop for JoinOnDrop {
+    fn drop(&mut self) {
+        self.0.take().map(thread::JoinHandle::join);
+    }
+}
+
+impl Store {
+    pub fn open(folder: &Path, members: &BTreeSet<MemberId>) -> io::Result<Store> {
+        let (disk, image) = Disk::open(folder, members)?;
+        let (queue, writes) = mpsc::channel();
+        let writer = thread::Builder::new().name("raft-disk".into()).spawn(|| write_behind(disk, writes))?;
+        let inner = Inner { image, voted_at: Instant::now(), queue, _writer: JoinOnDrop(Some(writer)) };
+        Ok(Store(Arc::new(Mutex::new(inner))))
+    }
+
+    /// Looks at the image, which includes writes that are not yet synced.
+    pub fn read<T>(&self, look: impl FnOnce(&Image) -> T) -> T {
+        look(&self.lock().image)
+    }
+
+    /// How long ago the vote was last saved.
+    pub fn vote_age(&self) -> Duration {
+        self.lock().voted_at.elapsed()
+    }
+
+    /// Returns once `write` is synced.
+    pub async fn write(&self, write: Write) -> io::Result<()> {
+        let (sender, synced) = oneshot::channel();
+        self.submit(write, Box::new(|outcome| drop(sender.send(outcome))))?;
+        synced.await.map_err(io::Error::other)?
+    }
+
+    fn submit(&self, write: Write, on_synced: OnSynced) -> io::Result<()> {
+        let mut inner = self.lock();
+        // A snapshot that was being built while a later one was installed.
+        if matches!(&write, Write::Snapshot((meta, _)) if meta.last_log_id < inner.image.last_in_snapshot()) {
+            on_synced(Ok(()));
+            return Ok(());
+        }
+        inner.image.apply(&write);
+        inner.queue.send((write, on_synced)).map_err(|_| io::Error::other("the disk failed an earlier write"))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Inner> {
+        self.0.lock().expect("nothing panics while holding the store")
+    }
+}
+
+/// Syncs whatever has queued up, in one transaction. Stops at the first failure, so as to leave no gap.
+fn write_behind(disk: Disk, writes: mpsc::Receiver<(Write, OnSynced)>) {
+    while let Ok(first) = writes.recv() {
+        let batch: Vec<_> = iter::once(first).chain(writes.try_iter()).collect();
+        let outcome = disk.sync(batch.iter().map(|(write, _)| write)).map_err(|error| error.to_string());
+        for (_, on_synced) in batch {
+            on_synced(outcome.clone().map_err(io::Error::other));
+        }
+        if let Err(error) = outcome {
+            return tracing::error!("{error}");
+        }
+    }
+}
+
+impl RaftLogReader<Types> for Store {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        Ok(self.read(|image| image.log.range(range).map(|(_, entry)| entry.clone()).collect()))
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.read(|image| image.vote))
+    }
+}
+
+impl RaftLogStorage<Types> for Store {
+    type LogReader = Store;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        Ok(self.read(|image| LogState { last_purged_log_id: image.purged, last_log_id: image.last_in_log() }))
+    }
+
+    async fn get_log_reader(&mut self) -> Store {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.write(Write::Vote(*vote)).await?;
+        self.lock().voted_at = Instant::now();
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let write = Write::Append(entries.into_iter().collect());
+        self.submit(write, Box::new(|outcome| flushed.io_completed(outcome)))
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.submit(Write::TruncateFrom(last.map_or(0, |last| last.index + 1)), Box::new(drop))
+    }
+
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        self.submit(Write::Purge(last), Box::new(drop))
+    }
+}

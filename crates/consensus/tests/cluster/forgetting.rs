@@ -1,0 +1,176 @@
+//! Members that come back with an old, empty or damaged disk.
+
+use crate::rig::{A_WHILE, Cluster, Diary, eventually};
+use sluice_consensus::{Member, MemberId};
+use std::fs;
+use std::thread::sleep;
+
+/// Commits "precious" on two of three members, stops all, and rolls one of the two back. Returns the member
+/// that still has it, the one that forgot it, and the one that never saw it.
+fn one_copy_left() -> (Cluster, [MemberId; 3]) {
+    let mut cluster = Cluster::started(3);
+    cluster.commit("early");
+    let [keeper, forgetful, absent] = cluster.roles();
+    let backup = cluster.back_up(forgetful);
+    cluster.kill(absent);
+    cluster.commit("precious");
+    cluster.kill(keeper);
+    cluster.kill(forgetful);
+    fs::write(cluster.disk(forgetful), backup).unwrap();
+    (cluster, [keeper, forgetful, absent])
+}
+
+#[test]
+fn a_rolled_back_disk_waits_for_the_last_copy_of_a_commit() {
+    let (mut cluster, [keeper, forgetful, absent]) = one_copy_left();
+    cluster.start(forgetful);
+    cluster.start(absent);
+    sleep(A_WHILE);
+    assert!(cluster.tenures().is_empty() && !cluster.caught_up(forgetful));
+
+    cluster.start(keeper);
+    cluster.await_caught_up();
+    cluster.kill(keeper);
+    assert_eq!(cluster.diary(), ["early", "precious"]);
+}
+
+/// The same story with the wait turned off, which is plain Raft, and what the override risks.
+#[test]
+fn without_the_wait_a_rolled_back_disk_loses_a_commit() {
+    let (mut cluster, [keeper, forgetful, absent]) = one_copy_left();
+    for id in [forgetful, absent] {
+        cluster.start_with(id, |config, _| config.presume_lost = [keeper].into());
+    }
+    cluster.commit("late");
+    assert_eq!(cluster.diary(), ["early", "late"]);
+}
+
+#[test]
+fn an_empty_disk_does_not_vote_for_a_running_member_that_missed_a_commit() {
+    let mut cluster = Cluster::started(3);
+    let [keeper, wiped, absent] = cluster.roles();
+    cluster.cut_off(&[absent]);
+    cluster.commit("precious");
+    cluster.kill(wiped);
+    fs::remove_file(cluster.disk(wiped)).unwrap();
+    cluster.cut_off(&[keeper]);
+    cluster.start(wiped);
+    sleep(A_WHILE);
+    assert!(!cluster.tenures().contains_key(&absent) && !cluster.caught_up(wiped));
+
+    cluster.cut_off(&[]);
+    cluster.commit("late");
+    assert_eq!(cluster.diary(), ["precious", "late"]);
+}
+
+#[test]
+fn one_disk_restores_two_empty_ones() {
+    let mut cluster = Cluster::started(3);
+    cluster.commit("precious");
+    let [survivor, b, c] = cluster.roles();
+    (1..=3).for_each(|id| cluster.kill(id));
+    [b, c].iter().for_each(|&id| fs::remove_file(cluster.disk(id)).unwrap());
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.await_caught_up();
+    cluster.kill(survivor);
+    assert_eq!(cluster.diary(), ["precious"]);
+}
+
+#[test]
+fn a_member_is_replaced_at_a_new_address_while_the_others_run() {
+    let mut cluster = Cluster::started(3);
+    cluster.commit("before");
+    let [_, other, replaced] = cluster.roles();
+    cluster.kill(replaced);
+    fs::remove_file(cluster.disk(replaced)).unwrap();
+    cluster
+        .start_with(replaced, |config, address| drop(config.members.insert(replaced, address.to_string())));
+    cluster.forget_address(replaced);
+    cluster.await_caught_up();
+    cluster.kill(other);
+    cluster.commit("after");
+    assert_eq!(cluster.diary(), ["before", "after"]);
+}
+
+#[test]
+fn of_five_one_rejoins_while_another_is_down() {
+    let mut cluster = Cluster::started(5);
+    let [_, down, wiped, third, _] = cluster.roles();
+    cluster.commit("before");
+    cluster.kill(down);
+    cluster.kill(wiped);
+    fs::remove_file(cluster.disk(wiped)).unwrap();
+    cluster.start(wiped);
+    cluster.await_caught_up();
+    cluster.kill(third);
+    cluster.commit("after");
+    assert_eq!(cluster.diary(), ["before", "after"]);
+}
+
+#[test]
+fn a_leader_refills_a_follower_whose_log_went_back() {
+    let mut cluster = Cluster::started(3);
+    let [leader, wiped, other] = cluster.roles();
+    cluster.kill(other);
+    cluster.commit("before");
+    cluster.kill(wiped);
+    fs::remove_file(cluster.disk(wiped)).unwrap();
+    // Only an override can cause this: the member can call nobody, and so starts with nothing.
+    cluster.start_with(wiped, |config, _| {
+        config.presume_lost = [leader, other].into();
+        config.members.values_mut().for_each(|address| *address = "127.0.0.1:1".into());
+    });
+    cluster.commit("after");
+    assert_eq!(cluster.diary(), ["before", "after"]);
+}
+
+fn flip_a_bit_of(cluster: &Cluster, id: MemberId, text: &str) {
+    let mut bytes = fs::read(cluster.disk(id)).unwrap();
+    let places: Vec<_> = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(text.as_bytes())).collect();
+    assert!(!places.is_empty());
+    places.into_iter().for_each(|at| bytes[at] ^= 1);
+    fs::write(cluster.disk(id), bytes).unwrap();
+}
+
+#[test]
+fn a_flipped_bit_is_noticed_and_mended_from_a_peer() {
+    let mut cluster = Cluster::started(3);
+    let [leader, damaged, absent] = cluster.roles();
+    cluster.kill(absent);
+    cluster.commit("precious");
+    cluster.kill(damaged);
+    flip_a_bit_of(&cluster, damaged, "precious");
+    cluster.start(damaged);
+    cluster.start(absent);
+    assert!(cluster.disk(damaged).with_extension("redb.damaged").exists());
+    cluster.await_caught_up();
+    cluster.kill(leader);
+    assert_eq!(cluster.diary(), ["precious"]);
+}
+
+#[test]
+fn a_lone_member_with_a_damaged_disk_does_not_start_afresh() {
+    let mut cluster = Cluster::started(1);
+    cluster.commit("precious");
+    cluster.kill(1);
+    let sound = fs::read(cluster.disk(1)).unwrap();
+    flip_a_bit_of(&cluster, 1, "precious");
+    let flipped = fs::read(cluster.disk(1)).unwrap();
+    for damaged in [flipped, sound[..sound.len() / 2].to_vec(), vec![], vec![0x5a; sound.len()]] {
+        fs::write(cluster.disk(1), damaged).unwrap();
+        for _restart in 0..2 {
+            cluster.start(1);
+            assert!(eventually("a refusal", || cluster.failure(1)).contains("damaged"));
+            cluster.kill(1);
+        }
+    }
+}
+
+#[test]
+fn a_disk_refuses_another_set_of_members() {
+    let mut cluster = Cluster::started(3);
+    cluster.kill(1);
+    let mut alone = cluster.config(1);
+    alone.members.retain(|id, _| *id == 1);
+    assert!(Member::<Diary>::open(alone).is_err_and(|error| error.to_string().contains("set of ids")));
+}

@@ -1,0 +1,5 @@
+//! Whole clusters, under crashes, cuts and disks that forget.
+
+mod forgetting;
+mod leading;
+mod rig;

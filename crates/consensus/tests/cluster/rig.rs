@@ -1,0 +1,271 @@
+//! Members with real disks and sockets. Each has its own runtime, so that it can be stopped dead, and every
+//! pair talks through a relay that can swallow their traffic.
+
+use serde::{Deserialize, Serialize};
+use sluice_consensus::{Config, Member, MemberId, News, Proposer, State};
+use sluice_wire::{Opening, Security, framed};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{Builder, Runtime};
+
+/// Long enough for two elections: what has not happened by then is taken not to happen.
+pub const A_WHILE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Diary(Vec<String>);
+
+impl State for Diary {
+    type Change = String;
+
+    fn apply(&mut self, line: &String) {
+        self.0.push(line.clone());
+    }
+}
+
+struct Office {
+    term: u64,
+    diary: Diary,
+    proposer: Proposer<Diary>,
+}
+
+#[derive(Default)]
+struct Seen {
+    office: Option<Office>,
+    failure: Option<String>,
+}
+
+struct Running {
+    _runtime: Runtime,
+    member: Arc<Member<Diary>>,
+    seen: Arc<Mutex<Seen>>,
+}
+
+#[derive(Default)]
+struct Network {
+    listening: BTreeMap<MemberId, SocketAddr>,
+    cut_off: BTreeSet<MemberId>,
+}
+
+pub struct Cluster {
+    running: BTreeMap<MemberId, Running>,
+    ids: Vec<MemberId>,
+    relays: BTreeMap<(MemberId, MemberId), String>,
+    network: Arc<Mutex<Network>>,
+    _relay_runtime: Runtime,
+    folder: tempfile::TempDir,
+}
+
+/// Waits for something that must happen. The limit only turns a hang into a failure.
+pub fn eventually<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(found) = probe() {
+            return found;
+        }
+        assert!(start.elapsed() < Duration::from_secs(90), "this never happened: {what}");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+fn runtime() -> Runtime {
+    Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap()
+}
+
+impl Cluster {
+    pub fn started(size: u64) -> Cluster {
+        let (relay_runtime, network) = (runtime(), Arc::default());
+        let ids: Vec<_> = (1..=size).collect();
+        let mut relays = BTreeMap::new();
+        for link in ids.iter().flat_map(|&from| ids.iter().map(move |&to| (from, to))) {
+            let listener = relay_runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+            relays.insert(link, listener.local_addr().unwrap().to_string());
+            relay_runtime.spawn(relay(listener, link, Arc::clone(&network)));
+        }
+        let (folder, running) = (tempfile::tempdir().unwrap(), BTreeMap::new());
+        let mut cluster = Cluster { running, ids, relays, network, _relay_runtime: relay_runtime, folder };
+        (1..=size).for_each(|id| cluster.start(id));
+        cluster
+    }
+
+    pub fn start(&mut self, id: MemberId) {
+        self.start_with(id, |_, _| {});
+    }
+
+    /// Starts a member whose settings have been adjusted by one who knows where it listens.
+    pub fn start_with(&mut self, id: MemberId, adjust: impl FnOnce(&mut Config, SocketAddr)) {
+        let runtime = runtime();
+        let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut config = self.config(id);
+        adjust(&mut config, address);
+        let (member, seen) = (Arc::new(Member::open(config).unwrap()), Arc::default());
+        runtime.spawn(answer(listener, member.clone()));
+        runtime.spawn(lead(member.clone(), Arc::clone(&seen)));
+        self.network.lock().unwrap().listening.insert(id, address);
+        self.running.insert(id, Running { _runtime: runtime, member, seen });
+    }
+
+    pub fn config(&self, id: MemberId) -> Config {
+        Config {
+            id,
+            members: self.ids.iter().map(|&to| (to, self.relays[&(id, to)].clone())).collect(),
+            folder: self.folder.path().join(id.to_string()),
+            security: Security::plaintext(false),
+            presume_lost: BTreeSet::new(),
+        }
+    }
+
+    pub fn kill(&mut self, id: MemberId) {
+        self.forget_address(id);
+        self.running.remove(&id);
+    }
+
+    /// Makes the address that the others were given for this member lead nowhere.
+    pub fn forget_address(&self, id: MemberId) {
+        self.network.lock().unwrap().listening.remove(&id);
+    }
+
+    pub fn cut_off(&self, ids: &[MemberId]) {
+        self.network.lock().unwrap().cut_off = ids.iter().copied().collect();
+    }
+
+    pub fn disk(&self, id: MemberId) -> PathBuf {
+        self.config(id).folder.join("raft.redb")
+    }
+
+    /// Copies a member's disk between a stop and a start.
+    pub fn back_up(&mut self, id: MemberId) -> Vec<u8> {
+        self.kill(id);
+        let backup = fs::read(self.disk(id)).unwrap();
+        self.start(id);
+        self.await_caught_up();
+        backup
+    }
+
+    pub fn caught_up(&self, id: MemberId) -> bool {
+        self.running[&id].member.status().caught_up
+    }
+
+    pub fn await_caught_up(&self) {
+        eventually("all caught up", || self.running.keys().all(|&id| self.caught_up(id)).then_some(()));
+    }
+
+    pub fn failure(&self, id: MemberId) -> Option<String> {
+        self.running[&id].seen.lock().unwrap().failure.clone()
+    }
+
+    fn in_office<T>(&self, id: MemberId, look: impl FnOnce(&Office) -> T) -> Option<T> {
+        self.running[&id].seen.lock().unwrap().office.as_ref().map(look)
+    }
+
+    /// The term of each member that has a tenure.
+    pub fn tenures(&self) -> BTreeMap<MemberId, u64> {
+        self.running.keys().filter_map(|&id| Some((id, self.in_office(id, |office| office.term)?))).collect()
+    }
+
+    fn reachable_leader(&self) -> Option<MemberId> {
+        let cut_off = self.network.lock().unwrap().cut_off.clone();
+        self.tenures().into_keys().find(|id| !cut_off.contains(id))
+    }
+
+    /// Waits until all have caught up and one leads. Returns the leader, and then the rest.
+    pub fn roles<const N: usize>(&self) -> [MemberId; N] {
+        self.await_caught_up();
+        let leader = self.leader();
+        let mut ids = self.ids.clone();
+        ids.sort_by_key(|&id| id != leader);
+        ids.try_into().unwrap()
+    }
+
+    pub fn leader(&self) -> MemberId {
+        eventually("an election", || self.reachable_leader())
+    }
+
+    pub fn propose(&self, id: MemberId, line: &str) {
+        self.in_office(id, |office| office.proposer.propose(line.to_owned())).expect("it leads");
+    }
+
+    /// Commits a line, proposing it once in each tenure that lacks it.
+    pub fn commit(&self, line: &str) {
+        let mut proposed_in = 0;
+        eventually("a commit", || {
+            self.in_office(self.reachable_leader()?, |office| {
+                let done = office.diary.0.iter().any(|known| known == line);
+                if !done && std::mem::replace(&mut proposed_in, office.term) != office.term {
+                    office.proposer.propose(line.to_owned());
+                }
+                done.then_some(())
+            })?
+        });
+    }
+
+    pub fn diary(&self) -> Vec<String> {
+        eventually("a read", || self.in_office(self.reachable_leader()?, |office| office.diary.0.clone()))
+    }
+}
+
+async fn answer(listener: TcpListener, member: Arc<Member<Diary>>) {
+    while let Ok((tcp, _)) = listener.accept().await {
+        let member = member.clone();
+        tokio::spawn(async move {
+            let (stream, _) = Security::plaintext(false).accept(tcp).await?;
+            let (mut receiver, sender) = framed::<Opening, ()>(stream, 16);
+            assert_eq!(receiver.recv().await?, Opening::Peer);
+            member.answer(receiver, sender).await
+        });
+    }
+}
+
+async fn lead(member: Arc<Member<Diary>>, seen: Arc<Mutex<Seen>>) {
+    loop {
+        let (mut tenure, diary) = match member.next_tenure().await {
+            Ok(begun) => begun,
+            Err(error) => return seen.lock().unwrap().failure = Some(error.to_string()),
+        };
+        seen.lock().unwrap().office =
+            Some(Office { term: tenure.term(), diary, proposer: tenure.proposer() });
+        while let Ok(news) = tenure.news().await {
+            if let News::Applied(line) = news {
+                seen.lock().unwrap().office.as_mut().unwrap().diary.0.push(line);
+            }
+        }
+        seen.lock().unwrap().office = None;
+    }
+}
+
+async fn relay(listener: TcpListener, (from, to): (MemberId, MemberId), network: Arc<Mutex<Network>>) {
+    while let Ok((caller, _)) = listener.accept().await {
+        // A member's own address, which it announces to the others, must not be a way round a cut.
+        let target = network.lock().unwrap().listening.get(&to).copied().filter(|_| from != to);
+        let (Some(target), network) = (target, network.clone()) else { continue };
+        tokio::spawn(async move {
+            let cut = || [from, to].iter().any(|end| network.lock().unwrap().cut_off.contains(end));
+            let callee = TcpStream::connect(target).await?;
+            caller.set_nodelay(true).and(callee.set_nodelay(true))?;
+            let ((calls, to_caller), (replies, to_callee)) = (caller.into_split(), callee.into_split());
+            tokio::select! {
+                end = forward(calls, to_callee, cut) => end,
+                end = forward(replies, to_caller, cut) => end,
+            }
+        });
+    }
+}
+
+/// Holds bytes back during a cut, and delivers them late when it heals, as TCP would.
+async fn forward(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, cut: impl Fn() -> bool) -> io::Result<()> {
+    let mut buffer = vec![0; 64 << 10];
+    while let length @ 1.. = from.read(&mut buffer).await? {
+        while cut() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        to.write_all(&buffer[..length]).await?;
+    }
+    Ok(())
+}
