@@ -23,7 +23,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-/// The most that is written on one look at the clock.
+/// The most that is written on one look at the clock, and the size to which the kernel joins writes.
 const WRITE_BYTES: usize = 64 << 10;
 
 /// The handshake has promised the sender a window of 64 kB, and a smaller buffer would drop what was promised.
@@ -33,13 +33,19 @@ pub(crate) struct Link(Stream);
 
 impl Link {
     /// The sending end, within the fence.
-    pub fn outgoing(stream: Stream, fence: &Fence) -> io::Result<Link> {
+    pub fn outgoing(mut stream: Stream, fence: &Fence) -> io::Result<Link> {
         let socket = SockRef::from(stream.tcp());
         socket.set_linger(Some(Duration::ZERO))?;
-        // The kernel doubles this, and with large packets fills nearly all of it with payload. A low
-        // `net.core.wmem_max` only makes the buffer smaller, which is safe.
-        socket.set_send_buffer_size(fence.send_buffer_bytes as usize / 2)?;
         socket.set_tcp_user_timeout(Some(fence.user_timeout).filter(|timeout| !timeout.is_zero()))?;
+        // The kernel doubles the buffer that it is asked for, and overruns it by up to one piece. A low
+        // `net.core.wmem_max` only makes the buffer smaller, which is safe.
+        let allowed_bytes = fence.send_buffer_bytes as usize;
+        let piece_bytes = (allowed_bytes / 4).min(WRITE_BYTES);
+        socket.set_send_buffer_size((allowed_bytes - piece_bytes) / 2)?;
+        if piece_bytes < WRITE_BYTES {
+            let packet_bytes = (socket.tcp_mss()? as usize).min(piece_bytes).max(1);
+            stream.write_in_pieces(piece_bytes - piece_bytes % packet_bytes);
+        }
         Ok(Link(stream))
     }
 

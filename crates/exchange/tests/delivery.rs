@@ -44,6 +44,18 @@ async fn items_of_every_shape_arrive_whole() {
     }
 }
 
+#[tokio::test]
+async fn a_tight_fence_loses_nothing() {
+    for security in plain_and_tls() {
+        let (mut sender, mut receiver) = (Node::new(&security), Node::new(&security));
+        sender.new_session(Fence { send_buffer_bytes: 16 << 10, ..FENCE });
+        let items = [blob(1, CHUNK + 12_345), blob(2, 1)];
+        start(&sender, &mut receiver, End::Sender, &items).await;
+        assert_eq!([receiver.news().await, receiver.news().await], [Drained, Stored]);
+        assert!(receiver.has_exactly(&items));
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn hundreds_of_transfers_run_at_once() {
     for security in plain_and_tls() {

@@ -2,16 +2,18 @@
 
 use crate::now;
 use sluice_protocol::Time;
+use socket2::SockRef;
 use std::io::{self, ErrorKind, IoSlice};
 use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 pub(crate) struct Socket {
     pub tcp: TcpStream,
     pub deadline: Option<Time>,
+    pub piece_bytes: Option<usize>,
     /// Empty unless reading ahead.
     ahead: Vec<u8>,
     unread: Range<usize>,
@@ -19,7 +21,7 @@ pub(crate) struct Socket {
 
 impl Socket {
     pub fn new(tcp: TcpStream) -> Socket {
-        Socket { tcp, deadline: None, ahead: Vec::new(), unread: 0..0 }
+        Socket { tcp, deadline: None, piece_bytes: None, ahead: Vec::new(), unread: 0..0 }
     }
 
     pub fn read_ahead(&mut self, bytes: usize) {
@@ -54,18 +56,28 @@ impl AsyncRead for Socket {
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.in_time()?;
-        Pin::new(&mut self.tcp).poll_write(cx, bytes)
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.in_time()?;
-        Pin::new(&mut self.tcp).poll_write_vectored(cx, slices)
+        let (slices, flags) = match self.piece_bytes {
+            Some(piece_bytes) => (&prefix(slices, piece_bytes)[..], libc::MSG_NOSIGNAL | libc::MSG_EOR),
+            None => (slices, libc::MSG_NOSIGNAL),
+        };
+        loop {
+            ready!(self.tcp.poll_write_ready(cx))?;
+            let socket = SockRef::from(&self.tcp);
+            let send = || self.in_time().and_then(|()| socket.send_vectored_with_flags(slices, flags));
+            match self.tcp.try_io(Interest::WRITABLE, send) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                sent => return Poll::Ready(sent),
+            }
+        }
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -79,4 +91,14 @@ impl AsyncWrite for Socket {
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut self.tcp).poll_shutdown(cx)
     }
+}
+
+/// The first `bytes` of some slices.
+fn prefix<'a>(slices: &'a [IoSlice], mut bytes: usize) -> Vec<IoSlice<'a>> {
+    let cut = |slice: &'a IoSlice| {
+        let count = slice.len().min(bytes);
+        bytes -= count;
+        IoSlice::new(&slice[..count])
+    };
+    slices.iter().map(cut).collect()
 }

@@ -34,6 +34,12 @@ impl Stream {
         self.socket().deadline = Some(deadline);
     }
 
+    /// Hands the kernel pieces of at most this size, which it may not join. It checks its send buffer only when
+    /// it starts a piece, and would otherwise grow one to 64 kB however small the buffer is.
+    pub fn write_in_pieces(&mut self, bytes: usize) {
+        self.socket().piece_bytes = Some(bytes.max(1));
+    }
+
     /// Lets TLS take this many bytes from the kernel in one call. By itself it takes 4 kB, which suits messages.
     pub fn read_ahead(&mut self, bytes: usize) {
         if let Transport::Tls(tls) = &mut self.0 {

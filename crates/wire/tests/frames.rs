@@ -1,0 +1,183 @@
+//! Whatever comes over a connection, it costs an error and bounded memory.
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use serde::{Serialize, de::DeserializeOwned};
+use sluice_protocol::*;
+use sluice_wire::{MAX_FRAME_BYTES, Opening, Receiver, Security, Sender, VERSION, decode, framed};
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::fmt::Debug;
+use std::io::ErrorKind;
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+const GREETING: [u8; 4] = [b'S', b'L', b'C', VERSION];
+
+thread_local! {
+    static ALLOCATED_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Adds up what each thread asks for.
+struct Counting;
+
+// SAFETY: both calls are passed on to the system's allocator unchanged.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get() + layout.size());
+        // SAFETY: the caller's promises hold for this call too.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: as above.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting;
+
+/// A bare socket, and the framed end that it is connected to.
+async fn pair() -> (TcpStream, Receiver<String>, Sender<String>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let bare = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    bare.set_nodelay(true).unwrap();
+    let (stream, _) = Security::plaintext(false).accept(listener.accept().await.unwrap().0).await.unwrap();
+    let (receiver, sender) = framed(stream, MAX_FRAME_BYTES);
+    (bare, receiver, sender)
+}
+
+fn opening(claimed_bytes: usize, body: &[u8]) -> Vec<u8> {
+    [&GREETING[..], &(claimed_bytes as u32).to_le_bytes(), body].concat()
+}
+
+#[tokio::test]
+async fn bad_frames_are_refused_with_the_reason() {
+    let cases = [
+        (b"GET / HTTP/1.1\r\n".to_vec(), "not a Sluice node"),
+        (vec![b'S', b'L', b'C', VERSION + 1], "protocol version"),
+        (opening(MAX_FRAME_BYTES + 1, b""), "over the limit"),
+        (opening(u32::MAX as usize, b""), "over the limit"),
+        (opening(4, b"\x02hi!"), "stray bytes"),
+        (opening(3, b"\x09hi"), "garbled"),
+        (opening(0, b""), "garbled"),
+        (opening(9, b"\x02hi"), "hung up"),
+    ];
+    for (bytes, reason) in cases {
+        let (mut bare, mut receiver, _sender) = pair().await;
+        bare.write_all(&bytes).await.unwrap();
+        bare.shutdown().await.unwrap();
+        let error = receiver.recv().await.unwrap_err().to_string();
+        assert!(error.contains(reason), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_caller_learns_our_version_even_if_we_never_answer() {
+    let (mut bare, receiver, sender) = pair().await;
+    drop((receiver, sender));
+    let mut heard = Vec::new();
+    bare.read_to_end(&mut heard).await.unwrap();
+    assert_eq!(heard, GREETING);
+}
+
+#[tokio::test]
+async fn a_huge_length_costs_only_the_bytes_that_come() {
+    let (mut bare, mut receiver, _sender) = pair().await;
+    bare.write_all(&opening(MAX_FRAME_BYTES, &[1; 10_000])).await.unwrap();
+    bare.shutdown().await.unwrap();
+    let before = ALLOCATED_BYTES.get();
+    assert_eq!(receiver.recv().await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    assert!(ALLOCATED_BYTES.get() - before < 100_000);
+}
+
+#[tokio::test]
+async fn a_cancelled_recv_loses_nothing() {
+    let (mut bare, mut receiver, _sender) = pair().await;
+    let bytes = opening(6, b"\x05hello");
+    let (last, others) = bytes.split_last().unwrap();
+    for &byte in others {
+        bare.write_u8(byte).await.unwrap();
+        tokio::time::timeout(Duration::from_millis(2), receiver.recv()).await.unwrap_err();
+    }
+    bare.write_u8(*last).await.unwrap();
+    assert_eq!(receiver.recv().await.unwrap(), "hello");
+}
+
+/// Changes a few bytes, favouring those that make lengths huge and enums take other arms.
+fn mutate(bytes: &mut Vec<u8>, random: &mut StdRng) {
+    for _ in 0..random.random_range(1..=3) {
+        let at = random.random_range(0..=bytes.len());
+        let end = bytes.len().min(at + random.random_range(0..3));
+        let new = match random.random_range(0..6) {
+            0 => vec![random.random()],
+            1 => [vec![0xff; random.random_range(1..10)], vec![1]].concat(),
+            2 => bytes[random.random_range(0..=at)..at].to_vec(),
+            3 => Vec::new(),
+            _ => (0..random.random_range(1..4)).map(|_| random.random_range(0..16)).collect(),
+        };
+        bytes.splice(at..end, new);
+    }
+}
+
+/// Mutants that decode breed too, so the search reaches messages that no seed resembles. Returns how many of
+/// the first byte's values, which is the message's kind, it met.
+fn fuzz<T: Serialize + DeserializeOwned + Debug>(seeds: &[T]) -> usize {
+    const ROUNDS: usize = 400_000;
+    const MAX_POOL: usize = 20_000;
+    let mut random = StdRng::seed_from_u64(1);
+    let mut pool: Vec<_> = seeds.iter().map(|seed| postcard::to_stdvec(seed).unwrap()).collect();
+    let mut seen = std::collections::HashSet::new();
+    for _ in 0..ROUNDS {
+        let mut bytes = pool.choose(&mut random).unwrap().clone();
+        mutate(&mut bytes, &mut random);
+        let before = ALLOCATED_BYTES.get();
+        let message = decode::<T>(&bytes);
+        let cost = ALLOCATED_BYTES.get() - before;
+        assert!(cost <= 1024 + 512 * bytes.len(), "{cost} bytes were allocated for {bytes:?}");
+        let Ok(message) = message else { continue };
+        let again = postcard::to_stdvec(&message).unwrap();
+        assert_eq!(postcard::to_stdvec(&decode::<T>(&again).unwrap()).unwrap(), again, "{message:?}");
+        if pool.len() < MAX_POOL && seen.insert((again[0], again.get(2).map(|byte| byte % 16), again.len())) {
+            pool.push(again);
+        }
+    }
+    pool.iter().map(|bytes| bytes[0]).collect::<std::collections::HashSet<_>>().len()
+}
+
+#[test]
+fn mutants_of_an_opening_never_panic_or_balloon() {
+    let blobs = vec![BlobId(1), BlobId(300)];
+    let worker =
+        Some(Inventory { address: "a:1".into(), threads: 2, speed: 1e8, free_bytes: 9, blobs, jobs: vec![] });
+    let hello = Hello { name: "w".into(), machine: "m".into(), cluster: Some(7), clock: Time(5), worker };
+    assert_eq!(fuzz(&[Opening::Session(hello), Opening::Peer]), 2);
+}
+
+#[test]
+fn mutants_of_an_up_never_panic_or_balloon() {
+    let kinds = fuzz(&[
+        Up::Beat { clock: Time(1 << 40), free_bytes: 3 },
+        Up::Transfer(TransferId(9), TransferNews::Failed(Failure::Disk("full".into()))),
+        Up::Listed(1, Ok(vec![])),
+    ]);
+    assert!(kinds >= 8, "only {kinds} kinds of message were reached");
+}
+
+#[test]
+fn mutants_of_a_down_never_panic_or_balloon() {
+    let items = vec![
+        Item::Segment { job: JobId(1), installment: InstallmentId(2), partition: 3, bytes: 4 },
+        Item::Upload { file: 0, extents: vec![0..5, 9..11], blob: BlobId(1) },
+    ];
+    let stage =
+        Stage { transfer: TransferId(1), end: End::Sender, dial: Some("a:1".into()), ticket: 77, items };
+    let fence = Fence { send_buffer_bytes: 1, user_timeout: Duration::MAX, progress_every: Duration::ZERO };
+    let kinds = fuzz(&[
+        Down::Welcome { cluster: 7, term: 2, fence },
+        Down::Transfer(TransferOrder::Stage(stage)),
+        Down::Seal(JobId(1), InstallmentId(1), vec![AttemptId(1), AttemptId(2)]),
+    ]);
+    assert!(kinds >= 12, "only {kinds} kinds of message were reached");
+}
