@@ -7,6 +7,7 @@ mod stream;
 mod wordcount;
 
 pub use kmers::Kmers;
+pub use sluice_variants::Variants;
 pub use sort::Sort;
 pub use stream::Stream;
 pub use wordcount::Wordcount;
@@ -15,5 +16,5 @@ use sluice_mapreduce::Registry;
 
 /// Every built-in job. Add your own with [`Registry::with`].
 pub fn registry() -> Registry {
-    Registry::default().with::<Kmers>().with::<Wordcount>().with::<Sort>().with::<Stream>()
+    Registry::default().with::<Variants>().with::<Kmers>().with::<Wordcount>().with::<Sort>().with::<Stream>()
 }
