@@ -2,6 +2,7 @@
 
 use crate::Node;
 use serde::{Deserialize, Serialize};
+use std::fmt;
 use std::time::Duration;
 
 /// A fault, or the end of one. It is in force when [`Lab::fault`](crate::Lab::fault) returns.
@@ -58,6 +59,15 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// Every node that it names.
+    pub fn nodes(&self) -> Vec<Node> {
+        match self {
+            Fault::Partition { side, other, .. } => [&side[..], other].concat(),
+            Fault::Loss(node, _) => vec![*node],
+            _ => self.on_machine().into_iter().collect(),
+        }
+    }
+
     /// The node whose own box has to act. The switch does the rest.
     pub(crate) fn on_machine(&self) -> Option<Node> {
         use Fault::*;
@@ -66,6 +76,45 @@ impl Fault {
             Kill(node) | Restart(node) | Pause(node) | Resume(node) | SlowLink(node, _) => Some(node),
             Wipe(node) | Destroy(node) | Snapshot(node) | RollBack(node) | Corrupt { node, .. } => Some(node),
             DiskFull(node, _) | SlowSync(node, _) | ReadRate(node, _) | Clock(node, _) => Some(node),
+        }
+    }
+}
+
+/// What was done, in words.
+impl fmt::Display for Fault {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let list = |nodes: &[Node]| match nodes {
+            [] => "all others".into(),
+            _ => nodes.iter().map(Node::to_string).collect::<Vec<_>>().join(", "),
+        };
+        match self {
+            Fault::Kill(node) => write!(out, "killed {node}"),
+            Fault::Restart(node) => write!(out, "restarted {node}"),
+            Fault::Pause(node) => write!(out, "paused {node}"),
+            Fault::Resume(node) => write!(out, "resumed {node}"),
+            Fault::Partition { side, other, one_way: true } => {
+                write!(out, "cut the way from {} to {}", list(side), list(other))
+            }
+            Fault::Partition { side, other, .. } => {
+                write!(out, "cut {} off from {}", list(side), list(other))
+            }
+            Fault::Loss(node, fraction) => {
+                write!(out, "{node} loses {:.1}% of its packets", fraction * 100.0)
+            }
+            Fault::SlowLink(node, Some(rate)) => write!(out, "{node}'s port carries {rate} bytes a second"),
+            Fault::SlowLink(node, None) => write!(out, "{node}'s port has its own rate"),
+            Fault::Heal => write!(out, "healed the network"),
+            Fault::Wipe(node) => write!(out, "killed {node} and wiped its disk"),
+            Fault::Destroy(node) => write!(out, "killed {node} and wiped its disk and its input"),
+            Fault::Snapshot(node) => write!(out, "took a snapshot of {node}'s disk"),
+            Fault::RollBack(node) => write!(out, "killed {node} and rolled its disk back"),
+            Fault::DiskFull(node, true) => write!(out, "{node}'s disk is full"),
+            Fault::DiskFull(node, false) => write!(out, "{node}'s disk has room"),
+            Fault::Corrupt { node, .. } => write!(out, "flipped a bit on {node}'s disk"),
+            Fault::SlowSync(node, delay) => write!(out, "{node}'s syncs take {delay:?} longer"),
+            Fault::ReadRate(node, Some(rate)) => write!(out, "{node} reads {rate} bytes a second"),
+            Fault::ReadRate(node, None) => write!(out, "{node} reads as fast as the host"),
+            Fault::Clock(node, offset_ms) => write!(out, "{node}'s clock is off by {offset_ms} ms"),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::layout::{Layout, program};
 use crate::orders::{self, Order};
-use crate::{CONTROL_PORT, Calibration, Fault, Node, Reading, Shape, Transfer, Usage};
+use crate::{Calibration, Fault, Node, Reading, Shape, Transfer, Usage};
 use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -48,7 +48,7 @@ impl Lab {
 
     /// Finds the lab that runs in `dir`.
     pub fn attach(dir: &Path) -> Result<Lab> {
-        let layout = Layout { dir: dir.canonicalize().unwrap_or_else(|_| dir.to_owned()) };
+        let layout = Layout::find(dir);
         let (shape, _) = ask(&layout, &Order::Describe)?;
         Ok(Lab { layout, shape, program: program("sluice-lab")?, keeper: None })
     }
@@ -92,7 +92,12 @@ impl Lab {
         self.layout.log(node)
     }
 
-    /// Copies the input folders of workers on other boxes to those boxes. Does nothing on one box.
+    /// The place for files that every worker needs, such as a reference.
+    pub fn shared_dir(&self) -> PathBuf {
+        self.layout.shared()
+    }
+
+    /// Copies the shared folder, and their workers' input folders, to the other boxes, if there are any.
     pub fn deliver_input(&self) -> Result<()> {
         self.ask(Order::Deliver)
     }
@@ -134,7 +139,7 @@ impl Lab {
         loop {
             let up = self.nodes_report().map(|report| {
                 let workers = report["workers"].as_array().into_iter().flatten();
-                workers.filter(|worker| worker["up"] != false).count()
+                workers.filter(|worker| worker["up"] == true).count()
             });
             if let Some((node, how)) = self.exits()?.get(earlier_exits) {
                 bail!("{node} {how}");
@@ -157,9 +162,9 @@ impl Lab {
     /// The scheduler that answers clients.
     pub fn leader(&self) -> Result<Node> {
         let report = self.nodes_report()?;
-        let mut schedulers = (0..self.shape.schedulers).map(Node::Scheduler);
-        let leads = |node: &Node| report["leader"] == format!("{}:{CONTROL_PORT}", node.address());
-        schedulers.find(leads).context("`sluice nodes --json` names no leader")
+        let leader = report["schedulers"].as_array().into_iter().flatten().find(|one| one["leads"] == true);
+        let number = leader.and_then(|leader| leader["id"].as_u64()?.checked_sub(1));
+        Ok(Node::Scheduler(number.context("`sluice nodes --json` names no leader")? as usize))
     }
 
     /// A command that runs `program` on a node, with its CPU share, read speed and faults, and with

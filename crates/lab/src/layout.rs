@@ -28,6 +28,10 @@ impl Layout {
         Ok(Layout { dir: dir.canonicalize()? })
     }
 
+    pub fn find(dir: &Path) -> Layout {
+        Layout { dir: dir.canonicalize().unwrap_or_else(|_| dir.to_owned()) }
+    }
+
     pub fn own(&self) -> PathBuf {
         self.dir.join("lab.d")
     }
@@ -41,6 +45,14 @@ impl Layout {
     /// Holds `client.toml` and the credentials.
     pub fn cluster(&self) -> PathBuf {
         self.own().join("cluster")
+    }
+
+    pub fn shared(&self) -> PathBuf {
+        self.own().join("shared")
+    }
+
+    pub fn shim(&self) -> PathBuf {
+        self.own().join("shim.so")
     }
 
     pub fn pcap(&self) -> PathBuf {

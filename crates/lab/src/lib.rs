@@ -10,8 +10,10 @@
 
 pub mod cli;
 pub mod cohort;
+mod exec;
 mod fault;
 mod handle;
+mod keeper;
 mod layout;
 pub mod meter;
 mod node;

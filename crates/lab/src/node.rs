@@ -103,6 +103,17 @@ pub struct Usage {
     pub peak_resident_bytes: u64,
 }
 
+impl std::iter::Sum for Usage {
+    fn sum<I: Iterator<Item = Usage>>(usages: I) -> Usage {
+        usages.fold(Usage::default(), |sum, one| Usage {
+            processes: sum.processes + one.processes,
+            cpu_s: sum.cpu_s + one.cpu_s,
+            memory_bytes: sum.memory_bytes + one.memory_bytes,
+            peak_resident_bytes: sum.peak_resident_bytes + one.peak_resident_bytes,
+        })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -4,6 +4,7 @@ use crate::{Fault, Node};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io::{BufRead, Read, Write};
+use std::path::PathBuf;
 
 /// Enough for a list of some millions of transfers.
 const MAX_LINE_BYTES: u64 = 1 << 30;
@@ -21,8 +22,8 @@ pub enum Order {
     Fault(Fault),
     Usage(Vec<Node>),
     Deliver,
-    /// Asks for the keeper's descriptor of a node's network namespace: of the least busy client, if none is
-    /// named. The node counts as busy while the connection lasts.
+    /// Asks for the [`Door`] of a node. If none is named, it is that of the least busy client, which counts
+    /// as busy while the connection lasts.
     Enter(Option<Node>),
     Calibrate,
     Calibration,
@@ -32,6 +33,17 @@ pub enum Order {
     Carried,
     /// Asks how much of the pcap file is complete.
     Pcap,
+}
+
+/// What a process needs in order to be on a node.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Door {
+    pub node: Node,
+    /// The node's network namespace, as a descriptor in the keeper.
+    pub netns_fd: i32,
+    /// The list of members of the node's cgroup.
+    pub cgroup: Option<PathBuf>,
+    pub environment: Vec<(String, PathBuf)>,
 }
 
 pub fn send(to: &mut impl Write, message: &impl Serialize) -> Result<()> {

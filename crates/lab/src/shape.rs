@@ -10,6 +10,9 @@ use std::time::Duration;
 /// The most nodes of one kind. The keeper holds a file descriptor for each.
 const MAX_NODES: usize = 4000;
 
+/// VXLAN's own port.
+pub const TRUNK_PORT: u16 = 4789;
+
 /// One worker's hardware.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Machine {
@@ -93,7 +96,7 @@ impl Shape {
             worker_flags: Vec::new(),
             keep_files: false,
             boxes: Vec::new(),
-            trunk_port: 4789,
+            trunk_port: TRUNK_PORT,
         }
     }
 

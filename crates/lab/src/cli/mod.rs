@@ -1,0 +1,158 @@
+//! The commands that run a lab by hand.
+
+mod fault;
+mod up;
+
+use crate::layout::Layout;
+use crate::{Lab, Node, Reading, exec, keeper};
+use anyhow::{Context, Result, ensure};
+use sluice_protocol::units::show_bytes;
+use std::ffi::OsString;
+use std::fs::File;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+/// The lab's own commands.
+#[derive(Debug, clap::Subcommand)]
+#[allow(missing_docs, reason = "clap would show them, and the fields' comments are the help")]
+pub enum Command {
+    /// Start a lab, and return when its cluster is ready
+    Up(Box<up::Up>),
+    /// Run a command as a client behind the switch, with SLUICE_CLUSTER set
+    Exec {
+        /// The lab's folder
+        #[arg(long)]
+        dir: PathBuf,
+        /// Run it on this node, such as worker-0, and not on the least busy client
+        #[arg(long)]
+        node: Option<Node>,
+        /// The command and its arguments
+        #[arg(required = true, trailing_var_arg = true, allow_hyphen_values = true)]
+        command: Vec<OsString>,
+    },
+    /// Break something, or mend it
+    #[command(after_help = "A NODE is worker-N, scheduler-N or client-N, counted from 0, or `leader`.")]
+    Fault {
+        /// The lab's folder
+        #[arg(long)]
+        dir: PathBuf,
+        #[command(subcommand)]
+        fault: fault::Words,
+    },
+    /// Say what has crossed the core since the lab started or the meter was reset
+    Meter {
+        /// The lab's folder
+        #[arg(long)]
+        dir: PathBuf,
+        /// Also write the packets' headers to this file
+        #[arg(long, value_name = "FILE")]
+        pcap: Option<PathBuf>,
+        /// Afterwards, start counting afresh
+        #[arg(long)]
+        reset: bool,
+        /// Print one JSON object, with the timeline
+        #[arg(long)]
+        json: bool,
+    },
+    /// End a lab, and remove all that it made
+    Down {
+        /// The lab's folder
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Lend this box to a lab that is started elsewhere with --boxes, until that ends (needs root)
+    Join {
+        /// A folder for this box's nodes, best at the same path as the lab's
+        #[arg(long)]
+        dir: PathBuf,
+        /// The box that runs `up`
+        #[arg(long, value_name = "HOST", value_parser = resolve)]
+        switch: Ipv4Addr,
+        /// As given to `up`
+        #[arg(long, value_name = "PORT", default_value_t = crate::shape::TRUNK_PORT)]
+        trunk_port: u16,
+    },
+    #[command(hide = true)]
+    Keep {
+        #[arg(long)]
+        dir: PathBuf,
+    },
+}
+
+impl Command {
+    /// Runs it. The process must not have started a thread.
+    pub fn run(self) -> Result<ExitCode> {
+        match self {
+            Command::Up(up) => up.run()?,
+            Command::Exec { dir, node, command } => return exec::run(&Layout::find(&dir), node, &command),
+            Command::Fault { dir, fault } => {
+                let lab = Lab::attach(&dir)?;
+                println!("{}", lab.fault(fault.meaning(&lab)?)?);
+            }
+            Command::Meter { dir, pcap, reset, json } => {
+                let lab = Lab::attach(&dir)?;
+                let reading = pcap.map_or(Ok(()), |path| lab.write_pcap(&path)).and_then(|()| lab.meter());
+                if reset {
+                    lab.reset_meter()?;
+                }
+                println!("{}", if json { serde_json::to_string(&reading?)? } else { describe(&reading?) });
+            }
+            Command::Down { dir } => down(&dir)?,
+            Command::Join { dir, switch, trunk_port } => {
+                keeper::join(&Layout::create(&dir)?, SocketAddrV4::new(switch, trunk_port))?
+            }
+            Command::Keep { dir } => keeper::keep(Layout::find(&dir))?,
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// With no lab to end, this still removes the files of one that was killed outright.
+fn down(dir: &Path) -> Result<()> {
+    if let Ok(lab) = Lab::attach(dir) {
+        return lab.down();
+    }
+    let Ok(lock) = File::open(dir) else { return Ok(()) };
+    ensure!(lock.try_lock().is_ok(), "the lab in {} is starting or ending: try again", dir.display());
+    keeper::sweep(&Layout::find(dir), false)
+}
+
+fn describe(reading: &Reading) -> String {
+    let Reading {
+        peak_transfers,
+        slots,
+        transfers,
+        core_drops,
+        port_drops,
+        cut_packets,
+        control_packets,
+        ..
+    } = reading;
+    let [payload, left_out, resent, control, other] = [
+        reading.payload_bytes,
+        reading.left_out_bytes,
+        reading.resent_bytes,
+        reading.control_bytes,
+        reading.other_bytes,
+    ]
+    .map(show_bytes);
+    format!(
+        "peak       {peak_transfers} at once, with {slots} slots\n\
+         transfers  {transfers}, carrying {payload} in {:.2} s: {:.1} Mbit/s\n\
+         left out   {left_out} of requests and handshakes, {resent} resent, {other} on other ports\n\
+         control    {control} in {control_packets} packets\n\
+         drops      {core_drops} at the core, {port_drops} at ports, {cut_packets} by faults",
+        reading.last_unix_s - reading.first_unix_s,
+        reading.goodput_bytes_per_s / 125e3,
+    )
+}
+
+/// The IPv4 address of a box, given that or its name.
+pub fn resolve(host: &str) -> Result<Ipv4Addr> {
+    let only_v4 = |address| if let SocketAddr::V4(address) = address { Some(*address.ip()) } else { None };
+    let mut addresses: Vec<_> = (host, 0).to_socket_addrs()?.filter_map(only_v4).collect();
+    // A box's own name often stands for a loopback address as well.
+    addresses.sort_by_key(Ipv4Addr::is_loopback);
+    addresses.first().copied().with_context(|| format!("{host} has no IPv4 address"))
+}

@@ -1,0 +1,200 @@
+//! `sluice-lab up`: from flags to a running cluster.
+
+use crate::{Lab, Machine, Shape};
+use anyhow::{Result, ensure};
+use serde_json::json;
+use sluice_protocol::units::{parse_bytes, parse_duration, parse_rate};
+use std::net::Ipv4Addr;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+/// Lists of workers' properties are dealt out to them in turn.
+#[derive(Debug, clap::Args)]
+pub struct Up {
+    /// A folder for the lab's files. It names the lab in the other commands
+    #[arg(long)]
+    dir: PathBuf,
+    /// How many workers
+    #[arg(long, value_name = "N")]
+    workers: usize,
+    /// How many full-rate transfers the core carries
+    #[arg(long, value_name = "K")]
+    slots: u32,
+    /// What a port carries each way, such as 5Mbit
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    port_rate: u64,
+    /// Start the workers this far apart, such as 100ms, and return after the first
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "0")]
+    stagger: Duration,
+    /// How many schedulers
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    schedulers: usize,
+    /// How many ports for clients
+    #[arg(long, value_name = "N", default_value_t = 8)]
+    clients: usize,
+    /// Leave the nodes' folders and logs when the lab ends
+    #[arg(long)]
+    keep_files: bool,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+
+    /// Read speeds, dealt to the workers in turn: multiples of --read-rate (1,2,4) or rates (2MB/s,8MB/s)
+    #[arg(long, help_heading = "Workers", value_name = "LIST", value_delimiter = ',', value_parser = parse_speeds)]
+    speeds: Vec<Speeds>,
+    /// The read speed that 1 stands for [default with --speeds: 4MB/s; without: no limit]
+    #[arg(long, help_heading = "Workers", value_name = "RATE", value_parser = parse_rate)]
+    read_rate: Option<u64>,
+    /// Cores for each worker, dealt in turn, such as 0.5,1 (needs a writable cgroup)
+    #[arg(long, help_heading = "Workers", value_name = "LIST", value_delimiter = ',')]
+    cpu_shares: Vec<f64>,
+    /// Port rates that differ from --port-rate, dealt in turn
+    #[arg(long, help_heading = "Workers", value_name = "LIST", value_delimiter = ',', value_parser = parse_rate)]
+    port_rates: Vec<u64>,
+    /// Each worker's --threads
+    #[arg(long, help_heading = "Workers", value_name = "N", default_value_t = 1)]
+    threads: usize,
+    /// Each worker's --memory
+    #[arg(long, help_heading = "Workers", value_name = "SIZE", value_parser = parse_bytes)]
+    memory: Option<u64>,
+
+    /// The core's queue [default: 96kB]
+    #[arg(long, help_heading = "Switch", value_name = "SIZE", value_parser = parse_bytes)]
+    core_buffer: Option<u64>,
+    /// Each port's queue [default: 32kB]
+    #[arg(long, help_heading = "Switch", value_name = "SIZE", value_parser = parse_bytes)]
+    port_buffer: Option<u64>,
+    /// The TCP ports on which the meter counts transfers, such as 7401,9000-9100 [default: 7401]
+    #[arg(long, help_heading = "Switch", value_name = "LIST", value_delimiter = ',', value_parser = parse_ports)]
+    data_ports: Option<Vec<RangeInclusive<u16>>>,
+    /// The TCP ports that bypass the shapers [default: 7400,7402]
+    #[arg(long, help_heading = "Switch", value_name = "LIST", value_delimiter = ',')]
+    control_ports: Option<Vec<u16>>,
+    /// This box and then the others, which run `sluice-lab join` and take the workers (needs root)
+    #[arg(long, help_heading = "Switch", value_name = "HOSTS", value_delimiter = ',', value_parser = super::resolve)]
+    boxes: Vec<Ipv4Addr>,
+    /// The UDP and TCP port between boxes
+    #[arg(long, help_heading = "Switch", value_name = "PORT", default_value_t = crate::shape::TRUNK_PORT)]
+    trunk_port: u16,
+
+    /// Run the engine without TLS
+    #[arg(long, help_heading = "Engine")]
+    plaintext: bool,
+    /// Start no engine: bare nodes, for `exec --node`
+    #[arg(long, help_heading = "Engine")]
+    no_engine: bool,
+    /// One more word for each scheduler's command line, such as --slots=96. May be repeated
+    #[arg(long, help_heading = "Engine", value_name = "WORD", allow_hyphen_values = true)]
+    scheduler_flag: Vec<String>,
+    /// One more word for each worker's. May be repeated
+    #[arg(long, help_heading = "Engine", value_name = "WORD", allow_hyphen_values = true)]
+    worker_flag: Vec<String>,
+}
+
+/// Slow enough that even four times as much is the disk's doing and not the processor's.
+const DEFAULT_READ_RATE: u64 = 4_000_000;
+
+#[derive(Clone, Copy, Debug)]
+enum Speed {
+    Times(f64),
+    BytesPerSecond(u64),
+}
+
+/// One entry of `--speeds`, which may itself be a ratio such as `1:2:4`.
+#[derive(Clone, Debug)]
+struct Speeds(Vec<Speed>);
+
+fn parse_speeds(text: &str) -> Result<Speeds, String> {
+    let speed = |text: &str| match text.parse::<f64>() {
+        Ok(times) if times > 0.0 && times < 1e6 => Ok(Speed::Times(times)),
+        Ok(_) => Err(format!("a relative speed of {text} makes no sense: write it like 1,2,4")),
+        Err(_) => parse_rate(text).map(Speed::BytesPerSecond),
+    };
+    text.split(':').map(speed).collect::<Result<_, _>>().map(Speeds)
+}
+
+fn parse_ports(text: &str) -> Result<RangeInclusive<u16>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let ports = first.parse()?..=last.parse()?;
+    ensure!(!ports.is_empty(), "write the lower port first");
+    Ok(ports)
+}
+
+impl Up {
+    pub fn run(self) -> Result<()> {
+        let (since, shape) = (Instant::now(), self.shape());
+        let lab = Lab::start(&self.dir, shape.clone())?;
+        let calibration = lab.calibration()?;
+        if let Err(error) = calibration.require() {
+            eprintln!("warning: time nothing in this lab: {error}");
+        }
+        let awaited = if shape.stagger.is_zero() { self.workers } else { self.workers.min(1) };
+        if shape.engine {
+            lab.start_schedulers()?;
+            lab.start_workers(shape.worker_nodes())?;
+            lab.await_workers(awaited)?;
+        }
+        let (cluster, seconds) = (lab.cluster_dir(), since.elapsed().as_secs_f64());
+        lab.detach()?;
+
+        let (workers, slots, mbit) = (self.workers, self.slots, self.port_rate as f64 / 125e3);
+        if self.json {
+            let (fit_to_time, starting) = (calibration.require().is_ok(), workers - awaited);
+            let summary = json!({ "cluster": cluster, "workers": workers, "still_starting": starting, "slots": slots,
+                "calibration": calibration, "fit_to_time": fit_to_time, "up_s": seconds });
+            println!("{summary}");
+            return Ok(());
+        }
+        println!("up in {seconds:.1} s: {workers} workers behind {slots} slots of {mbit} Mbit/s");
+        println!(
+            "{} long transfers carried {:.1} Mbit/s",
+            calibration.streams,
+            calibration.carried_bytes_per_s / 125e3
+        );
+        if shape.engine && awaited < workers {
+            println!("{} more workers are starting, {:?} apart", workers - awaited, shape.stagger);
+        }
+        println!("next: sluice-lab exec --dir {} -- COMMAND", self.dir.display());
+        Ok(())
+    }
+
+    fn shape(&self) -> Shape {
+        fn dealt<T: Copy>(list: &[T], worker: usize) -> Option<T> {
+            worker.checked_rem(list.len()).map(|place| list[place])
+        }
+        let speeds: Vec<Speed> = self.speeds.iter().flat_map(|speeds| speeds.0.clone()).collect();
+        let machine = |worker| Machine {
+            read_rate: match dealt(&speeds, worker) {
+                Some(Speed::Times(times)) => {
+                    Some((times * self.read_rate.unwrap_or(DEFAULT_READ_RATE) as f64) as u64)
+                }
+                Some(Speed::BytesPerSecond(rate)) => Some(rate),
+                None => self.read_rate,
+            },
+            cpu_share: dealt(&self.cpu_shares, worker),
+            port_rate: dealt(&self.port_rates, worker),
+            threads: self.threads,
+            memory_bytes: self.memory,
+        };
+        let usual = Shape::new(0, self.slots, self.port_rate);
+        Shape {
+            workers: (0..self.workers).map(machine).collect(),
+            schedulers: self.schedulers,
+            clients: self.clients,
+            core_buffer_bytes: self.core_buffer.unwrap_or(usual.core_buffer_bytes),
+            port_buffer_bytes: self.port_buffer.unwrap_or(usual.port_buffer_bytes),
+            data_ports: self.data_ports.clone().unwrap_or(usual.data_ports),
+            control_ports: self.control_ports.clone().unwrap_or(usual.control_ports),
+            stagger: self.stagger,
+            tls: !self.plaintext,
+            engine: !self.no_engine,
+            scheduler_flags: self.scheduler_flag.clone(),
+            worker_flags: self.worker_flag.clone(),
+            keep_files: self.keep_files,
+            boxes: self.boxes.clone(),
+            trunk_port: self.trunk_port,
+            ..usual
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! How the engine is run: with the flags that an operator would give it, and nothing that speaks of a lab.
+
+use crate::layout::{Layout, program};
+use crate::{CONTROL_PORT, DATA_PORT, Node, Shape, WEB_PORT};
+use anyhow::{Context, Result, bail, ensure};
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+/// Makes the credentials, and the file by which clients find the cluster.
+pub fn found_cluster(layout: &Layout, shape: &Shape) -> Result<()> {
+    let folder = layout.cluster();
+    let security = if shape.engine && shape.tls {
+        let output = Command::new(program("sluice")?).args(["credentials", "init"]).arg(&folder).output()?;
+        ensure!(
+            output.status.success(),
+            "`sluice credentials init`: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        format!("credential = {}", serde_json::to_string(&folder.join("operator.pem"))?)
+    } else {
+        fs::create_dir_all(&folder)?;
+        "plaintext = true".into()
+    };
+    let schedulers = serde_json::to_string(&schedulers(shape))?;
+    Ok(fs::write(folder.join("client.toml"), format!("schedulers = {schedulers}\n{security}\n"))?)
+}
+
+/// The command that runs a scheduler or a worker.
+pub fn command(layout: &Layout, shape: &Shape, node: Node) -> Result<Command> {
+    ensure!(shape.engine, "this lab has no engine to start on {node}");
+    let text = |path: &Path| path.display().to_string();
+    let at = |port| format!("{}:{port}", node.address());
+    let mut flags = vec![("--dir", text(&layout.disk(node)))];
+    let (role, own_program, extra_flags) = match node {
+        Node::Scheduler(number) => {
+            let peers: Vec<_> =
+                schedulers(shape).iter().zip(1..).map(|(address, id)| format!("{id}={address}")).collect();
+            flags.extend([("--id", (number + 1).to_string()), ("--peers", peers.join(","))]);
+            flags.extend([("--listen", at(CONTROL_PORT)), ("--http", at(WEB_PORT))]);
+            flags.extend([
+                ("--slots", shape.slots.to_string()),
+                ("--port-rate", format!("{}B/s", shape.port_rate)),
+            ]);
+            if !shape.stagger.is_zero() {
+                flags.push(("--expect-workers", shape.workers.len().to_string()));
+                flags.push(("--stagger", format!("{}s", shape.stagger.as_secs_f64())));
+            }
+            ("scheduler", shape.scheduler_program.as_deref(), &shape.scheduler_flags)
+        }
+        Node::Worker(_) => {
+            let machine = shape.machine(node);
+            flags.extend([("--name", node.to_string()), ("--machine", node.to_string())]);
+            flags.extend([("--listen", at(DATA_PORT)), ("--advertise", at(DATA_PORT))]);
+            flags.extend([
+                ("--cluster", schedulers(shape).join(",")),
+                ("--threads", machine.threads.to_string()),
+            ]);
+            flags.extend(machine.memory_bytes.map(|bytes| ("--memory", bytes.to_string())));
+            flags.extend([("--root", text(&layout.input(node))), ("--root", "/".into())]);
+            flags.push(("--allow-stream", String::new()));
+            ("worker", None, &shape.worker_flags)
+        }
+        Node::Client(_) => bail!("{node} has no program of its own: use `sluice-lab exec`"),
+    };
+    flags.push(match shape.tls {
+        true => ("--credential", text(&layout.cluster().join(format!("{role}.pem")))),
+        false => ("--plaintext", String::new()),
+    });
+    flags.retain(|(name, _)| !extra_flags.iter().any(|extra| extra.split('=').next() == Some(name)));
+
+    let words = match own_program {
+        Some(words) => words.to_vec(),
+        None => vec![text(&program("sluice")?), role.into()],
+    };
+    let (program, arguments) = words.split_first().context("the scheduler's program is empty")?;
+    let mut command = Command::new(program);
+    command.args(arguments);
+    for (name, value) in flags {
+        command.arg(name).args(Some(value).filter(|value| !value.is_empty()));
+    }
+    // Whoever started the lab may be set up for some other cluster.
+    for name in ["SLUICE_CLUSTER", "SLUICE_CREDENTIAL", "SLUICE_PLAINTEXT", "SLUICE_MACHINE"] {
+        command.env_remove(name);
+    }
+    command.args(extra_flags);
+    Ok(command)
+}
+
+fn schedulers(shape: &Shape) -> Vec<String> {
+    (0..shape.schedulers)
+        .map(|number| format!("{}:{CONTROL_PORT}", Node::Scheduler(number).address()))
+        .collect()
+}
