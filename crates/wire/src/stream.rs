@@ -56,10 +56,7 @@ impl Stream {
 
     /// Has the current runtime watch the socket, in place of the one that made it.
     pub(crate) fn rehome(&mut self) -> io::Result<()> {
-        let tcp = match &mut self.0 {
-            Transport::Plain(tcp) => tcp,
-            Transport::Tls(tls) => tls.get_mut().0,
-        };
+        let tcp = &mut self.socket().tcp;
         *tcp = TcpStream::from_std(tcp.as_fd().try_clone_to_owned()?.into())?;
         Ok(())
     }
