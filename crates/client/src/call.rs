@@ -1,0 +1,236 @@
+//! One request, carried through broken sessions and changes of leader until it is answered or patience ends.
+//!
+//! A call may be dropped at any point: its session goes with it, and so do its transfers.
+
+use crate::Contact;
+use crate::error::{Error, Result};
+use sluice_exchange::{Cargo, Exchange};
+use sluice_protocol::{Down, Hello, Refusal, Reply, Request, Up};
+use sluice_wire::{Dialer, Security, Session};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+/// An election is over sooner than this, and is not worth a word to the user.
+const WORTH_SAYING: Duration = Duration::from_secs(2);
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+/// News from a request that takes a while.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Notice {
+    /// The request is held up, for this reason, and will be tried again.
+    Waiting(String),
+    /// An upload or a download has come this far.
+    Moved {
+        /// So far.
+        bytes: u64,
+        /// In all.
+        total_bytes: u64,
+    },
+}
+
+pub(crate) type Observer = Arc<dyn Fn(Notice) + Send + Sync>;
+
+/// A client of one cluster. It connects when it is first used.
+pub struct Client {
+    /// The analyst. A client's credential overrides it. By default, the user's login name.
+    pub user: String,
+    /// The machine whose port of the switch this client's transfers use. By default, the host's name.
+    pub machine: String,
+    /// How long a request goes on without a leader, or being put off by one. By default, 30 s.
+    pub patience: Duration,
+    pub(crate) observer: Observer,
+    dialer: Dialer,
+    security: Security,
+    /// The first cluster that answered. A job's id means nothing to one founded since at the same address.
+    cluster: Option<u128>,
+    session: Option<Session>,
+    requests: u64,
+}
+
+/// When a call gives up for want of a leader.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum GiveUp {
+    /// When patience has passed since the call began.
+    SinceStart,
+    /// When patience has passed since a leader was last heard: the work itself may take any time.
+    SinceContact,
+    Never,
+}
+
+impl Client {
+    /// Loads the credential, and contacts nobody yet.
+    pub fn new(contact: &Contact) -> Result<Client> {
+        let security = contact.security()?;
+        Ok(Client {
+            user: std::env::var("USER").or_else(|_| std::env::var("LOGNAME")).unwrap_or("anonymous".into()),
+            machine: rustix::system::uname().nodename().to_string_lossy().into_owned(),
+            patience: Duration::from_secs(30),
+            observer: Arc::new(drop),
+            dialer: Dialer::new(contact.schedulers.clone(), security.clone()),
+            security,
+            cluster: None,
+            session: None,
+            requests: 0,
+        })
+    }
+
+    /// Sends all further news to `observer`, which is called from any thread and must not block.
+    pub fn observe(&mut self, observer: impl Fn(Notice) + Send + Sync + 'static) {
+        self.observer = Arc::new(observer);
+    }
+
+    pub(crate) async fn call(&mut self, request: Request, give_up: GiveUp) -> Result<Reply> {
+        self.call_with(|| request.clone(), give_up, None).await
+    }
+
+    /// Makes a request afresh for each session, and moves `cargo` as the leader orders meanwhile.
+    pub(crate) async fn call_with(
+        &mut self,
+        request: impl Fn() -> Request,
+        give_up: GiveUp,
+        cargo: Option<Arc<dyn Cargo>>,
+    ) -> Result<Reply> {
+        let exchange = cargo.map(|cargo| Transfers(Exchange::new(self.security.clone(), cargo, None)));
+        let mut trouble = Trouble::new(self.observer.clone());
+        let mut in_doubt = false;
+        loop {
+            let request = request();
+            let left = self.patience.saturating_sub(trouble.since.elapsed());
+            let left_if = |limited| if limited { left } else { Duration::MAX };
+            if left_if(give_up != GiveUp::Never).is_zero() {
+                return Err(if in_doubt { Error::Unanswered } else { Error::Unreachable }(trouble.cause));
+            }
+            let mut session = match timeout(left_if(give_up != GiveUp::Never), self.connect()).await {
+                Ok(Ok(session)) => session,
+                Ok(Err(error)) if error.kind() == io::ErrorKind::PermissionDenied && !in_doubt => {
+                    return Err(Error::Denied(error.to_string()));
+                }
+                Ok(Err(error)) => {
+                    trouble.pause("a leader", error.to_string()).await;
+                    continue;
+                }
+                Err(_) => continue,
+            };
+
+            self.requests += 1;
+            in_doubt = changes_something(&request);
+            // A full queue is the submitter's to hear of at once. Other reasons to put a request off, such as
+            // workers that have yet to find a new leader, pass in moments.
+            let may_be_put_off = !matches!(request, Request::Submit(_));
+            let asked = ask(&mut session, self.requests, request, exchange.as_ref().map(|held| &held.0));
+            match timeout(left_if(give_up == GiveUp::SinceStart), asked).await {
+                Ok(Ok(Err(Refusal { reason, retry_after: Some(pause) }))) if may_be_put_off => {
+                    in_doubt = false;
+                    if trouble.put_off_since.get_or_insert_with(Instant::now).elapsed() + pause
+                        > self.patience
+                    {
+                        return Err(Refusal { reason, retry_after: Some(pause) }.into());
+                    }
+                    trouble.pause("the cluster", reason).await;
+                    sleep(pause).await;
+                }
+                Ok(Ok(answer)) => {
+                    self.session = Some(session).filter(|_| exchange.is_none());
+                    return Ok(answer?);
+                }
+                Ok(Err(error)) => {
+                    if give_up != GiveUp::SinceStart {
+                        trouble = Trouble::new(self.observer.clone());
+                    }
+                    trouble.pause("a leader", error.to_string()).await;
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn connect(&mut self) -> io::Result<Session> {
+        if let Some(session) = self.session.take() {
+            return Ok(session);
+        }
+        let hello = || Hello {
+            name: self.user.clone(),
+            machine: self.machine.clone(),
+            cluster: self.cluster,
+            clock: sluice_wire::now(),
+            worker: None,
+        };
+        let session = self.dialer.open(hello).await?;
+        self.cluster = Some(session.cluster);
+        Ok(session)
+    }
+}
+
+async fn ask(
+    session: &mut Session,
+    number: u64,
+    request: Request,
+    exchange: Option<&Exchange>,
+) -> io::Result<std::result::Result<Reply, Refusal>> {
+    if let Some(exchange) = exchange {
+        exchange.attach(session.uplink(), session.fence);
+    }
+    session.uplink().send(Up::Request(number, request));
+    loop {
+        match (session.recv().await?, exchange) {
+            (Down::Reply(answered, answer), _) if answered == number => return Ok(answer),
+            (Down::Transfer(order), Some(exchange)) => exchange.order(order),
+            (Down::Goodbye(reason), _) => return Err(io::Error::other(reason)),
+            _ => {}
+        }
+    }
+}
+
+fn changes_something(request: &Request) -> bool {
+    use Request::*;
+    match request {
+        Submit(_) | Cancel(_) | Put { .. } | Adopt { .. } | Remove(_) | Configure(_) => true,
+        Plan(_) | Status { .. } | Jobs | Cluster | Datasets | Dataset(_) | Fetch(_) => false,
+    }
+}
+
+/// A call's transfers, which end when it does.
+struct Transfers(Exchange);
+
+impl Drop for Transfers {
+    fn drop(&mut self) {
+        self.0.detach();
+    }
+}
+
+/// A spell in which a call gets nowhere.
+struct Trouble {
+    since: Instant,
+    put_off_since: Option<Instant>,
+    cause: String,
+    next_pause: Duration,
+    said: bool,
+    observer: Observer,
+}
+
+impl Trouble {
+    fn new(observer: Observer) -> Trouble {
+        let cause = "timed out".into();
+        Trouble {
+            since: Instant::now(),
+            put_off_since: None,
+            cause,
+            next_pause: FIRST_PAUSE,
+            said: false,
+            observer,
+        }
+    }
+
+    async fn pause(&mut self, awaited: &str, cause: String) {
+        if !self.said && self.since.elapsed() >= WORTH_SAYING {
+            self.said = true;
+            (self.observer)(Notice::Waiting(format!("waiting for {awaited}: {cause}")));
+        }
+        self.cause = cause;
+        sleep(self.next_pause).await;
+        self.next_pause = LONGEST_PAUSE.min(self.next_pause * 2);
+    }
+}

@@ -1,0 +1,204 @@
+//! An output folder that appears whole or not at all.
+//!
+//! The files are made in a hidden folder on the same file system, synced, and moved into place by one
+//! `rename`, which the kernel refuses if anything but an empty folder is there by then. To overwrite, the
+//! two folders are exchanged, also in one step.
+
+use crate::error::{Error, Result, at};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
+use sluice_mapreduce::Host;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+/// Where output is to appear.
+#[derive(Clone, Debug)]
+pub struct Destination {
+    path: PathBuf,
+    overwrite: bool,
+}
+
+impl Destination {
+    /// Checks that output could be published at `path`, so that no work is done in vain. Leaves nothing.
+    pub fn new(path: &Path, overwrite: bool) -> Result<Destination> {
+        let path = path.canonicalize().or_else(|_| std::path::absolute(path)).map_err(at(path))?;
+        let destination = Destination { path, overwrite };
+        destination.draft()?;
+        Ok(destination)
+    }
+
+    /// The folder's absolute path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Refuses if publishing would delete `input`.
+    pub fn spare(&self, input: &Path) -> Result<()> {
+        let mut names = input.ancestors().filter_map(|step| step.canonicalize().ok());
+        if names.any(|name| name.starts_with(&self.path)) {
+            return Err(self.refuse(format!("holds {}; choose another folder", input.display())));
+        }
+        Ok(())
+    }
+
+    /// Begins the output.
+    pub fn draft(&self) -> Result<Draft> {
+        let beside = self.path.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(&self.path);
+        if let Ok(found) = self.path.symlink_metadata() {
+            if !found.is_dir() {
+                return Err(self.refuse("exists and is not a folder; choose another name"));
+            }
+            if std::env::current_dir().is_ok_and(|here| here.starts_with(&self.path)) {
+                return Err(self.refuse("is the current folder, or holds it; name a new folder inside it"));
+            }
+            if found.dev() != beside.metadata().map_err(at(beside))?.dev() {
+                return Err(self.refuse("is a mount point; name a new folder inside it"));
+            }
+            if !self.overwrite && fs::read_dir(&self.path).map_err(at(&self.path))?.next().is_some() {
+                return Err(self.occupied());
+            }
+        }
+        let root = tempfile::Builder::new().prefix(".sluice-").tempdir_in(beside);
+        let root = root.map_err(|error| self.refuse(format!("cannot be made: {error}")))?.keep();
+        let draft = Draft { destination: self.clone(), root };
+        for folder in [draft.folder(), draft.scratch(), draft.host().folder] {
+            fs::create_dir(&folder).map_err(at(&folder))?;
+        }
+        Ok(draft)
+    }
+
+    fn occupied(&self) -> Error {
+        self.refuse("exists and is not empty; choose another folder, or pass --overwrite to replace it")
+    }
+
+    fn refuse(&self, why: impl std::fmt::Display) -> Error {
+        Error::Local(format!("the output folder {} {why}", self.path.display()))
+    }
+}
+
+/// Output in the making. Dropped unpublished, it leaves nothing.
+#[derive(Debug)]
+pub struct Draft {
+    destination: Destination,
+    root: PathBuf,
+}
+
+impl Draft {
+    /// The folder that will be published.
+    pub fn folder(&self) -> PathBuf {
+        self.root.join("output")
+    }
+
+    /// A folder for temporary files, from which they can be renamed into the output.
+    pub fn scratch(&self) -> PathBuf {
+        self.root.join("scratch")
+    }
+
+    /// What a job is allowed on its user's own machine: all that the user is.
+    pub fn host(&self) -> Host {
+        Host {
+            roots: vec!["/".into()],
+            private: Vec::new(),
+            allow_programs: true,
+            folder: self.root.join("job"),
+        }
+    }
+
+    /// Lets `fill` finish the folder, on a thread that may block, and publishes it. If this future is dropped
+    /// before it is ready, nothing is published, even though `fill` runs on.
+    pub async fn publish(
+        self,
+        fill: impl FnOnce(&Path) -> sluice_mapreduce::Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let folder = self.folder();
+        let filled = tokio::task::spawn_blocking(move || {
+            fill(&folder)?;
+            sync_tree(&folder).map_err(at(&folder))
+        });
+        filled.await.map_err(|panic| Error::Local(format!("the job's code failed: {panic}")))??;
+
+        let Destination { path, overwrite } = &self.destination;
+        fs::create_dir_all(path.with_file_name("")).map_err(at(path))?;
+        match fs::rename(self.folder(), path) {
+            Err(error) if matches!(error.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::AlreadyExists) => {
+                if !overwrite {
+                    return Err(self.destination.occupied());
+                }
+                self.replace(path)
+            }
+            renamed => renamed,
+        }
+        .map_err(at(path))?;
+        let mut parents =
+            path.ancestors().skip(1).take_while(|parent| parent.starts_with(self.root.with_file_name("")));
+        parents.try_for_each(|parent| File::open(parent)?.sync_all()).map_err(at(path))
+    }
+
+    /// Puts the output in the place of the folder at `path`, which goes when the draft does.
+    fn replace(&self, path: &Path) -> io::Result<()> {
+        match renameat_with(CWD, self.folder(), CWD, path, RenameFlags::EXCHANGE) {
+            // NFS cannot exchange. There the name is briefly absent, but still never half filled.
+            Err(Errno::INVAL | Errno::NOSYS) => {
+                let old = self.root.join("old");
+                fs::rename(path, &old)?;
+                fs::rename(self.folder(), path).inspect_err(|_| drop(fs::rename(&old, path)))
+            }
+            exchanged => Ok(exchanged?),
+        }
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        // After Ctrl-C, threads may still be making files here. The new name is one that they do not know.
+        let hidden = self.root.with_extension("gone");
+        let doomed = if fs::rename(&self.root, &hidden).is_ok() { &hidden } else { &self.root };
+        let _ = fs::remove_dir_all(doomed).or_else(|_| fs::remove_dir_all(doomed));
+    }
+}
+
+fn sync_tree(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| sync_tree(&entry?.path()))?;
+    }
+    File::open(path)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use sluice_mapreduce::{Failure, disk};
+
+    fn names(folder: &Path) -> Vec<String> {
+        fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
+    }
+
+    async fn publish(draft: Draft, name: &'static str) -> Result<()> {
+        draft.publish(move |folder| fs::write(folder.join(name), "").map_err(disk(folder))).await
+    }
+
+    #[tokio::test]
+    async fn of_two_that_race_for_a_folder_only_the_first_is_published() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("out");
+        let [first, second] = [(); 2].map(|()| Destination::new(&path, false).unwrap().draft().unwrap());
+        publish(first, "first").await.unwrap();
+        assert!(publish(second, "second").await.unwrap_err().to_string().contains("--overwrite"));
+        assert_eq!((names(parent.path()), names(&path)), (vec!["out".into()], vec!["first".into()]));
+
+        publish(Destination::new(&path, true).unwrap().draft().unwrap(), "third").await.unwrap();
+        assert_eq!((names(parent.path()), names(&path)), (vec!["out".into()], vec!["third".into()]));
+    }
+
+    #[tokio::test]
+    async fn a_failure_leaves_not_even_the_folders_above() {
+        let parent = tempfile::tempdir().unwrap();
+        let destination = Destination::new(&parent.path().join("a/b/out"), false).unwrap();
+        destination.draft().unwrap().publish(|_| Err(Failure::Indivisible)).await.unwrap_err();
+        assert!(names(parent.path()).is_empty());
+        publish(destination.draft().unwrap(), "part").await.unwrap();
+        assert_eq!(names(destination.path()), ["part"]);
+    }
+}

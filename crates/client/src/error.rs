@@ -1,0 +1,45 @@
+//! What can go wrong, sorted by what the caller may conclude from it.
+
+use sluice_protocol::{Failure, Refusal};
+use std::io;
+use std::path::Path;
+
+/// The result of anything that a client does.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// Why a request did not succeed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The leader refused. Nothing has changed.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The cluster will not talk to this client.
+    #[error("the cluster does not accept this client: {0}")]
+    Denied(String),
+    /// No leader was found in time. Nothing has changed.
+    #[error(
+        "no leader could be reached ({0}); nothing was changed. Check the addresses, and that more than half \
+         of the schedulers are up, then try again"
+    )]
+    Unreachable(String),
+    /// A leader may have heard the request, but none answered. It may take effect yet.
+    #[error("the request was sent, but no leader answered ({0}); it may or may not have taken effect")]
+    Unanswered(String),
+    /// Something is wrong with a file or a folder on this machine.
+    #[error("{0}")]
+    Local(String),
+    /// The leader's answer contradicts the request, or itself.
+    #[error("the cluster's answer makes no sense ({0}); check that it runs this version of Sluice")]
+    Nonsense(String),
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Error {
+        Error::Local(failure.to_string())
+    }
+}
+
+/// Blames an I/O error on `path`.
+pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> Error + '_ {
+    move |error| Error::Local(format!("{}: {error}", path.display()))
+}

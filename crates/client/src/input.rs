@@ -1,0 +1,99 @@
+//! The files that a user names, checked before anything is asked of the cluster.
+
+use crate::error::{Error, Result, at};
+use sluice_protocol::{DataFile, Input, Location, PlainFile};
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, Metadata};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+/// An ordinary file, as it was when it was listed.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LocalFile {
+    /// Its absolute path. Links are not followed: a job may take a default from the name that the user chose.
+    pub path: PathBuf,
+    /// Its length.
+    pub bytes: u64,
+    modified_ns: i64,
+    inode: (u64, u64),
+}
+
+impl LocalFile {
+    /// Lists files. Refuses one that is missing, is not an ordinary file, or is given twice under any name.
+    pub fn list(paths: &[impl AsRef<Path>]) -> Result<Vec<LocalFile>> {
+        let mut seen = HashMap::new();
+        let list = paths.iter().map(AsRef::as_ref).map(|given| {
+            let refuse = |why: String| Error::Local(format!("{}: {why}", given.display()));
+            let metadata = fs::metadata(given).map_err(|error| refuse(format!("{error}; check the path")))?;
+            if !metadata.is_file() {
+                return Err(refuse("this is not an ordinary file; name the files themselves".into()));
+            }
+            let file = LocalFile::new(std::path::absolute(given).map_err(at(given))?, &metadata);
+            match seen.insert(file.inode, given) {
+                Some(first) if first == given => Err(refuse("this file is given twice; give it once".into())),
+                Some(first) => Err(refuse(format!(
+                    "this file is given twice, also as {}; give it once",
+                    first.display()
+                ))),
+                None => Ok(file),
+            }
+        });
+        list.collect()
+    }
+
+    fn new(path: PathBuf, metadata: &Metadata) -> LocalFile {
+        let modified_ns =
+            metadata.mtime().saturating_mul(1_000_000_000).saturating_add(metadata.mtime_nsec());
+        LocalFile { path, bytes: metadata.len(), modified_ns, inode: (metadata.dev(), metadata.ino()) }
+    }
+
+    /// Whether `now` describes the file as it was listed.
+    pub(crate) fn is_unchanged(&self, now: &Metadata) -> bool {
+        *self == LocalFile::new(self.path.clone(), now)
+    }
+
+    fn shared(&self) -> Result<DataFile> {
+        let name = text(&self.path)?.to_owned();
+        let location = Location::Shared(PlainFile { path: name.clone(), modified_ns: self.modified_ns });
+        Ok(DataFile { name, bytes: self.bytes, location })
+    }
+}
+
+/// Turns a job's arguments into its input. Each is `data:NAME`, or a file that every worker can read.
+pub fn inputs(arguments: &[PathBuf]) -> Result<Vec<Input>> {
+    let mut datasets = Vec::new();
+    let mut paths = Vec::new();
+    let mut seen = HashSet::new();
+    for argument in arguments {
+        match text(argument)?.strip_prefix("data:") {
+            Some(name) if seen.insert(name) => datasets.push(Input::Dataset(name.into())),
+            Some(name) => return Err(Error::Local(format!("data:{name} is given twice; give it once"))),
+            None => paths.push(argument),
+        }
+    }
+    let files = LocalFile::list(&paths)?;
+    files.iter().map(|file| file.shared().map(Input::File)).chain(datasets.into_iter().map(Ok)).collect()
+}
+
+pub(crate) fn text(path: &Path) -> Result<&str> {
+    path.to_str().ok_or_else(|| Error::Local(format!("{}: the name is not UTF-8; rename it", path.display())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_refused_if_it_was_given_before_under_any_name() {
+        let folder = tempfile::tempdir().unwrap();
+        let [file, soft, hard] = ["file", "soft", "hard"].map(|name| folder.path().join(name));
+        fs::write(&file, "reads").unwrap();
+        std::os::unix::fs::symlink(&file, &soft).unwrap();
+        fs::hard_link(&file, &hard).unwrap();
+        for again in [&file, &soft, &hard] {
+            let message = LocalFile::list(&[&file, again]).unwrap_err().to_string();
+            assert!(message.contains("given twice") && message.contains(text(again).unwrap()), "{message}");
+        }
+        assert_eq!(LocalFile::list(&[&soft]).unwrap()[0].path, soft, "a link keeps its own name");
+    }
+}

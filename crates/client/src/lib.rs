@@ -1,0 +1,41 @@
+//! The client of a Sluice cluster: the library under the `sluice` command.
+//!
+//! A [`Client`] keeps one session with the leader. Every request can safely be repeated, so a change of
+//! leader costs a caller nothing but time. When no leader can be found, the [`Error`] says whether the request
+//! may still take effect. Bulk bytes move as they do between workers, by granted transfers; a client always
+//! calls and never listens. What it fetches reaches its [`Destination`] whole or not at all.
+//!
+//! ```no_run
+//! # async fn example(spec: sluice_protocol::JobSpec, registry: sluice_mapreduce::Registry)
+//! # -> Result<(), sluice_client::Error> {
+//! use sluice_client::{Client, Contact, Destination};
+//!
+//! let destination = Destination::new("counts".as_ref(), false)?;
+//! let mut client = Client::new(&Contact::parse("my-cluster")?)?;
+//! let job = client.submit(&spec).await?.job;
+//! if let Some(output) = client.wait(job, |_| ()).await?.output {
+//!     client.fetch(&output, &destination, &registry).await?;
+//! }
+//! # Ok(())
+//! # }
+//! ```
+
+mod call;
+mod contact;
+mod destination;
+mod download;
+mod error;
+mod input;
+mod requests;
+mod upload;
+
+pub use call::{Client, Notice};
+pub use contact::Contact;
+pub use destination::{Destination, Draft};
+pub use error::{Error, Result};
+pub use input::{LocalFile, inputs};
+
+/// A token that no other request has.
+pub fn new_token() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}

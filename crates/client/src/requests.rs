@@ -1,0 +1,99 @@
+//! The requests that move no bulk bytes.
+
+use crate::Client;
+use crate::call::GiveUp;
+use crate::error::{Error, Result};
+use sluice_protocol::*;
+use std::time::Duration;
+
+/// How often [`Client::wait`] hears of progress. It hears of a job's end at once.
+const REPORT_EVERY: Duration = Duration::from_millis(400);
+
+/// Takes the one kind of reply that a request can have.
+macro_rules! expect {
+    ($reply:expr, $kind:pat => $value:expr) => {
+        match $reply {
+            $kind => Ok($value),
+            _ => Err(Error::Nonsense(format!("expected {}", stringify!($kind)))),
+        }
+    };
+}
+
+impl Client {
+    /// Submits a job. After [`Error::Unanswered`], submitting the same token again gives one job.
+    pub async fn submit(&mut self, spec: &JobSpec) -> Result<JobStatus> {
+        self.ask_of_job(Request::Submit(spec.clone()), GiveUp::SinceStart).await
+    }
+
+    /// What the planner would do with a job now.
+    pub async fn plan(&mut self, spec: &JobSpec) -> Result<Forecast> {
+        expect!(self.call(Request::Plan(spec.clone()), GiveUp::SinceStart).await?, Reply::Forecast(plan) => plan)
+    }
+
+    /// Where a job stands.
+    pub async fn status(&mut self, job: JobId) -> Result<JobStatus> {
+        self.ask_of_job(Request::Status { job, patience: Duration::ZERO }, GiveUp::SinceStart).await
+    }
+
+    /// Waits for a job's end, however long the cluster is without a leader. `progress` hears of it till then.
+    pub async fn wait(&mut self, job: JobId, mut progress: impl FnMut(&JobStatus)) -> Result<JobStatus> {
+        loop {
+            let status =
+                self.ask_of_job(Request::Status { job, patience: REPORT_EVERY }, GiveUp::Never).await?;
+            if status.state.is_final() {
+                return Ok(status);
+            }
+            progress(&status);
+        }
+    }
+
+    /// Cancels a job, unless it has ended. The status says which came first.
+    pub async fn cancel(&mut self, job: JobId) -> Result<JobStatus> {
+        self.ask_of_job(Request::Cancel(job), GiveUp::SinceStart).await
+    }
+
+    /// Every job that the cluster remembers, oldest first.
+    pub async fn jobs(&mut self) -> Result<Vec<JobStatus>> {
+        expect!(self.call(Request::Jobs, GiveUp::SinceStart).await?, Reply::Jobs(jobs) => jobs)
+    }
+
+    /// The workers and the slots.
+    pub async fn cluster(&mut self) -> Result<ClusterStatus> {
+        expect!(self.call(Request::Cluster, GiveUp::SinceStart).await?, Reply::Cluster(status) => status)
+    }
+
+    /// The catalog.
+    pub async fn datasets(&mut self) -> Result<Vec<DatasetSummary>> {
+        expect!(self.call(Request::Datasets, GiveUp::SinceStart).await?, Reply::Datasets(all) => all)
+    }
+
+    /// One data set and, if it is a job's output, the program that made it.
+    pub async fn dataset(&mut self, name: &str) -> Result<(Dataset, Option<Program>)> {
+        let reply = self.call(Request::Dataset(name.into()), GiveUp::SinceStart).await?;
+        expect!(reply, Reply::Dataset(dataset, program) => (dataset, program))
+    }
+
+    /// Makes a data set of the files that the workers have in `folder`, where they lie.
+    pub async fn adopt(&mut self, name: &str, folder: &str, token: &str) -> Result<()> {
+        let request = Request::Adopt { name: name.into(), token: token.into(), folder: folder.into() };
+        done(self.call(request, GiveUp::SinceContact).await?)
+    }
+
+    /// Deletes a data set. Adopted files stay where they are.
+    pub async fn remove(&mut self, name: &str) -> Result<()> {
+        done(self.call(Request::Remove(name.into()), GiveUp::SinceStart).await?)
+    }
+
+    /// Changes a setting of the running cluster.
+    pub async fn configure(&mut self, setting: Setting) -> Result<()> {
+        done(self.call(Request::Configure(setting), GiveUp::SinceStart).await?)
+    }
+
+    async fn ask_of_job(&mut self, request: Request, give_up: GiveUp) -> Result<JobStatus> {
+        expect!(self.call(request, give_up).await?, Reply::Job(status) => *status)
+    }
+}
+
+pub(crate) fn done(reply: Reply) -> Result<()> {
+    expect!(reply, Reply::Done => ())
+}
