@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use sluice_mapreduce::*;
 use std::io::Write;
 
+const LOOKUP_BATCH: usize = 256;
+
 /// Counts words.
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Wordcount {}
@@ -69,13 +71,21 @@ struct Table<'a> {
     /// A word, zeros, and in the last byte the word's length.
     counts: FxHashMap<[u8; 16], u64>,
     most_entries: usize,
+    /// Words yet to be looked up. In a tight loop, the look-ups' cache misses overlap.
+    waiting: Vec<[u8; 16]>,
     words: u64,
 }
 
 impl<'a> Table<'a> {
     fn new(out: &'a mut dyn Emit, memory_bytes: usize) -> Self {
         // An entry takes 25 bytes, in a table that may be under half full, beside the one that it grew from.
-        Table { out, counts: FxHashMap::default(), most_entries: memory_bytes / 128, words: 0 }
+        Table {
+            out,
+            counts: FxHashMap::default(),
+            most_entries: memory_bytes / 128,
+            waiting: Vec::new(),
+            words: 0,
+        }
     }
 
     #[inline]
@@ -84,17 +94,25 @@ impl<'a> Table<'a> {
             return Ok(());
         }
         self.words += 1;
-        let mut packed = [0; 16];
-        if word.len() >= packed.len() {
+        if word.len() >= 16 {
             return counts::emit(self.out, word, 1);
         }
+        self.waiting.push([0; 16]);
+        let packed = self.waiting.last_mut().expect("it was just pushed");
         packed[..word.len()].copy_from_slice(word);
         packed[15] = word.len() as u8;
-        *self.counts.entry(packed).or_default() += 1;
+        if self.waiting.len() == LOOKUP_BATCH {
+            self.look_up();
+        }
         if self.counts.len() > self.most_entries { self.flush() } else { Ok(()) }
     }
 
+    fn look_up(&mut self) {
+        self.waiting.drain(..).for_each(|packed| *self.counts.entry(packed).or_default() += 1);
+    }
+
     fn flush(&mut self) -> Result<()> {
+        self.look_up();
         self.out.count("words", std::mem::take(&mut self.words));
         self.counts
             .drain()

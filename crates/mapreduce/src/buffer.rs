@@ -5,6 +5,7 @@ use crate::{Failure, Job, Records, Result};
 
 /// Beyond this, fewer spills gain less than cache misses cost. It also keeps offsets within 32 bits.
 const MOST_BYTES: usize = 256 << 20;
+const TOUCH_BATCH: usize = 16;
 
 /// Most comparisons are settled by the prefix, without a look at the arena.
 #[derive(Clone, Copy)]
@@ -74,12 +75,7 @@ impl SortBuffer {
                 ties.sort_unstable_by_key(|entry| (entry.key(&arena), entry.value(&arena)));
             }
         }
-        Sorted {
-            combiner: combines.then_some(job),
-            arena,
-            entries: entries.into_iter().peekable(),
-            value: Vec::new(),
-        }
+        Sorted { combiner: combines.then_some(job), arena, entries: entries.into_iter(), value: Vec::new() }
     }
 }
 
@@ -93,22 +89,29 @@ fn make_room<T>(vector: &mut Vec<T>, more: usize) {
 pub(crate) struct Sorted<'a> {
     combiner: Option<&'a dyn Job>,
     arena: Vec<u8>,
-    entries: std::iter::Peekable<std::vec::IntoIter<Entry>>,
+    entries: std::vec::IntoIter<Entry>,
     value: Vec<u8>,
 }
 
 impl Records for Sorted<'_> {
     #[inline]
     fn next(&mut self) -> Result<Option<(&[u8], &[u8])>> {
+        // Sorted entries point all over the arena. Touched in a batch, their cache misses overlap.
+        if self.entries.len().is_multiple_of(TOUCH_BATCH) {
+            let ahead = self.entries.as_slice().iter().take(TOUCH_BATCH);
+            std::hint::black_box(ahead.fold(0, |bits, entry| bits ^ self.arena[entry.offset as usize]));
+        }
         let Some(first) = self.entries.next() else { return Ok(None) };
         let (key, value) = (first.key(&self.arena), first.value(&self.arena));
         let same_key = |other: &Entry| other.prefix == first.prefix && other.key(&self.arena) == key;
-        let Some(job) = self.combiner.filter(|_| self.entries.peek().is_some_and(same_key)) else {
+        let Some(job) = self.combiner.filter(|_| self.entries.as_slice().first().is_some_and(same_key))
+        else {
             return Ok(Some((key, value)));
         };
         value.clone_into(&mut self.value);
-        while let Some(other) = self.entries.next_if(same_key) {
+        while let Some(other) = self.entries.as_slice().first().filter(|other| same_key(other)) {
             job.combine(key, &mut self.value, other.value(&self.arena))?;
+            self.entries.next();
         }
         Ok(Some((key, &self.value)))
     }

@@ -8,7 +8,6 @@ use crate::run::RunWriter;
 use crate::segment::{self, SegmentReader};
 use crate::{Failure, Job, Records, Result, Run, Stretch, Tally, Workspace, disk};
 use sluice_protocol::InstallmentId;
-use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::io;
 
@@ -90,12 +89,36 @@ pub(crate) fn merge<'a>(
 /// About what a reader of full blocks takes.
 const SPILL_READER_BYTES: usize = 96 << 10;
 
-/// A contestant in the tournament: a reader, and the prefix of its key.
+/// A contestant in the tournament, as one number: its key's prefix, its key's length up to [`Head::LONG`], and
+/// its reader. Heads of different ranks order as their keys do, so most matches need no look at the records.
 #[derive(Clone, Copy)]
-struct Head {
-    prefix: u64,
-    reader: u32,
-    live: bool,
+struct Head(u128);
+
+impl Head {
+    /// The length of any key that is more than its prefix.
+    const LONG: usize = 9;
+    /// A reader without more records, which loses to any other.
+    const SPENT: Head = Head(u128::MAX);
+
+    fn new(key: &[u8], reader: usize) -> Head {
+        Head(u128::from(prefix(key)) << 64 | (key.len().min(Head::LONG) as u128) << 32 | reader as u128)
+    }
+
+    fn rank(self) -> u128 {
+        self.0 >> 32
+    }
+
+    fn is_long(self) -> bool {
+        self.rank() as u32 == Head::LONG as u32
+    }
+
+    fn is_spent(self) -> bool {
+        self.0 == Head::SPENT.0
+    }
+
+    fn reader(self) -> usize {
+        self.0 as u32 as usize
+    }
 }
 
 /// One pass, by a tree of losers: a record costs one comparison for each level.
@@ -114,19 +137,18 @@ pub(crate) struct Merge<'a> {
 impl<'a> Merge<'a> {
     fn new(job: &'a dyn Job, sources: Vec<Source<'a>>, tally: Tally) -> Result<Self> {
         let leaves = sources.len();
-        let nobody = Head { prefix: u64::MAX, reader: 0, live: false };
         let mut merge = Merge {
             combiner: job.combines().then_some(job),
             readers: sources.into_iter().map(|source| Ok((source.open()?, source))).collect::<Result<_>>()?,
-            tree: vec![nobody; leaves.max(1)],
+            tree: vec![Head::SPENT; leaves.max(1)],
             winner_was_read: false,
             key: Vec::new(),
             value: Vec::new(),
             tally,
         };
-        let mut winners = vec![nobody; 2 * leaves.max(1)];
+        let mut winners = vec![Head::SPENT; 2 * leaves.max(1)];
         for reader in 0..leaves {
-            winners[leaves + reader] = merge.advance(reader as u32)?;
+            winners[leaves + reader] = merge.advance(reader)?;
         }
         for node in (1..leaves).rev() {
             let (left, right) = (winners[2 * node], winners[2 * node + 1]);
@@ -140,44 +162,46 @@ impl<'a> Merge<'a> {
     /// Reads whatever is left, and returns the tally of all the given segments.
     pub fn finish(mut self) -> Result<Tally> {
         for reader in 0..self.readers.len() {
-            while self.advance(reader as u32)?.live {}
+            while !self.advance(reader)?.is_spent() {}
         }
         Ok(self.tally)
     }
 
-    #[inline]
-    fn advance(&mut self, index: u32) -> Result<Head> {
-        let (reader, source) = &mut self.readers[index as usize];
+    #[inline(always)]
+    fn advance(&mut self, index: usize) -> Result<Head> {
+        let (reader, source) = &mut self.readers[index];
         if !reader.advance(source.stretch()).map_err(|error| source.blame(error))? {
-            return Ok(Head { prefix: u64::MAX, reader: index, live: false });
+            return Ok(Head::SPENT);
         }
         let (key, value) = reader.record();
         if let Source::Given(_) = source {
             self.tally += segment::tally(key, value);
         }
-        Ok(Head { prefix: prefix(key), reader: index, live: true })
+        Ok(Head::new(key, index))
+    }
+
+    #[inline(always)]
+    fn beats(&self, a: Head, b: Head) -> bool {
+        // The order of equal keys matters only if they are not combined.
+        if (a.is_long() | self.combiner.is_none()) & (a.rank() == b.rank()) && !a.is_spent() {
+            let (a, b) = (self.record(a), self.record(b));
+            if self.combiner.is_some() { a.0 < b.0 } else { a < b }
+        } else {
+            a.0 < b.0
+        }
     }
 
     #[inline]
-    fn beats(&self, a: Head, b: Head) -> bool {
-        if a.prefix != b.prefix {
-            return a.prefix < b.prefix;
-        }
-        if !(a.live && b.live) {
-            return a.live;
-        }
-        let (a, b) = (self.readers[a.reader as usize].0.record(), self.readers[b.reader as usize].0.record());
-        match a.0.cmp(b.0) {
-            Ordering::Equal => self.combiner.is_none() && a.1 < b.1,
-            order => order.is_lt(),
-        }
+    fn record(&self, head: Head) -> (&[u8], &[u8]) {
+        self.readers[head.reader()].0.record()
     }
 
     /// Moves the winner on to its next record, and replays its matches.
     #[inline]
     fn replace_winner(&mut self) -> Result<()> {
-        let mut winner = self.advance(self.tree[0].reader)?;
-        let mut node = (self.readers.len() + winner.reader as usize) / 2;
+        let reader = self.tree[0].reader();
+        let mut winner = self.advance(reader)?;
+        let mut node = (self.readers.len() + reader) / 2;
         while node > 0 {
             let rival = self.tree[node];
             let upset = self.beats(rival, winner);
@@ -197,23 +221,23 @@ impl Records for Merge<'_> {
             self.replace_winner()?;
         }
         let first = self.tree[0];
-        if !first.live {
+        if first.is_spent() {
             return Ok(None);
         }
         let Some(job) = self.combiner else {
             self.winner_was_read = true;
-            return Ok(Some(self.readers[first.reader as usize].0.record()));
+            return Ok(Some(self.record(first)));
         };
-        let (key, value) = self.readers[first.reader as usize].0.record();
+        let (key, value) = self.readers[first.reader()].0.record();
         key.clone_into(&mut self.key);
         value.clone_into(&mut self.value);
         loop {
             self.replace_winner()?;
             let next = self.tree[0];
-            let (key, value) = self.readers[next.reader as usize].0.record();
-            if !next.live || next.prefix != first.prefix || key != self.key {
+            if next.rank() != first.rank() || (next.is_long() && self.record(next).0 != self.key) {
                 return Ok(Some((&self.key, &self.value)));
             }
+            let (key, value) = self.readers[next.reader()].0.record();
             job.combine(key, &mut self.value, value)?;
         }
     }
