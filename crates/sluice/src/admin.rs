@@ -1,0 +1,167 @@
+//! An operator's commands.
+
+use crate::global::Global;
+use crate::interrupt::Interrupts;
+use crate::local_cluster::{LocalCluster, Shape};
+use crate::outcome::Outcome;
+use crate::show;
+use anyhow::Result;
+use clap::{Subcommand, value_parser};
+use serde_json::json;
+use sluice_protocol::units::parse_duration;
+use sluice_protocol::{Role, Setting};
+use sluice_wire::{Authority, Identity};
+use std::path::PathBuf;
+use std::time::Duration;
+
+const CLUSTER_DIR: &str = "sluice-cluster";
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Set how many transfers the switch carries at once
+    #[command(after_help = "Example:\n  sluice admin slots 48")]
+    Slots {
+        /// The number of slots
+        #[arg(value_parser = value_parser!(u32).range(1..))]
+        slots: u32,
+    },
+    /// Set how long a job's output is kept after its commit
+    #[command(after_help = "Examples:\n  sluice admin keep-outputs 7d\n  sluice admin keep-outputs forever")]
+    KeepOutputs {
+        /// A span such as 12h or 7d, or `forever`
+        #[arg(value_parser = span_or_forever)]
+        span: Keep,
+    },
+    /// Give a worker no new work, and copy its data elsewhere
+    ///
+    /// It can be stopped without loss once `sluice nodes` shows it as drained.
+    #[command(after_help = "Example:\n  sluice admin drain worker-3")]
+    Drain {
+        /// The worker's name
+        worker: String,
+    },
+    /// Put a drained worker back to work
+    Undrain {
+        /// The worker's name
+        worker: String,
+    },
+}
+
+#[derive(Clone)]
+pub struct Keep(Option<Duration>);
+
+fn span_or_forever(text: &str) -> Result<Keep, String> {
+    (text != "forever").then(|| parse_duration(text)).transpose().map(Keep)
+}
+
+pub async fn configure(global: &Global, command: Command) -> Result<Outcome> {
+    let (text, setting) = match command {
+        Command::Slots { slots } => {
+            (format!("the cluster has {}", show::count(slots, "slot")), Setting::Slots(slots))
+        }
+        Command::KeepOutputs { span: Keep(span) } => {
+            let shown = span.map_or("ever".into(), |span| show::seconds(span.as_secs_f64()));
+            (format!("outputs are kept for {shown}"), Setting::KeepOutputs(span))
+        }
+        Command::Drain { worker } => (
+            format!("{worker} is draining; `sluice nodes` shows when it is drained"),
+            Setting::Drain(worker, true),
+        ),
+        Command::Undrain { worker } => (format!("{worker} takes work again"), Setting::Drain(worker, false)),
+    };
+    global.client()?.configure(setting).await?;
+    Ok(Outcome::done(text))
+}
+
+pub async fn nodes(global: &Global) -> Result<Outcome> {
+    let cluster = global.client()?.cluster().await?;
+    Ok(Outcome::new(&cluster, show::nodes(&cluster)))
+}
+
+#[derive(Subcommand)]
+pub enum CredentialsCommand {
+    /// Make a new authority, and credentials for the schedulers, the workers and an operator
+    #[command(after_help = "Example:\n  sluice credentials init secrets")]
+    Init {
+        /// The folder to make
+        dir: PathBuf,
+    },
+    /// Make an analyst's credential, named by --user
+    #[command(after_help = "Example:\n  sluice credentials issue secrets --user ada")]
+    Issue {
+        /// The folder that `init` made
+        dir: PathBuf,
+        /// The analyst's name
+        #[arg(long)]
+        user: String,
+    },
+}
+
+pub fn credentials(command: CredentialsCommand) -> Result<Outcome> {
+    Ok(match command {
+        CredentialsCommand::Init { dir } => {
+            Authority::create(&dir)?;
+            let dir = dir.to_string_lossy();
+            let text = format!(
+                "made in {dir}:
+  scheduler.pem  for every scheduler
+  worker.pem     for every worker
+  operator.pem   for you
+  ca.pem         public; lets other programs check the schedulers
+  authority.pem  signs new credentials; keep it secret, and off the nodes"
+            );
+            Outcome::new(json!({ "dir": dir }), text)
+        }
+        CredentialsCommand::Issue { dir, user } => {
+            let path = Authority::open(&dir)?.issue(&Identity { role: Role::Client, name: user })?;
+            Outcome::new(json!({ "credential": path.to_string_lossy() }), path.to_string_lossy())
+        }
+    })
+}
+
+#[derive(Subcommand)]
+pub enum ClusterCommand {
+    /// Start schedulers and workers on loopback, with TLS, and wait until they are ready
+    ///
+    /// The workers read whatever you can. Only someone who can read the cluster's folder can use it.
+    #[command(
+        after_help = "Example:\n  sluice cluster up --workers 4 && export SLUICE_CLUSTER=$PWD/sluice-cluster"
+    )]
+    Up {
+        /// A new folder for the cluster's data, credentials and logs
+        #[arg(long, default_value = CLUSTER_DIR)]
+        dir: PathBuf,
+        #[command(flatten)]
+        shape: Shape,
+    },
+    /// Stop a cluster that `up` started, and delete its folder, with all of its data sets and outputs
+    Down {
+        /// The cluster's folder
+        #[arg(long, default_value = CLUSTER_DIR)]
+        dir: PathBuf,
+    },
+}
+
+pub async fn cluster(command: ClusterCommand, interrupts: &mut Interrupts) -> Result<Outcome> {
+    match command {
+        ClusterCommand::Up { dir, shape } => {
+            let mut cluster = LocalCluster::create(&dir, &std::env::current_exe()?, &shape)?;
+            if let Err(error) = interrupts.or(cluster.start()).await {
+                cluster.remove()?;
+                return Err(error);
+            }
+            let dir = cluster.dir().to_string_lossy();
+            let quoted = format!("'{}'", dir.replace('\'', r"'\''"));
+            let text = format!(
+                "# {} and {} are up. To stop them: sluice cluster down --dir {quoted}\nexport SLUICE_CLUSTER={quoted}",
+                show::count(shape.schedulers, "scheduler"),
+                show::count(shape.workers, "worker"),
+            );
+            Ok(Outcome::new(json!({ "dir": dir, "nodes": cluster.nodes() }), text))
+        }
+        ClusterCommand::Down { dir } => {
+            LocalCluster::open(&dir)?.remove()?;
+            Ok(Outcome::done(format!("the cluster is stopped, and {} is deleted", dir.display())))
+        }
+    }
+}

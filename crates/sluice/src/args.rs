@@ -1,0 +1,162 @@
+//! The commands, and what `--help` says of them.
+
+use crate::global::Global;
+use crate::job_args::{JobArgs, OutputArgs, RunArgs};
+use crate::{admin, data};
+use clap::{Args, CommandFactory, Parser, Subcommand};
+use sluice_mapreduce::Registry;
+use sluice_protocol::JobId;
+use std::path::PathBuf;
+
+/// A batch map-reduce engine whose shuffle is planned
+#[derive(Parser)]
+#[command(name = "sluice", version, max_term_width = 110)]
+#[command(after_help = "Examples:
+  sluice run variants --reference ref.fa -o counts *.bam    on this machine, or on $SLUICE_CLUSTER
+  sluice cluster up                                         start a cluster on this machine
+  sluice run variants --help                                the options of one job
+
+Exit status:
+  0 done   1 failed   2 wrong arguments   3 not done, but a retry may help   4 outcome unknown   130 interrupted")]
+pub struct Cli {
+    #[command(subcommand)]
+    pub command: Command,
+    #[command(flatten)]
+    pub global: Global,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run a job and wait for it: on the cluster if one is named, or else on this machine
+    ///
+    /// Exits 0 only if the job is committed. Ctrl-C cancels it.
+    #[command(after_help = "Examples:
+  sluice run variants --reference ref.fa -o counts *.bam
+  sluice run kmers -k 21 -o kmers data:reads
+  sluice run wordcount -o words data:job-7")]
+    Run,
+    /// Hand a job to the cluster and print its id, without waiting
+    #[command(after_help = "Example:
+  job=$(sluice submit variants --reference ref.fa data:cohort) && sluice wait $job -o counts")]
+    Submit,
+    /// Show a job's shares, predicted time and lower bound, without running it
+    #[command(after_help = "Example:\n  sluice plan variants --reference ref.fa data:cohort")]
+    Plan,
+    /// Show where a job stands
+    #[command(after_help = "Example:\n  sluice status 7 --json")]
+    Status {
+        /// The job's id
+        #[arg(value_parser = job_id)]
+        job: JobId,
+    },
+    /// Wait for a job's end, through any outage of the cluster
+    ///
+    /// Exits 0 only if the job is committed. Ctrl-C leaves it running.
+    #[command(after_help = "Example:\n  sluice wait 7 -o counts")]
+    Wait {
+        /// The job's id
+        #[arg(value_parser = job_id)]
+        job: JobId,
+        #[command(flatten)]
+        output: OutputArgs,
+    },
+    /// Cancel a job. Fails if it was committed first
+    #[command(after_help = "Example:\n  sluice cancel 7")]
+    Cancel {
+        /// The job's id
+        #[arg(value_parser = job_id)]
+        job: JobId,
+    },
+    /// Copy a committed job's output into a folder
+    #[command(after_help = "Example:\n  sluice fetch 7 -o counts", mut_arg("output", |arg| arg.required(true)))]
+    Fetch {
+        /// The job's id
+        #[arg(value_parser = job_id)]
+        job: JobId,
+        #[command(flatten)]
+        output: OutputArgs,
+    },
+    /// List the cluster's jobs
+    Jobs,
+    /// List the schedulers and the workers, and show the use of the slots
+    Nodes,
+    /// Keep files on the workers' disks, as named data sets
+    #[command(subcommand)]
+    Data(data::Command),
+    /// Start or stop a whole cluster on this machine
+    #[command(subcommand)]
+    Cluster(admin::ClusterCommand),
+    /// Change a running cluster (operators only)
+    #[command(subcommand)]
+    Admin(admin::Command),
+    /// Make the credentials of a cluster and of its users
+    #[command(subcommand)]
+    Credentials(admin::CredentialsCommand),
+    /// Be a worker
+    #[command(after_help = "Example:
+  sluice worker --dir /scratch/sluice --cluster a:7400,b:7400,c:7400 --root /data --credential worker.pem")]
+    Worker(Box<Node<sluice_worker::Config>>),
+    /// Print a script that completes commands in a shell
+    #[command(after_help = "Example:\n  source <(sluice completions bash)")]
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+}
+
+#[derive(Args)]
+pub struct Node<C: Args> {
+    /// Read options from this file, as `key = value` with the flags' names for keys. Flags win
+    #[arg(long = "config", value_name = "FILE.toml")]
+    config_file: Option<PathBuf>,
+    #[command(flatten)]
+    pub config: C,
+}
+
+/// All the commands, with each job of `registry` under `run`, `submit` and `plan`.
+pub fn grammar(registry: &Registry) -> clap::Command {
+    let jobs_with = |more: fn(clap::Command) -> clap::Command| {
+        move |verb: clap::Command| {
+            let jobs = registry.commands().into_iter().map(|job| more(JobArgs::augment_args(job)));
+            verb.subcommands(jobs)
+                .subcommand_required(true)
+                .arg_required_else_help(true)
+                .subcommand_value_name("JOB")
+                .subcommand_help_heading("Jobs")
+                .disable_help_subcommand(true)
+        }
+    };
+    Cli::command()
+        .mut_subcommand("run", jobs_with(RunArgs::augment_args))
+        .mut_subcommand("submit", jobs_with(std::convert::identity))
+        .mut_subcommand("plan", jobs_with(std::convert::identity))
+}
+
+fn job_id(text: &str) -> Result<JobId, String> {
+    let number = text.strip_prefix("job-").unwrap_or(text).parse();
+    number.map(JobId).map_err(|_| "a job's id is a number; `sluice jobs` lists them".into())
+}
+
+#[cfg(test)]
+mod tests {
+    /// Release builds of clap do not check this themselves.
+    #[test]
+    fn no_two_options_of_a_command_share_a_name() {
+        fn check(command: &clap::Command) {
+            let mut names = std::collections::HashSet::new();
+            for arg in command.get_arguments() {
+                let flags = [
+                    arg.get_long().map(|long| format!("--{long}")),
+                    arg.get_short().map(|c| format!("-{c}")),
+                ];
+                for name in flags.into_iter().flatten().chain([arg.get_id().to_string()]) {
+                    assert!(names.insert(name.clone()), "`{command}` has {name} twice");
+                }
+            }
+            command.get_subcommands().for_each(check);
+        }
+        let mut grammar = super::grammar(&crate::registry());
+        grammar.build();
+        check(&grammar);
+    }
+}

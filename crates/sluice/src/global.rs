@@ -1,0 +1,84 @@
+//! The options that every command takes, before or after its name.
+
+use anyhow::{Context, Result};
+use clap::builder::FalseyValueParser;
+use clap::{Args, ValueEnum};
+use sluice_client::{Client, Contact};
+use sluice_protocol::units::parse_duration;
+use std::io::{IsTerminal, stderr};
+use std::path::PathBuf;
+use std::time::Duration;
+use tracing_subscriber::EnvFilter;
+
+#[derive(Args)]
+#[command(next_help_heading = "Global options", about = None, long_about = None)]
+pub struct Global {
+    /// The schedulers' addresses, with commas between them, or a folder that holds a client.toml
+    #[arg(long, global = true, env = "SLUICE_CLUSTER")]
+    cluster: Option<String>,
+    /// Your credential, if the cluster's folder does not name it
+    #[arg(long, global = true, env = "SLUICE_CREDENTIAL", value_name = "FILE.pem")]
+    credential: Option<PathBuf>,
+    /// Without a credential, allow unencrypted connections beyond loopback
+    #[arg(long, global = true, env = "SLUICE_PLAINTEXT", value_parser = FalseyValueParser::new())]
+    plaintext: bool,
+    /// Print one JSON object instead of text, also for an error
+    #[arg(long, global = true)]
+    json: bool,
+    /// How long to try while the cluster has no leader. Waiting for an accepted job has no limit
+    #[arg(long, global = true, env = "SLUICE_PATIENCE", default_value = "30s", value_parser = parse_duration)]
+    #[arg(hide_short_help = true)]
+    patience: Duration,
+    /// Whose jobs and data these are, if the credential does not say [default: your login name]
+    #[arg(long, global = true, env = "SLUICE_USER", hide_short_help = true)]
+    user: Option<String>,
+    /// The machine whose port of the switch this process uses [default: the host's name]
+    #[arg(long, global = true, env = "SLUICE_MACHINE", hide_short_help = true)]
+    machine: Option<String>,
+    /// The form of the log on standard error. SLUICE_LOG sets its level
+    #[arg(long, global = true, env = "SLUICE_LOG_FORMAT", default_value = "text", hide_short_help = true)]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl Global {
+    /// An empty name counts as none, so that `--cluster ''` overrides the environment.
+    pub fn has_cluster(&self) -> bool {
+        self.cluster.as_ref().is_some_and(|cluster| !cluster.is_empty())
+    }
+
+    pub fn client(&self) -> Result<Client> {
+        let cluster = self.cluster.as_ref().filter(|_| self.has_cluster()).context(
+            "this needs a cluster: give --cluster or set SLUICE_CLUSTER. `sluice cluster up` starts one here",
+        )?;
+        let mut contact = Contact::parse(cluster)?;
+        contact.credential = self.credential.clone().or(contact.credential);
+        contact.plaintext |= self.plaintext;
+        let mut client = Client::new(&contact)?;
+        client.patience = self.patience;
+        client.user = self.user.clone().unwrap_or(client.user);
+        client.machine = self.machine.clone().unwrap_or(client.machine);
+        crate::progress::Progress::new().follow(&mut client);
+        Ok(client)
+    }
+
+    pub fn start_logging(&self, level: &str) {
+        // The Raft library reports every call to a scheduler that is down; the scheduler says it once.
+        let default = || EnvFilter::new(format!("{level},openraft=off"));
+        let log = tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::try_from_env("SLUICE_LOG").unwrap_or_else(|_| default()))
+            .with_writer(stderr)
+            .with_ansi(stderr().is_terminal())
+            .log_internal_errors(false);
+        // This fails only if the program that embeds the command line has set up a log of its own.
+        let _ = match self.log_format {
+            LogFormat::Text => log.try_init(),
+            LogFormat::Json => log.json().flatten_event(true).try_init(),
+        };
+    }
+}

@@ -1,0 +1,77 @@
+//! `sluice run` without a cluster: the same job code, on the cores of this machine.
+
+use crate::job_args::Submission;
+use crate::outcome::Outcome;
+use crate::progress::Progress;
+use crate::show;
+use anyhow::{Context, Result, bail};
+use serde_json::json;
+use sluice_client::LocalFile;
+use sluice_mapreduce::{LocalOptions, Registry, Workspace, run_locally};
+use sluice_protocol::units::show_bytes;
+use sluice_protocol::{Input, JobReport, JobState};
+use std::num::NonZeroUsize;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome> {
+    let started = Instant::now();
+    let (args, destination) = submission.run_args()?;
+    let destination = destination.context("say where the output goes, with -o DIR")?;
+    if submission.inputs.iter().any(|input| matches!(input, Input::Dataset(_))) {
+        bail!("data sets lie on a cluster: give --cluster or set SLUICE_CLUSTER");
+    }
+    let files = LocalFile::list(&submission.args.inputs)?;
+    let input_bytes = files.iter().map(|file| file.bytes).sum();
+
+    let draft = destination.draft()?;
+    let job = registry.open(&submission.program, &draft.host())?;
+    let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
+    let workspace = Workspace { folder: draft.scratch(), memory_bytes: usize::try_from(args.memory)? };
+    let options = LocalOptions { threads, workspace, split_bytes: submission.args.split_size };
+    let progress = Progress::new();
+    let (sender, made) = tokio::sync::oneshot::channel();
+    let shown = progress.clone();
+    let published = draft.publish(move |folder| {
+        let paths: Vec<_> = files.into_iter().map(|file| file.path).collect();
+        let mapped = AtomicU64::new(0);
+        let output = run_locally(&*job, &paths, &options, &|more| {
+            shown.bytes("mapped", mapped.fetch_add(more, Relaxed) + more, input_bytes);
+        })?;
+        job.assemble(&output.parts, folder)?;
+        let _ = sender.send(output);
+        Ok(())
+    });
+    let _clear = Clear(progress);
+    published.await?;
+
+    let made = made.await?;
+    let report = JobReport {
+        elapsed_s: started.elapsed().as_secs_f64(),
+        input_bytes,
+        mapped_bytes: input_bytes,
+        sealed_bytes: made.run_bytes,
+        counters: made.facts.counters,
+        ..JobReport::default()
+    };
+    let (kind, folder) = (submission.program.kind, destination.path().to_string_lossy());
+    let text = format!(
+        "{kind} read {} in {} on this machine\n{}output is in {folder}",
+        show_bytes(input_bytes),
+        show::seconds(report.elapsed_s),
+        show::counters(&report),
+    );
+    Ok(Outcome::new(
+        json!({ "kind": kind, "state": JobState::Committed, "report": report, "folder": folder }),
+        text,
+    ))
+}
+
+/// Takes the bar away even if the threads that feed it run on.
+struct Clear(Progress);
+
+impl Drop for Clear {
+    fn drop(&mut self) {
+        self.0.clear();
+    }
+}

@@ -1,0 +1,140 @@
+//! The options that all jobs share, and the submission that they describe.
+
+use anyhow::{Context, Result};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{ArgMatches, Args, FromArgMatches, value_parser};
+use serde::Deserialize;
+use sluice_client::Destination;
+use sluice_mapreduce::{Host, Registry};
+use sluice_protocol::units::parse_bytes;
+use sluice_protocol::{Input, JobSpec, Program, Strategy};
+use std::path::PathBuf;
+
+#[derive(Args)]
+#[command(about = None, long_about = None)]
+pub struct JobArgs {
+    /// Files, or data sets as data:NAME. The output of job 7 is data:job-7
+    #[arg(required = true, value_name = "INPUT")]
+    pub inputs: Vec<PathBuf>,
+    /// The largest split [default: the planner's choice]
+    #[arg(long, value_name = "BYTES", value_parser = some_bytes, help_heading = "Scheduling")]
+    pub split_size: Option<u64>,
+    /// How the input is shared out: sent in many installments, the classic one, or equal shares
+    #[arg(long, default_value = "installments", value_parser = strategy(), help_heading = "Scheduling")]
+    strategy: Strategy,
+    /// How many workers reduce [default: the planner's choice]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = "Scheduling")]
+    reducers: Option<u32>,
+    /// Among your own jobs, higher goes first
+    #[arg(
+        long,
+        value_name = "N",
+        default_value_t = 0,
+        allow_negative_numbers = true,
+        help_heading = "Scheduling"
+    )]
+    priority: i32,
+    /// Submissions with one token are one job, so a retry is safe [default: a new one]
+    #[arg(long, help_heading = "Scheduling")]
+    token: Option<String>,
+}
+
+#[derive(Args)]
+#[command(about = None, long_about = None)]
+pub struct OutputArgs {
+    /// The folder to make. It appears whole or not at all
+    #[arg(short, long, value_name = "DIR")]
+    output: Option<PathBuf>,
+    /// Replace that folder, and all that is in it, if it exists
+    #[arg(long, requires = "output")]
+    overwrite: bool,
+}
+
+impl OutputArgs {
+    pub fn destination(&self) -> Result<Option<Destination>> {
+        Ok(self.output.as_ref().map(|path| Destination::new(path, self.overwrite)).transpose()?)
+    }
+
+    pub fn required(&self) -> Result<Destination> {
+        self.destination()?.context("say where the output goes, with -o DIR")
+    }
+}
+
+#[derive(Args)]
+#[command(about = None, long_about = None)]
+pub struct RunArgs {
+    #[command(flatten)]
+    output: OutputArgs,
+    /// Threads [default: one for each core]
+    #[arg(long, value_name = "N", help_heading = "Without a cluster")]
+    pub threads: Option<std::num::NonZeroUsize>,
+    /// Memory for all threads together
+    #[arg(long, value_name = "BYTES", default_value = "1GiB", value_parser = some_bytes)]
+    #[arg(help_heading = "Without a cluster")]
+    pub memory: u64,
+}
+
+/// A job, as it was given to `run`, `submit` or `plan`.
+pub struct Submission {
+    pub program: Program,
+    pub args: JobArgs,
+    pub inputs: Vec<Input>,
+    matches: ArgMatches,
+}
+
+impl Submission {
+    pub fn new(all: &ArgMatches, registry: &Registry) -> Result<Submission> {
+        let (kind, matches) =
+            all.subcommand().and_then(|(_, verb)| verb.subcommand()).context("name a job")?;
+        let args = JobArgs::from_arg_matches(matches)?;
+        let inputs = sluice_client::inputs(&args.inputs)?;
+        Ok(Submission { program: registry.prepare(kind, matches)?, args, inputs, matches: matches.clone() })
+    }
+
+    /// The further options of `run`, and its checked destination.
+    pub fn run_args(&self) -> Result<(RunArgs, Option<Destination>)> {
+        let run = RunArgs::from_arg_matches(&self.matches)?;
+        let destination = run.output.destination()?;
+        if let Some(destination) = &destination {
+            // Every path among the arguments, so that a job's own, such as a reference, is spared too.
+            let ids = self.matches.ids().filter(|id| *id != "output");
+            let paths =
+                ids.filter_map(|id| self.matches.try_get_many::<PathBuf>(id.as_str()).ok()?).flatten();
+            paths.filter(|path| path.exists()).try_for_each(|path| destination.spare(path))?;
+        }
+        Ok((run, destination))
+    }
+
+    /// The request for the cluster. Opening the job here also finds most mistakes before they are submitted.
+    pub fn spec(self, user: &str, registry: &Registry) -> Result<JobSpec> {
+        let folder = tempfile::tempdir().context("cannot make a temporary folder; set TMPDIR")?;
+        let host = Host {
+            roots: vec!["/".into()],
+            private: Vec::new(),
+            allow_programs: true,
+            folder: folder.path().into(),
+        };
+        Ok(JobSpec {
+            landmarks: registry.open(&self.program, &host)?.landmarks(),
+            token: self.args.token.unwrap_or_else(sluice_client::new_token),
+            user: user.into(),
+            priority: self.args.priority,
+            program: self.program,
+            inputs: self.inputs,
+            strategy: self.args.strategy,
+            split_bytes: self.args.split_size,
+            reducers: self.args.reducers,
+        })
+    }
+}
+
+fn strategy() -> impl TypedValueParser<Value = Strategy> {
+    PossibleValuesParser::new(["installments", "one-installment", "equal"]).try_map(|name| {
+        Strategy::deserialize(serde_json::Value::String(name)).map_err(|error| error.to_string())
+    })
+}
+
+/// Reads a size other than zero.
+pub fn some_bytes(text: &str) -> Result<u64, String> {
+    Some(parse_bytes(text)?).filter(|bytes| *bytes > 0).ok_or("it cannot be zero".into())
+}

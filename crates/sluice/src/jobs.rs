@@ -1,0 +1,153 @@
+//! The commands about jobs on a cluster.
+
+use crate::global::Global;
+use crate::interrupt::{Interrupted, Interrupts};
+use crate::job_args::{OutputArgs, Submission};
+use crate::outcome::{Outcome, say};
+use crate::progress::Progress;
+use crate::show;
+use anyhow::{Result, anyhow};
+use serde_json::json;
+use sluice_client::{Client, Destination};
+use sluice_mapreduce::Registry;
+use sluice_protocol::{JobId, JobSpec, JobState, JobStatus};
+use std::time::Duration;
+
+/// How long someone who pressed Ctrl-C is kept waiting for a leader.
+const PATIENCE_TO_CANCEL: Duration = Duration::from_secs(10);
+
+pub async fn run(
+    global: &Global,
+    submission: Submission,
+    registry: &Registry,
+    interrupts: &mut Interrupts,
+) -> Result<Outcome> {
+    let (_, destination) = submission.run_args()?;
+    let mut client = global.client()?;
+    let spec = submission.spec(&client.user, registry)?;
+    let job = match interrupts.or(client.submit(&spec)).await {
+        Ok(status) => status.job,
+        Err(error) if error.is::<Interrupted>() => return Ok(withdraw(client, &spec, None, interrupts).await),
+        Err(error) => return Ok(Outcome::of_request(error, &spec.token)),
+    };
+    say(format_args!("job {job} is submitted"));
+    match interrupts.or(follow(&mut client, job, destination, registry)).await {
+        Ok(outcome) => Ok(outcome),
+        Err(error) if error.is::<Interrupted>() => Ok(withdraw(client, &spec, Some(job), interrupts).await),
+        Err(error) => Ok(Outcome::default().with("job", job).failing(error)),
+    }
+}
+
+/// Cancels an interrupted run. If its submission was never answered, repeating it is how to learn its id.
+async fn withdraw(
+    mut client: Client,
+    spec: &JobSpec,
+    job: Option<JobId>,
+    interrupts: &mut Interrupts,
+) -> Outcome {
+    say("cancelling the job; press Ctrl-C again to leave it");
+    client.patience = PATIENCE_TO_CANCEL;
+    let cancel = async {
+        let job = match job {
+            Some(job) => job,
+            None => client.submit(spec).await?.job,
+        };
+        client.cancel(job).await
+    };
+    let (outcome, what) = match interrupts.or(cancel).await {
+        Ok(status) => (Outcome::new(&status, ""), show::headline(&status)),
+        Err(_) => (Outcome::default().with("job", job), "the job may still run; see `sluice jobs`".into()),
+    };
+    outcome.failing(anyhow!(what).context(Interrupted))
+}
+
+/// Waits for a job's end, and fetches its output if there is somewhere to put it.
+async fn follow(
+    client: &mut Client,
+    job: JobId,
+    destination: Option<Destination>,
+    registry: &Registry,
+) -> Result<Outcome> {
+    let progress = Progress::new();
+    progress.follow(client);
+    let status = client.wait(job, |status| progress.job(status)).await?;
+    client.patience = Duration::MAX;
+    let outcome = deliver(client, &status, destination, registry).await;
+    progress.clear();
+    Ok(outcome)
+}
+
+async fn deliver(
+    client: &mut Client,
+    status: &JobStatus,
+    destination: Option<Destination>,
+    registry: &Registry,
+) -> Outcome {
+    let failing = |error| Outcome::new(status, "").failing(error);
+    let job = status.job;
+    match (status.state, &status.output, destination) {
+        (JobState::Committed, _, None) => Outcome::new(status, show::status(status)),
+        (JobState::Committed, None, _) => failing(anyhow!("the output of job {job} has been removed")),
+        (JobState::Committed, Some(output), Some(destination)) => {
+            match client.fetch(output, &destination, registry).await {
+                Ok(()) => {
+                    let folder = destination.path().to_string_lossy();
+                    Outcome::new(status, format!("{}output is in {folder}", show::status(status)))
+                        .with("folder", folder)
+                }
+                Err(error) => failing(anyhow!(error).context(format!(
+                    "job {job} is committed, but was not fetched (`sluice fetch {job} -o DIR` tries again)"
+                ))),
+            }
+        }
+        (JobState::Queued | JobState::Running, ..) => {
+            failing(anyhow!("job {job} has not ended; `sluice wait {job} -o DIR` fetches it when it has"))
+        }
+        (JobState::Failed | JobState::Cancelled, ..) => failing(anyhow!(show::headline(status))),
+    }
+}
+
+pub async fn submit(global: &Global, submission: Submission, registry: &Registry) -> Result<Outcome> {
+    let mut client = global.client()?;
+    let spec = submission.spec(&client.user, registry)?;
+    Ok(match client.submit(&spec).await {
+        Ok(status) => Outcome::new(&status, status.job.to_string()).with("token", spec.token),
+        Err(error) => Outcome::of_request(error.into(), &spec.token),
+    })
+}
+
+pub async fn plan(global: &Global, submission: Submission, registry: &Registry) -> Result<Outcome> {
+    let mut client = global.client()?;
+    let forecast = client.plan(&submission.spec(&client.user, registry)?).await?;
+    Ok(Outcome::new(&forecast, show::forecast(&forecast)))
+}
+
+pub async fn status(global: &Global, job: JobId) -> Result<Outcome> {
+    let status = global.client()?.status(job).await?;
+    Ok(Outcome::new(&status, show::status(&status)))
+}
+
+pub async fn wait(global: &Global, job: JobId, output: OutputArgs, registry: &Registry) -> Result<Outcome> {
+    follow(&mut global.client()?, job, output.destination()?, registry).await
+}
+
+pub async fn cancel(global: &Global, job: JobId) -> Result<Outcome> {
+    let status = global.client()?.cancel(job).await?;
+    Ok(match status.state {
+        JobState::Committed => Outcome::new(&status, "")
+            .failing(anyhow!("job {job} was committed first; `sluice data rm job-{job}` removes its output")),
+        _ => Outcome::new(&status, show::headline(&status)),
+    })
+}
+
+pub async fn fetch(global: &Global, job: JobId, output: OutputArgs, registry: &Registry) -> Result<Outcome> {
+    let destination = output.required()?;
+    let mut client = global.client()?;
+    let status = client.status(job).await?;
+    Ok(deliver(&mut client, &status, Some(destination), registry).await)
+}
+
+pub async fn list(global: &Global) -> Result<Outcome> {
+    let jobs = global.client()?.jobs().await?;
+    Ok(Outcome::new(json!({ "jobs": jobs }), show::jobs(&jobs)))
+}

@@ -1,0 +1,92 @@
+//! The command line. It parses, calls the other crates, and prints; it decides nothing.
+//!
+//! [`main`] is all of it, schedulers and workers included, so a program with a job of its own is
+//! `sluice::main(sluice::registry().with::<MyJob>())`.
+//!
+//! Results go to standard output and everything else to standard error. With `--json`, standard output is one
+//! object, whether the command succeeded or not.
+
+mod admin;
+mod args;
+mod config_file;
+mod data;
+mod global;
+mod here;
+mod interrupt;
+mod job_args;
+mod jobs;
+pub mod local_cluster;
+mod outcome;
+mod progress;
+mod show;
+
+pub use sluice_jobs::registry;
+pub use sluice_mapreduce::{self as mapreduce, Registry};
+
+use anyhow::Result;
+use args::{Cli, Command};
+use clap::{ArgMatches, FromArgMatches};
+use interrupt::Interrupts;
+use job_args::Submission;
+use outcome::Outcome;
+use std::ffi::OsString;
+use std::process::ExitCode;
+
+/// Runs the command that this process was started with, knowing the jobs in `registry`.
+pub fn main(registry: Registry) -> ExitCode {
+    let arguments: Vec<OsString> = std::env::args_os().collect();
+    // Not left to the parser, as a mistake in the arguments is reported in JSON too.
+    let json = arguments.iter().take_while(|word| *word != "--").any(|word| word == "--json");
+    outcome::report(parse_and_run(arguments, &registry), json)
+}
+
+fn parse_and_run(arguments: Vec<OsString>, registry: &Registry) -> Result<Outcome> {
+    let grammar = args::grammar(registry);
+    let matches = grammar.clone().try_get_matches_from(config_file::expand(&grammar, arguments)?)?;
+    let cli = Cli::from_arg_matches(&matches)?;
+    let serves = matches!(cli.command, Command::Worker(_));
+    cli.global.start_logging(if serves { "info" } else { "error" });
+    match cli.command {
+        Command::Worker(node) => {
+            sluice_worker::serve(node.config, registry.clone()).map(|()| Outcome::done(""))
+        }
+        _ => {
+            let runtime =
+                tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+            let outcome = runtime.block_on(run(cli, &matches, registry));
+            // After Ctrl-C, threads may still be mapping. Nobody wants what they make.
+            runtime.shutdown_background();
+            outcome
+        }
+    }
+}
+
+async fn run(Cli { global, command }: Cli, matches: &ArgMatches, registry: &Registry) -> Result<Outcome> {
+    let interrupts = &mut Interrupts::catch()?;
+    let submission = || Submission::new(matches, registry);
+    match command {
+        // These two have more to undo after Ctrl-C than dropping their work would.
+        Command::Run if global.has_cluster() => jobs::run(&global, submission()?, registry, interrupts).await,
+        Command::Cluster(command) => admin::cluster(command, interrupts).await,
+
+        Command::Run => interrupts.or(here::run(submission()?, registry)).await,
+        Command::Submit => interrupts.or(jobs::submit(&global, submission()?, registry)).await,
+        Command::Plan => interrupts.or(jobs::plan(&global, submission()?, registry)).await,
+        Command::Status { job } => interrupts.or(jobs::status(&global, job)).await,
+        Command::Wait { job, output } => interrupts.or(jobs::wait(&global, job, output, registry)).await,
+        Command::Cancel { job } => interrupts.or(jobs::cancel(&global, job)).await,
+        Command::Fetch { job, output } => interrupts.or(jobs::fetch(&global, job, output, registry)).await,
+        Command::Jobs => interrupts.or(jobs::list(&global)).await,
+        Command::Nodes => interrupts.or(admin::nodes(&global)).await,
+        Command::Data(command) => interrupts.or(data::run(&global, command, registry)).await,
+        Command::Admin(command) => interrupts.or(admin::configure(&global, command)).await,
+        Command::Credentials(command) => admin::credentials(command),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut args::grammar(registry), "sluice", &mut script);
+            let script = String::from_utf8(script)?;
+            Ok(Outcome::new(serde_json::json!({ "script": script }), script))
+        }
+        Command::Worker(_) => unreachable!("nodes bring their own runtime"),
+    }
+}

@@ -1,0 +1,177 @@
+//! A whole cluster on this machine, as separate processes: `sluice cluster up` and `down`.
+//!
+//! All of it lies in one folder, which only its owner can enter. A process is recorded there as soon as it is
+//! started, and nothing but the processes so recorded is ever signalled.
+
+mod layout;
+mod process;
+
+pub use layout::Shape;
+pub use process::Process;
+pub use rustix::process::Signal;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use sluice_client::{Client, Contact};
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+const RECORD: &str = "sluice-cluster.json";
+const PATIENCE_TO_START: Duration = Duration::from_secs(120);
+const PATIENCE_TO_STOP: Duration = Duration::from_secs(3);
+const PATIENCE_TO_DIE: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+/// A cluster on this machine. Dropping it leaves it running.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LocalCluster {
+    #[serde(skip)]
+    dir: PathBuf,
+    program: PathBuf,
+    nodes: Vec<Node>,
+}
+
+/// A scheduler or a worker. Its folder, its `.toml` and its `.log` bear its name.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Node {
+    /// Such as `scheduler-1` or `worker-3`.
+    pub name: String,
+    /// Its latest run.
+    pub process: Option<Process>,
+}
+
+impl Node {
+    /// Whether its process runs, or is paused.
+    pub fn is_alive(&self) -> bool {
+        self.process.as_ref().is_some_and(Process::is_alive)
+    }
+
+    /// Signals its process, if that is alive.
+    pub fn signal(&self, signal: Signal) {
+        self.process.iter().for_each(|process| process.signal(signal));
+    }
+
+    fn command(&self) -> &str {
+        self.name.split('-').next().unwrap_or_default()
+    }
+}
+
+impl LocalCluster {
+    /// Lays out a cluster of `program` in a new or empty folder, and starts nothing.
+    pub fn create(dir: &Path, program: &Path, shape: &Shape) -> Result<LocalCluster> {
+        let shown = dir.display();
+        ensure!(
+            !dir.join(RECORD).exists(),
+            "{shown} holds a cluster; first run `sluice cluster down --dir {shown}`"
+        );
+        fs::create_dir_all(dir).with_context(|| format!("cannot make {shown}"))?;
+        ensure!(
+            dir.read_dir()?.next().is_none(),
+            "{shown} is not empty, and `down` would delete it; name a new folder"
+        );
+        fs::set_permissions(dir, Permissions::from_mode(0o700))?;
+        let dir = dir.canonicalize()?;
+        let names = layout::write(&dir, shape).inspect_err(|_| drop(fs::remove_dir_all(&dir)))?;
+        let nodes = names.into_iter().map(|name| Node { name, process: None }).collect();
+        let cluster = LocalCluster { dir, program: program.into(), nodes };
+        cluster.record()?;
+        Ok(cluster)
+    }
+
+    /// Opens the cluster in `dir`, running or not.
+    pub fn open(dir: &Path) -> Result<LocalCluster> {
+        let record = fs::read(dir.join(RECORD)).with_context(|| {
+            format!("`sluice cluster up` made no cluster in {}; check --dir", dir.display())
+        })?;
+        let cluster =
+            serde_json::from_slice(&record).with_context(|| dir.join(RECORD).display().to_string())?;
+        Ok(LocalCluster { dir: dir.canonicalize()?, ..cluster })
+    }
+
+    /// Its folder, which is what `SLUICE_CLUSTER` is set to.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// Its schedulers, then its workers.
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    /// Starts every node that is not running, and waits until a leader has heard from every worker.
+    pub async fn start(&mut self) -> Result<()> {
+        for name in self.nodes.iter().map(|node| node.name.clone()).collect::<Vec<_>>() {
+            self.start_node(&name)?;
+        }
+        let mut client = Client::new(&Contact::read(&self.dir)?)?;
+        client.patience = Duration::from_secs(1);
+        let workers = self.nodes.iter().filter(|node| node.command() == "worker").count();
+        let started = Instant::now();
+        loop {
+            let lacking = match client.cluster().await {
+                Ok(status) => match status.workers.iter().filter(|worker| worker.up).count() {
+                    up if up >= workers => return Ok(()),
+                    up => format!("only {up} of {workers} workers joined"),
+                },
+                Err(error) => error.to_string(),
+            };
+            if let Some(node) = self.nodes.iter().find(|node| !node.is_alive()) {
+                let log = fs::read_to_string(self.dir.join(format!("{}.log", node.name))).unwrap_or_default();
+                bail!("{} stopped at once: {}", node.name, log.trim_end());
+            }
+            ensure!(started.elapsed() < PATIENCE_TO_START, "the cluster did not come up: {lacking}");
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Starts one node, unless it is running.
+    pub fn start_node(&mut self, name: &str) -> Result<()> {
+        let node = self
+            .nodes
+            .iter_mut()
+            .find(|node| node.name == name)
+            .with_context(|| format!("no node {name}"))?;
+        if node.is_alive() {
+            return Ok(());
+        }
+        let mut command = Command::new(&self.program);
+        command
+            .current_dir(&self.dir)
+            .args([node.command(), "--config"])
+            .arg(self.dir.join(format!("{name}.toml")));
+        // These are about whichever cluster the user was a client of before.
+        for variable in ["SLUICE_CLUSTER", "SLUICE_CREDENTIAL", "SLUICE_PLAINTEXT", "SLUICE_MACHINE"] {
+            command.env_remove(variable);
+        }
+        let log = File::options().create(true).append(true).open(self.dir.join(format!("{name}.log")))?;
+        node.process =
+            Some(Process::spawn(&mut command, log).with_context(|| format!("cannot start {name}"))?);
+        self.record()
+    }
+
+    /// Stops every node, and deletes the folder.
+    pub fn remove(self) -> Result<()> {
+        for (signal, patience) in [(Signal::TERM, PATIENCE_TO_STOP), (Signal::KILL, PATIENCE_TO_DIE)] {
+            self.nodes
+                .iter()
+                .for_each(|node| [signal, Signal::CONT].into_iter().for_each(|one| node.signal(one)));
+            let signalled = Instant::now();
+            while self.nodes.iter().any(Node::is_alive) && signalled.elapsed() < patience {
+                std::thread::sleep(LOOK_EVERY);
+            }
+        }
+        if let Some(node) = self.nodes.iter().find(|node| node.is_alive()) {
+            bail!("{} does not stop; is it another user's?", node.name);
+        }
+        fs::remove_dir_all(&self.dir).with_context(|| format!("cannot delete {}", self.dir.display()))
+    }
+
+    fn record(&self) -> Result<()> {
+        let next = self.dir.join(RECORD).with_extension("next");
+        fs::write(&next, serde_json::to_vec_pretty(self)?)?;
+        Ok(fs::rename(next, self.dir.join(RECORD))?)
+    }
+}

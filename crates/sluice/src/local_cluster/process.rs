@@ -1,0 +1,70 @@
+//! A process that outlives its parent, and can still be told from one that has inherited its id.
+
+use rustix::process::{Pid, Signal, kill_process_group};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+/// One run of a node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Process {
+    /// Its id, which is also that of its process group.
+    pub pid: i32,
+    /// Which boot of the machine it began in, and at which tick.
+    birth: String,
+}
+
+impl Process {
+    /// Starts `command` in a group of its own, where the terminal's signals do not reach it.
+    pub(super) fn spawn(command: &mut Command, log: File) -> io::Result<Process> {
+        let mut child =
+            command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0).spawn()?;
+        let pid = child.id() as i32;
+        let birth = birth(pid).unwrap_or_default();
+        // Matters only to a parent that stays, such as a test.
+        std::thread::spawn(move || child.wait());
+        Ok(Process { pid, birth })
+    }
+
+    /// Whether it still runs, or is paused.
+    pub fn is_alive(&self) -> bool {
+        birth(self.pid).is_some_and(|birth| birth == self.birth)
+    }
+
+    /// Signals it and its children, unless it has ended.
+    pub fn signal(&self, signal: Signal) {
+        if let Some(pid) = Pid::from_raw(self.pid).filter(|_| self.is_alive()) {
+            let _ = kill_process_group(pid, signal);
+        }
+    }
+}
+
+/// See proc_pid_stat(5).
+fn birth(pid: i32) -> Option<String> {
+    const STATE: usize = 0;
+    const THREADS: usize = 17;
+    const START_TIME: usize = 19;
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let fields: Vec<&str> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+    // Until its last thread has gone, a dying process still holds its ports and its files.
+    let ended = matches!(*fields.get(STATE)?, "Z" | "X") && matches!(*fields.get(THREADS)?, "0" | "1");
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    Some(format!("{}/{}", boot.trim(), fields.get(START_TIME)?)).filter(|_| !ended)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stranger_with_the_same_id_is_left_alone() {
+        let mut stranger = Command::new("sleep").arg("600").process_group(0).spawn().unwrap();
+        let pid = stranger.id() as i32;
+        Process { pid, birth: "an earlier boot/1".into() }.signal(Signal::KILL);
+        Process { pid, birth: birth(pid).unwrap() }.signal(Signal::TERM);
+        let ended_by = std::os::unix::process::ExitStatusExt::signal(&stranger.wait().unwrap());
+        assert_eq!(ended_by, Some(Signal::TERM.as_raw()));
+    }
+}

@@ -1,0 +1,5 @@
+//! The `sluice` command, with the jobs that Sluice ships.
+
+fn main() -> std::process::ExitCode {
+    sluice::main(sluice::registry())
+}

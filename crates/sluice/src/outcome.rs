@@ -1,0 +1,103 @@
+//! How a command ends: what it prints, as text or as JSON, and its exit status.
+
+use crate::interrupt::Interrupted;
+use serde::Serialize;
+use serde_json::{Map, Value, json};
+use sluice_client::Error;
+use sluice_protocol::Refusal;
+use std::fmt::Display;
+use std::io::{ErrorKind, Write, stderr, stdout};
+use std::process::ExitCode;
+
+/// What a command has to tell. It may have failed and still know something, such as a job's id.
+#[derive(Default)]
+pub struct Outcome {
+    json: Map<String, Value>,
+    text: String,
+    error: Option<anyhow::Error>,
+}
+
+impl Outcome {
+    pub fn new(object: impl Serialize, text: impl Into<String>) -> Outcome {
+        let Value::Object(json) = json!(object) else { unreachable!("every result is an object") };
+        Outcome { json, text: text.into(), error: None }
+    }
+
+    pub fn done(text: impl Into<String>) -> Outcome {
+        Outcome::new(json!({ "done": true }), text)
+    }
+
+    pub fn with(mut self, key: &str, value: impl Serialize) -> Outcome {
+        self.json.insert(key.into(), json!(value));
+        self
+    }
+
+    pub fn failing(self, error: impl Into<anyhow::Error>) -> Outcome {
+        Outcome { error: Some(error.into()), ..self }
+    }
+
+    /// A request that failed. If it may yet take effect, this says how to repeat it safely.
+    pub fn of_request(error: anyhow::Error, token: &str) -> Outcome {
+        let outcome = Outcome::default().with("token", token);
+        match error.downcast_ref() {
+            Some(Error::Unanswered(_)) => {
+                outcome.failing(error.context(format!(
+                    "outcome unknown; to find out, repeat the command with --token {token}"
+                )))
+            }
+            _ => outcome.failing(error),
+        }
+    }
+}
+
+/// Writes a line to standard error. Unlike `eprintln!`, it does not mind if nobody is reading.
+pub fn say(line: impl Display) {
+    let _ = stderr().write_all(format!("{line}\n").as_bytes());
+}
+
+/// Prints the outcome.
+pub fn report(result: anyhow::Result<Outcome>, as_json: bool) -> ExitCode {
+    let mut outcome = result.unwrap_or_else(|error| Outcome::default().failing(error));
+    let mut status = 0;
+    if let Some(error) = outcome.error.take() {
+        let mut message = format!("{error:#}");
+        if let Some(usage) = error.downcast_ref::<clap::Error>() {
+            let _ = usage.print();
+            if !usage.use_stderr() {
+                return ExitCode::SUCCESS;
+            }
+            message = message.trim_start_matches("error: ").trim_end().into();
+        } else {
+            if let Some(Error::Refused(Refusal { retry_after: Some(pause), .. })) = error.downcast_ref() {
+                message += &format!(" (try again in {})", crate::show::seconds(pause.as_secs_f64()));
+                outcome = outcome.with("retry_after_s", pause.as_secs_f64());
+            }
+            say(format_args!("error: {message}"));
+        }
+        let kind;
+        (kind, status) = classify(&error);
+        outcome = outcome.with("error", message).with("error_kind", kind);
+    }
+    let text = if as_json { Value::Object(outcome.json).to_string() } else { outcome.text };
+    let written = if text.is_empty() { Ok(()) } else { writeln!(stdout(), "{}", text.trim_end()) };
+    match written {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => {
+            say(format_args!("error: standard output: {error}"));
+            ExitCode::FAILURE
+        }
+        _ => ExitCode::from(status),
+    }
+}
+
+fn classify(error: &anyhow::Error) -> (&'static str, u8) {
+    match error.downcast_ref() {
+        Some(Error::Refused(Refusal { retry_after: None, .. })) => ("refused", 1),
+        Some(Error::Refused(_)) => ("busy", 3),
+        Some(Error::Denied(_)) => ("denied", 1),
+        Some(Error::Unreachable(_)) => ("unreachable", 3),
+        Some(Error::Unanswered(_)) => ("unknown_outcome", 4),
+        _ if error.is::<clap::Error>() => ("usage", 2),
+        _ if error.is::<Interrupted>() => ("interrupted", 130),
+        _ => ("failed", 1),
+    }
+}

@@ -1,0 +1,196 @@
+//! The cluster's answers as text for people.
+
+use sluice_protocol::units::show_bytes;
+use sluice_protocol::*;
+
+/// A span of time, as precisely as is useful.
+pub fn seconds(span_s: f64) -> String {
+    let whole = span_s.round() as u64;
+    match span_s {
+        ..10.0 => format!("{span_s:.2} s"),
+        ..120.0 => format!("{span_s:.1} s"),
+        ..7200.0 => format!("{} min {} s", whole / 60, whole % 60),
+        _ => format!("{} h {} min", whole / 3600, whole / 60 % 60),
+    }
+}
+
+/// A job's state, and the reason for it.
+pub fn headline(status: &JobStatus) -> String {
+    let verb = match status.state {
+        JobState::Failed => "",
+        JobState::Cancelled => "was ",
+        _ => "is ",
+    };
+    let line = format!("job {} ({}) {verb}{}", status.job, status.kind, state(status.state));
+    match (&status.message, &status.output) {
+        (Some(message), _) if status.state != JobState::Cancelled => format!("{line}: {message}"),
+        (_, Some(output)) => format!("{line} as data:{output}"),
+        _ => line,
+    }
+}
+
+/// One line on how far a job has come.
+pub fn progress(status: &JobStatus) -> String {
+    let report = &status.report;
+    if status.state == JobState::Queued || status.message.is_some() {
+        return headline(status);
+    }
+    let mut line = format!(
+        "mapped {} of {}, shuffled {}, reduced {} of {}",
+        show_bytes(report.mapped_bytes),
+        show_bytes(report.input_bytes),
+        show_bytes(report.delivered_bytes),
+        report.reduced,
+        report.partitions
+    );
+    line.extend(report.remaining_s.map(|remaining_s| format!(", about {} to go", seconds(remaining_s))));
+    line
+}
+
+/// All that is known of a job.
+pub fn status(status: &JobStatus) -> String {
+    let report = &status.report;
+    let headline = headline(status);
+    match status.state {
+        JobState::Committed => format!("{headline}\n{}{}", table(2, figures(report)), counters(report)),
+        JobState::Running if status.message.is_none() => format!("{headline}\n  {}\n", progress(status)),
+        _ => format!("{headline}\n"),
+    }
+}
+
+fn figures(report: &JobReport) -> Vec<[String; 2]> {
+    let done_at =
+        |at_s: Option<f64>| at_s.map_or(String::new(), |at_s| format!(", done at {}", seconds(at_s)));
+    let moved = |purpose| {
+        let of = |sums: &std::collections::BTreeMap<Purpose, u64>| sums.get(&purpose).copied().unwrap_or(0);
+        format!("{} in {}", show_bytes(of(&report.bytes)), count(of(&report.transfers), "transfer"))
+    };
+    let mut time = seconds(report.elapsed_s);
+    if let Some(bound_s) = report.bound_s.filter(|bound_s| *bound_s > 0.0) {
+        time += &format!(", {:.2} times the lower bound of {}", report.elapsed_s / bound_s, seconds(bound_s));
+    }
+    let (input, mappers) = (show_bytes(report.input_bytes), count(report.mappers, "worker"));
+    let (sealed, installments) = (show_bytes(report.sealed_bytes), count(report.installments, "installment"));
+    let (partitions, reducers) = (count(report.partitions, "partition"), count(report.reducers, "worker"));
+    let rows = [
+        Some(("time", time)),
+        Some((
+            "map",
+            format!("{input} on {mappers}, to {sealed} in {installments}{}", done_at(report.mapped_s)),
+        )),
+        report.bytes.contains_key(&Purpose::RemoteRead).then(|| ("remote reads", moved(Purpose::RemoteRead))),
+        (report.remapped_bytes > 0).then(|| ("mapped again", show_bytes(report.remapped_bytes))),
+        Some(("shuffle", moved(Purpose::Shuffle) + &done_at(report.shuffled_s))),
+        Some(("reduce", format!("{partitions} on {reducers}, to {}", show_bytes(report.output_bytes)))),
+        Some(("second copy", moved(Purpose::OutputCopy))),
+    ];
+    rows.into_iter().flatten().map(|(name, value)| [name.into(), value]).collect()
+}
+
+/// The job's own counters.
+pub fn counters(report: &JobReport) -> String {
+    table(2, report.counters.iter().map(|(name, sum)| [name.clone(), sum.to_string()]).collect())
+}
+
+pub fn forecast(forecast: &Forecast) -> String {
+    let rows = forecast.shares.iter().map(|share| {
+        let percent = 100.0 * share.bytes as f64 / forecast.input_bytes.max(1) as f64;
+        let share_of_input = format!("{} ({percent:.1}%)", show_bytes(share.bytes));
+        [share.worker.clone(), seconds(share.start_s), speed(share.speed), share_of_input]
+    });
+    format!(
+        "{}\ninput        {}, with {:.3} bytes of map output a byte\npredicted    {}\nlower bound  {}",
+        headed(["WORKER", "STARTS IN", "SPEED", "SHARE"], rows),
+        show_bytes(forecast.input_bytes),
+        forecast.gamma,
+        seconds(forecast.predicted_s),
+        seconds(forecast.bound_s)
+    )
+}
+
+pub fn jobs(jobs: &[JobStatus]) -> String {
+    let rows = jobs.iter().map(|JobStatus { job, user, kind, state: now, message, report, .. }| {
+        let note = message.as_deref().and_then(|message| message.lines().next()).unwrap_or_default();
+        let (input, time) = (show_bytes(report.input_bytes), seconds(report.elapsed_s));
+        [job.to_string(), user.clone(), kind.clone(), state(*now).into(), input, time, note.into()]
+    });
+    headed(["JOB", "USER", "KIND", "STATE", "INPUT", "TIME", "NOTE"], rows)
+}
+
+pub fn datasets(datasets: &[DatasetSummary]) -> String {
+    let rows = datasets.iter().map(|DatasetSummary { name, owner, files, bytes, copies }| {
+        [name.clone(), owner.clone(), files.to_string(), show_bytes(*bytes), copies.to_string()]
+    });
+    headed(["NAME", "OWNER", "FILES", "SIZE", "COPIES"], rows)
+}
+
+pub fn nodes(cluster: &ClusterStatus) -> String {
+    let rows = cluster.workers.iter().map(|worker| {
+        let state = match worker {
+            WorkerStatus { drained: true, .. } => "drained",
+            WorkerStatus { up: false, .. } => "down",
+            WorkerStatus { draining: true, .. } => "draining",
+            _ => "up",
+        };
+        let (name, machine, address) = (worker.name.clone(), worker.machine.clone(), worker.address.clone());
+        let (stored, free) = (show_bytes(worker.stored_bytes), show_bytes(worker.free_bytes));
+        let mapping = format!("{}/{}", worker.mapping, worker.threads);
+        [name, machine, address, state.into(), mapping, speed(worker.speed), stored, free]
+    });
+    let schedulers = cluster.schedulers.iter().map(|SchedulerStatus { id, address, leads, up }| {
+        let state = if *leads {
+            "leader"
+        } else if *up {
+            "up"
+        } else {
+            "down"
+        };
+        [id.to_string(), address.clone(), state.into()]
+    });
+    format!(
+        "{}\n{}\n{} of {} in use, at {} each; {} waiting",
+        headed(["SCHEDULER", "ADDRESS", "STATE"], schedulers),
+        headed(["WORKER", "MACHINE", "ADDRESS", "STATE", "MAPPING", "SPEED", "STORED", "FREE"], rows),
+        cluster.busy_slots,
+        count(cluster.slots, "slot"),
+        speed(cluster.port_rate as f64),
+        count(cluster.waiting_transfers, "transfer")
+    )
+}
+
+pub fn count(number: impl Into<u64>, noun: &str) -> String {
+    let number = number.into();
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+fn state(state: JobState) -> &'static str {
+    match state {
+        JobState::Queued => "queued",
+        JobState::Running => "running",
+        JobState::Committed => "committed",
+        JobState::Failed => "failed",
+        JobState::Cancelled => "cancelled",
+    }
+}
+
+fn speed(bytes_per_s: f64) -> String {
+    show_bytes(bytes_per_s as u64) + "/s"
+}
+
+fn headed<const N: usize>(heads: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
+    table(0, std::iter::once(heads.map(String::from)).chain(rows).collect())
+}
+
+fn table<const N: usize>(indent: usize, rows: Vec<[String; N]>) -> String {
+    let widths: [usize; N] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
+    let lines = rows.iter().map(|row| {
+        let cells: Vec<_> = row
+            .iter()
+            .zip(widths)
+            .map(|(cell, width)| format!("{cell}{}", " ".repeat(width - cell.chars().count())))
+            .collect();
+        format!("{:indent$}{}\n", "", cells.join("  ").trim_end())
+    });
+    lines.collect()
+}
