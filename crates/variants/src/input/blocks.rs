@@ -96,7 +96,7 @@ impl<'a> Blocks<'a> {
         if offset >= self.source.split.file_bytes {
             return Ok(false);
         }
-        let header = bgzf::header_bytes(self.source.at(offset, HEADER_BYTES)?).unwrap_or(0);
+        let header = bgzf::header_bytes(self.source.exactly(offset, HEADER_BYTES)?).unwrap_or(0);
         let length =
             bgzf::block_bytes(self.source.at(offset, header)?).ok_or_else(|| self.corrupt(offset))?;
         if self.begin > 0 {
@@ -104,9 +104,7 @@ impl<'a> Blocks<'a> {
             (self.begin, self.end) = (0, self.end - self.begin);
         }
         self.data.resize(self.data.len().max(self.end + BLOCK_BYTES + SLACK_BYTES), 0);
-        let Some(block) = self.source.at(offset, length)?.get(..length) else {
-            return Err(self.source.truncated(self.source.split.file_bytes));
-        };
+        let block = self.source.exactly(offset, length)?;
         let inflated = bgzf::inflate(&mut self.inflater, block, &mut self.data[self.end..]);
         let inflated = inflated.ok_or_else(|| self.corrupt(offset))?;
         self.end += inflated;

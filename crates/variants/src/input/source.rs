@@ -48,6 +48,14 @@ impl<'a> Source<'a> {
         Ok(&self.buffer[..self.filled])
     }
 
+    /// So many bytes from `offset` on, which the file must have.
+    pub fn exactly(&mut self, offset: u64, bytes: usize) -> Result<&[u8]> {
+        if offset + bytes as u64 > self.split.file_bytes {
+            return Err(self.truncated(self.split.file_bytes));
+        }
+        Ok(&self.at(offset, bytes)?[..bytes])
+    }
+
     /// The largest header or record that a mapper will hold. A damaged length must not exhaust its memory.
     pub fn largest_record(&self) -> usize {
         self.split.workspace.memory_bytes.max(32 << 20)

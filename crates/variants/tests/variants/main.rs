@@ -1,0 +1,10 @@
+//! The `variants` job from files to files, judged by samtools, bcftools and its own invariants.
+
+mod awkward;
+mod bad_input;
+mod bench;
+mod counting;
+mod fuzz;
+mod index;
+mod mpileup;
+mod splitting;
