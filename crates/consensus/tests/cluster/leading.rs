@@ -31,7 +31,7 @@ fn a_leader_that_is_cut_off_commits_nothing_and_does_not_depose_its_successor() 
     let cluster = Cluster::started(3);
     let [old, _, _] = cluster.roles();
     cluster.cut_off(&[old]);
-    cluster.propose(old, "in vain");
+    assert!(cluster.propose(old, "in vain"));
     cluster.commit("elsewhere");
     eventually("the old tenure ends", || (!cluster.tenures().contains_key(&old)).then_some(()));
     let successor = cluster.tenures();

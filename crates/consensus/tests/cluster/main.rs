@@ -3,3 +3,4 @@
 mod forgetting;
 mod leading;
 mod rig;
+mod storm;

@@ -41,6 +41,12 @@ struct Seen {
     failure: Option<String>,
 }
 
+/// What one tenure began with or was told is committed, in order.
+pub struct Record {
+    pub term: u64,
+    pub lines: Vec<String>,
+}
+
 struct Running {
     _runtime: Runtime,
     member: Arc<Member<Diary>>,
@@ -58,6 +64,8 @@ pub struct Cluster {
     ids: Vec<MemberId>,
     relays: BTreeMap<(MemberId, MemberId), String>,
     network: Arc<Mutex<Network>>,
+    /// One for every tenure there has been.
+    pub records: Arc<Mutex<Vec<Record>>>,
     _relay_runtime: Runtime,
     folder: tempfile::TempDir,
 }
@@ -88,8 +96,9 @@ impl Cluster {
             relays.insert(link, listener.local_addr().unwrap().to_string());
             relay_runtime.spawn(relay(listener, link, Arc::clone(&network)));
         }
-        let (folder, running) = (tempfile::tempdir().unwrap(), BTreeMap::new());
-        let mut cluster = Cluster { running, ids, relays, network, _relay_runtime: relay_runtime, folder };
+        let (folder, running, records) = (tempfile::tempdir().unwrap(), BTreeMap::new(), Arc::default());
+        let mut cluster =
+            Cluster { running, ids, relays, network, records, _relay_runtime: relay_runtime, folder };
         (1..=size).for_each(|id| cluster.start(id));
         cluster
     }
@@ -107,7 +116,7 @@ impl Cluster {
         adjust(&mut config, address);
         let (member, seen) = (Arc::new(Member::open(config).unwrap()), Arc::default());
         runtime.spawn(answer(listener, member.clone()));
-        runtime.spawn(lead(member.clone(), Arc::clone(&seen)));
+        runtime.spawn(lead(member.clone(), Arc::clone(&seen), self.records.clone()));
         self.network.lock().unwrap().listening.insert(id, address);
         self.running.insert(id, Running { _runtime: runtime, member, seen });
     }
@@ -188,8 +197,9 @@ impl Cluster {
         eventually("an election", || self.reachable_leader())
     }
 
-    pub fn propose(&self, id: MemberId, line: &str) {
-        self.in_office(id, |office| office.proposer.propose(line.to_owned())).expect("it leads");
+    /// Proposes a line, if this member has a tenure.
+    pub fn propose(&self, id: MemberId, line: &str) -> bool {
+        self.in_office(id, |office| office.proposer.propose(line.to_owned())).is_some()
     }
 
     /// Commits a line, proposing it once in each tenure that lacks it.
@@ -223,16 +233,22 @@ async fn answer(listener: TcpListener, member: Arc<Member<Diary>>) {
     }
 }
 
-async fn lead(member: Arc<Member<Diary>>, seen: Arc<Mutex<Seen>>) {
+async fn lead(member: Arc<Member<Diary>>, seen: Arc<Mutex<Seen>>, records: Arc<Mutex<Vec<Record>>>) {
     loop {
         let (mut tenure, diary) = match member.next_tenure().await {
             Ok(begun) => begun,
             Err(error) => return seen.lock().unwrap().failure = Some(error.to_string()),
         };
+        let record = {
+            let mut records = records.lock().unwrap();
+            records.push(Record { term: tenure.term(), lines: diary.0.clone() });
+            records.len() - 1
+        };
         seen.lock().unwrap().office =
             Some(Office { term: tenure.term(), diary, proposer: tenure.proposer() });
         while let Ok(news) = tenure.news().await {
             if let News::Applied(line) = news {
+                records.lock().unwrap()[record].lines.push(line.clone());
                 seen.lock().unwrap().office.as_mut().unwrap().diary.0.push(line);
             }
         }
