@@ -8,6 +8,7 @@
 //! namespaces and everything in them, and the [`Lab`] handle talks to that. The engine is not told that it is
 //! in a lab, and the meter believes nothing that the engine says.
 
+pub mod bench;
 pub mod cli;
 pub mod cohort;
 mod exec;
@@ -18,6 +19,7 @@ mod layout;
 pub mod meter;
 mod node;
 mod orders;
+pub mod rivals;
 mod shape;
 
 pub use fault::Fault;

@@ -10,6 +10,9 @@ enum Command {
     #[command(flatten)]
     Lab(sluice_lab::cli::Command),
     Cohort(sluice_lab::cohort::Command),
+    Bench(Box<sluice_lab::bench::Options>),
+    #[command(hide = true)]
+    Measure(sluice_lab::bench::Measure),
 }
 
 fn main() -> ExitCode {
@@ -17,6 +20,8 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Lab(command) => command.run(),
         Command::Cohort(command) => command.run(),
+        Command::Bench(options) => options.run(),
+        Command::Measure(measure) => measure.run(),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -1,0 +1,82 @@
+//! A whole night: the nightly job, and analysts' small jobs that arrive while it runs.
+//!
+//! Two labs are built alike. In the first, the nightly job runs alone, and then each small job does, with all
+//! workers up. In the second they run together, and an early small job finds few workers. Small jobs read
+//! from shared storage.
+
+use super::client::{self, Client, Committed};
+use super::nightly::{Nightly, check};
+use super::trial::{Trial, sizes};
+use super::{Figures, Options};
+use anyhow::Result;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use serde_json::json;
+use sluice_cohort::{Cohort, Shape};
+use std::path::Path;
+
+const ANALYSTS: usize = 20;
+/// The small jobs take turns at this many cohorts, whose sizes rise by equal factors.
+const COHORTS: usize = 11;
+const SMALLEST_BYTES: f64 = 2e6;
+const LARGEST_BYTES: f64 = 50e6;
+
+pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
+    let (nightly, jobs) = (Nightly::new(options, scratch)?, options.small_jobs as usize);
+    let cohort = |index: usize| {
+        let bytes =
+            SMALLEST_BYTES * (LARGEST_BYTES / SMALLEST_BYTES).powf(index as f64 / (COHORTS - 1) as f64);
+        options
+            .cohort(scratch, Shape { bytes: bytes as u64, samples: 4, file_bytes: None, seed: options.seed })
+    };
+    let cohorts: Vec<Cohort> = (0..COHORTS.min(jobs)).map(cohort).collect::<Result<_>>()?;
+    let cohort_of = |job: usize| &cohorts[job % COHORTS];
+
+    let trial = nightly.prepare("alone")?;
+    let alone_wall_s = nightly.rehearse(&trial)?.job.wall_s;
+    let alone: Vec<_> =
+        (0..cohorts.len()).map(|job| small(&trial, job, cohort_of(job))).collect::<Result<_>>()?;
+    let alone_s = |job: usize| alone[job % COHORTS].wall_s;
+    drop(trial);
+
+    let trial = &nightly.prepare("timed")?;
+    let mut rng = StdRng::seed_from_u64(options.seed);
+    let (outcome, mut correct, together) = nightly.time(trial, |_| {
+        std::thread::scope(|scope| {
+            let analyst = |job| {
+                let arrival = options.map_time.mul_f64(rng.random());
+                scope.spawn(move || {
+                    std::thread::sleep(arrival);
+                    small(trial, job, cohort_of(job))
+                })
+            };
+            let analysts: Vec<_> = (0..jobs).map(analyst).collect();
+            analysts.into_iter().map(|it| it.join().expect("it does not panic")).collect::<Result<Vec<_>>>()
+        })
+    })?;
+    let mut small_bytes = 0;
+    for (job, committed) in together.iter().enumerate() {
+        correct &= trial.verify(committed, |output| check(cohort_of(job), output))?;
+        small_bytes += sizes(&cohort_of(job).files)?.iter().sum::<u64>();
+    }
+    let speed: u64 = nightly.shape.workers.iter().filter_map(|worker| worker.read_rate).sum();
+    let slowdowns = together.iter().enumerate().map(|(job, it)| it.wall_s / alone_s(job));
+    Ok(trial.figures(&outcome)?.with(json!({
+        "correct": correct, "alone_wall_s": alone_wall_s, "small_jobs": jobs, "small_bytes": small_bytes,
+        "small_p95_s": p95(together.iter().map(|it| it.wall_s)), "small_alone_s": p95((0..jobs).map(alone_s)),
+        "small_slowdown_p95": p95(slowdowns), "added_work_s": small_bytes as f64 / speed as f64,
+    })))
+}
+
+fn small(trial: &Trial, number: usize, cohort: &Cohort) -> Result<Committed> {
+    let mut job = client::variants(cohort);
+    job.push(format!("--user=analyst-{}", number % ANALYSTS));
+    job.extend(cohort.files.iter().map(|file| file.display().to_string()));
+    Client { loud: false, ..trial.client() }.run(&job)
+}
+
+/// The least of some values that 95% of them do not exceed.
+fn p95(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values: Vec<f64> = values.collect();
+    values.sort_by(f64::total_cmp);
+    values[(values.len() * 95).div_ceil(100) - 1]
+}

@@ -1,0 +1,151 @@
+//! What a benchmark can be asked. Each has its own shape, of which a flag replaces one number.
+
+use crate::rivals::Policy;
+use crate::{Shape, program};
+use anyhow::Result;
+use clap::ValueEnum;
+use serde::Serialize;
+use sluice_cohort::Cohort;
+use sluice_protocol::units::{parse_bytes, parse_duration, parse_rate, show_bytes};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// How much deeper than the default the deep buffers are.
+const DEEP: u64 = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Name {
+    /// `variants` on 10 GB: 400 mixed workers that start 0.1 s apart, 48 slots of 3.3 Mbit/s.
+    Nightly,
+    /// The same, with ports slowed until this build's bytes need 85% of the map time.
+    NightlyTight,
+    /// The same as `nightly`, but a fast reducer is lost halfway through the shuffle.
+    NightlyLoss,
+    /// `variants` on 25 GB: 1,000 workers 0.04 s apart, 120 slots of 2 Mbit/s.
+    Thousand,
+    /// `sort`: 400 × 400 transfers of 15 kB through 48 slots of 5 Mbit/s.
+    Exchange,
+    /// The same, but the leader dies with 20,000 transfers waiting.
+    Failover,
+    /// `variants` on this machine alone, against `bgzip -t` and `samtools mpileup`.
+    Kernel,
+    /// `nightly`, while 20 analysts submit 99 small jobs.
+    Night,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Buffers {
+    /// 96 kB in the core and 32 kB at a port.
+    Shallow,
+    /// 32 times as much.
+    Deep,
+}
+
+/// Times a job on fresh data, and checks its answer. Scratch files go under `TMPDIR`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Which benchmark.
+    pub(super) name: Name,
+    /// Decides the data, the machines' speeds and the order of their starts.
+    #[arg(long, default_value_t = 1)]
+    pub(super) seed: u64,
+    /// Who may send when.
+    #[arg(long, default_value = "planned")]
+    pub(super) policy: Policy,
+    /// How the input is shared out [default: installments, but equal for the rivals and for exchange].
+    #[arg(long, value_parser = ["installments", "one-installment", "equal"])]
+    pub(super) strategy: Option<String>,
+    /// The depth of the switch's queues.
+    #[arg(long, default_value = "shallow")]
+    pub(super) buffers: Buffers,
+    /// Encrypt control and data.
+    #[arg(long, conflicts_with = "plaintext")]
+    pub(super) tls: bool,
+    /// Do not encrypt [default].
+    #[arg(long)]
+    pub(super) plaintext: bool,
+    /// Print the figures as one JSON object.
+    #[arg(long)]
+    pub(super) json: bool,
+    /// Keep the nodes' logs, the meter's reading and its transfers in this folder.
+    #[arg(long, value_name = "DIR")]
+    pub(super) logs: Option<PathBuf>,
+    /// Keep cohorts in this folder, and use them again. It must be on the file system of `TMPDIR`.
+    #[arg(long, value_name = "DIR", env = "SLUICE_LAB_COHORTS")]
+    pub(super) cohorts: Option<PathBuf>,
+    /// Go on though this host cannot carry the switch's rate: for checking answers and peaks, not times.
+    #[arg(long)]
+    pub(super) untimed: bool,
+    /// Give up on a job after this long.
+    #[arg(long, default_value = "30m", value_parser = parse_duration)]
+    pub(super) patience: Duration,
+
+    /// How many workers. The data, and unless they are given the slots, shrink in step.
+    #[arg(long, help_heading = "Shape", value_parser = clap::value_parser!(u32).range(2..))]
+    pub(super) workers: Option<u32>,
+    /// How many transfers the core carries.
+    #[arg(long, help_heading = "Shape")]
+    pub(super) slots: Option<u32>,
+    /// What a port carries.
+    #[arg(long, help_heading = "Shape", value_parser = parse_rate)]
+    pub(super) port_rate: Option<u64>,
+    /// The size of the input.
+    #[arg(long, help_heading = "Shape", value_parser = parse_bytes)]
+    pub(super) size: Option<u64>,
+    /// How many people the cohort has.
+    #[arg(long, help_heading = "Shape")]
+    pub(super) samples: Option<usize>,
+    /// Read speeds are set so that mapping can end no sooner than this.
+    #[arg(long, help_heading = "Shape", default_value = "50s", value_parser = parse_duration)]
+    pub(super) map_time: Duration,
+    /// The time between two workers' starts [default: all start within 80% of the map time].
+    #[arg(long, help_heading = "Shape", value_parser = parse_duration)]
+    pub(super) stagger: Option<Duration>,
+    /// How many reducers, if not the planner's choice.
+    #[arg(long, help_heading = "Shape")]
+    pub(super) reducers: Option<u32>,
+    /// How many small jobs `night` has.
+    #[arg(long, help_heading = "Shape", default_value_t = 99, value_parser = clap::value_parser!(u32).range(1..))]
+    pub(super) small_jobs: u32,
+    /// What the job sends, from an earlier run: spares `nightly-tight` and `nightly-loss` their rehearsal.
+    #[arg(long, help_heading = "Shape", value_parser = parse_bytes, value_name = "SIZE")]
+    pub(super) sends: Option<u64>,
+}
+
+impl Options {
+    /// A lab of like workers. Unless told otherwise it has this many, these ports, and 12 slots for every 100.
+    pub(super) fn shape(&self, workers: u32, port_rate: u64) -> Result<Shape> {
+        let workers = self.workers.unwrap_or(workers);
+        let slots = self.slots.unwrap_or((workers * 12).div_ceil(100));
+        let mut shape = Shape::new(workers as usize, slots, self.port_rate.unwrap_or(port_rate));
+        shape.tls = self.tls;
+        if self.buffers == Buffers::Deep {
+            shape.core_buffer_bytes *= DEEP;
+            shape.port_buffer_bytes *= DEEP;
+        }
+        if self.policy != Policy::Planned {
+            let lab = program("sluice-lab")?.display().to_string();
+            shape.scheduler_program = Some(vec![lab, "rival".into(), self.policy.name()]);
+        }
+        Ok(shape)
+    }
+
+    /// The job's `--strategy`. The rivals stand for engines that do not plan, so they share equally.
+    pub(super) fn strategy(&self) -> &str {
+        let plans = self.policy == Policy::Planned && !matches!(self.name, Name::Exchange | Name::Failover);
+        self.strategy.as_deref().unwrap_or(if plans { "installments" } else { "equal" })
+    }
+
+    /// Generates a cohort, unless one of this shape was kept.
+    pub(super) fn cohort(&self, scratch: &Path, shape: sluice_cohort::Shape) -> Result<Cohort> {
+        let sluice_cohort::Shape { bytes, samples, file_bytes, seed } = shape;
+        let name = format!("cohort-{bytes}-{samples}-{}-{seed}", file_bytes.unwrap_or(0));
+        let folder = std::path::absolute(self.cohorts.as_deref().unwrap_or(scratch))?.join(name);
+        Cohort::open(&folder).or_else(|_| {
+            eprintln!("generating {} of reads", show_bytes(bytes));
+            Cohort::generate(&folder, shape)
+        })
+    }
+}
