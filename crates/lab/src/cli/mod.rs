@@ -3,15 +3,18 @@
 mod fault;
 mod up;
 
+use crate::handle::ask;
 use crate::layout::Layout;
+use crate::orders::Order;
 use crate::{Lab, Node, Reading, exec, keeper};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use sluice_protocol::units::show_bytes;
 use std::ffi::OsString;
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 /// The lab's own commands.
 #[derive(Debug, clap::Subcommand)]
@@ -108,13 +111,17 @@ impl Command {
     }
 }
 
-/// With no lab to end, this still removes the files of one that was killed outright.
+/// With no lab to end, this still removes the files of one that kept them or was killed outright.
 fn down(dir: &Path) -> Result<()> {
     if let Ok(lab) = Lab::attach(dir) {
         return lab.down();
     }
     let Ok(lock) = File::open(dir) else { return Ok(()) };
-    ensure!(lock.try_lock().is_ok(), "the lab in {} is starting or ending: try again", dir.display());
+    // While it is locked a lab is starting, up or ending, and only one that is up can be told anything.
+    while let Err(TryLockError::WouldBlock) = lock.try_lock() {
+        let _ = ask::<()>(&Layout::find(dir), &Order::Down);
+        std::thread::sleep(Duration::from_millis(20));
+    }
     keeper::sweep(&Layout::find(dir), false)
 }
 

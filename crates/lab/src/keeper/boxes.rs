@@ -50,6 +50,8 @@ impl Boxes {
     pub fn gather(layout: &Layout, shape: &Arc<Shape>, host: &Netns) -> Result<Boxes> {
         let local = Rack::build(layout, shape, 0, "main")?;
         let mut calls = if shape.boxes.len() > 1 { await_calls(shape, host)? } else { Vec::new() };
+        // Input for a worker elsewhere is laid here first.
+        shape.worker_nodes().try_for_each(|node| fs::create_dir_all(layout.input(node)))?;
         for (call, number) in calls.iter_mut().zip(1usize..) {
             orders::send(call.get_mut(), &(&**shape, number))?;
             let trunk = format!("trunk-{number}");

@@ -58,7 +58,7 @@ pub fn command(layout: &Layout, shape: &Shape, node: Node) -> Result<Command> {
             ]);
             flags.extend(machine.memory_bytes.map(|bytes| ("--memory", bytes.to_string())));
             flags.extend([("--root", text(&layout.input(node))), ("--root", "/".into())]);
-            flags.push(("--allow-stream", String::new()));
+            flags.extend([("--private", text(&layout.cluster())), ("--allow-stream", String::new())]);
             ("worker", None, &shape.worker_flags)
         }
         Node::Client(_) => bail!("{node} has no program of its own: use `sluice-lab exec`"),
