@@ -5,7 +5,7 @@
 
 use crate::block::prefix;
 use crate::run::RunWriter;
-use crate::segment::{self, SegmentReader};
+use crate::segment::{self, SegmentReader, Width};
 use crate::{Failure, Job, Records, Result, Run, Stretch, Tally, Workspace, disk};
 use sluice_protocol::InstallmentId;
 use std::collections::VecDeque;
@@ -36,8 +36,8 @@ impl Source<'_> {
         }
     }
 
-    fn open(&self) -> Result<SegmentReader> {
-        SegmentReader::open(self.stretch()).map_err(|error| self.blame(error))
+    fn with_width(self) -> Result<(Width, Self)> {
+        Ok((Width::read(self.stretch()).map_err(|error| self.blame(error))?, self))
     }
 
     fn blame(&self, error: io::Error) -> Failure {
@@ -54,20 +54,22 @@ pub(crate) fn merge<'a>(
     sources: impl IntoIterator<Item = Source<'a>>,
     workspace: &Workspace,
 ) -> Result<Merge<'a>> {
-    let weigh = |source: Source<'a>| Ok((source.open()?.memory_bytes(), source));
-    let mut waiting = sources.into_iter().map(weigh).collect::<Result<VecDeque<_>>>()?;
+    let mut waiting = sources.into_iter().map(Source::with_width).collect::<Result<VecDeque<_>>>()?;
     waiting.make_contiguous().sort_unstable_by_key(|(_, source)| source.stretch().bytes);
-    let mut needed_bytes: usize = waiting.iter().map(|(bytes, _)| bytes).sum();
+    let mut needed_bytes: usize = waiting.iter().map(|(width, _)| width.reader_bytes()).sum();
     let mut tally = Tally::default();
 
     while needed_bytes > workspace.memory_bytes && waiting.len() > 2 {
         // Take as many as fit, but no more than it takes for the rest to fit beside their spill.
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-        while let Some((bytes, source)) = waiting.pop_front() {
-            batch.push(source);
+        while let Some((width, source)) = waiting.pop_front() {
+            let bytes = width.reader_bytes();
+            batch.push((width, source));
             batch_bytes += bytes;
             needed_bytes -= bytes;
-            let is_full = waiting.front().is_none_or(|(next, _)| batch_bytes + next > workspace.memory_bytes);
+            let is_full = waiting
+                .front()
+                .is_none_or(|(next, _)| batch_bytes + next.reader_bytes() > workspace.memory_bytes);
             let is_enough = needed_bytes + bytes.max(SPILL_READER_BYTES) <= workspace.memory_bytes;
             if batch.len() >= 2 && (is_full || is_enough) {
                 break;
@@ -78,12 +80,12 @@ pub(crate) fn merge<'a>(
         writer.append(&mut pass)?;
         tally = pass.tally;
         if let Some(spill) = Source::spill(writer.finish()?) {
-            let (bytes, spill) = weigh(spill)?;
-            needed_bytes += bytes;
-            waiting.push_back((bytes, spill));
+            let (width, spill) = spill.with_width()?;
+            needed_bytes += width.reader_bytes();
+            waiting.push_back((width, spill));
         }
     }
-    Merge::new(job, waiting.into_iter().map(|(_, source)| source).collect(), tally)
+    Merge::new(job, waiting.into(), tally)
 }
 
 /// About what a reader of full blocks takes.
@@ -135,11 +137,14 @@ pub(crate) struct Merge<'a> {
 }
 
 impl<'a> Merge<'a> {
-    fn new(job: &'a dyn Job, sources: Vec<Source<'a>>, tally: Tally) -> Result<Self> {
+    fn new(job: &'a dyn Job, sources: Vec<(Width, Source<'a>)>, tally: Tally) -> Result<Self> {
         let leaves = sources.len();
         let mut merge = Merge {
             combiner: job.combines().then_some(job),
-            readers: sources.into_iter().map(|source| Ok((source.open()?, source))).collect::<Result<_>>()?,
+            readers: sources
+                .into_iter()
+                .map(|(width, source)| (SegmentReader::new(source.stretch(), width), source))
+                .collect(),
             tree: vec![Head::SPENT; leaves.max(1)],
             winner_was_read: false,
             key: Vec::new(),

@@ -24,7 +24,7 @@ pub struct Stretch {
 impl Stretch {
     /// Reads the whole segment, only to check it.
     pub fn verify(&self) -> io::Result<()> {
-        let mut reader = segment::SegmentReader::open(self)?;
+        let mut reader = segment::SegmentReader::new(self, segment::Width::read(self)?);
         while reader.advance(self)? {}
         Ok(())
     }

@@ -78,6 +78,29 @@ impl SegmentWriter {
     }
 }
 
+/// A segment's last byte, found plausible.
+#[derive(Clone, Copy)]
+pub struct Width(u8);
+
+impl Width {
+    pub fn read(stretch: &Stretch) -> io::Result<Width> {
+        let last = stretch.bytes.checked_sub(1).and_then(|bytes| bytes.checked_add(stretch.offset));
+        let last = last.ok_or_else(|| damaged("a segment has an impossible size"))?;
+        let mut width = [0];
+        File::open(&stretch.path)?.read_exact_at(&mut width, last)?;
+        if width[0] > width_of(stretch.bytes.max(BLOCK_BYTES as u64)) {
+            return Err(damaged("a segment has an impossible width"));
+        }
+        Ok(Width(width[0]))
+    }
+
+    /// The memory that a reader will take: the largest block, a key, and itself.
+    pub fn reader_bytes(self) -> usize {
+        let block_bytes = 1usize << self.0.min(40);
+        block_bytes + if block_bytes > BLOCK_BYTES { block_bytes } else { block_bytes / 4 } + 256
+    }
+}
+
 /// Reads one segment. It opens the file for each block, so that any number of readers need no descriptors.
 pub struct SegmentReader {
     /// Where the blocks lie that are still to be read.
@@ -92,31 +115,18 @@ pub struct SegmentReader {
 }
 
 impl SegmentReader {
-    /// A reader that stands before the first record, and holds no memory yet.
-    pub fn open(stretch: &Stretch) -> io::Result<Self> {
-        let end = stretch.bytes.checked_sub(1).and_then(|bytes| bytes.checked_add(stretch.offset));
-        let end = end.ok_or_else(|| damaged("a segment has an impossible size"))?;
-        let mut width = [0];
-        File::open(&stretch.path)?.read_exact_at(&mut width, end)?;
-        if width[0] > width_of(stretch.bytes.max(BLOCK_BYTES as u64)) {
-            return Err(damaged("a segment has an impossible width"));
-        }
-        Ok(SegmentReader {
-            unread: stretch.offset..end,
-            width: width[0],
+    /// A reader that stands before the first record of a stretch of that width.
+    pub fn new(stretch: &Stretch, Width(width): Width) -> Self {
+        SegmentReader {
+            unread: stretch.offset..stretch.offset + (stretch.bytes - 1),
+            width,
             widest_seen: 0,
             crc: 0,
             ended: false,
             records: Vec::new(),
             key: Vec::new(),
             value: 0..0,
-        })
-    }
-
-    /// The memory that reading will take: the largest block, and a key.
-    pub fn memory_bytes(&self) -> usize {
-        let block_bytes = 1usize << self.width.min(40);
-        block_bytes + if block_bytes > BLOCK_BYTES { block_bytes } else { block_bytes / 4 } + 256
+        }
     }
 
     #[inline]
