@@ -1,0 +1,16 @@
+# Splitting text
+
+**The problem.** A worker holds its split, the file's head and 72 kB beyond the split, but nothing before it. Lines
+may be as long as a chromosome.
+
+**Lines and words** belong to the split that holds the separator *before* them. No split looks back, none guesses, and
+one that lies inside a long line reads nothing beyond itself.
+
+**FASTA** cannot use that rule: one mapper would read a whole unwrapped chromosome, mostly from other workers. Nor
+can it start at its first byte and guess that it is in sequence, since with short reads a boundary often falls in a
+name. Splits hand over at the first newline within 4 kB of their boundary, or else in mid-line, guessing sequence.
+The guess is part of the seam, so a name of over 4 kB costs a second try and not a wrong count.
+
+**FASTQ** has no local sign of a record's start, as qualities may begin with `@` or `+`. A split takes the first line
+from which two records parse, and the seams check it. The tests draw qualities from `@+AC` alone, and require each of
+600 mutated files to give the same counts, or to be rejected alike, whole and split.
