@@ -5,9 +5,13 @@ use crate::{Load, Mapper, Switch};
 /// When the input is all mapped, if every mapper works from its start and none is ever short of input.
 /// Infinite without mappers.
 pub fn map_time(mappers: &[Mapper], input_bytes: f64) -> f64 {
+    level(by_start(mappers), input_bytes)
+}
+
+fn by_start(mappers: &[Mapper]) -> Vec<Mapper> {
     let mut mappers = mappers.to_vec();
     mappers.sort_by(|a, b| a.start_s.total_cmp(&b.start_s));
-    level(mappers, input_bytes)
+    mappers
 }
 
 /// [`map_time`] for mappers that are in order of their starts.
@@ -32,14 +36,17 @@ pub(crate) fn level(by_start: impl IntoIterator<Item = Mapper>, bytes: f64) -> f
 /// The bound is the latest such moment plus crossing time.
 pub fn lower_bound(mappers: &[Mapper], load: Load, switch: Switch) -> f64 {
     let end = map_time(mappers, load.input_bytes);
-    // Mapping only speeds up, so the maximum lies where a mapper starts or where the maps end.
-    let moments = mappers.iter().map(|mapper| mapper.start_s).filter(|&start| start < end).chain([end]);
-    let finish = |time: f64| {
-        let mapped: f64 = mappers.iter().map(|m| m.speed * (time - m.start_s).max(0.0)).sum();
-        let to_cross = (load.shuffle_bytes - load.gamma() * mapped).max(0.0) + load.output_bytes;
-        time + to_cross / switch.capacity()
+    let finish = |time: f64, mapped: f64| {
+        time + ((load.shuffle_bytes - load.gamma() * mapped).max(0.0) + load.output_bytes) / switch.capacity()
     };
-    moments.map(finish).fold(0.0, f64::max)
+    // Between two starts the mapping is steady, so the maximum lies at a start or where the maps end.
+    let (mut bound, mut time, mut mapped, mut speed) = (finish(end, load.input_bytes), 0.0, 0.0, 0.0);
+    for mapper in by_start(mappers).into_iter().take_while(|mapper| mapper.start_s < end) {
+        mapped += speed * (mapper.start_s - time);
+        (time, speed) = (mapper.start_s, speed + mapper.speed);
+        bound = bound.max(finish(time, mapped));
+    }
+    bound
 }
 
 #[cfg(test)]

@@ -1,0 +1,146 @@
+//! What all of the leader's work shares: the nodes, the blobs, the slots, and the way out for commands.
+
+use crate::data::Copies;
+use crate::roster::Roster;
+use crate::slots::{Endpoint, Flow, NodeId, Port, Route, SlotTable};
+use crate::{Change, Command, Ledger, SessionId, Settings};
+use rand::{Rng, rngs::StdRng};
+use rustc_hash::FxHashMap;
+use sluice_protocol::*;
+use std::collections::{BTreeMap, VecDeque};
+
+pub(crate) struct Cluster {
+    pub now: Time,
+    /// The wall clock when the term began, and the time then. Only reports and retention depend on it.
+    pub epoch: (u64, Time),
+    /// By then, every worker that could has had time to say what it holds.
+    pub settles: Time,
+    pub settings: Settings,
+    pub ledger: Ledger,
+    pub roster: Roster,
+    pub links: FxHashMap<NodeId, Link>,
+    pub copies: Copies,
+    pub table: SlotTable,
+    /// Shuffled and output bytes for each byte of input, by kind of job, as last measured.
+    pub yields: BTreeMap<String, (f64, f64)>,
+    pub rng: StdRng,
+    pub next_id: u64,
+    pub commands: VecDeque<Command>,
+    /// Changes proposed and not yet applied, in order, and who waits for each.
+    pub proposed: VecDeque<(Change, Option<Asker>)>,
+}
+
+/// A request that has yet to be answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Asker(pub NodeId, pub u64);
+
+impl Asker {
+    pub fn flow(self) -> Flow {
+        Flow::Request(self.0, self.1)
+    }
+}
+
+/// A node's session.
+pub(crate) struct Link {
+    pub session: SessionId,
+    pub role: Role,
+    pub name: String,
+    pub port: Port,
+    pub heard: Time,
+    /// The node's clock had passed the first reading when the leader's showed the second.
+    pub anchor: (Time, Time),
+}
+
+impl Link {
+    /// A reading that the node's clock will have passed when the leader's shows `time`, even if it runs slow
+    /// by one part in a thousand.
+    pub fn clock_by(&self, time: Time) -> Time {
+        self.anchor.0 + (time - self.anchor.1).mul_f64(0.999)
+    }
+
+    /// Takes a new anchor, unless the beat was held up on its way and the old one is better.
+    pub fn beat(&mut self, now: Time, clock: Time) {
+        if clock > self.clock_by(now) {
+            self.anchor = (clock, now);
+        }
+    }
+}
+
+impl Cluster {
+    /// A number that no leader has used or will use.
+    pub fn fresh_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+
+    pub fn unix_ms(&self) -> u64 {
+        self.epoch.0 + (self.now - self.epoch.1).as_millis() as u64
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.now >= self.settles
+    }
+
+    pub fn coming(&self) -> u32 {
+        self.roster.coming(self.now, &self.settings)
+    }
+
+    /// Shuffled and output bytes for each byte of input, as last measured for this kind of job, or as for the
+    /// job that Sluice was built for.
+    pub fn yield_of(&self, kind: &str) -> (f64, f64) {
+        self.yields.get(kind).copied().unwrap_or((1.0 / 12.0, 0.0))
+    }
+
+    /// Sends to a node, if it has a session.
+    pub fn send(&mut self, node: NodeId, message: Down) {
+        if let Some(link) = self.links.get(&node) {
+            self.commands.push_back(Command::Send(link.session, message));
+        }
+    }
+
+    pub fn reply(&mut self, Asker(node, number): Asker, reply: Result<Reply, Refusal>) {
+        self.send(node, Down::Reply(number, reply));
+    }
+
+    pub fn propose(&mut self, change: Change, asker: Option<Asker>) {
+        self.commands.push_back(Command::Propose(change.clone()));
+        self.proposed.push_back((change, asker));
+    }
+
+    /// Asks for an item to be moved between two nodes that have sessions.
+    pub fn want(&mut self, flow: Flow, purpose: Purpose, from: NodeId, to: NodeId, item: Item) {
+        let end = |node| Endpoint { node, port: self.links[&node].port };
+        self.table.want(Route { flow, purpose, from: end(from), to: end(to) }, item);
+    }
+
+    /// Of these holders, one that is up to send to `to`; one that can reach it, if possible.
+    pub fn choose_sender(&mut self, holders: &[NodeId], to: NodeId) -> Option<NodeId> {
+        let (roster, now) = (&self.roster, self.now);
+        let up = holders.iter().copied().filter(|holder| roster[*holder].up);
+        up.min_by_key(|&from| {
+            (roster.are_severed(now, from, to), !roster[from].is_able(now), self.rng.random::<u32>())
+        })
+    }
+
+    pub fn stage(&mut self, transfer: TransferId, Route { from, to, .. }: Route, items: Vec<Item>) {
+        let ticket = self.rng.random();
+        // Clients do not listen, so a download is called for by its receiver.
+        let receiver_calls = !self.roster.is_worker(to.node);
+        let address = self.roster[if receiver_calls { from.node } else { to.node }].address.clone();
+        for (node, end, items) in [(to.node, End::Receiver, items.clone()), (from.node, End::Sender, items)] {
+            let dial = (receiver_calls == (end == End::Receiver)).then(|| address.clone());
+            self.send(
+                node,
+                Down::Transfer(TransferOrder::Stage(Stage { transfer, end, dial, ticket, items })),
+            );
+        }
+    }
+
+    pub fn grant(&mut self, transfer: TransferId, route: Route, until: Time) {
+        for node in [route.from.node, route.to.node] {
+            if let Some(until) = self.links.get(&node).map(|link| link.clock_by(until)) {
+                self.send(node, Down::Transfer(TransferOrder::Grant(transfer, until)));
+            }
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Which workers hold each blob, and the making of second copies.
+//!
+//! For a worker that is up, the truth is what it has said in this session. For one that is down, it is what
+//! was last known, which serves only to plan for its return.
+
+use crate::cluster::Cluster;
+use crate::ledger::blocks;
+use crate::roster::Roster;
+use crate::slots::{Flow, NodeId};
+use rand::Rng;
+use rustc_hash::{FxHashMap, FxHashSet};
+use sluice_protocol::{BlobId, Dataset, Down, Item, Purpose};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub(crate) struct Copies {
+    blobs: FxHashMap<BlobId, Blob>,
+    by_worker: FxHashMap<NodeId, FxHashSet<BlobId>>,
+    /// Blobs that nobody kept when they were last looked at.
+    strays: BTreeSet<BlobId>,
+    /// Blobs of data sets whose holders are no longer those in the ledger.
+    pub moved: BTreeSet<BlobId>,
+    /// Grows whenever a blob of a data set gains or loses a holder.
+    pub version: u64,
+    /// The bytes that each flow has addressed to each worker, so that it spreads them.
+    spread: FxHashMap<Flow, FxHashMap<NodeId, u64>>,
+}
+
+#[derive(Default)]
+struct Blob {
+    bytes: u64,
+    holders: Vec<NodeId>,
+    keeper: Option<Keeper>,
+    copying: bool,
+}
+
+/// Why a blob is kept. One without a keeper is deleted.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Keeper {
+    /// A job or an upload may yet commit it.
+    Flow(Flow),
+    /// A data set has it.
+    Ledger,
+}
+
+impl Copies {
+    pub fn holders(&self, blob: BlobId) -> &[NodeId] {
+        self.blobs.get(&blob).map_or(&[], |blob| &blob.holders)
+    }
+
+    pub fn holder_names(&self, blob: BlobId, roster: &Roster) -> Vec<String> {
+        self.holders(blob).iter().map(|holder| roster[*holder].name.clone()).collect()
+    }
+
+    /// The size of a blob that belongs to a data set.
+    pub fn listed_bytes(&self, blob: BlobId) -> Option<u64> {
+        self.blobs.get(&blob).filter(|blob| blob.keeper == Some(Keeper::Ledger)).map(|blob| blob.bytes)
+    }
+
+    pub fn listed(&self) -> impl Iterator<Item = BlobId> {
+        self.blobs.iter().filter(|(_, blob)| blob.keeper == Some(Keeper::Ledger)).map(|(id, _)| *id)
+    }
+
+    pub fn held_by(&self, worker: NodeId) -> impl Iterator<Item = (BlobId, u64)> {
+        self.by_worker.get(&worker).into_iter().flatten().map(|id| (*id, self.blobs[id].bytes))
+    }
+
+    /// Whether the blob is on two machines that are up and staying.
+    pub fn is_safe(&self, blob: BlobId, roster: &Roster) -> bool {
+        let holders = self.holders(blob).iter().copied();
+        roster.machines(holders.filter(|holder| roster[*holder].up && !roster[*holder].draining)) >= 2
+    }
+
+    pub fn is_copying(&self, blob: BlobId) -> bool {
+        self.blobs.get(&blob).is_some_and(|blob| blob.copying)
+    }
+
+    /// Keeps a blob for a flow, unless a data set has it.
+    pub fn keep(&mut self, id: BlobId, bytes: u64, flow: Flow) {
+        let blob = self.blobs.entry(id).or_default();
+        if blob.keeper.is_none() {
+            (blob.bytes, blob.keeper) = (bytes, Some(Keeper::Flow(flow)));
+        }
+    }
+
+    /// Lets go of all that a flow kept and no data set has taken over.
+    pub fn release(&mut self, flow: Flow) {
+        self.spread.remove(&flow);
+        for (id, blob) in self.blobs.iter_mut().filter(|(_, blob)| blob.keeper == Some(Keeper::Flow(flow))) {
+            blob.keeper = None;
+            self.strays.insert(*id);
+        }
+    }
+
+    /// Takes in a data set of the ledger. Its holders are believed only if they are not up to say otherwise.
+    pub fn list(&mut self, dataset: &Dataset, roster: &mut Roster) {
+        for (file, block) in blocks(dataset) {
+            for name in &block.holders {
+                let holder = roster.named(name);
+                if !roster[holder].up {
+                    self.add(block.blob, holder);
+                }
+            }
+            let blob = self.blobs.entry(block.blob).or_default();
+            blob.bytes = block.extents(file.bytes).iter().map(|extent| extent.end - extent.start).sum();
+            (blob.keeper, blob.copying) = (Some(Keeper::Ledger), false);
+        }
+    }
+
+    pub fn unlist(&mut self, dataset: &Dataset) {
+        for (_, block) in blocks(dataset) {
+            self.blobs.entry(block.blob).or_default().keeper = None;
+            self.strays.insert(block.blob);
+        }
+    }
+
+    /// A worker has said all that it holds.
+    pub fn replace(&mut self, worker: NodeId, blobs: &[BlobId]) {
+        let held: FxHashSet<_> = blobs.iter().copied().collect();
+        let lost: Vec<_> = self.held_by(worker).map(|(id, _)| id).filter(|id| !held.contains(id)).collect();
+        lost.into_iter().for_each(|blob| self.remove(blob, worker));
+        blobs.iter().for_each(|blob| self.add(*blob, worker));
+    }
+
+    pub fn add(&mut self, id: BlobId, worker: NodeId) {
+        if self.by_worker.entry(worker).or_default().insert(id) {
+            self.blobs.entry(id).or_default().holders.push(worker);
+            self.changed(id);
+        }
+    }
+
+    pub fn remove(&mut self, id: BlobId, worker: NodeId) {
+        if self.by_worker.entry(worker).or_default().remove(&id) {
+            self.blobs.entry(id).or_default().holders.retain(|holder| *holder != worker);
+            self.changed(id);
+        }
+    }
+
+    fn changed(&mut self, id: BlobId) {
+        match self.blobs[&id].keeper {
+            None => _ = self.strays.insert(id),
+            Some(Keeper::Flow(_)) => {}
+            Some(Keeper::Ledger) => {
+                self.moved.insert(id);
+                self.version += 1;
+            }
+        }
+    }
+
+    /// A copy of the blob has arrived, or will not.
+    pub fn copy_ended(&mut self, id: BlobId) {
+        if let Some(blob) = self.blobs.get_mut(&id) {
+            blob.copying = false;
+        }
+    }
+}
+
+impl Cluster {
+    /// A worker to store `bytes` on, on none of the machines of the blob's `holders`. Uploads are spread by
+    /// speed, since they will be mapped where they lie; all else evenly, since ports are alike.
+    pub fn choose_home(
+        &mut self,
+        flow: Flow,
+        purpose: Purpose,
+        bytes: u64,
+        holders: &[NodeId],
+    ) -> Option<NodeId> {
+        let (roster, now) = (&self.roster, self.now);
+        let spread = self.copies.spread.entry(flow).or_default();
+        let is_taken =
+            |port| holders.iter().any(|h| roster[*h].up && !roster[*h].draining && roster[*h].port == port);
+        let candidates =
+            roster.willing(now).filter(|(_, worker)| worker.free_bytes > bytes && !is_taken(worker.port));
+        let costs = candidates.map(|(id, worker)| {
+            let cut_off =
+                !holders.is_empty() && holders.iter().all(|holder| roster.are_severed(now, *holder, id));
+            // The noise varies who shares blocks with whom, which is what lets work shift between any two.
+            let load =
+                *spread.get(&id).unwrap_or(&0) as f64 + (bytes + 1) as f64 * self.rng.random_range(0.0..1.0);
+            (cut_off, if purpose == Purpose::Upload { load / worker.speed() } else { load }, id)
+        });
+        let (_, _, home) = costs.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))?;
+        *spread.entry(home).or_default() += bytes + 1;
+        Some(home)
+    }
+
+    /// Starts a further copy of a blob, unless one is under way. Says whether one now is.
+    pub fn copy(&mut self, id: BlobId, flow: Flow, purpose: Purpose) -> bool {
+        let Some(blob) = self.copies.blobs.get(&id).filter(|blob| !blob.copying) else {
+            return self.copies.is_copying(id);
+        };
+        let (bytes, mut holders) = (blob.bytes, blob.holders.clone());
+        holders.retain(|holder| self.roster[*holder].up);
+        let Some(to) = holders.first().and_then(|_| self.choose_home(flow, purpose, bytes, &holders)) else {
+            return false;
+        };
+        let Some(from) = self.choose_sender(&holders, to) else { return false };
+        self.want(flow, purpose, from, to, Item::Blob { blob: id, bytes });
+        self.copies.blobs.entry(id).or_default().copying = true;
+        true
+    }
+
+    /// Deletes the blobs that nobody keeps. A holder that is down is dealt with when it lists them again.
+    pub fn sweep(&mut self) {
+        let mut doomed: BTreeMap<NodeId, Vec<BlobId>> = BTreeMap::new();
+        for id in std::mem::take(&mut self.copies.strays) {
+            if self.copies.blobs.get(&id).is_some_and(|blob| blob.keeper.is_none()) {
+                for holder in self.copies.blobs.remove(&id).into_iter().flat_map(|blob| blob.holders) {
+                    self.copies.by_worker.entry(holder).or_default().remove(&id);
+                    doomed.entry(holder).or_default().push(id);
+                }
+            }
+        }
+        doomed.into_iter().for_each(|(holder, blobs)| self.send(holder, Down::Delete(blobs)));
+    }
+}

@@ -1,0 +1,264 @@
+//! One running job.
+//!
+//! ```text
+//! input ──► shares ──► mapping ──► sealing ──► shuffle ──► output
+//! tiles     who maps   attempts    cuts and    partitions  parts, their copies,
+//!           what       (rescue)    installments            and the commit
+//! ```
+//!
+//! Each record is counted once because of three rules.
+//!
+//! 1. Attempts and installments *tile* the input: no byte is claimed twice, and the seams of neighbours meet.
+//! 2. An installment is used whole or not at all. When one is voided, it leaves every partition, its input is
+//!    mapped afresh, and every part that was made from it is made again.
+//! 3. A part counts only if its digest names exactly the installments in its partition, and its tally of
+//!    records is the sum of theirs.
+//!
+//! None of this is in the ledger. `recovery` rebuilds it from what workers hold, under the same rules.
+
+mod input;
+mod mapping;
+mod output;
+mod queue;
+mod recovery;
+mod report;
+mod rescue;
+mod sealing;
+mod shares;
+mod shuffle;
+
+pub(crate) use queue::Jobs;
+
+use crate::cluster::Cluster;
+use crate::ledger::JobRecord;
+use crate::slots::{Flow, NodeId, Outcome, Route};
+use crate::{Change, Ending};
+use input::Input;
+use mapping::Attempt;
+use sealing::Sealed;
+use shares::Shares;
+use shuffle::Bin;
+use sluice_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How often one piece of work may fail before the job does.
+const TRIES: u32 = 4;
+
+pub(crate) struct Job {
+    id: JobId,
+    spec: Arc<JobSpec>,
+    program: Arc<Program>,
+    /// When this leader took it up, and how long after its submission that was.
+    started: (Time, Duration),
+    /// Whether an earlier leader may have worked on it.
+    inherited: bool,
+    /// Its end is proposed, and nothing more is done for it.
+    ending: bool,
+    crew: BTreeMap<NodeId, Hand>,
+
+    input: Input,
+    shares: Shares,
+    /// Every attempt that is not yet in an installment.
+    attempts: BTreeMap<AttemptId, Attempt>,
+    /// Those of them that hold a thread.
+    threads: u32,
+
+    /// Groups of keys and the bytes that each stands for, until the cuts are proposed.
+    sample: Option<Vec<(Vec<u8>, f64)>>,
+    cuts: Option<Arc<Cuts>>,
+    installments: BTreeMap<InstallmentId, Sealed>,
+    /// The labels of the whole input, and their hash, as of when it was last all sealed.
+    labels: (BTreeSet<String>, u64),
+    all_sealed: bool,
+
+    bins: Vec<Bin>,
+    /// The number of reducers that the cuts were made for.
+    reducers: u32,
+    /// Segments that reducers hold, of installments that their mappers have yet to report.
+    receipts: BTreeMap<InstallmentId, Vec<(Partition, NodeId)>>,
+    /// When to go over every partition, because something out of the ordinary has happened.
+    review_at: Option<Time>,
+
+    /// What holds the job up, and since when it has made no progress for that.
+    obstacle: Option<(String, Time)>,
+    /// The most that was ever done. Work that is lost and redone is not progress.
+    high_water: u64,
+    /// Input and output bytes of every map so far.
+    yielded: (u64, u64),
+    failed_seals: u32,
+    report: JobReport,
+}
+
+/// One worker's part in a job, in its present session.
+#[derive(Default)]
+struct Hand {
+    knows_cuts: bool,
+    /// Attempts that hold a thread.
+    running: u32,
+    /// Attempts whose runs wait to be sealed, and the size of those.
+    unsealed: Vec<AttemptId>,
+    unsealed_bytes: u64,
+    /// When it was given its first split, and when it was last told to seal.
+    began: Time,
+    sealed: Option<Time>,
+    partitions: u32,
+}
+
+impl Job {
+    fn new(cluster: &mut Cluster, id: JobId, record: &JobRecord) -> Result<Job, Refusal> {
+        let files = cluster.ledger.files(&record.spec)?.into_iter().cloned().collect();
+        let input = Input::new(files, &mut cluster.roster);
+        let queued_for = Duration::from_millis(cluster.unix_ms().saturating_sub(record.submitted_unix_ms));
+        Ok(Job {
+            id,
+            spec: record.spec.clone(),
+            program: Arc::new(record.spec.program.clone()),
+            started: (cluster.now, queued_for),
+            inherited: false,
+            ending: false,
+            crew: BTreeMap::new(),
+            report: JobReport { input_bytes: input.bytes(), ..JobReport::default() },
+            input,
+            shares: Shares::default(),
+            attempts: BTreeMap::new(),
+            threads: 0,
+            sample: Some(Vec::new()),
+            cuts: None,
+            installments: BTreeMap::new(),
+            labels: Default::default(),
+            all_sealed: false,
+            bins: Vec::new(),
+            reducers: 0,
+            receipts: BTreeMap::new(),
+            review_at: None,
+            obstacle: None,
+            high_water: 0,
+            yielded: (0, 0),
+            failed_seals: 0,
+        })
+    }
+
+    fn flow(&self) -> Flow {
+        Flow::Job(self.id)
+    }
+
+    /// Whether to start new work. An inherited job first hears what is already done.
+    fn is_active(&self, cluster: &Cluster) -> bool {
+        !self.ending && (!self.inherited || cluster.is_settled())
+    }
+
+    /// A worker's part in the job. If it had none, it is told of the job first.
+    fn hand(&mut self, cluster: &mut Cluster, worker: NodeId) -> &mut Hand {
+        let hand = self.crew.entry(worker).or_insert_with(|| {
+            cluster.send(worker, Down::Open(self.id, self.program.clone()));
+            Hand { began: cluster.now, ..Hand::default() }
+        });
+        if let Some(cuts) = self.cuts.as_ref().filter(|_| !hand.knows_cuts) {
+            hand.knows_cuts = true;
+            cluster.send(worker, Down::Cut(self.id, cuts.clone()));
+        }
+        hand
+    }
+
+    fn tick(&mut self, cluster: &mut Cluster) {
+        if !self.is_active(cluster) {
+            return;
+        }
+        let done = self.report.mapped_bytes
+            + self.report.delivered_bytes
+            + self.report.transfers.get(&Purpose::OutputCopy).unwrap_or(&0);
+        if done > self.high_water {
+            (self.high_water, self.obstacle) = (done, None);
+        }
+        if self.review_at.take_if(|time| *time <= cluster.now).is_some() {
+            self.review(cluster);
+        }
+        if !self.all_sealed {
+            self.replan_if_due(cluster);
+            self.cut_if_due(cluster);
+            self.seal_what_is_due(cluster);
+        }
+    }
+
+    /// What became of a transfer.
+    pub fn moved(&mut self, cluster: &mut Cluster, route: Route, items: &[Item], outcome: &Outcome) {
+        match outcome {
+            Outcome::Stored => {
+                *self.report.transfers.entry(route.purpose).or_default() += 1;
+                *self.report.bytes.entry(route.purpose).or_default() +=
+                    items.iter().map(Item::bytes).sum::<u64>();
+            }
+            Outcome::Failed(_, Failure::Fatal(reason)) => return self.fail(cluster, reason.clone()),
+            Outcome::Failed(worker, Failure::Disk(reason)) => self.disk_failed(cluster, *worker, reason),
+            _ => {}
+        }
+        for item in items {
+            match *item {
+                Item::Segment { installment, partition, .. } => {
+                    self.segment_moved(cluster, route, installment, partition, outcome);
+                }
+                Item::Excerpt { file, ref range, .. } => {
+                    let alone = items
+                        .iter()
+                        .all(|item| matches!(item, Item::Excerpt { file: other, .. } if *other == file));
+                    self.excerpt_moved(cluster, route, Split { file, range: range.clone() }, outcome, alone);
+                }
+                Item::Blob { blob, .. } => self.copy_moved(cluster, blob, outcome),
+                Item::Upload { .. } => {}
+            }
+        }
+    }
+
+    pub fn task_failed(&mut self, cluster: &mut Cluster, worker: NodeId, task: TaskId, failure: Failure) {
+        tracing::info!(job = %self.id, worker = cluster.roster[worker].name, ?task, %failure, "a task failed");
+        match &failure {
+            Failure::Fatal(reason) => return self.fail(cluster, reason.clone()),
+            Failure::Disk(reason) => self.disk_failed(cluster, worker, reason),
+            _ => {}
+        }
+        match task {
+            TaskId::Map(attempt) => self.map_failed(cluster, worker, attempt, failure),
+            TaskId::Seal(installment) => self.seal_failed(cluster, worker, installment, &failure),
+            TaskId::Reduce(blob) => self.reduce_failed(cluster, blob, &failure),
+        }
+    }
+
+    fn disk_failed(&mut self, cluster: &mut Cluster, worker: NodeId, reason: &str) {
+        let worker = &cluster.roster[worker].name;
+        self.obstruct(cluster, format!("waiting for room on the workers' disks ({worker}: {reason})"));
+    }
+
+    /// Notes what holds the job up, and fails it if it has been stuck for too long.
+    fn obstruct(&mut self, cluster: &mut Cluster, what: String) {
+        let since = self.obstacle.as_ref().map_or(cluster.now, |(_, since)| *since);
+        let patience = cluster.settings.input_patience;
+        if cluster.now - since > patience {
+            self.fail(cluster, format!("gave up after {patience:?} of {what}"));
+        }
+        self.obstacle = Some((what, since));
+    }
+
+    fn fail(&mut self, cluster: &mut Cluster, reason: String) {
+        self.end(cluster, Ending::Failed(reason));
+    }
+
+    fn end(&mut self, cluster: &mut Cluster, ending: Ending) {
+        if !std::mem::replace(&mut self.ending, true) {
+            let report = Box::new(JobReport { remaining_s: None, ..self.report(cluster) });
+            cluster.propose(Change::End { job: self.id, ending, report, unix_ms: cluster.unix_ms() }, None);
+        }
+    }
+
+    /// The job's end is in the ledger: gives back all that it holds.
+    fn close(self, cluster: &mut Cluster) {
+        for (&worker, hand) in &self.crew {
+            cluster.roster[worker].mapping -= hand.running;
+            cluster.roster[worker].partitions -= hand.partitions;
+            cluster.send(worker, Down::Close(self.id));
+        }
+        cluster.table.close(cluster.now, self.flow());
+        cluster.copies.release(self.flow());
+    }
+}

@@ -1,0 +1,162 @@
+//! From partitions to a commit: reduce, check, copy.
+
+use super::shuffle::RETRY;
+use super::{Job, TRIES};
+use crate::Ending;
+use crate::cluster::Cluster;
+use crate::slots::Outcome;
+use sluice_protocol::*;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+impl Job {
+    /// All of the input is in installments whose splits chain, so every partition knows its segments.
+    pub(super) fn begin_reducing(&mut self, cluster: &mut Cluster) {
+        let mut facts = Facts::default();
+        self.installments.values().for_each(|sealed| facts.absorb(&sealed.facts));
+        let hash = facts.labels.iter().fold(0, |hash, label| xxh3_64_with_seed(label.as_bytes(), hash));
+        (self.labels, self.report.counters, self.all_sealed) = ((facts.labels, hash), facts.counters, true);
+        self.report.mapped_s = Some(self.elapsed_s(cluster.now));
+        if self.bins.iter().any(|bin| bin.reducer.is_none()) || !self.is_active(cluster) {
+            self.review_by(cluster.now);
+        }
+        (0..self.bins.len() as Partition).for_each(|partition| self.advance(cluster, partition));
+    }
+
+    fn digest(&self, partition: Partition) -> u64 {
+        self.bins[partition as usize].digest.wrapping_add(self.labels.1)
+    }
+
+    /// A part that was made from exactly the segments now in the partition, and that is within reach.
+    pub(super) fn part_of(&self, cluster: &Cluster, partition: Partition) -> Option<Part> {
+        let in_reach = |part: &Part| {
+            cluster
+                .copies
+                .holders(part.blob)
+                .iter()
+                .any(|holder| !cluster.roster.is_out_of_reach(cluster.now, *holder))
+        };
+        let parts = self.bins[partition as usize].parts.iter();
+        parts.copied().find(|part| part.digest == self.digest(partition) && in_reach(part))
+    }
+
+    /// Takes a partition's next step, if it is ready for one.
+    pub(super) fn advance(&mut self, cluster: &mut Cluster, partition: Partition) {
+        if !self.all_sealed || !self.is_active(cluster) {
+            return;
+        }
+        match self.part_of(cluster, partition) {
+            None => self.reduce_if_gathered(cluster, partition),
+            Some(part) if cluster.copies.is_safe(part.blob, &cluster.roster) => {
+                self.commit_if_safe(cluster, partition)
+            }
+            Some(part) => {
+                if !cluster.copy(part.blob, self.flow(), Purpose::OutputCopy) {
+                    self.review_by(cluster.now + RETRY);
+                }
+            }
+        }
+    }
+
+    fn reduce_if_gathered(&mut self, cluster: &mut Cluster, partition: Partition) {
+        let (digest, elapsed_s) = (self.digest(partition), self.elapsed_s(cluster.now));
+        let bin = &mut self.bins[partition as usize];
+        let Some(reducer) = bin.reducer.filter(|_| bin.missing == 0) else { return };
+        if bin.reducing.is_some_and(|(_, from)| from == digest) {
+            return;
+        }
+        let blob = BlobId(cluster.fresh_id());
+        bin.reducing = Some((blob, digest));
+        self.report.shuffled_s = Some(elapsed_s);
+        let installments = bin.pieces.iter().map(|piece| piece.installment).collect();
+        let task = ReduceTask { partition, installments, labels: self.labels.0.clone(), blob, digest };
+        cluster.send(reducer, Down::Reduce(self.id, task));
+    }
+
+    pub fn reduced(&mut self, cluster: &mut Cluster, part: Part) {
+        let flow = self.flow();
+        let Some(bin) = self.bins.get_mut(part.partition as usize) else { return };
+        bin.reducing.take_if(|(blob, _)| *blob == part.blob);
+        if !bin.parts.contains(&part) {
+            bin.parts.push(part);
+        }
+        cluster.copies.keep(part.blob, part.bytes, flow);
+        self.advance(cluster, part.partition);
+    }
+
+    pub(super) fn reduce_failed(&mut self, cluster: &mut Cluster, blob: BlobId, failure: &Failure) {
+        let Some(partition) =
+            self.bins.iter().position(|bin| bin.reducing.is_some_and(|(ours, _)| ours == blob))
+        else {
+            return;
+        };
+        self.bins[partition].reducing = None;
+        self.review_by(cluster.now);
+        if let Failure::LostSegment(installment) = failure {
+            // The mapper's own copy may be the damaged one.
+            self.void(cluster, *installment);
+        }
+        if !matches!(failure, Failure::Disk(_)) {
+            self.strike(cluster, partition as Partition, &failure.to_string());
+        }
+    }
+
+    /// A partition that fails twice is tried on another worker, and one that keeps failing fails the job.
+    fn strike(&mut self, cluster: &mut Cluster, partition: Partition, why: &str) {
+        let bin = &mut self.bins[partition as usize];
+        bin.strikes += 1;
+        if bin.strikes >= TRIES {
+            self.fail(cluster, format!("reducing partition {partition} failed {TRIES} times: {why}"));
+        } else if bin.strikes >= 2 {
+            bin.shuns = bin.reducer;
+            self.place(cluster, partition, None);
+        }
+    }
+
+    pub(super) fn copy_moved(&mut self, cluster: &mut Cluster, blob: BlobId, outcome: &Outcome) {
+        match self.bins.iter().position(|bin| bin.parts.iter().any(|part| part.blob == blob)) {
+            Some(partition) if *outcome == Outcome::Stored => self.advance(cluster, partition as Partition),
+            _ => self.review_by(cluster.now + RETRY),
+        }
+    }
+
+    pub(super) fn safe_part(&self, cluster: &Cluster, partition: Partition) -> Option<Part> {
+        self.part_of(cluster, partition).filter(|part| cluster.copies.is_safe(part.blob, &cluster.roster))
+    }
+
+    /// The one place where a commit is proposed.
+    fn commit_if_safe(&mut self, cluster: &mut Cluster, just_safe: Partition) {
+        let partitions = self.bins.len() as Partition;
+        // Parts become safe roughly in order, so one that is not is soonest found by looking ahead.
+        let looking_ahead = (just_safe..partitions).chain(0..just_safe);
+        let Some(mut parts) = looking_ahead.map(|p| self.safe_part(cluster, p)).collect::<Option<Vec<_>>>()
+        else {
+            return;
+        };
+        parts.sort_by_key(|part| part.partition);
+        for part in &parts {
+            let (bin, mut emitted) = (&mut self.bins[part.partition as usize], Tally::default());
+            bin.pieces.iter().for_each(|piece| emitted += piece.tally);
+            if emitted != part.tally {
+                bin.parts.retain(|other| other != part);
+                self.review_by(cluster.now);
+                let why = format!("its mappers emitted {emitted:?}, but it reduced {:?}", part.tally);
+                return self.strike(cluster, part.partition, &why);
+            }
+        }
+        assert!(self.input.is_chained() && self.attempts.is_empty(), "a commit needs all of the input");
+        let file = |part: &Part| {
+            let holders = cluster.copies.holder_names(part.blob, &cluster.roster);
+            let location = Location::Blocks(vec![Block { blob: part.blob, range: 0..part.bytes, holders }]);
+            DataFile { name: format!("part-{:05}", part.partition), bytes: part.bytes, location }
+        };
+        let files: Vec<_> = parts.iter().map(file).collect();
+        let per_input = |bytes: u64| bytes as f64 / self.report.input_bytes.max(1) as f64;
+        let yields =
+            (per_input(self.report.sealed_bytes), per_input(parts.iter().map(|part| part.bytes).sum()));
+        // A tiny job is mostly headers, and says nothing about a large one.
+        if self.report.input_bytes > 10 << 20 {
+            cluster.yields.insert(self.program.kind.clone(), yields);
+        }
+        self.end(cluster, Ending::Committed(files));
+    }
+}

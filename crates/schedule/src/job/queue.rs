@@ -1,0 +1,197 @@
+//! The jobs of all users: which are let in, which run, and whose split an idle thread maps next.
+
+use super::Job;
+use crate::Change;
+use crate::cluster::Cluster;
+use crate::ledger::JobRecord;
+use crate::slots::NodeId;
+use sluice_protocol::units::show_bytes;
+use sluice_protocol::*;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+#[derive(Default)]
+pub(crate) struct Jobs {
+    running: BTreeMap<JobId, Job>,
+    queued: BTreeSet<JobId>,
+    /// Jobs up to this one were submitted to earlier leaders.
+    last_inherited: Option<JobId>,
+}
+
+impl Jobs {
+    pub fn inherit(cluster: &mut Cluster) -> Jobs {
+        let unfinished = cluster.ledger.jobs.iter().filter(|(_, record)| record.end.is_none());
+        let queued: BTreeSet<_> = unfinished.map(|(job, _)| *job).collect();
+        let mut jobs = Jobs { running: BTreeMap::new(), last_inherited: queued.last().copied(), queued };
+        jobs.start_queued(cluster);
+        jobs
+    }
+
+    /// Refuses a job for which there is no room, in the queue or on the disks.
+    pub fn admit(&self, cluster: &Cluster, spec: &JobSpec) -> Result<(), Refusal> {
+        let settings = &cluster.settings;
+        let submitting =
+            cluster.proposed.iter().filter(|(change, _)| matches!(change, Change::Submit { .. })).count();
+        if self.running.len() + self.queued.len() + submitting >= settings.max_running + settings.max_queued {
+            let soonest =
+                self.running.values().filter_map(|job| job.report(cluster).remaining_s).fold(60.0, f64::min);
+            let reason = format!("the queue is full, with {} jobs waiting", settings.max_queued);
+            return Err(Refusal { reason, retry_after: Some(Duration::from_secs_f64(soonest.max(1.0))) });
+        }
+        // Map output lies at its mapper and at its reducer until the commit, and the output lies twice too.
+        let input_bytes = cluster.ledger.files(spec)?.iter().map(|file| file.bytes as f64).sum::<f64>();
+        let (shuffled, output) = cluster.yield_of(&spec.program.kind);
+        let needed = (input_bytes * 2.0 * (shuffled + output)) as u64;
+        let free = cluster
+            .roster
+            .willing(cluster.now)
+            .map(|(_, worker)| worker.free_bytes)
+            .reduce(u64::saturating_add);
+        match free.filter(|free| needed > *free && cluster.is_settled() && cluster.coming() == 0) {
+            None => Ok(()),
+            Some(free) => {
+                let (needed, free) = (show_bytes(needed), show_bytes(free));
+                let reason =
+                    format!("the job needs about {needed} of disk and the workers have {free}; make room");
+                Err(Refusal { reason, retry_after: Some(Duration::from_secs(60)) })
+            }
+        }
+    }
+
+    pub fn applied(&mut self, cluster: &mut Cluster, change: &Change) {
+        match change {
+            Change::Submit { spec, .. } => {
+                let job = cluster.ledger.job_of(spec).filter(|job| cluster.ledger.jobs[job].end.is_none());
+                self.queued.extend(job.filter(|job| !self.running.contains_key(job)));
+            }
+            Change::Cut { job, .. } => return self.with(cluster, *job, Job::take_cuts),
+            Change::End { job, .. } => {
+                self.queued.remove(job);
+                self.running.remove(job).into_iter().for_each(|job| job.close(cluster));
+            }
+            _ => return,
+        }
+        self.start_queued(cluster);
+        self.tick(cluster);
+    }
+
+    /// Fills the running places, each time from the user who has fewest of them.
+    fn start_queued(&mut self, cluster: &mut Cluster) {
+        while self.running.len() < cluster.settings.max_running {
+            let turn = |job: &JobId| {
+                let spec = &cluster.ledger.jobs[job].spec;
+                (
+                    self.running.values().filter(|other| other.spec.user == spec.user).count(),
+                    Reverse(spec.priority),
+                )
+            };
+            let Some(next) = self.queued.iter().copied().min_by_key(turn) else { break };
+            self.start(cluster, next);
+        }
+    }
+
+    fn start(&mut self, cluster: &mut Cluster, id: JobId) {
+        if !self.queued.remove(&id) {
+            return;
+        }
+        if self.running.is_empty() {
+            cluster.roster.expect_from(cluster.now);
+        }
+        let record = cluster.ledger.jobs[&id].clone();
+        let mut job =
+            Job::new(cluster, id, &record).expect("the ledger keeps the inputs of an unfinished job");
+        tracing::info!(job = %id, user = job.spec.user, kind = job.program.kind, "job started");
+        job.inherited = Some(id) <= self.last_inherited;
+        cluster.table.open(job.flow(), &job.spec.user, job.spec.priority);
+        job.take_cuts(cluster);
+        self.running.insert(id, job);
+    }
+
+    /// Does something to a job, unless it is over.
+    pub fn with(&mut self, cluster: &mut Cluster, job: JobId, act: impl FnOnce(&mut Job, &mut Cluster)) {
+        if let Some(job) = self.running.get_mut(&job).filter(|job| !job.ending) {
+            act(job, cluster);
+        }
+    }
+
+    /// Passes a worker's report to its job, and gives the worker its next split.
+    pub fn tell(
+        &mut self,
+        cluster: &mut Cluster,
+        job: JobId,
+        worker: NodeId,
+        act: impl FnOnce(&mut Job, &mut Cluster),
+    ) {
+        self.with(cluster, job, act);
+        self.dispatch(cluster, worker);
+        self.with(cluster, job, |job, cluster| job.seal_if_done(cluster, worker));
+    }
+
+    pub fn worker_joined(&mut self, cluster: &mut Cluster, worker: NodeId, holdings: Vec<JobHoldings>) {
+        self.running.values_mut().for_each(|job| job.worker_joined(cluster, worker));
+        for holdings in holdings {
+            self.start(cluster, holdings.job);
+            match self.running.get_mut(&holdings.job) {
+                Some(job) => job.take_holdings(cluster, worker, holdings),
+                None => cluster.send(worker, Down::Close(holdings.job)),
+            }
+        }
+        self.dispatch(cluster, worker);
+    }
+
+    pub fn worker_left(&mut self, cluster: &mut Cluster, worker: NodeId) {
+        self.running.values_mut().for_each(|job| job.worker_left(cluster, worker));
+    }
+
+    /// A worker or a copy that jobs may have counted on is no longer to be counted on.
+    pub fn reconsider(&mut self) {
+        for job in self.running.values_mut() {
+            job.review_by(Time(0));
+            job.shares.replan_soon();
+        }
+    }
+
+    pub fn tick(&mut self, cluster: &mut Cluster) {
+        self.running.values_mut().for_each(|job| job.tick(cluster));
+        if self.running.values().any(|job| job.shares.has_input()) {
+            cluster.roster.ids().for_each(|worker| self.dispatch(cluster, worker));
+        }
+        self.running.values_mut().for_each(|job| job.rescue(cluster));
+    }
+
+    /// Gives each idle thread of a worker a split, of the user who holds fewest threads.
+    fn dispatch(&mut self, cluster: &mut Cluster, worker: NodeId) {
+        while cluster.roster[worker].has_idle_thread() && cluster.roster[worker].is_willing(cluster.now) {
+            let held = |user| {
+                self.running.values().filter(|job| job.spec.user == user).map(|job| job.threads).sum::<u32>()
+            };
+            let offers =
+                self.running.values().filter(|job| job.is_active(cluster) && job.has_input_for(worker));
+            let next = offers
+                .min_by_key(|job| (held(job.spec.user.as_str()), Reverse(job.spec.priority), job.threads));
+            let Some(job) = next.map(|job| job.id).and_then(|job| self.running.get_mut(&job)) else { break };
+            job.map_next(cluster, worker);
+        }
+    }
+
+    /// Whether a running job would lose work if this worker left.
+    pub fn depend_on(&self, worker: NodeId) -> bool {
+        self.running.values().any(|job| job.crew.contains_key(&worker))
+    }
+
+    /// How an unfinished job stands.
+    pub fn progress(
+        &self,
+        cluster: &Cluster,
+        id: JobId,
+        record: &JobRecord,
+    ) -> (JobState, Option<String>, JobReport) {
+        if let Some(job) = self.running.get(&id) {
+            return (JobState::Running, job.waiting_for(cluster), job.report(cluster));
+        }
+        let elapsed_s = cluster.unix_ms().saturating_sub(record.submitted_unix_ms) as f64 / 1000.0;
+        let message = format!("waiting for one of {} running jobs to end", self.running.len());
+        (JobState::Queued, Some(message), JobReport { elapsed_s, ..JobReport::default() })
+    }
+}

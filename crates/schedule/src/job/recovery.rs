@@ -1,0 +1,83 @@
+//! Workers that leave and come back. A new leader meets every worker this way.
+//!
+//! A worker that leaves is at once taken to have lost everything. If it returns with some of it, each thing is
+//! taken back only if it still fits the tiling, so nothing that was redone meanwhile is counted twice.
+
+use super::Job;
+use super::input::Tile;
+use super::mapping::{Attempt, Stage};
+use crate::cluster::Cluster;
+use crate::slots::NodeId;
+use sluice_protocol::*;
+use std::time::Duration;
+
+/// A worker whose connection merely broke is back within this time, and its installments need not be voided.
+const RECONNECT: Duration = Duration::from_millis(300);
+
+impl Job {
+    pub(super) fn worker_left(&mut self, cluster: &mut Cluster, worker: NodeId) {
+        self.shares.replan_soon();
+        // Even one that had no tasks may have held the second copy of a part.
+        self.review_by(cluster.now + RECONNECT);
+        if !self.crew.contains_key(&worker) {
+            return;
+        }
+        self.attempts_where(|attempt| attempt.worker == worker)
+            .into_iter()
+            .for_each(|id| self.abandon(cluster, id));
+        for partition in 0..self.bins.len() {
+            if self.bins[partition].reducer == Some(worker) {
+                self.place(cluster, partition as Partition, None);
+            }
+        }
+        self.installments
+            .values_mut()
+            .for_each(|sealed| _ = sealed.mapper.take_if(|mapper| *mapper == worker));
+        self.receipts.values_mut().for_each(|receipts| receipts.retain(|(_, holder)| *holder != worker));
+        self.crew.remove(&worker);
+    }
+
+    pub(super) fn worker_joined(&mut self, cluster: &mut Cluster, worker: NodeId) {
+        if self.input.trust(worker) {
+            self.shares.regather();
+        }
+        self.shares.replan_soon();
+        if self.all_sealed {
+            self.review_by(cluster.now);
+        }
+    }
+
+    pub(super) fn take_holdings(&mut self, cluster: &mut Cluster, worker: NodeId, holdings: JobHoldings) {
+        self.hand(cluster, worker);
+        if self.ending {
+            return;
+        }
+        self.review_by(cluster.now);
+        for (installment, partition) in holdings.received {
+            if self.bins.get(partition as usize).is_some_and(|bin| bin.reducer.is_none()) {
+                self.place(cluster, partition, Some(worker));
+            }
+            self.note_received(installment, partition, worker);
+        }
+        holdings.parts.into_iter().for_each(|part| self.reduced(cluster, part));
+        holdings.sealed.into_iter().for_each(|installment| self.sealed(cluster, worker, installment));
+        for mapped in holdings.mapped {
+            self.resume(cluster, worker, mapped.attempt, mapped.split.clone());
+            self.mapped(cluster, worker, mapped);
+        }
+        holdings.busy.into_iter().for_each(|(attempt, split)| self.resume(cluster, worker, attempt, split));
+    }
+
+    fn resume(&mut self, cluster: &mut Cluster, worker: NodeId, id: AttemptId, split: Split) {
+        if !self.input.is_free(&split) || self.attempts.contains_key(&id) {
+            return cluster.send(worker, Down::Abandon(self.id, id));
+        }
+        self.input.claim(&split, Tile::Open);
+        self.shares.regather();
+        self.enter(
+            cluster,
+            id,
+            Attempt { worker, split, stage: Stage::Mapping(cluster.now), needs: Vec::new(), twin: None },
+        );
+    }
+}

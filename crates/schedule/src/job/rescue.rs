@@ -1,0 +1,143 @@
+//! Work for a worker that has run out of its own: another's input, or a second try at a straggler's split.
+
+use super::Job;
+use super::input::Holders;
+use super::mapping::{Attempt, Stage};
+use super::shares::weight;
+use crate::cluster::Cluster;
+use crate::slots::NodeId;
+use sluice_protocol::{AttemptId, Strategy};
+use std::collections::BTreeMap;
+
+/// Help is sent only if it would be done in this part of the time, since every estimate may be off.
+const CLEAR_GAIN: f64 = 0.5;
+/// Nor is it sent to save less than this.
+const LEAST_GAIN_S: f64 = 0.25;
+/// About what [`sluice_protocol::with_margins`] adds to a small split.
+const MARGINS_BYTES: f64 = 150e3;
+
+impl Job {
+    pub(super) fn rescue(&mut self, cluster: &mut Cluster) {
+        if !self.is_active(cluster)
+            || !self.shares.is_current()
+            || (self.threads == 0 && !self.shares.has_input())
+        {
+            return;
+        }
+        let speeds = cluster.roster.speeds(&self.program.kind);
+        let thread_speed = |id: NodeId| speeds[id.0 as usize] / f64::from(cluster.roster[id].threads);
+        let idle = cluster
+            .roster
+            .willing(cluster.now)
+            .filter(|(id, w)| w.has_idle_thread() && !self.input.barred.contains(id));
+        let mut idle: Vec<_> = idle.map(|(id, _)| (id, thread_speed(id))).collect();
+        if idle.is_empty() {
+            return;
+        }
+        idle.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let running = self.attempts.iter().filter_map(|(id, attempt)| match attempt.stage {
+            Stage::Mapping(since) if attempt.twin.is_none() => {
+                let (due_s, age_s) = (
+                    weight(&attempt.split) / thread_speed(attempt.worker),
+                    (cluster.now - since).as_secs_f64(),
+                );
+                // One that is overdue is taken to need as long again as it is late. Before any split is done
+                // nothing can be called late.
+                Some((*id, if self.yielded.0 > 0 { (due_s - age_s).abs() } else { age_s / 20.0 }))
+            }
+            _ => None,
+        });
+        let stragglers: Vec<_> = running.filter(|(_, left_s)| *left_s > LEAST_GAIN_S).collect();
+        self.read_remotely(cluster, &mut idle);
+        if self.spec.strategy == Strategy::Installments && self.shares.is_current() {
+            stragglers.into_iter().for_each(|(id, left_s)| self.back_up(cluster, id, left_s, &mut idle));
+        }
+    }
+
+    /// Moving input costs many times what moving its map output does, so it takes only idle slots, and only
+    /// from a holder whose disk can give more than the holder can map. Input whose holders can serve it but
+    /// not map it has to move regardless.
+    fn read_remotely(&mut self, cluster: &mut Cluster, idle: &mut Vec<(NodeId, f64)>) {
+        // A holder's port carries one transfer at a time, so each reader waits for those before it.
+        let mut readers: BTreeMap<NodeId, usize> = BTreeMap::new();
+        let mut room = cluster.settings.slots as usize;
+        for Attempt { split, .. } in self.attempts.values().filter(|a| matches!(a.stage, Stage::Fetching(_)))
+        {
+            room = room.saturating_sub(1);
+            if let Some((_, Holders::Only(holders))) =
+                self.input.stretches(cluster, split.file, &split.range).pop()
+            {
+                holders.into_iter().for_each(|holder| *readers.entry(holder).or_default() += 1);
+            }
+        }
+        let may_choose = self.spec.strategy == Strategy::Installments && cluster.table.has_idle_slot();
+        let mut behind = Vec::new();
+        for (index, stock) in
+            self.shares.stocks.iter().enumerate().filter(|(_, stock)| !stock.pieces.is_empty())
+        {
+            let Holders::Only(holders) = &stock.holders else { continue };
+            let end = |holder: &NodeId| self.shares.ends.get(holder.0 as usize).copied().unwrap_or(0.0);
+            let left_s =
+                self.shares.until(cluster.now, holders.iter().map(end).fold(f64::INFINITY, f64::min));
+            let mut up = holders.iter().map(|holder| &cluster.roster[*holder]).filter(|holder| holder.up);
+            if up.any(|holder| {
+                left_s.is_infinite() || (may_choose && !holder.is_bound_by_disk(&self.program.kind))
+            }) {
+                behind.push((index, left_s));
+            }
+        }
+        behind.sort_by(|a, b| b.1.total_cmp(&a.1));
+        for (stock, left_s) in behind {
+            let Holders::Only(holders) = &self.shares.stocks[stock].holders else { continue };
+            if room == 0 || idle.is_empty() || !self.shares.is_current() {
+                break;
+            }
+            let ahead = holders.iter().filter_map(|holder| readers.get(holder)).copied().max().unwrap_or(0);
+            let reaches = |helper: NodeId| {
+                holders
+                    .iter()
+                    .any(|h| cluster.roster[*h].up && !cluster.roster.are_severed(cluster.now, *h, helper))
+            };
+            let Some(at) =
+                idle.iter().position(|(helper, _)| reaches(*helper)).filter(|_| ahead <= holders.len())
+            else {
+                continue;
+            };
+            let (helper, speed) = idle[at];
+            let seconds_per_byte = (1 + ahead) as f64 / cluster.settings.port_rate as f64 + 1.0 / speed;
+            let affordable = (left_s * CLEAR_GAIN - LEAST_GAIN_S) / seconds_per_byte;
+            let bytes = self.split_bytes(cluster, helper);
+            // The margins cost the same whatever the size, so half a split is the least that is worth moving.
+            if affordable >= bytes as f64 / 2.0 + MARGINS_BYTES {
+                holders.iter().for_each(|holder| *readers.entry(*holder).or_default() += 1);
+                let split =
+                    self.cut_split(stock, helper, bytes.min((affordable - MARGINS_BYTES) as u64).max(1));
+                self.attempt(cluster, helper, split);
+                idle.remove(at);
+                room -= 1;
+            }
+        }
+    }
+
+    fn back_up(&mut self, cluster: &mut Cluster, id: AttemptId, left_s: f64, idle: &mut Vec<(NodeId, f64)>) {
+        let Some(Attempt { worker, split, .. }) = self.attempts.get(&id) else { return };
+        let stretches = self.input.stretches(cluster, split.file, &split.range);
+        let holds = |helper: NodeId| {
+            helper != *worker && stretches.iter().all(|(_, holders)| holders.contains(helper))
+        };
+        let pays = |speed: f64| weight(split) / speed < left_s * CLEAR_GAIN - LEAST_GAIN_S;
+        let Some(at) =
+            idle.iter().take_while(|(_, speed)| pays(*speed)).position(|(helper, _)| holds(*helper))
+        else {
+            return;
+        };
+        let (worker, split, twin) = (idle.remove(at).0, split.clone(), AttemptId(cluster.fresh_id()));
+        let needs = vec![split.range.clone()];
+        self.enter(
+            cluster,
+            twin,
+            Attempt { worker, split, stage: Stage::Fetching(Vec::new()), needs: Vec::new(), twin: Some(id) },
+        );
+        self.supply(cluster, twin, needs);
+    }
+}

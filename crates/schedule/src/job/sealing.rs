@@ -1,0 +1,194 @@
+//! From runs to installments: when the keys are cut, and when a mapper seals what it has.
+//!
+//! Sealing early keeps the switch busy, so that little is left to cross when the maps end. Sealing late makes
+//! for fewer, larger transfers, and gives the combiner more to combine. So a mapper seals only when the switch
+//! is about to run out of work: at intervals that grow from its start and shrink again towards the end.
+
+use super::mapping::{Attempt, Stage};
+use super::{Job, TRIES};
+use crate::Change;
+use crate::cluster::Cluster;
+use crate::slots::NodeId;
+use sluice_plan::{Layout, choose_cuts, choose_layout};
+use sluice_protocol::*;
+use std::sync::Arc;
+
+/// Enough sampled keys to cut any number of partitions well.
+const MOST_SAMPLED: usize = 1 << 20;
+
+/// An installment in use.
+pub(super) struct Sealed {
+    /// The worker that can send its segments, if any can.
+    pub mapper: Option<NodeId>,
+    pub splits: Vec<Split>,
+    pub partitions: Vec<Partition>,
+    pub facts: Facts,
+}
+
+impl Job {
+    /// Nothing can be sent before the keys are cut, and the later they are cut, the better the sample. So they
+    /// are cut early only if the switch has no time to spare.
+    pub(super) fn cut_if_due(&mut self, cluster: &mut Cluster) {
+        let Some(sampled) = self.sample.as_ref().map(Vec::len).filter(|_| self.is_active(cluster)) else {
+            return;
+        };
+        let (load, switch) = (self.load(cluster), cluster.settings.switch());
+        let elapsed_s = (cluster.now - self.started.0).as_secs_f64();
+        let switch_is_behind = self.yielded.1 as f64 > switch.capacity() * elapsed_s / 2.0;
+        let enough = load.input_bytes * if switch_is_behind { 0.02 } else { 0.08 };
+        if self.report.mapped_bytes as f64 <= enough && sampled < MOST_SAMPLED && !self.input.is_chained() {
+            return;
+        }
+        let Layout { reducers, partitions } = match self.spec.reducers {
+            Some(reducers) => Layout { reducers, partitions: reducers },
+            None => {
+                let up = cluster.roster.willing(cluster.now).count() as u32;
+                choose_layout(load.shuffle_bytes, up, cluster.coming(), switch)
+            }
+        };
+        let cuts =
+            choose_cuts(self.sample.take().unwrap_or_default(), &self.spec.landmarks, partitions as usize);
+        cluster.propose(Change::Cut { job: self.id, cuts: Arc::new(Cuts(cuts)), reducers }, None);
+    }
+
+    /// Takes the cuts from the ledger, if they are there.
+    pub(super) fn take_cuts(&mut self, cluster: &mut Cluster) {
+        let Some((cuts, reducers)) =
+            cluster.ledger.jobs[&self.id].cuts.clone().filter(|_| self.cuts.is_none())
+        else {
+            return;
+        };
+        self.bins.resize_with(cuts.partitions() as usize, Default::default);
+        (self.reducers, self.cuts, self.sample) = (reducers.min(cuts.partitions()), Some(cuts), None);
+        self.review_by(cluster.now);
+        self.crew
+            .keys()
+            .copied()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|worker| _ = self.hand(cluster, worker));
+        self.tick(cluster);
+    }
+
+    pub(super) fn seal_what_is_due(&mut self, cluster: &mut Cluster) {
+        let holding = self.crew.iter().filter(|(_, hand)| !hand.unsealed.is_empty());
+        let mut holding: Vec<_> =
+            holding.map(|(worker, hand)| (hand.sealed.unwrap_or(hand.began), *worker)).collect();
+        holding.iter().for_each(|(_, worker)| self.seal_if_done(cluster, *worker));
+        if self.spec.strategy != Strategy::Installments || self.cuts.is_none() {
+            return;
+        }
+        let (now, whole_s) = (cluster.now, self.map_span_s(cluster.now));
+        let left_s = self.shares.until(now, self.shares.end_s);
+        // Keep enough queued to cover the time that sealing takes. If a slot idles even so, what is queued is
+        // waiting for busy ports, and segments for other ports would help.
+        let reserve = cluster.settings.switch().capacity() * (whole_s / 100.0).max(0.25);
+        let queued = if cluster.table.has_idle_slot() { 0 } else { cluster.table.waiting_bytes(self.flow()) };
+        let mut wanted = reserve - queued as f64;
+        holding.sort_unstable();
+        for (last, worker) in holding {
+            let hand = &self.crew[&worker];
+            let interval_s =
+                ((now - hand.began).as_secs_f64().min(left_s) / 4.0).max(whole_s / 100.0).max(0.1);
+            if wanted > 0.0 && (now - last).as_secs_f64() >= interval_s {
+                wanted -= hand.unsealed_bytes as f64;
+                self.seal(cluster, worker);
+            }
+        }
+    }
+
+    /// A worker with nothing more to map has no reason to hold its runs back.
+    pub(super) fn seal_if_done(&mut self, cluster: &mut Cluster, worker: NodeId) {
+        let is_idle =
+            self.crew.get(&worker).is_some_and(|hand| hand.running == 0 && !hand.unsealed.is_empty());
+        let has_more = || {
+            cluster.roster[worker].is_willing(cluster.now)
+                && (!self.shares.is_current() || self.has_input_for(worker))
+        };
+        if is_idle && self.cuts.is_some() && self.is_active(cluster) && !has_more() {
+            self.seal(cluster, worker);
+        }
+    }
+
+    fn seal(&mut self, cluster: &mut Cluster, worker: NodeId) {
+        let (now, hand) = (cluster.now, self.hand(cluster, worker));
+        let attempts = std::mem::take(&mut hand.unsealed);
+        if attempts.is_empty() {
+            return;
+        }
+        hand.sealed = Some(now);
+        let installment = InstallmentId(cluster.fresh_id());
+        for &id in &attempts {
+            let attempt = self.leave(cluster, id);
+            self.enter(cluster, id, Attempt { stage: Stage::Sealing(installment), ..attempt });
+        }
+        cluster.send(worker, Down::Seal(self.id, installment, attempts));
+    }
+
+    /// A worker reports an installment: one that was asked for, or one that it held when its session began.
+    /// It is taken if each of its splits is still claimed by the attempt in it, or by none.
+    pub fn sealed(&mut self, cluster: &mut Cluster, worker: NodeId, installment: Installment) {
+        let Installment { id, splits, segments, facts } = installment;
+        if let Some(known) = self.installments.get_mut(&id) {
+            known.mapper = Some(worker);
+            return self.review_by(cluster.now);
+        }
+        let ours = |attempt: &AttemptId| self.attempts.get(attempt).filter(|ours| ours.worker == worker);
+        let fits = splits.iter().all(|(attempt, split, _)| match ours(attempt) {
+            Some(ours) => ours.split == *split,
+            None => self.input.is_free(split),
+        });
+        let in_range = segments.iter().all(|segment| (segment.partition as usize) < self.bins.len());
+        let attempts: Vec<_> =
+            splits.iter().map(|(attempt, ..)| *attempt).filter(|id| ours(id).is_some()).collect();
+        if !fits || !in_range {
+            return attempts.into_iter().for_each(|attempt| self.abandon(cluster, attempt));
+        }
+        if attempts.len() < splits.len() {
+            self.shares.regather();
+        }
+        for attempt in attempts {
+            self.attempts[&attempt].twin.into_iter().for_each(|twin| self.abandon(cluster, twin));
+            let split = self.leave(cluster, attempt).split;
+            if self.input.release(&split) {
+                self.report.mapped_bytes -= split.range.end - split.range.start;
+            }
+        }
+        splits.iter().for_each(|(_, split, seam)| self.count_mapped(split, *seam));
+
+        let splits: Vec<_> = splits.into_iter().map(|(_, split, _)| split).collect();
+        let files: Vec<_> = splits.iter().map(|split| split.file).collect();
+        let partitions = segments.iter().map(|segment| segment.partition).collect();
+        self.installments.insert(id, Sealed { mapper: Some(worker), splits, partitions, facts });
+        self.add_segments(cluster, id, &segments);
+        files.into_iter().for_each(|file| self.check_chain(cluster, file));
+        if self.input.is_chained() && self.attempts.is_empty() {
+            self.begin_reducing(cluster);
+        }
+    }
+
+    pub(super) fn seal_failed(
+        &mut self,
+        cluster: &mut Cluster,
+        worker: NodeId,
+        id: InstallmentId,
+        failure: &Failure,
+    ) {
+        let lost = self.attempts_where(|attempt| attempt.stage == Stage::Sealing(id));
+        if lost.is_empty() {
+            // An earlier session asked for it, so its attempts are known only as busy. They cannot be told
+            // from the worker's others, and would never be reported.
+            let busy = |attempt: &Attempt| {
+                attempt.worker == worker
+                    && attempt.needs.is_empty()
+                    && matches!(attempt.stage, Stage::Mapping(_))
+            };
+            self.attempts_where(busy).into_iter().for_each(|attempt| self.abandon(cluster, attempt));
+        }
+        lost.into_iter().for_each(|attempt| self.abandon(cluster, attempt));
+        self.failed_seals += u32::from(!matches!(failure, Failure::Disk(_)));
+        if self.failed_seals as usize >= TRIES as usize + self.crew.len() + self.installments.len() / 4 {
+            self.fail(cluster, format!("merging map output failed {} times: {failure}", self.failed_seals));
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! Partitions: which worker reduces each, and getting every segment to it.
+
+use super::Job;
+use crate::cluster::Cluster;
+use crate::slots::{NodeId, Outcome, Route};
+use sluice_protocol::*;
+use std::collections::BTreeSet;
+use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// How soon to try again when a partition has nowhere to go.
+pub(super) const RETRY: Duration = Duration::from_millis(200);
+
+/// One partition.
+#[derive(Default)]
+pub(super) struct Bin {
+    pub reducer: Option<NodeId>,
+    /// Whether it has ever had one.
+    was_placed: bool,
+    /// Its segments, by ascending installment.
+    pub pieces: Vec<Piece>,
+    /// How many of them are not at the reducer.
+    pub missing: usize,
+    /// The wrapping sum of the hashes of their installments.
+    pub digest: u64,
+    /// The blob that the reducer is making, and from what digest.
+    pub reducing: Option<(BlobId, u64)>,
+    /// Every part that was made for it, stale ones too: a voided installment may yet return.
+    pub parts: Vec<Part>,
+    pub strikes: u32,
+    /// A worker on which reducing it keeps failing.
+    pub shuns: Option<NodeId>,
+}
+
+pub(super) struct Piece {
+    pub installment: InstallmentId,
+    bytes: u64,
+    pub tally: Tally,
+    place: Place,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    AtMapper,
+    Sent,
+    AtReducer,
+}
+
+impl Bin {
+    fn find(&self, installment: InstallmentId) -> Result<usize, usize> {
+        self.pieces.binary_search_by_key(&installment, |piece| piece.installment)
+    }
+}
+
+fn hash(installment: InstallmentId) -> u64 {
+    xxh3_64(&installment.0.to_le_bytes())
+}
+
+impl Job {
+    pub(super) fn add_segments(
+        &mut self,
+        cluster: &mut Cluster,
+        installment: InstallmentId,
+        segments: &[Segment],
+    ) {
+        for &Segment { partition, bytes, tally } in segments {
+            let bin = &mut self.bins[partition as usize];
+            let (Ok(at) | Err(at)) = bin.find(installment);
+            bin.pieces.insert(at, Piece { installment, bytes, tally, place: Place::AtMapper });
+            (bin.missing, bin.digest) = (bin.missing + 1, bin.digest.wrapping_add(hash(installment)));
+            self.report.sealed_bytes += bytes;
+        }
+        for (partition, holder) in self.receipts.remove(&installment).unwrap_or_default() {
+            self.note_received(installment, partition, holder);
+        }
+        for segment in segments.iter().filter(|_| self.is_active(cluster)).collect::<Vec<_>>() {
+            if let Ok(at) = self.bins[segment.partition as usize].find(installment) {
+                self.send_piece(cluster, segment.partition, at);
+            }
+        }
+    }
+
+    /// Takes an installment out of the job, so that its input is mapped again.
+    pub(super) fn void(&mut self, cluster: &mut Cluster, installment: InstallmentId) {
+        let Some(sealed) = self.installments.remove(&installment) else { return };
+        for partition in sealed.partitions {
+            let Ok(at) = self.bins[partition as usize].find(installment) else { continue };
+            self.put(partition, at, Place::AtMapper);
+            let bin = &mut self.bins[partition as usize];
+            self.report.sealed_bytes -= bin.pieces.remove(at).bytes;
+            (bin.missing, bin.digest) = (bin.missing - 1, bin.digest.wrapping_sub(hash(installment)));
+        }
+        sealed.splits.iter().for_each(|split| self.release(split));
+        self.review_by(cluster.now);
+    }
+
+    fn put(&mut self, partition: Partition, at: usize, place: Place) {
+        let bin = &mut self.bins[partition as usize];
+        let piece = &mut bin.pieces[at];
+        if piece.place == Place::AtReducer {
+            bin.missing += 1;
+            self.report.delivered_bytes -= piece.bytes;
+        }
+        piece.place = place;
+        if place == Place::AtReducer {
+            bin.missing -= 1;
+            self.report.delivered_bytes += piece.bytes;
+        }
+    }
+
+    fn send_piece(&mut self, cluster: &mut Cluster, partition: Partition, at: usize) {
+        let bin = &self.bins[partition as usize];
+        let Piece { installment, bytes, place, .. } = bin.pieces[at];
+        let (Some(from), Some(to), Place::AtMapper) =
+            (self.installments[&installment].mapper, bin.reducer, place)
+        else {
+            return;
+        };
+        if from != to {
+            cluster.want(
+                self.flow(),
+                Purpose::Shuffle,
+                from,
+                to,
+                Item::Segment { job: self.id, installment, partition, bytes },
+            );
+        }
+        self.put(partition, at, if from == to { Place::AtReducer } else { Place::Sent });
+    }
+
+    /// A worker holds a segment, which matters if it is that partition's reducer.
+    pub(super) fn note_received(&mut self, installment: InstallmentId, partition: Partition, holder: NodeId) {
+        let Some(bin) = self.bins.get(partition as usize).filter(|bin| bin.reducer == Some(holder)) else {
+            return;
+        };
+        match bin.find(installment) {
+            Ok(at) => self.put(partition, at, Place::AtReducer),
+            Err(_) => self.receipts.entry(installment).or_default().push((partition, holder)),
+        }
+    }
+
+    pub(super) fn segment_moved(
+        &mut self,
+        cluster: &mut Cluster,
+        route: Route,
+        id: InstallmentId,
+        partition: Partition,
+        outcome: &Outcome,
+    ) {
+        let bin = &self.bins[partition as usize];
+        let awaited = bin
+            .find(id)
+            .ok()
+            .filter(|at| bin.reducer == Some(route.to.node) && bin.pieces[*at].place == Place::Sent);
+        match outcome {
+            Outcome::Stored => {
+                self.note_received(id, partition, route.to.node);
+                return self.advance(cluster, partition);
+            }
+            Outcome::Failed(_, Failure::LostSegment(lost)) if *lost != id => {}
+            Outcome::Failed(worker, _) if *worker == route.from.node => self.void(cluster, id),
+            _ => {}
+        }
+        if let Some(at) = awaited.filter(|_| self.installments.contains_key(&id)) {
+            self.put(partition, at, Place::AtMapper);
+            self.review_by(cluster.now + RETRY);
+        }
+    }
+
+    pub(super) fn review_by(&mut self, time: Time) {
+        self.review_at = Some(self.review_at.map_or(time, |earlier| earlier.min(time)));
+    }
+
+    /// Goes over every partition, and sets right whatever a fault has upset.
+    pub(super) fn review(&mut self, cluster: &mut Cluster) {
+        let (now, partitions) = (cluster.now, 0..self.bins.len() as Partition);
+        for partition in partitions.clone() {
+            if self.bins[partition as usize]
+                .reducer
+                .is_some_and(|reducer| !cluster.roster[reducer].is_able(now))
+            {
+                self.place(cluster, partition, None);
+            }
+        }
+        // Voiding spoils parts, whose partitions may then lack segments of other lost mappers.
+        while let Some(stranded) = Some(self.stranded(cluster)).filter(|stranded| !stranded.is_empty()) {
+            stranded.into_iter().for_each(|installment| self.void(cluster, installment));
+        }
+        self.seat_reducers(cluster);
+        for partition in partitions {
+            if self.part_of(cluster, partition).is_none() {
+                self.find_reducer(cluster, partition);
+                (0..self.bins[partition as usize].pieces.len())
+                    .for_each(|at| self.send_piece(cluster, partition, at));
+            }
+            self.advance(cluster, partition);
+        }
+        cluster.table.withdraw(self.flow(), |route, item| match item {
+            Item::Segment { installment, partition, .. } => {
+                let bin = &self.bins[*partition as usize];
+                let is_sent = |at: usize| bin.pieces[at].place == Place::Sent;
+                bin.reducer == Some(route.to.node) && bin.find(*installment).is_ok_and(is_sent)
+            }
+            _ => true,
+        });
+    }
+
+    /// Installments with a segment that is still needed and that nobody can send.
+    fn stranded(&self, cluster: &Cluster) -> BTreeSet<InstallmentId> {
+        let is_lost =
+            |mapper: Option<NodeId>| mapper.is_none_or(|id| cluster.roster.is_out_of_reach(cluster.now, id));
+        let needs = |id, partition: Partition| {
+            let bin = &self.bins[partition as usize];
+            bin.find(id).is_ok_and(|at| bin.pieces[at].place != Place::AtReducer)
+                && self.part_of(cluster, partition).is_none()
+        };
+        let lost = self.installments.iter().filter(|(_, sealed)| is_lost(sealed.mapper));
+        lost.filter(|(id, sealed)| sealed.partitions.iter().any(|p| needs(**id, *p)))
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
+    /// Gives each reducer its first partitions. They are neighbours, so that a split of sorted input, whose
+    /// keys are too, goes to few reducers in large transfers.
+    fn seat_reducers(&mut self, cluster: &mut Cluster) {
+        let (bins, seats) = (self.bins.len(), self.reducers as usize);
+        let is_seated = |id| self.crew.get(&id).is_some_and(|hand| hand.partitions > 0);
+        let speeds = cluster.roster.speeds(&self.program.kind);
+        let mut free: Vec<_> =
+            cluster.roster.willing(cluster.now).map(|(id, _)| id).filter(|id| !is_seated(*id)).collect();
+        // The best come last: those with least to reduce for other jobs, and of those the fastest.
+        let other_work = |id: &NodeId| cluster.roster[*id].partitions;
+        free.sort_by(|a, b| {
+            other_work(b).cmp(&other_work(a)).then(speeds[a.0 as usize].total_cmp(&speeds[b.0 as usize]))
+        });
+        for seat in (0..seats).map(|seat| seat * bins / seats..(seat + 1) * bins / seats) {
+            if self.bins[seat.clone()].iter().all(|bin| !bin.was_placed) {
+                let Some(worker) = free.pop() else { break };
+                seat.for_each(|partition| self.place(cluster, partition as Partition, Some(worker)));
+            }
+        }
+    }
+
+    /// Finds a reducer for a partition that has none, or whose reducer some of its mappers cannot reach.
+    fn find_reducer(&mut self, cluster: &mut Cluster, partition: Partition) {
+        let (bin, roster, now) = (&self.bins[partition as usize], &cluster.roster, cluster.now);
+        let unsent = bin.pieces.iter().filter(|piece| piece.place == Place::AtMapper);
+        let mappers: BTreeSet<_> =
+            unsent.filter_map(|piece| self.installments[&piece.installment].mapper).collect();
+        let is_cut_off = |id: NodeId| roster.severed_from(now, id).any(|other| mappers.contains(&other));
+        if bin.reducer.is_some_and(|reducer| !is_cut_off(reducer)) {
+            return;
+        }
+        let awaits_newcomer = !bin.was_placed && cluster.coming() > 0 && !self.input.is_chained();
+        let load = |id| self.crew.get(&id).map_or(0, |hand| hand.partitions);
+        let cost = |id: &NodeId| (is_cut_off(*id), bin.shuns == Some(*id), load(*id), roster[*id].partitions);
+        match roster.willing(now).map(|(id, _)| id).min_by_key(cost).filter(|_| !awaits_newcomer) {
+            Some(best) if bin.reducer.is_none() || !is_cut_off(best) => {
+                self.place(cluster, partition, Some(best))
+            }
+            Some(_) => {}
+            None => self.review_by(now + RETRY),
+        }
+    }
+
+    /// Moves a partition. What its earlier reducer received no longer counts.
+    pub(super) fn place(&mut self, cluster: &mut Cluster, partition: Partition, reducer: Option<NodeId>) {
+        let bin = &mut self.bins[partition as usize];
+        let earlier = std::mem::replace(&mut bin.reducer, reducer);
+        (bin.was_placed, bin.reducing) = (true, None);
+        (0..bin.pieces.len()).for_each(|at| self.put(partition, at, Place::AtMapper));
+        if let Some(earlier) = earlier {
+            self.hand(cluster, earlier).partitions -= 1;
+            cluster.roster[earlier].partitions -= 1;
+        }
+        if let Some(reducer) = reducer {
+            self.hand(cluster, reducer).partitions += 1;
+            cluster.roster[reducer].partitions += 1;
+        }
+    }
+}

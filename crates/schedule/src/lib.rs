@@ -1,0 +1,28 @@
+//! Every decision of the leader. Events and the time go in, commands come out: there are no sockets, no disks
+//! and no clock here, so the same code runs in the server, the simulator and the tests.
+//!
+//! The schedulers replicate only the [`Ledger`]: what was submitted, what was committed, and the catalog. All
+//! else is in the [`Leader`]'s memory, and is rebuilt in each term from what the workers say they hold.
+//!
+//! | module | decides |
+//! |---|---|
+//! | `leader` | which event concerns whom, and what a request is answered |
+//! | [`slots`] | which transfer goes next, and when its slot is free again |
+//! | `job` | who maps what, when it is sealed, who reduces it, and when it may commit |
+//! | `data` | where blobs lie, and uploads, downloads and repairs |
+//! | `roster` | which workers are up, how fast they are, and which to avoid |
+
+mod cluster;
+mod data;
+mod job;
+mod leader;
+mod ledger;
+mod requests;
+mod roster;
+mod settings;
+pub mod slots;
+
+pub use leader::{Command, Event, Leader, Office, SessionId};
+pub use ledger::{Change, Ending, Ledger};
+pub use settings::Settings;
+pub use slots::{Admission, Slotted};

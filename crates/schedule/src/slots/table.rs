@@ -1,0 +1,319 @@
+//! The life of a transfer.
+
+use super::ports::PortUse;
+use super::queue::Queue;
+use super::*;
+use rustc_hash::FxHashMap;
+use sluice_protocol::{Fence, TransferNews};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// After this many failures in a row, the owner is told to find another way.
+const TRIES: u32 = 3;
+/// A pair that could not even connect is left alone for this long.
+const BACK_OFF: Duration = Duration::from_millis(250);
+/// A receiver that takes longer to keep what it has received has a failing disk.
+const STORE_PATIENCE: Duration = Duration::from_secs(120);
+
+/// Hands out slots. Tell it what happened, call [`SlotTable::fill`], then [`SlotTable::poll`] it dry.
+pub struct SlotTable {
+    admission: Box<dyn Admission>,
+    lease: Lease,
+    slots: u32,
+    port_rate: u64,
+    /// Until then, an earlier leader's grants may be using every slot.
+    opens: Time,
+    /// When a quorum last confirmed this leader.
+    confirmed: Option<Time>,
+    next_id: u64,
+    queue: Queue,
+    transfers: FxHashMap<TransferId, Transfer>,
+    ready: VecDeque<TransferId>,
+    cooling: Vec<Cooling>,
+    connecting: usize,
+    busy: usize,
+    out_of: PortUse,
+    into: PortUse,
+    actions: VecDeque<Action>,
+}
+
+struct Transfer {
+    batch: Batch,
+    phase: Phase,
+    /// When it entered that phase.
+    since: Time,
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    Connecting,
+    Ready,
+    Granted { until: Time, received_bytes: u64, progressed: Time },
+    Drained,
+}
+
+/// The ports, and perhaps the slot, of a transfer that ended badly.
+struct Cooling {
+    route: Route,
+    until: Time,
+    has_slot: bool,
+}
+
+impl SlotTable {
+    /// The table of a leader that was elected before `now`. Its transfers are numbered from `first_id`.
+    pub fn new(admission: Box<dyn Admission>, slots: u32, port_rate: u64, first_id: u64, now: Time) -> Self {
+        let earlier = Lease::new(port_rate);
+        SlotTable {
+            lease: admission.lease(port_rate),
+            admission,
+            slots,
+            port_rate,
+            opens: now + earlier.length + earlier.margin,
+            confirmed: None,
+            next_id: first_id,
+            queue: Queue::default(),
+            transfers: FxHashMap::default(),
+            ready: VecDeque::new(),
+            cooling: Vec::new(),
+            connecting: 0,
+            busy: 0,
+            out_of: PortUse::default(),
+            into: PortUse::default(),
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// What every node must be told before its first transfer.
+    pub fn fence(&self) -> Fence {
+        self.lease.fence
+    }
+
+    /// Changes the number of slots. If there are fewer, transfers under way still finish.
+    pub fn set_slots(&mut self, slots: u32) {
+        self.slots = slots;
+    }
+
+    /// A quorum has confirmed that this leader still led at `time`.
+    pub fn confirm(&mut self, time: Time) {
+        self.confirmed = self.confirmed.max(Some(time));
+    }
+
+    /// Starts a flow, which draws on this user's share.
+    pub fn open(&mut self, flow: Flow, user: &str, priority: i32) {
+        self.queue.open(flow, user, priority);
+    }
+
+    /// Ends a flow. What is under way is not renewed, and is still reported if it arrives.
+    pub fn close(&mut self, now: Time, flow: Flow) {
+        self.queue.close(flow);
+        let staged = |t: &Transfer| matches!(t.phase, Phase::Connecting | Phase::Ready);
+        for id in self.select(|transfer| transfer.batch.route.flow == flow && staged(transfer)) {
+            self.abort(now, id);
+        }
+    }
+
+    /// Asks for an item to be moved. Items for one route travel together, up to a second's worth.
+    pub fn want(&mut self, route: Route, item: Item) {
+        self.queue.push(route, item, self.port_rate);
+    }
+
+    /// Withdraws the flow's waiting items that are no longer `wanted`.
+    pub fn withdraw(&mut self, flow: Flow, mut wanted: impl FnMut(&Route, &Item) -> bool) {
+        self.queue.edit(|route, items| items.retain(|item| route.flow != flow || wanted(&route, item)));
+    }
+
+    /// A node's session has ended.
+    pub fn node_left(&mut self, now: Time, node: NodeId) {
+        self.queue.edit(|route, items| {
+            if route.touches(node) {
+                self.actions.push_back(Action::Report(route, std::mem::take(items), Outcome::Gone));
+            }
+        });
+        for id in self.select(|transfer| transfer.needs(node)) {
+            self.give_up(now, id, Outcome::Gone);
+        }
+    }
+
+    /// A node reports on a transfer.
+    pub fn hear(&mut self, now: Time, node: NodeId, id: TransferId, news: TransferNews) {
+        let Some(transfer) = self.transfers.get_mut(&id).filter(|transfer| transfer.needs(node)) else {
+            return;
+        };
+        let route = transfer.batch.route;
+        match (news, &mut transfer.phase) {
+            (TransferNews::Broken(reason), _) => self.retry(now, id, &reason),
+            (TransferNews::Failed(failure), _) => self.give_up(now, id, Outcome::Failed(node, failure)),
+            // Only the receiver can know the rest.
+            _ if node != route.to.node => {}
+            (TransferNews::Ready, Phase::Connecting) => {
+                (transfer.phase, transfer.since) = (Phase::Ready, now);
+                self.connecting -= 1;
+                self.ready.push_back(id);
+            }
+            (TransferNews::Progress(bytes), Phase::Granted { received_bytes, progressed, .. })
+                if bytes > *received_bytes =>
+            {
+                (*received_bytes, *progressed) = (bytes, now);
+            }
+            (TransferNews::Drained, Phase::Granted { .. }) => {
+                (transfer.phase, transfer.since) = (Phase::Drained, now);
+                self.release(route, true);
+            }
+            (TransferNews::Stored, Phase::Drained) => {
+                let items = self.transfers.remove(&id).map_or_else(Vec::new, |transfer| transfer.batch.items);
+                self.actions.push_back(Action::Report(route, items, Outcome::Stored));
+            }
+            _ => {}
+        }
+    }
+
+    /// Renews the leases that deserve it, and deals with whatever has run out.
+    pub fn tick(&mut self, now: Time) {
+        for cooled in self.cooling.extract_if(.., |cooling| cooling.until <= now).collect::<Vec<_>>() {
+            self.release(cooled.route, cooled.has_slot);
+        }
+        let horizon = self.horizon(now);
+        let mut overdue = Vec::new();
+        for (&id, Transfer { batch, phase, since }) in &mut self.transfers {
+            let age = now - *since;
+            match phase {
+                Phase::Connecting if age > self.lease.patience => {
+                    overdue.push((id, "the ends did not connect"))
+                }
+                Phase::Drained if age > STORE_PATIENCE => {
+                    overdue.push((id, "the receiver's disk does not answer"))
+                }
+                Phase::Granted { until, .. } if *until <= now => overdue.push((id, "the lease ran out")),
+                Phase::Granted { until, received_bytes, progressed }
+                    if *until - now < self.lease.length * 2 / 3 =>
+                {
+                    // A slow transfer yields only if another could use its slot, and less readily each time.
+                    let due_bytes = (age.saturating_sub(self.lease.patience).as_secs_f64()
+                        * self.port_rate as f64) as u64;
+                    let slow =
+                        *received_bytes < due_bytes >> (3 + 2 * batch.failures) && !self.ready.is_empty();
+                    let stalled = now - *progressed > self.lease.patience;
+                    let deserved = !slow && !stalled && self.queue.is_open(batch.route.flow);
+                    if let Some(horizon) = horizon.filter(|horizon| deserved && horizon > until) {
+                        *until = horizon;
+                        self.actions.push_back(Action::Grant(id, batch.route, horizon));
+                    }
+                }
+                _ => {}
+            }
+        }
+        overdue.into_iter().for_each(|(id, reason)| self.retry(now, id, reason));
+    }
+
+    /// Grants every free slot, and stages the transfers that come next.
+    pub fn fill(&mut self, now: Time) {
+        let Some(until) = self.horizon(now) else { return };
+        for _ in 0..self.admission.grants(self.slots, self.census()) {
+            let Some(id) = self.ready.pop_front() else { break };
+            let transfer =
+                self.transfers.get_mut(&id).expect("a transfer leaves the ready line when it ends");
+            transfer.phase = Phase::Granted { until, received_bytes: 0, progressed: now };
+            transfer.since = now;
+            self.busy += 1;
+            self.actions.push_back(Action::Grant(id, transfer.batch.route, until));
+        }
+        let limits = self.admission.limits(self.slots);
+        while self.connecting + self.ready.len() + self.busy < limits.total {
+            let Some(batch) = self.queue.take(&self.out_of.full, &self.into.full) else { break };
+            let id = TransferId(self.next_id);
+            self.next_id += 1;
+            self.connecting += 1;
+            self.out_of.hold(batch.route.from.port, limits.out_of_port);
+            self.into.hold(batch.route.to.port, limits.into_port);
+            self.actions.push_back(Action::Stage(id, batch.route, batch.items.clone()));
+            self.transfers.insert(id, Transfer { batch, phase: Phase::Connecting, since: now });
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// What the transfers are doing.
+    pub fn census(&self) -> Census {
+        Census { connecting: self.connecting, ready: self.ready.len(), busy: self.busy }
+    }
+
+    /// Whether a slot is idle with nothing on its way to it.
+    pub fn has_idle_slot(&self) -> bool {
+        self.connecting + self.ready.len() + self.busy < self.slots as usize
+    }
+
+    /// The bytes of a flow that are not yet staged.
+    pub fn waiting_bytes(&self, flow: Flow) -> u64 {
+        self.queue.waiting_bytes(flow)
+    }
+
+    /// The pairs of ports between which bytes wait.
+    pub fn waiting_pairs(&self) -> usize {
+        self.queue.waiting_pairs()
+    }
+
+    /// When a lease given now would end, if this leader may give one that is long enough to be of use.
+    fn horizon(&self, now: Time) -> Option<Time> {
+        let until = self.confirmed? + self.lease.length;
+        (now >= self.opens && until - now > self.lease.length / 4).then_some(until)
+    }
+
+    fn select(&self, chosen: impl Fn(&Transfer) -> bool) -> Vec<TransferId> {
+        self.transfers.iter().filter(|(_, transfer)| chosen(transfer)).map(|(id, _)| *id).collect()
+    }
+
+    fn release(&mut self, route: Route, has_slot: bool) {
+        self.out_of.release(route.from.port);
+        self.into.release(route.to.port);
+        self.busy -= usize::from(has_slot);
+    }
+
+    fn abort(&mut self, now: Time, id: TransferId) -> Batch {
+        let Transfer { batch, phase, .. } = self.transfers.remove(&id).expect("callers have looked it up");
+        let route = batch.route;
+        match phase {
+            Phase::Connecting => self.connecting -= 1,
+            Phase::Ready => self.ready.retain(|ready| *ready != id),
+            Phase::Granted { .. } | Phase::Drained => {}
+        }
+        self.cooling.extend(match phase {
+            Phase::Connecting | Phase::Ready => {
+                Some(Cooling { route, until: now + BACK_OFF, has_slot: false })
+            }
+            Phase::Granted { until, .. } => {
+                Some(Cooling { route, until: until + self.lease.margin, has_slot: true })
+            }
+            Phase::Drained => None,
+        });
+        self.actions.push_back(Action::Abort(id, route));
+        batch
+    }
+
+    fn give_up(&mut self, now: Time, id: TransferId, outcome: Outcome) {
+        let batch = self.abort(now, id);
+        self.actions.push_back(Action::Report(batch.route, batch.items, outcome));
+    }
+
+    fn retry(&mut self, now: Time, id: TransferId, reason: &str) {
+        let mut batch = self.abort(now, id);
+        tracing::info!(%id, from = batch.route.from.node.0, to = batch.route.to.node.0, reason, "transfer broke");
+        // Without a quorum every lease runs out, through no fault of the ends.
+        batch.failures += u32::from(self.horizon(now).is_some());
+        if batch.failures < TRIES {
+            self.queue.put_back(batch);
+        } else {
+            self.actions.push_back(Action::Report(batch.route, batch.items, Outcome::Severed));
+        }
+    }
+}
+
+impl Transfer {
+    /// Whether the transfer still depends on this node. Once it is drained, the sender has done its part.
+    fn needs(&self, node: NodeId) -> bool {
+        let route = &self.batch.route;
+        if let Phase::Drained = self.phase { route.to.node == node } else { route.touches(node) }
+    }
+}
