@@ -130,7 +130,7 @@ impl Client {
                         return Err(Refusal { reason, retry_after: Some(pause) }.into());
                     }
                     trouble.pause("the cluster", reason).await;
-                    sleep(pause).await;
+                    sleep(pause.min(LONGEST_PAUSE)).await;
                 }
                 Ok(Ok(answer)) => {
                     self.session = Some(session).filter(|_| exchange.is_none());

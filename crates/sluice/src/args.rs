@@ -17,7 +17,8 @@ use std::path::PathBuf;
   sluice run variants --help                                the options of one job
 
 Exit status:
-  0 done   1 failed   2 wrong arguments   3 not done, but a retry may help   4 outcome unknown   130 interrupted")]
+  0  done      2  wrong arguments                     4  outcome unknown
+  1  failed    3  not done, but a retry may help    130  interrupted")]
 pub struct Cli {
     #[command(subcommand)]
     pub command: Command,
@@ -92,9 +93,15 @@ pub enum Command {
     /// Make the credentials of a cluster and of its users
     #[command(subcommand)]
     Credentials(admin::CredentialsCommand),
+    /// Be one of a cluster's three or five schedulers
+    #[command(after_help = "Example:
+  sluice scheduler --dir /var/lib/sluice --id 1 --peers 1=a:7400,2=b:7400,3=c:7400 \\
+      --slots 48 --port-rate 1Gbit --credential scheduler.pem")]
+    Scheduler(Box<Node<sluice_scheduler::Config>>),
     /// Be a worker
     #[command(after_help = "Example:
-  sluice worker --dir /scratch/sluice --cluster a:7400,b:7400,c:7400 --root /data --credential worker.pem")]
+  sluice worker --dir /scratch/sluice --cluster a:7400,b:7400,c:7400 \\
+      --root /data --credential worker.pem")]
     Worker(Box<Node<sluice_worker::Config>>),
     /// Print a script that completes commands in a shell
     #[command(after_help = "Example:\n  source <(sluice completions bash)")]

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tracing_subscriber::EnvFilter;
 
 #[derive(Args)]
-#[command(next_help_heading = "Global options", about = None, long_about = None)]
+#[command(next_help_heading = "Global options")]
 pub struct Global {
     /// The schedulers' addresses, with commas between them, or a folder that holds a client.toml
     #[arg(long, global = true, env = "SLUICE_CLUSTER")]

@@ -11,7 +11,6 @@ use sluice_protocol::{Input, JobSpec, Program, Strategy};
 use std::path::PathBuf;
 
 #[derive(Args)]
-#[command(about = None, long_about = None)]
 pub struct JobArgs {
     /// Files, or data sets as data:NAME. The output of job 7 is data:job-7
     #[arg(required = true, value_name = "INPUT")]
@@ -40,7 +39,6 @@ pub struct JobArgs {
 }
 
 #[derive(Args)]
-#[command(about = None, long_about = None)]
 pub struct OutputArgs {
     /// The folder to make. It appears whole or not at all
     #[arg(short, long, value_name = "DIR")]
@@ -61,7 +59,6 @@ impl OutputArgs {
 }
 
 #[derive(Args)]
-#[command(about = None, long_about = None)]
 pub struct RunArgs {
     #[command(flatten)]
     output: OutputArgs,

@@ -44,9 +44,13 @@ fn parse_and_run(arguments: Vec<OsString>, registry: &Registry) -> Result<Outcom
     let grammar = args::grammar(registry);
     let matches = grammar.clone().try_get_matches_from(config_file::expand(&grammar, arguments)?)?;
     let cli = Cli::from_arg_matches(&matches)?;
-    let serves = matches!(cli.command, Command::Worker(_));
+    let serves = matches!(cli.command, Command::Scheduler(_) | Command::Worker(_));
     cli.global.start_logging(if serves { "info" } else { "error" });
     match cli.command {
+        Command::Scheduler(node) => {
+            sluice_scheduler::serve(node.config, || Box::new(sluice_schedule::Slotted))?;
+            Ok(Outcome::done(""))
+        }
         Command::Worker(node) => {
             sluice_worker::serve(node.config, registry.clone()).map(|()| Outcome::done(""))
         }
@@ -87,6 +91,6 @@ async fn run(Cli { global, command }: Cli, matches: &ArgMatches, registry: &Regi
             let script = String::from_utf8(script)?;
             Ok(Outcome::new(serde_json::json!({ "script": script }), script))
         }
-        Command::Worker(_) => unreachable!("nodes bring their own runtime"),
+        Command::Scheduler(_) | Command::Worker(_) => unreachable!("nodes bring their own runtime"),
     }
 }

@@ -12,7 +12,6 @@ use toml::{Table, toml};
 
 /// What a cluster on this machine is made of.
 #[derive(Clone, Debug, clap::Args)]
-#[command(about = None, long_about = None)]
 pub struct Shape {
     /// How many workers. Each plays a machine of its own, and output needs two
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u32).range(2..=1000))]
@@ -73,6 +72,7 @@ pub fn write(dir: &Path, shape: &Shape) -> Result<Vec<String>> {
             threads = (shape.threads.unwrap_or(cores.div_ceil(shape.workers)))
             memory = (shape.memory.to_string())
             root = ["/"]
+            private = [(dir.to_string_lossy().into_owned())]
             allow-stream = (shape.allow_stream)
             credential = (path("credentials/worker.pem"))
         };

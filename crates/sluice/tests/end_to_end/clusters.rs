@@ -1,0 +1,85 @@
+//! Starting, running and stopping a cluster.
+
+use crate::sandbox::{Sandbox, until};
+use sluice::local_cluster::Signal;
+use std::fs;
+use std::process::{Command, Stdio};
+
+#[test]
+fn down_leaves_nothing_and_spares_other_clusters() {
+    let [first, second] = [Sandbox::new(), Sandbox::new()];
+    first.up("--threads 1");
+    second.up("--threads 1 --schedulers 1 --workers 2");
+    first.fails("cluster up --dir cluster", "holds a cluster");
+    let processes = first.cluster();
+    first.signal("worker-1", Signal::STOP);
+    first.ok("cluster down --dir cluster");
+    assert!(first.names(".").is_empty() && !processes.nodes().iter().any(|node| node.is_alive()));
+    assert_eq!(second.workers_up(), 2);
+}
+
+#[test]
+fn a_folder_with_other_things_in_it_is_never_taken_or_deleted() {
+    let sandbox = Sandbox::new();
+    fs::write(sandbox.path("thesis"), "").unwrap();
+    sandbox.fails("cluster up --dir .", "not empty");
+    sandbox.fails("cluster down --dir .", "no cluster");
+    sandbox.fails("cluster up --dir cluster --memory 1kB", "memory");
+    assert_eq!(sandbox.names("."), ["thesis"]);
+}
+
+#[test]
+fn an_analyst_runs_jobs_and_only_an_operator_changes_the_cluster() {
+    let sandbox = Sandbox::new();
+    fs::write(sandbox.path("text"), "words").unwrap();
+    sandbox.up("--threads 1");
+    sandbox.ok("credentials issue cluster/credentials --user ada");
+    let ada = "--credential cluster/credentials/client-ada.pem";
+    assert_eq!(sandbox.ok(&format!("{ada} run wordcount --user eve -o out text"))["user"], "ada");
+    sandbox.fails(&format!("admin slots 9 {ada}"), "operator");
+    sandbox.fails(&format!("{ada} run wordcount cluster/credentials/authority.pem"), "no job may read");
+    sandbox.ok("admin slots 7");
+    assert_eq!(sandbox.nodes().slots, 7);
+
+    sandbox.ok("credentials init others");
+    assert_eq!(sandbox.start("jobs --credential others/operator.pem").ends_with(1)["error_kind"], "denied");
+}
+
+#[test]
+fn a_drained_worker_can_go_without_costing_a_copy() {
+    let sandbox = Sandbox::new();
+    fs::write(sandbox.path("text"), "word ".repeat(400_000)).unwrap();
+    sandbox.up("--threads 1");
+    sandbox.ok("data put text --block-size 100kB text");
+    let holder = sandbox.nodes().workers.into_iter().max_by_key(|worker| worker.stored_bytes).unwrap().name;
+    sandbox.ok(&format!("admin drain {holder}"));
+    until("it is drained", || sandbox.nodes().workers.iter().any(|worker| worker.drained));
+    sandbox.signal(&holder, Signal::KILL);
+    until("it is missed", || sandbox.workers_up() == 2);
+    assert_eq!(sandbox.ok("data ls")["datasets"][0]["copies"], 2);
+    sandbox.ok("run wordcount -o out data:text");
+    assert_eq!(sandbox.parts("out"), b"word\t400000\n");
+
+    sandbox.ok("admin keep-outputs 1ms");
+    until("the output has expired", || sandbox.status(1).output.is_none());
+    sandbox.fails("fetch 1 -o again", "removed");
+}
+
+#[test]
+fn mistakes_are_reported_in_json_too() {
+    let sandbox = Sandbox::new();
+    assert_eq!(sandbox.start("run wordcount --no-such-option").ends_with(2)["error_kind"], "usage");
+    sandbox.fails("jobs", "SLUICE_CLUSTER");
+    sandbox.fails("jobs --cluster nowhere", "nowhere");
+}
+
+#[test]
+fn a_closed_pipe_is_no_error() {
+    for arguments in [&["completions", "bash"][..], &["--help"]] {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        let mut command = Command::new(env!("CARGO_BIN_EXE_sluice"));
+        let output = command.args(arguments).stdout(writer).stderr(Stdio::piped()).output().unwrap();
+        assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+    }
+}

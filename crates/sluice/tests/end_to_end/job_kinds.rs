@@ -1,0 +1,76 @@
+//! Each shipped job, through the cluster's planner and slots. What they compute is tested in their crates.
+
+use crate::sandbox::Sandbox;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use sluice_cohort::{Records, Text};
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+#[test]
+fn sort() {
+    let sandbox = Sandbox::new();
+    let records = Records::generate(&sandbox.path("records"), 3, 4_000_000, 1).unwrap();
+    sandbox.up("--threads 2 --memory 64MiB");
+    sandbox.ok("run sort -o sorted records/*");
+    records.check(&sandbox.path("sorted")).unwrap();
+}
+
+#[test]
+fn wordcount_and_then_wordcount_of_its_output() {
+    let sandbox = Sandbox::new();
+    let text = Text::generate(&sandbox.path("text"), 3, 2_000_000, 1).unwrap();
+    sandbox.up("--threads 2");
+    assert_eq!(sandbox.ok("run wordcount -o words text/*")["output"], "job-1");
+    text.check(&sandbox.path("words")).unwrap();
+
+    sandbox.ok("run wordcount -o again data:job-1");
+    fs::write(sandbox.path("words.tsv"), sandbox.parts("words")).unwrap();
+    sandbox.ok("run wordcount --cluster= -o expected words.tsv");
+    assert!(sandbox.parts("again") == sandbox.parts("expected"));
+}
+
+#[test]
+fn kmers() {
+    let sandbox = Sandbox::new();
+    let mut random = SmallRng::seed_from_u64(1);
+    let reads = (0..10_000).map(|number| {
+        let bases: String = (0..100).map(|_| ['A', 'C', 'G', 'T'][random.random_range(0..4)]).collect();
+        format!("@read{number}\n{bases}\n+\n{}\n", "@".repeat(100))
+    });
+    fs::write(sandbox.path("reads.fq"), reads.collect::<String>()).unwrap();
+    sandbox.ok("run kmers -k 9 -o expected reads.fq");
+    sandbox.up("--threads 2");
+    sandbox.ok("data put reads --block-size 200kB reads.fq");
+    sandbox.ok("run kmers -k 9 -o kmers data:reads");
+
+    let table = String::from_utf8(sandbox.parts("kmers")).unwrap();
+    assert!(table.as_bytes() == sandbox.parts("expected"));
+    let counts = table.lines().map(|row| row.split_once('\t').unwrap().1.parse::<u64>().unwrap());
+    assert_eq!(counts.sum::<u64>(), 10_000 * 92);
+}
+
+#[test]
+fn stream_runs_only_where_it_is_allowed() {
+    let sandbox = Sandbox::new();
+    let scripts = [
+        ("map", r#"exec awk '{ print $1 % 3 "\t" $1 }'"#),
+        ("sum", r#"awk '{ sum[$1] += $2 } END { for (key in sum) print key "\t" sum[key] }' | sort"#),
+    ];
+    for (name, script) in scripts {
+        fs::write(sandbox.path(name), format!("#!/bin/sh\n{script}\n")).unwrap();
+        fs::set_permissions(sandbox.path(name), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    fs::write(sandbox.path("numbers"), (1..=30_000).map(|n| format!("{n}\n")).collect::<String>()).unwrap();
+    let run =
+        "run stream --file map --file sum --mapper ./map --reducer ./sum --split-size 20kB -o sums numbers";
+
+    sandbox.up("--threads 2");
+    sandbox.fails(run, "--allow-stream");
+    sandbox.ok("cluster down --dir cluster");
+    sandbox.up("--threads 2 --allow-stream");
+    sandbox.ok(run);
+    assert_eq!(
+        String::from_utf8(sandbox.parts("sums")).unwrap(),
+        "0\t150015000\n1\t149995000\n2\t150005000\n"
+    );
+}

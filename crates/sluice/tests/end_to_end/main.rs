@@ -1,0 +1,9 @@
+//! The `sluice` command as its users see it, on real clusters of separate processes.
+
+mod clusters;
+mod job_kinds;
+mod output_folder;
+mod requests;
+mod same_answer;
+#[path = "../sandbox/mod.rs"]
+mod sandbox;

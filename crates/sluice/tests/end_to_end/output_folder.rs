@@ -1,0 +1,88 @@
+//! `-o DIR` appears whole or not at all, and is never overwritten unasked. Bad input leaves no output.
+
+use crate::sandbox::{Sandbox, VARIANTS, until};
+use std::fs;
+
+fn is_never_overwritten_unasked(sandbox: &Sandbox) {
+    fs::write(sandbox.path("text"), "to be or not to be").unwrap();
+    fs::create_dir(sandbox.path("out")).unwrap();
+    sandbox.ok("run wordcount -o out text");
+    let counts = b"be\t2\nnot\t1\nor\t1\nto\t2\n";
+    assert_eq!(sandbox.parts("out"), counts);
+
+    fs::write(sandbox.path("out/precious"), "!").unwrap();
+    sandbox.fails("run wordcount -o out text", "--overwrite");
+    sandbox.fails("run wordcount -o out --overwrite missing", "missing");
+    sandbox.fails("run wordcount -o out --overwrite out/precious", "holds out/precious");
+    sandbox.fails("run wordcount -o . --overwrite text", "current folder");
+    sandbox.fails("run wordcount -o text --overwrite out/precious", "not a folder");
+    sandbox.fails("run wordcount -o text/below text", "cannot be made");
+    assert_eq!(sandbox.parts("out"), [counts.as_slice(), b"!"].concat());
+
+    sandbox.ok("run wordcount -o out --overwrite text");
+    assert_eq!(sandbox.parts("out"), counts);
+    assert!(!sandbox.names(".").iter().any(|name| name.starts_with('.')));
+}
+
+#[test]
+fn a_folder_is_never_overwritten_unasked_on_one_machine() {
+    is_never_overwritten_unasked(&Sandbox::new());
+}
+
+#[test]
+fn a_folder_is_never_overwritten_unasked_from_a_cluster() {
+    let sandbox = Sandbox::new();
+    sandbox.up("--threads 1");
+    is_never_overwritten_unasked(&sandbox);
+    assert_eq!(sandbox.ok("jobs")["jobs"].as_array().unwrap().len(), 2, "refusals come before the work");
+    sandbox.fails("fetch 1 -o out", "--overwrite");
+}
+
+#[test]
+fn ctrl_c_on_one_machine_leaves_nothing() {
+    let sandbox = Sandbox::new();
+    // A terabyte of zeros takes no room, and is far more than can be read before the signal comes.
+    fs::File::create(sandbox.path("endless")).unwrap().set_len(1_000_000_000_000).unwrap();
+    let mut run = sandbox.start("run sort --threads 2 --memory 64MiB -o out endless");
+    run.until_it_says("mapped");
+    run.press_ctrl_c();
+    run.ends_with(130);
+    assert_eq!(sandbox.names("."), ["endless"]);
+}
+
+#[test]
+fn bad_input_is_named_and_costs_neither_output_nor_a_worker() {
+    let sandbox = Sandbox::new();
+    let expected = sandbox.cohort(4_000_000);
+    let good = fs::read(sandbox.path("cohort/S001.bam")).unwrap();
+    let mut corrupt = good.clone();
+    corrupt[good.len() / 2] ^= 0x10;
+    let bad: [(&str, &[u8]); 5] = [
+        ("empty.bam", b""),
+        ("cut.bam", &good[..good.len() / 2]),
+        ("unfinished.bam", &good[..good.len() - 28]),
+        ("corrupt.bam", &corrupt),
+        ("picture.bam", b"\x89PNG\r\n\x1a\n and so on, for more bytes than a header has"),
+    ];
+    bad.iter().for_each(|(name, bytes)| fs::write(sandbox.path(name), bytes).unwrap());
+    std::os::unix::fs::symlink("cohort/S002.bam", sandbox.path("link.bam")).unwrap();
+    sandbox.up("--threads 2");
+    sandbox.ok("data put damaged --block-size 100kB corrupt.bam");
+    let before = sandbox.names(".");
+
+    for place in ["--cluster=", ""] {
+        let run = format!("run {VARIANTS} {place} --split-size 100kB -o out cohort/S002.bam");
+        for name in bad.iter().map(|(name, _)| *name).chain(["missing.bam", "link.bam", "cohort/S002.bam"]) {
+            sandbox.fails(&format!("{run} {name}"), name);
+        }
+    }
+    let failed = sandbox.fails(&format!("run {VARIANTS} -o out data:damaged"), "corrupt.bam");
+    assert_eq!((&failed["state"], failed["output"].is_null()), (&"failed".into(), true));
+    sandbox.fails(&format!("fetch {} -o out", failed["job"]), "corrupt.bam");
+    assert_eq!(sandbox.names("."), before);
+    assert_eq!(sandbox.ok("data ls")["datasets"].as_array().unwrap().len(), 1);
+
+    assert_eq!(sandbox.workers_up(), 3);
+    sandbox.ok(&format!("run {VARIANTS} -o out cohort/*.bam"));
+    assert!(sandbox.vcf("out") == expected);
+}

@@ -1,0 +1,111 @@
+//! What a client is told, when things go well and when the leader or the quorum is lost.
+
+use crate::sandbox::{Sandbox, until};
+use sluice::local_cluster::Signal;
+use sluice_protocol::JobState;
+use std::fs;
+
+const COUNTS: &[u8] = b"be\t2\nnot\t1\nor\t1\nto\t2\n";
+
+fn cluster_with_text() -> Sandbox {
+    let sandbox = Sandbox::new();
+    fs::write(sandbox.path("text"), "to be or not to be").unwrap();
+    sandbox.up("--threads 1");
+    sandbox
+}
+
+#[test]
+fn a_repeated_submission_is_one_job_even_under_a_new_leader() {
+    let sandbox = cluster_with_text();
+    let submit = "submit wordcount --token nightly text";
+    let at_once: Vec<_> = (0..4).map(|_| sandbox.start(submit)).collect();
+    at_once.into_iter().for_each(|client| assert_eq!(client.ends_with(0)["job"], 1));
+    sandbox.signal(&sandbox.leader(), Signal::KILL);
+    assert_eq!(sandbox.ok(submit)["job"], 1);
+    assert_eq!(sandbox.ok("wait 1")["state"], "committed");
+    assert_eq!(sandbox.ok("jobs")["jobs"].as_array().unwrap().len(), 1);
+    sandbox.ok("fetch 1 -o out");
+    assert_eq!(sandbox.parts("out"), COUNTS);
+}
+
+#[test]
+fn a_job_is_either_cancelled_or_committed() {
+    let sandbox = cluster_with_text();
+    sandbox.signal("worker", Signal::STOP);
+    sandbox.ok("submit wordcount text");
+    let waiting = sandbox.start("wait 1 -o out");
+    sandbox.fails("fetch 1 -o out", "has not ended");
+    assert_eq!(sandbox.ok("cancel 1")["state"], "cancelled");
+    assert_eq!(waiting.ends_with(1)["state"], "cancelled");
+    sandbox.signal("worker", Signal::CONT);
+
+    sandbox.ok("run wordcount text");
+    assert_eq!(sandbox.fails("cancel 2", "committed first")["state"], "committed");
+    assert_eq!(sandbox.status(1).state, JobState::Cancelled);
+    assert_eq!(sandbox.names("."), ["cluster", "text"]);
+    sandbox.fails("status 3", "3");
+}
+
+#[test]
+fn ctrl_c_cancels_a_run() {
+    let sandbox = cluster_with_text();
+    sandbox.signal("worker", Signal::STOP);
+    let mut run = sandbox.start("run wordcount -o out text");
+    run.until_it_says("job 1");
+    run.press_ctrl_c();
+    assert_eq!(run.ends_with(130)["state"], "cancelled");
+    assert_eq!(sandbox.status(1).state, JobState::Cancelled);
+    assert_eq!(sandbox.names("."), ["cluster", "text"]);
+}
+
+#[test]
+fn without_a_quorum_a_submission_is_refused_and_a_run_waits() {
+    let sandbox = cluster_with_text();
+    sandbox.signal("worker", Signal::STOP);
+    let mut run = sandbox.start("run wordcount --patience 5s -o out text");
+    run.until_it_says("job 1");
+    let leader = sandbox.leader();
+    sandbox.signal(&leader, Signal::KILL);
+    sandbox.signal(if leader == "scheduler-1" { "scheduler-2" } else { "scheduler-1" }, Signal::KILL);
+    sandbox.signal("worker", Signal::CONT);
+
+    let refused = sandbox.start("submit wordcount --patience 7s text").ends_with(3);
+    assert_eq!(refused["error_kind"], "unreachable");
+    run.until_it_says("waiting for a leader");
+    sandbox.restart();
+    run.ends_with(0);
+    assert_eq!(sandbox.parts("out"), COUNTS);
+    assert_eq!(sandbox.ok("jobs")["jobs"].as_array().unwrap().len(), 1, "the refused job must not appear");
+}
+
+#[test]
+fn an_upload_and_a_download_outlast_a_change_of_leader() {
+    let sandbox = cluster_with_text();
+    let content: Vec<u8> = (0..5_000_000).map(|_| rand::random()).collect();
+    fs::write(sandbox.path("noise"), &content).unwrap();
+    for line in ["data put noise --block-size 100kB noise", "data get noise -o copy"] {
+        // With the workers stopped, the request cannot finish under the first leader.
+        sandbox.signal("worker", Signal::STOP);
+        let client = sandbox.start(line);
+        until("a transfer waits for the workers", || {
+            sandbox.nodes().waiting_transfers > 0 || client.said().contains("waiting")
+        });
+        sandbox.signal(&sandbox.leader(), Signal::KILL);
+        sandbox.signal("worker", Signal::CONT);
+        client.ends_with(0);
+        sandbox.restart();
+    }
+    assert!(fs::read(sandbox.path("copy/noise")).unwrap() == content);
+}
+
+#[test]
+fn a_plan_shares_out_all_of_the_input_and_runs_nothing() {
+    let sandbox = cluster_with_text();
+    fs::File::create(sandbox.path("large")).unwrap().set_len(10_000_000_000).unwrap();
+    let plan = sandbox.ok("plan wordcount large");
+    let shares = plan["shares"].as_array().unwrap();
+    let shared: u64 = shares.iter().map(|share| share["bytes"].as_u64().unwrap()).sum();
+    assert!(shares.len() == 3 && shared.abs_diff(10_000_000_000) <= 3, "{plan}");
+    assert!(plan["predicted_s"].as_f64() >= plan["bound_s"].as_f64() && plan["bound_s"].as_f64() > Some(0.0));
+    assert_eq!(sandbox.ok("jobs")["jobs"].as_array().unwrap().len(), 0);
+}

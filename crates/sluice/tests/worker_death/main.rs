@@ -1,0 +1,157 @@
+//! A worker's death at any point costs time only: the VCF is still, byte for byte, one machine's.
+//!
+//! Each test holds a worker in one phase, checks that the job is there, and kills it with SIGKILL. The
+//! cluster's nodes and clients are this same binary, whose `variants` can be held at gates.
+
+#[path = "../sandbox/mod.rs"]
+mod sandbox;
+mod trap;
+
+use libtest_mimic::{Arguments, Trial};
+use sandbox::{Running, Sandbox, VARIANTS, until};
+use sluice::local_cluster::Signal;
+use sluice_protocol::{JobReport, JobState, Purpose};
+use std::process::ExitCode;
+use trap::{Gate, Gated, Tripwire};
+
+fn main() -> ExitCode {
+    let arguments: Vec<_> = std::env::args().collect();
+    if arguments.iter().any(|word| word == "--json" || word == "--config") {
+        return sluice::main(sluice::registry().with::<Gated>());
+    }
+    let tests = [
+        ("while_it_maps", while_it_maps as fn(Story)),
+        ("while_it_maps_and_returns_at_once", while_it_maps_and_returns_at_once),
+        ("in_a_shuffle_transfer", in_a_shuffle_transfer),
+        ("while_it_reduces", while_it_reduces),
+        ("while_a_part_is_copied", while_a_part_is_copied),
+        ("just_after_the_commit", just_after_the_commit),
+        ("while_the_output_is_fetched", while_the_output_is_fetched),
+    ];
+    let trials = tests.map(|(name, test)| {
+        Trial::test(name, move || {
+            test(Story::begin());
+            Ok(())
+        })
+    });
+    libtest_mimic::run(&Arguments::from_args(), trials.into()).exit_code()
+}
+
+/// Four workers, a cohort of which they hold two copies, and its right answer.
+struct Story {
+    sandbox: Sandbox,
+    expected: Vec<u8>,
+}
+
+impl Story {
+    fn begin() -> Story {
+        let sandbox = Sandbox::of(std::env::current_exe().unwrap());
+        let expected = sandbox.cohort(24_000_000);
+        sandbox.up("--workers 4 --threads 1");
+        sandbox.ok("data put cohort --block-size 200kB cohort/*.bam");
+        Story { sandbox, expected }
+    }
+
+    fn run(&self, input: &str) -> Running {
+        let mut run =
+            self.sandbox.start(&format!("run {VARIANTS} --split-size 200kB --reducers 4 -o out {input}"));
+        run.until_it_says("job 1");
+        run
+    }
+
+    /// Kills a worker while the job runs, and returns how far the job had come.
+    fn kill(&self, worker: &str) -> JobReport {
+        let status = self.sandbox.status(1);
+        assert_eq!(status.state, JobState::Running);
+        self.sandbox.signal(worker, Signal::KILL);
+        status.report
+    }
+
+    fn ends_well(&self, client: Running) {
+        client.ends_with(0);
+        assert!(self.sandbox.vcf("out") == self.expected, "the VCF differs from one machine's");
+    }
+}
+
+fn while_it_maps(story: Story) {
+    let gate = Gate::close(&story.sandbox, "map");
+    let run = story.run("data:cohort");
+    let then = story.kill(&gate.caught(&story.sandbox));
+    assert!((1..then.input_bytes).contains(&then.mapped_bytes), "{then:?}");
+    gate.open();
+    story.ends_well(run);
+}
+
+fn while_it_maps_and_returns_at_once(story: Story) {
+    let gate = Gate::close(&story.sandbox, "map");
+    let run = story.run("data:cohort");
+    let then = story.kill(&gate.caught(&story.sandbox));
+    assert!((1..then.input_bytes).contains(&then.mapped_bytes), "{then:?}");
+    story.sandbox.restart();
+    gate.open();
+    story.ends_well(run);
+}
+
+fn in_a_shuffle_transfer(story: Story) {
+    let tripwire = Tripwire::lay(&story.sandbox);
+    tripwire.arm(true);
+    // From shared storage no input crosses the switch, so the first transfers are the shuffle's.
+    let run = story.run("cohort/*.bam");
+    let then = story.kill(&tripwire.caught());
+    assert!(then.sealed_bytes > then.delivered_bytes && then.copied == 0, "{then:?}");
+    tripwire.arm(false);
+    story.ends_well(run);
+}
+
+fn while_it_reduces(story: Story) {
+    let gate = Gate::close(&story.sandbox, "reduce");
+    let run = story.run("data:cohort");
+    let then = story.kill(&gate.caught(&story.sandbox));
+    assert!(then.mapped_bytes == then.input_bytes && then.reduced == 0, "{then:?}");
+    gate.open();
+    story.ends_well(run);
+}
+
+fn while_a_part_is_copied(story: Story) {
+    let tripwire = Tripwire::lay(&story.sandbox);
+    let gate = Gate::close(&story.sandbox, "reduce");
+    let run = story.run("cohort/*.bam");
+    gate.caught(&story.sandbox);
+    until("the shuffle is over", || story.sandbox.status(1).report.shuffled_s.is_some());
+    tripwire.arm(true);
+    gate.open();
+    let then = story.kill(&tripwire.caught());
+    assert!(then.reduced > then.copied, "{then:?}");
+    tripwire.arm(false);
+    story.ends_well(run);
+}
+
+fn just_after_the_commit(story: Story) {
+    let sandbox = &story.sandbox;
+    sandbox.ok(&format!("run {VARIANTS} --reducers 4 cohort/*.bam"));
+    let two_copies =
+        || sandbox.ok("data ls")["datasets"].as_array().unwrap().iter().all(|set| set["copies"] == 2);
+    assert!(two_copies());
+    // The second loss is survived only if the copies lost in the first were made anew.
+    for victim in ["worker-1", "worker-2"] {
+        sandbox.signal(victim, Signal::KILL);
+        std::fs::remove_dir_all(sandbox.path("cluster").join(victim)).unwrap();
+        story.ends_well(sandbox.start("fetch 1 -o out --overwrite"));
+        until("it is missed", || {
+            !sandbox.nodes().workers.iter().any(|worker| worker.up && worker.name == victim)
+        });
+        until("everything has two copies again", two_copies);
+    }
+    assert!(sandbox.nodes().bytes.contains_key(&Purpose::Repair));
+}
+
+fn while_the_output_is_fetched(story: Story) {
+    let tripwire = Tripwire::lay(&story.sandbox);
+    story.sandbox.ok(&format!("run {VARIANTS} --reducers 4 cohort/*.bam"));
+    tripwire.arm(true);
+    let fetch = story.sandbox.start("fetch 1 -o out");
+    story.sandbox.signal(&tripwire.caught(), Signal::KILL);
+    assert!(!story.sandbox.path("out").exists());
+    tripwire.arm(false);
+    story.ends_well(fetch);
+}

@@ -1,0 +1,176 @@
+//! Two ways to catch a worker in the middle of a phase, so that no test depends on timing.
+
+use crate::sandbox::{Sandbox, until};
+use serde::{Deserialize, Serialize};
+use sluice::mapreduce::{Emit, Host, Job, Partition, Recipe, Records, Result, Seam, Split};
+use sluice_variants::Variants;
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+use std::thread;
+
+/// Stops tasks for as long as a file exists in the cluster's folder, which is where its workers run.
+pub struct Gate(PathBuf);
+
+impl Gate {
+    pub fn close(sandbox: &Sandbox, task: &str) -> Gate {
+        let gate = sandbox.path("cluster").join(task);
+        fs::write(&gate, "").unwrap();
+        Gate(gate)
+    }
+
+    /// The first worker that is stopped at the gate.
+    pub fn caught(&self, sandbox: &Sandbox) -> String {
+        let cluster = sandbox.cluster();
+        let caught = || {
+            let left_a_mark = |pid: i32| self.0.with_extension(pid.to_string()).exists();
+            cluster.nodes().iter().find(|node| left_a_mark(node.process.as_ref().unwrap().pid))
+        };
+        until("a task reaches the gate", || caught().is_some());
+        caught().unwrap().name.clone()
+    }
+
+    pub fn open(self) {
+        fs::remove_file(self.0).unwrap();
+    }
+
+    fn pass(task: &str) {
+        if Path::new(task).exists() {
+            fs::write(format!("{task}.{}", std::process::id()), "").unwrap();
+            until("the gate opens", || !Path::new(task).exists());
+        }
+    }
+}
+
+/// `variants`, with gates named `map` and `reduce`.
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct Gated {
+    #[command(flatten)]
+    variants: Variants,
+}
+
+impl Recipe for Gated {
+    const NAME: &'static str = Variants::NAME;
+    const ABOUT: &'static str = Variants::ABOUT;
+
+    fn prepare(&mut self) -> Result<()> {
+        self.variants.prepare()
+    }
+
+    fn open(self, host: &Host) -> Result<Box<dyn Job>> {
+        Ok(Box::new(GatedJob { job: self.variants.open(host)?, maps: AtomicU32::new(0) }))
+    }
+}
+
+struct GatedJob {
+    job: Box<dyn Job>,
+    maps: AtomicU32,
+}
+
+impl Job for GatedJob {
+    fn map(&self, split: &Split<'_>, out: &mut dyn Emit) -> Result<Seam> {
+        let seam = self.job.map(split, out);
+        // Not at once: the worker should have finished work to lose too.
+        if self.maps.fetch_add(1, SeqCst) >= 10 {
+            Gate::pass("map");
+        }
+        seam
+    }
+
+    fn reduce(
+        &self,
+        partition: &Partition<'_>,
+        records: &mut dyn Records,
+        out: &mut dyn Write,
+    ) -> Result<()> {
+        self.job.reduce(partition, records, out).inspect(|()| Gate::pass("reduce"))
+    }
+
+    fn combines(&self) -> bool {
+        self.job.combines()
+    }
+
+    fn combine(&self, key: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {
+        self.job.combine(key, value, other)
+    }
+
+    fn group<'k>(&self, key: &'k [u8]) -> &'k [u8] {
+        self.job.group(key)
+    }
+
+    fn landmarks(&self) -> Vec<Vec<u8>> {
+        self.job.landmarks()
+    }
+
+    fn assemble(&self, parts: &[PathBuf], folder: &Path) -> Result<()> {
+        self.job.assemble(parts, folder)
+    }
+}
+
+/// More than a TLS handshake and a ticket: these bytes are a transfer's own.
+const TRIP_BYTES: usize = 4096;
+
+/// A relay before every worker's data port. Once armed, it withholds the rest of the first transfer that it
+/// sees under way, and of every later one, until it is disarmed.
+#[derive(Default)]
+pub struct Tripwire {
+    armed: AtomicBool,
+    caught: OnceLock<String>,
+}
+
+impl Tripwire {
+    /// Restarts the workers behind relays.
+    pub fn lay(sandbox: &Sandbox) -> Arc<Tripwire> {
+        let tripwire = Arc::new(Tripwire::default());
+        let workers = sandbox.nodes().workers;
+        sandbox.signal("worker", sluice::local_cluster::Signal::KILL);
+        until("the workers are missed", || sandbox.workers_up() == 0);
+        for worker in workers {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let config = sandbox.path("cluster").join(format!("{}.toml", worker.name));
+            let mut config = fs::File::options().append(true).open(config).unwrap();
+            writeln!(config, "advertise = '{}'", listener.local_addr().unwrap()).unwrap();
+            let tripwire = tripwire.clone();
+            thread::spawn(move || {
+                for near in listener.incoming().flatten() {
+                    let Ok(far) = TcpStream::connect(&worker.address) else { continue };
+                    for (from, to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
+                        let (tripwire, worker) = (tripwire.clone(), worker.name.clone());
+                        thread::spawn(move || tripwire.relay(from, to, worker));
+                    }
+                }
+            });
+        }
+        sandbox.restart();
+        tripwire
+    }
+
+    pub fn arm(&self, armed: bool) {
+        self.armed.store(armed, SeqCst);
+    }
+
+    /// The worker at one end of the first transfer that was cut short.
+    pub fn caught(&self) -> String {
+        until("a transfer is under way", || self.caught.get().is_some());
+        self.caught.get().unwrap().clone()
+    }
+
+    fn relay(&self, mut from: TcpStream, mut to: TcpStream, worker: String) {
+        let _ = to.set_nodelay(true);
+        let (mut buffer, mut relayed_bytes) = ([0; TRIP_BYTES], 0);
+        while let Ok(length @ 1..) = from.read(&mut buffer) {
+            relayed_bytes += length;
+            if relayed_bytes > TRIP_BYTES && self.armed.load(SeqCst) {
+                self.caught.get_or_init(|| worker.clone());
+                until("the tripwire is disarmed", || !self.armed.load(SeqCst));
+            }
+            if to.write_all(&buffer[..length]).is_err() {
+                break;
+            }
+        }
+        let _ = to.shutdown(Shutdown::Write);
+    }
+}
