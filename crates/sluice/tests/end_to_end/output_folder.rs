@@ -1,6 +1,6 @@
 //! `-o DIR` appears whole or not at all, and is never overwritten unasked. Bad input leaves no output.
 
-use crate::sandbox::{Sandbox, VARIANTS, until};
+use crate::sandbox::{Sandbox, VARIANTS};
 use std::fs;
 
 fn is_never_overwritten_unasked(sandbox: &Sandbox) {
