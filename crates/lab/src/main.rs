@@ -13,6 +13,8 @@ enum Command {
     Bench(Box<sluice_lab::bench::Options>),
     #[command(hide = true)]
     Measure(sluice_lab::bench::Measure),
+    #[command(hide = true)]
+    Rival(Box<sluice_lab::rivals::Scheduler>),
 }
 
 fn main() -> ExitCode {
@@ -22,6 +24,7 @@ fn main() -> ExitCode {
         Command::Cohort(command) => command.run(),
         Command::Bench(options) => options.run(),
         Command::Measure(measure) => measure.run(),
+        Command::Rival(scheduler) => scheduler.run(),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -5,6 +5,10 @@
 
 use clap::ValueEnum;
 use serde::Serialize;
+use sluice_protocol::Fence;
+use sluice_schedule::slots::{Admission, Census, Lease, Limits, Slotted};
+use std::process::ExitCode;
+use std::time::Duration;
 
 /// Who may send when.
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize)]
@@ -28,5 +32,80 @@ impl Policy {
 
     pub(crate) fn keeps_to_slots(self) -> bool {
         matches!(self, Policy::Planned | Policy::Rounds)
+    }
+}
+
+/// Runs a scheduler under a policy.
+#[derive(clap::Args)]
+pub struct Scheduler {
+    policy: Policy,
+    #[command(flatten)]
+    config: sluice_scheduler::Config,
+}
+
+impl Scheduler {
+    /// Runs it.
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        tracing_subscriber::fmt().with_env_filter("info,openraft=off").with_ansi(false).init();
+        let admission: fn() -> Box<dyn Admission> = match self.policy {
+            Policy::Planned => || Box::new(Slotted),
+            Policy::Rounds => || Box::new(Rounds),
+            Policy::Pull => || Box::new(Unslotted { into_port: 5 }),
+            Policy::Flood => || Box::new(Unslotted { into_port: u32::MAX }),
+        };
+        sluice_scheduler::serve(self.config, admission).map(|()| ExitCode::SUCCESS)
+    }
+}
+
+struct Rounds;
+
+impl Admission for Rounds {
+    /// The next round connects while this one runs, so that only its rigidity counts against it.
+    fn limits(&self, slots: u32) -> Limits {
+        Limits { total: 2 * slots as usize, out_of_port: 1, into_port: 1 }
+    }
+
+    fn grants(&mut self, slots: u32, census: Census) -> usize {
+        let assembled = census.ready >= slots as usize || census.connecting == 0;
+        if census.busy == 0 && assembled { slots as usize } else { 0 }
+    }
+}
+
+/// Leaves the switch to TCP.
+struct Unslotted {
+    into_port: u32,
+}
+
+impl Admission for Unslotted {
+    fn limits(&self, _slots: u32) -> Limits {
+        Limits { total: usize::MAX, out_of_port: u32::MAX, into_port: self.into_port }
+    }
+
+    fn grants(&mut self, _slots: u32, census: Census) -> usize {
+        census.ready
+    }
+
+    /// The short timeouts that guard a slot would abort transfers that TCP is merely backing off. With no
+    /// slot to guard, these wait for as long as the kernel does.
+    fn lease(&self, port_rate: u64) -> Lease {
+        let (user_timeout, progress_every) = (Duration::ZERO, Duration::from_secs(20));
+        Lease {
+            length: Duration::from_secs(60),
+            margin: Duration::ZERO,
+            patience: Duration::from_secs(900),
+            fence: Fence { user_timeout, progress_every, ..Lease::new(port_rate).fence },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_round_begins_only_when_the_last_has_ended_and_the_next_is_there() {
+        let grants = |connecting, ready, busy| Rounds.grants(4, Census { connecting, ready, busy });
+        assert_eq!([grants(0, 4, 1), grants(2, 2, 0)], [0, 0]);
+        assert_eq!([grants(2, 4, 0), grants(0, 2, 0)], [4, 4]);
     }
 }
