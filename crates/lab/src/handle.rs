@@ -3,7 +3,7 @@
 use crate::layout::{Layout, program};
 use crate::orders::{self, Order};
 use crate::{Calibration, Fault, Node, Reading, Shape, Transfer, Usage};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -133,29 +133,34 @@ impl Lab {
         self.ask(Order::Exits)
     }
 
-    /// Waits until the leader says that this many workers are up.
+    /// Waits until the leader says that this many workers are up. Fails if a node has ended by itself.
     pub fn await_workers(&self, count: usize) -> Result<()> {
-        let (deadline, earlier_exits) = (Instant::now() + PATIENCE, self.exits()?.len());
+        let deadline = Instant::now() + PATIENCE;
         loop {
-            let up = self.nodes_report().map(|report| {
+            let up = self.ask_for_nodes("2s").map(|report| {
                 let workers = report["workers"].as_array().into_iter().flatten();
                 workers.filter(|worker| worker["up"] == true).count()
             });
-            if let Some((node, how)) = self.exits()?.get(earlier_exits) {
-                bail!("{node} {how}");
+            if up.as_ref().is_ok_and(|&up| up >= count) {
+                return Ok(());
             }
-            match up {
-                Ok(up) if up >= count => return Ok(()),
-                _ if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(100)),
-                up => bail!("only {} of {count} workers came up in {PATIENCE:?}", up?),
+            for (node, how) in self.exits()? {
+                ensure!(self.usage([node])?.processes > 0, "{node} {how}");
             }
+            ensure!(Instant::now() < deadline, "only {} of {count} workers came up in {PATIENCE:?}", up?);
+            std::thread::sleep(Duration::from_millis(100));
         }
     }
 
     /// What `sluice nodes --json` says.
     pub fn nodes_report(&self) -> Result<Value> {
-        let output = self.sluice()?.args(["nodes", "--json"]).stdin(Stdio::null()).output()?;
-        ensure!(output.status.success(), "`sluice nodes`: {}", String::from_utf8_lossy(&output.stderr));
+        self.ask_for_nodes("30s")
+    }
+
+    fn ask_for_nodes(&self, patience: &str) -> Result<Value> {
+        let output = self.sluice()?.args(["nodes", "--json", "--patience", patience]).output()?;
+        let said = || String::from_utf8_lossy(&[&output.stderr[..], &output.stdout].concat()).into_owned();
+        ensure!(output.status.success(), "`sluice nodes` failed: {}", said().trim());
         serde_json::from_slice(&output.stdout).context("`sluice nodes --json` printed something else")
     }
 
