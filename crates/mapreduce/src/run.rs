@@ -21,15 +21,6 @@ pub struct Stretch {
     pub bytes: u64,
 }
 
-impl Stretch {
-    /// Reads the whole segment, only to check it.
-    pub fn verify(&self) -> io::Result<()> {
-        let mut reader = segment::SegmentReader::new(self, segment::Width::read(self)?);
-        while reader.advance(self)? {}
-        Ok(())
-    }
-}
-
 /// A file of segments, deleted on drop.
 #[derive(Debug)]
 pub struct Run {

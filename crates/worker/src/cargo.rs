@@ -24,10 +24,6 @@ impl Cargo for Worker {
                 if found.bytes != bytes {
                     return Err(Failure::LostSegment(installment));
                 }
-                // A reducer that finds a segment damaged asks again, and would for ever if the damage is here.
-                if self.site(job)?.is_resending((installment, partition)) {
-                    found.verify().map_err(segment_failure(installment, &found.path))?;
-                }
                 let file = File::open(&found.path).map_err(segment_failure(installment, &found.path))?;
                 Ok(Box::new(SegmentOut { installment, file, offset: found.offset, path: found.path }))
             }

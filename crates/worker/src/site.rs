@@ -4,11 +4,10 @@
 //! touches the disk until it is needed.
 
 use crate::excerpts::Excerpts;
-use crate::inbox::{Inbox, SegmentId};
+use crate::inbox::Inbox;
 use crate::lock;
 use sluice_mapreduce::{Host, Job, Registry, Result, disk};
 use sluice_protocol::{Cuts, Program};
-use std::collections::HashSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -18,7 +17,6 @@ pub struct Site {
     pub cuts: OnceLock<Arc<Cuts>>,
     pub inbox: Inbox,
     pub excerpts: Excerpts,
-    sent: Mutex<HashSet<SegmentId>>,
     program: Arc<Program>,
     job: Mutex<Option<Arc<dyn Job>>>,
     folder: PathBuf,
@@ -27,26 +25,13 @@ pub struct Site {
 impl Site {
     pub fn new(program: Arc<Program>, folder: PathBuf) -> Site {
         let (inbox, excerpts) = (Inbox::new(folder.join("inbox")), Excerpts::default());
-        Site {
-            cuts: OnceLock::new(),
-            inbox,
-            excerpts,
-            sent: Mutex::default(),
-            program,
-            job: Mutex::new(None),
-            folder,
-        }
+        Site { cuts: OnceLock::new(), inbox, excerpts, program, job: Mutex::new(None), folder }
     }
 
     /// The folder, which exists from now on.
     pub fn folder(&self) -> Result<&Path> {
         fs::create_dir_all(&self.folder).map_err(disk(&self.folder))?;
         Ok(&self.folder)
-    }
-
-    /// Notes that a segment is being sent, and says whether it has been before.
-    pub fn is_resending(&self, segment: SegmentId) -> bool {
-        !lock(&self.sent).insert(segment)
     }
 
     /// The job's code. A failure to open it is not remembered, since its cause may pass.

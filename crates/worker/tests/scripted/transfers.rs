@@ -45,18 +45,6 @@ async fn segments_may_come_twice_and_a_damaged_one_is_forgotten() {
 }
 
 #[tokio::test]
-async fn a_segment_that_is_damaged_at_its_mapper_is_not_sent_for_ever() {
-    let (mapper, reducer) = (Rig::start().await, Rig::start().await);
-    let (mut from, mut to) = (mapper.session().await, reducer.session().await);
-    from.map(mapper.task(1, "fig\n")).await.unwrap();
-    let mut items = segments(&from.seal(10, &[1]).await.unwrap());
-    flip_a_bit(&mapper.scratch_files("run")[0]);
-    from.transfer(&mut to, &items).await;
-    assert_eq!(to.reduce(20, 0, &[10]).await, Err(Failure::LostSegment(LOST)));
-    assert_eq!(from.fail_to_transfer(&to, items.remove(0)).await, Failure::LostSegment(LOST));
-}
-
-#[tokio::test]
 async fn a_blob_is_copied_but_a_damaged_one_is_dropped_instead() {
     let (first, second) = (Rig::start().await, Rig::start().await);
     let (mut from, mut to) = (first.session().await, second.session().await);
