@@ -282,3 +282,38 @@ async fn garbage_and_idle_strangers_do_not_keep_a_real_caller_out() {
         assert_eq!(receiver.news().await, Ready);
     }
 }
+
+#[tokio::test]
+async fn calls_without_a_transfer_are_bounded_in_number() {
+    const LIMIT: usize = 1024;
+    let mut files = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: each call reads or writes one `rlimit`, and is given one.
+    unsafe {
+        libc::getrlimit(libc::RLIMIT_NOFILE, &mut files);
+        libc::setrlimit(libc::RLIMIT_NOFILE, &libc::rlimit { rlim_cur: files.rlim_max, ..files });
+    }
+    let mut receiver = Node::new(&plain());
+    let mut strangers = Vec::new();
+    for _ in 0..LIMIT {
+        strangers.push(call(&plain(), &receiver, TransferId(99), TICKET).await);
+    }
+    receiver.stage(ID, End::Receiver, None, &[blob(1, 10)]);
+    let _rightful = call(&plain(), &receiver, ID, TICKET).await;
+    assert_eq!(receiver.news().await, Ready);
+    assert!(!is_silent(&strangers[0]).await, "the oldest made room");
+}
+
+#[tokio::test]
+async fn calls_without_a_transfer_are_bounded_in_time() {
+    for security in plain_and_tls() {
+        let receiver = Node::new(&security);
+        let mut mute = TcpStream::connect(&receiver.address).await.unwrap();
+        let mut unexpected = call(&security, &receiver, ID, TICKET).await;
+        a_while().await;
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(10)).await;
+        tokio::time::resume();
+        assert_eq!(rest(&mut unexpected).await, []);
+        assert!(mute.read_u8().await.is_err());
+    }
+}

@@ -1,0 +1,96 @@
+//! What the targets share: a job, run on bytes in memory.
+//!
+//! The engine turns a job's panic into a failure, but the fuzzer's hook sees the panic first.
+
+use sluice_mapreduce::*;
+use sluice_protocol::InstallmentId;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::LazyLock;
+
+/// This process's own folder, which `run.sh` removes.
+pub static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| {
+    let folder = std::env::temp_dir().join(format!("sluice-fuzz-{}", std::process::id()));
+    std::fs::create_dir_all(&folder).unwrap();
+    folder
+});
+
+fn registry() -> Registry {
+    sluice_jobs::registry().with::<sluice_variants::Variants>()
+}
+
+fn workspace() -> Workspace {
+    Workspace { folder: FOLDER.clone(), memory_bytes: 16 << 20 }
+}
+
+/// The program of a command line such as `kmers -k 3`.
+pub fn program(line: &[&str]) -> Program {
+    let command = registry().commands().into_iter().find(|command| command.get_name() == line[0]).unwrap();
+    registry().prepare(line[0], &command.get_matches_from(line)).unwrap()
+}
+
+/// A fresh job, which remembers nothing of earlier inputs.
+pub fn open(program: &Program) -> Box<dyn Job> {
+    let host = Host { roots: vec![FOLDER.clone()], folder: FOLDER.clone(), ..Host::default() };
+    registry().open(program, &host).unwrap()
+}
+
+/// Reduces segments as one partition.
+pub fn part(job: &dyn Job, facts: &Facts, stretches: impl Iterator<Item = Stretch>) -> Result<Vec<u8>> {
+    let segments: Vec<_> = (0..).map(InstallmentId).zip(stretches).collect();
+    let mut part = Vec::new();
+    reduce(
+        job,
+        &Partition { index: 0, labels: &facts.labels, workspace: &workspace() },
+        &segments,
+        &mut part,
+    )?;
+    Ok(part)
+}
+
+/// Whatever a file holds, a job must not panic, and where it is cut must not matter: the output is the same, or
+/// the file is refused both ways. A mapper that guesses its start must not panic either.
+pub fn check_reader(program: &Program, file: &[u8], cut_in_256ths: u8) {
+    let (job, end) = (open(program), file.len() as u64);
+    let cut = (end * u64::from(cut_in_256ths) / 256).max(1);
+    let whole = output(&*job, file, &[0, end]);
+    if cut >= end {
+        return;
+    }
+    let _guess = map_range(&*job, file, cut..end, None);
+    match output(&*job, file, &[0, cut, end]) {
+        Err(Failure::Indivisible) => {}
+        halves => {
+            assert!(whole.as_ref().ok() == halves.as_ref().ok(), "cut at {cut}: {whole:?} became {halves:?}")
+        }
+    }
+}
+
+/// Maps the splits between `edges`, each from where the one before ended, and reduces them.
+fn output(job: &dyn Job, file: &[u8], edges: &[u64]) -> Result<Vec<u8>> {
+    let (mut runs, mut facts, mut first) = (Vec::new(), Facts::default(), None);
+    for pair in edges.windows(2) {
+        let mapped = map_range(job, file, pair[0]..pair[1], first)?;
+        first = Some(mapped.seam.next);
+        facts.labels.extend(mapped.facts.labels);
+        runs.push(mapped.run);
+    }
+    part(job, &facts, runs.iter().filter_map(|run| run.stretch(0)))
+}
+
+fn map_range(job: &dyn Job, file: &[u8], range: Range<u64>, first: Option<u64>) -> Result<MapOutput> {
+    let (file_bytes, workspace) = (file.len() as u64, &workspace());
+    let split = Split { name: "fuzz", file: &InMemory(file), file_bytes, range, first, workspace };
+    map(job, &split, Some(&Cuts::default()))
+}
+
+struct InMemory<'a>(&'a [u8]);
+
+impl ReadAt for InMemory<'_> {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let rest = self.0.get(offset as usize..).unwrap_or_default();
+        let count = rest.len().min(buffer.len());
+        buffer[..count].copy_from_slice(&rest[..count]);
+        Ok(count)
+    }
+}

@@ -1,0 +1,20 @@
+//! Any bytes as each kind of frame. What decodes must survive being sent on.
+
+#![no_main]
+
+use serde::{Serialize, de::DeserializeOwned};
+use sluice_protocol::{Down, Up};
+use sluice_wire::{Opening, decode};
+
+fn check<T: Serialize + DeserializeOwned>(body: &[u8]) {
+    if let Ok(message) = decode::<T>(body) {
+        let again = postcard::to_stdvec(&message).unwrap();
+        assert_eq!(postcard::to_stdvec(&decode::<T>(&again).unwrap()).unwrap(), again);
+    }
+}
+
+libfuzzer_sys::fuzz_target!(|body: &[u8]| {
+    check::<Opening>(body);
+    check::<Up>(body);
+    check::<Down>(body);
+});
