@@ -1,7 +1,7 @@
 //! The life of a sender and of a receiver.
 //!
-//! All that can be done without a slot is done before the grant or after the last byte. Bad news goes to the
-//! leader only after the connection is reset, or if no byte was written, so an end that reports it is silent.
+//! All that can be done without a slot is done before the grant or after the last byte. Only `Drained` says
+//! that the switch is clear: after bad news, bytes may still cross it until the lease ends.
 
 use crate::disk::Disk;
 use crate::lease::{Grant, Lease};
@@ -17,8 +17,7 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
-/// How long a sender that cannot read its first chunk leaves a caller waiting, unless aborted. Were the caller
-/// hung up on at once, its `Broken` could reach the leader first and hide the cause.
+/// How long an end whose cargo has failed waits for the leader's abort before it hangs up.
 const HEAD_START: Duration = Duration::from_secs(1);
 
 /// The runtime's timers are no finer.
@@ -54,14 +53,7 @@ impl Transfer {
         let mut packer = Packer::new(self.cargo.clone(), items);
         let mut disk = Disk::new(bytes, move |chunk| packer.pack(chunk));
         disk.submit(disk.fit(Vec::new()))?;
-        let mut next = match disk.collect().await {
-            Ok(first) => first,
-            Err(stop) => {
-                self.report(stop);
-                sleep(HEAD_START).await;
-                return Ok(());
-            }
-        };
+        let mut next = self.owning_up(disk.collect()).await?;
         let mut link = Link::outgoing(self.meet(meeting).await?, &self.fence)?;
         let grant = lease.granted().await?;
         let pour = async {
@@ -80,7 +72,7 @@ impl Transfer {
             }
             Ok(())
         };
-        grant.cover(pour).await?;
+        grant.cover(self.owning_up(pour)).await?;
         // The kernel may still hold bytes, so the lease applies until the receiver hangs up. Only the receiver
         // knows whether they all came.
         let _ = grant.cover(async { Ok(link.stirred().await?) }).await;
@@ -101,7 +93,7 @@ impl Transfer {
             Err(error) = link.stirred() => return Err(error.into()),
         };
         link.expect(bytes);
-        let last = grant.cover(self.drain(&mut link, &grant, &mut disk, item_bytes)).await?;
+        let last = grant.cover(self.owning_up(self.drain(&mut link, &grant, &mut disk, item_bytes))).await?;
         self.tell(TransferNews::Drained);
         // If the session's task shares this thread, it frees the slot before anything else is done.
         tokio::task::yield_now().await;
@@ -156,6 +148,19 @@ impl Transfer {
                 Ok(call::dial(&security, &address, self.id, ticket).await?)
             }
             Meeting::Await(called) => called.await.map_err(|_| Stop::Broken("aborted".into())),
+        }
+    }
+
+    /// Reports a failure of the cargo while the connection is still up. Were it reset first, the other end's
+    /// `Broken` could reach the leader sooner, and a full disk would pass for a bad network.
+    async fn owning_up<T>(&self, work: impl Future<Output = Result<T, Stop>>) -> Result<T, Stop> {
+        match work.await {
+            Err(failed @ Stop::Failed(_)) => {
+                self.report(failed);
+                sleep(HEAD_START).await;
+                Err(Stop::Broken("the cargo failed".into()))
+            }
+            outcome => outcome,
         }
     }
 

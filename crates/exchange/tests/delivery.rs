@@ -171,6 +171,7 @@ async fn the_end_whose_cargo_fails_says_so() {
         let (culprit, other) =
             if faulty == End::Sender { (&mut sender, &mut receiver) } else { (&mut receiver, &mut sender) };
         assert_eq!(culprit.news().await, lost);
+        culprit.exchange.order(TransferOrder::Abort(ID));
         other.broken().await;
         assert!(receiver.has_exactly(&[]));
     }
