@@ -1,6 +1,6 @@
 //! What the counting jobs share: a count as a value, and as the end of a line of output.
 
-use sluice_mapreduce::{Emit, Result, unwritable};
+use sluice_mapreduce::{Emit, Failure, Result, unwritable};
 use std::io::Write;
 
 /// Emits a count as its little-endian bytes, without the high ones that are zero.
@@ -9,12 +9,14 @@ pub fn emit(out: &mut dyn Emit, key: &[u8], count: u64) -> Result<()> {
     out.emit(key, &count.to_le_bytes()[..significant_bytes(count)])
 }
 
-/// No sum can overflow: each unit of it stands for at least one byte of input.
-pub fn add(value: &mut Vec<u8>, other: &[u8]) {
-    let sum = decode(value) + decode(other);
+/// Each unit of a sum stands for at least one byte of input, so only a forged count can overflow.
+pub fn add(value: &mut Vec<u8>, other: &[u8]) -> Result<()> {
+    let forged = || Failure::Fatal("a count overflows 64 bits; a worker has sent a forged segment".into());
+    let sum = decode(value).checked_add(decode(other)).ok_or_else(forged)?;
     value.clear();
     value.extend_from_slice(&sum.to_le_bytes());
     value.truncate(significant_bytes(sum));
+    Ok(())
 }
 
 /// Writes `text`, a tab and the count, using `text` as its buffer.

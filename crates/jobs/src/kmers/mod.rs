@@ -64,8 +64,7 @@ impl Job for Kmers {
     }
 
     fn combine(&self, _: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {
-        counts::add(value, other);
-        Ok(())
+        counts::add(value, other)
     }
 
     fn reduce(&self, _: &Partition<'_>, records: &mut dyn Records, out: &mut dyn Write) -> Result<()> {
