@@ -6,6 +6,7 @@ use sluice_protocol::*;
 use sluice_wire::{MAX_FRAME_BYTES, Opening, Receiver, Security, Sender, VERSION, decode, framed};
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
+use std::collections::HashSet;
 use std::fmt::Debug;
 use std::io::ErrorKind;
 use std::time::Duration;
@@ -128,7 +129,13 @@ fn fuzz<T: Serialize + DeserializeOwned + Debug>(seeds: &[T]) -> usize {
     const MAX_POOL: usize = 20_000;
     let mut random = StdRng::seed_from_u64(1);
     let mut pool: Vec<_> = seeds.iter().map(|seed| postcard::to_stdvec(seed).unwrap()).collect();
-    let mut seen = std::collections::HashSet::new();
+    // Runs of zeros or ones spell the plainest message of each kind, also of kinds that are added later.
+    for (kind, filler, length) in (0..64).flat_map(|kind| (0..80).map(move |n| (kind, n % 2, n as usize / 2)))
+    {
+        let bytes = [vec![kind], vec![filler; length]].concat();
+        pool.extend(decode::<T>(&bytes).is_ok().then_some(bytes));
+    }
+    let mut seen = HashSet::new();
     for _ in 0..ROUNDS {
         let mut bytes = pool.choose(&mut random).unwrap().clone();
         mutate(&mut bytes, &mut random);
@@ -143,7 +150,7 @@ fn fuzz<T: Serialize + DeserializeOwned + Debug>(seeds: &[T]) -> usize {
             pool.push(again);
         }
     }
-    pool.iter().map(|bytes| bytes[0]).collect::<std::collections::HashSet<_>>().len()
+    pool.iter().map(|bytes| bytes[0]).collect::<HashSet<_>>().len()
 }
 
 #[test]
