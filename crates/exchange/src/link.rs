@@ -60,11 +60,6 @@ impl Link {
         Ok(Link(stream))
     }
 
-    /// Prepares for reading this many bytes.
-    pub fn expect(&mut self, bytes: u64) {
-        self.0.read_ahead(bytes.min(WRITE_BYTES as u64) as usize);
-    }
-
     /// Hands all of `bytes` to the kernel.
     pub async fn write(&mut self, grant: &Grant, mut bytes: &[u8]) -> io::Result<()> {
         while !bytes.is_empty() {

@@ -92,7 +92,6 @@ impl Transfer {
             // Bytes may overtake this end's grant, and wait in the kernel. A dead connection needs no slot.
             Err(error) = link.stirred() => return Err(error.into()),
         };
-        link.expect(bytes);
         let last = grant.cover(self.owning_up(self.drain(&mut link, &grant, &mut disk, item_bytes))).await?;
         self.tell(TransferNews::Drained);
         // If the session's task shares this thread, it frees the slot before anything else is done.

@@ -4,7 +4,6 @@ use crate::now;
 use sluice_protocol::Time;
 use socket2::SockRef;
 use std::io::{self, ErrorKind, IoSlice};
-use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
@@ -14,18 +13,11 @@ pub(crate) struct Socket {
     pub tcp: TcpStream,
     pub deadline: Option<Time>,
     pub piece_bytes: Option<usize>,
-    /// Empty unless reading ahead.
-    ahead: Vec<u8>,
-    unread: Range<usize>,
 }
 
 impl Socket {
     pub fn new(tcp: TcpStream) -> Socket {
-        Socket { tcp, deadline: None, piece_bytes: None, ahead: Vec::new(), unread: 0..0 }
-    }
-
-    pub fn read_ahead(&mut self, bytes: usize) {
-        self.ahead.resize(bytes.max(self.ahead.len()), 0);
+        Socket { tcp, deadline: None, piece_bytes: None }
     }
 
     fn in_time(&self) -> io::Result<()> {
@@ -37,21 +29,9 @@ impl Socket {
 }
 
 impl AsyncRead for Socket {
-    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let socket = self.get_mut();
-        if socket.unread.is_empty() {
-            socket.in_time()?;
-            if buffer.remaining() >= socket.ahead.len() {
-                return Pin::new(&mut socket.tcp).poll_read(cx, buffer);
-            }
-            let mut ahead = ReadBuf::new(&mut socket.ahead);
-            ready!(Pin::new(&mut socket.tcp).poll_read(cx, &mut ahead))?;
-            socket.unread = 0..ahead.filled().len();
-        }
-        let count = socket.unread.len().min(buffer.remaining());
-        buffer.put_slice(&socket.ahead[socket.unread.start..][..count]);
-        socket.unread.start += count;
-        Poll::Ready(Ok(()))
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        self.in_time()?;
+        Pin::new(&mut self.tcp).poll_read(cx, buffer)
     }
 }
 

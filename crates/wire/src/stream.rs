@@ -40,13 +40,6 @@ impl Stream {
         self.socket().piece_bytes = Some(bytes.max(1));
     }
 
-    /// Lets TLS take this many bytes from the kernel in one call. By itself it takes 4 kB, which suits messages.
-    pub fn read_ahead(&mut self, bytes: usize) {
-        if let Transport::Tls(tls) = &mut self.0 {
-            tls.get_mut().0.read_ahead(bytes);
-        }
-    }
-
     fn socket(&mut self) -> &mut Socket {
         match &mut self.0 {
             Transport::Plain(socket) => socket,

@@ -1,0 +1,51 @@
+# Grants and leases at the two ends
+
+**The problem.** The leader counts slots, but the switch sees packets. A process can be paused at any instruction,
+and its kernel sends on without it. So "the lease is over" has to be made true at the socket.
+
+**The choice.**
+
+- The socket type has no read or write that does not take a `Grant`, and only the leader's order makes one. Each end
+  hears its grant itself, so the data port has no token to forge.
+- The clock is read beneath TLS, directly before each system call. The first design read it above TLS, which would
+  have put the encryption of 64 kB between the check and the write.
+- Every connection has `SO_LINGER` 0 from the start. Success, an abort, a lease that runs out and `kill -9` all end in
+  one reset, which discards what the kernel holds and leaves nothing in `TIME_WAIT`.
+- The sender cannot tell that reset from a failure, and does not try: only the receiver reports success.
+
+**A wrong guess: that half the fence in `SO_SNDBUF` bounds what the kernel holds.** The send queue of a stalled
+transfer on loopback, from `/proc/net/tcp`:
+
+| fence | 16,384 | 32,768 | 65,536 | 131,072 | 262,144 | 1,048,576 |
+|---|---|---|---|---|---|---|
+| bytes held | 65,483 | 65,483 | 65,483 | 131,125 | 262,197 | 1,068,543 |
+
+Linux looks at the buffer only when it starts a piece, and grows a piece to 64 kB. On a port of 3.3 Mbit/s that is
+160 ms of sending that the margin did not allow for. Now the buffer leaves room for one piece, and behind a small fence
+writes are cut to a quarter of it, in whole packets, and marked `MSG_EOR` so that they are not joined. A test reads the
+queue and holds it to the fence.
+
+**On the wire.** 274 kB behind a fence of 16 kB, through a 5 Mbit/s token bucket at MTU 1500: 189 of 192 packets with
+payload were full (189 of 194 with TLS), the longest gap was 3.1 ms where a packet takes 2.4, the last packet was the
+receiver's reset, and no socket was left.
+
+**The tests have teeth.** Three guards were taken out in turn:
+
+| taken out | caught by |
+|---|---|
+| the clock before each call | `a_grant_that_comes_too_late_...`, `a_sender_that_is_paused_past_its_lease_...` |
+| the reset | `bytes_in_the_senders_kernel_die_with_the_lease` |
+| the ticket | `a_ticket_must_be_right_and_works_once` |
+
+**What is left.** If either end runs, it resets the connection when the lease ends. If both are paused:
+
+- The sender's kernel sends what it holds, at most the fence. `TCP_USER_TIMEOUT` ends that only when nothing is
+  acknowledged, so a link that is very lossy, but not dead, could draw it out beyond the margin.
+- A sender that was paused in the few instructions between the clock and the system call makes one late write of at
+  most 64 kB, and then resets. No system call writes "unless it is later than". A timer whose signal handler shuts the
+  socket would close this for `SIGSTOP`, but not surely for a frozen virtual machine, and would put a signal handler in
+  a library. It was not built.
+
+**The order of bad news.** At first an end whose disk failed reset the connection and then reported. But the other
+end's `Broken` could then reach the leader first, which would retry and in the end blame the network. It now reports, and
+stays on the line, under its lease, until it is aborted.
