@@ -7,6 +7,7 @@ use crate::rejoin::{Standing, rejoin};
 use crate::store::Store;
 use crate::tenure::{self, Raft, Tenure};
 use crate::{MemberId, State};
+use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::AppendError;
 use sluice_protocol::{SchedulerStatus, Term};
@@ -22,6 +23,9 @@ use tokio::time::{sleep, timeout};
 
 const GREETING_BYTES: usize = 4 << 10;
 const GREETING_PATIENCE: Duration = Duration::from_secs(5);
+
+/// How long a silent leader is still named as the leader.
+const LEADER_SILENCE: Duration = Duration::from_secs(1);
 
 /// When a line is given up, whose caller may have vanished without a word.
 const IDLE_LINE: Duration = Duration::from_secs(600);
@@ -125,7 +129,9 @@ impl<S: State> Member<S> {
         let view = self.raft.get().map(|raft| {
             let metrics = raft.metrics();
             let metrics = metrics.borrow_watched();
-            (metrics.current_term, metrics.current_leader)
+            // Raft names the last leader for as long as there is no next one.
+            let heard = metrics.last_leader_contact.is_some_and(|at| at.elapsed() < LEADER_SILENCE);
+            (metrics.current_term, metrics.current_leader.filter(|_| heard || metrics.state.is_leader()))
         });
         let (me, caught_up, (term, leader)) = (self.config.id, view.is_some(), view.unwrap_or_default());
         let status = |(id, address, follows)| {

@@ -151,6 +151,20 @@ async fn a_leader_without_a_quorum_answers_nothing() {
 }
 
 #[tokio::test]
+async fn a_follower_that_is_left_alone_names_no_leader() {
+    let mut cluster = Cluster::started(3).await;
+    let (_, leader) = status(&mut cluster.operator().await).await;
+    let follower = leader % 3 + 1;
+    (1..=3).filter(|id| *id != follower).for_each(|id| cluster.stop(id));
+    let unready = async {
+        while cluster.running[&follower].handle.is_ready() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(FOR_EVER, unready).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_client_is_who_its_credential_says_and_no_more() {
     let cluster = Cluster::started(1).await;
     let ada = cluster.credential(Role::Client, "ada");
