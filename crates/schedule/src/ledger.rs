@@ -10,6 +10,7 @@ use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Ended jobs are forgotten beyond this many, oldest first, unless their output is still kept.
 const REMEMBERED_JOBS: usize = 10_000;
@@ -30,6 +31,8 @@ pub struct Ledger {
 pub(crate) struct JobRecord {
     pub spec: Arc<JobSpec>,
     pub submitted_unix_ms: u64,
+    /// The [`fingerprint`] of the spec, which is itself emptied when the job ends.
+    pub fingerprint: u64,
     /// The cuts, and the number of reducers that they were made for.
     pub cuts: Option<(Arc<Cuts>, u32)>,
     pub end: Option<(JobState, Option<String>, JobReport)>,
@@ -85,6 +88,11 @@ pub(crate) fn output_name(job: JobId) -> String {
     format!("job-{job}")
 }
 
+/// A hash of what decides a job's output, which how it is scheduled does not.
+fn fingerprint(JobSpec { program, inputs, .. }: &JobSpec) -> u64 {
+    xxh3_64(&postcard::to_stdvec(&(program, inputs)).expect("plain data can be written"))
+}
+
 impl Ledger {
     /// The cluster's identity, once it is founded.
     pub fn cluster(&self) -> Option<u128> {
@@ -122,7 +130,7 @@ impl Ledger {
     /// Why [`Ledger::apply`] would refuse a change. A repeat of one that was made is not refused.
     pub(crate) fn check(&self, change: &Change) -> Result<(), Refusal> {
         match change {
-            Change::Submit { spec, .. } if self.job_of(spec).is_none() => self.files(spec).map(drop),
+            Change::Submit { spec, .. } if self.repeated_job(spec)?.is_none() => self.files(spec).map(drop),
             Change::Add { dataset, token, .. } => self.is_added(&dataset.name, token).map(drop),
             Change::Remove(name) => {
                 let input = Input::Dataset(name.clone());
@@ -142,6 +150,16 @@ impl Ledger {
     pub(crate) fn job_of(&self, spec: &JobSpec) -> Option<JobId> {
         let same = |record: &JobRecord| record.spec.token == spec.token && record.spec.user == spec.user;
         self.jobs.iter().rev().find(|(_, record)| same(record)).map(|(job, _)| *job)
+    }
+
+    /// The same, but a token that was used for other work is refused: that job's output is not the answer.
+    pub(crate) fn repeated_job(&self, spec: &JobSpec) -> Result<Option<JobId>, Refusal> {
+        match self.job_of(spec) {
+            Some(job) if self.jobs[&job].fingerprint != fingerprint(spec) => Err(Refusal::new(format!(
+                "this token belongs to job {job}, which has other options or input; use a new token"
+            ))),
+            job => Ok(job),
+        }
     }
 
     /// Whether the request with this token has already added its data set; a refusal if another has the name.
@@ -188,7 +206,13 @@ impl Ledger {
             return;
         }
         self.last_job += 1;
-        let record = JobRecord { spec: spec.clone(), submitted_unix_ms, cuts: None, end: None };
+        let record = JobRecord {
+            spec: spec.clone(),
+            fingerprint: fingerprint(spec),
+            submitted_unix_ms,
+            cuts: None,
+            end: None,
+        };
         self.jobs.insert(JobId(self.last_job), record);
         if self.jobs.len() > REMEMBERED_JOBS {
             let spent = |job, record: &JobRecord| {

@@ -100,7 +100,7 @@ impl Leader {
             Request::Configure(_) if !is_operator => {
                 return Err(Refusal::new("only an operator may change settings"));
             }
-            Request::Configure(Setting::Drain(name, true)) if self.cluster.roster.find(&name).is_none() => {
+            Request::Configure(Setting::Drain(name, _)) if self.cluster.roster.find(&name).is_none() => {
                 return Err(Refusal::new(format!("there is no worker {name}; `sluice nodes` lists them")));
             }
             Request::Configure(setting) => return self.change(asker, Change::Configure(setting)),
@@ -108,7 +108,7 @@ impl Leader {
     }
 
     fn submit(&mut self, asker: Asker, spec: JobSpec) -> Result<Option<Reply>, Refusal> {
-        if let Some(job) = self.cluster.ledger.job_of(&spec) {
+        if let Some(job) = self.cluster.ledger.repeated_job(&spec)? {
             return Ok(Some(Reply::Job(Box::new(self.status(job)?))));
         }
         if spec.reducers.is_some_and(|reducers| !(1..=MOST_REDUCERS).contains(&reducers))

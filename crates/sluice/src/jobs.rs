@@ -26,11 +26,17 @@ pub async fn run(
     let mut client = global.client()?;
     let spec = submission.spec(&client.user, registry)?;
     let job = match interrupts.or(client.submit(&spec)).await {
-        Ok(status) => status.job,
+        Ok(status) if status.state.is_final() => {
+            say(format_args!("this token was submitted before, as job {}", status.job));
+            status.job
+        }
+        Ok(status) => {
+            say(format_args!("job {} is submitted", status.job));
+            status.job
+        }
         Err(error) if error.is::<Interrupted>() => return Ok(withdraw(client, &spec, None, interrupts).await),
         Err(error) => return Ok(Outcome::of_request(error, &spec.token)),
     };
-    say(format_args!("job {job} is submitted"));
     match interrupts.or(follow(&mut client, job, destination, registry)).await {
         Ok(outcome) => Ok(outcome),
         Err(error) if error.is::<Interrupted>() => Ok(withdraw(client, &spec, Some(job), interrupts).await),

@@ -86,8 +86,13 @@ impl Job {
 
     /// Plans a job as if it began now, alone on the cluster.
     pub fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast, Refusal> {
-        let record =
-            JobRecord { spec: Arc::new(spec), submitted_unix_ms: cluster.unix_ms(), cuts: None, end: None };
+        let record = JobRecord {
+            spec: Arc::new(spec),
+            fingerprint: 0,
+            submitted_unix_ms: cluster.unix_ms(),
+            cuts: None,
+            end: None,
+        };
         let mut job = Job::new(cluster, JobId(0), &record)?;
         job.replan_if_due(cluster);
         let (load, switch, shares) = (job.load(cluster), cluster.settings.switch(), &job.shares);

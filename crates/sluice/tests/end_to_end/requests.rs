@@ -24,8 +24,11 @@ fn a_repeated_submission_is_one_job_even_under_a_new_leader() {
     assert_eq!(sandbox.ok(submit)["job"], 1);
     assert_eq!(sandbox.ok("wait 1")["state"], "committed");
     assert_eq!(sandbox.ok("jobs")["jobs"].as_array().unwrap().len(), 1);
-    sandbox.ok("fetch 1 -o out");
+    sandbox.ok("run wordcount --token nightly -o out text");
     assert_eq!(sandbox.parts("out"), COUNTS);
+
+    fs::write(sandbox.path("text"), "another night's text").unwrap();
+    sandbox.fails("run wordcount --token nightly -o stale text", "belongs to job 1");
 }
 
 #[test]
