@@ -18,12 +18,12 @@ show() {
     "$@"
 }
 
-show sluice-lab cohort -o cohort --size 20MB
-show sluice cluster up --dir cluster --workers 4
+show sluice-lab cohort -o cohort --size 100MB
+show sluice cluster up --dir cluster --workers 4 --threads 1 --slots 2
 export SLUICE_CLUSTER=$work/cluster
 show sluice data put cohort cohort/*.bam
 show sluice plan variants --reference cohort/reference.fa data:cohort
-show sluice run variants --reference cohort/reference.fa -o counts data:cohort
+show sluice run variants --reference cohort/reference.fa --reducers 4 -o counts data:cohort
 
 printf '\nThe first rows and samples of counts/variants.vcf.gz:\n'
 gzip -dc counts/variants.vcf.gz | awk '!/^##/ && shown++ < 8' | cut -f 1,2,4,5,9-12

@@ -65,7 +65,9 @@ impl Client {
     pub fn new(contact: &Contact) -> Result<Client> {
         let security = contact.security()?;
         Ok(Client {
-            user: std::env::var("USER").or_else(|_| std::env::var("LOGNAME")).unwrap_or("anonymous".into()),
+            user: std::env::var("USER")
+                .or_else(|_| std::env::var("LOGNAME"))
+                .unwrap_or_else(|_| format!("uid-{}", rustix::process::getuid().as_raw())),
             machine: rustix::system::uname().nodename().to_string_lossy().into_owned(),
             patience: Duration::from_secs(30),
             observer: Arc::new(drop),
@@ -213,7 +215,7 @@ struct Trouble {
 
 impl Trouble {
     fn new(observer: Observer) -> Trouble {
-        let cause = "timed out".into();
+        let cause = "no leader answered in time".into();
         Trouble {
             since: Instant::now(),
             put_off_since: None,

@@ -23,8 +23,7 @@ pub struct Destination {
 impl Destination {
     /// Checks that output could be published at `path`, so that no work is done in vain. Leaves nothing.
     pub fn new(path: &Path, overwrite: bool) -> Result<Destination> {
-        let path = path.canonicalize().or_else(|_| std::path::absolute(path)).map_err(at(path))?;
-        let destination = Destination { path, overwrite };
+        let destination = Destination { path: resolve(path).map_err(at(path))?, overwrite };
         destination.draft()?;
         Ok(destination)
     }
@@ -157,6 +156,15 @@ impl Drop for Draft {
         let doomed = if fs::rename(&self.root, &hidden).is_ok() { &hidden } else { &self.root };
         let _ = fs::remove_dir_all(doomed).or_else(|_| fs::remove_dir_all(doomed));
     }
+}
+
+/// Follows the links in as much of `path` as exists.
+fn resolve(path: &Path) -> io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    path.canonicalize().or_else(|error| match (path.parent(), path.file_name()) {
+        (Some(parent), Some(name)) => Ok(resolve(parent)?.join(name)),
+        _ => Err(error),
+    })
 }
 
 fn sync_tree(path: &Path) -> io::Result<()> {

@@ -13,12 +13,12 @@ pub enum Error {
     /// The leader refused. Nothing has changed.
     #[error(transparent)]
     Refused(#[from] Refusal),
-    /// The cluster will not talk to this client.
-    #[error("the cluster does not accept this client: {0}")]
+    /// This client and the cluster will not talk to each other, for want of the right credential.
+    #[error("the cluster cannot be used: {0}")]
     Denied(String),
     /// No leader was found in time. Nothing has changed.
     #[error(
-        "no leader could be reached ({0}); nothing was changed. Check the addresses, and that more than half \
+        "the cluster cannot be reached ({0}); nothing was changed. Check the addresses, and that more than half \
          of the schedulers are up, then try again"
     )]
     Unreachable(String),

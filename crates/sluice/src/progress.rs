@@ -64,8 +64,8 @@ impl Progress {
             return;
         }
         if !self.bar.is_hidden() {
-            self.bar.set_position((fraction * STEPS as f64) as u64);
-            return self.bar.set_message(message);
+            self.bar.set_message(message);
+            return self.bar.set_position((fraction * STEPS as f64) as u64);
         }
         let elapsed = self.bar.elapsed();
         let mut next_line = self.next_line.lock().unwrap_or_else(PoisonError::into_inner);

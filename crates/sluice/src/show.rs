@@ -7,6 +7,7 @@ use sluice_protocol::*;
 pub fn seconds(span_s: f64) -> String {
     let whole = span_s.round() as u64;
     match span_s {
+        ..0.1 => format!("{:.0} ms", span_s * 1e3),
         ..10.0 => format!("{span_s:.2} s"),
         ..120.0 => format!("{span_s:.1} s"),
         ..7200.0 => format!("{} min {} s", whole / 60, whole % 60),
@@ -66,7 +67,7 @@ fn figures(report: &JobReport) -> Vec<[String; 2]> {
         format!("{} in {}", show_bytes(of(&report.bytes)), count(of(&report.transfers), "transfer"))
     };
     let mut time = seconds(report.elapsed_s);
-    if let Some(bound_s) = report.bound_s.filter(|bound_s| *bound_s > 0.0) {
+    if let Some(bound_s) = report.bound_s.filter(|bound_s| *bound_s >= 0.001) {
         time += &format!(", {:.2} times the lower bound of {}", report.elapsed_s / bound_s, seconds(bound_s));
     }
     let (input, mappers) = (show_bytes(report.input_bytes), count(report.mappers, "worker"));
@@ -93,7 +94,7 @@ pub fn counters(report: &JobReport) -> String {
 }
 
 pub fn forecast(forecast: &Forecast) -> String {
-    let rows = forecast.shares.iter().map(|share| {
+    let rows = by_name(&forecast.shares, |share| &share.worker).map(|share| {
         let percent = 100.0 * share.bytes as f64 / forecast.input_bytes.max(1) as f64;
         let share_of_input = format!("{} ({percent:.1}%)", show_bytes(share.bytes));
         [share.worker.clone(), seconds(share.start_s), speed(share.speed), share_of_input]
@@ -125,7 +126,7 @@ pub fn datasets(datasets: &[DatasetSummary]) -> String {
 }
 
 pub fn nodes(cluster: &ClusterStatus) -> String {
-    let rows = cluster.workers.iter().map(|worker| {
+    let rows = by_name(&cluster.workers, |worker| &worker.name).map(|worker| {
         let state = match worker {
             WorkerStatus { drained: true, .. } => "drained",
             WorkerStatus { up: false, .. } => "down",
@@ -161,6 +162,13 @@ pub fn nodes(cluster: &ClusterStatus) -> String {
 pub fn count(number: impl Into<u64>, noun: &str) -> String {
     let number = number.into();
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+/// With `worker-2` before `worker-10`.
+fn by_name<T>(items: &[T], name: fn(&T) -> &str) -> impl Iterator<Item = &T> {
+    let mut items: Vec<_> = items.iter().collect();
+    items.sort_by_key(|item| (name(item).len(), name(item)));
+    items.into_iter()
 }
 
 fn state(state: JobState) -> &'static str {

@@ -72,7 +72,6 @@ pub fn write(dir: &Path, shape: &Shape) -> Result<Vec<String>> {
             threads = (shape.threads.unwrap_or(cores.div_ceil(shape.workers)))
             memory = (shape.memory.to_string())
             root = ["/"]
-            private = [(path("credentials"))]
             private = [(dir.to_string_lossy().into_owned())]
             allow-stream = (shape.allow_stream)
             credential = (path("credentials/worker.pem"))
