@@ -20,4 +20,5 @@ with all nodes on one thread and a stand-in for the leader on another.
 | a message and its answer | 81 µs | 75 µs |
 
 A node notices that its leader is paused only after the session's 3 s of silence. That, and not the search, sets the time
-of such a failover.
+of such a failover: when the leader of a real cluster on one machine was stopped with `SIGSTOP`, its four workers
+were with the new one after 2.9 to 3.2 s (one run, TLS).
