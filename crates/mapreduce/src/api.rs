@@ -3,7 +3,7 @@
 //! Keys and values are bytes. Keys are sorted bytewise, and partitions are ranges of keys, so the parts of
 //! any job, read in order, are sorted.
 
-use crate::{Failure, Seam};
+use crate::{Cuts, Failure, Seam};
 use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -22,6 +22,12 @@ pub trait Recipe: clap::Args + Serialize + DeserializeOwned + 'static {
 
     /// Runs once, at the client: checks the options, makes paths absolute and reads small files into them.
     fn prepare(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Runs after [`Recipe::prepare`], with those inputs that are ordinary files at the client. A mapper sees
+    /// one file alone, so this is the place to consult what lies beside it, such as an index.
+    fn survey(&mut self, _files: &[PathBuf]) -> Result<()> {
         Ok(())
     }
 
@@ -156,6 +162,8 @@ pub trait Emit {
 pub struct Partition<'a> {
     /// Its place among the partitions.
     pub index: u32,
+    /// Where all partitions are divided, for a job that has output for keys that no mapper emitted.
+    pub cuts: &'a Cuts,
     /// Every label that any mapper gave.
     pub labels: &'a BTreeSet<String>,
     /// What the job's own code may use.

@@ -3,6 +3,7 @@
 use crate::tasks::catching_panics;
 use crate::{Failure, Host, Job, Program, Recipe, Result};
 use clap::{ArgMatches, Command};
+use std::path::PathBuf;
 
 /// A set of recipes. Clients and workers must be built with the same one.
 #[derive(Clone, Default)]
@@ -15,7 +16,7 @@ pub struct Registry {
 struct Entry {
     name: &'static str,
     command: fn() -> Command,
-    prepare: fn(&ArgMatches) -> Result<String>,
+    prepare: fn(&ArgMatches, &[PathBuf]) -> Result<String>,
     open: fn(&str, &Host) -> Result<Box<dyn Job>>,
 }
 
@@ -26,9 +27,10 @@ impl Registry {
         self.entries.push(Entry {
             name: R::NAME,
             command: || R::augment_args(Command::new(R::NAME)).about(R::ABOUT),
-            prepare: |matches| {
+            prepare: |matches, files| {
                 let mut recipe = R::from_arg_matches(matches).map_err(bad_options::<R>)?;
                 recipe.prepare()?;
+                recipe.survey(files)?;
                 serde_json::to_string(&recipe).map_err(bad_options::<R>)
             },
             open: |options, host| serde_json::from_str::<R>(options).map_err(bad_options::<R>)?.open(host),
@@ -43,8 +45,13 @@ impl Registry {
 
     /// Turns what one of [`Registry::commands`] parsed into what is sent to the workers.
     pub fn prepare(&self, kind: &str, matches: &ArgMatches) -> Result<Program> {
+        self.prepare_for(kind, matches, &[])
+    }
+
+    /// As [`Registry::prepare`], and lets the recipe [survey](Recipe::survey) the files that it will read.
+    pub fn prepare_for(&self, kind: &str, matches: &ArgMatches, files: &[PathBuf]) -> Result<Program> {
         let entry = self.find(kind)?;
-        Ok(Program { kind: kind.to_owned(), options: catching_panics(|| (entry.prepare)(matches))? })
+        Ok(Program { kind: kind.to_owned(), options: catching_panics(|| (entry.prepare)(matches, files))? })
     }
 
     /// Makes the job that a program describes.

@@ -85,7 +85,12 @@ impl Submission {
             all.subcommand().and_then(|(_, verb)| verb.subcommand()).context("name a job")?;
         let args = JobArgs::from_arg_matches(matches)?;
         let inputs = sluice_client::inputs(&args.inputs)?;
-        Ok(Submission { program: registry.prepare(kind, matches)?, args, inputs, matches: matches.clone() })
+        let files = inputs.iter().filter_map(|input| match input {
+            Input::File(file) => Some(PathBuf::from(&file.name)),
+            Input::Dataset(_) => None,
+        });
+        let program = registry.prepare_for(kind, matches, &Vec::from_iter(files))?;
+        Ok(Submission { program, args, inputs, matches: matches.clone() })
     }
 
     /// The further options of `run`, and its checked destination.

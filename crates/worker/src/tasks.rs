@@ -82,7 +82,8 @@ pub fn reduce(worker: &Worker, job: JobId, site: &Site, task: &ReduceTask, stop:
     })??;
     let code = site.job(&worker.registry, &worker.host)?;
     let workspace = workspace(worker, site)?;
-    let about = mapreduce::Partition { index: partition, labels: &task.labels, workspace: &workspace };
+    let cuts = site.cuts.get().ok_or_else(|| Failure::Flaky(format!("part {blob} came before its cuts")))?;
+    let about = mapreduce::Partition { index: partition, cuts, labels: &task.labels, workspace: &workspace };
     let mut out = PartFile { draft: Draft::create(&worker.store, blob)?, stop, failure: None };
     let reduced = mapreduce::reduce(&*code, &about, &segments, &mut out);
     if let Err(Failure::LostSegment(lost)) = &reduced

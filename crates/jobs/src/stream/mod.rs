@@ -97,7 +97,12 @@ impl Job for Streaming {
         let MapOutput { run, seam, facts, .. } = map(&stage, split, Some(&Cuts::default()))?;
         facts.counters.iter().for_each(|(counter, amount)| out.count(counter, *amount));
         let segments = Vec::from_iter(run.stretch(0).map(|stretch| (InstallmentId(0), stretch)));
-        let partition = Partition { index: 0, labels: &BTreeSet::new(), workspace: split.workspace };
+        let partition = Partition {
+            index: 0,
+            cuts: &Default::default(),
+            labels: &BTreeSet::new(),
+            workspace: split.workspace,
+        };
         let mut emitter = Emitter { out, unfinished: Vec::new() };
         reduce(&stage, &partition, &segments, &mut emitter).map_err(|failure| match failure {
             Failure::LostSegment(_) => disk(run.path())(io::ErrorKind::InvalidData.into()),

@@ -66,7 +66,7 @@ pub fn run_locally(
     let cuts = catching_panics(|| Ok(crew.choose_cuts(&mapped)))?;
     let sealed = crew.seal_all(mapped, &cuts)?;
     let parts =
-        crew.each(0..cuts.partitions(), |index| retrying(|| crew.reduce_one(index, &sealed, &facts)))?;
+        crew.each(0..cuts.partitions(), |index| retrying(|| crew.reduce_one(index, &cuts, &sealed, &facts)))?;
     let run_bytes = sealed.iter().map(Run::bytes).sum();
     // Freeing a large file's pages takes long enough to be worth sharing out.
     crew.each(sealed, |run| Ok(run.bytes()))?;
@@ -108,7 +108,7 @@ impl Crew<'_> {
         self.each(batches, |(_, runs)| seal(self.job, runs, cuts, &self.workspace))
     }
 
-    fn reduce_one(&self, index: u32, sealed: &[Run], facts: &Facts) -> Result<PathBuf> {
+    fn reduce_one(&self, index: u32, cuts: &Cuts, sealed: &[Run], facts: &Facts) -> Result<PathBuf> {
         let mut written = Tally::default();
         let mut segments = Vec::new();
         for (number, (segment, stretch)) in sealed.iter().filter_map(|run| run.find(index)).enumerate() {
@@ -118,7 +118,7 @@ impl Crew<'_> {
         let folder = &self.workspace.folder;
         let path = folder.join(format!("part-{index:05}"));
         let mut out = File::create(&path).map_err(disk(&path))?;
-        let partition = Partition { index, labels: &facts.labels, workspace: &self.workspace };
+        let partition = Partition { index, cuts, labels: &facts.labels, workspace: &self.workspace };
         match reduce(self.job, &partition, &segments, &mut out) {
             Ok(read) if read == written => Ok(path),
             Ok(_) | Err(Failure::LostSegment(_)) => Err(Failure::Disk(format!(

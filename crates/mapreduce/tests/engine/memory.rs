@@ -82,7 +82,12 @@ fn any_number_of_segments_of_any_size_are_merged_within_the_budget() {
     for (flood, copies) in [(Flood(3, 10), 100_000), (Flood(2000, 100), 500), (Flood(2, 900_000), 50)] {
         let run = bench.map(&flood, &[], None).unwrap().run;
         let segments = vec![(sluice_protocol::InstallmentId(0), run.stretch(0).unwrap()); copies];
-        let partition = Partition { index: 0, labels: &Default::default(), workspace: &bench.workspace };
+        let partition = Partition {
+            index: 0,
+            cuts: &Default::default(),
+            labels: &Default::default(),
+            workspace: &bench.workspace,
+        };
         let (peak, tally) = peak_bytes(|| reduce(&flood, &partition, &segments, &mut Vec::new()).unwrap());
         assert_eq!(tally.checksum, run.segments()[0].tally.checksum.wrapping_mul(copies as u64));
         assert!(peak < BUDGET, "{peak} for {copies} segments");

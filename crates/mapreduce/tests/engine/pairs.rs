@@ -79,7 +79,12 @@ impl Bench {
     /// The segments are numbered from 0.
     pub fn reduce(&self, job: &dyn Job, stretches: Vec<Stretch>, out: &mut dyn Write) -> Result<Tally> {
         let segments: Vec<_> = (0..).map(InstallmentId).zip(stretches).collect();
-        let partition = Partition { index: 0, labels: &BTreeSet::new(), workspace: &self.workspace };
+        let partition = Partition {
+            index: 0,
+            cuts: &Default::default(),
+            labels: &BTreeSet::new(),
+            workspace: &self.workspace,
+        };
         reduce(job, &partition, &segments, out)
     }
 
