@@ -11,6 +11,7 @@ PATH=$PATH:/usr/sbin:/sbin
 to_build=(cc:build-essential make:make gzip:gzip)
 to_test=(
     samtools:samtools bcftools:bcftools bgzip:tabix bwa:bwa jellyfish:jellyfish python3:python3
+    /usr/share/doc/python3-venv:python3-venv
     ip:iproute2 tc:iproute2 nft:nftables ethtool:ethtool tcpdump:tcpdump unshare:util-linux
 )
 
@@ -36,6 +37,14 @@ install_lacking() {
         fail "could not install: ${lacking[*]}"
 }
 
+# Outside readers of our Parquet output, in an environment of their own.
+install_python_readers() {
+    target/python/bin/python -c 'import duckdb, pandas, pyarrow' 2>/dev/null && return
+    echo "setup: installing duckdb, pandas and pyarrow in target/python" >&2
+    python3 -m venv target/python && target/python/bin/pip install --quiet duckdb pandas pyarrow ||
+        fail "could not install duckdb, pandas and pyarrow with pip"
+}
+
 check_rust() {
     local needed found
     needed=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
@@ -53,7 +62,10 @@ add_rust_component() {
 check_rust
 case ${1:-test} in
 build) install_lacking "${to_build[@]}" ;;
-test) install_lacking "${to_build[@]}" "${to_test[@]}" ;;
+test)
+    install_lacking "${to_build[@]}" "${to_test[@]}"
+    install_python_readers
+    ;;
 lint)
     install_lacking "${to_build[@]}"
     add_rust_component fmt rustfmt

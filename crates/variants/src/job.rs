@@ -1,8 +1,10 @@
 //! The job as the engine sees it.
 
 use crate::input::{self, Headers};
+use crate::options::Format;
 use crate::reference::Reference;
-use crate::window::{KEY_BYTES, WIDTH, Window, garbled};
+use crate::selection::Regions;
+use crate::window::{KEY_BYTES, garbled};
 use crate::{Variants, output, pileup};
 use sluice_mapreduce::{Emit, Host, Job, Partition, Records, Result, Seam, Split};
 use std::io::Write;
@@ -26,8 +28,8 @@ impl Counting {
 
     /// Opened on first use, so that a client can fetch the output without having the reference.
     pub fn reference(&self) -> Result<&Reference> {
-        let Variants { reference, fingerprint, .. } = &self.options;
-        let open = || Reference::open(&self.host.admit(reference)?, fingerprint.clone());
+        let Variants { reference, prepared, .. } = &self.options;
+        let open = || Reference::open(&self.host.admit(reference)?, prepared.0.fingerprint.clone());
         self.reference.get_or_init(open).as_ref().map_err(Clone::clone)
     }
 }
@@ -51,13 +53,10 @@ impl Job for Counting {
 
     fn landmarks(&self) -> Vec<Vec<u8>> {
         let Ok(reference) = self.reference() else { return Vec::new() };
-        let windows = || {
-            reference.contigs().iter().zip(0..).flat_map(|(entry, contig)| {
-                (0..entry.length.div_ceil(WIDTH.into()) as u32).map(move |index| Window { contig, index })
-            })
-        };
-        let step = windows().count().div_ceil(MOST_LANDMARKS).max(1);
-        windows().step_by(step).map(|window| window.key().to_vec()).collect()
+        let whole = || Regions::whole(reference);
+        let regions = self.options.prepared.0.regions.clone().unwrap_or_else(whole);
+        let step = regions.windows().count().div_ceil(MOST_LANDMARKS).max(1);
+        regions.windows().step_by(step).map(|window| window.key().to_vec()).collect()
     }
 
     fn reduce(
@@ -70,6 +69,9 @@ impl Job for Counting {
     }
 
     fn assemble(&self, parts: &[PathBuf], folder: &Path) -> Result<()> {
-        output::assemble(parts, folder)
+        match self.options.format {
+            Format::Vcf => output::assemble_vcf(parts, folder),
+            Format::Parquet => output::assemble_parquet(parts, folder),
+        }
     }
 }

@@ -18,6 +18,7 @@ mod options;
 mod output;
 mod pileup;
 mod reference;
+mod selection;
 mod window;
 
 pub use options::Variants;

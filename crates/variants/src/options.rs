@@ -1,7 +1,9 @@
 //! The job's options, as the analyst gives them and as workers receive them.
 
+use crate::input::Seeks;
 use crate::job::Counting;
-use crate::reference::Fingerprint;
+use crate::reference::{Fingerprint, Reference};
+use crate::selection::{Packed, Regions, Sheet, Sites};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Host, Job, Recipe, Result};
 use std::path::PathBuf;
@@ -37,8 +39,46 @@ pub struct Variants {
     #[arg(long, value_name = "F", default_value_t = 0.0, value_parser = fraction)]
     pub(crate) min_alt_fraction: f64,
 
+    /// Name the samples by a table (TSV or CSV) with the columns "sample", and "file" or "read_group" or both
+    #[arg(long, value_name = "FILE", conflicts_with = "pooled")]
+    sample_sheet: Option<PathBuf>,
+
+    /// Report only alleles whose POS lies in these regions. A BAM file's index, if it has one, saves reading the rest
+    #[arg(long, value_name = "BED")]
+    regions: Option<PathBuf>,
+
+    /// Report these alleles too, whatever their counts
+    #[arg(long, value_name = "VCF")]
+    sites: Option<PathBuf>,
+
+    /// Report no alleles but those of --sites
+    #[arg(long, requires = "sites")]
+    pub(crate) only_sites: bool,
+
+    /// What to write
+    #[arg(long, default_value = "vcf")]
+    pub(crate) format: Format,
+
     #[arg(skip)]
-    pub(crate) fingerprint: Fingerprint,
+    pub(crate) prepared: Packed<Prepared>,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum, Serialize, Deserialize)]
+pub enum Format {
+    /// variants.vcf.gz and its CSI index: a row for each allele
+    Vcf,
+    /// variants.parquet: a row for each allele and sample
+    Parquet,
+}
+
+/// What the client made of the files that the options name. Of those, a worker reads only the reference.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Prepared {
+    pub fingerprint: Fingerprint,
+    pub sheet: Option<Sheet>,
+    pub regions: Option<Regions>,
+    pub sites: Sites,
+    pub seeks: Seeks,
 }
 
 impl Recipe for Variants {
@@ -48,7 +88,26 @@ impl Recipe for Variants {
     fn prepare(&mut self) -> Result<()> {
         self.reference = std::path::absolute(&self.reference)
             .map_err(|error| Failure::Input(format!("--reference: {error}; name a FASTA file")))?;
-        self.fingerprint = Fingerprint::take(&self.reference)?.0;
+        let prepared = &mut self.prepared.0;
+        let reference = Reference::survey(&self.reference)?;
+        prepared.fingerprint = reference.fingerprint().clone();
+        prepared.sheet = self.sample_sheet.as_deref().map(Sheet::read).transpose()?;
+        prepared.regions = self.regions.as_deref().map(|bed| Regions::read(bed, &reference)).transpose()?;
+        if let Some(vcf) = &self.sites {
+            prepared.sites = Sites::read(vcf, &reference, prepared.regions.as_ref())?;
+        }
+        if self.only_sites {
+            prepared.regions = Some(prepared.sites.regions());
+        }
+        Ok(())
+    }
+
+    fn survey(&mut self, files: &[PathBuf]) -> Result<()> {
+        let prepared = &mut self.prepared.0;
+        if let Some(regions) = &prepared.regions {
+            let reference = Reference::open(&self.reference, prepared.fingerprint.clone())?;
+            prepared.seeks = Seeks::plan(files, regions, &reference);
+        }
         Ok(())
     }
 

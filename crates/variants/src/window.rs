@@ -1,5 +1,6 @@
 //! Windows of the genome, and the keys that name them.
 
+use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result};
 
 /// The bases in a window: few enough to divide a small genome among hundreds of reducers, and for every cell
@@ -10,7 +11,7 @@ pub const WIDTH: u32 = 3072;
 pub const KEY_BYTES: usize = 8;
 
 /// One window. Windows are ordered as the output is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Window {
     /// The contig, by its place in the reference.
     pub contig: u32,

@@ -5,14 +5,13 @@ mod kernel;
 mod piles;
 mod read;
 
-pub use read::Read;
+pub use read::{OPERATIONS, Read, UNMAPPED};
 
 use crate::Variants;
 use crate::input::Header;
 use crate::reference::{Pages, Reference};
 use kernel::Kernel;
 use piles::Piles;
-use read::UNMAPPED;
 use sluice_mapreduce::{Emit, Failure, Result, Split};
 use std::fmt::Display;
 
@@ -70,7 +69,10 @@ impl<'a> Counter<'a> {
         let bad = |problem: String| {
             Failure::Input(format!("{file}: {place}: read {}: {problem}", read.name.escape_ascii()))
         };
-        read.span().map_err(|problem| bad(problem + "; align or convert the file again"))?;
+        let span = read.span().map_err(|problem| bad(problem + "; align or convert the file again"))?;
+        if !self.is_in_regions(read, span) {
+            return Ok(());
+        }
         let fate = match read.place {
             None => Fate::Unmapped,
             _ if read.flags & UNMAPPED != 0 || read.cigar.is_empty() => Fate::Unmapped,
@@ -91,6 +93,16 @@ impl<'a> Counter<'a> {
         };
         self.fates[fate as usize] += 1;
         Ok(())
+    }
+
+    /// Reads outside the regions are left out of the report too, which an index then does not change.
+    fn is_in_regions(&self, read: &Read<'_>, span: u64) -> bool {
+        let Some(regions) = &self.options.prepared.0.regions else { return true };
+        let Some((contig, position)) = read.place.filter(|_| read.flags & UNMAPPED == 0) else {
+            return false;
+        };
+        let number = self.reference.number(&self.header.contigs[contig as usize].name);
+        number.is_some_and(|contig| regions.overlap(contig, position.into()..u64::from(position) + span))
     }
 
     /// Emits what is still held.

@@ -2,29 +2,38 @@
 //! seam is a pair of virtual offsets.
 
 use super::blocks::{Blocks, Place};
-use super::header::{Header, Listed};
+use super::header::{Header, Identity, Listed};
 use super::record::{self, FIXED_BYTES, Fixed};
+use super::seeks::Wanted;
 use super::source::{RESTORE, Source};
 use super::{doubt, guess, unknown_format};
-use crate::bgzf::END_MARKER;
+use crate::bgzf::{END_MARKER, virtual_offset};
 use crate::count::Counter;
 use crate::job::Counting;
 use sluice_mapreduce::{Emit, Result, Seam};
 
 pub fn map(job: &Counting, mut source: Source<'_>, out: &mut dyn Emit) -> Result<Seam> {
     let split = source.split;
-    let identity = job.headers.identify(&mut source)?;
+    let identity = Identity::of(&mut source)?;
     let mut blocks = Blocks::new(source);
-    let header = job.headers.get(identity, || read_header(job, &mut blocks))?;
+    let header = job.headers.get(identity, || {
+        let (text, contigs) = read_header(&mut blocks)?;
+        Header::new(&job.options, &blocks.source, &text, Some(contigs), blocks.position())
+    })?;
     Source::new(split).check_end(END_MARKER, "the end marker of a BAM file")?;
-    blocks.source.eager = true;
+    let wanted = job.options.prepared.0.seeks.of(split);
+    blocks.source.eager = wanted.is_everything();
 
-    let known = split.first.or((split.range.start <= header.end >> 16).then_some(header.end));
+    let start = virtual_offset(split.range.start, 0);
+    let after_header = (start <= header.end).then_some(header.end);
+    let after_gap = Some(wanted.skip(start)).filter(|next| *next > start);
+    let known = split.first.or(after_header).or(after_gap);
     let mut counter = Counter::new(&job.options, job.reference()?, &header, split, out);
     let mut count = || {
         let contigs = header.contigs.len();
         let first = known.map_or_else(|| guess::first_record(&mut blocks, split.range.start, contigs), Ok)?;
-        Ok(Seam { first, next: count_records(&mut blocks, first, contigs, &mut counter)? })
+        let first = wanted.skip(first);
+        Ok(Seam { first, next: count_records(&mut blocks, first, &wanted, contigs, &mut counter)? })
     };
     let seam = count().map_err(|failure| if known.is_some() { failure } else { doubt(failure) })?;
     counter.finish()?;
@@ -35,6 +44,7 @@ pub fn map(job: &Counting, mut source: Source<'_>, out: &mut dyn Emit) -> Result
 fn count_records(
     blocks: &mut Blocks<'_>,
     first: u64,
+    wanted: &Wanted<'_>,
     contigs: usize,
     counter: &mut Counter<'_>,
 ) -> Result<u64> {
@@ -45,9 +55,13 @@ fn count_records(
     }
     blocks.seek(first)?;
     loop {
-        let place = Place(blocks.position());
+        let place = Place(wanted.skip(blocks.position()));
         if place.0 >> 16 >= end {
             return Ok(place.0);
+        }
+        if place.0 != blocks.position() {
+            blocks.seek(place.0)?;
+            continue;
         }
         if blocks.ready().is_empty() {
             // The block may be empty, so look again at whose the next one is.
@@ -71,7 +85,8 @@ fn count_records(
     }
 }
 
-fn read_header(job: &Counting, blocks: &mut Blocks<'_>) -> Result<Header> {
+/// The header's text and its contigs.
+pub fn read_header(blocks: &mut Blocks<'_>) -> Result<(Vec<u8>, Vec<Listed>)> {
     if !blocks.fill(4)? || !blocks.take(4)?.starts_with(b"BAM\x01") {
         return Err(unknown_format(&blocks.source));
     }
@@ -88,7 +103,7 @@ fn read_header(job: &Counting, blocks: &mut Blocks<'_>) -> Result<Header> {
         }
         contigs.push(Listed::new(name, number(blocks)?.into()));
     }
-    Header::new(&job.options, &blocks.source, &text, Some(contigs), blocks.position())
+    Ok((text, contigs))
 }
 
 fn number(blocks: &mut Blocks<'_>) -> Result<u32> {

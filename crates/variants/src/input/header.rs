@@ -60,6 +60,9 @@ pub struct Header {
     /// Each name once. The first is for reads without a known group.
     pub samples: Vec<String>,
     groups: FxHashMap<Vec<u8>, u32>,
+    /// The IDs of the read groups, in order.
+    pub group_ids: Vec<Vec<u8>>,
+    numbers: OnceLock<FxHashMap<Vec<u8>, u32>>,
     /// Where the first record begins, as seams give it.
     pub end: u64,
 }
@@ -79,21 +82,29 @@ impl Header {
         let bad = |problem: &str| source.bad("header", problem, "correct it with samtools reheader");
         let file = source.split.name;
         let stem = Path::new(file).file_stem().and_then(|stem| stem.to_str()).unwrap_or(file);
-        let ungrouped = if options.pooled { "pooled" } else { stem };
+        let sheet = options.prepared.0.sheet.as_ref();
+        let named = |group| sheet.and_then(|sheet| sheet.sample(file, group));
+        let ungrouped = if options.pooled { "pooled" } else { named(None).unwrap_or(stem) };
 
         let mut samples = vec![ungrouped.to_owned()];
         let mut numbers = FxHashMap::from_iter([(ungrouped, Header::UNGROUPED)]);
-        let mut groups = FxHashMap::default();
-        for line in lines(text, b"@RG\t").filter(|_| !options.pooled) {
+        let (mut groups, mut group_ids) = (FxHashMap::default(), Vec::new());
+        for line in lines(text, b"@RG\t") {
             let id = tag(line, b"ID:").ok_or_else(|| bad("a read group has no ID"))?;
-            let sample =
-                tag(line, b"SM:").filter(|name| !name.is_empty()).map_or(Ok(ungrouped), str::from_utf8);
+            let own = tag(line, b"SM:").filter(|name| !name.is_empty() && !options.pooled);
+            let sample = named(Some(id)).map_or_else(|| own.map_or(Ok(ungrouped), str::from_utf8), Ok);
             let sample = sample.map_err(|_| bad("a sample's name is not UTF-8"))?;
             let number = numbers.entry(sample).or_insert_with(|| {
                 samples.push(sample.to_owned());
                 samples.len() as u32 - 1
             });
             groups.insert(id.to_vec(), *number);
+            group_ids.push(id.to_vec());
+        }
+        // A misspelt name in the sheet must not leave reads quietly under their old sample.
+        if sheet.is_some() && named(None).is_none() && group_ids.iter().all(|id| named(Some(id)).is_none()) {
+            let problem = "the sample sheet names neither this file nor any of its read groups";
+            return Err(source.bad("header", problem, "add a line for it"));
         }
         if let Some(sample) = samples.iter().find(|name| name.is_empty() || name.contains(['\t', '\n', '\r']))
         {
@@ -113,7 +124,13 @@ impl Header {
         for contig in &mut contigs {
             contig.md5 = md5s.get(&contig.name[..]).map(|md5| md5.to_vec());
         }
-        Ok(Header { contigs, samples, groups, end })
+        Ok(Header { contigs, samples, groups, group_ids, numbers: OnceLock::new(), end })
+    }
+
+    /// A contig's place in the header.
+    pub fn number(&self, name: &[u8]) -> Option<u32> {
+        let numbers = || self.contigs.iter().map(|contig| contig.name.clone()).zip(0..).collect();
+        self.numbers.get_or_init(numbers).get(name).copied()
     }
 
     #[inline]
@@ -145,6 +162,17 @@ fn tag<'t>(line: &'t [u8], name: &[u8]) -> Option<&'t [u8]> {
 #[derive(PartialEq)]
 pub struct Identity(String, u64, u64);
 
+impl Identity {
+    /// How many of the first bytes are hashed.
+    pub const BYTES: usize = 256;
+
+    pub fn of(source: &mut Source<'_>) -> Result<Identity> {
+        let start = source.at(0, Identity::BYTES)?;
+        let hash = xxh3_64(&start[..start.len().min(Identity::BYTES)]);
+        Ok(Identity(source.split.name.to_owned(), source.split.file_bytes, hash))
+    }
+}
+
 /// The headers last read, since every split of a file needs its header.
 #[derive(Default)]
 pub struct Headers(Mutex<VecDeque<(Identity, Arc<Header>)>>);
@@ -152,13 +180,6 @@ pub struct Headers(Mutex<VecDeque<(Identity, Arc<Header>)>>);
 impl Headers {
     /// Bounds the cache to a few megabytes.
     const MOST_ENTRIES: usize = 16 << 10;
-    const HASHED_BYTES: usize = 256;
-
-    pub fn identify(&self, source: &mut Source<'_>) -> Result<Identity> {
-        let start = source.at(0, Headers::HASHED_BYTES)?;
-        let hash = xxh3_64(&start[..start.len().min(Headers::HASHED_BYTES)]);
-        Ok(Identity(source.split.name.to_owned(), source.split.file_bytes, hash))
-    }
 
     pub fn get(&self, file: Identity, read: impl FnOnce() -> Result<Header>) -> Result<Arc<Header>> {
         let cache = || self.0.lock().unwrap_or_else(PoisonError::into_inner);

@@ -37,6 +37,9 @@ pub struct Row<'l> {
     /// Counts from 1.
     pub position: u64,
     pub reference: &'l [u8],
+    pub allele: &'l [u8],
+    /// All of the samples' columns.
+    pub samples: &'l [u8],
 }
 
 impl<'l> Row<'l> {
@@ -50,7 +53,13 @@ impl<'l> Row<'l> {
             let contig = fields.next()?;
             let position =
                 str::from_utf8(fields.next()?).ok()?.parse().ok().filter(|position| *position > 0)?;
-            Some(Row { contig, position, reference: fields.nth(1)? })
+            Some(Row {
+                contig,
+                position,
+                reference: fields.nth(1)?,
+                allele: fields.next()?,
+                samples: fields.nth(4)?,
+            })
         };
         row().map(Some).ok_or_else(|| io::Error::other("a line is not a row of a VCF file"))
     }

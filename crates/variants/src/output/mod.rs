@@ -3,10 +3,12 @@
 
 mod csi;
 mod lines;
+mod parquet;
 mod rows;
 mod shelf;
 mod vcf;
 
+pub use parquet::assemble_parquet;
 pub use rows::reduce;
 
 use crate::bgzf::END_MARKER;
@@ -17,7 +19,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 /// Writes `variants.vcf.gz` and its index.
-pub fn assemble(parts: &[PathBuf], folder: &Path) -> Result<()> {
+pub fn assemble_vcf(parts: &[PathBuf], folder: &Path) -> Result<()> {
     let path = folder.join("variants.vcf.gz");
     let mut file = File::create(&path).map_err(disk(&path))?;
     let (mut offsets, mut end) = (Vec::new(), 0);

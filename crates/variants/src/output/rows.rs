@@ -2,8 +2,9 @@
 
 use super::shelf::Shelf;
 use super::vcf::{self, Counts};
+use crate::options::Prepared;
 use crate::pileup::{Allele, Change, Pileup};
-use crate::reference::Reference;
+use crate::reference::{Reference, plain};
 use crate::window::{WIDTH, Window, garbled};
 use crate::{Variants, bgzf};
 use sluice_mapreduce::{Partition, Records, Result, unwritable};
@@ -31,17 +32,24 @@ pub fn reduce(
     if partition.index == 0 {
         vcf::header(reference.contigs(), &reducer.samples, &mut reducer.out.text);
     }
+    // Given sites get their rows even in windows that no read has touched.
+    let ours = |window: &Window| partition.cuts.partition_of(&window.key()) == partition.index;
+    let mut with_sites = options.prepared.0.sites.windows().filter(ours).peekable();
     let mut current = None;
     while let Some((key, value)) = records.next()? {
         let (window, sample) = Window::from_key(key)?;
-        if let Some(finished) = current.replace(window).filter(|before| *before != window) {
-            reducer.write_rows(finished)?;
+        if current != Some(window) {
+            let untouched = std::iter::from_fn(|| with_sites.next_if(|next| *next < window));
+            current
+                .replace(window)
+                .into_iter()
+                .chain(untouched)
+                .try_for_each(|done| reducer.write_rows(done))?;
+            with_sites.next_if_eq(&window);
         }
         reducer.add(sample, value)?;
     }
-    if let Some(last) = current {
-        reducer.write_rows(last)?;
-    }
+    current.into_iter().chain(with_sites).try_for_each(|done| reducer.write_rows(done))?;
     reducer.out.finish().map_err(unwritable)
 }
 
@@ -64,6 +72,9 @@ impl Reducer<'_> {
         let sample =
             self.samples.binary_search_by(|name| name.as_bytes().cmp(sample)).map_err(|_| garbled())?;
         self.shelf.push(sample, value)?;
+        if self.options.only_sites {
+            return Ok(());
+        }
         self.pileup.decode_alleles(value).ok_or_else(garbled)?;
         let candidates = self.pileup.alleles(self.options.min_alt_reads);
         let mut new: Vec<_> = candidates.filter(|(allele, _)| !self.alleles.contains(allele)).collect();
@@ -80,7 +91,13 @@ impl Reducer<'_> {
 
     /// Writes the rows of the current window, and forgets it.
     fn write_rows(&mut self, window: Window) -> Result<()> {
+        let Prepared { regions, sites, .. } = &self.options.prepared.0;
+        self.alleles.extend(sites.in_window(window).cloned());
         let mut alleles = Vec::from_iter(std::mem::take(&mut self.alleles));
+        if let Some(regions) = regions {
+            alleles
+                .retain(|allele| regions.contain(window.contig, window.start() + u64::from(allele.offset)));
+        }
         if !alleles.is_empty() {
             let contig = &self.reference.contigs().get(window.contig as usize).ok_or_else(garbled)?.name;
             let letters = self.letters(window, &alleles)?;
@@ -110,7 +127,7 @@ impl Reducer<'_> {
         let end = window.start() + alleles.iter().map(reach).fold(WIDTH.into(), u64::max);
         let mut letters = Vec::new();
         self.reference.read(window.contig, window.start()..end, &mut letters)?;
-        letters.iter_mut().for_each(|letter| *letter = vcf::letter(*letter));
+        letters.iter_mut().for_each(|letter| *letter = plain(*letter));
         Ok(letters)
     }
 

@@ -37,14 +37,6 @@ impl Counts {
     }
 }
 
-/// How a letter of the reference is written in `REF` and `ALT`.
-pub fn letter(letter: u8) -> u8 {
-    match letter.to_ascii_uppercase() {
-        plain @ (b'A' | b'C' | b'G' | b'T') => plain,
-        _ => b'N',
-    }
-}
-
 pub fn header(contigs: &[Contig], samples: &[&str], text: &mut Vec<u8>) {
     text.extend(b"##fileformat=VCFv4.2\n##source=sluice variants\n");
     for Contig { name, length, .. } in contigs {

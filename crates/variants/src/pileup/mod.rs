@@ -20,6 +20,7 @@ pub use codec::combine;
 pub use column::Column;
 
 use crate::window::WIDTH;
+use serde::{Deserialize, Serialize};
 
 /// The columns of a pileup. Each has two cells a position, one for each strand, unless it says otherwise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +54,7 @@ impl Track {
 const _: () = assert!(Track::CELLS <= 1 << 16);
 
 /// How an allele differs from the reference at the base that it is anchored on.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Change {
     /// The base is this one of `ACGT`, by index.
     Snv(u8),
@@ -64,7 +65,7 @@ pub enum Change {
 }
 
 /// An allele within a window.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Allele {
     pub offset: u16,
     pub change: Change,

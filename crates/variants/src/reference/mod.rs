@@ -8,7 +8,7 @@ mod index;
 mod pages;
 
 pub use index::Contig;
-pub use pages::{PAGE_LEAD, Pages};
+pub use pages::{Letters, PAGE_LEAD, Pages, code};
 
 use md5::{Digest, Md5};
 use rustc_hash::FxHashMap;
@@ -34,17 +34,6 @@ pub struct Fingerprint {
 }
 
 impl Fingerprint {
-    /// Reads the whole file, trusting no `.fai`, and returns its contigs too.
-    pub fn take(path: &Path) -> Result<(Fingerprint, Vec<Contig>)> {
-        let file = File::open(path).map_err(unreadable(path))?;
-        let contigs = scan(path, &file)?;
-        let bytes = file.metadata().map_err(unreadable(path))?.len();
-        let mut print = Fingerprint { bytes, index: index::digest(&contigs), chunks: Vec::new() };
-        let hashes = (0..bytes.div_ceil(print.chunk_bytes())).map(|chunk| print.hash(&file, chunk));
-        print.chunks = hashes.collect::<std::io::Result<_>>().map_err(unreadable(path))?;
-        Ok((print, contigs))
-    }
-
     fn chunk_bytes(&self) -> u64 {
         self.bytes.div_ceil(MOST_CHUNKS).max(READ_BYTES)
     }
@@ -73,6 +62,17 @@ pub struct Reference {
 }
 
 impl Reference {
+    /// Opens the file at the client, which reads all of it and trusts no `.fai`.
+    pub fn survey(path: &Path) -> Result<Reference> {
+        let file = File::open(path).map_err(unreadable(path))?;
+        let contigs = scan(path, &file)?;
+        let bytes = file.metadata().map_err(unreadable(path))?.len();
+        let mut print = Fingerprint { bytes, index: index::digest(&contigs), chunks: Vec::new() };
+        let hashes = (0..bytes.div_ceil(print.chunk_bytes())).map(|chunk| print.hash(&file, chunk));
+        print.chunks = hashes.collect::<std::io::Result<_>>().map_err(unreadable(path))?;
+        Ok(Reference::new(path, file, contigs, print))
+    }
+
     /// Opens the file that the client fingerprinted, or a copy of it.
     pub fn open(path: &Path, fingerprint: Fingerprint) -> Result<Reference> {
         let file = File::open(path).map_err(unreadable(path))?;
@@ -81,7 +81,11 @@ impl Reference {
         if !fits(&contigs) || file.metadata().map_err(unreadable(path))?.len() != fingerprint.bytes {
             return Err(differs(path));
         }
-        Ok(Reference {
+        Ok(Reference::new(path, file, contigs, fingerprint))
+    }
+
+    fn new(path: &Path, file: File, contigs: Vec<Contig>, fingerprint: Fingerprint) -> Reference {
+        Reference {
             path: path.to_owned(),
             file,
             numbers: contigs.iter().map(|contig| contig.name.as_bytes().into()).zip(0..).collect(),
@@ -89,7 +93,11 @@ impl Reference {
             checked: vec![OnceLock::new(); fingerprint.chunks.len()],
             contigs,
             fingerprint,
-        })
+        }
+    }
+
+    pub fn fingerprint(&self) -> &Fingerprint {
+        &self.fingerprint
     }
 
     pub fn path(&self) -> &Path {
@@ -125,16 +133,19 @@ impl Reference {
     /// The contig's checksum as a header's `M5` gives it. Computed once.
     pub fn md5(&self, contig: u32) -> Result<String> {
         let length = self.contigs[contig as usize].length;
-        let compute = || {
-            let (mut hash, mut letters) = (Md5::new(), Vec::new());
-            for start in (0..length).step_by(READ_BYTES as usize) {
-                self.read(contig, start..length.min(start + READ_BYTES), &mut letters)?;
-                letters.make_ascii_uppercase();
-                hash.update(&letters);
-            }
-            Ok(format!("{:x}", hash.finalize()))
-        };
-        self.md5s[contig as usize].get_or_init(compute).clone()
+        let hex = |digest: [u8; 16]| format!("{:032x}", u128::from_be_bytes(digest));
+        self.md5s[contig as usize].get_or_init(|| self.md5_of(contig, 0..length).map(hex)).clone()
+    }
+
+    /// The MD5 of some of a contig's bases, in upper case.
+    pub fn md5_of(&self, contig: u32, range: Range<u64>) -> Result<[u8; 16]> {
+        let (mut hash, mut letters) = (Md5::new(), Vec::new());
+        for start in range.clone().step_by(READ_BYTES as usize) {
+            self.read(contig, start..range.end.min(start + READ_BYTES), &mut letters)?;
+            letters.make_ascii_uppercase();
+            hash.update(&letters);
+        }
+        Ok(hash.finalize().into())
     }
 
     fn check(&self, chunk: u64) -> Result<()> {
@@ -143,6 +154,14 @@ impl Reference {
             if hash == self.fingerprint.chunks[chunk as usize] { Ok(()) } else { Err(differs(&self.path)) }
         };
         self.checked.get(chunk as usize).ok_or_else(|| differs(&self.path))?.get_or_init(compare).clone()
+    }
+}
+
+/// How a letter is written in `REF` and `ALT`.
+pub fn plain(letter: u8) -> u8 {
+    match letter.to_ascii_uppercase() {
+        upper @ (b'A' | b'C' | b'G' | b'T') => upper,
+        _ => b'N',
     }
 }
 

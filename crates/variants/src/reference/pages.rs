@@ -12,11 +12,13 @@ pub type Page = [u8; PAGE_LEAD + WIDTH as usize + 64];
 
 const MOST_PAGES: usize = 2048;
 
+const LETTERS: &[u8; 16] = b"=ACMGRSVTWYHKDBN";
+
 const CODES: [u8; 256] = {
-    let (letters, mut codes, mut code) = (b"=ACMGRSVTWYHKDBN", [15; 256], 0);
-    while code < letters.len() {
-        codes[letters[code] as usize] = code as u8;
-        codes[letters[code].to_ascii_lowercase() as usize] = code as u8;
+    let (mut codes, mut code) = ([15; 256], 0);
+    while code < LETTERS.len() {
+        codes[LETTERS[code] as usize] = code as u8;
+        codes[LETTERS[code].to_ascii_lowercase() as usize] = code as u8;
         code += 1;
     }
     codes
@@ -66,5 +68,28 @@ fn encode(letters: &[u8], codes: &mut [u8]) {
     }
     if rare {
         letters.iter().zip(codes).for_each(|(letter, slot)| *slot = code(*letter));
+    }
+}
+
+/// The reference's letters for reads that are stored as differences from it. Sorted reads seldom miss.
+pub struct Letters<'a>(Pages<'a>);
+
+impl<'a> Letters<'a> {
+    pub fn new(reference: &'a Reference) -> Letters<'a> {
+        Letters(Pages::new(reference, 0))
+    }
+
+    /// Appends `count` letters from `position` on.
+    pub fn append(&mut self, contig: u32, mut position: u64, count: usize, out: &mut Vec<u8>) -> Result<()> {
+        let end = position + count as u64;
+        while position < end {
+            let window = Window { contig, index: (position / u64::from(WIDTH)) as u32 };
+            let offset = position % u64::from(WIDTH);
+            let length = (end - position).min(u64::from(WIDTH) - offset);
+            let codes = &self.0.get(window)?[PAGE_LEAD + offset as usize..][..length as usize];
+            out.extend(codes.iter().map(|code| LETTERS[usize::from(code % 16)]));
+            position += length;
+        }
+        Ok(())
     }
 }

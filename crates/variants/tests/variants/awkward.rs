@@ -10,6 +10,17 @@ const CONTIGS: [(&str, usize); 3] = [("long", 20_000), ("HLA-A*01:01", 3072), ("
 /// Two groups of one sample, another sample, and a group without one.
 const GROUPS: &str = "@RG\tID:a\tSM:Zoë\n@RG\tID:b\tSM:Zoë\n@RG\tID:c\tPL:ONT\tSM:ann b\n@RG\tID:d\n";
 
+/// Has samtools turn `s.sam` into `s.cram`, by `view` or `sort`. It leaves out reads that run past a contig's end,
+/// since samtools 1.16 often cannot read back what it makes of those.
+pub fn write_cram(bench: &Bench, command: &str, options: &str) {
+    let fits = |(name, length)| format!(r#"(rname == "{name}" && endpos < {length})"#);
+    let filter = CONTIGS.map(fits).join(" || ");
+    bench.shell(&format!(
+        "grep -v unused s.sam | samtools view -u -e 'flag.unmap || {filter}' |
+         samtools {command} --reference ref.fa -O cram,{options} -o s.cram"
+    ));
+}
+
 pub struct Awkward {
     pub rng: StdRng,
     genome: Vec<Vec<u8>>,

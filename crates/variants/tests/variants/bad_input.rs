@@ -122,7 +122,8 @@ fn a_bad_reference_is_refused_at_the_client() {
 fn a_worker_whose_reference_differs_by_one_base_refuses_to_count() {
     let bench = bench!();
     bench.bam("s.bam", &(SMALL_HEADER.to_owned() + &sam_lines(&[READ])));
-    let job = bench.job_after("", || bench.write("ref.fa", SMALL_REFERENCE.replacen('A', "C", 1))).unwrap();
+    let job =
+        bench.job_after("", &[], || bench.write("ref.fa", SMALL_REFERENCE.replacen('A', "C", 1))).unwrap();
     assert_mentions(&bench.run_job(&*job, &["s.bam"]).err().unwrap().to_string(), &["ref.fa", "differs"]);
 }
 

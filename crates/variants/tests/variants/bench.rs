@@ -101,24 +101,29 @@ impl Bench {
 
     /// Opens the job as a client and a worker would. In `options`, `@name` is a file of the folder.
     pub fn job(&self, options: &str) -> Result<Box<dyn Job>> {
-        self.job_after(options, || ())
+        self.job_after(options, &[], || ())
     }
 
-    /// As `job`, with something happening between the client's part and the worker's.
-    pub fn job_after(&self, options: &str, meanwhile: impl FnOnce()) -> Result<Box<dyn Job>> {
+    /// As `job`, for these files, with something happening between the client's part and the worker's.
+    pub fn job_after(&self, options: &str, files: &[&str], meanwhile: impl FnOnce()) -> Result<Box<dyn Job>> {
         let registry = Registry::default().with::<Variants>();
         let line = format!("variants --reference @ref.fa {options}");
         let words = line
             .split_whitespace()
             .map(|word| word.strip_prefix('@').map_or(word.into(), |name| self.path(name)));
-        let program = registry.prepare("variants", &registry.commands().remove(0).get_matches_from(words))?;
+        let files: Vec<_> = files.iter().map(|name| self.path(name)).collect();
+        let program = registry.prepare_for(
+            "variants",
+            &registry.commands().remove(0).get_matches_from(words),
+            &files,
+        )?;
         meanwhile();
         registry.open(&program, &Host { roots: vec![self.path("")], ..Host::default() })
     }
 
     /// Runs the job on files of the folder, and leaves its output in `out`.
     pub fn run(&self, options: &str, files: &[&str]) -> Result<Output> {
-        self.run_job(&*self.job(options)?, files)
+        self.run_job(&*self.job_after(options, files, || ())?, files)
     }
 
     pub fn run_job(&self, job: &dyn Job, files: &[&str]) -> Result<Output> {

@@ -1,9 +1,10 @@
 //! Seeded mutation of every reader's input. A mapper may accept a mutant or blame it, and nothing else: no
 //! panic, no hang, and no `Doubt` where it had no need to guess. `FUZZ_CASES` sets how long it goes on.
 
-use crate::awkward::Awkward;
+use crate::awkward::{Awkward, write_cram};
 use crate::bench::{Bench, bench, blocks};
 use crate::splitting::Metered;
+use libdeflater::crc32;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use sluice_mapreduce::Failure;
 
@@ -60,6 +61,43 @@ fn mutant_bgzf_blocks() {
     bench.bam("s.bam", &Awkward::new(&bench, 32).sam(25));
     let file = blocks(&bench.inflate("s.bam"), 1, || 100);
     fuzz(&bench, |rng| mutate(&file, rng));
+}
+
+#[test]
+fn mutant_sam_lines() {
+    let bench = bench!();
+    let sam = Awkward::new(&bench, 34).sam(25);
+    fuzz(&bench, |rng| mutate(sam.as_bytes(), rng));
+}
+
+/// Mutants with their checksums made good again, or the decoder behind them would never be reached.
+#[test]
+fn mutant_cram_blocks() {
+    let bench = bench!();
+    bench.write("s.sam", Awkward::new(&bench, 35).sam(25));
+    for level in [0, 5] {
+        write_cram(&bench, "sort", &format!("level={level}"));
+        let file = bench.read("s.cram");
+        let mut covered = Vec::new();
+        let mut start = 26;
+        while let Some(end) = (start + 5..file.len() - 3)
+            .find(|end| file[*end..].starts_with(&crc32(&file[start..*end]).to_le_bytes()))
+        {
+            covered.push(start..end);
+            start = end + 4;
+        }
+        assert_eq!(start, file.len());
+        fuzz(&bench, |rng| {
+            let (mut mutant, range) = (file.clone(), covered.choose(rng).unwrap().clone());
+            mutant[range.clone()]
+                .iter_mut()
+                .zip(mutate(&file[range.clone()], rng))
+                .for_each(|(old, new)| *old = new);
+            let checksum = crc32(&mutant[range.clone()]).to_le_bytes();
+            mutant[range.end..][..4].copy_from_slice(&checksum);
+            mutant
+        });
+    }
 }
 
 #[test]

@@ -1,0 +1,262 @@
+//! How a container codes each series of values, and the streams that the values are taken from.
+
+use super::layout::Cursor;
+use rustc_hash::FxHashMap;
+
+/// The blocks of a slice, each read from its start.
+pub struct Streams<'a> {
+    core: &'a [u8],
+    core_bits: usize,
+    /// In the order of [`Scheme::blocks`].
+    external: Vec<Cursor<'a>>,
+    /// No array may be longer: one of a constant would take no input, however long.
+    pub most_bytes: usize,
+}
+
+impl<'a> Streams<'a> {
+    pub fn new(
+        scheme: &Scheme,
+        core: &'a [u8],
+        block: impl Fn(i32) -> Option<&'a [u8]>,
+        most_bytes: usize,
+    ) -> Self {
+        let external = scheme.blocks.iter().map(|id| Cursor(block(*id).unwrap_or_default())).collect();
+        Streams { core, core_bits: 0, external, most_bytes }
+    }
+
+    fn bits(&mut self, count: u32) -> Option<u32> {
+        (0..count).try_fold(0, |value, _| {
+            let bit = self.core.get(self.core_bits / 8)? >> (7 - self.core_bits % 8) & 1;
+            self.core_bits += 1;
+            Some(value << 1 | u32::from(bit))
+        })
+    }
+
+    /// How many bits are `bit` before one is not.
+    fn run(&mut self, bit: u32) -> Option<u32> {
+        (0..32).find_map(|length| {
+            self.bits(1).map_or(Some(None), |next| (next != bit).then_some(Some(length)))
+        })?
+    }
+}
+
+#[derive(Default)]
+pub enum Encoding {
+    /// The series is not stored, or is stored in a way that CRAM 3 has dropped.
+    #[default]
+    Absent,
+    External(usize),
+    /// The length, code and value of each symbol, in the order of their codes.
+    Huffman(Vec<(u32, u32, i32)>),
+    LengthThenBytes(Box<[Encoding; 2]>),
+    BytesThenStop(u8, usize),
+    Beta {
+        offset: i32,
+        bits: u32,
+    },
+    Subexponential {
+        offset: i32,
+        bits: u32,
+    },
+    Gamma {
+        offset: i32,
+    },
+}
+
+impl Encoding {
+    fn parse(cursor: &mut Cursor<'_>, blocks: &mut Vec<i32>, nested: bool) -> Option<Encoding> {
+        let (kind, mut arguments) = (cursor.int()?, cursor.sized()?);
+        let mut block = |id: i32| {
+            blocks.iter().position(|known| *known == id).unwrap_or_else(|| {
+                blocks.push(id);
+                blocks.len() - 1
+            })
+        };
+        let width = |bits: i32| u32::try_from(bits).ok().filter(|bits| *bits <= 32);
+        Some(match kind {
+            1 => Encoding::External(block(arguments.int()?)),
+            3 => {
+                let (values, lengths) = (arguments.ints()?, arguments.ints()?);
+                let symbols =
+                    lengths.into_iter().zip(values).map(|(length, value)| Some((width(length)?, 0, value)));
+                let mut symbols: Vec<(u32, u32, i32)> = symbols.collect::<Option<_>>()?;
+                symbols.sort_unstable();
+                for next in 1..symbols.len() {
+                    let (length, code, _) = symbols[next - 1];
+                    symbols[next].1 = code.wrapping_add(1).checked_shl(symbols[next].0 - length)?;
+                }
+                Encoding::Huffman(symbols)
+            }
+            4 if !nested => {
+                let mut part = || Encoding::parse(&mut arguments, blocks, true);
+                Encoding::LengthThenBytes(Box::new([part()?, part()?]))
+            }
+            5 => Encoding::BytesThenStop(arguments.byte()?, block(arguments.int()?)),
+            6 => Encoding::Beta { offset: arguments.int()?, bits: width(arguments.int()?)? },
+            7 => Encoding::Subexponential { offset: arguments.int()?, bits: width(arguments.int()?)? },
+            9 => Encoding::Gamma { offset: arguments.int()? },
+            _ => Encoding::Absent,
+        })
+    }
+
+    #[inline]
+    pub fn int(&self, streams: &mut Streams<'_>) -> Option<i32> {
+        let (value, offset) = match *self {
+            Encoding::External(block) => return streams.external[block].int(),
+            Encoding::Huffman(ref symbols) => {
+                let (mut bits, mut held) = (0u32, 0);
+                for &(length, code, value) in symbols {
+                    bits = bits.unbounded_shl(length - held) | streams.bits(length - held)?;
+                    held = length;
+                    if bits == code {
+                        return Some(value);
+                    }
+                }
+                return None;
+            }
+            Encoding::Beta { offset, bits } => (streams.bits(bits)?, offset),
+            Encoding::Subexponential { offset, bits } => match streams.run(1)? {
+                0 => (streams.bits(bits)?, offset),
+                ones => (1u32.checked_shl(ones + bits - 1)? | streams.bits(ones + bits - 1)?, offset),
+            },
+            Encoding::Gamma { offset } => {
+                let zeros = streams.run(0)?;
+                (1 << zeros | streams.bits(zeros)?, offset)
+            }
+            _ => return None,
+        };
+        Some((value as i32).wrapping_sub(offset))
+    }
+
+    pub fn size(&self, streams: &mut Streams<'_>) -> Option<usize> {
+        self.int(streams)?.try_into().ok()
+    }
+
+    pub fn byte(&self, streams: &mut Streams<'_>) -> Option<u8> {
+        match *self {
+            Encoding::External(block) => streams.external[block].byte(),
+            _ => self.int(streams).map(|value| value as u8),
+        }
+    }
+
+    /// Appends so many values of a series of bytes.
+    pub fn bytes(&self, length: usize, streams: &mut Streams<'_>, out: &mut Vec<u8>) -> Option<()> {
+        match *self {
+            _ if out.len() + length > streams.most_bytes => return None,
+            Encoding::External(block) => out.extend_from_slice(streams.external[block].bytes(length)?),
+            _ => (0..length).try_for_each(|_| self.byte(streams).map(|byte| out.push(byte)))?,
+        }
+        Some(())
+    }
+
+    /// Appends one value of a series of arrays, and returns its length.
+    pub fn array(&self, streams: &mut Streams<'_>, out: &mut Vec<u8>) -> Option<usize> {
+        match self {
+            Encoding::LengthThenBytes(parts) => {
+                let length = parts[0].size(streams)?;
+                parts[1].bytes(length, streams, out).map(|()| length)
+            }
+            Encoding::BytesThenStop(stop, block) => {
+                let stream = &mut streams.external[*block];
+                let length = memchr::memchr(*stop, stream.0)?;
+                out.extend_from_slice(&stream.bytes(length + 1)?[..length]);
+                Some(length)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// A container's compression header.
+pub struct Scheme {
+    pub keeps_names: bool,
+    pub positions_are_deltas: bool,
+    /// For a reference base of `ACGTN`, the read's base by its code.
+    pub substitutions: [[u8; 4]; 5],
+    /// The lists of tags that a record may have. A tag is its name and its type.
+    pub tag_lists: Vec<Vec<[u8; 3]>>,
+    pub tags: FxHashMap<[u8; 3], Encoding>,
+    /// By the two letters of a series' name.
+    series: Vec<Encoding>,
+    /// The IDs of the external blocks that the encodings use.
+    blocks: Vec<i32>,
+}
+
+impl Scheme {
+    /// The slot of a series' name. Those of the standard do not collide.
+    const fn slot(name: [u8; 2]) -> usize {
+        (name[0] as usize % 32) * 32 + name[1] as usize % 32
+    }
+
+    #[inline]
+    pub fn series(&self, name: &[u8; 2]) -> &Encoding {
+        &self.series[Scheme::slot(*name)]
+    }
+
+    pub fn parse(bytes: &[u8]) -> Option<Scheme> {
+        let mut scheme = Scheme {
+            keeps_names: true,
+            positions_are_deltas: true,
+            substitutions: [[b'N'; 4]; 5],
+            tag_lists: Vec::new(),
+            tags: FxHashMap::default(),
+            series: std::iter::repeat_with(Encoding::default).take(32 * 32).collect(),
+            blocks: Vec::new(),
+        };
+        let mut cursor = Cursor(bytes);
+        let mut map = cursor.sized()?;
+        for _ in 0..map.size()? {
+            match map.bytes(2)? {
+                b"RN" => scheme.keeps_names = map.byte()? != 0,
+                b"AP" => scheme.positions_are_deltas = map.byte()? != 0,
+                b"SM" => {
+                    for ((bases, codes), own) in
+                        scheme.substitutions.iter_mut().zip(map.bytes(5)?).zip(b"ACGTN")
+                    {
+                        for (other, shift) in b"ACGTN".iter().filter(|other| *other != own).zip([6, 4, 2, 0])
+                        {
+                            bases[usize::from(codes >> shift & 3)] = *other;
+                        }
+                    }
+                }
+                b"TD" => {
+                    let lists = map.sized()?.0.split(|byte| *byte == 0);
+                    scheme.tag_lists = lists.map(|list| list.as_chunks().0.to_vec()).collect();
+                }
+                _ => _ = map.byte()?,
+            }
+        }
+        let mut map = cursor.sized()?;
+        for _ in 0..map.size()? {
+            let slot = Scheme::slot([map.byte()?, map.byte()?]);
+            scheme.series[slot] = Encoding::parse(&mut map, &mut scheme.blocks, false)?;
+        }
+        let mut map = cursor.sized()?;
+        for _ in 0..map.size()? {
+            let [_, tag @ ..] = map.int()?.to_be_bytes();
+            scheme.tags.insert(tag, Encoding::parse(&mut map, &mut scheme.blocks, false)?);
+        }
+        Some(scheme)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// samtools writes none of these codes for more than one symbol, but other writers do.
+    #[test]
+    fn the_codes_of_the_core_block_give_the_values_of_the_standard() {
+        let decode = |encoding: &[u8], bits: &str, values: &[i32]| {
+            let encoding = Encoding::parse(&mut Cursor(encoding), &mut Vec::new(), false).unwrap();
+            let core =
+                u64::from_str_radix(&format!("{:0<64}", bits.replace(' ', "")), 2).unwrap().to_be_bytes();
+            let mut streams = Streams { core: &core, core_bits: 0, external: Vec::new(), most_bytes: 0 };
+            values.iter().for_each(|value| assert_eq!(encoding.int(&mut streams), Some(*value), "{bits}"));
+        };
+        decode(&[3, 10, 4, 9, 7, 8, 6, 4, 3, 1, 3, 2], "111 0 110 10", &[9, 7, 8, 6]);
+        decode(&[6, 2, 1, 3], "000 101", &[-1, 4]);
+        decode(&[7, 2, 0, 1], "01 100 101 11001 1110010", &[1, 2, 3, 5, 10]);
+        decode(&[9, 1, 1], "1 010 00101", &[0, 1, 4]);
+    }
+}

@@ -1,0 +1,90 @@
+//! The parts of the genome that a job is restricted to.
+
+use super::{for_each_line, unknown_contig};
+use crate::reference::Reference;
+use crate::window::Window;
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::Result;
+use std::path::Path;
+
+/// Positions from `start` up to `end`, counted from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Region {
+    pub contig: u32,
+    pub start: u32,
+    pub end: u32,
+}
+
+/// Regions that ascend, are not empty and do not touch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Regions(Vec<Region>);
+
+impl Regions {
+    pub fn new(mut regions: Vec<Region>) -> Regions {
+        regions.retain(|region| region.start < region.end);
+        regions.sort_unstable();
+        Regions(regions).bridged(0)
+    }
+
+    pub fn whole(reference: &Reference) -> Regions {
+        let lengths = reference.contigs().iter().map(|contig| contig.length.try_into().unwrap_or(u32::MAX));
+        Regions::new(lengths.zip(0..).map(|(end, contig)| Region { contig, start: 0, end }).collect())
+    }
+
+    /// Reads a BED file.
+    pub fn read(path: &Path, reference: &Reference) -> Result<Regions> {
+        let mut regions = Vec::new();
+        for_each_line(path, |line| {
+            let mut fields = line.split_whitespace();
+            let name = fields.next().unwrap_or_default();
+            if name == "track" || name == "browser" {
+                return Ok(());
+            }
+            let mut number = || fields.next()?.parse::<u32>().ok();
+            let bounds = number().zip(number()).filter(|(start, end)| start <= end);
+            let (start, end) = bounds.ok_or("this is not a region; BED has a contig, a start and an end")?;
+            let contig = reference.number(name.as_bytes()).ok_or_else(|| unknown_contig(name))?;
+            regions.push(Region { contig, start, end });
+            Ok(())
+        })?;
+        Ok(Regions::new(regions))
+    }
+
+    /// These regions, with every gap of at most `gap` bases filled.
+    pub fn bridged(mut self, gap: u32) -> Regions {
+        self.0.dedup_by(|next, kept| {
+            let joins = next.contig == kept.contig && next.start <= kept.end.saturating_add(gap);
+            if joins {
+                kept.end = kept.end.max(next.end);
+            }
+            joins
+        });
+        self
+    }
+
+    pub fn as_slice(&self) -> &[Region] {
+        &self.0
+    }
+
+    pub fn overlap(&self, contig: u32, positions: std::ops::Range<u64>) -> bool {
+        let next =
+            self.0.partition_point(|region| (region.contig, region.end.into()) <= (contig, positions.start));
+        self.0
+            .get(next)
+            .is_some_and(|region| region.contig == contig && u64::from(region.start) < positions.end)
+    }
+
+    pub fn contain(&self, contig: u32, position: u64) -> bool {
+        self.overlap(contig, position..position + 1)
+    }
+
+    /// The windows that the regions touch, ascending.
+    pub fn windows(&self) -> impl Iterator<Item = Window> {
+        let touched = self.0.iter().flat_map(|&Region { contig, start, end }| {
+            let indexes = Window::of(contig, start).index..=Window::of(contig, end - 1).index;
+            indexes.map(move |index| Window { contig, index })
+        });
+        let mut last = None;
+        touched.filter(move |window| last.replace(*window) != Some(*window))
+    }
+}
