@@ -1,0 +1,34 @@
+# Schedulers whose disks forget
+
+**Problem.** Raft counts a synced entry or vote as remembered. Commit an entry on A and B, roll B's disk back, keep A away, and
+B and C elect a leader that lacks it. The test `without_the_wait_a_rolled_back_disk_loses_a_commit` does just that, and the
+entry is gone. Nothing on B's disk can show the rollback.
+
+**Options**, weighed by argument; only the last was built.
+
+- *Catch up from a leader before voting.* Nobody may vote after a restart of all. And the leader that B reaches may be a
+  deposed one.
+- *Learn the peers' highest log position, and refuse to vote for less.* Safe, but it puts a filter on every vote and every
+  candidacy, the member still votes before it has the data, and if the one holder dies next the cluster is stuck.
+- *Copy the most advanced peer's log and take the latest vote, before Raft starts.* Afterwards there is only plain Raft. It
+  copies the whole log and snapshot even when one entry is missing; restarts are rare, so we pay that.
+
+**How many peers?** Our first answer was "enough to meet every quorum": both of two, three of four. For five members that is
+wrong. It covers finished commits and elections, but the silent member may hold a promise of ours for an *unfinished* one: as
+leader it has our acknowledgement, gets a third after we have looked, and commits an entry that only two have. So the silent
+member must not be the latest leader, and a candidate may count a vote for only 2 s, which the starting member waits out.
+This was found by reasoning; the rule has unit tests, but no test stages that race.
+
+**Price.** With three schedulers and one down, a second that restarts waits, even if its disk is fine. docs/schedulers.md says
+what to do.
+
+**Check.** `storm` crashes members, empties or rolls back disks and cuts links at random, while proposing to whoever believes
+that it leads. It then compares all that any tenure saw committed with the final state.
+
+| | three members | five members |
+|---|---|---|
+| 60 rounds | 35,983 commits in 74 tenures, none lost | 30,343 commits in 88 tenures, none lost |
+| 20 rounds with the wait taken out | a commit was lost | one term had two tenures |
+
+With real processes, 51 word counts ran back to back through ten faults (the leader killed, paused or wiped; all killed; all
+killed and one rolled back). All 51 committed once, with the right output.
