@@ -92,12 +92,15 @@ impl Lab {
         self.layout.log(node)
     }
 
-    /// The place for files that every worker needs, such as a reference.
-    pub fn shared_dir(&self) -> PathBuf {
-        self.layout.shared()
+    /// Puts a copy of a file, such as a reference, in the lab's folder on every box. Returns its path on this one.
+    pub fn share(&self, file: &Path) -> Result<PathBuf> {
+        let copy = self.layout.shared().join(file.file_name().context("only a file can be shared")?);
+        std::fs::copy(file, &copy).with_context(|| format!("cannot share {}", file.display()))?;
+        self.ask::<()>(Order::Share(copy.clone()))?;
+        Ok(copy)
     }
 
-    /// Copies the shared folder, and their workers' input folders, to the other boxes, if there are any.
+    /// Copies the input folders of workers on other boxes to those boxes, if there are any.
     pub fn deliver_input(&self) -> Result<()> {
         self.ask(Order::Deliver)
     }

@@ -22,6 +22,7 @@ pub enum Order {
     Fault(Fault),
     Usage(Vec<Node>),
     Deliver,
+    Share(PathBuf),
     /// Asks for the [`Door`] of a node. If none is named, it is that of the least busy client, which counts
     /// as busy while the connection lasts.
     Enter(Option<Node>),

@@ -3,7 +3,6 @@
 use crate::Lab;
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
-use sluice_cohort::Cohort;
 use sluice_protocol::{ClusterStatus, JobId, JobState, JobStatus};
 use std::io::Read;
 use std::path::Path;
@@ -12,8 +11,8 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
 
 /// The arguments that count a cohort's variants, less the input.
-pub fn variants(cohort: &Cohort) -> Vec<String> {
-    vec!["variants".into(), "--reference".into(), cohort.reference.display().to_string()]
+pub fn variants(reference: &Path) -> Vec<String> {
+    vec!["variants".into(), "--reference".into(), reference.display().to_string()]
 }
 
 /// A committed job, as its client saw it.

@@ -80,7 +80,7 @@ pub(super) fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let cores = std::thread::available_parallelism()?.get().min(CORES);
     let (sluice, mut correct) = (program("sluice")?.display().to_string(), true);
     let mut count = |cohort: &Cohort, cores: usize| {
-        let (folder, job) = (tempfile::tempdir_in(scratch)?, client::variants(cohort));
+        let (folder, job) = (tempfile::tempdir_in(scratch)?, client::variants(&cohort.reference));
         let output = folder.path().join("counts").display().to_string();
         let mut words = vec![sluice.as_str(), "run"];
         words.extend(job.iter().map(String::as_str).chain(["-o", &output]));

@@ -68,7 +68,7 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
 }
 
 fn small(trial: &Trial, number: usize, cohort: &Cohort) -> Result<Committed> {
-    let mut job = client::variants(cohort);
+    let mut job = client::variants(&cohort.reference);
     job.push(format!("--user=analyst-{}", number % ANALYSTS));
     job.extend(cohort.files.iter().map(|file| file.display().to_string()));
     Client { loud: false, ..trial.client() }.run(&job)

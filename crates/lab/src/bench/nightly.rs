@@ -68,7 +68,9 @@ impl<'a> Nightly<'a> {
         trial: &Trial,
         beside: impl FnOnce(&Watch) -> Result<T> + Send,
     ) -> Result<(Outcome, bool, T)> {
-        let (outcome, beside) = trial.time(client::variants(&self.cohort), &self.order, beside)?;
+        trial.lab.share(&self.cohort.reference.with_added_extension("fai"))?;
+        let reference = trial.lab.share(&self.cohort.reference)?;
+        let (outcome, beside) = trial.time(client::variants(&reference), &self.order, beside)?;
         let correct = trial.verify(&outcome.job, |output| check(&self.cohort, output))?;
         Ok((outcome, correct, beside))
     }

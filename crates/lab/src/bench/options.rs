@@ -7,6 +7,7 @@ use clap::ValueEnum;
 use serde::Serialize;
 use sluice_cohort::Cohort;
 use sluice_protocol::units::{parse_bytes, parse_duration, parse_rate, show_bytes};
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -81,6 +82,15 @@ pub struct Options {
     /// Give up on a job after this long.
     #[arg(long, default_value = "30m", value_parser = parse_duration)]
     pub(super) patience: Duration,
+    /// The lab's folder, on the file system of `TMPDIR` [default: a new one].
+    #[arg(long)]
+    pub(super) dir: Option<PathBuf>,
+    /// This box and then others for the workers, each running `sluice-lab join` with the same --dir.
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',', value_parser = crate::cli::resolve, requires = "dir")]
+    pub(super) boxes: Vec<Ipv4Addr>,
+    /// The UDP and TCP port between boxes.
+    #[arg(long, value_name = "PORT", default_value_t = crate::shape::TRUNK_PORT)]
+    pub(super) trunk_port: u16,
 
     /// How many workers. The data, and unless they are given the slots, shrink in step.
     #[arg(long, help_heading = "Shape", value_parser = clap::value_parser!(u32).range(2..))]
@@ -121,6 +131,7 @@ impl Options {
         let slots = self.slots.unwrap_or((workers * 12).div_ceil(100));
         let mut shape = Shape::new(workers as usize, slots, self.port_rate.unwrap_or(port_rate));
         shape.tls = self.tls;
+        (shape.boxes, shape.trunk_port) = (self.boxes.clone(), self.trunk_port);
         if self.buffers == Buffers::Deep {
             shape.core_buffer_bytes *= DEEP;
             shape.port_buffer_bytes *= DEEP;

@@ -70,7 +70,7 @@ impl<'a> Trial<'a> {
         eprintln!("{name}: building a lab of {} workers", shape.workers.len());
         let folder = tempfile::tempdir_in(scratch)?;
         let (speeds, sizes) = (speeds(&shape), sizes(files)?);
-        let lab = Lab::start(folder.path(), shape)?;
+        let lab = Lab::start(options.dir.as_deref().unwrap_or(folder.path()), shape)?;
         let calibration = lab.calibration()?;
         if !options.untimed {
             calibration.require()?;
@@ -85,6 +85,7 @@ impl<'a> Trial<'a> {
                     .with_context(|| format!("linking {} to {}", copy.display(), file.display()))?;
             }
         }
+        lab.deliver_input()?;
         let trial = Trial { lab, options, name, calibration, input_bytes: sizes.iter().sum(), folder };
         trial.lab.start_schedulers()?;
         trial.lab.shape().worker_nodes().try_for_each(|worker| trial.lab.start_node(worker))?;

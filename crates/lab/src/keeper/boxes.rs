@@ -65,8 +65,7 @@ impl Boxes {
         }
         let boxes = Boxes { local, shape: shape.clone(), calls: calls.into_iter().map(Mutex::new).collect() };
         if shape.engine && shape.tls {
-            let credential = layout.cluster().join("worker.pem");
-            (1..shape.boxes.len()).try_for_each(|number| boxes.send_file(layout, number, &credential))?;
+            boxes.share(layout, &layout.cluster().join("worker.pem"))?;
         }
         Ok(boxes)
     }
@@ -86,14 +85,17 @@ impl Boxes {
         (0..=self.calls.len()).map(|number| self.ask_box(number, task.clone())).collect()
     }
 
-    /// Sends each other box the shared folder and its workers' input folders.
+    /// Sends every other box a file from the lab's folder.
+    pub fn share(&self, layout: &Layout, path: &Path) -> Result<()> {
+        (1..=self.calls.len()).try_for_each(|number| self.send_file(layout, number, path))
+    }
+
+    /// Sends each other box its workers' input folders.
     pub fn deliver(&self, layout: &Layout) -> Result<()> {
         let deliver = |number| {
             let workers = self.shape.worker_nodes().filter(|&node| self.shape.box_of(node) == number);
-            let folders = workers.map(|node| layout.input(node)).chain([layout.shared()]);
-            folders
-                .flat_map(|folder| disk::files(&folder))
-                .try_for_each(|(path, _)| self.send_file(layout, number, &path))
+            let mut files = workers.flat_map(|node| disk::files(&layout.input(node)));
+            files.try_for_each(|(path, _)| self.send_file(layout, number, &path))
         };
         std::thread::scope(|scope| {
             let couriers: Vec<_> =

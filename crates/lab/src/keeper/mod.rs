@@ -134,6 +134,7 @@ impl Keeper {
             Order::Usage(nodes) => {
                 json!(self.boxes.ask_all::<Usage>(Task::Usage(nodes))?.into_iter().sum::<Usage>())
             }
+            Order::Share(path) => json!(self.boxes.share(&self.layout, &path)?),
             Order::Deliver => json!(self.boxes.deliver(&self.layout)?),
             Order::Enter(Some(node)) => json!(self.boxes.local.host(node)?.door()),
             Order::Calibrate => json!(self.calibrate()?),
