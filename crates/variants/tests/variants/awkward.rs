@@ -16,7 +16,7 @@ pub fn write_cram(bench: &Bench, command: &str, options: &str) {
     let fits = |(name, length)| format!(r#"(rname == "{name}" && endpos < {length})"#);
     let filter = CONTIGS.map(fits).join(" || ");
     bench.shell(&format!(
-        "grep -v unused s.sam | samtools view -u -e 'flag.unmap || {filter}' |
+        "grep -v unused s.sam | samtools view -u -e 'pos == 0 || {filter}' |
          samtools {command} --reference ref.fa -O cram,{options} -o s.cram"
     ));
 }

@@ -64,6 +64,10 @@ fn cram_counts_as_in_samtools_however_it_was_written() {
     for (seed, (command, options)) in (50..).zip(ways) {
         let mut bench = bench!();
         bench.write("s.sam", Awkward::new(&bench, seed).sam(2000));
+        if options.contains("archive") {
+            // Nor can samtools read back the qualities of an archive in which some read has no bases.
+            bench.shell("sed -i '/\\t0\\t0\\t\\*\\t/d' s.sam");
+        }
         write_cram(&bench, command, &format!("{options},seqs_per_slice=200"));
         let rules = Rules { min_baseq: [13, 0][seed as usize % 2], ..EVERY_ALLELE };
         let expected = check(&bench, rules, &["s.cram"]);

@@ -45,7 +45,7 @@ fn regions_keep_the_rows_that_bcftools_keeps_in_every_format() {
     let mut bench = bench!();
     bench.write("s.sam", Awkward::new(&bench, 80).sam(4000));
     bench.shell("grep -v unused s.sam | samtools sort -o s.bam; samtools index s.bam");
-    write_cram(&bench, "sort", "seqs_per_slice=200");
+    write_cram(&bench, "sort", "seqs_per_slice=50");
     bench.write(
         "r.bed",
         "# targets\ntiny\t30\t90\nlong\t3000\t3072\tname\nlong\t3050\t3200\nlong\t17000\t17001\n",
