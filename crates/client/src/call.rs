@@ -5,7 +5,7 @@
 use crate::Contact;
 use crate::error::{Error, Result};
 use sluice_exchange::{Cargo, Exchange};
-use sluice_protocol::{Down, Hello, Refusal, Reply, Request, Up};
+use sluice_protocol::{BEAT_EVERY, Down, Hello, Refusal, Reply, Request, Up};
 use sluice_wire::{Dialer, Security, Session};
 use std::io;
 use std::sync::Arc;
@@ -96,53 +96,52 @@ impl Client {
         cargo: Option<Arc<dyn Cargo>>,
     ) -> Result<Reply> {
         let exchange = cargo.map(|cargo| Transfers(Exchange::new(self.security.clone(), cargo, None)));
-        let mut trouble = Trouble::new(self.observer.clone());
+        let mut retries = Retries::new(self.observer.clone());
+        let (mut in_touch, mut put_off_since) = (Instant::now(), None);
         let mut in_doubt = false;
         loop {
-            let request = request();
-            let left = self.patience.saturating_sub(trouble.since.elapsed());
-            let left_if = |limited| if limited { left } else { Duration::MAX };
-            if left_if(give_up != GiveUp::Never).is_zero() {
-                return Err(if in_doubt { Error::Unanswered } else { Error::Unreachable }(trouble.cause));
+            let patience = if give_up == GiveUp::Never { Duration::MAX } else { self.patience };
+            let left = move || patience.saturating_sub(in_touch.elapsed());
+            if left().is_zero() {
+                return Err(if in_doubt { Error::Unanswered } else { Error::Unreachable }(retries.cause));
             }
-            let mut session = match timeout(left_if(give_up != GiveUp::Never), self.connect()).await {
+            let mut session = match timeout(left(), self.connect()).await {
                 Ok(Ok(session)) => session,
                 Ok(Err(error)) if error.kind() == io::ErrorKind::PermissionDenied && !in_doubt => {
                     return Err(Error::Denied(error.to_string()));
                 }
                 Ok(Err(error)) => {
-                    trouble.pause("a leader", error.to_string()).await;
+                    retries.pause("a leader", error.to_string()).await;
                     continue;
                 }
                 Err(_) => continue,
             };
 
+            let (request, asked) = (request(), Instant::now());
             self.requests += 1;
             in_doubt = changes_something(&request);
             // A full queue is the submitter's to hear of at once. Other reasons to put a request off, such as
-            // workers that have yet to find a new leader, pass in moments.
+            // a worker that is restarting, pass in moments.
             let may_be_put_off = !matches!(request, Request::Submit(_));
-            let asked = ask(&mut session, self.requests, request, exchange.as_ref().map(|held| &held.0));
-            match timeout(left_if(give_up == GiveUp::SinceStart), asked).await {
+            let answer = ask(&mut session, self.requests, request, exchange.as_ref().map(|held| &held.0));
+            match timeout(if give_up == GiveUp::SinceStart { left() } else { Duration::MAX }, answer).await {
                 Ok(Ok(Err(Refusal { reason, retry_after: Some(pause) }))) if may_be_put_off => {
-                    in_doubt = false;
-                    if trouble.put_off_since.get_or_insert_with(Instant::now).elapsed() + pause
-                        > self.patience
-                    {
+                    (in_doubt, in_touch) = (false, Instant::now());
+                    if put_off_since.get_or_insert(in_touch).elapsed() + pause > patience {
                         return Err(Refusal { reason, retry_after: Some(pause) }.into());
                     }
-                    trouble.pause("the cluster", reason).await;
-                    sleep(pause.min(LONGEST_PAUSE)).await;
+                    retries.pause("the cluster", reason).await;
                 }
                 Ok(Ok(answer)) => {
                     self.session = Some(session).filter(|_| exchange.is_none());
                     return Ok(answer?);
                 }
                 Ok(Err(error)) => {
-                    if give_up != GiveUp::SinceStart {
-                        trouble = Trouble::new(self.observer.clone());
+                    // A session that breaks at once is no contact, or it would be retried for ever.
+                    if give_up != GiveUp::SinceStart && asked.elapsed() >= BEAT_EVERY {
+                        (in_touch, retries) = (Instant::now(), Retries::new(self.observer.clone()));
                     }
-                    trouble.pause("a leader", error.to_string()).await;
+                    retries.pause("a leader", error.to_string()).await;
                 }
                 Err(_) => {}
             }
@@ -203,27 +202,19 @@ impl Drop for Transfers {
     }
 }
 
-/// A spell in which a call gets nowhere.
-struct Trouble {
+/// The pauses between tries, and the word to the user about them.
+struct Retries {
     since: Instant,
-    put_off_since: Option<Instant>,
     cause: String,
     next_pause: Duration,
     said: bool,
     observer: Observer,
 }
 
-impl Trouble {
-    fn new(observer: Observer) -> Trouble {
+impl Retries {
+    fn new(observer: Observer) -> Retries {
         let cause = "no leader answered in time".into();
-        Trouble {
-            since: Instant::now(),
-            put_off_since: None,
-            cause,
-            next_pause: FIRST_PAUSE,
-            said: false,
-            observer,
-        }
+        Retries { since: Instant::now(), cause, next_pause: FIRST_PAUSE, said: false, observer }
     }
 
     async fn pause(&mut self, awaited: &str, cause: String) {

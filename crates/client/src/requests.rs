@@ -81,7 +81,20 @@ impl Client {
 
     /// Deletes a data set. Adopted files stay where they are.
     pub async fn remove(&mut self, name: &str) -> Result<()> {
-        done(self.call(Request::Remove(name.into()), GiveUp::SinceStart).await?)
+        let existed = self.has(name).await?;
+        match self.call(Request::Remove(name.into()), GiveUp::SinceStart).await {
+            // If the answer to the first try was lost, the second finds nothing to remove.
+            Err(Error::Refused(refusal)) if existed => match self.has(name).await {
+                Ok(true) => Err(refusal.into()),
+                Ok(false) => Ok(()),
+                Err(error) => Err(Error::Unanswered(error.to_string())),
+            },
+            reply => done(reply?),
+        }
+    }
+
+    async fn has(&mut self, name: &str) -> Result<bool> {
+        Ok(self.datasets().await?.iter().any(|dataset| dataset.name == name))
     }
 
     /// Changes a setting of the running cluster.

@@ -118,7 +118,12 @@ impl Leader {
                 "a job needs 1 to {MOST_REDUCERS} reducers, and splits of some size"
             )));
         }
-        self.jobs.admit(&self.cluster, &spec)?;
+        // A repeat must not be refused for want of the place that its own first try is about to take.
+        let is_first_try =
+            |change: &Change| matches!(change, Change::Submit { spec: other, .. } if **other == spec);
+        if !self.cluster.proposed.iter().any(|(change, _)| is_first_try(change)) {
+            self.jobs.admit(&self.cluster, &spec)?;
+        }
         self.change(asker, Change::Submit { spec: Arc::new(spec), unix_ms: self.cluster.unix_ms() })
     }
 

@@ -113,12 +113,17 @@ async fn deliver(
     }
 }
 
-pub async fn submit(global: &Global, submission: Submission, registry: &Registry) -> Result<Outcome> {
+pub async fn submit(
+    global: &Global,
+    submission: Submission,
+    registry: &Registry,
+    interrupts: &mut Interrupts,
+) -> Result<Outcome> {
     let mut client = global.client()?;
     let spec = submission.spec(&client.user, registry)?;
-    Ok(match client.submit(&spec).await {
+    Ok(match interrupts.or(client.submit(&spec)).await {
         Ok(status) => Outcome::new(&status, status.job.to_string()).with("token", spec.token),
-        Err(error) => Outcome::of_request(error.into(), &spec.token),
+        Err(error) => Outcome::of_request(error, &spec.token),
     })
 }
 

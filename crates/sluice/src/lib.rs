@@ -69,12 +69,12 @@ async fn run(Cli { global, command }: Cli, matches: &ArgMatches, registry: &Regi
     let interrupts = &mut Interrupts::catch()?;
     let submission = || Submission::new(matches, registry);
     match command {
-        // These two have more to undo after Ctrl-C than dropping their work would.
+        // These have more to do after Ctrl-C than to drop their work.
         Command::Run if global.has_cluster() => jobs::run(&global, submission()?, registry, interrupts).await,
+        Command::Submit => jobs::submit(&global, submission()?, registry, interrupts).await,
         Command::Cluster(command) => admin::cluster(command, interrupts).await,
 
         Command::Run => interrupts.or(here::run(submission()?, registry)).await,
-        Command::Submit => interrupts.or(jobs::submit(&global, submission()?, registry)).await,
         Command::Plan => interrupts.or(jobs::plan(&global, submission()?, registry)).await,
         Command::Status { job } => interrupts.or(jobs::status(&global, job)).await,
         Command::Wait { job, output } => interrupts.or(jobs::wait(&global, job, output, registry)).await,

@@ -38,15 +38,10 @@ impl Outcome {
 
     /// A request that failed. If it may yet take effect, this says how to repeat it safely.
     pub fn of_request(error: anyhow::Error, token: &str) -> Outcome {
-        let outcome = Outcome::default().with("token", token);
-        match error.downcast_ref() {
-            Some(Error::Unanswered(_)) => {
-                outcome.failing(error.context(format!(
-                    "outcome unknown; to find out, repeat the command with --token {token}"
-                )))
-            }
-            _ => outcome.failing(error),
-        }
+        let in_doubt =
+            matches!(error.downcast_ref(), Some(Error::Unanswered(_))) || error.is::<Interrupted>();
+        let advice = format!("outcome unknown; to find out, repeat the command with --token {token}");
+        Outcome::default().with("token", token).failing(if in_doubt { error.context(advice) } else { error })
     }
 }
 

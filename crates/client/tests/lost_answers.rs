@@ -1,0 +1,114 @@
+//! What a client concludes when the leader hangs up, puts it off or lies. The leader here is a script.
+
+use sluice_client::{Client, Contact, Destination, Error, LocalFile};
+use sluice_mapreduce::Registry;
+use sluice_protocol::*;
+use sluice_wire::{MAX_FRAME_BYTES, Opening, Security, framed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::net::TcpListener;
+
+type Heard = Arc<Mutex<Vec<Request>>>;
+
+/// Gives these answers in turn. At `None`, and after the last, it hears the request and hangs up.
+async fn leader(script: Vec<Option<Result<Reply, Refusal>>>) -> (Client, Heard) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&Contact::parse(&listener.local_addr().unwrap().to_string()).unwrap()).unwrap();
+    let heard = Heard::default();
+    let (log, mut script) = (heard.clone(), script.into_iter());
+    let fence = Fence { send_buffer_bytes: 1 << 16, user_timeout: BEAT_EVERY, progress_every: BEAT_EVERY };
+    tokio::spawn(async move {
+        loop {
+            let (stream, _) =
+                Security::plaintext(false).accept(listener.accept().await.unwrap().0).await.unwrap();
+            let (mut opening, mut downs) = framed::<Opening, Down>(stream, MAX_FRAME_BYTES);
+            opening.recv().await.unwrap();
+            downs.send(&Down::Welcome { cluster: 1, term: 1, fence }).await.unwrap();
+            let mut ups = opening.retype::<Up>(MAX_FRAME_BYTES);
+            while let Ok(up) = ups.recv().await {
+                let Up::Request(number, request) = up else { continue };
+                log.lock().unwrap().push(request);
+                let Some(answer) = script.next().flatten() else { break };
+                downs.send(&Down::Reply(number, answer)).await.unwrap();
+            }
+        }
+    });
+    (client, heard)
+}
+
+fn spec() -> JobSpec {
+    JobSpec {
+        token: "nightly".into(),
+        user: "ada".into(),
+        priority: 0,
+        program: Program { kind: "wordcount".into(), options: "{}".into() },
+        inputs: vec![Input::Dataset("text".into())],
+        landmarks: Vec::new(),
+        strategy: Strategy::default(),
+        split_bytes: None,
+        reducers: None,
+    }
+}
+
+fn later() -> Option<Result<Reply, Refusal>> {
+    Some(Err(Refusal { reason: "not now".into(), retry_after: Some(Duration::from_millis(1)) }))
+}
+
+#[tokio::test]
+async fn only_a_change_that_was_sent_has_an_unknown_outcome() {
+    let (mut client, heard) = leader(Vec::new()).await;
+    client.patience = Duration::from_secs(2);
+    assert!(matches!(client.submit(&spec()).await, Err(Error::Unanswered(_))));
+    assert!(heard.lock().unwrap().iter().all(|request| *request == Request::Submit(spec())));
+    assert!(matches!(client.jobs().await, Err(Error::Unreachable(_))));
+
+    let file = LocalFile::list(&["Cargo.toml"]).unwrap();
+    assert!(matches!(client.put("text", &file, None, "token").await, Err(Error::Unanswered(_))));
+}
+
+#[tokio::test]
+async fn a_request_is_repeated_unchanged_until_it_is_answered() {
+    let (mut client, heard) = leader(vec![None, later(), None, Some(Ok(Reply::Done))]).await;
+    client.adopt("reads", "/scratch", "token").await.unwrap();
+    let heard = heard.lock().unwrap();
+    assert!(heard.len() == 4 && heard.iter().all(|request| *request == heard[0]));
+}
+
+#[tokio::test]
+async fn a_full_queue_is_reported_at_once() {
+    let (mut client, heard) = leader(vec![later()]).await;
+    assert!(matches!(
+        client.submit(&spec()).await,
+        Err(Error::Refused(Refusal { retry_after: Some(_), .. }))
+    ));
+    assert_eq!(heard.lock().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn a_removal_whose_answer_was_lost_has_succeeded() {
+    let listed = DatasetSummary { name: "reads".into(), owner: "ada".into(), files: 1, bytes: 1, copies: 2 };
+    let catalog = |datasets| Some(Ok(Reply::Datasets(datasets)));
+    let gone = || Some(Err(Refusal::new("there is no data set reads")));
+    let script = vec![catalog(vec![listed]), None, gone(), catalog(vec![]), catalog(vec![]), gone()];
+    let (mut client, _) = leader(script).await;
+    client.remove("reads").await.unwrap();
+    assert!(matches!(client.remove("reads").await, Err(Error::Refused(_))));
+}
+
+#[tokio::test]
+async fn nothing_is_published_on_the_leaders_word_alone() {
+    for (name, complaint) in [("reads.bam", "never delivered"), ("../../escaped", "outside the folder")] {
+        let location = Location::Blocks(vec![Block { blob: BlobId(1), range: 0..10, holders: Vec::new() }]);
+        let dataset = Dataset {
+            name: "reads".into(),
+            files: vec![DataFile { name: name.into(), bytes: 10, location }],
+        };
+        let (mut client, _) =
+            leader(vec![Some(Ok(Reply::Dataset(dataset, None))), Some(Ok(Reply::Done))]).await;
+        let parent = tempfile::tempdir().unwrap();
+        let destination = Destination::new(&parent.path().join("out"), false).unwrap();
+        let error = client.fetch("reads", &destination, &Registry::default()).await.unwrap_err();
+        assert!(error.to_string().contains(complaint), "{error}");
+        assert_eq!(parent.path().read_dir().unwrap().count(), 0);
+    }
+}
