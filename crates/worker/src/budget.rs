@@ -29,6 +29,16 @@ impl Budget {
     }
 }
 
+/// glibc keeps freed buffers for the thread that used them, and with time the threads' hoards add up. A large
+/// budget has the slack for that, and is spared the page faults. A small one gives its buffers back.
+pub fn tune_allocator(memory_bytes: u64) {
+    #[cfg(target_env = "gnu")]
+    if memory_bytes < 256 * MIB {
+        // SAFETY: it takes no pointers, and is called before any other thread is started.
+        unsafe { libc::mallopt(libc::M_MMAP_THRESHOLD, MIB as i32) };
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

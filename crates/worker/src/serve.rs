@@ -1,6 +1,6 @@
 //! The worker's process: it starts up, then keeps a session with whichever scheduler leads, for ever.
 
-use crate::budget::Budget;
+use crate::budget::{Budget, tune_allocator};
 use crate::worker::Worker;
 use crate::{Config, list, speed};
 use anyhow::Context;
@@ -33,6 +33,7 @@ const GRACE: Duration = Duration::from_secs(1);
 
 /// Runs a worker until SIGTERM or SIGINT. It fails only at the start.
 pub fn serve(config: Config, registry: Registry) -> anyhow::Result<()> {
+    tune_allocator(config.memory);
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(MAX_DISK_THREADS)
         .enable_all()
