@@ -200,6 +200,17 @@ impl Lab {
         self.ask(Order::Fault(fault))
     }
 
+    /// Lets the core, the ports and the disks go as fast as the host, so that a large output can be fetched
+    /// through one port. Nothing can be timed or metered afterwards.
+    pub fn lift_limits(&self) -> Result<()> {
+        const BEYOND_THE_HOST: u64 = 1_000_000_000;
+        self.ask::<()>(Order::CoreRate(BEYOND_THE_HOST))?;
+        self.shape.nodes().try_for_each(|node| {
+            self.fault(Fault::SlowLink(node, Some(BEYOND_THE_HOST)))?;
+            self.fault(Fault::ReadRate(node, None)).map(drop)
+        })
+    }
+
     /// The CPU time and memory of these nodes, together.
     pub fn usage(&self, nodes: impl IntoIterator<Item = Node>) -> Result<Usage> {
         self.ask(Order::Usage(nodes.into_iter().collect()))

@@ -26,6 +26,8 @@ pub enum Order {
     /// Asks for the [`Door`] of a node. If none is named, it is that of the least busy client, which counts
     /// as busy while the connection lasts.
     Enter(Option<Node>),
+    /// Sets the core's rate.
+    CoreRate(u64),
     Calibrate,
     Calibration,
     Reset,

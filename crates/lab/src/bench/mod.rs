@@ -17,6 +17,7 @@ mod trial;
 pub use kernel::Measure;
 pub use options::Options;
 
+use crate::rivals::Policy;
 use anyhow::{Result, ensure};
 use options::Name;
 use serde_json::{Map, Value, json};
@@ -34,6 +35,16 @@ impl Figures {
             self.0.insert(name.clone(), rounded.unwrap_or_else(|| value.clone()));
         }
         self
+    }
+
+    /// Fails if they show a broken promise.
+    fn require(&self, policy: Policy) -> Result<()> {
+        let count = |name| self.0.get(name).and_then(Value::as_u64);
+        ensure!(self.0["correct"] == true, "an answer was wrong");
+        ensure!(count("crashes").unwrap_or(0) == 0, "a node crashed: run again with --logs DIR");
+        let within_slots = count("peak_transfers") <= count("slots");
+        ensure!(within_slots || !policy.keeps_to_slots(), "the meter saw more transfers than slots");
+        Ok(())
     }
 }
 
@@ -55,18 +66,12 @@ impl Options {
             Name::Exchange | Name::Failover => exchange::run(&self, scratch),
             Name::Kernel => kernel::run(&self, scratch),
         };
-        let Figures(figures) = figures?.with(json!({ "bench": self.name, "seed": self.seed }));
+        let figures = figures?.with(json!({ "bench": self.name, "seed": self.seed }));
         if self.json {
-            println!("{}", Value::Object(figures.clone()));
+            println!("{}", serde_json::to_string(&figures.0)?);
         } else {
-            figures.iter().for_each(|(name, value)| println!("{name:<26}{value}"));
+            figures.0.iter().for_each(|(name, value)| println!("{name:<26}{value}"));
         }
-
-        let count = |name| figures.get(name).and_then(Value::as_u64);
-        ensure!(figures["correct"] == true, "an answer was wrong");
-        ensure!(count("crashes").unwrap_or(0) == 0, "a node crashed: run again with --logs DIR");
-        let within_slots = count("peak_transfers") <= count("slots");
-        ensure!(within_slots || !self.policy.keeps_to_slots(), "the meter saw more transfers than slots");
-        Ok(ExitCode::SUCCESS)
+        figures.require(self.policy).map(|()| ExitCode::SUCCESS)
     }
 }

@@ -6,9 +6,9 @@
 
 use super::client::{self, Client, Committed};
 use super::nightly::{Nightly, check};
-use super::trial::{Trial, sizes};
+use super::trial::Trial;
 use super::{Figures, Options};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::json;
 use sluice_cohort::{Cohort, Shape};
@@ -32,15 +32,24 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let cohort_of = |job: usize| &cohorts[job % COHORTS];
 
     let trial = nightly.prepare("alone")?;
-    let alone_wall_s = nightly.rehearse(&trial)?.job.wall_s;
+    let (undisturbed, ()) = nightly.time(&trial, |_| Ok(()))?;
     let alone: Vec<_> =
         (0..cohorts.len()).map(|job| small(&trial, job, cohort_of(job))).collect::<Result<_>>()?;
     let alone_s = |job: usize| alone[job % COHORTS].wall_s;
+    let judge = |trial: &Trial, outcome, small: &[Committed]| {
+        let figures = nightly.judge(trial, outcome)?;
+        let mut correct = figures.0["correct"] == true;
+        for (job, committed) in small.iter().enumerate() {
+            correct &= trial.verify(committed, |output| check(cohort_of(job), output))?;
+        }
+        anyhow::Ok(figures.with(json!({ "correct": correct })))
+    };
+    judge(&trial, &undisturbed, &alone)?.require(options.policy).context("with each job alone")?;
     drop(trial);
 
     let trial = &nightly.prepare("timed")?;
     let mut rng = StdRng::seed_from_u64(options.seed);
-    let (outcome, mut correct, together) = nightly.time(trial, |_| {
+    let (outcome, together) = nightly.time(trial, |_| {
         std::thread::scope(|scope| {
             let analyst = |job| {
                 let arrival = options.map_time.mul_f64(rng.random());
@@ -53,15 +62,11 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
             analysts.into_iter().map(|it| it.join().expect("it does not panic")).collect::<Result<Vec<_>>>()
         })
     })?;
-    let mut small_bytes = 0;
-    for (job, committed) in together.iter().enumerate() {
-        correct &= trial.verify(committed, |output| check(cohort_of(job), output))?;
-        small_bytes += sizes(&cohort_of(job).files)?.iter().sum::<u64>();
-    }
+    let small_bytes: u64 = together.iter().map(|job| job.status.report.input_bytes).sum();
     let speed: u64 = nightly.shape.workers.iter().filter_map(|worker| worker.read_rate).sum();
     let slowdowns = together.iter().enumerate().map(|(job, it)| it.wall_s / alone_s(job));
-    Ok(trial.figures(&outcome)?.with(json!({
-        "correct": correct, "alone_wall_s": alone_wall_s, "small_jobs": jobs, "small_bytes": small_bytes,
+    Ok(judge(trial, &outcome, &together)?.with(json!({
+        "alone_wall_s": undisturbed.job.wall_s, "small_jobs": jobs, "small_bytes": small_bytes,
         "small_p95_s": p95(together.iter().map(|it| it.wall_s)), "small_alone_s": p95((0..jobs).map(alone_s)),
         "small_slowdown_p95": p95(slowdowns), "added_work_s": small_bytes as f64 / speed as f64,
     })))

@@ -62,33 +62,35 @@ impl<'a> Nightly<'a> {
         Ok(trial)
     }
 
-    /// Times the job, with `beside` running alongside, and says whether its answer was right.
+    /// Times the job, with `beside` running alongside.
     pub fn time<T: Send>(
         &self,
         trial: &Trial,
         beside: impl FnOnce(&Watch) -> Result<T> + Send,
-    ) -> Result<(Outcome, bool, T)> {
+    ) -> Result<(Outcome, T)> {
         trial.lab.share(&self.cohort.reference.with_added_extension("fai"))?;
         let reference = trial.lab.share(&self.cohort.reference)?;
-        let (outcome, beside) = trial.time(client::variants(&reference), &self.order, beside)?;
-        let correct = trial.verify(&outcome.job, |output| check(&self.cohort, output))?;
-        Ok((outcome, correct, beside))
+        trial.time(client::variants(&reference), &self.order, beside)
     }
 
-    /// An undisturbed run, to learn from. Its figures are not printed, so here a wrong answer is an error.
-    pub fn rehearse(&self, trial: &Trial) -> Result<Outcome> {
-        let (outcome, correct, ()) = self.time(trial, |_| Ok(()))?;
-        ensure!(correct, "the rehearsal's answer was wrong");
-        let within_slots = outcome.reading.peak_transfers <= self.shape.slots;
-        ensure!(within_slots || !self.options.policy.keeps_to_slots(), "the rehearsal overran the slots");
-        ensure!(trial.lab.exits()?.is_empty(), "a node crashed in the rehearsal: run again with --logs DIR");
+    /// Checks the answer, and gives the figures.
+    pub fn judge(&self, trial: &Trial, outcome: &Outcome) -> Result<Figures> {
+        let correct = trial.verify(&outcome.job, |output| check(&self.cohort, output))?;
+        Ok(trial.figures(outcome)?.with(json!({ "correct": correct, "sends": outcome.sent_bytes() })))
+    }
+
+    /// An undisturbed run, to learn from.
+    fn rehearse(&self) -> Result<Outcome> {
+        let trial = self.prepare("rehearsal")?;
+        let (outcome, ()) = self.time(&trial, |_| Ok(()))?;
+        self.judge(&trial, &outcome)?.require(self.options.policy).context("in the rehearsal")?;
         Ok(outcome)
     }
 
     fn figures(&self) -> Result<Figures> {
         let trial = self.prepare("timed")?;
-        let (outcome, correct, ()) = self.time(&trial, |_| Ok(()))?;
-        Ok(trial.figures(&outcome)?.with(json!({ "correct": correct, "sends": outcome.sent_bytes() })))
+        let (outcome, ()) = self.time(&trial, |_| Ok(()))?;
+        self.judge(&trial, &outcome)
     }
 }
 
@@ -109,8 +111,7 @@ pub fn tight(options: &Options, scratch: &Path) -> Result<Figures> {
         None => {
             // Every policy must get the same ports, so the shipped one always sets them.
             let planned = Options { policy: Policy::Planned, strategy: None, ..options.clone() };
-            let rehearsal = Nightly::new(&planned, scratch)?;
-            rehearsal.rehearse(&rehearsal.prepare("rehearsal")?)?.sent_bytes()
+            Nightly::new(&planned, scratch)?.rehearse()?.sent_bytes()
         }
     };
     let slot_s = f64::from(nightly.shape.slots) * TIGHTNESS * options.map_time.as_secs_f64();
@@ -123,7 +124,7 @@ pub fn with_loss(options: &Options, scratch: &Path) -> Result<Figures> {
     let (shuffle_bytes, undisturbed_s) = match options.sends {
         Some(bytes) => (bytes, None),
         None => {
-            let outcome = nightly.rehearse(&nightly.prepare("rehearsal")?)?;
+            let outcome = nightly.rehearse()?;
             (
                 outcome.sent_bytes().saturating_sub(outcome.job.status.report.output_bytes),
                 Some(outcome.job.wall_s),
@@ -131,7 +132,7 @@ pub fn with_loss(options: &Options, scratch: &Path) -> Result<Figures> {
         }
     };
     let trial = nightly.prepare("timed")?;
-    let (outcome, correct, (lost, at)) = nightly.time(&trial, |watch| {
+    let (outcome, (lost, at)) = nightly.time(&trial, |watch| {
         watch.until("half of the shuffle", || Ok(trial.lab.carried_bytes()? >= shuffle_bytes / 2))?;
         let victim = fastest_reducer(&nightly.shape, &trial.lab.transfers()?)?;
         let at = SystemTime::now();
@@ -139,8 +140,8 @@ pub fn with_loss(options: &Options, scratch: &Path) -> Result<Figures> {
         watch.until("its reducer was lost", || Ok(true))?;
         Ok((victim, at))
     })?;
-    Ok(trial.figures(&outcome)?.with(json!({
-        "correct": correct, "lost": lost, "lost_at_s": at.duration_since(outcome.job.submitted)?.as_secs_f64(),
+    Ok(nightly.judge(&trial, &outcome)?.with(json!({
+        "lost": lost, "lost_at_s": at.duration_since(outcome.job.submitted)?.as_secs_f64(),
         "nightly_wall_s": undisturbed_s, "wall_over_nightly": undisturbed_s.map(|it| outcome.job.wall_s / it),
     })))
 }

@@ -29,6 +29,7 @@ pub struct Trial<'a> {
     calibration: Calibration,
     input_bytes: u64,
     folder: TempDir,
+    lifted: AtomicBool,
 }
 
 /// What was seen of a timed job.
@@ -86,7 +87,8 @@ impl<'a> Trial<'a> {
             }
         }
         lab.deliver_input()?;
-        let trial = Trial { lab, options, name, calibration, input_bytes: sizes.iter().sum(), folder };
+        let (input_bytes, lifted) = (sizes.iter().sum(), AtomicBool::new(false));
+        let trial = Trial { lab, options, name, calibration, input_bytes, folder, lifted };
         trial.lab.start_schedulers()?;
         trial.lab.shape().worker_nodes().try_for_each(|worker| trial.lab.start_node(worker))?;
         trial.lab.await_workers(speeds.len())?;
@@ -151,8 +153,12 @@ impl<'a> Trial<'a> {
         Ok((outcome, beside))
     }
 
-    /// Fetches a job's output, and says whether `check` accepts the folder.
+    /// Fetches a job's output, and says whether `check` accepts the folder. Nothing can be timed after this:
+    /// it lifts the lab's limits, under which the output of `exchange` would take an hour to reach a client.
     pub fn verify(&self, job: &Committed, check: impl FnOnce(&Path) -> Result<()>) -> Result<bool> {
+        if !self.lifted.swap(true, Ordering::Relaxed) {
+            self.lab.lift_limits()?;
+        }
         let output = self.folder.path().join(format!("output-{}", job.status.job));
         Client { loud: false, ..self.client() }.fetch(job.status.job, &output)?;
         Ok(is_right(check(&output)))

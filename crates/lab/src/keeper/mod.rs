@@ -137,6 +137,7 @@ impl Keeper {
             Order::Share(path) => json!(self.boxes.share(&self.layout, &path)?),
             Order::Deliver => json!(self.boxes.deliver(&self.layout)?),
             Order::Enter(Some(node)) => json!(self.boxes.local.host(node)?.door()),
+            Order::CoreRate(rate) => json!(locked(&self.switch).set_rate(rate)?),
             Order::Calibrate => json!(self.calibrate()?),
             Order::Calibration => json!(*locked(&self.calibration)),
             Order::Reset => json!(self.reset_meter()?),

@@ -58,6 +58,10 @@ impl Switch {
         Ok(Switch { partitions: Vec::new(), losses: BTreeMap::new() })
     }
 
+    pub fn set_rate(&mut self, rate: u64) -> Result<()> {
+        tc(&shaper::set_rate(CORE, rate)).map(drop)
+    }
+
     /// Cuts `side` off from `other`, or from everyone else if that is empty.
     pub fn partition(&mut self, side: &[Node], other: &[Node], one_way: bool) -> Result<()> {
         ensure!(!side.is_empty(), "a partition needs a node on its first side");
