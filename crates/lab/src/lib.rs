@@ -21,6 +21,7 @@ mod node;
 mod orders;
 pub mod rivals;
 mod shape;
+pub mod simulate;
 
 pub use fault::Fault;
 pub use handle::Lab;

@@ -10,6 +10,7 @@ enum Command {
     #[command(flatten)]
     Lab(sluice_lab::cli::Command),
     Cohort(sluice_lab::cohort::Command),
+    Simulate(sluice_lab::simulate::Simulate),
     Bench(Box<sluice_lab::bench::Options>),
     #[command(hide = true)]
     Measure(sluice_lab::bench::Measure),
@@ -22,6 +23,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Lab(command) => command.run(),
         Command::Cohort(command) => command.run(),
+        Command::Simulate(simulate) => simulate.run(),
         Command::Bench(options) => options.run(),
         Command::Measure(measure) => measure.run(),
         Command::Rival(scheduler) => scheduler.run(),

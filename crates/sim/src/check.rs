@@ -1,0 +1,140 @@
+//! The promises, checked against what the modelled nodes really did. Nothing here trusts the leader.
+
+use crate::world::World;
+use rustc_hash::FxHashMap;
+use sluice_protocol::*;
+use sluice_schedule::{Change, Ending};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub(crate) struct Checker {
+    /// Every installment that was ever sealed, and what every part was made from.
+    pub installments: FxHashMap<InstallmentId, Installment>,
+    pub parts: FxHashMap<BlobId, ReduceTask>,
+    /// The machines on which each blob was ever synced.
+    pub synced: FxHashMap<BlobId, BTreeSet<String>>,
+    /// Blobs that clients were promised, by data set.
+    pub promised: BTreeMap<String, Vec<BlobId>>,
+    /// The lengths of the files that every job reads.
+    pub input: Vec<u64>,
+    ended: BTreeSet<JobId>,
+    /// Transfers that may have bytes in the switch: their ends, and until when.
+    crossing: Vec<(TransferId, usize, usize, Time)>,
+    pub peak: usize,
+}
+
+impl Checker {
+    pub fn segment(&self, installment: &InstallmentId, partition: Partition) -> Segment {
+        let segments = &self.installments[installment].segments;
+        segments[segments.binary_search_by_key(&partition, |it| it.partition).expect("it has that segment")]
+    }
+}
+
+pub(crate) fn blobs(files: &[DataFile]) -> impl Iterator<Item = BlobId> {
+    let blocks = files
+        .iter()
+        .filter_map(|file| if let Location::Blocks(blocks) = &file.location { Some(blocks) } else { None });
+    blocks.flatten().map(|block| block.blob)
+}
+
+impl World {
+    pub fn store(&mut self, node: usize, blob: BlobId) {
+        self.worker(node).blobs.insert(blob);
+        self.checker.synced.entry(blob).or_default().insert(self.nodes[node].machine.clone());
+    }
+
+    /// The machines that have a blob now, whether they are up or not.
+    pub fn machines_with(&self, blob: BlobId) -> BTreeSet<&str> {
+        let holds = |node: &&crate::world::Node| {
+            node.worker.as_ref().is_some_and(|worker| worker.blobs.contains(&blob))
+        };
+        self.nodes.iter().filter(holds).map(|node| node.machine.as_str()).collect()
+    }
+
+    /// P3: the leader never deletes the last copy of what was promised.
+    pub fn delete(&mut self, node: usize, blob: BlobId) {
+        self.worker(node).blobs.remove(&blob);
+        let is_promised = self.checker.promised.values().any(|blobs| blobs.contains(&blob));
+        assert!(
+            !is_promised || !self.machines_with(blob).is_empty(),
+            "P3: the last copy of blob {blob} was deleted"
+        );
+    }
+
+    /// P4: a transfer has bytes in the switch from now until `until`.
+    pub fn check_crossing(&mut self, id: TransferId, from: usize, to: usize, until: Time) {
+        let (checker, machine) = (&mut self.checker, |node: usize| &self.nodes[node].machine);
+        checker.crossing.retain(|other| other.0 != id && other.3 > self.now);
+        let shares_port = |other: &&(_, usize, usize, _)| {
+            machine(other.1) == machine(from) || machine(other.2) == machine(to)
+        };
+        assert_eq!(checker.crossing.iter().find(shares_port), None, "P4: transfer {id} shares a port");
+        checker.crossing.push((id, from, to, until));
+        checker.peak = checker.peak.max(checker.crossing.len());
+        assert!(
+            checker.peak <= self.settings.slots as usize,
+            "P4: more transfers than slots: {:?}",
+            checker.crossing
+        );
+    }
+
+    pub fn check_change(&mut self, change: &Change) {
+        let (name, files) = match change {
+            Change::End { job, ending, .. } if self.checker.ended.insert(*job) => match ending {
+                Ending::Committed(parts) => {
+                    self.check_output(parts);
+                    (format!("job-{job}"), parts)
+                }
+                Ending::Failed(reason) => panic!("job {job} has sound input, and failed: {reason}"),
+                Ending::Cancelled => return self.marks.note("job cancelled"),
+            },
+            Change::Add { dataset, .. } if !self.checker.promised.contains_key(&dataset.name) => {
+                (dataset.name.clone(), &dataset.files)
+            }
+            _ => return,
+        };
+        for blob in blobs(files) {
+            assert!(
+                self.checker.synced[&blob].len() >= 2,
+                "P3: blob {blob} of {name} was never on two machines"
+            );
+        }
+        self.checker.promised.insert(name, blobs(files).collect());
+    }
+
+    /// P1: the parts were made from one set of installments, each in full, that maps every byte once and from
+    /// its true start.
+    fn check_output(&mut self, parts: &[DataFile]) {
+        let checker = &self.checker;
+        let made: Vec<_> = blobs(parts).map(|blob| &checker.parts[&blob]).collect();
+        let mut reduced: BTreeMap<InstallmentId, Vec<Partition>> = BTreeMap::new();
+        for (partition, part) in (0..).zip(&made) {
+            assert_eq!(part.partition, partition, "P1: the parts are out of order");
+            part.installments.iter().for_each(|id| reduced.entry(*id).or_default().push(partition));
+        }
+        let (mut splits, mut labels) = (Vec::new(), BTreeSet::new());
+        for (id, partitions) in reduced {
+            let installment = &checker.installments[&id];
+            let sealed = installment.segments.iter().map(|segment| segment.partition);
+            assert!(sealed.eq(partitions), "P1: installment {id} was not used whole, once");
+            splits.extend(installment.splits.iter().map(|(_, split, seam)| (split, seam)));
+            labels.extend(installment.facts.labels.iter().cloned());
+        }
+        assert!(made.iter().all(|part| part.labels == labels), "P1: a reducer had the wrong labels");
+        splits.sort_by_key(|(split, _)| (split.file, split.range.start));
+        let mut reached = vec![None; checker.input.len()];
+        for (split, seam) in splits {
+            let at = reached[split.file as usize].replace(split.range.end);
+            assert!(
+                at.unwrap_or(0) == split.range.start && at != Some(0),
+                "P1: {split:?} overlaps, or follows a gap"
+            );
+            assert_eq!(seam.first, split.range.start, "P1: {split:?} guessed its start wrong");
+        }
+        assert!(
+            reached.into_iter().eq(checker.input.iter().copied().map(Some)),
+            "P1: some input was not mapped"
+        );
+        self.marks.note("job committed");
+    }
+}

@@ -1,0 +1,81 @@
+//! A client that works through a list of requests, repeating each until it is answered.
+
+use crate::world::{World, ms};
+use sluice_protocol::*;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+#[derive(Default)]
+pub(crate) struct Client {
+    pub script: VecDeque<Request>,
+    /// How long it lets its job run before it cancels it.
+    pub cancels_after: Option<Duration>,
+    pub fetches: bool,
+    /// The blobs that it has yet to download.
+    pub wanted: BTreeSet<BlobId>,
+    /// What it was last told of its job.
+    pub status: Option<JobStatus>,
+    asked: u64,
+}
+
+impl Client {
+    pub fn new(script: impl IntoIterator<Item = Request>) -> Client {
+        Client { script: script.into_iter().collect(), ..Client::default() }
+    }
+}
+
+impl World {
+    pub fn ask(&mut self, node: usize) {
+        let Some(client) = &mut self.nodes[node].client else { return };
+        let Some(mut request) = client.script.front().cloned() else { return };
+        if let Request::Fetch(blobs) = &mut request {
+            blobs.retain(|blob| client.wanted.contains(blob));
+        }
+        client.asked += 1;
+        let message = Up::Request(client.asked, request);
+        self.report(node, message);
+    }
+
+    pub fn answered(&mut self, node: usize, reply: Result<Reply, Refusal>) {
+        let reply = match reply {
+            Ok(reply) => reply,
+            Err(Refusal { retry_after: Some(_), .. }) => {
+                return self.on(node, ms(1000), move |world| world.disconnect(node));
+            }
+            Err(refusal) => panic!("a sound request was refused for good: {refusal}"),
+        };
+        let client = self.nodes[node].client.as_mut().expect("only clients ask");
+        match (client.script.pop_front(), reply) {
+            (_, Reply::Job(status)) => {
+                let job = status.job;
+                if let Some(earlier) = client.status.replace(*status.clone()) {
+                    assert_eq!(earlier.job, job, "one token made two jobs");
+                    assert!(
+                        !earlier.state.is_final() || earlier.state == status.state,
+                        "job {job} ended twice"
+                    );
+                }
+                if let Some(output) = status.output.filter(|_| client.fetches) {
+                    client.script.push_front(Request::Dataset(output));
+                } else if !status.state.is_final() {
+                    let cancels = client.cancels_after.take();
+                    cancels.into_iter().for_each(|_| client.script.push_front(Request::Cancel(job)));
+                    if client.script.front() != Some(&Request::Cancel(job)) || cancels.is_some() {
+                        client
+                            .script
+                            .push_front(Request::Status { job, patience: cancels.unwrap_or(ms(10_000)) });
+                    }
+                }
+            }
+            (_, Reply::Dataset(dataset, _)) => {
+                client.wanted = crate::check::blobs(&dataset.files).collect();
+                client.script.push_front(Request::Fetch(client.wanted.iter().copied().collect()));
+            }
+            (Some(Request::Fetch(_)), _) => {
+                assert!(client.wanted.is_empty(), "a download was called done and is not")
+            }
+            _ => {}
+        }
+        self.ask(node);
+    }
+}

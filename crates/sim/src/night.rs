@@ -1,0 +1,231 @@
+//! The nightly job at any size, without faults.
+
+use crate::client::Client;
+use crate::worker::{Worker, Workload, key};
+use crate::world::{World, ms};
+use rand::Rng;
+use rand::distr::{Distribution, weighted::WeightedIndex};
+use rand::seq::SliceRandom;
+use serde::Serialize;
+use sluice_plan::{Load, Mapper, Switch, lower_bound};
+use sluice_protocol::*;
+use sluice_schedule::{Change, Settings};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A cluster, and one job for it.
+#[derive(Clone, Debug)]
+pub struct Night {
+    /// Workers. Their speeds are as 1 : 2 : 4, each off by up to 15%, and they start in random order.
+    pub workers: u32,
+    /// Splits that each maps at once.
+    pub threads: u32,
+    /// The time between two starts.
+    pub stagger: Duration,
+    /// The input bytes that an average worker maps in a second.
+    pub mean_speed: f64,
+    /// How many times faster than that a worker seals or reduces a byte.
+    pub merge_speedup: f64,
+    /// The switch.
+    pub switch: Switch,
+    /// The job's sizes.
+    pub load: Load,
+    /// The input is in files of about this size.
+    pub file_bytes: u64,
+    /// They lie in blocks of this size, each on two workers that are chosen by speed.
+    pub block_bytes: u64,
+    /// Each file is sorted, and so many of them make up one sample's genome. With 0, the input is unsorted.
+    pub files_a_sample: u32,
+    /// How the input is shared out.
+    pub strategy: Strategy,
+}
+
+/// How a [`Night`] went.
+#[derive(Clone, Debug, Serialize)]
+pub struct Timing {
+    /// From submission to commit.
+    pub wall_s: f64,
+    /// The lower bound, by the true speeds and starts.
+    pub bound_s: f64,
+    /// The most transfers that ran at once.
+    pub peak_transfers: usize,
+    /// What the leader says of the job.
+    pub report: JobReport,
+}
+
+impl Night {
+    /// The cluster and job of this name: `customer`, `customer-10g` or `thousand` at full size, or
+    /// `lab-nightly`, `lab-tight` or `lab-thousand` at the size of the lab's benchmarks.
+    pub fn named(name: &str) -> Option<Night> {
+        let customer = Night {
+            workers: 400,
+            threads: 2,
+            stagger: ms(2000),
+            mean_speed: 163e6,
+            merge_speedup: 8.0,
+            switch: Switch { slots: 48, port_rate: 125e6 },
+            load: Load { input_bytes: 60e12, shuffle_bytes: 5e12, output_bytes: 0.25e12 },
+            file_bytes: 75_000_000_000,
+            block_bytes: 256 << 20,
+            files_a_sample: 1,
+            strategy: Strategy::Installments,
+        };
+        let lab = Night {
+            threads: 1,
+            stagger: ms(100),
+            mean_speed: 10e9 / 400.0 / 30.0,
+            merge_speedup: 20.0,
+            switch: Switch { slots: 48, port_rate: 3.3e6 / 8.0 * 0.93 },
+            load: Load { input_bytes: 10e9, shuffle_bytes: 300e6, output_bytes: 15e6 },
+            file_bytes: 1_500_000,
+            files_a_sample: 22,
+            ..customer
+        };
+        let larger = |night: Night, port_rate: f64| {
+            let Load { input_bytes, shuffle_bytes, output_bytes } = night.load;
+            let load = Load {
+                input_bytes: 2.5 * input_bytes,
+                shuffle_bytes: 2.5 * shuffle_bytes,
+                output_bytes: 2.5 * output_bytes,
+            };
+            Night {
+                workers: 1000,
+                stagger: night.stagger.mul_f64(0.4),
+                switch: Switch { slots: 120, port_rate },
+                load,
+                ..night
+            }
+        };
+        Some(match name {
+            "customer" => customer,
+            "customer-10g" => Night { switch: Switch { slots: 48, port_rate: 1250e6 }, ..customer },
+            "thousand" => larger(customer, 125e6),
+            "lab-nightly" => lab,
+            "lab-tight" => {
+                let port_rate = (lab.load.shuffle_bytes + lab.load.output_bytes) / 48.0 / (0.85 * 50.0);
+                Night { switch: Switch { slots: 48, port_rate }, ..lab }
+            }
+            "lab-thousand" => larger(lab, 2e6 / 8.0 * 0.93),
+            _ => return None,
+        })
+    }
+
+    /// Runs it. Every promise is checked as in a storm.
+    pub fn run(&self, seed: u64) -> Timing {
+        let Night { load, switch, stagger, .. } = *self;
+        let settings = Settings {
+            slots: switch.slots,
+            port_rate: switch.port_rate as u64,
+            expect_workers: self.workers,
+            stagger,
+            ..Settings::default()
+        };
+        let workload = Workload {
+            gamma: load.gamma(),
+            output: load.output_bytes / load.shuffle_bytes,
+            files_a_round: self.files_a_sample,
+            merge_speedup: self.merge_speedup,
+            reading: 0.9,
+            overhead_bytes: 15e3,
+        };
+        let mut world = World::new(seed, settings, workload);
+        let speed = |index: u32| {
+            self.mean_speed * 3.0 / 7.0 * f64::from(1 << (index % 3)) * world.rng.random_range(0.85..1.15)
+        };
+        let mut speeds: Vec<f64> = (0..self.workers).map(speed).collect();
+        speeds.shuffle(&mut world.rng);
+        for (index, speed) in speeds.iter().enumerate() {
+            world.add_node(
+                format!("w{index}"),
+                format!("m{index}"),
+                Some(Worker::new(*speed, self.threads)),
+                None,
+            );
+        }
+        self.lay_input(&mut world, &speeds);
+        world.elect();
+        world.run(ms(10_000), |_| false);
+
+        let landmarks = (0..4096).map(|step| key(f64::from(step) / 4096.0)).collect();
+        let spec = JobSpec {
+            landmarks,
+            strategy: self.strategy,
+            ..spec("nightly".into(), vec![Input::Dataset("input".into())])
+        };
+        let client = world.add_node(
+            "analyst".into(),
+            "client".into(),
+            None,
+            Some(Client::new([Request::Submit(spec)])),
+        );
+        let submitted = world.now;
+        world.start(client);
+        (0..speeds.len())
+            .for_each(|index| world.after(ms(10) + stagger * index as u32, move |world| world.start(index)));
+        let status = |world: &World| world.nodes[client].client.as_ref()?.status.clone();
+        let ended = world.run(ms(100_000_000), |world| {
+            world.nodes[client].client.as_ref().is_some_and(|it| it.script.is_empty())
+        });
+        let report = status(&world).filter(|_| ended).expect("a job without faults ends").report;
+
+        let mapper = |(index, speed): (u32, f64)| Mapper { start_s: (stagger * index).as_secs_f64(), speed };
+        let crossed = |purpose| report.bytes.get(&purpose).map_or(0.0, |bytes| *bytes as f64);
+        let load = Load {
+            input_bytes: report.input_bytes as f64,
+            shuffle_bytes: crossed(Purpose::Shuffle),
+            output_bytes: crossed(Purpose::OutputCopy),
+        };
+        let bound_s = lower_bound(&(0..).zip(speeds).map(mapper).collect::<Vec<_>>(), load, switch);
+        Timing {
+            wall_s: (world.now - submitted).as_secs_f64(),
+            bound_s,
+            peak_transfers: world.checker.peak,
+            report,
+        }
+    }
+
+    fn lay_input(&self, world: &mut World, speeds: &[f64]) {
+        let by_speed = WeightedIndex::new(speeds).expect("speeds are positive");
+        let (mut files, mut held, mut next_blob) = (Vec::new(), vec![0.0; speeds.len()], 0..);
+        for index in 0..(self.load.input_bytes / self.file_bytes as f64) as u64 {
+            let bytes = (self.file_bytes as f64 * world.rng.random_range(0.7..1.3)) as u64;
+            let block = |start: u64| {
+                let (blob, range) =
+                    (BlobId(next_blob.next().unwrap_or(0)), start..bytes.min(start + self.block_bytes));
+                let mut holders: Vec<usize> = Vec::new();
+                while holders.len() < 2 {
+                    // The emptiest of a few keeps holdings close to their due, and pairs of holders varied.
+                    let drawn =
+                        (0..8).map(|_| by_speed.sample(&mut world.rng)).filter(|it| !holders.contains(it));
+                    let Some(holder) = drawn.min_by(|a, b| f64::total_cmp(&held[*a], &held[*b])) else {
+                        continue;
+                    };
+                    held[holder] += (range.end - range.start) as f64 / speeds[holder];
+                    world.store(holder, blob);
+                    holders.push(holder);
+                }
+                Block { blob, range, holders: holders.iter().map(|holder| format!("w{holder}")).collect() }
+            };
+            let blocks = (0..bytes).step_by(self.block_bytes as usize).map(block).collect();
+            files.push(DataFile { name: format!("f{index}"), bytes, location: Location::Blocks(blocks) });
+            world.checker.input.push(bytes);
+        }
+        let dataset = Arc::new(Dataset { name: "input".into(), files });
+        world.commit(&Change::Add { dataset, owner: String::new(), token: String::new() });
+    }
+}
+
+/// A job that leaves every choice to the planner.
+pub(crate) fn spec(token: String, inputs: Vec<Input>) -> JobSpec {
+    JobSpec {
+        token,
+        user: String::new(),
+        priority: 0,
+        program: Program { kind: "model".into(), options: String::new() },
+        inputs,
+        landmarks: Vec::new(),
+        strategy: Strategy::Installments,
+        split_bytes: None,
+        reducers: None,
+    }
+}

@@ -1,0 +1,151 @@
+//! Consensus, as the leader may rely on it: one log, and leaders who can be deposed without knowing.
+
+use crate::world::{World, ms};
+use rand::Rng;
+use sluice_protocol::*;
+use sluice_schedule::{Change, Command, Event, Leader, Ledger, Office, Slotted};
+use std::collections::{BTreeMap, VecDeque};
+
+pub(crate) struct Quorum {
+    pub ledger: Ledger,
+    term: Term,
+    /// Whether the leader of that term can reach a quorum.
+    intact: bool,
+    leaders: BTreeMap<Term, Seat>,
+}
+
+struct Seat {
+    leader: Leader,
+    paused_until: Time,
+    proposed: VecDeque<Change>,
+}
+
+/// What happens to a leader that loses its quorum.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Fate {
+    Killed,
+    /// It wakes after the election, believing that it leads.
+    Paused,
+    /// The workers still hear it.
+    CutFromPeers,
+}
+
+impl Quorum {
+    pub fn founded() -> Quorum {
+        let mut ledger = Ledger::default();
+        ledger.apply(&Change::Found(1));
+        Quorum { ledger, term: 0, intact: false, leaders: BTreeMap::new() }
+    }
+
+    /// The term of the leader who takes new sessions, if one does.
+    pub fn serving(&self, now: Time) -> Option<Term> {
+        self.leaders.get(&self.term).filter(|seat| self.intact && seat.paused_until <= now).map(|_| self.term)
+    }
+
+    fn confirms(&self, term: Term) -> bool {
+        self.intact && term == self.term
+    }
+}
+
+impl World {
+    pub fn elect(&mut self) {
+        let (seed, unix_ms) = (self.rng.random(), self.now.0 / 1000);
+        let quorum = &mut self.quorum;
+        (quorum.term, quorum.intact) = (quorum.term + 1, true);
+        let (term, ledger, settings) = (quorum.term, quorum.ledger.clone(), self.settings.clone());
+        let office =
+            Office { term, ledger, settings, admission: Box::new(Slotted), seed, now: self.now, unix_ms };
+        quorum.leaders.insert(
+            term,
+            Seat { leader: Leader::new(office), paused_until: Time(0), proposed: VecDeque::new() },
+        );
+        self.tick(term);
+    }
+
+    /// Takes the leader's quorum away, and elects another after `interregnum`.
+    pub fn depose(&mut self, fate: Fate, interregnum: std::time::Duration) {
+        let term = self.quorum.term;
+        if !std::mem::take(&mut self.quorum.intact) {
+            return;
+        }
+        let lingers = if let Fate::Killed = fate { ms(0) } else { self.between(500, 8000) };
+        let seat = self.quorum.leaders.get_mut(&term).expect("a leader with a quorum is in office");
+        if let Fate::Paused = fate {
+            seat.paused_until = self.now + lingers / 2;
+        }
+        // Some of what it proposed was replicated, though it never learns of that.
+        let survivors = self.rng.random_range(0..=seat.proposed.len());
+        for change in seat.proposed.drain(..survivors).collect::<Vec<_>>() {
+            self.marks.note("change committed unknown to its leader");
+            self.commit(&change);
+        }
+        self.after(interregnum, World::elect);
+        self.after(lingers, move |world| {
+            world.quorum.leaders.remove(&term);
+            let sessions = world.nodes.iter().filter_map(|node| node.session);
+            let its: Vec<_> = sessions.filter(|session| world.sessions[*session].term == term).collect();
+            its.into_iter().for_each(|session| world.send_down(session, None));
+        });
+    }
+
+    /// Has a leader do something, later still if it is paused then.
+    pub fn at_leader(&mut self, term: Term, time: Time, step: impl FnOnce(&mut World) + 'static) {
+        self.at(time, move |world| match world.quorum.leaders.get(&term) {
+            None => {}
+            Some(seat) if seat.paused_until > world.now => world.at_leader(term, seat.paused_until, step),
+            Some(_) => step(world),
+        });
+    }
+
+    fn tick(&mut self, term: Term) {
+        if self.quorum.confirms(term) {
+            self.handle(term, Event::Quorum(self.now));
+        }
+        self.handle(term, Event::Tick);
+        self.at_leader(term, self.now + ms(50), move |world| world.tick(term));
+    }
+
+    pub fn tell_leader(&mut self, session: usize, event: Event) {
+        let term = self.sessions[session].term;
+        let needs_quorum = matches!(event, Event::Opened(..) | Event::Received(_, Up::Request(..)));
+        if !needs_quorum || self.quorum.confirms(term) {
+            self.handle(term, event);
+        }
+    }
+
+    fn handle(&mut self, term: Term, event: Event) {
+        let Some(seat) = self.quorum.leaders.get_mut(&term) else { return };
+        if !matches!(event, Event::Tick | Event::Quorum(_) | Event::Received(_, Up::Beat { .. })) {
+            tracing::debug!("{} term {term} <- {event:?}", self.now.0);
+        }
+        seat.leader.handle(self.now, event);
+        while let Some(command) = self.quorum.leaders.get_mut(&term).and_then(|seat| seat.leader.poll()) {
+            if !matches!(command, Command::Send(_, Down::Beat)) {
+                tracing::debug!("{} term {term} -> {command:?}", self.now.0);
+            }
+            match command {
+                Command::Send(session, message) => self.send_down(session.0 as usize, Some(message)),
+                Command::Close(session) => self.send_down(session.0 as usize, None),
+                Command::Propose(change) => self.propose(term, change),
+            }
+        }
+    }
+
+    fn propose(&mut self, term: Term, change: Change) {
+        self.quorum.leaders.entry(term).and_modify(|seat| seat.proposed.push_back(change));
+        let delay = if self.mishap(0.2) { self.between(0, 800) } else { self.between(2, 8) };
+        self.after(delay, move |world| {
+            let confirmed = world.quorum.confirms(term);
+            let seat = world.quorum.leaders.get_mut(&term).filter(|_| confirmed);
+            if let Some(change) = seat.and_then(|seat| seat.proposed.pop_front()) {
+                world.commit(&change);
+                world.handle(term, Event::Applied(change));
+            }
+        });
+    }
+
+    pub fn commit(&mut self, change: &Change) {
+        self.quorum.ledger.apply(change);
+        self.check_change(change);
+    }
+}

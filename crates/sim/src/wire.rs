@@ -1,0 +1,207 @@
+//! Transfers, as the two ends and their kernels carry them out. Each moves at the port's rate.
+
+use crate::world::{World, ms};
+use rustc_hash::FxHashMap;
+use sluice_protocol::*;
+use sluice_schedule::slots::Lease;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const SENDER: usize = 0;
+const RECEIVER: usize = 1;
+
+#[derive(Default)]
+pub(crate) struct Wires {
+    open: FxHashMap<TransferId, Wire>,
+    /// Pairs of nodes that cannot reach each other, and until when.
+    pub cuts: BTreeMap<(usize, usize), Time>,
+}
+
+#[derive(Default)]
+struct Wire {
+    ends: [Option<WireEnd>; 2],
+    items: Vec<Item>,
+    sent_bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+struct WireEnd {
+    node: usize,
+    /// When its lease ends, in true time.
+    lease: Option<Time>,
+}
+
+impl Wires {
+    pub fn drop_ends_of(&mut self, node: usize) {
+        self.open.retain(|_, wire| {
+            wire.ends.iter_mut().for_each(|end| _ = end.take_if(|end| end.node == node));
+            wire.ends.iter().any(Option::is_some)
+        });
+    }
+
+    fn end(&self, id: TransferId, side: usize) -> Option<WireEnd> {
+        self.open.get(&id)?.ends[side]
+    }
+}
+
+impl World {
+    fn can_reach(&self, a: usize, b: usize) -> bool {
+        let pair = self.wires.cuts.get(&(a.min(b), a.max(b))).copied().unwrap_or_default();
+        pair.max(self.nodes[a].cut_until).max(self.nodes[b].cut_until) <= self.now
+    }
+
+    pub fn order(&mut self, node: usize, order: TransferOrder) {
+        match order {
+            TransferOrder::Stage(Stage { transfer: id, end, items, .. }) => {
+                let wire = self.wires.open.entry(id).or_default();
+                (wire.ends[usize::from(end == End::Receiver)], wire.items) =
+                    (Some(WireEnd { node, lease: None }), items);
+                if let [Some(sender), Some(receiver)] = wire.ends
+                    && self.can_reach(sender.node, receiver.node)
+                {
+                    self.on(receiver.node, Duration::from_micros(400), move |world| {
+                        world.say(id, RECEIVER, TransferNews::Ready)
+                    });
+                }
+            }
+            TransferOrder::Grant(id, until) => {
+                let (until, now) = (self.when(node, until), self.now);
+                let Some(wire) = self.wires.open.get_mut(&id) else { return };
+                let Some(side) = wire.ends.iter().position(|end| end.is_some_and(|end| end.node == node))
+                else {
+                    return;
+                };
+                let Some(WireEnd { lease, .. }) = &mut wire.ends[side] else { return };
+                let is_first = lease.is_none();
+                *lease = Some(lease.map_or(until, |ends| if ends > now { ends.max(until) } else { ends }));
+                if is_first && side == SENDER {
+                    self.begin(id, node);
+                }
+            }
+            TransferOrder::Abort(id) => {
+                let ends = self.wires.open.get_mut(&id).into_iter().flat_map(|wire| &mut wire.ends);
+                ends.for_each(|end| _ = end.take_if(|end| end.node == node));
+            }
+        }
+    }
+
+    fn say(&mut self, id: TransferId, side: usize, news: TransferNews) {
+        if let Some(end) = self.wires.end(id, side) {
+            self.report(end.node, Up::Transfer(id, news));
+        }
+    }
+
+    fn give_up(&mut self, id: TransferId, side: usize, news: TransferNews) {
+        self.say(id, side, news);
+        self.wires.open.entry(id).and_modify(|wire| wire.ends[side] = None);
+    }
+
+    fn begin(&mut self, id: TransferId, sender: usize) {
+        let lacks = |item: &Item| {
+            let worker = self.nodes[sender].worker.as_ref()?;
+            match item {
+                Item::Segment { job, installment, .. } => {
+                    let has = worker
+                        .jobs
+                        .get(job)
+                        .is_some_and(|holdings| holdings.sealed.contains_key(installment));
+                    (!has).then_some(Failure::LostSegment(*installment))
+                }
+                Item::Blob { blob, .. } => (!worker.blobs.contains(blob)).then_some(Failure::LostBlob(*blob)),
+                Item::Excerpt { job, file, source, range, .. } => {
+                    worker.lacks(*job, source, &Split { file: *file, range: range.clone() })
+                }
+                Item::Upload { .. } => None,
+            }
+        };
+        match self.wires.open[&id].items.iter().find_map(lacks) {
+            Some(failure) => self.give_up(id, SENDER, TransferNews::Failed(failure)),
+            None => self.pump(id),
+        }
+    }
+
+    /// The sender writes what it can before it next looks at its clock.
+    fn pump(&mut self, id: TransferId) {
+        let (Some(WireEnd { node: sender, lease }), receiver) =
+            (self.wires.end(id, SENDER), self.wires.end(id, RECEIVER))
+        else {
+            return;
+        };
+        let left = lease.unwrap_or_default() - self.now;
+        let Some(receiver) = receiver.map(|end| end.node).filter(|_| !left.is_zero()) else {
+            self.marks.note(if left.is_zero() {
+                "lease ran out at a sender"
+            } else {
+                "receiver reset a transfer"
+            });
+            return self.give_up(id, SENDER, TransferNews::Broken("reset, or out of time".into()));
+        };
+        let flows = self.can_reach(sender, receiver) && self.nodes[receiver].paused_until <= self.now;
+        let (rate, lease) = (self.settings.port_rate as f64, Lease::new(self.settings.port_rate));
+        let Some(wire) = self.wires.open.get_mut(&id) else { return };
+        let total: u64 = wire.items.iter().map(Item::bytes).sum();
+        let needed = Duration::from_secs_f64((total - wire.sent_bytes) as f64 / rate);
+        let step = left.min(lease.fence.progress_every);
+        let is_last = flows && needed <= step;
+        wire.sent_bytes = if is_last {
+            total
+        } else {
+            total.min(wire.sent_bytes + if flows { (step.as_secs_f64() * rate) as u64 } else { 0 })
+        };
+        let sent_bytes = wire.sent_bytes;
+        if is_last {
+            self.check_crossing(id, sender, receiver, self.now + needed);
+            return self.on(receiver, needed, move |world| world.drain(id));
+        }
+        // If this turns out to be its last write, its kernel goes on for as long as the fence lets it.
+        self.check_crossing(id, sender, receiver, self.now + step + lease.fence.user_timeout);
+        self.on(receiver, step, move |world| world.say(id, RECEIVER, TransferNews::Progress(sent_bytes)));
+        self.on(sender, step, move |world| world.pump(id));
+    }
+
+    fn drain(&mut self, id: TransferId) {
+        let Some(WireEnd { node, lease }) = self.wires.end(id, RECEIVER) else { return };
+        match lease {
+            None => return self.on(node, ms(1), move |world| world.drain(id)),
+            Some(ends) if ends <= self.now => {
+                return self.give_up(id, RECEIVER, TransferNews::Broken("out of time".into()));
+            }
+            Some(_) => self.say(id, RECEIVER, TransferNews::Drained),
+        }
+        let delay = if self.mishap(0.05) { self.between(0, 1000) } else { ms(1) };
+        self.on(node, delay, move |world| {
+            if world.wires.end(id, RECEIVER).is_some() {
+                let news = world.keep(id, node).map_or(TransferNews::Stored, TransferNews::Failed);
+                world.say(id, RECEIVER, news);
+                world.wires.open.remove(&id);
+            }
+        });
+    }
+
+    fn keep(&mut self, id: TransferId, node: usize) -> Option<Failure> {
+        for item in self.wires.open[&id].items.clone() {
+            if let (Some(client), Item::Blob { blob, .. }) = (&mut self.nodes[node].client, &item) {
+                client.wanted.remove(blob);
+                continue;
+            }
+            if let Some(failure) = self.disk_failure(node) {
+                return Some(failure);
+            }
+            match item {
+                Item::Blob { blob, .. } | Item::Upload { blob, .. } => self.store(node, blob),
+                Item::Segment { job, installment, partition, .. } => {
+                    self.holdings(node, job)
+                        .into_iter()
+                        .for_each(|it| _ = it.received.insert((installment, partition)));
+                }
+                Item::Excerpt { job, file, range, .. } => {
+                    self.marks.note("remote read");
+                    self.holdings(node, job)
+                        .into_iter()
+                        .for_each(|it| it.excerpts.push(Split { file, range: range.clone() }));
+                }
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,287 @@
+//! A worker that does what it is told to records that exist only as numbers.
+//!
+//! Keys are fractions of the key space. No two attempts at a split yield the same records, so the job is as
+//! far from deterministic as a job can be.
+
+use crate::world::{World, ms};
+use rand::Rng;
+use sluice_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// What the modelled job does with its input.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Workload {
+    /// Shuffled bytes for each byte of input, and output bytes for each of those.
+    pub gamma: f64,
+    pub output: f64,
+    /// In how many files, each sorted, the keys go round once. With 0, every split has keys from all over.
+    pub files_a_round: u32,
+    /// How many times faster than it maps a worker seals or reduces a byte.
+    pub merge_speedup: f64,
+    /// The part of a map's time that goes in waiting for the disk.
+    pub reading: f64,
+    /// Bytes that a split reads beyond its own.
+    pub overhead_bytes: f64,
+}
+
+pub(crate) struct Worker {
+    pub speed: f64,
+    pub threads: u32,
+    pub blobs: BTreeSet<BlobId>,
+    pub full_until: Time,
+    /// Until then its maps take twenty times as long.
+    pub slow_until: Time,
+    pub jobs: BTreeMap<JobId, Holdings>,
+    /// When it is done with the reduces that it has.
+    reduces_end: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Holdings {
+    cuts: Option<Arc<Cuts>>,
+    busy: BTreeMap<AttemptId, Split>,
+    runs: BTreeMap<AttemptId, (Mapped, Range<f64>)>,
+    pub sealed: BTreeMap<InstallmentId, Installment>,
+    pub received: BTreeSet<(InstallmentId, Partition)>,
+    pub excerpts: Vec<Split>,
+    parts: Vec<Part>,
+}
+
+pub(crate) fn key(fraction: f64) -> Vec<u8> {
+    ((fraction * f64::from(u32::MAX)) as u32).to_be_bytes().to_vec()
+}
+
+fn fraction(key: &[u8]) -> f64 {
+    f64::from(u32::from_be_bytes(key.try_into().expect("keys have four bytes"))) / f64::from(u32::MAX)
+}
+
+impl Worker {
+    pub fn new(speed: f64, threads: u32) -> Worker {
+        let (blobs, full_until, slow_until, jobs, reduces_end) = Default::default();
+        Worker { speed, threads, blobs, full_until, slow_until, jobs, reduces_end }
+    }
+
+    pub fn crash(&mut self) {
+        self.jobs.clear();
+    }
+
+    pub fn inventory(&self) -> Inventory {
+        let holdings = |(job, it): (&JobId, &Holdings)| JobHoldings {
+            job: *job,
+            busy: it.busy.clone().into_iter().collect(),
+            mapped: it.runs.values().map(|(mapped, _)| mapped.clone()).collect(),
+            sealed: it.sealed.values().cloned().collect(),
+            received: it.received.iter().copied().collect(),
+            parts: it.parts.clone(),
+        };
+        // A calibration of the processor knows nothing of the disk.
+        let (blobs, jobs) = (self.blobs.iter().copied().collect(), self.jobs.iter().map(holdings).collect());
+        Inventory {
+            address: String::new(),
+            threads: self.threads,
+            speed: 200e6,
+            free_bytes: u64::MAX / 4096,
+            blobs,
+            jobs,
+        }
+    }
+
+    /// The first byte of a range of a file that this worker cannot read.
+    pub fn lacks(&self, job: JobId, source: &Source, split: &Split) -> Option<Failure> {
+        let Source::Blobs(blobs) = source else { return None };
+        if let Some((blob, _)) = blobs.iter().find(|(blob, _)| !self.blobs.contains(blob)) {
+            return Some(Failure::LostBlob(*blob));
+        }
+        let excerpts =
+            self.jobs.get(&job).into_iter().flat_map(|it| &it.excerpts).filter(|it| it.file == split.file);
+        let mut held: Vec<_> =
+            blobs.iter().flat_map(|(_, extents)| extents).chain(excerpts.map(|it| &it.range)).collect();
+        held.sort_by_key(|range| range.start);
+        let reached =
+            held.iter().fold(split.range.start, |at, range| if range.contains(&at) { range.end } else { at });
+        (reached < split.range.end).then_some(Failure::Elsewhere(reached))
+    }
+}
+
+impl World {
+    pub fn worker(&mut self, node: usize) -> &mut Worker {
+        self.nodes[node].worker.as_mut().expect("the leader gives work only to workers")
+    }
+
+    pub fn holdings(&mut self, node: usize, job: JobId) -> Option<&mut Holdings> {
+        self.worker(node).jobs.get_mut(&job)
+    }
+
+    pub fn disk_failure(&mut self, node: usize) -> Option<Failure> {
+        let now = self.now;
+        (self.worker(node).full_until > now).then(|| Failure::Disk("no space left".into()))
+    }
+
+    pub fn obey(&mut self, node: usize, message: Down) {
+        const OPENED: &str = "a job is opened before its first task";
+        match message {
+            Down::Open(job, _) => _ = self.worker(node).jobs.entry(job).or_default(),
+            Down::Cut(job, cuts) => self.holdings(node, job).expect(OPENED).cuts = Some(cuts),
+            Down::Map(job, task) => {
+                self.holdings(node, job).expect(OPENED).busy.insert(task.attempt, task.split.clone());
+                self.map(node, job, task);
+            }
+            Down::Abandon(job, attempt) => self.holdings(node, job).into_iter().for_each(|holdings| {
+                holdings.busy.remove(&attempt);
+                holdings.runs.remove(&attempt);
+            }),
+            Down::Seal(job, installment, attempts) => self.seal(node, job, installment, attempts),
+            Down::Reduce(job, task) => self.reduce(node, job, task),
+            Down::Close(job) => _ = self.worker(node).jobs.remove(&job),
+            Down::Delete(blobs) => blobs.into_iter().for_each(|blob| self.delete(node, blob)),
+            other => panic!("a worker was sent {other:?}"),
+        }
+    }
+
+    fn fail(&mut self, node: usize, job: JobId, task: TaskId, failure: Failure) {
+        self.marks.note(match failure {
+            Failure::Elsewhere(_) => "record ran into another worker's block",
+            Failure::Doubt(_) => "wrong guess broke a map",
+            Failure::LostBlob(_) => "map found its block damaged",
+            Failure::LostSegment(_) => "reduce found a segment damaged",
+            _ => "task found its disk full",
+        });
+        self.report(node, Up::Failed(job, task, failure));
+    }
+
+    fn map(&mut self, node: usize, job: JobId, task: MapTask) {
+        let (workload, now, noise) = (self.workload, self.now, self.rng.random_range(0.95..1.05));
+        let (worker, Range { start, end }) = (self.worker(node), task.split.range.clone());
+        let thread_speed =
+            worker.speed / f64::from(worker.threads) / if worker.slow_until > now { 20.0 } else { 1.0 };
+        let took =
+            Duration::from_secs_f64(((end - start) as f64 + workload.overhead_bytes) / thread_speed * noise);
+        self.on(node, took, move |world| {
+            let MapTask { attempt, split, file_bytes, source, first, .. } = task;
+            if world.holdings(node, job).and_then(|holdings| holdings.busy.remove(&attempt)).is_none() {
+                return;
+            }
+            assert!(first.is_none_or(|first| first == start), "a start was called certain and is wrong");
+            let misguessed = start > 0 && first.is_none() && world.mishap(0.03);
+            let overhang = if world.mishap(0.05) { 200_000 } else { 0 };
+            let read = Split { file: split.file, range: start..file_bytes.min(end + overhang) };
+            let doubt = (misguessed && world.rng.random()).then(|| Failure::Doubt("not a record".into()));
+            if let Some(failure) =
+                world.worker(node).lacks(job, &source, &read).or(doubt).or(world.disk_failure(node))
+            {
+                return world.fail(node, job, TaskId::Map(attempt), failure);
+            }
+            let place = |offset: u64| {
+                f64::from(split.file % workload.files_a_round) + offset as f64 / file_bytes.max(1) as f64
+            };
+            let keys = match f64::from(workload.files_a_round) {
+                0.0 => 0.0..1.0,
+                files => place(start) / files..place(end) / files,
+            };
+            let Some(holdings) = world.holdings(node, job) else { return };
+            let steps = if holdings.cuts.is_none() { 0..16 } else { 0..0 };
+            let jitter = (attempt.0 as f64 * 0.618).fract();
+            let sample = steps
+                .map(|step| key(keys.start + (keys.end - keys.start) * (f64::from(step) + jitter) / 16.0))
+                .collect();
+            // A wrong guess spoils both ends, so a later split that is right may look wrong too.
+            let seam = Seam { first: start + u64::from(misguessed), next: end + u64::from(misguessed) };
+            let (run_bytes, reading) =
+                (((end - start) as f64 * workload.gamma) as u64, took.mul_f64(workload.reading));
+            let mapped = Mapped { attempt, split, seam, run_bytes, took, reading, sample };
+            holdings.runs.insert(attempt, (mapped.clone(), keys));
+            world.report(node, Up::Mapped(job, mapped));
+        });
+    }
+
+    fn merge_time(&mut self, node: usize, bytes: u64) -> Duration {
+        ms(1) + Duration::from_secs_f64(bytes as f64 / self.worker(node).speed / self.workload.merge_speedup)
+    }
+
+    fn seal(&mut self, node: usize, job: JobId, id: InstallmentId, attempts: Vec<AttemptId>) {
+        let holdings = self.holdings(node, job).expect("a job is opened before its first task");
+        let cuts = holdings.cuts.clone().expect("the cuts come before the first seal");
+        let runs: Vec<_> = attempts.iter().filter_map(|attempt| holdings.runs.remove(attempt)).collect();
+        holdings.busy.extend(runs.iter().map(|(mapped, _)| (mapped.attempt, mapped.split.clone())));
+        let mut sizes = BTreeMap::new();
+        for (mapped, keys) in &runs {
+            for partition in cuts.partition_of(&key(keys.start))..=cuts.partition_of(&key(keys.end)) {
+                let edge =
+                    |cut: Option<u32>| cut.and_then(|cut| cuts.0.get(cut as usize)).map(|cut| fraction(cut));
+                let (from, to) =
+                    (edge(partition.checked_sub(1)).unwrap_or(0.0), edge(Some(partition)).unwrap_or(1.0));
+                let part = (to.min(keys.end) - from.max(keys.start)) / (keys.end - keys.start);
+                *sizes.entry(partition).or_insert(20) += (mapped.run_bytes as f64 * part) as u64;
+            }
+        }
+        let segments: Vec<_> = sizes
+            .into_iter()
+            .map(|(partition, bytes)| Segment { partition, bytes, tally: tally(id) })
+            .collect();
+        let took = self.merge_time(node, segments.iter().map(|segment| segment.bytes).sum());
+        self.on(node, took, move |world| {
+            let failure = world
+                .disk_failure(node)
+                .or((runs.len() < attempts.len()).then(|| Failure::Flaky("no such run".into())));
+            let Some(holdings) = world.holdings(node, job) else { return };
+            holdings.busy.retain(|attempt, _| !attempts.contains(attempt));
+            if let Some(failure) = failure {
+                return world.fail(node, job, TaskId::Seal(id), failure);
+            }
+            let splits: Vec<_> =
+                runs.into_iter().map(|(mapped, _)| (mapped.attempt, mapped.split, mapped.seam)).collect();
+            let labels = splits.iter().map(|(_, split, seam)| label(split, *seam)).collect();
+            let installment =
+                Installment { id, splits, segments, facts: Facts { labels, ..Facts::default() } };
+            holdings.sealed.insert(id, installment.clone());
+            world.checker.installments.insert(id, installment.clone());
+            world.report(node, Up::Sealed(job, installment));
+        });
+    }
+
+    fn reduce(&mut self, node: usize, job: JobId, task: ReduceTask) {
+        let ReduceTask { partition, blob, digest, .. } = task;
+        let size = |id| self.checker.segment(id, partition).bytes;
+        let (bytes, now) = (task.installments.iter().map(size).sum::<u64>(), self.now);
+        let took = self.merge_time(node, bytes);
+        let worker = self.worker(node);
+        worker.reduces_end = worker.reduces_end.max(now) + took;
+        let delay = worker.reduces_end - now;
+        self.on(node, delay, move |world| {
+            let (full, output) = (world.disk_failure(node), world.workload.output);
+            let Some(holdings) = world.holdings(node, job) else { return };
+            let lacks = |id: &&InstallmentId| {
+                !holdings.sealed.contains_key(id) && !holdings.received.contains(&(**id, partition))
+            };
+            if let Some(failure) =
+                task.installments.iter().find(lacks).map(|id| Failure::LostSegment(*id)).or(full)
+            {
+                return world.fail(node, job, TaskId::Reduce(blob), failure);
+            }
+            let mut part = Part {
+                partition,
+                blob,
+                bytes: (bytes as f64 * output) as u64,
+                tally: Tally::default(),
+                digest,
+            };
+            task.installments.iter().for_each(|id| part.tally += tally(*id));
+            holdings.parts.push(part);
+            world.checker.parts.insert(blob, task);
+            world.store(node, blob);
+            world.report(node, Up::Reduced(job, part));
+        });
+    }
+}
+
+fn tally(installment: InstallmentId) -> Tally {
+    Tally { records: 1, checksum: installment.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) }
+}
+
+/// A split that guessed wrong sees a label that is not in the input.
+fn label(split: &Split, seam: Seam) -> String {
+    if seam.first == split.range.start { format!("sample {}", split.file % 3) } else { "phantom".into() }
+}

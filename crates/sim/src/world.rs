@@ -1,0 +1,297 @@
+//! The clock, the nodes, and the sessions between them and the leaders.
+
+use crate::check::Checker;
+use crate::client::Client;
+use crate::office::Quorum;
+use crate::storm::Marks;
+use crate::wire::Wires;
+use crate::worker::{Worker, Workload};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use sluice_protocol::*;
+use sluice_schedule::{Event, SessionId, Settings};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+pub(crate) const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+type Step = Box<dyn FnOnce(&mut World)>;
+
+pub(crate) struct World {
+    pub now: Time,
+    agenda: BTreeMap<(Time, u64), Step>,
+    steps: u64,
+    pub rng: StdRng,
+    pub settings: Settings,
+    pub workload: Workload,
+    /// Whether messages are sometimes late or doubled, and connections break.
+    pub stormy: bool,
+    pub nodes: Vec<Node>,
+    pub sessions: Vec<Session>,
+    pub quorum: Quorum,
+    pub wires: Wires,
+    pub checker: Checker,
+    pub marks: Marks,
+}
+
+pub(crate) struct Node {
+    pub name: String,
+    pub machine: String,
+    pub running: bool,
+    /// Counts its starts, so that nothing of an earlier process happens in a later one.
+    life: u32,
+    pub paused_until: Time,
+    pub cut_until: Time,
+    /// Its clock's reading at time zero, and its rate.
+    clock: (f64, f64),
+    pub session: Option<usize>,
+    welcomed: bool,
+    heard: Time,
+    term: Term,
+    /// Reports that wait for the session's welcome.
+    held: Vec<Up>,
+    pub worker: Option<Worker>,
+    pub client: Option<Client>,
+}
+
+/// A connection. Each direction delivers in order.
+pub(crate) struct Session {
+    pub node: usize,
+    pub term: Term,
+    up: VecDeque<Event>,
+    down: VecDeque<Option<Down>>,
+    /// When the last message that was sent up and down arrives.
+    due: [Time; 2],
+}
+
+impl World {
+    pub fn new(seed: u64, settings: Settings, workload: Workload) -> World {
+        World {
+            now: Time(0),
+            agenda: BTreeMap::new(),
+            steps: 0,
+            rng: StdRng::seed_from_u64(seed),
+            settings,
+            workload,
+            stormy: false,
+            nodes: Vec::new(),
+            sessions: Vec::new(),
+            quorum: Quorum::founded(),
+            wires: Wires::default(),
+            checker: Checker::default(),
+            marks: Marks::default(),
+        }
+    }
+
+    pub fn add_node(
+        &mut self,
+        name: String,
+        machine: String,
+        worker: Option<Worker>,
+        client: Option<Client>,
+    ) -> usize {
+        let (paused_until, cut_until, heard) = Default::default();
+        let (running, life, clock, session, welcomed, term, held) =
+            (false, 0, (0.0, 1.0), None, false, 0, Vec::new());
+        self.nodes.push(Node {
+            name,
+            machine,
+            running,
+            life,
+            paused_until,
+            cut_until,
+            clock,
+            session,
+            welcomed,
+            heard,
+            term,
+            held,
+            worker,
+            client,
+        });
+        self.nodes.len() - 1
+    }
+
+    /// Runs until `done`, and says whether that came before `limit`.
+    pub fn run(&mut self, limit: Duration, mut done: impl FnMut(&World) -> bool) -> bool {
+        let limit = self.now + limit;
+        while let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 <= limit) {
+            let ((time, _), step) = next.remove_entry();
+            self.now = time;
+            step(self);
+            if done(self) {
+                return true;
+            }
+        }
+        false
+    }
+
+    pub fn at(&mut self, time: Time, step: impl FnOnce(&mut World) + 'static) {
+        self.steps += 1;
+        self.agenda.insert((time.max(self.now), self.steps), Box::new(step));
+    }
+
+    pub fn after(&mut self, delay: Duration, step: impl FnOnce(&mut World) + 'static) {
+        self.at(self.now + delay, step);
+    }
+
+    /// Has a node's present process do something, later still if it is paused then.
+    pub fn on(&mut self, node: usize, delay: Duration, step: impl FnOnce(&mut World) + 'static) {
+        self.on_life(node, self.nodes[node].life, self.now + delay, Box::new(step));
+    }
+
+    fn on_life(&mut self, node: usize, life: u32, time: Time, step: Step) {
+        self.at(time, move |world| match &world.nodes[node] {
+            it if it.life != life || !it.running => {}
+            it if it.paused_until > world.now => world.on_life(node, life, it.paused_until, step),
+            _ => step(world),
+        });
+    }
+
+    pub fn between(&mut self, least_ms: u64, most_ms: u64) -> Duration {
+        Duration::from_micros(self.rng.random_range(least_ms * 1000..=most_ms * 1000))
+    }
+
+    /// Whether a mishap of this likelihood happens now.
+    pub fn mishap(&mut self, likelihood: f64) -> bool {
+        self.stormy && self.rng.random_bool(likelihood)
+    }
+
+    pub fn clock_of(&self, node: usize) -> Time {
+        let (offset, rate) = self.nodes[node].clock;
+        Time((offset + self.now.0 as f64 * rate) as u64)
+    }
+
+    /// When a node's clock will show this reading.
+    pub fn when(&self, node: usize, reading: Time) -> Time {
+        let (offset, rate) = self.nodes[node].clock;
+        Time(((reading.0 as f64 - offset) / rate) as u64)
+    }
+
+    pub fn start(&mut self, node: usize) {
+        let clock = (self.rng.random_range(0.0..1e10), self.rng.random_range(0.9996..1.0004));
+        let it = &mut self.nodes[node];
+        if !std::mem::replace(&mut it.running, true) {
+            (it.life, it.clock, it.term, it.paused_until) = (it.life + 1, clock, 0, Time(0));
+            self.on(node, Duration::ZERO, move |world| world.connect(node));
+            self.beat(node);
+        }
+    }
+
+    pub fn kill(&mut self, node: usize) {
+        self.disconnect(node);
+        self.nodes[node].running = false;
+        self.nodes[node].worker.iter_mut().for_each(Worker::crash);
+    }
+
+    fn beat(&mut self, node: usize) {
+        self.on(node, BEAT_EVERY, move |world| {
+            if world.now - world.nodes[node].heard > SESSION_TIMEOUT {
+                world.disconnect(node);
+            }
+            world.report(node, Up::Beat { clock: world.clock_of(node), free_bytes: u64::MAX / 4096 });
+            world.beat(node);
+        });
+    }
+
+    fn connect(&mut self, node: usize) {
+        let Some(term) = self.quorum.serving(self.now).filter(|_| self.nodes[node].cut_until <= self.now)
+        else {
+            return self.on(node, ms(150), move |world| world.connect(node));
+        };
+        let (session, clock) = (self.sessions.len(), self.clock_of(node));
+        self.sessions.push(Session {
+            node,
+            term,
+            up: VecDeque::new(),
+            down: VecDeque::new(),
+            due: [self.now; 2],
+        });
+        let it = &mut self.nodes[node];
+        (it.session, it.heard) = (Some(session), self.now);
+        let worker = it.worker.as_ref().map(Worker::inventory);
+        let role = if worker.is_some() { Role::Worker } else { Role::Client };
+        let hello =
+            Hello { name: it.name.clone(), machine: it.machine.clone(), cluster: None, clock, worker };
+        self.send_up(session, Event::Opened(SessionId(session as u64), hello, role));
+    }
+
+    /// Ends a node's session, as the node sees it.
+    pub fn disconnect(&mut self, node: usize) {
+        let it = &mut self.nodes[node];
+        let Some(session) = it.session.take() else { return };
+        (it.welcomed, it.held) = (false, Vec::new());
+        // What had not left the machine is lost.
+        let kept = self.rng.random_range(0..=self.sessions[session].up.len());
+        self.sessions[session].up.truncate(kept);
+        self.send_up(session, Event::Closed(SessionId(session as u64)));
+        self.wires.drop_ends_of(node);
+        let pause = self.between(20, 200);
+        self.on(node, pause, move |world| world.connect(node));
+    }
+
+    /// Sends a node's message. Without a session it is dropped, as the next hello will tell the same.
+    pub fn report(&mut self, node: usize, message: Up) {
+        let it = &mut self.nodes[node];
+        let Some(session) = it.session else { return };
+        if !it.welcomed {
+            return it.held.push(message);
+        }
+        if !matches!(message, Up::Request(..)) && self.mishap(0.002) {
+            self.send_up(session, Event::Received(SessionId(session as u64), message.clone()));
+        }
+        self.send_up(session, Event::Received(SessionId(session as u64), message));
+        if self.mishap(0.0005) {
+            self.on(node, Duration::ZERO, move |world| world.disconnect(node));
+        }
+    }
+
+    fn arrival(&mut self, session: usize, direction: usize) -> Time {
+        let late = if self.mishap(0.002) { self.between(0, 2500) } else { Duration::ZERO };
+        let leaves = self.now.max(self.nodes[self.sessions[session].node].cut_until);
+        let due = &mut self.sessions[session].due[direction];
+        *due = (*due).max(leaves + late + Duration::from_micros(self.rng.random_range(80..160)));
+        *due
+    }
+
+    fn send_up(&mut self, session: usize, event: Event) {
+        self.sessions[session].up.push_back(event);
+        let (time, term) = (self.arrival(session, 0), self.sessions[session].term);
+        self.at_leader(term, time, move |world| {
+            if let Some(event) = world.sessions[session].up.pop_front() {
+                world.tell_leader(session, event);
+            }
+        });
+    }
+
+    /// Sends a leader's message, or with `None` the end of the connection.
+    pub fn send_down(&mut self, session: usize, message: Option<Down>) {
+        self.sessions[session].down.push_back(message);
+        let (node, time) = (self.sessions[session].node, self.arrival(session, 1));
+        self.on(node, time - self.now, move |world| {
+            let message = world.sessions[session].down.pop_front().flatten();
+            if world.nodes[node].session == Some(session) {
+                world.receive(node, message);
+            }
+        });
+    }
+
+    fn receive(&mut self, node: usize, message: Option<Down>) {
+        let it = &mut self.nodes[node];
+        it.heard = self.now;
+        match message {
+            Some(Down::Welcome { term, .. }) if term >= it.term => {
+                (it.term, it.welcomed) = (term, true);
+                std::mem::take(&mut it.held).into_iter().for_each(|message| self.report(node, message));
+                self.ask(node);
+            }
+            None | Some(Down::Welcome { .. }) => self.disconnect(node),
+            Some(Down::Goodbye(reason)) => panic!("{} was dismissed: {reason}", it.name),
+            Some(Down::Beat) => {}
+            Some(Down::Transfer(order)) => self.order(node, order),
+            Some(Down::Reply(_, reply)) => self.answered(node, reply),
+            Some(message) => self.obey(node, message),
+        }
+    }
+}
