@@ -124,6 +124,7 @@ impl World {
                 return true;
             }
         }
+        self.now = limit;
         false
     }
 
