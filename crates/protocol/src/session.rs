@@ -70,6 +70,8 @@ pub enum Up {
     Listed(u64, Result<Vec<FoundFile>, String>),
     /// A client's request, with a number that the reply repeats.
     Request(u64, Request),
+    /// A transfer left this blob here. It may have been aborted just too late, and so never be called stored.
+    Kept(BlobId),
 }
 
 /// From the leader to a node.

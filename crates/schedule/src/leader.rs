@@ -269,6 +269,7 @@ impl Leader {
                 self.jobs
                     .tell(&mut self.cluster, job, node, |job, c| job.task_failed(c, node, task, failure));
             }
+            Up::Kept(blob) if is_worker => cluster.copies.suspect(blob, node),
             Up::LostBlob(blob) if is_worker => self.blame(node, &Failure::LostBlob(blob)),
             Up::Listed(number, files) if is_worker => {
                 for errand in self.errands.values_mut() {

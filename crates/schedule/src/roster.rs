@@ -84,12 +84,21 @@ impl Worker {
         (pace.bytes / pace.thread_s * f64::from(self.threads)).max(1.0)
     }
 
+    /// The bytes for each thread that its measured speed rests on.
+    pub fn proven_bytes(&self, kind: &str) -> f64 {
+        self.paces.get(kind).map_or(0.0, |pace| pace.bytes / f64::from(self.threads))
+    }
+
     /// Whether it spends more time waiting for its input than mapping it.
     pub fn is_bound_by_disk(&self, kind: &str) -> bool {
         self.paces.get(kind).is_none_or(|pace| pace.reading_s > pace.thread_s / 2.0)
     }
 
     pub fn measure(&mut self, kind: &str, bytes: u64, took: Duration, reading: Duration) {
+        // The time of a tiny split is all overhead.
+        if bytes < 16 << 10 {
+            return;
+        }
         // About four splits of each thread are remembered.
         let keep = 1.0 - 0.25 / f64::from(self.threads);
         let pace = self.paces.entry(kind.to_owned()).or_default();

@@ -188,7 +188,10 @@ impl World {
                 return Some(failure);
             }
             match item {
-                Item::Blob { blob, .. } | Item::Upload { blob, .. } => self.store(node, blob),
+                Item::Blob { blob, .. } | Item::Upload { blob, .. } => {
+                    self.store(node, blob);
+                    self.report(node, Up::Kept(blob));
+                }
                 Item::Segment { job, installment, partition, .. } => {
                     self.holdings(node, job)
                         .into_iter()

@@ -7,7 +7,7 @@ use crate::site::Site;
 use crate::worker::Worker;
 use sluice_exchange::{Cargo, Incoming, Outgoing};
 use sluice_mapreduce::{Result, disk};
-use sluice_protocol::{Failure, InstallmentId, Item};
+use sluice_protocol::{BlobId, Failure, InstallmentId, Item, Up};
 use sluice_store::{Blob, Draft, checked};
 use std::fs::File;
 use std::io;
@@ -16,23 +16,27 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-impl Cargo for Worker {
+/// A worker, as the exchange sees it.
+pub struct Dock(pub Arc<Worker>);
+
+impl Cargo for Dock {
     fn read(&self, item: &Item) -> Result<Box<dyn Outgoing>> {
+        let Dock(worker) = self;
         match *item {
             Item::Segment { job, installment, partition, bytes } => {
-                let found = self.with_job(job, |holdings| holdings.segment(installment, partition))??;
+                let found = worker.with_job(job, |holdings| holdings.segment(installment, partition))??;
                 if found.bytes != bytes {
                     return Err(Failure::LostSegment(installment));
                 }
                 let file = File::open(&found.path).map_err(segment_failure(installment, &found.path))?;
                 Ok(Box::new(SegmentOut { installment, file, offset: found.offset, path: found.path }))
             }
-            Item::Blob { blob, bytes } => match Blob::open(&self.store, blob)? {
+            Item::Blob { blob, bytes } => match Blob::open(&worker.store, blob)? {
                 blob if blob.bytes() == bytes => Ok(Box::new(BlobOut { blob, offset: 0 })),
                 other => Err(Failure::Disk(format!("blob {blob} has {} bytes, not {bytes}", other.bytes()))),
             },
             Item::Excerpt { file_bytes, ref source, ref range, .. } => Ok(Box::new(ExcerptOut {
-                input: Input::open(self, source, file_bytes)?,
+                input: Input::open(worker, source, file_bytes)?,
                 left: range.clone(),
             })),
             Item::Upload { .. } => Err(Failure::Fatal("only a client can send an upload".into())),
@@ -40,21 +44,24 @@ impl Cargo for Worker {
     }
 
     fn write(&self, item: &Item) -> Result<Box<dyn Incoming>> {
-        self.store.check_room(item.bytes())?;
+        let Dock(worker) = self;
+        worker.store.check_room(item.bytes())?;
         match *item {
             Item::Segment { job, installment, partition, bytes } => {
-                let site = self.site(job)?;
+                let site = worker.site(job)?;
                 Ok(Box::new(SegmentIn {
                     id: (installment, partition),
                     berth: site.inbox.reserve(bytes)?,
                     site,
                 }))
             }
-            Item::Blob { blob, .. } | Item::Upload { blob, .. } => {
-                Ok(Box::new(BlobIn(Draft::create(&self.store, blob)?)))
-            }
+            Item::Blob { blob, .. } | Item::Upload { blob, .. } => Ok(Box::new(BlobIn {
+                draft: Draft::create(&worker.store, blob)?,
+                blob,
+                worker: worker.clone(),
+            })),
             Item::Excerpt { job, file, ref range, .. } => {
-                let site = self.site(job)?;
+                let site = worker.site(job)?;
                 Ok(Box::new(ExcerptIn {
                     draft: ExcerptDraft::create(site.folder()?, file, range.clone())?,
                     site,
@@ -115,15 +122,21 @@ impl Outgoing for BlobOut {
     }
 }
 
-struct BlobIn(Draft);
+struct BlobIn {
+    draft: Draft,
+    blob: BlobId,
+    worker: Arc<Worker>,
+}
 
 impl Incoming for BlobIn {
     fn take(&mut self, bytes: &[u8]) -> Result<()> {
-        self.0.append(bytes)
+        self.draft.append(bytes)
     }
 
     fn keep(self: Box<Self>) -> Result<()> {
-        self.0.keep().map(drop)
+        self.draft.keep()?;
+        self.worker.report(Up::Kept(self.blob));
+        Ok(())
     }
 }
 

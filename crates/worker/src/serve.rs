@@ -1,6 +1,7 @@
 //! The worker's process: it starts up, then keeps a session with whichever scheduler leads, for ever.
 
 use crate::budget::{Budget, tune_allocator};
+use crate::cargo::Dock;
 use crate::worker::Worker;
 use crate::{Config, list, speed};
 use anyhow::Context;
@@ -116,7 +117,7 @@ impl Node {
         Ok(Node {
             speed: speed::calibrate(budget.threads.min(cores)),
             dialer: Dialer::new(config.cluster.clone(), security.clone()),
-            exchange: Exchange::new(security, worker.clone(), Some(listener)),
+            exchange: Exchange::new(security, Arc::new(Dock(worker.clone())), Some(listener)),
             config,
             name,
             machine,

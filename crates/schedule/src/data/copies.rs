@@ -30,6 +30,8 @@ pub(crate) struct Copies {
 struct Blob {
     bytes: u64,
     holders: Vec<NodeId>,
+    /// Workers that may have a copy too. It is never counted on, but is deleted with the others.
+    suspects: Vec<NodeId>,
     keeper: Option<Keeper>,
     copying: bool,
 }
@@ -129,6 +131,14 @@ impl Copies {
         }
     }
 
+    pub fn suspect(&mut self, id: BlobId, worker: NodeId) {
+        let blob = self.blobs.entry(id).or_default();
+        if !blob.suspects.contains(&worker) {
+            blob.suspects.push(worker);
+        }
+        self.strays.insert(id);
+    }
+
     pub fn remove(&mut self, id: BlobId, worker: NodeId) {
         if self.by_worker.entry(worker).or_default().remove(&id) {
             self.blobs.entry(id).or_default().holders.retain(|holder| *holder != worker);
@@ -205,7 +215,13 @@ impl Cluster {
         let mut doomed: BTreeMap<NodeId, Vec<BlobId>> = BTreeMap::new();
         for id in std::mem::take(&mut self.copies.strays) {
             if self.copies.blobs.get(&id).is_some_and(|blob| blob.keeper.is_none()) {
-                for holder in self.copies.blobs.remove(&id).into_iter().flat_map(|blob| blob.holders) {
+                for holder in self
+                    .copies
+                    .blobs
+                    .remove(&id)
+                    .into_iter()
+                    .flat_map(|blob| BTreeSet::from_iter([blob.holders, blob.suspects].concat()))
+                {
                     self.copies.by_worker.entry(holder).or_default().remove(&id);
                     doomed.entry(holder).or_default().push(id);
                 }

@@ -133,8 +133,10 @@ impl Job {
         let is_ours = |attempt: &Attempt| {
             (attempt.worker, &attempt.split) == (worker, &split) && attempt.stage.holds_thread()
         };
-        if !self.attempts.get(&id).is_some_and(is_ours) {
-            return cluster.send(worker, Down::Abandon(self.id, id));
+        match self.attempts.get(&id).map(is_ours) {
+            None => return cluster.send(worker, Down::Abandon(self.id, id)),
+            Some(false) => return,
+            Some(true) => {}
         }
         if let Some(twin) = self.attempts[&id].twin {
             self.abandon(cluster, twin);
@@ -143,9 +145,6 @@ impl Job {
         self.enter(cluster, id, Attempt { stage: Stage::Mapped(run_bytes), needs: Vec::new(), ..attempt });
 
         let bytes = split.range.end - split.range.start;
-        if cluster.roster[worker].measured_speed(&self.program.kind).is_none() {
-            self.shares.replan_soon();
-        }
         cluster.roster[worker].measure(&self.program.kind, bytes, took, reading);
         self.yielded = (self.yielded.0 + bytes, self.yielded.1.saturating_add(run_bytes));
         let each = run_bytes as f64 / sample.len() as f64;

@@ -45,6 +45,7 @@ use std::time::Duration;
 
 /// How often one piece of work may fail before the job does.
 const TRIES: u32 = 4;
+const STANDSTILL_REVIEW: Duration = Duration::from_secs(10);
 
 pub(crate) struct Job {
     id: JobId,
@@ -171,6 +172,9 @@ impl Job {
             + self.report.transfers.get(&Purpose::OutputCopy).unwrap_or(&0);
         if done > self.high_water {
             (self.high_water, self.obstacle) = (done, None);
+        } else {
+            // Some causes of a standstill, such as a worker's rest, end without an event.
+            self.review_by(cluster.now + STANDSTILL_REVIEW);
         }
         if self.review_at.take_if(|time| *time <= cluster.now).is_some() {
             self.review(cluster);

@@ -16,9 +16,8 @@ impl Job {
         let hash = facts.labels.iter().fold(0, |hash, label| xxh3_64_with_seed(label.as_bytes(), hash));
         (self.labels, self.report.counters, self.all_sealed) = ((facts.labels, hash), facts.counters, true);
         self.report.mapped_s = Some(self.elapsed_s(cluster.now));
-        if self.bins.iter().any(|bin| bin.reducer.is_none()) || !self.is_active(cluster) {
-            self.review_by(cluster.now);
-        }
+        // A partition whose part has just gone stale may have segments that nobody is sending.
+        self.review_by(cluster.now);
         (0..self.bins.len() as Partition).for_each(|partition| self.advance(cluster, partition));
     }
 
@@ -35,8 +34,9 @@ impl Job {
                 .iter()
                 .any(|holder| !cluster.roster.is_out_of_reach(cluster.now, *holder))
         };
-        let parts = self.bins[partition as usize].parts.iter();
-        parts.copied().find(|part| part.digest == self.digest(partition) && in_reach(part))
+        let parts = self.bins[partition as usize].parts.iter().copied();
+        let usable = parts.filter(|part| part.digest == self.digest(partition) && in_reach(part));
+        usable.min_by_key(|part| !cluster.copies.is_safe(part.blob, &cluster.roster))
     }
 
     /// Takes a partition's next step, if it is ready for one.

@@ -300,7 +300,8 @@ impl Job {
                 let end_s = shares.ends.get(id.0 as usize).map_or(shares.end_s, |end| end.min(shares.end_s));
                 let (left_s, whole_s) = (shares.until(cluster.now, end_s), self.map_span_s(cluster.now));
                 let split_s = (left_s / 2.0).min(whole_s / 20.0).max(whole_s / 200.0).max(0.05);
-                (speed / f64::from(worker.threads) * split_s) as u64
+                (speed / f64::from(worker.threads) * split_s)
+                    .min(4.0 * worker.proven_bytes(&self.program.kind)) as u64
             }
         };
         bytes.clamp(LEAST_SPLIT_BYTES, MOST_SPLIT_BYTES).min(self.spec.split_bytes.unwrap_or(u64::MAX))

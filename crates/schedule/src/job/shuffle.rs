@@ -111,11 +111,8 @@ impl Job {
     fn send_piece(&mut self, cluster: &mut Cluster, partition: Partition, at: usize) {
         let bin = &self.bins[partition as usize];
         let Piece { installment, bytes, place, .. } = bin.pieces[at];
-        let (Some(from), Some(to), Place::AtMapper) =
-            (self.installments[&installment].mapper, bin.reducer, place)
-        else {
-            return;
-        };
+        let (Some(to), Place::AtMapper) = (bin.reducer, place) else { return };
+        let Some(from) = self.installments[&installment].mapper else { return };
         if from != to {
             cluster.want(
                 self.flow(),
@@ -255,8 +252,11 @@ impl Job {
         let load = |id| self.crew.get(&id).map_or(0, |hand| hand.partitions);
         let cost = |id: &NodeId| (is_cut_off(*id), bin.shuns == Some(*id), load(*id), roster[*id].partitions);
         match roster.willing(now).map(|(id, _)| id).min_by_key(cost).filter(|_| !awaits_newcomer) {
-            Some(best) if bin.reducer.is_none() || !is_cut_off(best) => {
-                self.place(cluster, partition, Some(best))
+            Some(best) if bin.reducer.is_none() => self.place(cluster, partition, Some(best)),
+            Some(best) if !is_cut_off(best) => {
+                self.place(cluster, partition, Some(best));
+                // Some of what must now be sent again may be from mappers that are gone.
+                self.review_by(now);
             }
             Some(_) => {}
             None => self.review_by(now + RETRY),

@@ -252,6 +252,7 @@ impl Leader {
                     _,
                     TransferNews::Ready | TransferNews::Progress(_) | TransferNews::Drained,
                 )) => {}
+                Some(Up::Kept(_)) => {}
                 Some(Up::Transfer(_, news)) => return news,
                 other => panic!("a transfer was answered by {other:?}"),
             }
