@@ -4,6 +4,7 @@ use crate::Client;
 use crate::call::GiveUp;
 use crate::error::{Error, Result};
 use sluice_protocol::*;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How often [`Client::wait`] hears of progress. It hears of a job's end at once.
@@ -50,6 +51,16 @@ impl Client {
     /// Cancels a job, unless it has ended. The status says which came first.
     pub async fn cancel(&mut self, job: JobId) -> Result<JobStatus> {
         self.ask_of_job(Request::Cancel(job), GiveUp::SinceStart).await
+    }
+
+    /// Where a job stands, and its history if the leader has that.
+    pub async fn trace(&mut self, job: JobId) -> Result<(JobStatus, Option<Arc<JobTrace>>)> {
+        expect!(self.ask(Request::Trace(job)).await?, Reply::Trace(status, trace) => (*status, trace))
+    }
+
+    /// Makes any request that moves no bulk bytes, for a caller that only passes the reply on.
+    pub async fn ask(&mut self, request: Request) -> Result<Reply> {
+        self.call(request, GiveUp::SinceStart).await
     }
 
     /// Every job that the cluster remembers, oldest first.

@@ -1,6 +1,6 @@
 //! Jobs, as clients describe them and as they are told about them.
 
-use crate::{DataFile, JobId, Purpose};
+use crate::{DataFile, Diagnosis, JobId, Purpose};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -112,6 +112,8 @@ pub struct JobReport {
     pub remaining_s: Option<f64>,
     /// The lower bound, by the speeds and starts that the engine measured.
     pub bound_s: Option<f64>,
+    /// Why it takes as long as it does, once some of it is mapped.
+    pub diagnosis: Option<Diagnosis>,
     /// When the last split was mapped, in seconds from submission.
     pub mapped_s: Option<f64>,
     /// When the last segment reached its reducer, in seconds from submission.

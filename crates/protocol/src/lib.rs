@@ -16,6 +16,7 @@ mod request;
 mod session;
 mod task;
 mod time;
+mod trace;
 mod transfer;
 pub mod units;
 
@@ -26,4 +27,5 @@ pub use request::*;
 pub use session::*;
 pub use task::*;
 pub use time::*;
+pub use trace::*;
 pub use transfer::*;

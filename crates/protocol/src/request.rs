@@ -1,8 +1,9 @@
 //! What clients ask and are answered. Every request can safely be repeated.
 
-use crate::{BlobId, Dataset, Forecast, JobId, JobSpec, JobStatus, Program, Purpose, Term};
+use crate::{BlobId, Dataset, Forecast, JobId, JobSpec, JobStatus, JobTrace, Program, Purpose, Term};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// A client's request. The leader answers only after confirming that it still leads.
@@ -37,6 +38,8 @@ pub enum Request {
     Remove(String),
     /// Change a setting of the running cluster; operators only. Answered by [`Reply::Done`].
     Configure(Setting),
+    /// Answered by [`Reply::Trace`].
+    Trace(JobId),
 }
 
 /// Something that an operator can change while the cluster runs.
@@ -67,6 +70,8 @@ pub enum Reply {
     Datasets(Vec<DatasetSummary>),
     /// One data set and, if it is a job's output, the program that can assemble it.
     Dataset(Dataset, Option<Program>),
+    /// One job, and its history if this leader has seen it run and still remembers that.
+    Trace(Box<JobStatus>, Option<Arc<JobTrace>>),
 }
 
 /// Why a request was not carried out. Nothing has changed.

@@ -52,6 +52,18 @@ pub fn show_bytes(bytes: u64) -> String {
     format!("{value:.2} PB")
 }
 
+/// Writes a span of time as precisely as is useful.
+pub fn show_seconds(span_s: f64) -> String {
+    let whole = span_s.round() as u64;
+    match span_s {
+        ..0.1 => format!("{:.0} ms", span_s * 1e3),
+        ..10.0 => format!("{span_s:.2} s"),
+        ..120.0 => format!("{span_s:.1} s"),
+        ..7200.0 => format!("{} min {} s", whole / 60, whole % 60),
+        _ => format!("{} h {} min", whole / 3600, whole / 60 % 60),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

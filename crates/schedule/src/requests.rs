@@ -50,6 +50,9 @@ impl Leader {
                 self.wake_watchers();
                 return Ok(None);
             }
+            Request::Trace(job) => {
+                Reply::Trace(Box::new(self.status(job)?), self.jobs.history(&self.cluster, job))
+            }
             Request::Cancel(job) => {
                 let status = self.status(job)?;
                 may_touch(&status.user)?;

@@ -1,19 +1,8 @@
 //! The cluster's answers as text for people.
 
 use sluice_protocol::units::show_bytes;
+pub use sluice_protocol::units::show_seconds as seconds;
 use sluice_protocol::*;
-
-/// A span of time, as precisely as is useful.
-pub fn seconds(span_s: f64) -> String {
-    let whole = span_s.round() as u64;
-    match span_s {
-        ..0.1 => format!("{:.0} ms", span_s * 1e3),
-        ..10.0 => format!("{span_s:.2} s"),
-        ..120.0 => format!("{span_s:.1} s"),
-        ..7200.0 => format!("{} min {} s", whole / 60, whole % 60),
-        _ => format!("{} h {} min", whole / 3600, whole / 60 % 60),
-    }
-}
 
 /// A job's state, and the reason for it.
 pub fn headline(status: &JobStatus) -> String {

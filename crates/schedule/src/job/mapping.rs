@@ -146,6 +146,7 @@ impl Job {
 
         let bytes = split.range.end - split.range.start;
         cluster.roster[worker].measure(&self.program.kind, bytes, took, reading);
+        self.trace.mapped(worker, bytes);
         self.yielded = (self.yielded.0 + bytes, self.yielded.1.saturating_add(run_bytes));
         let each = run_bytes as f64 / sample.len() as f64;
         if let Some(all) = &mut self.sample {
@@ -284,6 +285,7 @@ impl Job {
 
     pub(super) fn leave(&mut self, cluster: &mut Cluster, id: AttemptId) -> Attempt {
         let attempt = self.attempts.remove(&id).expect("callers have looked it up");
+        self.trace_attempt_end(cluster, &attempt);
         let (threads, hand) = (u32::from(attempt.stage.holds_thread()), self.hand(cluster, attempt.worker));
         hand.running -= threads;
         if let Stage::Mapped(run_bytes) = attempt.stage {

@@ -26,6 +26,7 @@ mod rescue;
 mod sealing;
 mod shares;
 mod shuffle;
+mod trace;
 
 pub(crate) use queue::Jobs;
 
@@ -90,6 +91,7 @@ pub(crate) struct Job {
     yielded: (u64, u64),
     failed_seals: u32,
     report: JobReport,
+    trace: trace::Trace,
 }
 
 /// One worker's part in a job, in its present session.
@@ -138,6 +140,7 @@ impl Job {
             high_water: 0,
             yielded: (0, 0),
             failed_seals: 0,
+            trace: Default::default(),
         })
     }
 
@@ -184,10 +187,12 @@ impl Job {
             self.cut_if_due(cluster);
             self.seal_what_is_due(cluster);
         }
+        self.trace_tick(cluster);
     }
 
     /// What became of a transfer.
     pub fn moved(&mut self, cluster: &mut Cluster, route: Route, items: &[Item], outcome: &Outcome) {
+        self.trace_transfer(cluster, route, items, outcome);
         match outcome {
             Outcome::Stored => {
                 *self.report.transfers.entry(route.purpose).or_default() += 1;
@@ -217,6 +222,7 @@ impl Job {
 
     pub fn task_failed(&mut self, cluster: &mut Cluster, worker: NodeId, task: TaskId, failure: Failure) {
         tracing::info!(job = %self.id, worker = cluster.roster[worker].name, ?task, %failure, "a task failed");
+        self.trace_failure(cluster, worker, &failure);
         match &failure {
             Failure::Fatal(reason) => return self.fail(cluster, reason.clone()),
             Failure::Disk(reason) => self.disk_failed(cluster, worker, reason),

@@ -67,6 +67,7 @@ impl Job {
         let blob = BlobId(cluster.fresh_id());
         bin.reducing = Some((blob, digest));
         self.report.shuffled_s = Some(elapsed_s);
+        self.trace.reducing(partition, elapsed_s);
         let installments = bin.pieces.iter().map(|piece| piece.installment).collect();
         let task = ReduceTask { partition, installments, labels: self.labels.0.clone(), blob, digest };
         cluster.send(reducer, Down::Reduce(self.id, task));
@@ -80,6 +81,7 @@ impl Job {
             bin.parts.push(part);
         }
         cluster.copies.keep(part.blob, part.bytes, flow);
+        self.trace_reduced(cluster, part.partition);
         self.advance(cluster, part.partition);
     }
 

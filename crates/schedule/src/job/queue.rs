@@ -1,6 +1,7 @@
 //! The jobs of all users: which are let in, which run, and whose split an idle thread maps next.
 
 use super::Job;
+use super::trace::Archive;
 use crate::Change;
 use crate::cluster::Cluster;
 use crate::ledger::JobRecord;
@@ -9,6 +10,7 @@ use sluice_protocol::units::show_bytes;
 use sluice_protocol::*;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 #[derive(Default)]
@@ -17,13 +19,14 @@ pub(crate) struct Jobs {
     queued: BTreeSet<JobId>,
     /// Jobs up to this one were submitted to earlier leaders.
     last_inherited: Option<JobId>,
+    ended: Archive,
 }
 
 impl Jobs {
     pub fn inherit(cluster: &mut Cluster) -> Jobs {
         let unfinished = cluster.ledger.jobs.iter().filter(|(_, record)| record.end.is_none());
         let queued: BTreeSet<_> = unfinished.map(|(job, _)| *job).collect();
-        let mut jobs = Jobs { running: BTreeMap::new(), last_inherited: queued.last().copied(), queued };
+        let mut jobs = Jobs { last_inherited: queued.last().copied(), queued, ..Jobs::default() };
         jobs.start_queued(cluster);
         jobs
     }
@@ -68,7 +71,10 @@ impl Jobs {
             Change::Cut { job, .. } => return self.with(cluster, *job, Job::take_cuts),
             Change::End { job, .. } => {
                 self.queued.remove(job);
-                self.running.remove(job).into_iter().for_each(|job| job.close(cluster));
+                if let Some(job) = self.running.remove(job) {
+                    self.ended.keep(job.id, job.history(cluster));
+                    job.close(cluster);
+                }
             }
             _ => return,
         }
@@ -178,6 +184,11 @@ impl Jobs {
     /// Whether a running job would lose work if this worker left.
     pub fn depend_on(&self, worker: NodeId) -> bool {
         self.running.values().any(|job| job.crew.contains_key(&worker))
+    }
+
+    /// What this leader has seen of a job.
+    pub fn history(&self, cluster: &Cluster, id: JobId) -> Option<Arc<JobTrace>> {
+        self.running.get(&id).map(|job| Arc::new(job.history(cluster))).or_else(|| self.ended.get(id))
     }
 
     /// How an unfinished job stands.

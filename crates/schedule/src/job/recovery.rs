@@ -22,6 +22,7 @@ impl Job {
         if !self.crew.contains_key(&worker) {
             return;
         }
+        self.trace_fault(cluster, worker, "left the cluster");
         self.attempts_where(|attempt| attempt.worker == worker)
             .into_iter()
             .for_each(|id| self.abandon(cluster, id));

@@ -43,18 +43,21 @@ impl Job {
             (load.shuffle_bytes - self.report.delivered_bytes as f64).max(0.0) / switch.capacity();
         let copying_s = (load.output_bytes - sent(Purpose::OutputCopy)).max(0.0) / switch.capacity();
         // Segments that their own mapper reduces never cross the switch.
-        if self.report.delivered_bytes > 0 {
+        if self.report.delivered_bytes > 0 && !self.inherited {
             load.shuffle_bytes *= (sent(Purpose::Shuffle) / self.report.delivered_bytes as f64).min(1.0);
         }
         let is_measured = self.yielded.0 > 0;
         let mut mappers: Vec<_> = self.installments.values().filter_map(|sealed| sealed.mapper).collect();
         mappers.sort_unstable();
         mappers.dedup();
+        let remaining_s = is_measured.then_some(mapping_s.max(shuffling_s) + copying_s);
+        let so_far = self.mappers_so_far(cluster);
         JobReport {
             elapsed_s: self.elapsed_s(cluster.now),
-            remaining_s: is_measured.then_some(mapping_s.max(shuffling_s) + copying_s),
+            remaining_s,
+            diagnosis: remaining_s.and_then(|left_s| self.diagnose(cluster, &so_far, load, left_s)),
             bound_s: (is_measured && !self.inherited)
-                .then(|| lower_bound(&self.mappers_so_far(cluster), load, switch))
+                .then(|| lower_bound(&so_far, load, switch))
                 .filter(|bound| bound.is_finite()),
             output_bytes,
             partitions: partitions.end,

@@ -69,6 +69,7 @@ impl Job {
             bin.pieces.insert(at, Piece { installment, bytes, tally, place: Place::AtMapper });
             (bin.missing, bin.digest) = (bin.missing + 1, bin.digest.wrapping_add(hash(installment)));
             self.report.sealed_bytes += bytes;
+            self.trace.sealed(partition, bytes);
         }
         for (partition, holder) in self.receipts.remove(&installment).unwrap_or_default() {
             self.note_received(installment, partition, holder);
