@@ -1,0 +1,45 @@
+# The lab's switch
+
+**Problem.** Every claim about slots needs a switch that congests as a real one does, for a thousand nodes, on one
+box, without root. It must also not measure the box.
+
+**Choice.** A routed star of network namespaces, with HTB and drop-tail queues at each uplink, at one shared `ifb`
+core and at each port. Three details were settled by reasoning and then checked, not compared with alternatives:
+
+- The core is entered on the way *out* of the router, from one filter block that all ports share. That puts the
+  nftables cuts before the core, so a partitioned node neither loads it nor shows at the meter.
+- Small packets have their own allowance. Had acknowledgements been charged to the core, K full-rate transfers would
+  oversubscribe K slots by a few percent, and the drops would be the lab's and not the schedule's.
+- Control packets skip the core altogether, and are counted by nftables, to spare its one serial queue.
+
+CUBIC is named on each node's route, because a namespace inherits the host's choice, which here was BBR.
+
+**Measured** on 32 cores that other work was also using (load about 8). K long transfers for one second, once each:
+
+| slots × port | configured | carried | payload |
+|---|---|---|---|
+| 48 × 3.3 Mbit/s | 158 Mbit/s | 100.0% | 95.6% |
+| 4 × 50 | 200 | 100.0% | 95.6% |
+| 48 × 5 | 240 | 100.0% | 95.6% |
+| 48 × 10 | 480 | 99.0% | 94.3% |
+| 48 × 20 | 960 | 60.7% | 56.4% |
+| 48 × 40 | 1,920 | 39.3% | 35.8% |
+
+So this box is good to about 500 Mbit/s, and the check at the start refuses the last two rows.
+
+Beside a bulk stream on the same 5 Mbit/s ports, the median round trip of a request was 0.07 ms on a control port,
+0.08 ms for 20 bytes on another port, and 8.2 ms for 500 bytes. A TLS handshake is of the last kind: it waits behind
+bulk, which is a reason to connect ahead of the grant.
+
+**Scale.** Each node's cable is made from inside its own namespace, eight at a time, with one batch of `ip` and one
+of `tc`. A thousand bare nodes were up and calibrated in 4.9 s. With the engine and TLS, at a load of 30 to 60 from
+other work, 1,000 workers had greeted the leader after 9.8 s. Idle, they used 0.38 cores and 1.5 GiB (proportional
+set size), the schedulers 0.16 cores and 30 MiB, and the lab 70 MiB; the kernel's slabs, stacks and page tables
+grew by 0.6 GiB. `down` took 5 s.
+
+**Across boxes.** Five network namespaces on a bridge played the boxes, so this shows that it works and nothing
+about real networks. `bench thousand`, cut to 1 GB, with 1,000 workers on four of them: the right answer, and a peak
+of 31 with 120 slots, which that little data does not fill. The tests fill their slots across three boxes.
+
+**What failed.** `nft --json --file -` took a script in the usual syntax, did nothing and exited 0. Only the empty
+listing of counters gave it away. Scripts now go in without `--json`, and the tests check that each cut drops packets.
