@@ -46,7 +46,7 @@ impl Site {
         eventually(|| self.processes().len() >= 4);
     }
 
-    /// Every process that has the folder on its command line, each parent before its children.
+    /// Every process that has the folder on its command line.
     fn processes(&self) -> Vec<Pid> {
         let names_it = |process: &Path| {
             let words = fs::read(process.join("cmdline")).unwrap_or_default();
@@ -54,6 +54,18 @@ impl Site {
         };
         let ours = fs::read_dir("/proc").unwrap().flatten().filter(|entry| names_it(&entry.path()));
         ours.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).map(Pid::from_raw).collect()
+    }
+
+    /// The warden, init and the keeper: each is the parent of the next. Their ids may have wrapped around.
+    fn own_processes(&self) -> [Pid; 3] {
+        let read = |pid: &Pid, file| fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default();
+        let mut own = self.processes();
+        own.retain(|pid| read(pid, "cmdline").contains("\0keep\0"));
+        let is_parent =
+            |parent: &Pid, child: &Pid| read(child, "status").contains(&format!("PPid:\t{parent}\n"));
+        let child_of = |parent: &Pid| own.iter().copied().find(|child| is_parent(parent, child));
+        let line = |warden: &Pid| child_of(warden).and_then(|init| Some([*warden, init, child_of(&init)?]));
+        own.iter().find_map(line).expect("the lab has three processes")
     }
 
     fn is_clean(&self) -> bool {
@@ -84,7 +96,7 @@ fn a_crash_of_any_of_the_labs_own_processes_ends_all() {
     let Some(site) = Site::new() else { return };
     for victim in 0..3 {
         site.up();
-        kill(site.processes()[victim], Signal::SIGKILL).unwrap();
+        kill(site.own_processes()[victim], Signal::SIGKILL).unwrap();
         eventually(|| site.processes().is_empty());
         said(site.lab("down"));
         assert!(site.is_clean());
