@@ -12,6 +12,7 @@
 
 mod admission;
 mod lease;
+mod lines;
 mod ports;
 mod queue;
 mod table;
@@ -29,7 +30,7 @@ use sluice_protocol::{Failure, Item, JobId, Purpose, Time, TransferId};
 pub struct NodeId(pub u32);
 
 /// A machine's port on the switch. They are numbered densely.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Port(pub u32);
 
 /// One end of a transfer.

@@ -14,6 +14,12 @@ impl PortSet {
         self.0[word] = if member { self.0[word] | bit } else { self.0[word] & !bit };
     }
 
+    pub fn union(mut self, other: &PortSet) -> PortSet {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word |= other);
+        self
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.iter().all(|word| *word == 0)
     }

@@ -1,17 +1,14 @@
 //! What waits for a slot, and whose turn it is.
 //!
 //! Users take turns by bytes. Within a user's share the higher priority goes first, and then the flow that has
-//! had least. Within a flow, senders and receivers are simply served in rotation.
+//! had least. Within a job, a copy of output never takes a port that anything else waits for: a copy is long,
+//! and every reducer that lacks one short segment from that port would stand still until it ended.
 
+use super::lines::Lines;
 use super::ports::PortSet;
-use super::{Batch, Flow, Port, Route};
-use rustc_hash::FxHashMap;
-use sluice_protocol::Item;
+use super::{Batch, Flow, Route};
+use sluice_protocol::{Item, Purpose};
 use std::cmp::Reverse;
-use std::collections::VecDeque;
-
-/// More items would make the order that stages them a large message.
-const MOST_ITEMS: usize = 1024;
 
 #[derive(Debug, Default)]
 pub(super) struct Queue {
@@ -33,11 +30,8 @@ struct FlowQueue {
     user: usize,
     priority: i32,
     served_bytes: u64,
-    waiting_bytes: u64,
-    batches: FxHashMap<(Port, Port), VecDeque<Batch>>,
-    senders: PortSet,
-    receivers_of: FxHashMap<Port, PortSet>,
-    last: (Port, Port),
+    urgent: Lines,
+    copies: Lines,
 }
 
 impl Queue {
@@ -46,17 +40,8 @@ impl Queue {
             self.users.push(User { name: name.to_owned(), account: 0 });
             self.users.len() - 1
         });
-        self.flows.push(FlowQueue {
-            flow,
-            user,
-            priority,
-            served_bytes: 0,
-            waiting_bytes: 0,
-            batches: FxHashMap::default(),
-            senders: PortSet::default(),
-            receivers_of: FxHashMap::default(),
-            last: (Port(0), Port(0)),
-        });
+        let (urgent, copies) = Default::default();
+        self.flows.push(FlowQueue { flow, user, priority, served_bytes: 0, urgent, copies });
     }
 
     pub fn close(&mut self, flow: Flow) {
@@ -67,47 +52,21 @@ impl Queue {
         self.flows.iter().any(|queue| queue.flow == flow)
     }
 
-    /// Adds an item to the last batch for its route, unless that would take it past `most_bytes`.
-    pub fn push(&mut self, route: Route, item: Item, most_bytes: u64) {
-        let bytes = item.bytes();
-        let Some(line) = self.line(route, bytes) else { return };
-        match line.back_mut() {
-            Some(last)
-                if last.route == route
-                    && last.bytes + bytes <= most_bytes
-                    && last.items.len() < MOST_ITEMS =>
-            {
-                last.items.push(item);
-                last.bytes += bytes;
-            }
-            _ => line.push_back(Batch { route, items: vec![item], bytes, failures: 0 }),
-        }
-    }
-
-    pub fn put_back(&mut self, batch: Batch) {
-        if let Some(line) = self.line(batch.route, batch.bytes) {
-            line.push_front(batch);
-        }
-    }
-
-    /// The line of batches between a route's ports, in which `bytes` are about to wait.
-    fn line(&mut self, route: Route, bytes: u64) -> Option<&mut VecDeque<Batch>> {
+    /// Where a route's batches wait, unless its flow is closed.
+    pub fn lines(&mut self, route: Route) -> Option<&mut Lines> {
         let queue = self.flows.iter_mut().find(|queue| queue.flow == route.flow)?;
-        let (from, to) = (route.from.port, route.to.port);
-        queue.waiting_bytes += bytes;
-        queue.senders.set(from, true);
-        queue.receivers_of.entry(from).or_default().set(to, true);
-        Some(queue.batches.entry((from, to)).or_insert_with(|| VecDeque::with_capacity(1)))
+        Some(if route.purpose == Purpose::OutputCopy { &mut queue.copies } else { &mut queue.urgent })
     }
 
     /// The next batch whose ports are both free.
     pub fn take(&mut self, full_out: &PortSet, full_in: &PortSet) -> Option<Batch> {
         let account = |queue: &FlowQueue| self.users[queue.user].account.max(self.level);
         self.flows.sort_by_key(|queue| (account(queue), Reverse(queue.priority), queue.served_bytes));
-        let (queue, batch) = self
-            .flows
-            .iter_mut()
-            .find_map(|queue| queue.take(full_out, full_in).map(|batch| (queue, batch)))?;
+        let (queue, batch) = self.flows.iter_mut().find_map(|queue| {
+            let urgent = queue.urgent.take(full_out, full_in);
+            let batch = urgent.or_else(|| queue.copies.take_around(&queue.urgent, full_out, full_in))?;
+            Some((queue, batch))
+        })?;
         queue.served_bytes += batch.bytes;
         let account = &mut self.users[queue.user].account;
         self.level = self.level.max(*account);
@@ -118,48 +77,17 @@ impl Queue {
     /// Lets `edit` take items out of every waiting batch.
     pub fn edit(&mut self, mut edit: impl FnMut(Route, &mut Vec<Item>)) {
         for queue in &mut self.flows {
-            let mut emptied = Vec::new();
-            for (ports, line) in &mut queue.batches {
-                line.retain_mut(|batch| {
-                    edit(batch.route, &mut batch.items);
-                    queue.waiting_bytes -= batch.bytes;
-                    batch.bytes = batch.items.iter().map(Item::bytes).sum();
-                    queue.waiting_bytes += batch.bytes;
-                    !batch.items.is_empty()
-                });
-                emptied.extend(line.is_empty().then_some(*ports));
-            }
-            emptied.into_iter().for_each(|ports| queue.remove_line(ports));
+            queue.urgent.edit(&mut edit);
+            queue.copies.edit(&mut edit);
         }
     }
 
     pub fn waiting_bytes(&self, flow: Flow) -> u64 {
-        self.flows.iter().find(|queue| queue.flow == flow).map_or(0, |queue| queue.waiting_bytes)
+        let queue = self.flows.iter().find(|queue| queue.flow == flow);
+        queue.map_or(0, |queue| queue.urgent.waiting_bytes + queue.copies.waiting_bytes)
     }
 
     pub fn waiting_pairs(&self) -> usize {
-        self.flows.iter().map(|queue| queue.batches.len()).sum()
-    }
-}
-
-impl FlowQueue {
-    fn take(&mut self, full_out: &PortSet, full_in: &PortSet) -> Option<Batch> {
-        let receiver =
-            |from| self.receivers_of[&from].after(self.last.1, full_in).next().map(|to| (from, to));
-        self.last = self.senders.after(self.last.0, full_out).find_map(receiver)?;
-        let line = self.batches.get_mut(&self.last)?;
-        let batch = line.pop_front()?;
-        if line.is_empty() {
-            self.remove_line(self.last);
-        }
-        self.waiting_bytes -= batch.bytes;
-        Some(batch)
-    }
-
-    fn remove_line(&mut self, (from, to): (Port, Port)) {
-        self.batches.remove(&(from, to));
-        let receivers = self.receivers_of.entry(from).or_default();
-        receivers.set(to, false);
-        self.senders.set(from, !receivers.is_empty());
+        self.flows.iter().map(|queue| queue.urgent.pairs() + queue.copies.pairs()).sum()
     }
 }

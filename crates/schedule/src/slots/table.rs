@@ -114,7 +114,9 @@ impl SlotTable {
 
     /// Asks for an item to be moved. Items for one route travel together, up to a second's worth.
     pub fn want(&mut self, route: Route, item: Item) {
-        self.queue.push(route, item, self.port_rate);
+        if let Some(lines) = self.queue.lines(route) {
+            lines.push(route, item, self.port_rate);
+        }
     }
 
     /// Withdraws the flow's waiting items that are no longer `wanted`.
@@ -303,7 +305,9 @@ impl SlotTable {
         // Without a quorum every lease runs out, through no fault of the ends.
         batch.failures += u32::from(self.horizon(now).is_some());
         if batch.failures < TRIES {
-            self.queue.put_back(batch);
+            if let Some(lines) = self.queue.lines(batch.route) {
+                lines.put_back(batch);
+            }
         } else {
             self.actions.push_back(Action::Report(batch.route, batch.items, Outcome::Severed));
         }

@@ -29,9 +29,12 @@ impl Story {
     }
 
     fn want(&mut self, job: u64, from: u32, to: u32) {
+        self.want_for(Purpose::Shuffle, job, from, to);
+    }
+
+    fn want_for(&mut self, purpose: Purpose, job: u64, from: u32, to: u32) {
         let end = |node| Endpoint { node: NodeId(node), port: Port(node) };
-        let route =
-            Route { flow: Flow::Job(JobId(job)), purpose: Purpose::Shuffle, from: end(from), to: end(to) };
+        let route = Route { flow: Flow::Job(JobId(job)), purpose, from: end(from), to: end(to) };
         self.table.want(route, Item::Blob { blob: BlobId(0), bytes: RATE });
         self.settle();
     }
@@ -86,6 +89,17 @@ fn a_port_has_one_transfer_out_and_one_in() {
     [(0, 1), (0, 2), (3, 1), (1, 0)].into_iter().for_each(|(from, to)| story.want(1, from, to));
     let pairs: Vec<_> = story.granted.iter().map(|(_, route)| (route.from.port.0, route.to.port.0)).collect();
     assert_eq!(pairs, [(0, 1), (1, 0)]);
+}
+
+#[test]
+fn a_copy_of_output_keeps_off_the_ports_that_a_segment_waits_for() {
+    let mut story = Story::with_slots(9);
+    [(0, 9), (1, 9)].into_iter().for_each(|(from, to)| story.want(1, from, to));
+    [(1, 5), (2, 6)].into_iter().for_each(|(from, to)| story.want_for(Purpose::OutputCopy, 1, from, to));
+    story.receiver_says(0, TransferNews::Drained);
+    story.receiver_says(2, TransferNews::Drained);
+    let pairs: Vec<_> = story.granted.iter().map(|(_, route)| (route.from.port.0, route.to.port.0)).collect();
+    assert_eq!(pairs, [(0, 9), (2, 6), (1, 9), (1, 5)]);
 }
 
 #[test]
