@@ -15,7 +15,8 @@ pub const END_MARKER: &[u8; 28] = b"\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0
 const TRAILER_BYTES: usize = 8;
 /// Leaves room for text that does not compress.
 const TEXT_BYTES: usize = 0xff00;
-const LEVEL: i32 = 2;
+/// Parts cross the switch at the very end of a job, where a byte costs more than the time to save it.
+const LEVEL: i32 = 6;
 
 /// A place in the inflated data, as indexes give it: the block's offset in the file, then the offset within it.
 pub fn virtual_offset(block: u64, within: usize) -> u64 {

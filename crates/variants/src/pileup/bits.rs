@@ -41,16 +41,46 @@ impl<'a> Writer<'a> {
         self.put((low << 1 | 1) << zeros, zeros + 1 + shift);
     }
 
+    /// Many Rice codes. Gathering them into words first keeps the state in registers.
+    #[inline]
+    pub fn rices(&mut self, shift: u32, values: impl Iterator<Item = u32>) {
+        let (mut word, mut used) = (0, 0);
+        for value in values {
+            let zeros = value >> shift;
+            let bits = zeros + 1 + shift;
+            if used + bits > STEP {
+                self.put(word, used);
+                (word, used) = (0, 0);
+                if bits > STEP {
+                    self.rice(value, shift);
+                    continue;
+                }
+            }
+            word |= (u64::from(value & ((1 << shift) - 1)) << 1 | 1) << (used + zeros);
+            used += bits;
+        }
+        self.put(word, used);
+    }
+
     /// An exponential Golomb code, for numbers of any size that are mostly below `1 << shift`.
+    #[inline]
     pub fn golomb(&mut self, value: u64, shift: u32) {
+        if value >= 1 << 24 {
+            return self.long_golomb(value, shift);
+        }
+        let biased = value + (1 << shift);
+        let (bits, zeros) = (biased.ilog2(), biased.ilog2() - shift);
+        self.put(((biased - (1 << bits)) << 1 | 1) << zeros, zeros + 1 + bits);
+    }
+
+    #[cold]
+    fn long_golomb(&mut self, value: u64, shift: u32) {
         let biased = u128::from(value) + (1 << shift);
         let bits = biased.ilog2();
         self.rice(bits - shift, 0);
         let rest = (biased - (1 << bits)) as u64;
         self.put(rest & 0xffff_ffff, bits.min(32));
-        if bits > 32 {
-            self.put(rest >> 32, bits - 32);
-        }
+        self.put(rest >> 32, bits.saturating_sub(32));
     }
 
     /// Pads the last byte.
@@ -129,9 +159,21 @@ impl<'a> Reader<'a> {
         Some(())
     }
 
+    #[inline]
     pub fn golomb(&mut self, shift: u32) -> Option<u64> {
+        let word = self.peek();
+        let (zeros, bits) = (word.trailing_zeros(), word.trailing_zeros() + shift);
+        if zeros + 1 + bits > STEP {
+            return self.long_golomb(shift);
+        }
+        self.at_bit += (zeros + 1 + bits) as usize;
+        Some((word >> (zeros + 1) & ((1 << bits) - 1)) + (1 << bits) - (1 << shift))
+    }
+
+    #[cold]
+    fn long_golomb(&mut self, shift: u32) -> Option<u64> {
         let bits = self.rice(0)?.checked_add(shift).filter(|bits| *bits <= 64)?;
-        let rest = self.take(bits.min(32)) | if bits > 32 { self.take(bits - 32) << 32 } else { 0 };
+        let rest = self.take(bits.min(32)) | self.take(bits.saturating_sub(32)) << 32;
         ((1u128 << bits) + u128::from(rest) - (1 << shift)).try_into().ok()
     }
 }

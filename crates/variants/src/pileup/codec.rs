@@ -149,3 +149,76 @@ fn split_piece(value: &[u8]) -> Option<(&[u8], &[u8])> {
     let (prefix, rest) = value.split_at(value.iter().take(8).position(|byte| *byte < 0x80)? + 1);
     rest.split_at_checked(prefix.iter().rev().fold(0, |length, byte| length << 7 | usize::from(byte & 0x7f)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    /// Counts of every magnitude, up to what a few pileups can add up to without overflow.
+    fn count() -> impl Strategy<Value = u64> {
+        prop_oneof![Just(1), 1..5u64, (any::<u64>(), 8..64u32).prop_map(|(bits, shift)| 1 + (bits >> shift))]
+    }
+
+    /// Stretches of `usual_length`, SNVs and indels, each with the depth that it needs.
+    fn pileup() -> impl Strategy<Value = Pileup> {
+        let change = prop_oneof![
+            (1..u32::MAX).prop_map(Change::Deletion),
+            "[ACGT]{1,3}N?".prop_map(|letters| Change::Insertion(letters.as_bytes().into())),
+        ];
+        let indel = (0..WIDTH as u16, change, 0..3u64, count())
+            .prop_map(|(offset, change, forward, reverse)| (Allele { offset, change }, [forward, reverse]));
+        let stretches = prop::collection::vec((0..2 * (WIDTH as u16 - 2), count()), 0..60);
+        (1..=3u16, stretches, prop::collection::vec(indel, 0..5)).prop_map(
+            |(usual_length, stretches, indels)| {
+                let mut pileup = Pileup { usual_length, ..Pileup::default() };
+                let snvs = stretches.iter().step_by(3).map(|(cell, count)| (cell / 2 * 8 + cell % 2, *count));
+                pileup.columns[Track::Snv as usize] = Column::sum(snvs.collect());
+                pileup.columns[Track::Whole as usize] = Column::sum(stretches);
+                pileup.set_indels(indels);
+                pileup
+            },
+        )
+    }
+
+    fn encoded(pileup: &Pileup) -> Vec<u8> {
+        let mut value = Vec::new();
+        pileup.encode(&mut value);
+        value
+    }
+
+    proptest! {
+        #[test]
+        fn a_pileup_survives_its_code(pileup in pileup()) {
+            let mut decoded = Pileup::default();
+            decoded.decode(&encoded(&pileup)).unwrap();
+            assert_eq!(decoded, pileup);
+        }
+
+        #[test]
+        fn combining_adds_every_count_even_past_32_bits(parts in prop::collection::vec(pileup(), 2..6)) {
+            let (mut value, mut sum) = (encoded(&parts[0]), Pileup::default());
+            parts[1..].iter().for_each(|part| combine(&mut value, &encoded(part)).unwrap());
+            sum.decode(&value).unwrap();
+
+            let (mut total, mut sites) = (sum.sites(), Vec::from_iter(parts.iter().map(Pileup::sites)));
+            for offset in 0..WIDTH as u16 {
+                let each = Vec::from_iter(sites.iter_mut().map(|site| site(offset)));
+                assert_eq!(total(offset).depth, each.iter().map(|site| site.depth).sum::<u64>());
+                assert_eq!(total(offset).reference[1], each.iter().map(|site| site.reference[1]).sum::<u64>());
+            }
+            for (allele, _) in parts.iter().flat_map(|part| part.alleles(1)) {
+                let reads = [0, 1].map(|strand| parts.iter().map(|part| part.support(&allele)[strand]).sum::<u64>());
+                assert_eq!(sum.support(&allele), reads);
+            }
+        }
+
+        #[test]
+        fn a_damaged_value_never_hangs_or_panics_the_decoder(pileup in pileup(), at: usize, byte: u8) {
+            let mut value = encoded(&pileup);
+            let at = at % value.len();
+            value[at] = byte;
+            let _ = Pileup::default().decode(&value);
+        }
+    }
+}

@@ -93,7 +93,7 @@ fn write_set(members: &[u16], out: &mut Writer<'_>) {
         // A Rice code is best when its divisor is near the mean gap times ln 2.
         let shift = (u32::from(last - first) * 31 / (32 * gaps)).max(1).ilog2();
         out.put(shift.into(), 4);
-        members.windows(2).for_each(|pair| out.rice(u32::from(pair[1] - pair[0] - 1), shift));
+        out.rices(shift, members.windows(2).map(|pair| u32::from(pair[1] - pair[0] - 1)));
     }
 }
 
