@@ -3,6 +3,7 @@
 use crate::awkward::{Awkward, write_cram};
 use crate::bench::{SMALL_HEADER, assert_mentions, assert_same_lines, available, bench, sam_lines};
 use crate::mpileup::{DEFAULTS, Rules, check};
+use sluice_cohort::{Cohort, Shape};
 
 const EVERY_ALLELE: Rules = Rules { min_alt_reads: 1, ..DEFAULTS };
 
@@ -76,6 +77,21 @@ fn cram_counts_as_in_samtools_however_it_was_written() {
             bench.run(&rules.options(), &["s.cram"]).unwrap().vcf.lines(),
             expected.vcf.lines(),
         );
+    }
+}
+
+/// With this much data samtools picks codecs and transforms that it never picks for a few reads.
+#[test]
+fn a_cohort_in_cram_gives_its_known_answer() {
+    let bench = bench!();
+    let cohort =
+        Cohort::generate(&bench.path(""), Shape { bytes: 8 << 20, samples: 2, file_bytes: None, seed: 1 })
+            .unwrap();
+    bench.shell("cp reference.fa ref.fa; samtools merge -u -o all.bam S*.bam");
+    for options in ["version=3.0", "version=3.1", "version=3.1,small"] {
+        bench.shell(&format!("samtools view -T ref.fa -O cram,{options} -o s.cram all.bam"));
+        bench.run("", &["s.cram"]).unwrap();
+        cohort.truth.check(&bench.path("out/variants.vcf.gz")).unwrap();
     }
 }
 

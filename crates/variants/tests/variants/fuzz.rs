@@ -75,8 +75,8 @@ fn mutant_sam_lines() {
 fn mutant_cram_blocks() {
     let bench = bench!();
     bench.write("s.sam", Awkward::new(&bench, 35).sam(25));
-    for level in [0, 5] {
-        write_cram(&bench, "sort", &format!("level={level}"));
+    for options in ["level=0", "version=3.0", "version=3.1", "version=3.1,use_arith=1"] {
+        write_cram(&bench, "sort", options);
         let file = bench.read("s.cram");
         let mut covered = Vec::new();
         let mut start = 26;

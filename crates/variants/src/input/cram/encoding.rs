@@ -1,7 +1,7 @@
 //! How a container codes each series of values, and the streams that the values are taken from.
 
 use super::layout::Cursor;
-use rustc_hash::FxHashMap;
+use super::scheme::Scheme;
 
 /// The blocks of a slice, each read from its start.
 pub struct Streams<'a> {
@@ -64,7 +64,8 @@ pub enum Encoding {
 }
 
 impl Encoding {
-    fn parse(cursor: &mut Cursor<'_>, blocks: &mut Vec<i32>, nested: bool) -> Option<Encoding> {
+    /// Adds the external blocks that it uses to `blocks`.
+    pub fn parse(cursor: &mut Cursor<'_>, blocks: &mut Vec<i32>, nested: bool) -> Option<Encoding> {
         let (kind, mut arguments) = (cursor.int()?, cursor.sized()?);
         let mut block = |id: i32| {
             blocks.iter().position(|known| *known == id).unwrap_or_else(|| {
@@ -97,6 +98,16 @@ impl Encoding {
             9 => Encoding::Gamma { offset: arguments.int()? },
             _ => Encoding::Absent,
         })
+    }
+
+    /// Whether this takes nothing from the core block, nor from the first `blocks` external ones.
+    pub fn avoids(&self, blocks: usize) -> bool {
+        match self {
+            Encoding::External(block) | Encoding::BytesThenStop(_, block) => *block >= blocks,
+            Encoding::Huffman(symbols) => symbols.iter().all(|symbol| symbol.0 == 0),
+            Encoding::LengthThenBytes(parts) => parts.iter().all(|part| part.avoids(blocks)),
+            other => matches!(other, Encoding::Absent),
+        }
     }
 
     #[inline]
@@ -164,79 +175,6 @@ impl Encoding {
             }
             _ => None,
         }
-    }
-}
-
-/// A container's compression header.
-pub struct Scheme {
-    pub keeps_names: bool,
-    pub positions_are_deltas: bool,
-    /// For a reference base of `ACGTN`, the read's base by its code.
-    pub substitutions: [[u8; 4]; 5],
-    /// The lists of tags that a record may have. A tag is its name and its type.
-    pub tag_lists: Vec<Vec<[u8; 3]>>,
-    pub tags: FxHashMap<[u8; 3], Encoding>,
-    /// By the two letters of a series' name.
-    series: Vec<Encoding>,
-    /// The IDs of the external blocks that the encodings use.
-    blocks: Vec<i32>,
-}
-
-impl Scheme {
-    /// The slot of a series' name. Those of the standard do not collide.
-    const fn slot(name: [u8; 2]) -> usize {
-        (name[0] as usize % 32) * 32 + name[1] as usize % 32
-    }
-
-    #[inline]
-    pub fn series(&self, name: &[u8; 2]) -> &Encoding {
-        &self.series[Scheme::slot(*name)]
-    }
-
-    pub fn parse(bytes: &[u8]) -> Option<Scheme> {
-        let mut scheme = Scheme {
-            keeps_names: true,
-            positions_are_deltas: true,
-            substitutions: [[b'N'; 4]; 5],
-            tag_lists: Vec::new(),
-            tags: FxHashMap::default(),
-            series: std::iter::repeat_with(Encoding::default).take(32 * 32).collect(),
-            blocks: Vec::new(),
-        };
-        let mut cursor = Cursor(bytes);
-        let mut map = cursor.sized()?;
-        for _ in 0..map.size()? {
-            match map.bytes(2)? {
-                b"RN" => scheme.keeps_names = map.byte()? != 0,
-                b"AP" => scheme.positions_are_deltas = map.byte()? != 0,
-                b"SM" => {
-                    for ((bases, codes), own) in
-                        scheme.substitutions.iter_mut().zip(map.bytes(5)?).zip(b"ACGTN")
-                    {
-                        for (other, shift) in b"ACGTN".iter().filter(|other| *other != own).zip([6, 4, 2, 0])
-                        {
-                            bases[usize::from(codes >> shift & 3)] = *other;
-                        }
-                    }
-                }
-                b"TD" => {
-                    let lists = map.sized()?.0.split(|byte| *byte == 0);
-                    scheme.tag_lists = lists.map(|list| list.as_chunks().0.to_vec()).collect();
-                }
-                _ => _ = map.byte()?,
-            }
-        }
-        let mut map = cursor.sized()?;
-        for _ in 0..map.size()? {
-            let slot = Scheme::slot([map.byte()?, map.byte()?]);
-            scheme.series[slot] = Encoding::parse(&mut map, &mut scheme.blocks, false)?;
-        }
-        let mut map = cursor.sized()?;
-        for _ in 0..map.size()? {
-            let [_, tag @ ..] = map.int()?.to_be_bytes();
-            scheme.tags.insert(tag, Encoding::parse(&mut map, &mut scheme.blocks, false)?);
-        }
-        Some(scheme)
     }
 }
 

@@ -36,6 +36,12 @@ impl<'a> Cursor<'a> {
         Some(if more == 4 { value << 4 | u32::from(self.byte()? & 15) } else { value } as i32)
     }
 
+    /// A number as the codecs of CRAM 3.1 write it: seven bits a byte, the highest first.
+    pub fn sevens(&mut self) -> Option<usize> {
+        let length = self.0.iter().take(5).position(|byte| *byte < 0x80)? + 1;
+        Some(self.bytes(length)?.iter().fold(0, |value, byte| value << 7 | usize::from(byte & 0x7f)))
+    }
+
     pub fn size(&mut self) -> Option<usize> {
         self.int()?.try_into().ok()
     }
@@ -112,25 +118,26 @@ impl Container {
 }
 
 pub struct Block<'a> {
-    method: u8,
+    pub id: i32,
+    pub method: u8,
     pub inflated_bytes: usize,
-    data: &'a [u8],
+    pub data: &'a [u8],
 }
 
 impl<'a> Block<'a> {
     pub fn parse(cursor: &mut Cursor<'a>) -> Option<Block<'a>> {
         let start = cursor.0;
-        let (method, _kind, _id) = (cursor.byte()?, cursor.byte()?, cursor.int()?);
+        let (method, _kind, id) = (cursor.byte()?, cursor.byte()?, cursor.int()?);
         let (stored_bytes, inflated_bytes) = (cursor.size()?, cursor.size()?);
         let data = cursor.bytes(stored_bytes)?;
-        cursor.checksum(start).map(|()| Block { method, inflated_bytes, data })
+        cursor.checksum(start).map(|()| Block { id, method, inflated_bytes, data })
     }
 
     /// The content of a block that holds a header, which writers store as it is or gzipped.
     pub fn header(cursor: &mut Cursor<'a>, most_bytes: usize) -> Option<Vec<u8>> {
         match Block::parse(cursor)? {
             Block { method: 0, data, .. } => Some(data.to_vec()),
-            Block { method: 1, data, inflated_bytes } if inflated_bytes <= most_bytes => {
+            Block { method: 1, data, inflated_bytes, .. } if inflated_bytes <= most_bytes => {
                 let mut content = vec![0; inflated_bytes];
                 (Decompressor::new().gzip_decompress(data, &mut content).ok()? == inflated_bytes)
                     .then_some(content)
@@ -140,32 +147,25 @@ impl<'a> Block<'a> {
     }
 }
 
-/// A slice's header.
-pub struct Slice {
+pub struct Slice<'a> {
     pub extent: Extent,
-    /// The size of its blocks once they are decompressed.
-    pub inflated_bytes: usize,
+    /// The core block, then the external ones.
+    pub blocks: Vec<Block<'a>>,
     /// The block that holds the reference's bases, or -1.
     pub embedded: i32,
     /// Of the reference's bases in the extent, or zeros.
     pub md5: [u8; 16],
 }
 
-impl Slice {
-    pub fn parse(bytes: &[u8], most_bytes: usize) -> Option<Slice> {
-        let mut blocks = Cursor(bytes);
-        let header = Block::header(&mut blocks, most_bytes)?;
+impl<'a> Slice<'a> {
+    pub fn parse(bytes: &'a [u8], most_bytes: usize) -> Option<Slice<'a>> {
+        let mut rest = Cursor(bytes);
+        let header = Block::header(&mut rest, most_bytes)?;
         let mut cursor = Cursor(&header);
         let extent = Extent::parse(&mut cursor)?;
         let count = cursor.size().filter(|count| *count > 0)?;
-        let inflated_bytes =
-            (0..count).map(|_| Some(Block::parse(&mut blocks)?.inflated_bytes)).sum::<Option<_>>()?;
+        let blocks = (0..count).map(|_| Block::parse(&mut rest)).collect::<Option<_>>()?;
         cursor.ints()?;
-        Some(Slice {
-            extent,
-            inflated_bytes,
-            embedded: cursor.int()?,
-            md5: cursor.bytes(16)?.try_into().ok()?,
-        })
+        Some(Slice { extent, blocks, embedded: cursor.int()?, md5: cursor.bytes(16)?.try_into().ok()? })
     }
 }

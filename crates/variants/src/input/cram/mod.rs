@@ -4,9 +4,11 @@
 //! noodles decompresses the blocks. The records are decoded here, because noodles rebuilds a read only from a
 //! whole contig in memory, and one human chromosome is several times a small worker's budget.
 
+mod codecs;
 mod encoding;
 mod layout;
 mod records;
+mod scheme;
 
 use super::doubt;
 use super::header::{Header, Identity};
@@ -14,11 +16,11 @@ use super::source::{RESTORE, Source};
 use crate::count::Counter;
 use crate::job::Counting;
 use crate::reference::{Letters, Reference};
-use encoding::{Scheme, Streams};
+use encoding::Streams;
 use layout::{Block, Container, Cursor, Extent, MANY_CONTIGS, Slice};
 use records::Records;
+use scheme::Scheme;
 use sluice_mapreduce::{Emit, Failure, Result, Seam};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// The magic number, the version and a name.
 const PREAMBLE_BYTES: u64 = 26;
@@ -118,8 +120,7 @@ impl Reader<'_> {
         }
         let (file, largest) = (&Source::new(source.split), source.largest_record());
         let corrupt = || corrupt(file, offset);
-        let mut bytes = source.exactly(offset, container.bytes())?;
-        let body = &bytes[container.header_bytes..];
+        let body = &source.exactly(offset, container.bytes())?[container.header_bytes..];
         let scheme = Block::header(&mut Cursor(body), largest).and_then(|bytes| Scheme::parse(&bytes));
         let scheme = scheme.ok_or_else(corrupt)?;
         let slice = |start: &i32| Slice::parse(body.get(usize::try_from(*start).ok()?..)?, largest);
@@ -127,22 +128,22 @@ impl Reader<'_> {
         if slices.iter().map(|slice| slice.extent.records).sum::<usize>() != container.extent.records {
             return Err(corrupt());
         }
-        if let Some(slice) = slices.iter().find(|slice| slice.inflated_bytes > largest) {
-            return Err(file.too_large(format_args!("container at byte {offset}"), slice.inflated_bytes));
-        }
-
-        let mut packed = noodles_cram::io::reader::Container::default();
-        noodles_cram::io::Reader::new(&mut bytes).read_container(&mut packed).map_err(|_| corrupt())?;
-        let mut packed_slices = packed.slices();
         for slice in &slices {
-            // Checksums rule out damage, but noodles may still panic at what a faulty writer made.
-            let decompress = AssertUnwindSafe(|| packed_slices.next()?.ok()?.decode_blocks().ok());
-            let (core, blocks) = catch_unwind(decompress).ok().flatten().ok_or_else(corrupt)?;
-            let block = |id: i32| blocks.iter().find(|block| block.0 == id).map(|block| &block.1[..]);
+            let needed =
+                slice.blocks[1..].iter().filter(|block| scheme.needs(block.id) || block.id == slice.embedded);
+            let blocks = Vec::from_iter(slice.blocks[..1].iter().chain(needed));
+            let bytes = blocks.iter().map(|block| block.inflated_bytes).sum();
+            if bytes > largest {
+                return Err(file.too_large(format_args!("container at byte {offset}"), bytes));
+            }
+            let contents = codecs::decompress(&blocks).ok_or_else(corrupt)?;
+            let external = || blocks.iter().zip(&contents).skip(1);
+            let block =
+                |id: i32| external().find(|(block, _)| block.id == id).map(|(_, content)| &content[..]);
             let records = Records::new(
                 &scheme,
                 self.header,
-                Streams::new(&scheme, &core, block, largest),
+                Streams::new(&scheme, &contents[0], block, largest),
                 &slice.extent,
             );
             self.count_slice(file, offset, slice, records, block(slice.embedded))?;
@@ -163,7 +164,7 @@ impl Reader<'_> {
         &mut self,
         file: &Source<'_>,
         offset: u64,
-        slice: &Slice,
+        slice: &Slice<'_>,
         mut records: Records<'_>,
         embedded: Option<&[u8]>,
     ) -> Result<()> {
@@ -201,7 +202,7 @@ impl Reader<'_> {
         Ok(())
     }
 
-    fn agrees_with_reference(&self, slice: &Slice) -> Result<bool> {
+    fn agrees_with_reference(&self, slice: &Slice<'_>) -> Result<bool> {
         let listed = self.header.contigs.get(slice.extent.contig as usize).filter(|_| slice.md5 != [0; 16]);
         let Some(contig) = listed.and_then(|listed| self.reference.number(&listed.name)) else {
             return Ok(true);

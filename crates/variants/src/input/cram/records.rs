@@ -1,7 +1,8 @@
 //! Decodes a slice's records one at a time, taking from the reference only the bases under each.
 
-use super::encoding::{Scheme, Streams};
+use super::encoding::Streams;
 use super::layout::{Extent, MANY_CONTIGS};
+use super::scheme::Scheme;
 use crate::count::{Read, UNMAPPED};
 use crate::input::draft::Draft;
 use crate::input::header::Header;
@@ -27,7 +28,6 @@ pub struct Records<'a> {
     /// Of the last record, counted from 1.
     position: i32,
     draft: Draft,
-    name: Vec<u8>,
     group: Vec<u8>,
     unused: Vec<u8>,
 }
@@ -35,8 +35,8 @@ pub struct Records<'a> {
 impl<'a> Records<'a> {
     pub fn new(scheme: &'a Scheme, header: &'a Header, streams: Streams<'a>, extent: &Extent) -> Records<'a> {
         let (contig, position) = (extent.contig, extent.start);
-        let (draft, name, group, unused) = Default::default();
-        Records { scheme, header, streams, contig, position, draft, name, group, unused }
+        let (draft, group, unused) = Default::default();
+        Records { scheme, header, streams, contig, position, draft, group, unused }
     }
 
     fn int(&mut self, series: &[u8; 2]) -> Option<i32> {
@@ -84,21 +84,21 @@ impl<'a> Records<'a> {
             Ok(number) => Some(&self.header.group_ids.get(number)?[..]),
             Err(_) => None,
         };
-        Some(Read { name: &self.name, flags, mapq, place, group, ..self.draft.finish() })
+        Some(Read { flags, mapq, place, group, ..self.draft.finish() })
     }
 
     /// Returns the flags that tell of the mate.
     fn name_and_mate(&mut self, own_flags: i32) -> Option<u16> {
         let (scheme, mut flags) = (self.scheme, 0);
-        self.name.clear();
-        if scheme.keeps_names {
-            scheme.series(b"RN").array(&mut self.streams, &mut self.name)?;
+        self.unused.clear();
+        if scheme.keeps_names && !scheme.skips_extras {
+            scheme.series(b"RN").array(&mut self.streams, &mut self.unused)?;
         }
         if own_flags & DETACHED != 0 {
             let mate = self.int(b"MF")? as u16;
             flags = (mate & 1) << 5 | (mate & 2) << 2;
-            if !scheme.keeps_names {
-                scheme.series(b"RN").array(&mut self.streams, &mut self.name)?;
+            if !scheme.keeps_names && !scheme.skips_extras {
+                scheme.series(b"RN").array(&mut self.streams, &mut self.unused)?;
             }
             [b"NS", b"NP", b"TS"].into_iter().try_for_each(|series| self.int(series).map(drop))?;
         } else if own_flags & MATE_FOLLOWS != 0 {
@@ -110,7 +110,7 @@ impl<'a> Records<'a> {
     /// Returns whether one of them was the read group.
     fn tags(&mut self) -> Option<bool> {
         let list = self.scheme.tag_lists.get(self.size(b"TL")?)?;
-        for tag in list {
+        for tag in list.iter().filter(|tag| *tag == b"RGZ" || !self.scheme.skips_extras) {
             let value = if tag == b"RGZ" { &mut self.group } else { &mut self.unused };
             value.clear();
             self.scheme.tags.get(tag)?.array(&mut self.streams, value)?;
