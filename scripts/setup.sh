@@ -13,6 +13,7 @@ to_test=(
     samtools:samtools bcftools:bcftools bgzip:tabix bwa:bwa jellyfish:jellyfish python3:python3
     /usr/share/doc/python3-venv:python3-venv
     ip:iproute2 tc:iproute2 nft:nftables ethtool:ethtool tcpdump:tcpdump unshare:util-linux
+    javac:openjdk-17-jdk-headless mvn:maven
 )
 
 fail() {
@@ -65,6 +66,7 @@ build) install_lacking "${to_build[@]}" ;;
 test)
     install_lacking "${to_build[@]}" "${to_test[@]}"
     install_python_readers
+    scripts/spark.sh
     ;;
 lint)
     install_lacking "${to_build[@]}"

@@ -22,6 +22,7 @@ mod orders;
 pub mod rivals;
 mod shape;
 pub mod simulate;
+pub mod spark;
 
 pub use fault::Fault;
 pub use handle::Lab;

@@ -12,6 +12,7 @@ mod kernel;
 mod night;
 mod nightly;
 mod options;
+mod spark;
 mod trial;
 
 pub use kernel::Measure;
@@ -64,6 +65,7 @@ impl Options {
             Name::NightlyLoss => nightly::with_loss(&self, scratch),
             Name::Night => night::run(&self, scratch),
             Name::Exchange | Name::Failover => exchange::run(&self, scratch),
+            Name::Spark => spark::run(&self, scratch),
             Name::Kernel => kernel::run(&self, scratch),
         };
         let figures = figures?.with(json!({ "bench": self.name, "seed": self.seed }));

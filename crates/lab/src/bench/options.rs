@@ -33,6 +33,8 @@ pub enum Name {
     Kernel,
     /// `nightly`, while 20 analysts submit 99 small jobs.
     Night,
+    /// `variants` on 5 GB against warm Spark: 32 workers of half a core, 4 slots of 50 Mbit/s.
+    Spark,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize)]
@@ -122,6 +124,13 @@ pub struct Options {
     /// What the job sends, from an earlier run: spares `nightly-tight` and `nightly-loss` their rehearsal.
     #[arg(long, help_heading = "Shape", value_parser = parse_bytes, value_name = "SIZE")]
     pub(super) sends: Option<u64>,
+
+    /// How often Spark runs each job. The best run counts, so the first ones are its warm-up.
+    #[arg(long, help_heading = "Spark", default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
+    pub(super) spark_runs: u32,
+    /// A setting for Spark, in place of the benchmark's.
+    #[arg(long, help_heading = "Spark", value_name = "KEY=VALUE")]
+    pub(super) spark_conf: Vec<String>,
 }
 
 impl Options {

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use tempfile::TempDir;
 
 /// The data set that the job reads, and its folder on each worker.
-const INPUT: &str = "reads";
+pub const INPUT: &str = "reads";
 /// The speed that the bound grants a worker whose reads are not throttled.
 const UNTHROTTLED: f64 = 1e15;
 
