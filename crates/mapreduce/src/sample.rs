@@ -1,5 +1,7 @@
 //! Picks groups at equal steps through a run's bytes, in one pass and without knowing how long it will be.
 
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
 const SAMPLE_SIZE: usize = 64;
 const MOST_MARKS: usize = 16 * SAMPLE_SIZE;
 /// A prefix of a group divides keys as well as the group does, and samples travel in control messages.
@@ -29,9 +31,29 @@ impl Sampler {
         }
     }
 
-    /// The middle of each of up to 64 equal slices.
+    /// One mark from each of up to 64 equal slices. Its place in them differs from run to run: if like runs all
+    /// gave their middles, their samples would fall in 64 clumps, and say nothing of what lies between.
     pub fn finish(self) -> Vec<Vec<u8>> {
-        let size = self.marks.len().min(SAMPLE_SIZE);
-        (0..size).map(|slice| self.marks[(2 * slice + 1) * self.marks.len() / (2 * size)].clone()).collect()
+        let (marks, size) = (self.marks.len(), self.marks.len().min(SAMPLE_SIZE));
+        let hash = self.marks.iter().fold(self.seen_bytes, |hash, mark| xxh3_64_with_seed(mark, hash));
+        (0..size).map(|slice| self.marks[(slice * marks + hash as usize % marks) / size].clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_samples_of_like_runs_leave_no_wide_gap() {
+        let sample = |run: u32| {
+            let mut sampler = Sampler::new();
+            (0..10_000u32).for_each(|key| sampler.observe(&(key * 100 + run).to_be_bytes(), 100));
+            sampler.finish()
+        };
+        let mut keys: Vec<_> =
+            (0..100).flat_map(sample).map(|key| u32::from_be_bytes(key.try_into().unwrap())).collect();
+        keys.sort_unstable();
+        assert!(keys.windows(2).all(|pair| pair[1] - pair[0] < 1_000_000 / 64 / 4));
     }
 }
