@@ -1,5 +1,9 @@
 //! Windows of the genome, and the keys that name them.
+//!
+//! A record's key is its window and its sample's name. Each long indel has a record of its own, whose key goes on
+//! with a zero byte and the allele, and so follows that of the sample's pileup.
 
+use crate::pileup::Allele;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result};
 
@@ -7,7 +11,7 @@ use sluice_mapreduce::{Failure, Result};
 /// of a pileup to have a 16-bit number.
 pub const WIDTH: u32 = 3072;
 
-/// The length of a window's key. A record's key is this, followed by the sample's name.
+/// The length of a window's key.
 pub const KEY_BYTES: usize = 8;
 
 /// One window. Windows are ordered as the output is.
@@ -34,12 +38,33 @@ impl Window {
     pub fn key(self) -> [u8; KEY_BYTES] {
         (u64::from(self.contig) << 32 | u64::from(self.index)).to_be_bytes()
     }
+}
 
-    /// The window and the sample of a record's key.
-    pub fn from_key(key: &[u8]) -> Result<(Window, &[u8])> {
-        let (window, sample) = key.split_first_chunk().ok_or_else(garbled)?;
+/// A record's key, taken apart.
+pub struct Key<'k> {
+    pub window: Window,
+    pub sample: &'k [u8],
+    pub is_long_indel: bool,
+}
+
+impl<'k> Key<'k> {
+    /// Replaces `key` with that of a sample's pileup, or of one of its long indels.
+    pub fn write(window: Window, sample: &str, long_indel: Option<&Allele>, key: &mut Vec<u8>) {
+        key.clear();
+        key.extend(window.key());
+        key.extend(sample.as_bytes());
+        if let Some(allele) = long_indel {
+            key.push(0);
+            *key = postcard::to_extend(allele, std::mem::take(key)).expect("a vector can grow");
+        }
+    }
+
+    pub fn parse(key: &'k [u8]) -> Result<Key<'k>> {
+        let (window, rest) = key.split_first_chunk().ok_or_else(garbled)?;
         let number = u64::from_be_bytes(*window);
-        Ok((Window { contig: (number >> 32) as u32, index: number as u32 }, sample))
+        let window = Window { contig: (number >> 32) as u32, index: number as u32 };
+        let end = memchr::memchr(0, rest);
+        Ok(Key { window, sample: &rest[..end.unwrap_or(rest.len())], is_long_indel: end.is_some() })
     }
 }
 

@@ -5,7 +5,7 @@
 //! budget is used up, all piles are tallied and emitted; a window that is emitted twice is combined later.
 
 use crate::pileup::{Allele, Change, Column, Pileup, Strands, Track};
-use crate::window::Window;
+use crate::window::{Key, Window};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::{Emit, Result};
 
@@ -107,16 +107,23 @@ impl<'a> Piles<'a> {
 
     /// Emits every pile, and forgets it.
     pub fn flush(&mut self) -> Result<()> {
-        let (mut pileup, mut key, mut value) = (Pileup::default(), Vec::new(), Vec::new());
+        let (mut pileup, mut lone) = (Pileup::default(), Pileup::default());
+        let (mut key, mut value) = (Vec::new(), Vec::new());
         for mut pile in self.piles.drain(..) {
+            let mut emit = |pileup: &Pileup, long_indel: Option<&Allele>| {
+                Key::write(pile.place.0, &self.samples[pile.place.1 as usize], long_indel, &mut key);
+                pileup.encode(&mut value);
+                self.out.emit(&key, &value)
+            };
             pileup.usual_length = pile.usual_length;
             pileup.set_indels(pile.indels);
+            let long = Vec::from_iter(pileup.indels.extract_if(.., |indel| indel.0.change.is_long()));
             self.tally.count(&mut pile.log, &mut pileup.columns);
-            pileup.encode(&mut value);
-            key.clear();
-            key.extend(pile.place.0.key());
-            key.extend(self.samples[pile.place.1 as usize].as_bytes());
-            self.out.emit(&key, &value)?;
+            emit(&pileup, None)?;
+            for indel in long {
+                lone.indels = vec![indel];
+                emit(&lone, Some(&lone.indels[0].0))?;
+            }
         }
         self.indexes.clear();
         self.resting_bytes = 0;

@@ -106,7 +106,8 @@ impl Header {
             let problem = "the sample sheet names neither this file nor any of its read groups";
             return Err(source.bad("header", problem, "add a line for it"));
         }
-        if let Some(sample) = samples.iter().find(|name| name.is_empty() || name.contains(['\t', '\n', '\r']))
+        if let Some(sample) =
+            samples.iter().find(|name| name.is_empty() || name.contains(['\t', '\n', '\r', '\0']))
         {
             let problem = format!("{sample:?} cannot be the name of a sample in a VCF file");
             return Err(source.bad("header", &problem, "rename the file or the sample"));

@@ -1,14 +1,14 @@
 //! The reducer: finds each window's rows, then fills in every sample's counts.
 
-use super::shelf::Shelf;
+use super::shelf::{Label, Shelf};
 use super::vcf::{self, Counts};
 use crate::options::Prepared;
 use crate::pileup::{Allele, Change, Pileup};
 use crate::reference::{Reference, plain};
-use crate::window::{WIDTH, Window, garbled};
+use crate::window::{Key, WIDTH, Window, garbled};
 use crate::{Variants, bgzf};
 use sluice_mapreduce::{Partition, Records, Result, unwritable};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 
 /// Writes a partition's rows as BGZF blocks of VCF text. The first partition's begin with the header.
@@ -27,6 +27,7 @@ pub fn reduce(
         shelf: Shelf::new(partition.workspace),
         alleles: BTreeSet::new(),
         pileup: Pileup::default(),
+        whole: Pileup::default(),
         out: bgzf::Writer::new(out),
     };
     if partition.index == 0 {
@@ -37,7 +38,7 @@ pub fn reduce(
     let mut with_sites = options.prepared.0.sites.windows().filter(ours).peekable();
     let mut current = None;
     while let Some((key, value)) = records.next()? {
-        let (window, sample) = Window::from_key(key)?;
+        let key @ Key { window, .. } = Key::parse(key)?;
         if current != Some(window) {
             let untouched = std::iter::from_fn(|| with_sites.next_if(|next| *next < window));
             current
@@ -47,7 +48,7 @@ pub fn reduce(
                 .try_for_each(|done| reducer.write_rows(done))?;
             with_sites.next_if_eq(&window);
         }
-        reducer.add(sample, value)?;
+        reducer.add(&key, value)?;
     }
     current.into_iter().chain(with_sites).try_for_each(|done| reducer.write_rows(done))?;
     reducer.out.finish().map_err(unwritable)
@@ -63,15 +64,17 @@ struct Reducer<'a> {
     /// The alleles of the current window that have earned a row.
     alleles: BTreeSet<Allele>,
     pileup: Pileup,
+    /// The last sample's whole pileup, if depths are needed to find rows.
+    whole: Pileup,
     out: bgzf::Writer<&'a mut dyn Write>,
 }
 
 impl Reducer<'_> {
-    /// Takes in one sample's pileup of the current window.
-    fn add(&mut self, sample: &[u8], value: &[u8]) -> Result<()> {
+    /// Takes in a record of the current window.
+    fn add(&mut self, key: &Key<'_>, value: &[u8]) -> Result<()> {
         let sample =
-            self.samples.binary_search_by(|name| name.as_bytes().cmp(sample)).map_err(|_| garbled())?;
-        self.shelf.push(sample, value)?;
+            self.samples.binary_search_by(|name| name.as_bytes().cmp(key.sample)).map_err(|_| garbled())?;
+        self.shelf.push(Label { sample, is_long_indel: key.is_long_indel }, value)?;
         if self.options.only_sites {
             return Ok(());
         }
@@ -79,10 +82,12 @@ impl Reducer<'_> {
         let candidates = self.pileup.alleles(self.options.min_alt_reads);
         let mut new: Vec<_> = candidates.filter(|(allele, _)| !self.alleles.contains(allele)).collect();
         let fraction = self.options.min_alt_fraction;
-        if fraction > 0.0 && !new.is_empty() {
-            self.pileup.decode(value).ok_or_else(garbled)?;
+        if fraction > 0.0 {
+            if !key.is_long_indel {
+                self.whole.decode(value).ok_or_else(garbled)?;
+            }
             new.sort_unstable();
-            let mut site = self.pileup.sites();
+            let mut site = self.whole.sites();
             new.retain(|(allele, reads)| *reads as f64 >= fraction * site(allele.offset).depth as f64);
         }
         self.alleles.extend(new.into_iter().map(|(allele, _)| allele));
@@ -135,8 +140,16 @@ impl Reducer<'_> {
     fn count(&mut self, alleles: &[Allele]) -> Result<Vec<Counts>> {
         let samples = self.samples.len();
         let mut counts = vec![Counts::default(); alleles.len() * samples];
-        self.shelf.for_each(|sample, value| {
+        let rows: BTreeMap<_, _> = alleles.iter().zip(0usize..).collect();
+        self.shelf.for_each(|Label { sample, is_long_indel }, value| {
             self.pileup.decode(value).ok_or_else(garbled)?;
+            if is_long_indel {
+                let (allele, reads) = self.pileup.indels.first().ok_or_else(garbled)?;
+                if let Some(row) = rows.get(allele) {
+                    counts[row * samples + sample].allele = *reads;
+                }
+                return Ok(());
+            }
             let mut site = self.pileup.sites();
             for (allele, row) in alleles.iter().zip(counts.chunks_mut(samples)) {
                 row[sample] = Counts { site: site(allele.offset), allele: self.pileup.support(allele) };

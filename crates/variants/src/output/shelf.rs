@@ -1,58 +1,68 @@
-//! The pileups of one window, kept between the pass that finds its rows and those that fill them. What does not
+//! The records of one window, kept between the pass that finds its rows and those that fill them. What does not
 //! fit in memory goes to a temporary file, so any number of samples will do.
 
 use sluice_mapreduce::{Result, Workspace, disk};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
+/// What a value is.
+pub struct Label {
+    pub sample: usize,
+    pub is_long_indel: bool,
+}
+
 pub struct Shelf<'a> {
     workspace: &'a Workspace,
-    /// Each value's sample and length. The first values lie in `memory`, and the rest in `file`.
-    values: Vec<(usize, usize)>,
-    memory: Vec<u8>,
+    /// The latest values, each behind its label and its length.
+    batch: Vec<u8>,
+    /// Earlier batches, and where each ends.
     file: Option<File>,
-    file_bytes: u64,
+    ends: Vec<u64>,
 }
 
 impl<'a> Shelf<'a> {
     pub fn new(workspace: &'a Workspace) -> Shelf<'a> {
-        Shelf { workspace, values: Vec::new(), memory: Vec::new(), file: None, file_bytes: 0 }
+        Shelf { workspace, batch: Vec::new(), file: None, ends: Vec::new() }
     }
 
     pub fn clear(&mut self) {
-        self.values.clear();
-        self.memory.clear();
-        self.file_bytes = 0;
+        self.batch.clear();
+        self.ends.clear();
     }
 
-    pub fn push(&mut self, sample: usize, value: &[u8]) -> Result<()> {
-        self.values.push((sample, value.len()));
-        if self.file_bytes == 0 && self.memory.len() + value.len() <= self.workspace.memory_bytes / 4 {
-            self.memory.extend_from_slice(value);
-            return Ok(());
+    pub fn push(&mut self, label: Label, value: &[u8]) -> Result<()> {
+        if self.batch.len() + value.len() > self.workspace.memory_bytes / 8 {
+            let (folder, start) = (&self.workspace.folder, self.ends.last().copied().unwrap_or(0));
+            let file =
+                self.file.take().map_or_else(|| tempfile::tempfile_in(folder), Ok).map_err(disk(folder))?;
+            self.file.insert(file).write_all_at(&self.batch, start).map_err(disk(folder))?;
+            self.ends.push(start + self.batch.len() as u64);
+            self.batch.clear();
         }
-        let folder = &self.workspace.folder;
-        let file =
-            self.file.take().map_or_else(|| tempfile::tempfile_in(folder), Ok).map_err(disk(folder))?;
-        self.file.insert(file).write_all_at(value, self.file_bytes).map_err(disk(folder))?;
-        self.file_bytes += value.len() as u64;
+        self.batch.extend((2 * label.sample + usize::from(label.is_long_indel)).to_ne_bytes());
+        self.batch.extend(value.len().to_ne_bytes());
+        self.batch.extend_from_slice(value);
         Ok(())
     }
 
-    pub fn for_each(&self, mut visit: impl FnMut(usize, &[u8]) -> Result<()>) -> Result<()> {
-        let (mut offset, mut buffer) = (0, Vec::new());
-        for &(sample, length) in &self.values {
-            match (offset >= self.memory.len(), &self.file) {
-                (true, Some(file)) => {
-                    buffer.resize(length, 0);
-                    let in_file = (offset - self.memory.len()) as u64;
-                    file.read_exact_at(&mut buffer, in_file).map_err(disk(&self.workspace.folder))?;
-                    visit(sample, &buffer)?;
-                }
-                _ => visit(sample, &self.memory[offset..offset + length])?,
+    /// Visits the values in the order in which they came.
+    pub fn for_each(&self, mut visit: impl FnMut(Label, &[u8]) -> Result<()>) -> Result<()> {
+        let mut visit_all = |mut batch: &[u8]| {
+            while let [label, length, ..] = *batch.as_chunks().0 {
+                let [label, length] = [label, length].map(usize::from_ne_bytes);
+                let value;
+                (value, batch) = batch[2 * size_of::<usize>()..].split_at(length);
+                visit(Label { sample: label / 2, is_long_indel: label % 2 == 1 }, value)?;
             }
-            offset += length;
+            Ok(())
+        };
+        let (mut start, mut batch) = (0, Vec::new());
+        for (&end, file) in self.ends.iter().zip(self.file.iter().cycle()) {
+            batch.resize((end - start) as usize, 0);
+            file.read_exact_at(&mut batch, start).map_err(disk(&self.workspace.folder))?;
+            visit_all(&batch)?;
+            start = end;
         }
-        Ok(())
+        visit_all(&self.batch)
     }
 }

@@ -64,6 +64,18 @@ pub enum Change {
     Deletion(u32),
 }
 
+impl Change {
+    /// Whether it is kept out of its window's pileup. There are only so many short indels, but deep input can have
+    /// millions of distinct long ones, and a record is held whole.
+    pub fn is_long(&self) -> bool {
+        match self {
+            Change::Snv(_) => false,
+            Change::Insertion(letters) => letters.len() > 3,
+            Change::Deletion(length) => *length > 32,
+        }
+    }
+}
+
 /// An allele within a window.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Allele {

@@ -11,6 +11,7 @@ pub use index::Contig;
 pub use pages::{Letters, PAGE_LEAD, Pages, code};
 
 use md5::{Digest, Md5};
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result};
@@ -65,11 +66,13 @@ impl Reference {
     /// Opens the file at the client, which reads all of it and trusts no `.fai`.
     pub fn survey(path: &Path) -> Result<Reference> {
         let file = File::open(path).map_err(unreadable(path))?;
-        let contigs = scan(path, &file)?;
         let bytes = file.metadata().map_err(unreadable(path))?.len();
-        let mut print = Fingerprint { bytes, index: index::digest(&contigs), chunks: Vec::new() };
-        let hashes = (0..bytes.div_ceil(print.chunk_bytes())).map(|chunk| print.hash(&file, chunk));
-        print.chunks = hashes.collect::<std::io::Result<_>>().map_err(unreadable(path))?;
+        let mut print = Fingerprint { bytes, ..Fingerprint::default() };
+        let hashes =
+            (0..bytes.div_ceil(print.chunk_bytes())).into_par_iter().map(|chunk| print.hash(&file, chunk));
+        let (contigs, hashes) = rayon::join(|| scan(path, &file), || hashes.collect::<std::io::Result<_>>());
+        let contigs = contigs?;
+        (print.index, print.chunks) = (index::digest(&contigs), hashes.map_err(unreadable(path))?);
         Ok(Reference::new(path, file, contigs, print))
     }
 

@@ -83,7 +83,8 @@ impl Awkward {
         let mut cigar: Vec<(usize, u8)> = Vec::new();
         for _ in 0..operations {
             let kind = if operations == 1 { b'M' } else { *kinds.choose(rng).unwrap() };
-            let most = if b"M=N".contains(&kind) { longest } else { 3 };
+            let most = if b"M=N".contains(&kind) { longest } else { *[3, 3, 5, 36].choose(rng).unwrap() };
+            let most = most.min(longest);
             cigar.push((rng.random_range(0..=most), kind));
         }
         // samtools 1.16 takes a CIGAR of one gap and nothing else for bases.

@@ -110,6 +110,22 @@ fn one_base_supports_an_snv_and_only_the_indel_directly_after_it() {
 }
 
 #[test]
+fn long_indels_add_up_over_splits_and_meet_the_same_thresholds() {
+    let mut bench = bench!();
+    let reads =
+        ["0 one 1 1M5I1M AGGGGGC *", "16 one 1 1M5I1M AGGGGGC *", "0 one 1 1M35D1M AA *", "0 one 1 2M AC *"];
+    bench.write("s.sam", SMALL_HEADER.to_owned() + &sam_lines(&reads).repeat(2));
+    bench.write("s2.sam", SMALL_HEADER.to_owned() + &sam_lines(&reads[1..]));
+    bench.split_bytes = Some(40);
+    let rows = |options| bench.run(options, &["s.sam", "s2.sam"]).unwrap().rows();
+    let insertion = "one 1 A AGGGGG 8:2,4:2,2:0,2 3:1,1:1,0:0,1";
+    let deletion = format!("one 1 {} A 8:2,2:2,2:0,0 3:1,1:1,1:0,0", "ACGT".repeat(9));
+    assert_eq!(rows("--min-alt-reads 2"), [insertion, &deletion]);
+    assert_eq!(rows("--min-alt-reads 2 --min-alt-fraction 0.5"), [insertion]);
+    assert!(rows("--min-alt-reads 2 --min-alt-fraction 0.51").is_empty());
+}
+
+#[test]
 fn a_read_that_is_only_a_gap_adds_only_depth() {
     let bench = bench!();
     bench.bam("s.bam", &(SMALL_HEADER.to_owned() + &sam_lines(&["0 one 1 3N * *", "0 one 2 1M T *"])));
