@@ -14,17 +14,18 @@ pub struct Layout {
 
 /// The layout for `shuffle_bytes`, with `up` workers here and `coming` more expected.
 ///
-/// Every worker that is already up reduces, unless the job is so small that its transfers would be mostly
-/// overhead. Workers yet to come are waited for only as far as it takes to fill the slots: a reducer takes one
-/// transfer at a time, and one that is late holds up everything addressed to it.
+/// A reducer takes one transfer at a time, so it takes two reducers a slot to keep the slots full, and that
+/// many are waited for if need be. More make the reducing shorter but the transfers too, so they are added
+/// only from workers that are up, and only while a mapper still has a sizeable transfer for each.
 pub fn choose_layout(shuffle_bytes: f64, up: u32, coming: u32, switch: Switch) -> Layout {
-    const PORTS_PER_SLOT: u32 = 3;
     const MOST_PARTITIONS_EACH: f64 = 4.0;
+    let least_per_transfer = (switch.port_rate / 20.0).min(1e6);
     let least_per_reducer = (switch.port_rate / 4.0).min(1e6);
     let least_per_partition = (switch.port_rate * 2.0).min(4e6);
 
-    let available = (up + coming).min(switch.slots.saturating_mul(PORTS_PER_SLOT)).max(up);
-    let reducers = ((shuffle_bytes / least_per_reducer).ceil() as u32).min(available).max(1);
+    let needed = switch.slots.saturating_mul(2).min(up + coming);
+    let useful = ((shuffle_bytes / f64::from(up + coming) / least_per_transfer) as u32).min(up);
+    let reducers = ((shuffle_bytes / least_per_reducer).ceil() as u32).min(needed.max(useful)).max(1);
     let each = (shuffle_bytes / f64::from(reducers) / least_per_partition).clamp(1.0, MOST_PARTITIONS_EACH);
     Layout { reducers, partitions: reducers * each as u32 }
 }
@@ -37,7 +38,7 @@ mod tests {
     fn large_jobs_spread_and_small_ones_do_not() {
         let switch = Switch { slots: 48, port_rate: 125e6 };
         assert_eq!(choose_layout(5e12, 400, 0, switch), Layout { reducers: 400, partitions: 1600 });
-        assert_eq!(choose_layout(5e12, 20, 380, switch).reducers, 144);
+        assert_eq!(choose_layout(5e12, 20, 380, switch).reducers, 96);
         assert_eq!(choose_layout(1e5, 400, 0, switch), Layout { reducers: 1, partitions: 1 });
     }
 }

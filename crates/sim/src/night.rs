@@ -76,9 +76,9 @@ impl Night {
             mean_speed: 10e9 / 400.0 / 30.0,
             merge_speedup: 20.0,
             switch: Switch { slots: 48, port_rate: 3.3e6 / 8.0 * 0.93 },
-            load: Load { input_bytes: 10e9, shuffle_bytes: 300e6, output_bytes: 15e6 },
-            file_bytes: 1_500_000,
-            files_a_sample: 22,
+            load: Load { input_bytes: 10e9, shuffle_bytes: 345e6, output_bytes: 20e6 },
+            file_bytes: 1_562_500,
+            files_a_sample: 16,
             ..customer
         };
         let larger = |night: Night, port_rate: f64| {
@@ -102,7 +102,8 @@ impl Night {
             "thousand" => larger(customer, 125e6),
             "lab-nightly" => lab,
             "lab-tight" => {
-                let port_rate = (lab.load.shuffle_bytes + lab.load.output_bytes) / 48.0 / (0.85 * 50.0);
+                let port_rate =
+                    (lab.load.shuffle_bytes + lab.load.output_bytes) / 48.0 / (0.85 * 50.0) * 0.956;
                 Night { switch: Switch { slots: 48, port_rate }, ..lab }
             }
             "lab-thousand" => larger(lab, 2e6 / 8.0 * 0.93),

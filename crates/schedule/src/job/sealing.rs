@@ -2,7 +2,8 @@
 //!
 //! Sealing early keeps the switch busy, so that little is left to cross when the maps end. Sealing late makes
 //! for fewer, larger transfers, and gives the combiner more to combine. So a mapper seals only when the switch
-//! is about to run out of work: at intervals that grow from its start and shrink again towards the end.
+//! is about to run out of work: at intervals that grow from its start and shrink again towards the end, or,
+//! if the switch will be the bottleneck, at the shortest interval throughout.
 
 use super::mapping::{Attempt, Stage};
 use super::{Job, TRIES};
@@ -85,16 +86,25 @@ impl Job {
         let reserve = cluster.settings.switch().capacity() * (whole_s / 100.0).max(0.25);
         let queued = if cluster.table.has_idle_slot() { 0 } else { cluster.table.waiting_bytes(self.flow()) };
         let mut wanted = reserve - queued as f64;
+        let is_tight = self.switch_is_tight(cluster);
         holding.sort_unstable();
         for (last, worker) in holding {
             let hand = &self.crew[&worker];
-            let interval_s =
-                ((now - hand.began).as_secs_f64().min(left_s) / 4.0).max(whole_s / 100.0).max(0.1);
+            let slack_s = if is_tight { 0.0 } else { (now - hand.began).as_secs_f64().min(left_s) / 4.0 };
+            let interval_s = slack_s.max(whole_s / 100.0).max(0.1);
             if wanted > 0.0 && (now - last).as_secs_f64() >= interval_s {
                 wanted -= hand.unsealed_bytes as f64;
                 self.seal(cluster, worker);
             }
         }
+    }
+
+    /// Whether the mappers, once all are at work, will keep the switch full. It can then never make up for
+    /// having idled.
+    fn switch_is_tight(&self, cluster: &Cluster) -> bool {
+        let working = self.shares.mappers.iter().filter(|mapper| mapper.start_s < self.shares.end_s);
+        let output_rate = self.load(cluster).gamma() * working.map(|mapper| mapper.speed).sum::<f64>();
+        output_rate > 0.8 * cluster.settings.switch().capacity()
     }
 
     /// A worker with nothing more to map has no reason to hold its runs back.
