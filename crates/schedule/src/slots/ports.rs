@@ -17,29 +17,34 @@ impl PortSet {
     pub fn is_empty(&self) -> bool {
         self.0.iter().all(|word| *word == 0)
     }
+}
 
-    /// The members that are not in `except`, going round from the one after `last`.
-    pub fn after<'a>(&'a self, Port(last): Port, except: &'a PortSet) -> impl Iterator<Item = Port> + 'a {
-        let words = self.0.len();
-        let first = if (last as usize + 1) < words * 64 { last as usize + 1 } else { 0 };
-        let later = u64::MAX << (first % 64);
-        // The first word is visited twice: its later bits at the start, and its earlier bits at the end.
-        (0..words + usize::from(words > 0)).flat_map(move |step| {
-            let index = (first / 64 + step) % words;
-            let mask = if step == 0 {
-                later
-            } else if step == words {
-                !later
-            } else {
-                u64::MAX
-            };
-            let mut bits = self.0[index] & !except.0.get(index).unwrap_or(&0) & mask;
-            std::iter::from_fn(move || {
-                let bit = (bits != 0).then(|| bits.trailing_zeros())?;
+/// The bytes that wait at each port in one direction.
+#[derive(Debug, Default)]
+pub(super) struct Backlogs(Vec<u64>);
+
+impl Backlogs {
+    pub fn of(&mut self, Port(port): Port) -> &mut u64 {
+        if port as usize >= self.0.len() {
+            self.0.resize(port as usize + 1, 0);
+        }
+        &mut self.0[port as usize]
+    }
+
+    /// Of the ports `among` these and not in `except`, the one with most bytes.
+    pub fn heaviest(&self, among: &PortSet, except: &PortSet) -> Option<Port> {
+        let (mut heaviest, mut most) = (None, 0);
+        for (index, word) in among.0.iter().enumerate() {
+            let mut bits = word & !except.0.get(index).unwrap_or(&0);
+            while bits != 0 {
+                let port = index * 64 + bits.trailing_zeros() as usize;
+                if self.0[port] >= most {
+                    (heaviest, most) = (Some(Port(port as u32)), self.0[port]);
+                }
                 bits &= bits - 1;
-                Some(Port(index as u32 * 64 + bit))
-            })
-        })
+            }
+        }
+        heaviest
     }
 }
 
@@ -71,13 +76,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn goes_round_once_and_skips_the_busy() {
-        let (mut set, mut busy) = (PortSet::default(), PortSet::default());
-        [1, 5, 9, 70, 127].into_iter().for_each(|port| set.set(Port(port), true));
-        busy.set(Port(70), true);
-        let after = |last| set.after(Port(last), &busy).map(|port| port.0).collect::<Vec<_>>();
-        assert_eq!(after(5), [9, 127, 1, 5]);
-        assert_eq!(after(127), [1, 5, 9, 127]);
-        assert_eq!(after(900), [1, 5, 9, 127]);
+    fn finds_the_heaviest_free_port() {
+        let (mut waiting, mut busy, mut backlogs) =
+            (PortSet::default(), PortSet::default(), Backlogs::default());
+        for (port, bytes) in [(1, 0), (70, 9), (127, 5)] {
+            waiting.set(Port(port), true);
+            *backlogs.of(Port(port)) = bytes;
+        }
+        for port in [70, 127, 1] {
+            assert_eq!(backlogs.heaviest(&waiting, &busy), Some(Port(port)));
+            busy.set(Port(port), true);
+        }
+        assert_eq!(backlogs.heaviest(&waiting, &busy), None);
     }
 }

@@ -1,9 +1,10 @@
 //! What waits for a slot, and whose turn it is.
 //!
 //! Users take turns by bytes. Within a user's share the higher priority goes first, and then the flow that has
-//! had least. Within a flow, senders and receivers are simply served in rotation.
+//! had least. Within a flow, the free receiver with most waiting for it goes first, and takes from the free
+//! sender with most to send: a port carries one transfer at a time, so the fullest one is what ends last.
 
-use super::ports::PortSet;
+use super::ports::{Backlogs, PortSet};
 use super::{Batch, Flow, Port, Route};
 use rustc_hash::FxHashMap;
 use sluice_protocol::Item;
@@ -35,9 +36,10 @@ struct FlowQueue {
     served_bytes: u64,
     waiting_bytes: u64,
     batches: FxHashMap<(Port, Port), VecDeque<Batch>>,
-    senders: PortSet,
-    receivers_of: FxHashMap<Port, PortSet>,
-    last: (Port, Port),
+    receivers: PortSet,
+    senders_to: FxHashMap<Port, PortSet>,
+    out_of: Backlogs,
+    into: Backlogs,
 }
 
 impl Queue {
@@ -53,9 +55,10 @@ impl Queue {
             served_bytes: 0,
             waiting_bytes: 0,
             batches: FxHashMap::default(),
-            senders: PortSet::default(),
-            receivers_of: FxHashMap::default(),
-            last: (Port(0), Port(0)),
+            receivers: PortSet::default(),
+            senders_to: FxHashMap::default(),
+            out_of: Backlogs::default(),
+            into: Backlogs::default(),
         });
     }
 
@@ -94,9 +97,9 @@ impl Queue {
     fn line(&mut self, route: Route, bytes: u64) -> Option<&mut VecDeque<Batch>> {
         let queue = self.flows.iter_mut().find(|queue| queue.flow == route.flow)?;
         let (from, to) = (route.from.port, route.to.port);
-        queue.waiting_bytes += bytes;
-        queue.senders.set(from, true);
-        queue.receivers_of.entry(from).or_default().set(to, true);
+        queue.reweigh((from, to), 0, bytes);
+        queue.receivers.set(to, true);
+        queue.senders_to.entry(to).or_default().set(from, true);
         Some(queue.batches.entry((from, to)).or_insert_with(|| VecDeque::with_capacity(1)))
     }
 
@@ -118,18 +121,24 @@ impl Queue {
     /// Lets `edit` take items out of every waiting batch.
     pub fn edit(&mut self, mut edit: impl FnMut(Route, &mut Vec<Item>)) {
         for queue in &mut self.flows {
-            let mut emptied = Vec::new();
+            let mut changed = Vec::new();
             for (ports, line) in &mut queue.batches {
                 line.retain_mut(|batch| {
+                    let (count, before) = (batch.items.len(), batch.bytes);
                     edit(batch.route, &mut batch.items);
-                    queue.waiting_bytes -= batch.bytes;
-                    batch.bytes = batch.items.iter().map(Item::bytes).sum();
-                    queue.waiting_bytes += batch.bytes;
+                    if batch.items.len() != count {
+                        batch.bytes = batch.items.iter().map(Item::bytes).sum();
+                        changed.push((*ports, before, batch.bytes));
+                    }
                     !batch.items.is_empty()
                 });
-                emptied.extend(line.is_empty().then_some(*ports));
             }
-            emptied.into_iter().for_each(|ports| queue.remove_line(ports));
+            for (ports, before, after) in changed {
+                queue.reweigh(ports, before, after);
+                if queue.batches.get(&ports).is_some_and(VecDeque::is_empty) {
+                    queue.remove_line(ports);
+                }
+            }
         }
     }
 
@@ -144,22 +153,33 @@ impl Queue {
 
 impl FlowQueue {
     fn take(&mut self, full_out: &PortSet, full_in: &PortSet) -> Option<Batch> {
-        let receiver =
-            |from| self.receivers_of[&from].after(self.last.1, full_in).next().map(|to| (from, to));
-        self.last = self.senders.after(self.last.0, full_out).find_map(receiver)?;
-        let line = self.batches.get_mut(&self.last)?;
+        let mut hopeless = full_in.clone();
+        let ports = loop {
+            let to = self.into.heaviest(&self.receivers, &hopeless)?;
+            match self.out_of.heaviest(&self.senders_to[&to], full_out) {
+                Some(from) => break (from, to),
+                None => hopeless.set(to, true),
+            }
+        };
+        let line = self.batches.get_mut(&ports)?;
         let batch = line.pop_front()?;
         if line.is_empty() {
-            self.remove_line(self.last);
+            self.remove_line(ports);
         }
-        self.waiting_bytes -= batch.bytes;
+        self.reweigh(ports, batch.bytes, 0);
         Some(batch)
+    }
+
+    fn reweigh(&mut self, (from, to): (Port, Port), before: u64, after: u64) {
+        for bytes in [&mut self.waiting_bytes, self.out_of.of(from), self.into.of(to)] {
+            *bytes = *bytes + after - before;
+        }
     }
 
     fn remove_line(&mut self, (from, to): (Port, Port)) {
         self.batches.remove(&(from, to));
-        let receivers = self.receivers_of.entry(from).or_default();
-        receivers.set(to, false);
-        self.senders.set(from, !receivers.is_empty());
+        let senders = self.senders_to.entry(to).or_default();
+        senders.set(from, false);
+        self.receivers.set(to, !senders.is_empty());
     }
 }
