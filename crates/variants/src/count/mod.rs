@@ -95,14 +95,15 @@ impl<'a> Counter<'a> {
         Ok(())
     }
 
-    /// Reads outside the regions are left out of the report too, which an index then does not change.
+    /// Reads outside the regions are left out of the report too, which an index then does not change. Those on
+    /// a contig that the reference lacks stay in, or a misspelt contig would give no rows and no error.
     fn is_in_regions(&self, read: &Read<'_>, span: u64) -> bool {
         let Some(regions) = &self.options.prepared.0.regions else { return true };
         let Some((contig, position)) = read.place.filter(|_| read.flags & UNMAPPED == 0) else {
             return false;
         };
         let number = self.reference.number(&self.header.contigs[contig as usize].name);
-        number.is_some_and(|contig| regions.overlap(contig, position.into()..u64::from(position) + span))
+        number.is_none_or(|contig| regions.overlap(contig, position.into()..u64::from(position) + span))
     }
 
     /// Emits what is still held.

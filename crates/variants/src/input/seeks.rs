@@ -8,7 +8,7 @@ use super::blocks::Blocks;
 use super::source::Source;
 use crate::bgzf::virtual_offset;
 use crate::reference::Reference;
-use crate::selection::Regions;
+use crate::selection::{Region, Regions};
 use noodles_core::Position;
 use noodles_csi::BinningIndex;
 use rayon::prelude::*;
@@ -32,7 +32,7 @@ impl Seeks {
     pub fn plan(files: &[PathBuf], regions: &Regions, reference: &Reference) -> Seeks {
         let mut regions = regions.clone();
         for gap in (14..u32::BITS).map(|shift| 1 << shift) {
-            if regions.as_slice().len() > MOST_QUERIES {
+            if regions.count() > MOST_QUERIES {
                 regions = regions.bridged(gap);
             }
         }
@@ -83,10 +83,9 @@ fn look_up(path: &Path, regions: &Regions, reference: &Reference) -> Option<(u64
 
     let mut stretches = Vec::new();
     for (number, listed) in contigs.iter().enumerate() {
-        let Some(contig) = reference.number(&listed.name) else { continue };
-        let all = regions.as_slice();
-        let from = &all[all.partition_point(|region| region.contig < contig)..];
-        for region in from.iter().take_while(|region| region.contig == contig) {
+        // Reads on a contig that the reference lacks must be found, and refused.
+        let whole = [Region { contig: 0, start: 0, end: u32::MAX }];
+        for region in reference.number(&listed.name).map_or(&whole[..], |contig| regions.on(contig)) {
             // An index refuses positions far past a contig's end, where no read begins anyway.
             let position = |at: u32| Position::new(u64::from(at).min(listed.length) as usize);
             let chunks =

@@ -5,7 +5,7 @@ mod regions;
 mod sheet;
 mod sites;
 
-pub use regions::Regions;
+pub use regions::{Region, Regions};
 pub use sheet::Sheet;
 pub use sites::Sites;
 

@@ -62,8 +62,13 @@ impl Regions {
         self
     }
 
-    pub fn as_slice(&self) -> &[Region] {
-        &self.0
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn on(&self, contig: u32) -> &[Region] {
+        let from = &self.0[self.0.partition_point(|region| region.contig < contig)..];
+        &from[..from.partition_point(|region| region.contig == contig)]
     }
 
     pub fn overlap(&self, contig: u32, positions: std::ops::Range<u64>) -> bool {

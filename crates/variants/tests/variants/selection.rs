@@ -64,6 +64,17 @@ fn regions_keep_the_rows_that_bcftools_keeps_in_every_format() {
 }
 
 #[test]
+fn regions_do_not_hide_reads_on_a_contig_that_the_reference_lacks() {
+    let bench = bench!();
+    bench.bam("s.bam", &format!("@SQ\tSN:1\tLN:40\n{}", sam_lines(&["0 1 5 1M A I"])));
+    bench
+        .shell("samtools index s.bam; samtools view -O cram,no_ref=1 -o s.cram s.bam; echo one 0 40 > r.bed");
+    for file in ["s.bam", "s.cram"] {
+        assert_mentions(&bench.refusal("--regions @r.bed", &[file]), &[file, "lacks"]);
+    }
+}
+
+#[test]
 fn an_index_saves_reading_and_changes_nothing() {
     let mut bench = bench!();
     let shape = Shape { bytes: 20 << 20, samples: 1, file_bytes: None, seed: 81 };

@@ -154,10 +154,10 @@ impl Reader<'_> {
     /// A container says where its reads lie, so regions need no index.
     fn is_in_regions(&self, extent: &Extent) -> bool {
         let Some(regions) = &self.job.options.prepared.0.regions else { return true };
-        let number =
-            self.header.contigs.get(extent.contig as usize).and_then(|it| self.reference.number(&it.name));
-        extent.contig == MANY_CONTIGS
-            || number.is_some_and(|contig| regions.overlap(contig, extent.positions()))
+        let Some(listed) = self.header.contigs.get(extent.contig as usize) else {
+            return extent.contig == MANY_CONTIGS;
+        };
+        self.reference.number(&listed.name).is_none_or(|contig| regions.overlap(contig, extent.positions()))
     }
 
     fn count_slice(
