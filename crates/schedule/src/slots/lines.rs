@@ -54,13 +54,23 @@ impl Lines {
         Some(batch)
     }
 
-    /// The same, but not through a port that a batch of `others` waits for.
-    pub fn take_around(&mut self, others: &Lines, full_out: &PortSet, full_in: &PortSet) -> Option<Batch> {
+    /// The same, but not through a port that a batch of `others` waits for, and only if that leaves an idle
+    /// slot for each of their receivers.
+    pub fn take_around(
+        &mut self,
+        others: &Lines,
+        idle_slots: usize,
+        full_out: &PortSet,
+        full_in: &PortSet,
+    ) -> Option<Batch> {
         if self.batches.is_empty() {
             return None;
         }
-        let closed_in = others.receivers_of.values().fold(full_in.clone(), PortSet::union);
-        self.take(&full_out.clone().union(&others.senders), &closed_in)
+        let receivers = others.receivers_of.values().fold(PortSet::default(), PortSet::union);
+        if receivers.len() >= idle_slots.max(1) {
+            return None;
+        }
+        self.take(&full_out.clone().union(&others.senders), &receivers.union(full_in))
     }
 
     /// Lets `edit` take items out of every batch.

@@ -1,8 +1,8 @@
 //! What waits for a slot, and whose turn it is.
 //!
 //! Users take turns by bytes. Within a user's share the higher priority goes first, and then the flow that has
-//! had least. Within a job, a copy of output never takes a port that anything else waits for: a copy is long,
-//! and every reducer that lacks one short segment from that port would stand still until it ended.
+//! had least. Within a job, a copy of output never takes a port or a slot that anything else waits for: a copy
+//! is long, and every reducer that lacks one short segment would stand still until it ended.
 
 use super::lines::Lines;
 use super::ports::PortSet;
@@ -59,12 +59,13 @@ impl Queue {
     }
 
     /// The next batch whose ports are both free.
-    pub fn take(&mut self, full_out: &PortSet, full_in: &PortSet) -> Option<Batch> {
+    pub fn take(&mut self, idle_slots: usize, full_out: &PortSet, full_in: &PortSet) -> Option<Batch> {
         let account = |queue: &FlowQueue| self.users[queue.user].account.max(self.level);
         self.flows.sort_by_key(|queue| (account(queue), Reverse(queue.priority), queue.served_bytes));
         let (queue, batch) = self.flows.iter_mut().find_map(|queue| {
             let urgent = queue.urgent.take(full_out, full_in);
-            let batch = urgent.or_else(|| queue.copies.take_around(&queue.urgent, full_out, full_in))?;
+            let batch =
+                urgent.or_else(|| queue.copies.take_around(&queue.urgent, idle_slots, full_out, full_in))?;
             Some((queue, batch))
         })?;
         queue.served_bytes += batch.bytes;

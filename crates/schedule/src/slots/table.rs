@@ -221,7 +221,9 @@ impl SlotTable {
         }
         let limits = self.admission.limits(self.slots);
         while self.connecting + self.ready.len() + self.busy < limits.total {
-            let Some(batch) = self.queue.take(&self.out_of.full, &self.into.full) else { break };
+            let Some(batch) = self.queue.take(self.idle_slots(), &self.out_of.full, &self.into.full) else {
+                break;
+            };
             let id = TransferId(self.next_id);
             self.next_id += 1;
             self.connecting += 1;
@@ -244,7 +246,11 @@ impl SlotTable {
 
     /// Whether a slot is idle with nothing on its way to it.
     pub fn has_idle_slot(&self) -> bool {
-        self.connecting + self.ready.len() + self.busy < self.slots as usize
+        self.idle_slots() > 0
+    }
+
+    fn idle_slots(&self) -> usize {
+        (self.slots as usize).saturating_sub(self.connecting + self.ready.len() + self.busy)
     }
 
     /// The bytes of a flow that are not yet staged.

@@ -103,6 +103,16 @@ fn a_copy_of_output_keeps_off_the_ports_that_a_segment_waits_for() {
 }
 
 #[test]
+fn copies_of_output_leave_a_slot_for_a_reducer_that_waits() {
+    let mut story = Story::with_slots(2);
+    [(0, 9), (1, 9)].into_iter().for_each(|(from, to)| story.want(1, from, to));
+    [(2, 5), (3, 6)].into_iter().for_each(|(from, to)| story.want_for(Purpose::OutputCopy, 1, from, to));
+    story.receiver_says(0, TransferNews::Drained);
+    let senders: Vec<_> = story.granted.iter().map(|(_, route)| route.from.port.0).collect();
+    assert_eq!(senders, [0, 1, 2]);
+}
+
+#[test]
 fn a_sender_cannot_free_a_slot() {
     let mut story = Story::with_slots(1);
     (0..2).for_each(|pair| story.want(1, pair, 10 + pair));
