@@ -57,11 +57,13 @@ impl Client<'_> {
     }
 
     fn ask<T: DeserializeOwned>(self, command: &mut Command) -> Result<T> {
-        let output = self.output(command.arg("--json"))?;
+        let output = self.output(command)?;
         serde_json::from_str(&output).with_context(|| format!("{command:?} printed {output:.200}"))
     }
 
+    /// Runs a command with `--json`, so that even a quiet one says why it failed.
     fn output(self, command: &mut Command) -> Result<String> {
+        command.arg("--json");
         let errors = if self.loud { Stdio::inherit() } else { Stdio::null() };
         let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(errors).spawn()?;
         let (mut pipe, (sender, output)) = (child.stdout.take().expect("it is piped"), mpsc::channel());

@@ -12,6 +12,7 @@ mod kernel;
 mod night;
 mod nightly;
 mod options;
+mod scratch;
 mod spark;
 mod trial;
 
@@ -21,6 +22,7 @@ pub use options::Options;
 use crate::rivals::Policy;
 use anyhow::{Result, ensure};
 use options::Name;
+use scratch::Scratch;
 use serde_json::{Map, Value, json};
 use std::process::ExitCode;
 
@@ -57,8 +59,8 @@ fn is_right(check: Result<()>) -> bool {
 impl Options {
     /// Runs the benchmark, and prints its figures.
     pub fn run(self) -> Result<ExitCode> {
-        let scratch = tempfile::Builder::new().prefix("sluice-bench-").tempdir()?;
-        let scratch = &scratch.path().canonicalize()?;
+        let folder = Scratch::new()?;
+        let scratch = &folder.path;
         let figures = match self.name {
             Name::Nightly | Name::Thousand => nightly::plain(&self, scratch),
             Name::NightlyTight => nightly::tight(&self, scratch),
