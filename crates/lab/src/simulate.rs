@@ -38,7 +38,7 @@ impl Simulate {
         if self.json {
             println!("{}", serde_json::to_string(&timing)?);
         } else {
-            let sluice_sim::Timing { wall_s, bound_s, peak_transfers, report } = timing;
+            let sluice_sim::Timing { wall_s, bound_s, peak_transfers, report, .. } = timing;
             let (mapped_s, shuffled_s) = (report.mapped_s.unwrap_or(0.0), report.shuffled_s.unwrap_or(0.0));
             let (ratio, transfers) = (wall_s / bound_s, report.transfers.values().sum::<u64>());
             println!(

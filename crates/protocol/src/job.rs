@@ -122,6 +122,8 @@ pub struct JobReport {
     pub input_bytes: u64,
     /// How much of it is mapped.
     pub mapped_bytes: u64,
+    /// The map output that all of it is expected to yield.
+    pub shuffle_bytes: u64,
     /// Map output sealed so far.
     pub sealed_bytes: u64,
     /// How much of that is at its reducers.

@@ -25,6 +25,9 @@ pub struct Config {
     /// Where to listen [default: this scheduler's address in --peers]
     #[arg(long, value_name = "ADDRESS:PORT")]
     pub listen: Option<SocketAddr>,
+    /// Where to serve the dashboard, the metrics, the health checks and the HTTP API [default: nowhere]
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    pub http: Option<SocketAddr>,
     /// How many full-rate transfers the switch carries at once
     #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(1..))]
     pub slots: u32,

@@ -72,7 +72,9 @@ impl Door {
         let (mut receiver, mut sender) = framed::<Opening, Down>(stream, MAX_FRAME_BYTES);
         receiver.share_budget(self.session_budget.clone());
         match timeout(OPENING_PATIENCE, receiver.recv_unless_silent(SESSION_TIMEOUT)).await?? {
-            Opening::Peer if identity.as_ref().is_some_and(|caller| caller.role != Role::Scheduler) => {
+            Opening::Peer | Opening::Relay(..)
+                if identity.as_ref().is_some_and(|caller| caller.role != Role::Scheduler) =>
+            {
                 Err(io::Error::other("only a scheduler's credential makes a peer"))
             }
             Opening::Peer => {
@@ -84,6 +86,10 @@ impl Door {
                     member.answer(receiver, sender).await
                 });
                 Ok(())
+            }
+            Opening::Relay(user, role, request) => {
+                let reply = self.scheduler.request(&user, role, *request).await;
+                timeout(OPENING_PATIENCE, sender.send(&Down::Reply(0, reply))).await?
             }
             Opening::Session(_) if !self.scheduler.leads() => {
                 timeout(SESSION_TIMEOUT, sender.send(&Down::Redirect(self.scheduler.other_leader()))).await?

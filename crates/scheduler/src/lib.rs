@@ -16,6 +16,7 @@ mod door;
 mod handle;
 mod office;
 mod session;
+mod web;
 
 pub use config::Config;
 pub use handle::Handle;
@@ -69,6 +70,11 @@ impl Scheduler {
         let (door, raft) = (runtime("door")?, runtime("raft")?);
         let office = office::Office::new(member, raft.handle().clone(), config.settings(), admission);
         let listener = door.block_on(async { security.listen(address) })?;
+        if let Some(address) = config.http {
+            let listener = door.block_on(async { security.listen(address) })?;
+            let web = web::Web { scheduler: office.handle(), security: security.clone() };
+            door.spawn(sluice_web::serve_by_credential(listener, security.clone(), web));
+        }
         door.spawn(door::Door::new(security, office.handle(), raft.handle().clone()).keep(listener));
         tracing::info!("scheduler {} listens on {address}", config.id);
         Ok(Scheduler { office, door, _raft: raft, _lock: lock })

@@ -15,6 +15,7 @@ pub(crate) struct Client {
     pub wanted: BTreeSet<BlobId>,
     /// What it was last told of its job.
     pub status: Option<JobStatus>,
+    pub trace: Option<std::sync::Arc<JobTrace>>,
     asked: u64,
 }
 
@@ -71,6 +72,7 @@ impl World {
                 client.wanted = crate::check::blobs(&dataset.files).collect();
                 client.script.push_front(Request::Fetch(client.wanted.iter().copied().collect()));
             }
+            (_, Reply::Trace(_, trace)) => client.trace = trace,
             (Some(Request::Fetch(_)), _) => {
                 assert!(client.wanted.is_empty(), "a download was called done and is not")
             }

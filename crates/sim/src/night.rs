@@ -38,6 +38,10 @@ pub struct Night {
     pub files_a_sample: u32,
     /// How the input is shared out.
     pub strategy: Strategy,
+    /// The first worker maps this many times slower than its share of the input would suggest.
+    pub straggling: f64,
+    /// The part of the map output that has one and the same key.
+    pub hot_share: f64,
 }
 
 /// How a [`Night`] went.
@@ -51,6 +55,9 @@ pub struct Timing {
     pub peak_transfers: usize,
     /// What the leader says of the job.
     pub report: JobReport,
+    /// What it saw of it.
+    #[serde(skip)]
+    pub trace: Option<Arc<JobTrace>>,
 }
 
 impl Night {
@@ -69,6 +76,8 @@ impl Night {
             block_bytes: 256 << 20,
             files_a_sample: 1,
             strategy: Strategy::Installments,
+            straggling: 1.0,
+            hot_share: 0.0,
         };
         let lab = Night {
             threads: 1,
@@ -128,6 +137,7 @@ impl Night {
             merge_speedup: self.merge_speedup,
             reading: 0.9,
             overhead_bytes: 15e3,
+            hot_share: self.hot_share,
         };
         let mut world = World::new(seed, settings, workload);
         let speed = |index: u32| {
@@ -144,6 +154,8 @@ impl Night {
             );
         }
         self.lay_input(&mut world, &speeds);
+        speeds[0] /= self.straggling;
+        world.worker(0).speed = speeds[0];
         world.elect();
         world.run(ms(10_000), |_| false);
 
@@ -157,7 +169,7 @@ impl Night {
             "analyst".into(),
             "client".into(),
             None,
-            Some(Client::new([Request::Submit(spec)])),
+            Some(Client::new([Request::Submit(spec), Request::Trace(JobId(1))])),
         );
         let submitted = world.now;
         world.start(client);
@@ -182,6 +194,7 @@ impl Night {
             bound_s,
             peak_transfers: world.checker.peak,
             report,
+            trace: world.nodes[client].client.take().and_then(|client| client.trace),
         }
     }
 

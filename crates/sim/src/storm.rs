@@ -62,6 +62,7 @@ pub fn storm(seed: u64) -> Marks {
 /// A random cluster, whose first nodes are the workers, with clients that each run one job.
 fn cluster(seed: u64) -> (World, usize) {
     let workload = Workload {
+        hot_share: 0.0,
         gamma: 0.0,
         output: 0.3,
         files_a_round: 0,

@@ -25,6 +25,8 @@ pub(crate) struct Workload {
     pub reading: f64,
     /// Bytes that a split reads beyond its own.
     pub overhead_bytes: f64,
+    /// The part of the map output that has the middle key.
+    pub hot_share: f64,
 }
 
 pub(crate) struct Worker {
@@ -202,19 +204,25 @@ impl World {
     }
 
     fn seal(&mut self, node: usize, job: JobId, id: InstallmentId, attempts: Vec<AttemptId>) {
+        let hot_share = self.workload.hot_share;
         let holdings = self.holdings(node, job).expect("a job is opened before its first task");
         let cuts = holdings.cuts.clone().expect("the cuts come before the first seal");
         let runs: Vec<_> = attempts.iter().filter_map(|attempt| holdings.runs.remove(attempt)).collect();
         holdings.busy.extend(runs.iter().map(|(mapped, _)| (mapped.attempt, mapped.split.clone())));
         let mut sizes = BTreeMap::new();
         for (mapped, keys) in &runs {
+            let hot_bytes = (mapped.run_bytes as f64 * hot_share) as u64;
+            if hot_bytes > 0 {
+                *sizes.entry(cuts.partition_of(&key(0.5))).or_insert(20) += hot_bytes;
+            }
             for partition in cuts.partition_of(&key(keys.start))..=cuts.partition_of(&key(keys.end)) {
                 let edge =
                     |cut: Option<u32>| cut.and_then(|cut| cuts.0.get(cut as usize)).map(|cut| fraction(cut));
                 let (from, to) =
                     (edge(partition.checked_sub(1)).unwrap_or(0.0), edge(Some(partition)).unwrap_or(1.0));
                 let part = (to.min(keys.end) - from.max(keys.start)) / (keys.end - keys.start);
-                *sizes.entry(partition).or_insert(20) += (mapped.run_bytes as f64 * part) as u64;
+                *sizes.entry(partition).or_insert(20) +=
+                    ((mapped.run_bytes - hot_bytes) as f64 * part) as u64;
             }
         }
         let segments: Vec<_> = sizes

@@ -152,12 +152,16 @@ pub async fn cluster(command: ClusterCommand, interrupts: &mut Interrupts) -> Re
             }
             let dir = cluster.dir().to_string_lossy();
             let quoted = format!("'{}'", dir.replace('\'', r"'\''"));
+            let web = cluster.web_addresses()?;
             let text = format!(
-                "# {} and {} are up. To stop them: sluice cluster down --dir {quoted}\nexport SLUICE_CLUSTER={quoted}",
+                "# {} and {} are up. To stop them: sluice cluster down --dir {quoted}
+# To watch them: sluice dashboard. The HTTP API and the metrics are at {}
+export SLUICE_CLUSTER={quoted}",
                 show::count(shape.schedulers, "scheduler"),
                 show::count(shape.workers, "worker"),
+                web[0],
             );
-            Ok(Outcome::new(json!({ "dir": dir, "nodes": cluster.nodes() }), text))
+            Ok(Outcome::new(json!({ "dir": dir, "nodes": cluster.nodes(), "http": web }), text))
         }
         ClusterCommand::Down { dir } => {
             LocalCluster::open(&dir)?.remove()?;

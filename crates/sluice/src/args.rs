@@ -77,6 +77,25 @@ pub enum Command {
         #[command(flatten)]
         output: OutputArgs,
     },
+    /// Say what limited a job, and what more slots or workers would have saved
+    #[command(after_help = "Example:\n  sluice report 7 --html job-7.html")]
+    Report {
+        /// The job's id
+        #[arg(value_parser = job_id)]
+        job: JobId,
+        /// Also write the job's charts, as one file that needs nothing else
+        #[arg(long, value_name = "FILE")]
+        html: Option<PathBuf>,
+    },
+    /// Serve the dashboard to a browser on this machine, and print its link
+    #[command(after_help = "Examples:
+  sluice dashboard
+  ssh -t -L 7403:127.0.0.1:7403 login-node sluice dashboard --port 7403")]
+    Dashboard {
+        /// The port on loopback [default: any that is free]
+        #[arg(long, default_value_t = 0, hide_default_value = true)]
+        port: u16,
+    },
     /// List the cluster's jobs
     Jobs,
     /// List the schedulers and the workers, and show the use of the slots

@@ -9,6 +9,7 @@
 mod admin;
 mod args;
 mod config_file;
+mod dashboard;
 mod data;
 mod global;
 mod here;
@@ -80,6 +81,8 @@ async fn run(Cli { global, command }: Cli, matches: &ArgMatches, registry: &Regi
         Command::Wait { job, output } => interrupts.or(jobs::wait(&global, job, output, registry)).await,
         Command::Cancel { job } => interrupts.or(jobs::cancel(&global, job)).await,
         Command::Fetch { job, output } => interrupts.or(jobs::fetch(&global, job, output, registry)).await,
+        Command::Report { job, html } => interrupts.or(dashboard::report(&global, job, html)).await,
+        Command::Dashboard { port } => interrupts.or(dashboard::serve(&global, port)).await,
         Command::Jobs => interrupts.or(jobs::list(&global)).await,
         Command::Nodes => interrupts.or(admin::nodes(&global)).await,
         Command::Data(command) => interrupts.or(data::run(&global, command, registry)).await,

@@ -1,6 +1,7 @@
 //! Makes a cluster's credentials.
 //!
-//! A credential is one PEM file: the authority's certificate, the holder's certificate and the holder's key.
+//! A credential is one PEM file: the holder's certificate, the authority's certificate and the holder's key.
+//! In that order, curl and its like take it as it is.
 //! Keys are ECDSA P-256, which browsers accept too. Certificates do not expire, so that no jump of a wall
 //! clock can part a cluster; to revoke one, make a new authority.
 
@@ -86,7 +87,7 @@ impl Authority {
         }
         let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         let certificate = params.signed_by(&key, &self.issuer)?;
-        Ok([self.certificate_pem.as_str(), &certificate.pem(), &key.serialize_pem()].concat())
+        Ok([certificate.pem().as_str(), &self.certificate_pem, &key.serialize_pem()].concat())
     }
 }
 

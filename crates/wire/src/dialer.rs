@@ -33,6 +33,8 @@ pub enum Opening {
     Session(Hello),
     /// Another scheduler calls, and consensus traffic follows.
     Peer,
+    /// Another scheduler passes on one request of this user, whose role it has checked. One reply follows.
+    Relay(String, Role, Box<sluice_protocol::Request>),
 }
 
 /// Opens sessions with whichever scheduler leads, and never with an earlier leader than the last.

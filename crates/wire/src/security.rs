@@ -82,11 +82,6 @@ impl Security {
         self.tls().map(|tls| &tls.identity)
     }
 
-    /// For a web port: it shows this node's certificate, and asks the browser for none.
-    pub fn server_config(&self) -> Option<Arc<ServerConfig>> {
-        self.tls().map(|tls| tls.web.clone())
-    }
-
     /// Refuses an address at which plain text would be exposed without the operator's consent.
     pub fn check_listen(&self, address: SocketAddr) -> io::Result<()> {
         self.check_reach(address).map_err(|error| at(format_args!("cannot listen on {address}"), error))
@@ -126,6 +121,19 @@ impl Security {
 
     /// Answers a call, in bounded time and memory. The caller's identity is `None` in plain text.
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<(Stream, Option<Identity>)> {
+        self.answer(tcp, |tls| &tls.callee).await
+    }
+
+    /// The same for a web port, where a caller may also show no credential, and so have no identity.
+    pub async fn accept_web(&self, tcp: TcpStream) -> io::Result<(Stream, Option<Identity>)> {
+        self.answer(tcp, |tls| &tls.web).await
+    }
+
+    async fn answer(
+        &self,
+        tcp: TcpStream,
+        config: fn(&Tls) -> &Arc<ServerConfig>,
+    ) -> io::Result<(Stream, Option<Identity>)> {
         in_time(async {
             self.check_reach(tcp.peer_addr()?)?;
             tcp.set_nodelay(true)?;
@@ -134,9 +142,11 @@ impl Security {
                 tcp.writable().await?;
                 return Ok((Stream(Transport::Plain(Socket::new(tcp))), None));
             };
-            let stream = TlsAcceptor::from(tls.callee.clone()).accept(Socket::new(tcp)).await?;
-            let identity = peer(stream.get_ref().1)?;
-            Ok((Stream(Transport::Tls(Box::new(stream.into()))), Some(identity)))
+            let stream = TlsAcceptor::from(config(tls).clone()).accept(Socket::new(tcp)).await?;
+            // The handshake has failed by now if a certificate is required and there is none.
+            let connection = stream.get_ref().1;
+            let identity = connection.peer_certificates().map(|_| peer(connection)).transpose()?;
+            Ok((Stream(Transport::Tls(Box::new(stream.into()))), identity))
         })
         .await
     }

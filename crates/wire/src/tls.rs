@@ -25,7 +25,7 @@ pub(crate) struct Tls {
 impl Tls {
     pub fn from_bundle(pem: &[u8]) -> Result<Tls, Box<dyn Error>> {
         let certificates = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>()?;
-        let [authority, own] = <[_; 2]>::try_from(certificates).map_err(|_| "it needs two certificates")?;
+        let [own, authority] = <[_; 2]>::try_from(certificates).map_err(|_| "it needs two certificates")?;
         let key = PrivateKeyDer::from_pem_slice(pem)?;
         let identity = Identity::of(&own).ok_or("its certificate names no role")?;
         let mut roots = RootCertStore::empty();
@@ -51,13 +51,13 @@ impl Tls {
         let members = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
         let mut callee = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(members.clear_root_hint_subjects().build()?)
+            .with_client_cert_verifier(members.clone().clear_root_hint_subjects().build()?)
             .with_single_cert(vec![own.clone()], key.clone_key())?;
         callee.send_tls13_tickets = 0;
 
         let web = ServerConfig::builder_with_provider(Arc::new(usual))
             .with_protocol_versions(&[&TLS13])?
-            .with_no_client_auth()
+            .with_client_cert_verifier(members.allow_unauthenticated().build()?)
             .with_single_cert(vec![own], key)?;
         Ok(Tls { identity, caller: Arc::new(caller), callee: Arc::new(callee), web: Arc::new(web) })
     }

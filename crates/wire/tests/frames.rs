@@ -159,7 +159,7 @@ fn mutants_of_an_opening_never_panic_or_balloon() {
     let worker =
         Some(Inventory { address: "a:1".into(), threads: 2, speed: 1e8, free_bytes: 9, blobs, jobs: vec![] });
     let hello = Hello { name: "w".into(), machine: "m".into(), cluster: Some(7), clock: Time(5), worker };
-    assert_eq!(fuzz(&[Opening::Session(hello), Opening::Peer]), 2);
+    assert_eq!(fuzz(&[Opening::Session(hello), Opening::Peer]), 3);
 }
 
 #[test]

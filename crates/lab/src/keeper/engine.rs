@@ -1,7 +1,7 @@
 //! How the engine is run: with the flags that an operator would give it, and nothing that speaks of a lab.
 
 use crate::layout::{Layout, program};
-use crate::{CONTROL_PORT, DATA_PORT, Node, Shape};
+use crate::{CONTROL_PORT, DATA_PORT, Node, Shape, WEB_PORT};
 use anyhow::{Context, Result, bail, ensure};
 use std::fs;
 use std::path::Path;
@@ -37,7 +37,7 @@ pub fn command(layout: &Layout, shape: &Shape, node: Node) -> Result<Command> {
             let peers: Vec<_> =
                 schedulers(shape).iter().zip(1..).map(|(address, id)| format!("{id}={address}")).collect();
             flags.extend([("--id", (number + 1).to_string()), ("--peers", peers.join(","))]);
-            flags.push(("--listen", at(CONTROL_PORT)));
+            flags.extend([("--listen", at(CONTROL_PORT)), ("--http", at(WEB_PORT))]);
             flags.extend([
                 ("--slots", shape.slots.to_string()),
                 ("--port-rate", format!("{}B/s", shape.port_rate)),

@@ -42,6 +42,7 @@ impl Job {
         let shuffling_s =
             (load.shuffle_bytes - self.report.delivered_bytes as f64).max(0.0) / switch.capacity();
         let copying_s = (load.output_bytes - sent(Purpose::OutputCopy)).max(0.0) / switch.capacity();
+        let shuffle_bytes = load.shuffle_bytes as u64;
         // Segments that their own mapper reduces never cross the switch.
         if self.report.delivered_bytes > 0 && !self.inherited {
             load.shuffle_bytes *= (sent(Purpose::Shuffle) / self.report.delivered_bytes as f64).min(1.0);
@@ -59,6 +60,7 @@ impl Job {
             bound_s: (is_measured && !self.inherited)
                 .then(|| lower_bound(&so_far, load, switch))
                 .filter(|bound| bound.is_finite()),
+            shuffle_bytes,
             output_bytes,
             partitions: partitions.end,
             reduced: parts.len() as u32,

@@ -55,6 +55,7 @@ pub fn write(dir: &Path, shape: &Shape) -> Result<Vec<String>> {
             dir = (path(&name))
             peers = (peers.join(","))
             listen = (listen.as_str())
+            http = (address()?)
             slots = (shape.slots)
             port-rate = (format!("{}bit", shape.port_rate * 8))
             credential = (path("credentials/scheduler.pem"))

@@ -101,6 +101,17 @@ impl LocalCluster {
         &self.nodes
     }
 
+    /// Where each scheduler serves the HTTP API.
+    pub fn web_addresses(&self) -> Result<Vec<String>> {
+        let address = |node: &Node| {
+            let config: toml::Table =
+                fs::read_to_string(self.dir.join(format!("{}.toml", node.name)))?.parse()?;
+            let address = config.get("http").and_then(toml::Value::as_str);
+            Ok(format!("https://{}", address.with_context(|| format!("{} has no web port", node.name))?))
+        };
+        self.nodes.iter().filter(|node| node.command() == "scheduler").map(address).collect()
+    }
+
     /// Starts every node that is not running, and waits until a leader has heard from every worker.
     pub async fn start(&mut self) -> Result<()> {
         for name in self.nodes.iter().map(|node| node.name.clone()).collect::<Vec<_>>() {

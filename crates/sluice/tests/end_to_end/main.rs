@@ -1,6 +1,8 @@
 //! The `sluice` command as its users see it, on real clusters of separate processes.
 
 mod clusters;
+mod dashboard;
+mod http_api;
 mod job_kinds;
 mod output_folder;
 mod requests;

@@ -1,0 +1,68 @@
+//! `sluice dashboard` and `sluice report`.
+//!
+//! Browsers make client certificates and private authorities hard to use. So the dashboard is served from here,
+//! on loopback, with the user's own credential; it follows the leader as any client does.
+
+use crate::global::Global;
+use crate::outcome::{Outcome, say};
+use crate::show;
+use anyhow::{Context, Result};
+use serde_json::json;
+use sluice_client::{Client, Error, new_token};
+use sluice_protocol::{JobId, Refusal, Reply, Request};
+use sluice_web::{Backend, JobView, Standing};
+use sluice_wire::{Identity, Security};
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::time::Duration;
+use tokio::sync::Mutex;
+
+/// After this long without a leader the page is told so. It goes on asking.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+struct Proxy(Mutex<Client>);
+
+impl Backend for Proxy {
+    async fn ask(&self, _: &Identity, request: Request) -> Result<Reply, Refusal> {
+        self.0.lock().await.ask(request).await.map_err(|error| match error {
+            Error::Refused(refusal) => refusal,
+            error => Refusal { reason: error.to_string(), retry_after: Some(PATIENCE) },
+        })
+    }
+
+    fn standing(&self) -> Option<Standing> {
+        None
+    }
+}
+
+pub async fn serve(global: &Global, port: u16) -> Result<Outcome> {
+    let mut client = global.client()?;
+    // A wrong address or credential is better learned here than in the browser.
+    client.datasets().await?;
+    client.patience = PATIENCE;
+    client.observe(drop);
+    let (listener, secret) =
+        (Security::plaintext(false).listen((Ipv4Addr::LOCALHOST, port).into())?, new_token());
+    let address = listener.local_addr()?;
+    say(format_args!(
+        "http://{address}/{secret}/\nWhoever has this link acts as you, until you press Ctrl-C."
+    ));
+    sluice_web::serve_by_link(listener, &secret, Proxy(Mutex::new(client))).await;
+    Ok(Outcome::done(""))
+}
+
+pub async fn report(global: &Global, job: JobId, html: Option<PathBuf>) -> Result<Outcome> {
+    let (status, trace) = global.client()?.trace(job).await?;
+    let view = JobView::new(status, trace);
+    let mut text =
+        [show::headline(&view.status)].iter().chain(&view.verdict).cloned().collect::<Vec<_>>().join("\n  ");
+    if let Some(path) = html {
+        let shown = path.display();
+        std::fs::write(&path, sluice_web::report(&view)).with_context(|| format!("cannot write {shown}"))?;
+        text += &match view.trace {
+            Some(_) => format!("\nwrote {shown}"),
+            None => format!("\nwrote {shown}, without charts: the leader has no trace of this job"),
+        };
+    }
+    Ok(Outcome::new(json!({ "status": view.status, "verdict": view.verdict }), text))
+}

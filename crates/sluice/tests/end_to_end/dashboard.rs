@@ -1,0 +1,134 @@
+//! The dashboard and the report in headless Chromium, on a real cluster.
+
+use crate::sandbox::{Sandbox, until};
+use serde_json::{Value, json};
+use sluice::local_cluster::Signal;
+use std::fs;
+use std::process::{Child, Command, Stdio};
+
+/// Chromium, driven over WebDriver.
+struct Browser {
+    driver: Child,
+    session: String,
+}
+
+fn curl(arguments: &[&str]) -> String {
+    let output = Command::new("curl").args(["-s", "--noproxy", "*"]).args(arguments).output();
+    String::from_utf8(output.expect("this test needs curl").stdout).unwrap()
+}
+
+impl Browser {
+    fn start(sandbox: &Sandbox) -> Browser {
+        let log = sandbox.path("driver.log");
+        let mut driver = Command::new("chromedriver");
+        driver.arg("--port=0").stdout(fs::File::create(&log).unwrap()).stderr(Stdio::null());
+        let driver = driver.spawn().expect("this test needs chromedriver; scripts/setup.sh installs it");
+        let mut browser = Browser { driver, session: String::new() };
+        until("the driver listens", || {
+            let said = fs::read_to_string(&log).unwrap();
+            let port = said.split_once("successfully on port ").and_then(|(_, rest)| rest.split_once('.'));
+            port.map(|(port, _)| browser.session = format!("http://127.0.0.1:{port}/session")).is_some()
+        });
+        let flags = ["--headless", "--no-sandbox", "--no-proxy-server", "--window-size=1440,1000"];
+        let no_outside = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1";
+        let options = json!({ "args": ([&flags[..], &[no_outside]].concat()) });
+        let started =
+            browser.post("", json!({ "capabilities": { "alwaysMatch": { "goog:chromeOptions": options } } }));
+        browser.session += &format!("/{}", started["sessionId"].as_str().unwrap());
+        browser
+    }
+
+    #[track_caller]
+    fn post(&self, path: &str, body: Value) -> Value {
+        let answer = curl(&["-d", &body.to_string(), &format!("{}{path}", self.session)]);
+        let value = serde_json::from_str::<Value>(&answer).unwrap()["value"].take();
+        assert!(value["error"].is_null(), "{path}: {value}");
+        value
+    }
+
+    fn open(&self, url: &str) {
+        self.post("/url", json!({ "url": url }));
+    }
+
+    fn evaluate(&self, expression: &str) -> Value {
+        self.post("/execute/sync", json!({ "script": format!("return {expression}"), "args": [] }))
+    }
+
+    #[track_caller]
+    fn until_it_shows(&self, words: &str) {
+        let shows = || self.evaluate("document.body.innerText").as_str().unwrap().contains(words);
+        until(&format!("the page shows `{words}`"), shows);
+    }
+
+    /// Whether a chart has any pixel of a colour, as opposed to the greys of its axes.
+    fn is_drawn(&self, chart: &str) -> bool {
+        let pixels = format!("$('{chart}').getContext('2d').getImageData(0, 0, 2000, 1000).data");
+        let is_coloured =
+            "(red, at, all) => at % 4 == 0 && all[at + 3] > 50 && Math.abs(red - all[at + 2]) > 90";
+        self.evaluate(&format!("{pixels}.some({is_coloured})")) == true
+    }
+
+    /// What the console holds, but for requests that found no leader.
+    fn errors(&self) -> Vec<Value> {
+        let mut entries = self.post("/se/log", json!({ "type": "browser" })).as_array().unwrap().clone();
+        entries.retain(|entry| entry["level"] == "SEVERE" && !entry["message"].to_string().contains("503"));
+        entries
+    }
+}
+
+impl Drop for Browser {
+    fn drop(&mut self) {
+        curl(&["-X", "DELETE", &self.session]);
+        let _ = self.driver.kill().and_then(|()| self.driver.wait());
+    }
+}
+
+#[test]
+fn the_page_follows_a_job_through_a_change_of_leader_and_the_report_stands_alone() {
+    let sandbox = Sandbox::new();
+    sandbox.up("--workers 3 --threads 1");
+    let words: String = (0..400_000).map(|number| format!("word{number}\n")).collect();
+    fs::write(sandbox.path("words.txt"), words).unwrap();
+    let mut dashboard = sandbox.start("dashboard");
+    dashboard.until_it_says("Ctrl-C");
+    let link = dashboard.said().lines().find(|line| line.starts_with("http://")).unwrap().to_owned();
+    let (root, _secret) = link.trim_end_matches('/').rsplit_once('/').unwrap();
+    assert_eq!(curl(&["-w", "%{http_code}", &format!("{root}/api/v1/jobs")]), "404");
+    assert_eq!(curl(&["-w", "%{http_code}", &format!("{root}/guess/api/v1/jobs")]), "404");
+
+    let browser = Browser::start(&sandbox);
+    browser.open(&link);
+    browser.until_it_shows("3 of 3");
+
+    // With one worker the job is mapped, but cannot commit, so it is certain to be running at the kill.
+    ["worker-2", "worker-3"].into_iter().for_each(|worker| sandbox.signal(worker, Signal::KILL));
+    browser.until_it_shows("1 of 3");
+    let markup = "</script><img/src=x>";
+    sandbox.ok(&format!("submit wordcount --user {markup} words.txt"));
+    browser.until_it_shows("Waiting for a second machine");
+    assert!(browser.is_drawn("lanes"));
+
+    let leader = sandbox.leader();
+    let other = if leader == "scheduler-1" { "scheduler-2" } else { "scheduler-1" };
+    [&leader, other].into_iter().for_each(|scheduler| sandbox.signal(scheduler, Signal::KILL));
+    browser.until_it_shows("The cluster has no leader");
+    browser.until_it_shows("Job 1 · wordcount");
+    sandbox.restart();
+    browser.until_it_shows("A new leader took this job over");
+    browser.until_it_shows("committed");
+
+    sandbox.ok(&format!("run wordcount --user {markup} --reducers 3 --split-size 100kB -o counts words.txt"));
+    let verdict = sandbox.ok("report 2 --html report.html")["verdict"].take();
+    for url in [format!("{link}#job-2"), format!("file://{}", sandbox.path("report.html").display())] {
+        browser.open(&url);
+        browser.until_it_shows("Job 2 · wordcount");
+        browser.until_it_shows(markup);
+        verdict.as_array().unwrap().iter().for_each(|line| browser.until_it_shows(line.as_str().unwrap()));
+        ["progress", "lanes", "matrix"]
+            .into_iter()
+            .for_each(|chart| assert!(browser.is_drawn(chart), "{chart}"));
+        assert_eq!(browser.evaluate("document.images.length"), 0);
+    }
+    assert_eq!(browser.evaluate("performance.getEntriesByType('resource').length"), 0);
+    assert_eq!(browser.errors(), Vec::<Value>::new());
+}

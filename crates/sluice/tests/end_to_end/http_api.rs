@@ -1,0 +1,110 @@
+//! The HTTP API of a real cluster, as curl sees it.
+
+use crate::sandbox::{Sandbox, until};
+use serde_json::Value;
+use sluice::local_cluster::Signal;
+use std::fs;
+use std::process::Command;
+
+/// Calls a scheduler, whose certificate curl checks, with a credential if one is named.
+fn curl(sandbox: &Sandbox, scheduler: usize, credential: &str, call: &str) -> (u16, String) {
+    let address = sandbox.cluster().web_addresses().unwrap()[scheduler].replace("https://", "");
+    let mut words = call.split(' ');
+    let (method, path) = (words.next().unwrap(), words.next().unwrap());
+    let mut curl = Command::new("curl");
+    curl.current_dir(sandbox.path("cluster/credentials")).args([
+        "-s",
+        "--noproxy",
+        "*",
+        "--cacert",
+        "ca.pem",
+    ]);
+    curl.args(["-w", "%{http_code}", "-X", method, "--connect-to", &format!("::{address}")]);
+    curl.args(words.flat_map(|header| ["-H", header])).arg(format!("https://localhost{path}"));
+    if !credential.is_empty() {
+        curl.args(["--cert", &format!("{credential}.pem")]);
+    }
+    let mut body = String::from_utf8(curl.output().expect("this test needs curl").stdout).unwrap();
+    (body.split_off(body.len() - 3).parse().unwrap(), body)
+}
+
+#[track_caller]
+fn json(sandbox: &Sandbox, scheduler: usize, credential: &str, call: &str) -> Value {
+    let mut answer = (503, String::new());
+    until("a leader answers", || {
+        answer = curl(sandbox, scheduler, credential, call);
+        answer.0 != 503
+    });
+    assert_eq!(answer.0, 200, "{call}: {}", answer.1);
+    serde_json::from_str(&answer.1).unwrap()
+}
+
+/// Three schedulers, and the places of the leader and the two others.
+fn cluster(sandbox: &Sandbox) -> [usize; 3] {
+    sandbox.up("--workers 2 --threads 1");
+    fs::write(sandbox.path("words.txt"), "to be or not to be\n".repeat(50_000)).unwrap();
+    let leader = sandbox.nodes().schedulers.iter().position(|scheduler| scheduler.leads).unwrap();
+    [leader, (leader + 1) % 3, (leader + 2) % 3]
+}
+
+#[test]
+fn only_health_is_open_and_each_caller_has_the_rights_of_its_credential() {
+    let sandbox = Sandbox::new();
+    let [leader, follower, _] = cluster(&sandbox);
+    sandbox.ok("credentials issue cluster/credentials --user ada");
+    sandbox.ok("credentials issue cluster/credentials --user bob");
+    sandbox.ok("credentials init foreign");
+    sandbox.signal("worker", Signal::KILL);
+    sandbox.ok("submit wordcount --credential cluster/credentials/client-ada.pem words.txt");
+
+    let reads =
+        ["/", "/metrics", "/api/v1/jobs", "/api/v1/jobs/1/trace", "/api/v1/nodes", "/api/v1/datasets"];
+    let cancel = "POST /api/v1/jobs/1/cancel";
+    for scheduler in [leader, follower] {
+        let code = |credential, call: &str| curl(&sandbox, scheduler, credential, call).0;
+        assert_eq!(curl(&sandbox, scheduler, "", "GET /healthz"), (200, "ok\n".into()));
+        until("it is ready", || curl(&sandbox, scheduler, "", "GET /readyz") == (200, "ready\n".into()));
+        for call in reads.map(|path| format!("GET {path}")) {
+            let codes = ["", "worker", "../../foreign/operator", "client-bob"].map(|who| code(who, &call));
+            assert_eq!(codes, [401, 403, 0, 200], "{call}");
+        }
+        assert_eq!(["", "worker", "client-bob"].map(|who| code(who, cancel)), [401, 403, 403]);
+        assert_eq!(code("client-ada", &format!("{cancel} Origin:https://elsewhere.test")), 403);
+        assert_eq!(code("client-ada", "POST /api/v1/jobs/2/cancel"), 404);
+        assert_eq!(code("client-ada", "GET /api/v1/jobs/one"), 400);
+    }
+    assert_eq!(json(&sandbox, follower, "client-bob", "GET /api/v1/jobs/1")["state"], "running");
+    assert_eq!(json(&sandbox, follower, "client-ada", cancel)["state"], "cancelled");
+}
+
+#[test]
+fn the_verdict_outlives_the_leader_and_a_lone_scheduler_is_healthy_but_not_ready() {
+    let sandbox = Sandbox::new();
+    let [leader, follower, last] = cluster(&sandbox);
+    sandbox.ok("run wordcount -o counts words.txt");
+    let before = json(&sandbox, follower, "operator", "GET /api/v1/jobs/1/trace");
+    let lanes = before["trace"]["workers"].as_array().unwrap();
+    assert!(lanes.iter().map(|lane| lane["mapped_bytes"].as_u64().unwrap()).sum::<u64>() >= 950_000);
+    assert!(before["verdict"][0].as_str().unwrap().starts_with("Limited by"));
+
+    let metrics = |scheduler| curl(&sandbox, scheduler, "operator", "GET /metrics").1;
+    let (of_leader, of_follower) = (metrics(leader), metrics(follower));
+    for line in ["sluice_jobs{state=\"committed\"} 1", "sluice_workers{state=\"up\"} 2", "sluice_slots 4"] {
+        assert!(of_leader.lines().any(|other| other == line), "{line} is not in {of_leader}");
+    }
+    assert!(of_follower.contains("sluice_scheduler_leads 0") && !of_follower.contains("sluice_jobs"));
+    let documented = include_str!("../../../../docs/http-api.md");
+    for name in of_leader.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next()) {
+        assert!(documented.contains(&format!("`{name}`")), "{name} is not documented");
+    }
+
+    sandbox.signal(&format!("scheduler-{}", leader + 1), Signal::KILL);
+    let after = json(&sandbox, follower, "operator", "GET /api/v1/jobs/1/trace");
+    assert_eq!((&after["verdict"], &after["trace"]), (&before["verdict"], &Value::Null));
+    assert_eq!(sandbox.ok("report 1")["verdict"], before["verdict"]);
+
+    sandbox.signal(&format!("scheduler-{}", last + 1), Signal::KILL);
+    until("it is not ready", || curl(&sandbox, follower, "", "GET /readyz").0 == 503);
+    assert_eq!(curl(&sandbox, follower, "", "GET /healthz").0, 200);
+    assert_eq!(curl(&sandbox, follower, "operator", "GET /api/v1/jobs").0, 503);
+}

@@ -1,0 +1,63 @@
+// The cluster: its queue of jobs, its nodes and its data sets.
+
+const MOST_NAMED_TILES = 48;
+
+function showJobs(jobs, current) {
+  const entry = (job) => {
+    const { elapsed_s: elapsedS, remaining_s: remainingS, input_bytes: size } = job.report;
+    const link = make(`a.entry.${job.state}`, make('b', `${job.job} · ${job.kind}`), make('small', when(job)[0]),
+      make('small', job.user), make('small', size ? bytes(size) : ''));
+    if (job.state === 'running') link.append(bar('map', remainingS === null ? 0 : elapsedS / (elapsedS + remainingS)));
+    link.classList.toggle('current', job.job === current);
+    return Object.assign(link, { href: `#job-${job.job}` });
+  };
+  const groups = {
+    Running: jobs.filter((job) => job.state === 'running'),
+    Queued: jobs.filter((job) => job.state === 'queued'),
+    Ended: jobs.filter(isOver).reverse(),
+  };
+  fill('jobs', Object.entries(groups).map(([name, group]) => (group.length ? [make('h3', name), ...group.map(entry)] : [])));
+  $('to-cluster').classList.toggle('current', !current);
+}
+
+function showBrief({ workers, slots }) {
+  const down = workers.filter((worker) => !worker.up).length;
+  $('cluster-brief').textContent = `${count(workers.length - down, 'worker')}, ${down ? `${down} down` : count(slots, 'slot')}`;
+}
+
+function showCluster(cluster, datasets) {
+  const workers = cluster.workers.toSorted((a, b) => byName(a.name, b.name));
+  const up = workers.filter((worker) => worker.up);
+  const total = (key) => sum(up.map((worker) => worker[key]));
+  document.title = 'Cluster · Sluice';
+  $('cluster-about').textContent = `term ${cluster.term}`;
+  fill('figures', [
+    [`${up.length} of ${workers.length}`, 'workers up'],
+    [`${total('mapping')} of ${total('threads')}`, 'threads mapping'],
+    [`${cluster.busy_slots} of ${cluster.slots}`, `slots in use, ${bytes(cluster.port_rate)}/s each`],
+    [cluster.waiting_transfers.toLocaleString('en'), 'transfers waiting'],
+    [bytes(total('stored_bytes')), `stored, ${bytes(total('free_bytes'))} free`],
+  ].map(([figure, name]) => make('div', make('b', figure), make('small', name))));
+
+  const isDense = workers.length > MOST_NAMED_TILES;
+  $('tiles').classList.toggle('dense', isDense);
+  fill('tiles', workers.map((worker) => {
+    const hue = !worker.up ? 'fault' : worker.draining ? 'send' : worker.mapping ? 'map' : 'idle';
+    return make(`div.${hue}`, isDense ? '' : describeWorker(worker));
+  }));
+  explain($('tiles'), (x, y, tile) => {
+    const worker = workers[[...$('tiles').children].indexOf(tile)];
+    return isDense && worker && describeWorker(worker);
+  });
+
+  const table = (id, heads, rows) => fill(id, [heads, ...rows].map((cells, row) => make('tr', ...cells.map((cell) => make(row ? 'td' : 'th', cell)))));
+  table('schedulers', ['Id', 'Address', 'State'],
+    cluster.schedulers.map(({ id, address, leads, up }) => [id, address, leads ? 'leader' : up ? 'up' : 'down']));
+  table('datasets', ['Name', 'Owner', 'Files', 'Size', 'Copies'],
+    datasets.map((dataset) => [dataset.name, dataset.owner, dataset.files, bytes(dataset.bytes), dataset.copies]));
+}
+
+function describeWorker(worker) {
+  const state = worker.drained ? 'drained' : !worker.up ? 'down' : worker.draining ? 'draining' : `${worker.mapping} of ${worker.threads} mapping`;
+  return `${worker.name}\n${state}, ${bytes(worker.speed)}/s\n${bytes(worker.stored_bytes)} stored, ${bytes(worker.free_bytes)} free`;
+}

@@ -1,0 +1,80 @@
+// One job: when it ends and why not sooner, and then the evidence.
+
+const shuffleBytes = ({ report }) => Math.max(report.sealed_bytes, report.shuffle_bytes);
+
+function showJob(view) {
+  const { status, verdict, trace } = view;
+  document.title = `Job ${status.job}: ${when(status)[0]} · Sluice`;
+  $('job-title').textContent = `Job ${status.job} · ${status.kind}`;
+  Object.assign($('job-state'), { textContent: status.state, className: status.state });
+  $('job-about').textContent = `${status.user || 'nobody'}, submitted ${clock(status.submitted_unix_ms)}`;
+  [$('when').textContent, $('when-detail').textContent] = when(status);
+  const reason = status.message && status.state !== 'cancelled' ? [status.message.replace(/^waiting/, 'Waiting')] : [];
+  fill('verdict', [...reason, ...verdict].map((sentence, index) => {
+    const [, lead, rest] = (index === 0 && sentence.match(/^(Limited by [^:]+:)(.*)$/s)) || ['', '', sentence];
+    return make('p', make('b', lead), rest);
+  }));
+  fill('bounds', verdict.length && status.report.diagnosis ? bounds(status.report) : []);
+  fill('phases', phases(status));
+
+  const gap = gapInTrace(view);
+  Object.assign($('gap'), { hidden: !gap, textContent: gap });
+  $('charts').hidden = !trace;
+  if (!trace) return;
+  const { elapsed_s: elapsedS, remaining_s: remainingS } = status.report;
+  // An early estimate can be wild, and must not squeeze what is known into a corner.
+  const expectedS = Math.max(elapsedS + (remainingS ?? 0), Math.min(trace.plan?.commit_s ?? 0, 1.25 * elapsedS));
+  const endS = Math.max(Math.min(expectedS, 10 * elapsedS), 0.01) * (isOver(status) ? 1 : 1.02);
+  [drawProgress, drawTimeLeft, drawSlots, drawWorkers, drawMatrix].forEach((draw) => draw(view, endS));
+  showFaults(trace);
+}
+
+function when({ state, message, submitted_unix_ms: submittedMs, report }) {
+  const end = clock(submittedMs + 1000 * (report.elapsed_s + (report.remaining_s ?? 0)));
+  const soFar = `${seconds(report.elapsed_s)} so far`;
+  if (state === 'committed') return [seconds(report.elapsed_s), `committed ${end}`];
+  if (state === 'failed') return ['Failed', `after ${seconds(report.elapsed_s)}`];
+  if (state === 'cancelled') return ['Cancelled', `after ${seconds(report.elapsed_s)}`];
+  if (state === 'queued') return ['Queued', soFar];
+  if (message) return ['Held up', soFar];
+  if (report.remaining_s === null) return ['Measuring', soFar];
+  return report.remaining_s < 0.5 ? ['Finishing', soFar] : [`${roughly(report.remaining_s)} left`, `ends about ${end}`];
+}
+
+function bounds({ diagnosis, bound_s: boundS, elapsed_s: elapsedS, remaining_s: remainingS }) {
+  const rows = [
+    ['switch alone', 'send', diagnosis.crossing_s],
+    ['mapping alone', 'map', diagnosis.mapping_s],
+    ['lower bound', 'plan', boundS],
+    ['this job', 'ink', elapsedS, remainingS ?? 0],
+  ].filter(([, , span]) => span !== null);
+  const most = Math.max(...rows.map(([, , ...spans]) => sum(spans)));
+  return rows.map(([name, hue, ...spans]) => [
+    make('small', name), bar(hue, ...spans.map((span) => span / most)), make('small', seconds(sum(spans))),
+  ]);
+}
+
+function phases(status) {
+  const { report } = status;
+  const parts = (done) => (report.partitions ? `${done.toLocaleString('en')} of ${count(report.partitions, 'part')}` : '');
+  const sizes = (done, all) => (all ? `${bytes(done)} of ${bytes(all)}` : '');
+  return [
+    ['Map', 'map', report.mapped_bytes, report.input_bytes, sizes],
+    ['Shuffle', 'send', report.delivered_bytes, shuffleBytes(status), sizes],
+    ['Reduce', 'reduce', report.reduced, report.partitions, parts],
+    ['Second copy', 'reduce', report.copied, report.partitions, parts],
+  ].map(([name, hue, done, all, words]) => make('div', make('b', name), make('small', words(done, all)), bar(hue, done / all)));
+}
+
+function gapInTrace({ status, trace }) {
+  if (trace?.inherited) {
+    return `A new leader took this job over at ${seconds(trace.since_s)}, with the work that was done. The charts begin there.`;
+  }
+  return trace || !isOver(status) ? '' : 'The leader has no charts of this job: it never ran, or it ended under an earlier leader or long ago.';
+}
+
+function showFaults({ faults, fault_count: all }) {
+  $('fault-count').textContent = all > faults.length ? `the first ${faults.length} of ${all}` : all || '';
+  const row = (fault) => make('div', make('time', seconds(fault.at_s)), make('span', make('b', fault.worker), ` ${fault.what}`));
+  fill('faults', faults.length ? faults.map(row) : [make('span', 'None.')]);
+}

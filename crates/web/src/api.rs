@@ -1,0 +1,171 @@
+//! The HTTP API: each route is a request to the leader, with its reply as JSON.
+
+use crate::{Backend, metrics, page, verdict};
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use sluice_protocol::*;
+use sluice_wire::Identity;
+use std::sync::Arc;
+use std::time::Duration;
+
+const LONGEST_WAIT_S: u64 = 60;
+
+pub(crate) fn routes<B: Backend>() -> Router<Arc<B>> {
+    Router::new()
+        .route("/api/v1/jobs", get(list_jobs))
+        .route("/api/v1/jobs/{job}", get(status))
+        .route("/api/v1/jobs/{job}/trace", get(trace))
+        .route("/api/v1/jobs/{job}/report", get(report))
+        .route("/api/v1/jobs/{job}/cancel", post(cancel))
+        .route("/api/v1/nodes", get(nodes))
+        .route("/api/v1/datasets", get(list_datasets))
+        .route("/metrics", get(scrape))
+}
+
+/// All that the page and the report show of a job.
+#[derive(Debug, Serialize)]
+pub struct JobView {
+    /// Where it stands.
+    pub status: JobStatus,
+    /// Why it takes as long as it does, in a few plain sentences.
+    pub verdict: Vec<String>,
+    /// Its history, if the leader has that.
+    pub trace: Option<Arc<JobTrace>>,
+}
+
+impl JobView {
+    /// The verdict rests on the status alone, so it is the same whichever scheduler leads.
+    pub fn new(status: JobStatus, trace: Option<Arc<JobTrace>>) -> JobView {
+        JobView { verdict: verdict::sentences(&status), status, trace }
+    }
+}
+
+/// The leader, as one caller may use it.
+struct Leader<B> {
+    backend: Arc<B>,
+    caller: Identity,
+}
+
+impl<B: Backend> FromRequestParts<Arc<B>> for Leader<B> {
+    type Rejection = StatusCode;
+
+    async fn from_request_parts(parts: &mut Parts, backend: &Arc<B>) -> Result<Leader<B>, StatusCode> {
+        let caller = parts.extensions.remove().ok_or(StatusCode::UNAUTHORIZED)?;
+        Ok(Leader { backend: backend.clone(), caller })
+    }
+}
+
+/// Makes a request, and takes the one kind of reply that it can have.
+macro_rules! ask {
+    ($leader:expr, $request:expr, $kind:pat => $value:expr) => {
+        match $leader.backend.ask(&$leader.caller, $request).await {
+            Ok($kind) => Ok($value),
+            Ok(_) => Err(Error::new(StatusCode::BAD_GATEWAY, "the leader runs another version of Sluice")),
+            Err(refusal) => Err(Error::from(refusal)),
+        }
+    };
+}
+
+#[derive(Deserialize)]
+struct Listing {
+    /// How many ended jobs to list, of the latest.
+    ended: Option<usize>,
+}
+
+async fn list_jobs<B: Backend>(leader: Leader<B>, Query(listing): Query<Listing>) -> Result<Response, Error> {
+    let mut jobs = ask!(leader, Request::Jobs, Reply::Jobs(jobs) => jobs)?;
+    let ended = jobs.iter().filter(|job| job.state.is_final()).count();
+    let mut unwanted = 0..ended.saturating_sub(listing.ended.unwrap_or(usize::MAX));
+    jobs.retain(|job| !job.state.is_final() || unwanted.next().is_none());
+    Ok(Json(json!({ "jobs": jobs })).into_response())
+}
+
+#[derive(Deserialize)]
+struct Waiting {
+    #[serde(default)]
+    wait_s: u64,
+}
+
+async fn status<B: Backend>(
+    leader: Leader<B>,
+    Path(job): Path<JobId>,
+    Query(Waiting { wait_s }): Query<Waiting>,
+) -> Result<Json<JobStatus>, Error> {
+    let patience = Duration::from_secs(wait_s.min(LONGEST_WAIT_S));
+    ask!(leader, Request::Status { job, patience }, Reply::Job(status) => Json(*status))
+}
+
+async fn trace<B: Backend>(leader: Leader<B>, Path(job): Path<JobId>) -> Result<Json<JobView>, Error> {
+    ask!(leader, Request::Trace(job), Reply::Trace(status, trace) => Json(JobView::new(*status, trace)))
+}
+
+async fn report<B: Backend>(leader: Leader<B>, Path(job): Path<JobId>) -> Result<Response, Error> {
+    let Json(view) = trace(leader, Path(job)).await?;
+    let saving = format!("attachment; filename=\"job-{job}.html\"");
+    let headers =
+        [(header::CONTENT_TYPE, "text/html; charset=utf-8"), (header::CONTENT_DISPOSITION, &saving)];
+    Ok((headers, page::report(&view)).into_response())
+}
+
+async fn cancel<B: Backend>(leader: Leader<B>, Path(job): Path<JobId>) -> Result<Json<JobStatus>, Error> {
+    // A job that exists can be refused for one lasting reason only.
+    ask!(leader, Request::Status { job, patience: Duration::ZERO }, Reply::Job(_) => ())?;
+    ask!(leader, Request::Cancel(job), Reply::Job(status) => Json(*status)).map_err(|error| {
+        match error.code {
+            StatusCode::NOT_FOUND => Error { code: StatusCode::FORBIDDEN, ..error },
+            _ => error,
+        }
+    })
+}
+
+async fn nodes<B: Backend>(leader: Leader<B>) -> Result<Json<ClusterStatus>, Error> {
+    ask!(leader, Request::Cluster, Reply::Cluster(cluster) => Json(cluster))
+}
+
+async fn list_datasets<B: Backend>(leader: Leader<B>) -> Result<Response, Error> {
+    ask!(leader, Request::Datasets, Reply::Datasets(all) => Json(json!({ "datasets": all })).into_response())
+}
+
+/// Of the schedulers, only the leader speaks for the cluster, so that a sum over all of them counts it once.
+async fn scrape<B: Backend>(leader: Leader<B>) -> Result<Response, Error> {
+    let (mut text, standing) = (metrics::Exposition::default(), leader.backend.standing());
+    standing.into_iter().for_each(|standing| text.scheduler(standing));
+    if standing.is_none_or(|standing| standing.leads) {
+        text.cluster(&ask!(leader, Request::Cluster, Reply::Cluster(cluster) => cluster)?);
+        text.jobs(&ask!(leader, Request::Jobs, Reply::Jobs(jobs) => jobs)?);
+        text.datasets(&ask!(leader, Request::Datasets, Reply::Datasets(all) => all)?);
+    }
+    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text.0).into_response())
+}
+
+pub(crate) struct Error {
+    code: StatusCode,
+    refusal: Refusal,
+}
+
+impl Error {
+    pub fn new(code: StatusCode, reason: &str) -> Error {
+        Error { code, refusal: Refusal::new(reason) }
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Error {
+        let code = refusal.retry_after.map_or(StatusCode::NOT_FOUND, |_| StatusCode::SERVICE_UNAVAILABLE);
+        Error { code, refusal }
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let Refusal { reason, retry_after } = self.refusal;
+        let retry = retry_after.map(|pause| [(header::RETRY_AFTER, pause.as_secs().max(1))]);
+        (self.code, retry, Json(json!({ "error": reason }))).into_response()
+    }
+}

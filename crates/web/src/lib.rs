@@ -1,0 +1,42 @@
+//! What people and their tools see of a cluster: the dashboard, the report, the metrics and the HTTP API.
+//!
+//! ```text
+//! script ── TLS, with a credential ──► any scheduler's --http ──┐
+//!                                                                ├──► the leader
+//! browser ── loopback, by a secret link ──► sluice dashboard ───┘
+//! ```
+//!
+//! Both ways serve the same routes over a [`Backend`], and neither decides anything: each call becomes a request
+//! to the leader, in the caller's name. `docs/http-api.md` describes the routes.
+
+mod api;
+mod metrics;
+mod page;
+mod server;
+mod verdict;
+
+pub use api::JobView;
+pub use page::report;
+pub use server::{serve_by_credential, serve_by_link};
+
+use sluice_protocol::{Refusal, Reply, Request};
+use sluice_wire::Identity;
+
+/// The way to the leader.
+pub trait Backend: Send + Sync + 'static {
+    /// Asks whichever scheduler leads. A refusal says to retry if none can be reached.
+    fn ask(&self, caller: &Identity, request: Request)
+    -> impl Future<Output = Result<Reply, Refusal>> + Send;
+
+    /// How this process stands, if it is a scheduler.
+    fn standing(&self) -> Option<Standing>;
+}
+
+/// A scheduler's own state.
+#[derive(Clone, Copy, Debug)]
+pub struct Standing {
+    /// Whether it has caught up with its peers, and knows a leader.
+    pub ready: bool,
+    /// Whether it is the leader.
+    pub leads: bool,
+}

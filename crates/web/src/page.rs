@@ -1,0 +1,39 @@
+//! The page, from the files in `page/`. They are built into the program, and load nothing from elsewhere.
+//!
+//! A report is the same page with one job's data, the style and the script written into it.
+
+use crate::JobView;
+use axum::Router;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::Html;
+use axum::routing::get;
+
+const HTML: &str = include_str!("../page/index.html");
+const STYLE: &str = include_str!("../page/style.css");
+const SCRIPT: &str = concat!(
+    "'use strict';\n",
+    include_str!("../page/words.js"),
+    include_str!("../page/plot.js"),
+    include_str!("../page/charts.js"),
+    include_str!("../page/workers.js"),
+    include_str!("../page/job.js"),
+    include_str!("../page/cluster.js"),
+    include_str!("../page/main.js"),
+);
+
+pub(crate) fn routes() -> Router {
+    Router::new()
+        .route("/", get(Html(HTML)))
+        .route("/style.css", get(([(CONTENT_TYPE, "text/css; charset=utf-8")], STYLE)))
+        .route("/script.js", get(([(CONTENT_TYPE, "text/javascript; charset=utf-8")], SCRIPT)))
+}
+
+/// One HTML file that shows a job, and needs nothing else.
+pub fn report(view: &JobView) -> String {
+    // Names and error messages come from users, and must not be able to end the element that holds them.
+    let data = serde_json::json!(view).to_string().replace('<', "\\u003c");
+    let scripts =
+        format!("<script id=\"saved\" type=\"application/json\">{data}</script>\n<script>{SCRIPT}</script>");
+    HTML.replace(r#"<link rel="stylesheet" href="style.css">"#, &format!("<style>{STYLE}</style>"))
+        .replace(r#"<script src="script.js"></script>"#, &scripts)
+}

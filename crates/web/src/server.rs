@@ -1,0 +1,128 @@
+//! Connections, and who is behind each.
+//!
+//! Only the health checks are open to all. Whatever strangers do, they hold a bounded number of connections,
+//! and none for long without a request.
+
+use crate::{Backend, api, page};
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
+use axum::middleware::{Next, from_fn, map_response};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use sluice_wire::{Identity, Role, Security};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tower_service::Service;
+
+const MOST_CONNECTIONS: usize = 256;
+const MOST_HEADER_BYTES: usize = 32 << 10;
+const LONGEST_IDLE: Duration = Duration::from_secs(10);
+/// Without this limit, a caller that never reads its answer would keep its connection for ever.
+const LONGEST_CONNECTION: Duration = Duration::from_secs(600);
+
+/// Serves a scheduler's web port. Callers are who their credentials say; in plain text, all are operators.
+pub async fn serve_by_credential(listener: TcpListener, security: Security, backend: impl Backend) {
+    let backend = Arc::new(backend);
+    let health = Router::new().route("/healthz", get("ok\n")).route("/readyz", get(readiness));
+    serve(listener, security, health.with_state(backend.clone()).merge(guarded(backend))).await;
+}
+
+/// Serves the same on loopback, below `/SECRET/` and nowhere else. The backend acts with its own credential.
+///
+/// The secret is in the path because a cookie would be sent to every other port of the machine too.
+pub async fn serve_by_link(listener: TcpListener, secret: &str, backend: impl Backend) {
+    let routes = Router::new().nest(&format!("/{secret}/"), guarded(Arc::new(backend)));
+    serve(listener, Security::plaintext(false), routes).await;
+}
+
+fn guarded(backend: Arc<impl Backend>) -> Router {
+    api::routes().with_state(backend).merge(page::routes()).route_layer(from_fn(guard))
+}
+
+async fn readiness<B: Backend>(State(backend): State<Arc<B>>) -> (StatusCode, &'static str) {
+    match backend.standing().is_some_and(|standing| standing.ready) {
+        true => (StatusCode::OK, "ready\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    }
+}
+
+async fn guard(request: Request, next: Next) -> Response {
+    let refusal = match request.extensions().get::<Identity>().map(|caller| caller.role) {
+        None => {
+            let advice =
+                "this needs a credential, as a client certificate; for a browser, run `sluice dashboard`";
+            api::Error::new(StatusCode::UNAUTHORIZED, advice)
+        }
+        Some(Role::Worker | Role::Scheduler) => {
+            api::Error::new(StatusCode::FORBIDDEN, "this needs an analyst's or an operator's credential")
+        }
+        Some(_) if !request.method().is_safe() && is_from_another_site(&request) => {
+            api::Error::new(StatusCode::FORBIDDEN, "another site's page may not change anything here")
+        }
+        Some(_) => return next.run(request).await,
+    };
+    refusal.into_response()
+}
+
+/// A browser that holds a credential presents it on behalf of any page.
+fn is_from_another_site(request: &Request) -> bool {
+    let text = |name| request.headers().get(name).map(|value| value.to_str().unwrap_or_default());
+    text(header::ORIGIN)
+        .is_some_and(|origin| origin.split_once("://").map(|(_, host)| host) != text(header::HOST))
+}
+
+async fn protect(mut response: Response) -> Response {
+    let headers: [(HeaderName, &str); 4] = [
+        (header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; frame-ancestors 'none'"),
+        (header::REFERRER_POLICY, "same-origin"),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CACHE_CONTROL, "no-store"),
+    ];
+    response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    response
+}
+
+async fn serve(listener: TcpListener, security: Security, routes: Router) {
+    let (routes, room) = (routes.layer(map_response(protect)), Arc::new(Semaphore::new(MOST_CONNECTIONS)));
+    while let Ok(seat) = room.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((tcp, from)) => {
+                let conversation =
+                    timeout(LONGEST_CONNECTION, converse(tcp, security.clone(), routes.clone()));
+                tokio::spawn(async move {
+                    if let Ok(Err(error)) = conversation.await {
+                        tracing::debug!("a web connection from {from} ended: {error}");
+                    }
+                    drop(seat);
+                });
+            }
+            Err(error) => {
+                tracing::warn!("cannot accept a web connection: {error}");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn converse(tcp: TcpStream, security: Security, routes: Router) -> io::Result<()> {
+    let (stream, proven) = security.accept_web(tcp).await?;
+    let anyone = || Identity { role: Role::Operator, name: "operator".into() };
+    let caller = proven.or_else(|| (!security.is_tls()).then(anyone));
+    let answer = service_fn(move |mut request| {
+        if let Some(caller) = &caller {
+            request.extensions_mut().insert(caller.clone());
+        }
+        routes.clone().call(request)
+    });
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(LONGEST_IDLE).max_buf_size(MOST_HEADER_BYTES);
+    http.serve_connection(TokioIo::new(stream), answer).await.map_err(io::Error::other)
+}
