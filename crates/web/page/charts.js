@@ -43,8 +43,8 @@ function drawTimeLeft(view, endS) {
   const estimates = trace.moments.filter((moment) => moment.remaining_s !== null);
   const most = Math.min(Math.max(wholeS, ...estimates.map((moment) => moment.remaining_s)), 2 * wholeS);
   const plot = new Plot('left', { endS, most, margin: { ...WIDE, left: 44, right: 14 } });
-  const step = TIME_STEPS.find((step) => step * 3 > most) ?? most;
-  plot.levels([0, step, 2 * step].filter((level) => level <= most), (level) => (level < 1 ? level || '0' : roughly(level)));
+  const step = TIME_STEPS.find((step) => step * 4 > most) ?? most;
+  plot.levels([0, step, 2 * step, 3 * step].filter((level) => level <= most), (level) => (level < 1 ? level || '0' : roughly(level)));
   plot.frame(view);
   plot.line('muted', [[0, wholeS], [wholeS, 0]], PLANNED);
   plot.line('ink', estimates.map((moment) => [moment.at_s, moment.remaining_s]), { lineWidth: 1.5 });
@@ -64,9 +64,10 @@ function drawSlots(view, endS) {
   plot.frame(view);
   for (const [hue, layers] of [['reduce', 3], ['receive', 2], ['send', 1]]) {
     const steps = trace.carried.flatMap((all, bucket) => [bucket, bucket + 1].map((at) => [edge(at), sum(all.slice(0, layers))]));
-    plot.area(hue, steps, 1);
+    plot.area('card', steps, 1);
+    plot.area(hue, steps, 0.6);
   }
-  plot.line('ink', trace.moments.map((moment) => [moment.at_s, moment.busy_slots]), { lineWidth: 1 });
+  plot.line('ink', trace.moments.map((moment) => [moment.at_s, moment.busy_slots]), { lineWidth: 0.75 });
   const carriedS = sum(trace.carried.map((all, bucket) => sum(all) * (edge(bucket + 1) - edge(bucket))));
   plot.text('filled', plot.right + 8, plot.top + 5);
   plot.text(percent(carriedS / trace.slots / (status.report.elapsed_s - trace.since_s) || 0), plot.right + 8, plot.top + 20, 'left', 'ink');

@@ -10,10 +10,8 @@ function showJob(view) {
   $('job-about').textContent = `${status.user || 'nobody'}, submitted ${clock(status.submitted_unix_ms)}`;
   [$('when').textContent, $('when-detail').textContent] = when(status);
   const reason = status.message && status.state !== 'cancelled' ? [status.message.replace(/^waiting/, 'Waiting')] : [];
-  fill('verdict', [...reason, ...verdict].map((sentence, index) => {
-    const [, lead, rest] = (index === 0 && sentence.match(/^(Limited by [^:]+:)(.*)$/s)) || ['', '', sentence];
-    return make('p', make('b', lead), rest);
-  }));
+  const headed = verdict.flatMap((sentence) => sentence.split(/(?<=^Limited by [^:]+): /));
+  fill('verdict', [...reason, ...headed.map((line) => line[0].toUpperCase() + line.slice(1))].map((line) => make('p', line)));
   fill('bounds', verdict.length && status.report.diagnosis ? bounds(status.report) : []);
   fill('phases', phases(status));
 

@@ -6,8 +6,6 @@
 const MOST_LANES = 24;
 // Each activity's stripe: where in a lane it begins, and its height. Later ones lie on top.
 const STRIPES = { map: [0, 0.5], reduce: [0, 0.5], send: [0.5, 0.25], receive: [0.75, 0.25] };
-// How strongly each shows in the blend. Mapping is pale, as nearly all workers map nearly all the time.
-const BLEND = { map: 0.5, receive: 0.85, send: 1, reduce: 1 };
 
 const timeline = { only: null, around: null };
 const level = (lane, activity, bucket) => (lane[activity].charCodeAt(bucket) - 48) / 9 || 0;
@@ -74,12 +72,17 @@ function drawBlend(plot, trace, lanes) {
   const [rows, buckets] = [Math.min(lanes.length, Math.round(plot.height * devicePixelRatio)), lanes[0].map.length];
   const bands = Array.from({ length: rows }, (_, row) =>
     lanes.slice(Math.floor((row * lanes.length) / rows), Math.floor(((row + 1) * lanes.length) / rows)));
-  const layers = Object.keys(BLEND).filter(isShown).map((name) => [name, channels(name), timeline.only ? 1 : BLEND[name]]);
-  const empty = channels('page');
-  const paint = (bucket, row) => layers.reduce((under, [activity, hue, strength]) => {
-    const busy = bands[row].reduce((all, lane) => all + level(lane, activity, bucket), 0) / bands[row].length;
-    return tint(under, hue, strength * busy);
-  }, [...empty]);
+  const hues = Object.fromEntries(['page', ...Object.keys(STRIPES)].map((name) => [name, channels(name)]));
+  const others = ['reduce', 'send', 'receive'].filter(isShown);
+  // Mapping is a pale ground, as nearly all workers map nearly all the time. Only the busiest of the other
+  // activities is laid on it, since mixed colours mean nothing.
+  const paint = (bucket, row) => {
+    const busy = (activity) => bands[row].reduce((all, lane) => all + level(lane, activity, bucket), 0) / bands[row].length;
+    const ground = tint([...hues.page], hues.map, isShown('map') ? busy('map') * (timeline.only ? 0.9 : 0.2) : 0);
+    const levels = others.map(busy);
+    const most = Math.max(0, ...levels);
+    return most ? tint(ground, hues[others[levels.indexOf(most)]], Math.min(1, 1.3 * most) ** (timeline.only ? 1 : 1.4)) : ground;
+  };
   plot.cells(buckets, rows, paint, plot.x(buckets * trace.bucket_s) - plot.left);
   plot.text('first', plot.left - 8, plot.top + 5, 'right');
   plot.text('last', plot.left - 8, plot.bottom - 5, 'right');
@@ -92,7 +95,7 @@ function drawShares(plot, lanes, pitch) {
   const mean = (band, key) => sum(band.map((lane) => lane[key] ?? 0)) / band.length;
   const most = Math.max(1, ...bands.flatMap((band) => [mean(band, 'mapped_bytes'), mean(band, 'planned_bytes')]));
   const [left, width, height] = [plot.right + 8, WIDE.right - 12, Math.min(each * pitch - 3, 10)];
-  plot.text('share | plan', left, 6);
+  plot.text('input, plan', left, 6);
   bands.forEach((band, nth) => {
     const top = plot.top + (nth * each + band.length / 2) * pitch - height / 2;
     plot.box('map', left, top, (width * mean(band, 'mapped_bytes')) / most, height, 0.5);
