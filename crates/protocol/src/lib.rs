@@ -12,6 +12,7 @@
 mod data;
 mod ids;
 mod job;
+mod loan;
 mod request;
 mod session;
 mod task;
@@ -23,6 +24,7 @@ pub mod units;
 pub use data::*;
 pub use ids::*;
 pub use job::*;
+pub use loan::*;
 pub use request::*;
 pub use session::*;
 pub use task::*;

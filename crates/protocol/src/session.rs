@@ -56,6 +56,8 @@ pub enum Up {
     },
     /// News of a transfer.
     Transfer(TransferId, TransferNews),
+    /// A client asks for a slot, for bytes that it will fetch by its own means.
+    Borrow(Borrow),
     /// A map is done.
     Mapped(JobId, Mapped),
     /// A seal is done.
@@ -94,6 +96,8 @@ pub enum Down {
     Beat,
     /// An order about a transfer.
     Transfer(TransferOrder),
+    /// News of the [`Borrow`] with this number.
+    Loan(u64, Loan),
     /// Comes before the job's first task or transfer in each session.
     Open(JobId, Arc<Program>),
     /// Comes before the job's first seal or reduce in each session. A job's cuts never change.

@@ -28,13 +28,15 @@ pub enum Item {
     Upload { file: u32, extents: Vec<Range<u64>>, blob: BlobId },
     /// A range of an input file, read from the sender's `source`, for a mapper that does not hold it.
     Excerpt { job: JobId, file: u32, file_bytes: u64, source: Source, range: Range<u64> },
+    /// Another engine's bytes, by the number of their [`Borrow`](crate::Borrow). No node is sent this item.
+    Foreign { number: u64, bytes: u64 },
 }
 
 impl Item {
     /// Its size.
     pub fn bytes(&self) -> u64 {
         match self {
-            Item::Segment { bytes, .. } | Item::Blob { bytes, .. } => *bytes,
+            Item::Segment { bytes, .. } | Item::Blob { bytes, .. } | Item::Foreign { bytes, .. } => *bytes,
             Item::Upload { extents, .. } => extents.iter().map(|extent| extent.end - extent.start).sum(),
             Item::Excerpt { range, .. } => range.end - range.start,
         }
@@ -57,6 +59,8 @@ pub enum Purpose {
     Upload,
     /// A data set goes to a client.
     Download,
+    /// Another engine, such as Spark, has borrowed a slot.
+    Loan,
 }
 
 /// Which end of a transfer a node is.

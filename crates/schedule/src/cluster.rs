@@ -137,7 +137,7 @@ impl Cluster {
     }
 
     pub fn grant(&mut self, transfer: TransferId, route: Route, until: Time) {
-        for node in [route.from.node, route.to.node] {
+        for node in route.nodes() {
             if let Some(until) = self.links.get(&node).map(|link| link.clock_by(until)) {
                 self.send(node, Down::Transfer(TransferOrder::Grant(transfer, until)));
             }

@@ -4,6 +4,7 @@ use crate::cluster::{Asker, Cluster, Link};
 use crate::data::{Copies, Errand, Finish, Repair};
 use crate::job::Jobs;
 use crate::ledger::{Origin, output_name};
+use crate::loans::Loans;
 use crate::roster::Roster;
 use crate::slots::{Action, Flow, NodeId, Outcome, Route, SlotTable};
 use crate::{Admission, Change, Ledger, Settings};
@@ -85,6 +86,7 @@ pub struct Leader {
     /// Transfers completed, and their bytes.
     pub(crate) traffic: (u64, BTreeMap<Purpose, u64>),
     repair: Repair,
+    loans: Loans,
     sessions: FxHashMap<SessionId, NodeId>,
     next_client: u32,
     next_upkeep: Time,
@@ -130,6 +132,7 @@ impl Leader {
             watchers: Vec::new(),
             traffic: Default::default(),
             repair,
+            loans: Loans::default(),
             sessions: FxHashMap::default(),
             next_client: FIRST_CLIENT,
             next_upkeep: now,
@@ -231,6 +234,7 @@ impl Leader {
             self.repair.review_soon(now);
             self.jobs.worker_left(cluster, node);
         } else {
+            self.loans.client_left(cluster, node);
             self.watchers.retain(|(asker, ..)| asker.0 != node);
             let askers: Vec<_> = self.errands.keys().copied().filter(|asker| asker.0 == node).collect();
             askers.into_iter().for_each(|asker| self.finish_errand(asker, Ok(None)));
@@ -254,6 +258,7 @@ impl Leader {
                 cluster.send(node, Down::Beat);
             }
             Up::Request(number, request) if !is_worker => self.request(Asker(node, number), request),
+            Up::Borrow(borrow) if !is_worker => self.loans.borrow(cluster, node, borrow),
             Up::Mapped(job, mapped) if is_worker => {
                 self.jobs.tell(cluster, job, node, |job, c| job.mapped(c, node, mapped))
             }
@@ -309,11 +314,14 @@ impl Leader {
             });
             match action {
                 None => return,
+                Some(Action::Stage(transfer, Route { flow: Flow::Loans(client), .. }, items)) => {
+                    Loans::tell(cluster, client, &items, Loan::Staged(transfer))
+                }
                 Some(Action::Stage(transfer, route, items)) => cluster.stage(transfer, route, items),
                 Some(Action::Grant(transfer, route, until)) => cluster.grant(transfer, route, until),
-                Some(Action::Abort(transfer, Route { from, to, .. })) => {
-                    for end in [from, to] {
-                        cluster.send(end.node, Down::Transfer(TransferOrder::Abort(transfer)));
+                Some(Action::Abort(transfer, route)) => {
+                    for node in route.nodes() {
+                        cluster.send(node, Down::Transfer(TransferOrder::Abort(transfer)));
                     }
                 }
                 Some(Action::Report(route, items, outcome)) => self.moved(route, &items, &outcome),
@@ -351,6 +359,7 @@ impl Leader {
             Flow::Job(job) => {
                 self.jobs.with(cluster, job, |job, cluster| job.moved(cluster, route, items, outcome))
             }
+            Flow::Loans(client) => self.loans.ended(cluster, client, items, outcome),
             Flow::Repair => self.repair.advance(cluster),
             Flow::Request(node, number) => {
                 let asker = Asker(node, number);

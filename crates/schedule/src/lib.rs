@@ -10,6 +10,7 @@
 //! | [`slots`] | which transfer goes next, and when its slot is free again |
 //! | `job` | who maps what, when it is sealed, who reduces it, and when it may commit |
 //! | `data` | where blobs lie, and uploads, downloads and repairs |
+//! | `loans` | how other engines borrow slots |
 //! | `roster` | which workers are up, how fast they are, and which to avoid |
 
 mod cluster;
@@ -17,6 +18,7 @@ mod data;
 mod job;
 mod leader;
 mod ledger;
+mod loans;
 mod requests;
 mod roster;
 mod settings;

@@ -158,6 +158,12 @@ impl Roster {
         *self.ports.entry(machine.to_owned()).or_insert(next)
     }
 
+    /// The same, unless the machine is new and `most` are known.
+    pub fn port_within(&mut self, machine: &str, most: usize) -> Option<Port> {
+        let known = self.ports.get(machine).copied();
+        known.or_else(|| (self.ports.len() < most).then(|| self.port(machine)))
+    }
+
     pub fn join(&mut self, now: Time, id: NodeId, machine: &str, inventory: &Inventory) {
         let port = self.port(machine);
         let worker = &mut self[id];

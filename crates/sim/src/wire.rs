@@ -111,7 +111,7 @@ impl World {
                 Item::Excerpt { job, file, source, range, .. } => {
                     worker.lacks(*job, source, &Split { file: *file, range: range.clone() })
                 }
-                Item::Upload { .. } => None,
+                Item::Upload { .. } | Item::Foreign { .. } => None,
             }
         };
         match self.wires.open[&id].items.iter().find_map(lacks) {
@@ -203,6 +203,7 @@ impl World {
                         .into_iter()
                         .for_each(|it| it.excerpts.push(Split { file, range: range.clone() }));
                 }
+                Item::Foreign { .. } => unreachable!("no node is sent one"),
             }
         }
         None

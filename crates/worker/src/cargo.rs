@@ -40,6 +40,7 @@ impl Cargo for Dock {
                 left: range.clone(),
             })),
             Item::Upload { .. } => Err(Failure::Fatal("only a client can send an upload".into())),
+            Item::Foreign { .. } => Err(Failure::Fatal("a worker has no part in a loan".into())),
         }
     }
 
@@ -67,6 +68,7 @@ impl Cargo for Dock {
                     site,
                 }))
             }
+            Item::Foreign { .. } => Err(Failure::Fatal("a worker has no part in a loan".into())),
         }
     }
 }

@@ -226,7 +226,7 @@ impl Node {
             Down::Goodbye(why) => {
                 return Err(io::Error::other(format!("the leader ended the session: {why}")));
             }
-            Down::Welcome { .. } | Down::Redirect(_) | Down::Beat | Down::Reply(..) => {}
+            Down::Welcome { .. } | Down::Redirect(_) | Down::Beat | Down::Reply(..) | Down::Loan(..) => {}
         }
         Ok(())
     }

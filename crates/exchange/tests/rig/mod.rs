@@ -37,6 +37,7 @@ pub fn number(item: &Item) -> u64 {
         Item::Blob { blob, .. } | Item::Upload { blob, .. } => blob.0,
         Item::Segment { installment, .. } => installment.0,
         Item::Excerpt { file, .. } => u64::from(*file),
+        Item::Foreign { number, .. } => *number,
     }
 }
 

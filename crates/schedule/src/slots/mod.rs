@@ -49,6 +49,8 @@ pub enum Flow {
     Job(JobId),
     /// A client's request, by its number.
     Request(NodeId, u64),
+    /// What a client borrows for another engine.
+    Loans(NodeId),
     /// The cluster's own upkeep.
     Repair,
 }
@@ -67,6 +69,12 @@ pub struct Route {
 }
 
 impl Route {
+    /// Who must hear of it: both ends, or the one client that answers for both ends of a loan.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let (from, to) = (self.from.node, self.to.node);
+        std::iter::once(from).chain((to != from).then_some(to))
+    }
+
     fn touches(&self, node: NodeId) -> bool {
         self.from.node == node || self.to.node == node
     }

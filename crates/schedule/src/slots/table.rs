@@ -115,7 +115,8 @@ impl SlotTable {
     /// Asks for an item to be moved. Items for one route travel together, up to a second's worth.
     pub fn want(&mut self, route: Route, item: Item) {
         if let Some(lines) = self.queue.lines(route) {
-            lines.push(route, item, self.port_rate);
+            // A borrower answers for each loan by itself.
+            lines.push(route, item, if route.purpose == Purpose::Loan { 0 } else { self.port_rate });
         }
     }
 
