@@ -242,13 +242,16 @@ impl Job {
     /// Finds a reducer for a partition that has none, or whose reducer some of its mappers cannot reach.
     fn find_reducer(&mut self, cluster: &mut Cluster, partition: Partition) {
         let (bin, roster, now) = (&self.bins[partition as usize], &cluster.roster, cluster.now);
-        let unsent = bin.pieces.iter().filter(|piece| piece.place == Place::AtMapper);
-        let mappers: BTreeSet<_> =
-            unsent.filter_map(|piece| self.installments[&piece.installment].mapper).collect();
-        let is_cut_off = |id: NodeId| roster.severed_from(now, id).any(|other| mappers.contains(&other));
-        if bin.reducer.is_some_and(|reducer| !is_cut_off(reducer)) {
+        let mapper = |piece: &Piece| self.installments[&piece.installment].mapper;
+        let misses = |id: NodeId, needs: fn(&Piece) -> bool| {
+            let mappers = || bin.pieces.iter().filter(|piece| needs(piece)).filter_map(mapper);
+            roster.severed_from(now, id).any(|other| mappers().any(|mapper| mapper == other))
+        };
+        if bin.reducer.is_some_and(|reducer| !misses(reducer, |piece| piece.place == Place::AtMapper)) {
             return;
         }
+        // Another reducer needs every segment, also those that have reached this one.
+        let is_cut_off = |id: NodeId| misses(id, |_| true);
         let awaits_newcomer = !bin.was_placed && cluster.coming() > 0 && !self.input.is_chained();
         let load = |id| self.crew.get(&id).map_or(0, |hand| hand.partitions);
         let cost = |id: &NodeId| (is_cut_off(*id), bin.shuns == Some(*id), load(*id), roster[*id].partitions);
