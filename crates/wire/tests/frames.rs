@@ -123,7 +123,7 @@ fn mutate(bytes: &mut Vec<u8>, random: &mut StdRng) {
 }
 
 /// Mutants that decode breed too, so the search reaches messages that no seed resembles. Returns how many of
-/// the first byte's values, which is the message's kind, it met.
+/// the first byte's values, which is the message's kind, it met among mutants that decoded.
 fn fuzz<T: Serialize + DeserializeOwned + Debug>(seeds: &[T]) -> usize {
     const ROUNDS: usize = 400_000;
     const MAX_POOL: usize = 20_000;
@@ -135,7 +135,7 @@ fn fuzz<T: Serialize + DeserializeOwned + Debug>(seeds: &[T]) -> usize {
         let bytes = [vec![kind], vec![filler; length]].concat();
         pool.extend(decode::<T>(&bytes).is_ok().then_some(bytes));
     }
-    let mut seen = HashSet::new();
+    let (mut seen, mut kinds) = (HashSet::new(), HashSet::new());
     for _ in 0..ROUNDS {
         let mut bytes = pool.choose(&mut random).unwrap().clone();
         mutate(&mut bytes, &mut random);
@@ -145,12 +145,13 @@ fn fuzz<T: Serialize + DeserializeOwned + Debug>(seeds: &[T]) -> usize {
         assert!(cost <= 1024 + 512 * bytes.len(), "{cost} bytes were allocated for {bytes:?}");
         let Ok(message) = message else { continue };
         let again = postcard::to_stdvec(&message).unwrap();
+        kinds.insert(again[0]);
         assert_eq!(postcard::to_stdvec(&decode::<T>(&again).unwrap()).unwrap(), again, "{message:?}");
         if pool.len() < MAX_POOL && seen.insert((again[0], again.get(2).map(|byte| byte % 16), again.len())) {
             pool.push(again);
         }
     }
-    pool.iter().map(|bytes| bytes[0]).collect::<HashSet<_>>().len()
+    kinds.len()
 }
 
 #[test]
@@ -169,7 +170,7 @@ fn mutants_of_an_up_never_panic_or_balloon() {
         Up::Transfer(TransferId(9), TransferNews::Failed(Failure::Disk("full".into()))),
         Up::Listed(1, Ok(vec![])),
     ]);
-    assert!(kinds >= 8, "only {kinds} kinds of message were reached");
+    assert!(kinds >= 9, "only {kinds} kinds of message were reached");
 }
 
 #[test]
@@ -186,5 +187,5 @@ fn mutants_of_a_down_never_panic_or_balloon() {
         Down::Transfer(TransferOrder::Stage(stage)),
         Down::Seal(JobId(1), InstallmentId(1), vec![AttemptId(1), AttemptId(2)]),
     ]);
-    assert!(kinds >= 12, "only {kinds} kinds of message were reached");
+    assert!(kinds >= 14, "only {kinds} kinds of message were reached");
 }
