@@ -23,6 +23,7 @@ pub mod rivals;
 mod shape;
 pub mod simulate;
 pub mod spark;
+pub mod torture;
 
 pub use fault::Fault;
 pub use handle::Lab;

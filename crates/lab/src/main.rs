@@ -12,6 +12,7 @@ enum Command {
     Cohort(sluice_lab::cohort::Command),
     Simulate(sluice_lab::simulate::Simulate),
     Bench(Box<sluice_lab::bench::Options>),
+    Torture(sluice_lab::torture::Options),
     #[command(hide = true)]
     Measure(sluice_lab::bench::Measure),
     #[command(hide = true)]
@@ -25,6 +26,7 @@ fn main() -> ExitCode {
         Command::Cohort(command) => command.run(),
         Command::Simulate(simulate) => simulate.run(),
         Command::Bench(options) => options.run(),
+        Command::Torture(options) => options.run(),
         Command::Measure(measure) => measure.run(),
         Command::Rival(scheduler) => scheduler.run(),
     };

@@ -3,7 +3,7 @@
 mod boxes;
 mod calibration;
 mod cgroup;
-mod disk;
+pub(crate) mod disk;
 mod enclosure;
 mod engine;
 mod host;

@@ -1,0 +1,80 @@
+//! The end of a run: with all faults over, reads whatever is still promised, removes it, and looks at the disks.
+
+use super::client::Client;
+use super::harm::Harm;
+use super::history::{Answer, Ask, Remains};
+use crate::Node;
+use anyhow::Result;
+use rayon::prelude::*;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+pub fn audit(client: Client) -> Result<Remains> {
+    let arena = client.arena;
+    let settle = |is_settled: &dyn Fn() -> Result<bool>| {
+        let began = Instant::now();
+        while !is_settled()? && began.elapsed() < arena.patience {
+            std::thread::sleep(Duration::from_millis(300));
+        }
+        anyhow::Ok(())
+    };
+    let lone_blobs = || {
+        let mut holders = BTreeMap::<_, Vec<_>>::new();
+        for (worker, file) in arena.files_under("blobs") {
+            holders.entry(file.file_name().unwrap_or_default().to_owned()).or_default().push(worker);
+        }
+        let lone = holders.into_iter().filter(|(_, holders)| holders.len() < 2);
+        Vec::from_iter(lone.map(|(blob, holders)| format!("{} on {}", blob.display(), holders[0])))
+    };
+    let leftovers = || {
+        let files = ["blobs", "scratch"].into_iter().flat_map(|folder| arena.files_under(folder));
+        Vec::from_iter(files.map(|(_, file)| file.display().to_string()))
+    };
+
+    client.insist(&Ask::Jobs, &[])?;
+    settle(&|| Ok(lone_blobs().is_empty()))?;
+    let lone_blobs = lone_blobs();
+    if let Answer::Catalog(catalog) = client.insist(&Ask::Catalog, &[])? {
+        // One client's port would take far longer.
+        catalog.into_par_iter().enumerate().try_for_each(|(index, set)| {
+            let client = Client { node: Node::Client(index % arena.lab.shape().clients), ..client };
+            if !set.name.starts_with("adopted") {
+                client.insist(&Ask::Get(set.name.clone()), &[])?;
+            }
+            client.insist(&Ask::Remove(set.name), &[]).map(drop)
+        })?;
+    }
+    settle(&|| {
+        let Answer::Nodes(nodes) = client.ask(&Ask::Nodes, &[])? else { return Ok(false) };
+        Ok(nodes.transfers == 0 && nodes.up == arena.servers().count() && leftovers().is_empty())
+    })?;
+
+    let (reading, crashes) = (arena.lab.meter()?, crashes(client)?);
+    let peak_s = reading.peak_unix_s - arena.recorder.history().began_unix_s;
+    Ok(Remains {
+        peak_transfers: reading.peak_transfers,
+        peak_s,
+        lone_blobs,
+        leftovers: leftovers(),
+        crashes,
+    })
+}
+
+fn crashes(Client { arena, .. }: Client) -> Result<Vec<String>> {
+    let filled = |node: Node| {
+        let history = arena.recorder.history();
+        let mut blows = history.blows.iter().filter(|blow| matches!(blow.harm, Harm::DiskFull(_)));
+        blows.any(|blow| blow.what[0].starts_with(&format!("{node}'s")))
+    };
+    // A scheduler whose disk is full exits, and says so.
+    let is_documented =
+        |node, how: &str| matches!(node, Node::Scheduler(_)) && how.contains("No space left") && filled(node);
+    let exits = arena.lab.exits()?.into_iter().filter(|(node, how)| !is_documented(*node, how));
+    let mut crashes: Vec<_> = exits.map(|(node, how)| format!("{node} {how}")).collect();
+    for node in arena.servers() {
+        let log = std::fs::read(arena.lab.log(node))?;
+        let log = String::from_utf8_lossy(&log);
+        crashes.extend(log.find("panicked at").map(|at| format!("{node} {:.300}", &log[at..])));
+    }
+    Ok(crashes)
+}

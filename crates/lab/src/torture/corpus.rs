@@ -1,0 +1,166 @@
+//! The work that clients bring: input for every kind of job, and what one machine makes of it.
+
+use super::history::Digest;
+use crate::{Lab, Node, program};
+use anyhow::{Context, Result, ensure};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use serde::Serialize;
+use sluice_cohort::{Cohort, Records, Text};
+use std::fs;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+const FILES: usize = 6;
+
+/// Gives each line a key at random, so two tries at a split send its lines to different reducers. If the
+/// reducers do not all use the same try, lines are lost or doubled.
+const SCATTER: &str = r#"awk -v seed=$RANDOM 'BEGIN { srand(seed) } { print int(rand() * 1e6) "\t" $0 }'"#;
+const FIRST_WORDS: &str = r#"awk 'NF { print $1 "\t" NF }'"#;
+const SUM: &str = r#"awk -F '\t' 'NR > 1 && $1 "" != key { print key "\t" sum; sum = 0 }
+    { key = $1 ""; sum += $2 } END { if (NR) print key "\t" sum }'"#;
+const FAIL_ON_ONE_FILE: &str = r#"[[ $SLUICE_INPUT != *3.txt ]] && cat"#;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Work {
+    Variants,
+    Sort,
+    Wordcount,
+    Kmers,
+    Stream,
+    /// A `stream` job whose mapper is not deterministic.
+    Scatter,
+    /// A `stream` job that must fail, after some of its maps are done.
+    Doomed,
+}
+
+impl Work {
+    pub const ALL: [Work; 7] =
+        [Work::Sort, Work::Scatter, Work::Variants, Work::Kmers, Work::Wordcount, Work::Stream, Work::Doomed];
+}
+
+pub struct Corpus {
+    /// One file, which takes a port four seconds.
+    pub large_block: Vec<PathBuf>,
+    cohort: Cohort,
+    records: Vec<PathBuf>,
+    text: Vec<PathBuf>,
+    sequences: Vec<PathBuf>,
+}
+
+impl Corpus {
+    /// Makes input of which no job shuffles much more than `bytes`.
+    pub fn generate(folder: &Path, bytes: u64, seed: u64) -> Result<Corpus> {
+        let file_bytes = bytes / FILES as u64;
+        let shape = sluice_cohort::Shape { bytes, samples: FILES, file_bytes: None, seed };
+        Ok(Corpus {
+            large_block: Records::generate(&folder.join("block"), 1, 4 * super::PORT_RATE, seed)?.files,
+            cohort: Cohort::generate(&folder.join("cohort"), shape)?,
+            records: Records::generate(&folder.join("records"), FILES, file_bytes, seed)?.files,
+            text: Text::generate(&folder.join("text"), FILES, file_bytes, seed)?.files,
+            sequences: sequences(&folder.join("sequences"), file_bytes, seed)?,
+        })
+    }
+
+    pub fn files(&self, work: Work) -> &[PathBuf] {
+        match work {
+            Work::Variants => &self.cohort.files,
+            Work::Sort => &self.records,
+            Work::Kmers => &self.sequences,
+            Work::Wordcount | Work::Stream | Work::Scatter | Work::Doomed => &self.text,
+        }
+    }
+
+    /// The job's name and options on the command line.
+    pub fn job(&self, work: Work) -> Vec<String> {
+        let reference = self.cohort.reference.to_string_lossy();
+        // On so little input, maps and reduces would otherwise be over before a fault could find them.
+        let [slow_sum, slow_scatter] = [SUM, SCATTER].map(|command| format!("sleep 0.4; {command}"));
+        let words = match work {
+            Work::Variants => vec!["variants", "--reference", &reference],
+            Work::Sort => vec!["sort"],
+            Work::Wordcount => vec!["wordcount"],
+            Work::Kmers => vec!["kmers", "-k", "8"],
+            Work::Stream => {
+                vec!["stream", "--mapper", FIRST_WORDS, "--combiner", SUM, "--reducer", &slow_sum]
+            }
+            Work::Scatter => vec!["stream", "--mapper", &slow_scatter],
+            Work::Doomed => vec!["stream", "--mapper", FAIL_ON_ONE_FILE],
+        };
+        words.into_iter().map(String::from).collect()
+    }
+
+    /// Does the work on this machine alone.
+    pub fn run_here(&self, work: Work, output: &Path) -> Result<Digest> {
+        let mut command = Command::new(program("sluice")?);
+        command.args(["--cluster", "", "run"]).args(self.job(work)).args(["--threads", "2", "-o"]);
+        let said = command.arg(output).args(self.files(work)).output()?;
+        ensure!(said.status.success(), "{command:?}: {}", String::from_utf8_lossy(&said.stderr));
+        digest_of_output(work, output)
+    }
+
+    /// Puts two copies of every file on the workers' own disks, where they are not there already.
+    pub fn lay_out(&self, lab: &Lab) -> Result<()> {
+        let files = Work::ALL.into_iter().flat_map(|work| self.files(work).iter().map(move |f| (work, f)));
+        for (index, (work, file)) in files.enumerate() {
+            for holder in [index, index + 1].map(|place| Node::Worker(place % lab.shape().workers.len())) {
+                let folder = lab.input_dir(holder).join(Corpus::folder(work));
+                let copy = folder.join(file.file_name().context("an input file has no name")?);
+                if !copy.exists() {
+                    fs::create_dir_all(folder).and_then(|()| fs::hard_link(file, copy))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Where [`Corpus::lay_out`] puts a work's files.
+    pub fn folder(work: Work) -> String {
+        format!("{work:?}").to_lowercase()
+    }
+}
+
+fn sequences(folder: &Path, file_bytes: u64, seed: u64) -> Result<Vec<PathBuf>> {
+    fs::create_dir_all(folder)?;
+    let mut random = StdRng::seed_from_u64(seed);
+    let write = |index| {
+        let (path, mut text) = (folder.join(format!("sequence-{index}.seq")), b">sequence\n".to_vec());
+        while (text.len() as u64) < file_bytes {
+            text.extend((0..70).map(|_| b"ACGT"[random.random_range(0..4)]).chain(*b"\n"));
+        }
+        Ok(fs::write(&path, text).map(|()| path)?)
+    };
+    (0..FILES).map(write).collect()
+}
+
+pub fn listing(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut files = folder.read_dir()?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    files.sort();
+    Ok(files)
+}
+
+/// Of the files' names and bytes, in any order.
+pub fn digest_of_files(files: &[PathBuf]) -> Result<Digest> {
+    files.iter().try_fold(0u64, |sum, file| Ok(sum.wrapping_add(hash((file.file_name(), fs::read(file)?)))))
+}
+
+/// Of what does not depend on how the keys were cut into parts.
+pub fn digest_of_output(work: Work, folder: &Path) -> Result<Digest> {
+    if work == Work::Variants {
+        let text = Command::new("gzip").arg("-dc").arg(folder.join("variants.vcf.gz")).output()?;
+        return Ok(hash((text.status.success(), text.stdout)));
+    }
+    let bytes = listing(folder)?.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?.concat();
+    if work != Work::Scatter {
+        return Ok(hash(bytes));
+    }
+    let lines = bytes.split(|&byte| byte == b'\n');
+    Ok(lines.map(|line| hash(line.splitn(2, |&byte| byte == b'\t').nth(1))).fold(0, u64::wrapping_add))
+}
+
+fn hash(value: impl Hash) -> Digest {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}

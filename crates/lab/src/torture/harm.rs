@@ -1,0 +1,84 @@
+//! The kinds of fault that a run is made of.
+
+use serde::Serialize;
+
+/// Whom a harm is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum Whom {
+    Worker,
+    Leader,
+    Follower,
+    Client,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum Harm {
+    Kill(Whom),
+    Restart(Whom),
+    Pause(Whom),
+    Isolate(Whom),
+    CutOneWay(Whom),
+    Loss(Whom),
+    DiskFull(Whom),
+    SlowSync(Whom),
+    ClockJump(Whom),
+    Wipe(Whom),
+    RollBack(Whom),
+    FlipBit(Whom),
+    SlowLink,
+    SlowReads,
+    /// Damages map output, or whatever else a worker keeps for a job.
+    FlipScratchBit,
+    PauseBothEnds,
+    /// A long transfer goes on where no abort can reach it.
+    CutBothEndsFromSchedulers,
+    /// Its last packets are still queued at its port when the leader hears of its death.
+    KillSlowSender,
+    CutPair,
+    /// The leader loses its peers, and keeps its workers.
+    CutLeaderFromPeers,
+    KillManyWorkers,
+    /// The machine that has just been given a blob is lost, disk and all, as soon as a client has a promise.
+    LoseMachine,
+    KillEverything,
+    LoseQuorum,
+    /// The only scheduler of the last quorum that is still up has forgotten what that quorum committed.
+    Amnesia,
+}
+
+impl Harm {
+    pub fn deck() -> Vec<Harm> {
+        use {Harm::*, Whom::*};
+        let anyone = [Kill, Restart, Pause, Isolate, CutOneWay, Loss, DiskFull, SlowSync, ClockJump];
+        let anyone = anyone.into_iter().chain([Wipe as fn(Whom) -> Harm, RollBack, FlipBit]);
+        let mut deck: Vec<_> = anyone.flat_map(|harm| [Worker, Leader].map(harm)).collect();
+        deck.extend([Kill, Pause, CutOneWay, Wipe, RollBack].map(|harm| harm(Follower)));
+        deck.extend([Kill, Pause, Isolate].map(|harm| harm(Client)));
+        deck.extend([SlowLink, SlowReads, FlipScratchBit, CutLeaderFromPeers, KillManyWorkers]);
+        deck.extend([PauseBothEnds, CutPair, LoseMachine, Restart(Worker), Isolate(Worker)].repeat(2));
+        deck.extend([CutBothEndsFromSchedulers, KillSlowSender].repeat(3));
+        deck.extend([KillEverything, LoseQuorum, Amnesia]);
+        deck
+    }
+
+    pub fn loses_data(self) -> bool {
+        matches!(self, Harm::Wipe(_) | Harm::RollBack(_) | Harm::FlipBit(_) | Harm::LoseMachine)
+    }
+
+    /// Whether the two may overlap. Nothing may disturb a silence, and data is lost one node at a time.
+    pub fn goes_with(self, other: Harm) -> bool {
+        let comes_alone = |harm| matches!(harm, Harm::LoseQuorum | Harm::Amnesia);
+        !(comes_alone(self) || comes_alone(other) || (self.loses_data() && other.loses_data()))
+    }
+
+    pub fn whom(self) -> Whom {
+        use Harm::*;
+        match self {
+            Kill(whom) | Restart(whom) | Pause(whom) | Isolate(whom) | CutOneWay(whom) | Loss(whom) => whom,
+            DiskFull(whom) | SlowSync(whom) | ClockJump(whom) | Wipe(whom) | RollBack(whom) => whom,
+            FlipBit(whom) => whom,
+            Amnesia => Whom::Follower,
+            _ => Whom::Worker,
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! `sluice-lab torture`: real processes, busy clients and random faults, held against every promise.
+//!
+//! ```text
+//! analysts ─┐
+//! nemesis  ─┼─► history ─► check ─► violations
+//! audit    ─┘
+//! ```
+//!
+//! The engine is driven by its command line alone, and watched from outside: by the meter, and on its disks.
+
+mod analyst;
+mod audit;
+mod check;
+mod client;
+mod corpus;
+#[cfg(test)]
+mod forgeries;
+mod harm;
+mod history;
+mod nemesis;
+
+use crate::keeper::disk;
+use crate::{Lab, Node, Shape};
+use analyst::Analyst;
+use anyhow::{Result, ensure};
+use check::Limits;
+use client::Client;
+use corpus::{Corpus, Work};
+use harm::Harm;
+use history::{Answer, History, Recorder};
+use nemesis::Nemesis;
+use rand::{SeedableRng, rngs::StdRng};
+use serde_json::{Value, json};
+use sluice_protocol::units::{parse_bytes, parse_duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+/// 8 Mbit/s: slow enough that faults find transfers under way, and that a small host carries many.
+const PORT_RATE: u64 = 1_000_000;
+
+/// Break a busy cluster at random, and check what its clients saw against every promise
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// Fixes the input, the clients' choices and the order of the faults, but not the timing
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How many faults must hit [default: one of each kind]
+    #[arg(long, default_value_t = Harm::deck().len(), hide_default_value = true)]
+    faults: usize,
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(3..))]
+    workers: u16,
+    /// 3 or 5
+    #[arg(long, default_value_t = 3)]
+    schedulers: usize,
+    #[arg(long, default_value_t = 3)]
+    slots: u32,
+    /// Clients that work at once. There is room for the jobs of only two thirds of them
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(3..))]
+    analysts: u16,
+    /// The size of one job's input
+    #[arg(long, default_value = "1MB", value_parser = parse_bytes)]
+    size: u64,
+    /// Do without TLS
+    #[arg(long)]
+    plaintext: bool,
+    /// How long one command may take, and each step of the recovery once the faults are over
+    #[arg(long, default_value = "2m", value_parser = parse_duration)]
+    patience: Duration,
+    /// Keep the history and the nodes' logs in this folder
+    #[arg(long, value_name = "DIR")]
+    logs: Option<PathBuf>,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+/// What the threads of a run share.
+struct Arena {
+    lab: Lab,
+    corpus: Corpus,
+    recorder: Recorder,
+    scratch: PathBuf,
+    patience: Duration,
+    jobs_begun: AtomicUsize,
+    /// When the last fault ended, and when the audit began.
+    calm: OnceLock<Instant>,
+    audit: OnceLock<Instant>,
+}
+
+impl Arena {
+    fn is_ending(&self) -> bool {
+        self.calm.get().is_some()
+    }
+
+    fn is_overdue(&self) -> bool {
+        self.audit.get().or(self.calm.get()).is_some_and(|since| since.elapsed() > self.patience)
+    }
+
+    fn next_work(&self) -> Work {
+        Work::ALL[self.jobs_begun.fetch_add(1, Ordering::Relaxed) % Work::ALL.len()]
+    }
+
+    fn servers(&self) -> impl Iterator<Item = Node> + use<> {
+        self.lab.shape().nodes().filter(|node| !matches!(node, Node::Client(_)))
+    }
+
+    fn start_all(&self) -> Result<()> {
+        self.servers().try_for_each(|node| self.lab.start_node(node))
+    }
+
+    /// Every file below this folder of a worker's disk.
+    fn files_under(&self, folder: &str) -> Vec<(Node, PathBuf)> {
+        let files = |worker| disk::files(&self.lab.disk(worker).join(folder));
+        let held = |worker| files(worker).into_iter().map(move |(file, _)| (worker, file));
+        self.lab.shape().worker_nodes().flat_map(held).collect()
+    }
+
+    fn keep_logs(&self, folder: &Path) -> Result<()> {
+        fs::create_dir_all(folder)?;
+        fs::write(folder.join("history.json"), serde_json::to_vec(&*self.recorder.history())?)?;
+        for node in self.servers() {
+            fs::copy(self.lab.log(node), folder.join(format!("{node}.log")))?;
+        }
+        Ok(fs::write(folder.join("transfers.json"), serde_json::to_vec(&self.lab.transfers()?)?)?)
+    }
+}
+
+impl Options {
+    /// Runs the test, and prints what it found. Fails if a promise was broken, or if too little happened.
+    pub fn run(self) -> Result<ExitCode> {
+        ensure!([3, 5].contains(&self.schedulers), "give 3 or 5 schedulers");
+        let scratch = tempfile::Builder::new().prefix("sluice-torture-").tempdir()?;
+        let arena = self.build(&scratch.path().canonicalize()?)?;
+        let ran = self.play(&arena);
+        self.logs.iter().try_for_each(|folder| arena.keep_logs(folder)).and(ran)?;
+
+        let history = arena.recorder.history();
+        let limits = Limits { slots: self.slots, running: self.running(), servers: arena.servers().count() };
+        let violations = check::check(&history, limits);
+        violations.iter().for_each(|violation| eprintln!("{violation}"));
+        let figures = self.figures(&history, &violations);
+        if self.json {
+            println!("{figures}");
+        } else {
+            figures.as_object().into_iter().flatten().for_each(|(name, value)| println!("{name:<20}{value}"));
+        }
+        ensure!(violations.is_empty(), "promises were broken; --logs DIR keeps the history and the logs");
+        ensure!(self.is_enough(&history), "too few faults hit, or some kind of job was never committed");
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn running(&self) -> usize {
+        usize::from(self.analysts).div_ceil(2)
+    }
+
+    fn build(&self, scratch: &Path) -> Result<Arena> {
+        let corpus = Corpus::generate(&scratch.join("input"), self.size, self.seed)?;
+        let mut history = History::default();
+        for work in Work::ALL.into_iter().filter(|work| *work != Work::Doomed) {
+            history.outputs.insert(work, corpus.run_here(work, &scratch.join(Corpus::folder(work)))?);
+        }
+        let mut shape = Shape::new(self.workers.into(), self.slots, PORT_RATE);
+        for (worker, speed) in shape.workers.iter_mut().zip([1, 2, 4].into_iter().cycle()) {
+            (worker.read_rate, worker.memory_bytes) = (Some(speed * PORT_RATE), Some(128 << 20));
+        }
+        // After the analysts' clients come the hauler's and the nemesis's own.
+        (shape.schedulers, shape.clients) = (self.schedulers, usize::from(self.analysts) + 2);
+        shape.tls = !self.plaintext;
+        let queued = usize::from(self.analysts).div_ceil(6);
+        shape.scheduler_flags =
+            vec![format!("--max-running={}", self.running()), format!("--max-queued={queued}")];
+        let lab = Lab::start(&scratch.join("lab"), shape)?;
+        corpus.lay_out(&lab)?;
+        history.began_unix_s = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64();
+        Ok(Arena {
+            lab,
+            corpus,
+            recorder: Recorder::new(history),
+            scratch: scratch.into(),
+            patience: self.patience,
+            jobs_begun: AtomicUsize::new(0),
+            calm: OnceLock::new(),
+            audit: OnceLock::new(),
+        })
+    }
+
+    fn play(&self, arena: &Arena) -> Result<()> {
+        arena.start_all()?;
+        arena.lab.await_workers(self.workers.into())?;
+        let mut random = StdRng::seed_from_u64(self.seed);
+        let mut part = |number| (Client { arena, node: Node::Client(number) }, StdRng::from_rng(&mut random));
+        let [(hauler, its_dice), (own_client, dice)] = [0, 1].map(|n| part(usize::from(self.analysts) + n));
+        std::thread::scope(|scope| {
+            let analysts = (0..self.analysts.into()).map(&mut part).map(|(it, dice)| Analyst::new(it, dice));
+            let mut analysts: Vec<_> = analysts.map(|analyst| scope.spawn(|| analyst.work())).collect();
+            analysts.push(scope.spawn(move || Analyst::new(hauler, its_dice).haul()));
+            let mut nemesis = Nemesis::new(own_client, dice);
+            // A cluster that gets nothing done must not keep the test going for ever.
+            let mut rounds = (0..self.faults + 30).take_while(|_| !self.is_enough(&arena.recorder.history()));
+            let harmed = rounds.try_for_each(|_| nemesis.round());
+            arena.calm.get_or_init(Instant::now);
+            analysts
+                .into_iter()
+                .try_for_each(|analyst| analyst.join().expect("it does not panic"))
+                .and(harmed)
+        })?;
+        arena.audit.get_or_init(Instant::now);
+        let remains = audit::audit(own_client)?;
+        arena.recorder.history().remains = remains;
+        Ok(())
+    }
+
+    fn is_enough(&self, history: &History) -> bool {
+        let committed = history.committed();
+        history.blows.iter().filter(|blow| blow.hit).count() >= self.faults
+            && history.outputs.keys().all(|work| committed.contains(work))
+    }
+
+    fn figures(&self, history: &History, violations: &[String]) -> Value {
+        let answers = || history.calls.iter().map(|call| &call.answer);
+        let nodes =
+            || answers().filter_map(|it| if let Answer::Nodes(nodes) = it { Some(nodes) } else { None });
+        let repaired: BTreeMap<_, _> = nodes().map(|nodes| (nodes.term, nodes.repaired_bytes)).collect();
+        let remapped = answers().flat_map(Answer::jobs).filter(|job| job.remapped_bytes > 0);
+        let (hit, missed): (Vec<_>, Vec<_>) = history.blows.iter().partition(|blow| blow.hit);
+        json!({
+            "seed": self.seed, "workers": self.workers, "schedulers": self.schedulers, "tls": !self.plaintext,
+            "jobs": history.states().len(), "faults": hit.len(), "violations": violations.len(),
+            "broken": violations[..violations.len().min(20)],
+            "wall_s": history.calls.last().map(|call| call.span.end.round()),
+            "slots": self.slots, "peak_transfers": history.remains.peak_transfers,
+            "faults_by_kind": tally(hit.iter().map(|blow| blow.harm)), "faults_missed": missed.len(),
+            "jobs_by_end": tally(history.states().into_values()), "committed": tally(history.committed()),
+            "calls": history.calls.len(),
+            "folders_compared": history.calls.iter().filter(|call| call.folder.is_some()).count(),
+            "unknown_outcomes": answers().filter(|it| matches!(it, Answer::Unknown(_))).count(),
+            "refused_as_busy": answers().filter(|it| matches!(it, Answer::Busy(_))).count(),
+            "leaders_seen": repaired.len(), "repaired_bytes_seen": repaired.values().sum::<u64>(),
+            "jobs_remapped": remapped.map(|job| job.id).collect::<BTreeSet<_>>().len(),
+        })
+    }
+}
+
+fn tally(items: impl IntoIterator<Item = impl std::fmt::Debug>) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    items.into_iter().for_each(|item| *counts.entry(format!("{item:?}").to_lowercase()).or_default() += 1);
+    counts
+}
