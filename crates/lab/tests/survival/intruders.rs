@@ -1,0 +1,60 @@
+//! What an analyst with a good credential and bad intentions cannot do. The crates `wire`, `exchange` and
+//! `scheduler` test strangers, forged tickets and huge frames at their own ports.
+
+use crate::story::{PORT_RATE, Story, until};
+use sluice_lab::{Node, Shape};
+use std::fs;
+use std::process::Stdio;
+
+const EVE: &str = "--credential lab/lab.d/cluster/client-eve.pem";
+
+fn story_with_eve(worker_flags: Vec<String>) -> Story {
+    let story = Story::of(Shape { worker_flags, ..Shape::new(3, 1, PORT_RATE) });
+    story.ok("credentials issue lab/lab.d/cluster --user eve");
+    story
+}
+
+#[test]
+fn a_clients_credential_does_not_make_a_worker() {
+    let story = story_with_eve(Vec::new());
+    let mut worker = story.lab.command(Node::Client(0), sluice_lab::program("sluice").unwrap());
+    worker.args(["worker", "--name=spy", "--cluster=10.1.0.1:7400,10.1.0.2:7400,10.1.0.3:7400", "--dir=spy"]);
+    worker.args(EVE.split(' ')).current_dir(story.path(".")).stdout(Stdio::null());
+    let mut worker = worker.stderr(fs::File::create(story.path("spy.log")).unwrap()).spawn().unwrap();
+    until("it is turned away", || fs::read_to_string(story.path("spy.log")).unwrap().contains("role Client"));
+    assert!(story.nodes().workers.iter().all(|worker| worker.name != "spy"));
+    worker.kill().and_then(|()| worker.wait()).unwrap();
+}
+
+#[test]
+fn no_path_or_name_leads_out_of_the_roots() {
+    let root = tempfile::tempdir().unwrap();
+    let story = story_with_eve(vec![format!("--root={}", root.path().display())]);
+    let (inside, secret) = (root.path().display(), story.path("secrets/genome"));
+    fs::create_dir(story.path("secrets")).and_then(|()| fs::write(&secret, "secret\n")).unwrap();
+    fs::write(root.path().join("text"), "word\n").unwrap();
+    std::os::unix::fs::symlink(story.path("secrets"), root.path().join("link")).unwrap();
+
+    story.ok(&format!("{EVE} run wordcount {inside}/text"));
+    let climb = format!("{}{}", "../".repeat(20), story.path("secrets").display());
+    for folder in
+        [story.path("secrets").display().to_string(), format!("{inside}/link"), format!("{inside}/{climb}")]
+    {
+        story.fails(&format!("{EVE} run wordcount {folder}/genome"), "outside");
+        story.fails(&format!("{EVE} data adopt loot {folder}"), "worker-");
+    }
+    story.fails(&format!("{EVE} data adopt loot {climb}"), "worker-");
+    for name in ["../loot", "/loot", "a/b", ".", "job-9"] {
+        story.fails(&format!("{EVE} data put {name} {inside}/text"), "cannot name a data set");
+    }
+    assert_eq!(story.ok("data ls")["datasets"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn an_analyst_cannot_cancel_or_remove_what_is_anothers() {
+    let story = story_with_eve(Vec::new());
+    fs::write(story.path("text"), "word\n").unwrap();
+    story.ok("--user ada run wordcount text");
+    story.fails(&format!("{EVE} --user ada cancel 1"), "only ada");
+    story.fails(&format!("{EVE} --user ada data rm job-1"), "only ada");
+}

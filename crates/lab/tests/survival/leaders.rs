@@ -1,0 +1,87 @@
+//! The leader is lost while every slot is busy and many transfers wait.
+
+use crate::story::{PAST_THE_SESSION, Story, until};
+use sluice_lab::{Fault, Node};
+use sluice_protocol::JobState;
+
+fn cut_off(leader: Node, other: Vec<Node>) -> [Fault; 2] {
+    [Fault::Partition { side: vec![leader], other, one_way: false }, Fault::Heal]
+}
+
+fn killed(leader: Node) -> [Fault; 2] {
+    [Fault::Kill(leader), Fault::Restart(leader)]
+}
+
+fn paused(leader: Node) -> [Fault; 2] {
+    [Fault::Pause(leader), Fault::Resume(leader)]
+}
+
+/// Every worker sends a little to every other. Returns how many transfers waited when the leader was lost.
+fn nothing_is_redone(workers: u64, slots: u32, lose: impl Fn(Node) -> [Fault; 2]) -> u64 {
+    let story = Story::begin(workers as usize, slots);
+    let bytes = workers * workers * if workers < 100 { 25_000 } else { 5000 };
+    let records = story.records(bytes);
+    let leader = story.lab.leader().unwrap();
+    story.ok(&format!("submit sort --reducers {workers} --strategy equal records/*"));
+    until("all is mapped", || story.status(1).report.mapped_s.is_some());
+    // A map that was redone would now fail the job.
+    std::fs::remove_dir_all(story.path("records")).unwrap();
+    story.await_bytes(bytes / 5);
+    let (before, [begin, end]) = (story.nodes(), lose(leader));
+    story.inflict([begin]);
+    assert!(before.waiting_transfers > workers && story.lab.carried_bytes().unwrap() < bytes, "{before:?}");
+
+    // The old leader is back while the new one's grants are in use.
+    std::thread::sleep(PAST_THE_SESSION);
+    story.a_fresh_transfer();
+    story.inflict([end]);
+    story.ok("wait 1");
+    let (report, carried) = (story.status(1).report, story.lab.carried_bytes().unwrap());
+    // Framing, and the transfers that were cut short, come to far less than the fifth that was delivered.
+    assert!(carried < report.sealed_bytes + report.output_bytes + bytes / 20, "{carried} for {report:?}");
+    assert!(story.nodes().term > before.term);
+    story.ends_well(&records);
+    before.waiting_transfers
+}
+
+#[test]
+fn a_leader_dies() {
+    nothing_is_redone(16, 3, killed);
+}
+
+#[test]
+fn a_leader_is_paused() {
+    nothing_is_redone(16, 3, paused);
+}
+
+#[test]
+fn a_leader_is_cut_off() {
+    nothing_is_redone(16, 3, |leader| cut_off(leader, Vec::new()));
+}
+
+#[test]
+fn a_leader_keeps_its_workers_and_loses_its_peers() {
+    let peers = |leader| (0..3).map(Node::Scheduler).filter(|peer| *peer != leader).collect();
+    nothing_is_redone(16, 3, |leader| cut_off(leader, peers(leader)));
+}
+
+#[test]
+#[ignore = "three labs of 200 workers, which take ten minutes"]
+fn a_leader_is_lost_with_twenty_thousand_transfers_waiting() {
+    for lose in [killed, paused, |leader| cut_off(leader, Vec::new())] {
+        assert!(nothing_is_redone(200, 16, lose) >= 20_000);
+    }
+}
+
+#[test]
+fn every_process_is_killed_at_once() {
+    let story = Story::begin(5, 2);
+    let records = story.records(3_000_000);
+    story.ok("data put records --block-size 200kB records/*");
+    story.ok("submit sort --reducers 5 data:records");
+    story.await_bytes(story.lab.carried_bytes().unwrap() + 1_000_000);
+    assert_eq!(story.status(1).state, JobState::Running);
+    let servers = || story.lab.shape().nodes().filter(|node| !matches!(node, Node::Client(_)));
+    story.inflict(servers().map(Fault::Kill).chain(servers().map(Fault::Restart)));
+    story.ends_well(&records);
+}

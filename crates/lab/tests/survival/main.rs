@@ -1,0 +1,11 @@
+//! What the engine must survive, one story each, behind the meter. `sluice-lab torture` mixes them at random.
+//!
+//! Every story checks that its fault found the job where it was meant to. No time is judged.
+
+mod data;
+mod intruders;
+mod leaders;
+mod races;
+mod story;
+mod torture;
+mod workers;

@@ -1,0 +1,147 @@
+//! A lab with the engine running, and the few words in which the stories are told.
+
+use serde_json::Value;
+use sluice_cohort::Records;
+use sluice_lab::{Fault, Lab, Node, Shape};
+use sluice_protocol::{ClusterStatus, JobStatus};
+use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use tempfile::TempDir;
+
+pub const PORT_RATE: u64 = 1_000_000;
+
+/// Longer than a lease and its margin at that rate, so the slot has gone to another, but within a session.
+pub const PAST_THE_LEASE: Duration = Duration::from_millis(2500);
+pub const PAST_THE_SESSION: Duration = Duration::from_millis(4000);
+
+/// A place among the labs that run at once: a small host could not keep the nodes of many alive.
+pub fn room_on_the_host() -> MutexGuard<'static, ()> {
+    static ROOMS: [Mutex<()>; 8] = [const { Mutex::new(()) }; 8];
+    static GUESTS: Mutex<usize> = Mutex::new(0);
+    let rooms = std::thread::available_parallelism().map_or(1, usize::from).clamp(2, ROOMS.len());
+    let guest = GUESTS.lock().map(|mut guests| (*guests += 1, *guests).1).unwrap();
+    ROOMS[guest % rooms].lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub struct Story {
+    pub lab: Lab,
+    dir: TempDir,
+    _room: MutexGuard<'static, ()>,
+}
+
+impl Story {
+    pub fn begin(workers: usize, slots: u32) -> Story {
+        Story::of(Shape::new(workers, slots, PORT_RATE))
+    }
+
+    pub fn of(shape: Shape) -> Story {
+        let (_room, dir) = (room_on_the_host(), tempfile::tempdir().unwrap());
+        let lab = Lab::start(&dir.path().join("lab"), shape).unwrap();
+        lab.start_schedulers().unwrap();
+        lab.start_workers(lab.shape().worker_nodes()).unwrap();
+        lab.await_workers(lab.shape().workers.len()).unwrap();
+        lab.reset_meter().unwrap();
+        Story { lab, dir, _room }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    /// Input for `sort`, as `records/*`.
+    pub fn records(&self, bytes: u64) -> Records {
+        let files = self.lab.shape().workers.len();
+        Records::generate(&self.path("records"), files, bytes / files as u64, 1).unwrap()
+    }
+
+    /// Runs `sluice` with these arguments, as a shell would expand them in the story's folder.
+    pub fn ask(&self, line: &str) -> Value {
+        let mut command = self.lab.client_command("sh");
+        command.args(["-c", &format!("exec timeout 600 \"$0\" --json {line}")]);
+        let said =
+            command.arg(sluice_lab::program("sluice").unwrap()).current_dir(&self.dir).output().unwrap();
+        serde_json::from_slice(&said.stdout).unwrap_or_else(|_| panic!("{line}: {said:?}"))
+    }
+
+    #[track_caller]
+    pub fn ok(&self, line: &str) -> Value {
+        let said = self.ask(line);
+        assert!(said["error"].is_null(), "{line}: {said}");
+        said
+    }
+
+    #[track_caller]
+    pub fn fails(&self, line: &str, reason: &str) {
+        let said = self.ask(line);
+        assert!(said["error"].as_str().is_some_and(|error| error.contains(reason)), "{line}: {said}");
+    }
+
+    pub fn status(&self, job: u64) -> JobStatus {
+        serde_json::from_value(self.ok(&format!("status {job}"))).unwrap()
+    }
+
+    pub fn nodes(&self) -> ClusterStatus {
+        serde_json::from_value(self.ok("nodes")).unwrap()
+    }
+
+    pub fn inflict(&self, faults: impl IntoIterator<Item = Fault>) {
+        faults.into_iter().for_each(|fault| drop(self.lab.fault(fault).unwrap()));
+    }
+
+    /// Waits until the switch has carried this much since the story began.
+    pub fn await_bytes(&self, bytes: u64) {
+        until("the bytes have crossed", || self.lab.carried_bytes().unwrap() >= bytes);
+    }
+
+    /// The sender and the receiver of a transfer that has only just begun.
+    pub fn a_fresh_transfer(&self) -> [Node; 2] {
+        let (since, mut fresh) =
+            (SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64, None);
+        until("a transfer begins", || {
+            fresh = self.lab.transfers().unwrap().pop().filter(|transfer| transfer.first_ns > since);
+            fresh.is_some()
+        });
+        fresh.map(|transfer| [transfer.from, transfer.to]).unwrap()
+    }
+
+    /// The files in this folder of a worker's disk.
+    pub fn files(&self, worker: Node, folder: &str) -> Vec<PathBuf> {
+        let entries = self.lab.disk(worker).join(folder).read_dir().into_iter().flatten();
+        entries.flatten().map(|entry| entry.path()).collect()
+    }
+
+    /// Waits until no slot is held, and no worker has a blob or anything for a job.
+    pub fn await_tidiness(&self) {
+        let is_empty =
+            |worker| self.files(worker, "blobs").is_empty() && self.files(worker, "scratch").is_empty();
+        until("the disks are empty", || self.lab.shape().worker_nodes().all(is_empty));
+        until(
+            "the slots are free",
+            || matches!(self.nodes(), it if it.busy_slots == 0 && it.waiting_transfers == 0),
+        );
+    }
+
+    /// Job 1 sorts the records, and the switch was filled but never overrun.
+    #[track_caller]
+    pub fn ends_well(&self, records: &Records) {
+        self.ok("wait 1 -o out --overwrite");
+        records.check(&self.path("out")).unwrap();
+        self.kept_to_the_slots();
+    }
+
+    #[track_caller]
+    pub fn kept_to_the_slots(&self) {
+        assert_eq!(self.lab.meter().unwrap().peak_transfers, self.lab.shape().slots);
+        assert_eq!(self.lab.exits().unwrap(), []);
+    }
+}
+
+#[track_caller]
+pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(180);
+    while !holds() {
+        assert!(Instant::now() < deadline, "it never happened that {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}

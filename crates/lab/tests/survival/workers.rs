@@ -1,0 +1,136 @@
+//! Workers that are paused, cut off or killed in the midst of a shuffle.
+
+use crate::story::{PAST_THE_LEASE, PAST_THE_SESSION, Story, until};
+use sluice_lab::{Fault, Node};
+use sluice_protocol::JobState;
+use std::fs;
+use std::thread::sleep;
+
+#[test]
+fn ends_that_are_paused_past_their_lease_wake_and_overrun_nothing() {
+    let story = Story::begin(6, 2);
+    let records = story.records(9_000_000);
+    story.ok("submit sort --reducers 6 records/*");
+    for (ends, pause) in [(0..2, PAST_THE_LEASE), (0..1, PAST_THE_LEASE), (1..2, PAST_THE_SESSION)] {
+        let ends = &story.a_fresh_transfer()[ends];
+        story.inflict(ends.iter().copied().map(Fault::Pause));
+        sleep(pause);
+        story.inflict(ends.iter().copied().map(Fault::Resume));
+        assert_eq!(story.status(1).state, JobState::Running);
+    }
+    story.ends_well(&records);
+}
+
+/// No abort can reach them, and their transfer has seconds to go: only their own clocks can end it.
+#[test]
+fn ends_that_lose_the_schedulers_but_not_each_other_stop_by_themselves() {
+    let story = Story::begin(4, 1);
+    let records = story.records(1_000_000);
+    fs::write(story.path("long"), Vec::from_iter((0..6_000_000).map(|_| rand::random::<u8>()))).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| story.ok("data put long --block-size 6MB long"));
+        story.await_bytes(1);
+        story.ok("submit sort --reducers 4 records/*");
+        until("the job waits for the one slot", || story.status(1).report.mapped_s.is_some());
+        let upload = story.lab.transfers().unwrap()[0];
+        let (side, other) = (vec![upload.from, upload.to], (0..3).map(Node::Scheduler).collect());
+        story.inflict([Fault::Partition { side, other, one_way: false }]);
+        sleep(PAST_THE_SESSION);
+        story.inflict([Fault::Heal]);
+    });
+    assert!(story.lab.transfers().unwrap()[0].bytes < 6_000_000, "the upload was not cut short");
+    story.ends_well(&records);
+}
+
+#[test]
+fn two_workers_that_never_reach_each_other_cost_only_time() {
+    let story = Story::begin(5, 2);
+    let records = story.records(3_000_000);
+    story.inflict([Fault::Partition {
+        side: vec![Node::Worker(0)],
+        other: vec![Node::Worker(1)],
+        one_way: false,
+    }]);
+    story.ok("submit sort --reducers 5 --strategy equal records/*");
+    story.ends_well(&records);
+    assert!(story.lab.meter().unwrap().cut_packets > 0);
+}
+
+/// Uploads, remote reads, the shuffle, copies and downloads must all find another way.
+fn all_goes_round(fault: impl Fn(&Story) -> Fault) {
+    let story = Story::begin(5, 2);
+    let records = story.records(2_000_000);
+    story.inflict([fault(&story)]);
+    story.ok("data put records --block-size 200kB records/*");
+    story.ok("submit sort --reducers 5 data:records");
+    story.ends_well(&records);
+    assert!(story.lab.meter().unwrap().cut_packets > 0);
+}
+
+#[test]
+fn a_worker_that_only_the_schedulers_ever_reach_costs_only_time() {
+    all_goes_round(|story| {
+        let mut other = Vec::from_iter(story.lab.shape().nodes());
+        other.retain(|node| !matches!(node, Node::Scheduler(_) | Node::Worker(0)));
+        Fault::Partition { side: vec![Node::Worker(0)], other, one_way: false }
+    });
+}
+
+#[test]
+fn a_worker_that_no_client_ever_reaches_costs_only_time() {
+    all_goes_round(|story| {
+        let other = (0..story.lab.shape().clients).map(Node::Client).collect();
+        Fault::Partition { side: vec![Node::Worker(0)], other, one_way: true }
+    });
+}
+
+#[test]
+fn a_port_that_always_loses_a_fifth_of_its_packets_costs_only_time() {
+    all_goes_round(|_| Fault::Loss(Node::Worker(0), 0.2));
+}
+
+/// The mapper gives each line a key at random, so reducers that used different tries would lose or double it.
+#[test]
+fn a_mapper_that_left_with_half_of_its_segments_sent_is_counted_once() {
+    let scatter = r#"awk -v seed=$RANDOM "BEGIN { srand(seed) } { print rand() \"\t\" \$0 }""#;
+    for (leave, come_back) in
+        [(Fault::Kill as fn(_) -> _, Fault::Restart as fn(_) -> _), (Fault::Pause, Fault::Resume)]
+    {
+        let story = Story::begin(5, 2);
+        let mut lines: Vec<_> = (0..200_000).map(|_| format!("{:032x}", rand::random::<u128>())).collect();
+        fs::write(story.path("lines"), lines.join("\n")).unwrap();
+        story.ok(&format!("submit stream --mapper '{scatter}' --reducers 5 --strategy equal lines"));
+        story.await_bytes(1_000_000);
+        let [mapper, _] = story.a_fresh_transfer();
+        story.inflict([leave(mapper)]);
+        until("its input is mapped again", || story.status(1).report.remapped_bytes > 0);
+        story.inflict([come_back(mapper)]);
+
+        story.ok("wait 1 -o out");
+        let parts =
+            story.path("out").read_dir().unwrap().map(|part| fs::read_to_string(part.unwrap().path()));
+        let output: String = parts.map(Result::unwrap).collect();
+        let mut found: Vec<_> = output.lines().map(|line| line.split_once('\t').unwrap().1).collect();
+        found.sort_unstable();
+        lines.sort_unstable();
+        assert!(found == lines, "{} lines came out of {}, or others", found.len(), lines.len());
+        story.kept_to_the_slots();
+    }
+}
+
+#[test]
+fn wall_clocks_may_jump_either_way() {
+    let story = Story::begin(5, 2);
+    let records = story.records(4_000_000);
+    story.ok("submit sort --reducers 5 records/*");
+    for (bytes, sign) in [(500_000, 1), (1_500_000, -1)] {
+        story.await_bytes(bytes);
+        let offsets_ms = [3_600_000, -86_400_000, 5000].into_iter().cycle();
+        story.inflict(
+            story.lab.shape().nodes().zip(offsets_ms).map(|(node, ms)| Fault::Clock(node, sign * ms)),
+        );
+        assert_eq!(story.status(1).state, JobState::Running);
+    }
+    story.ends_well(&records);
+    assert_eq!(story.status(1).report.remapped_bytes, 0);
+}
