@@ -17,8 +17,8 @@ We meant to take CRAM from noodles whole, and ended up using only its codecs.
   Handing it a container of only the blocks that counting needs, without names and tags, brought this to about 300 MiB,
   and the default 3.1 from 295 to 59.
 - Every test on small, awkward files passed while an ordinary 82 MB file of version 3.1 was refused: with enough data,
-  samtools 1.16 marks a stream as bit-packed although it had too many symbols to pack. We now clear that mark, and a
-  test converts a whole cohort.
+  samtools 1.16 marks a stream as bit-packed although it had too many symbols to pack. We now clear that mark. An 8 MB
+  cohort was too small to provoke it, so its test is a stream written by hand.
 - Mutants rarely get past a checksum, so the fuzzer repairs them. 1,500 cases found nothing; a run of 60,000 grew to
   83 GB, and under a limit it died in a codec that allocates whatever size its stream states. Those sizes are now
   checked against the block's first. The codecs still panic on some mutants, which is caught and reported as corruption.

@@ -80,7 +80,7 @@ fn cram_counts_as_in_samtools_however_it_was_written() {
     }
 }
 
-/// With this much data samtools picks codecs and transforms that it never picks for a few reads.
+/// With this much data samtools fills whole slices, as in real files.
 #[test]
 fn a_cohort_in_cram_gives_its_known_answer() {
     let bench = bench!();

@@ -138,3 +138,24 @@ fn checksummed(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.extend(crc32(&bytes).to_le_bytes());
     bytes
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn decode(stream: &[u8]) -> Option<Vec<u8>> {
+        let block = Block { id: 0, method: RANS_NX16, inflated_bytes: 3, data: stream };
+        decompress(&[&block])?.pop()
+    }
+
+    #[test]
+    fn a_stream_marked_as_packed_with_too_many_symbols_is_taken_as_it_is() {
+        assert_eq!(decode(&[PACKED | STORED, 3, 0, 3, 7, 8, 9]), Some(vec![7, 8, 9]));
+    }
+
+    #[test]
+    fn a_stream_may_not_claim_more_than_its_block() {
+        assert_eq!(decode(&[STORED, 3, 7, 8, 9]), Some(vec![7, 8, 9]));
+        assert_eq!(decode(&[STORED, 4, 7, 8, 9, 10]), None);
+    }
+}
