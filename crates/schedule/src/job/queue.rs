@@ -17,6 +17,8 @@ use std::time::Duration;
 pub(crate) struct Jobs {
     running: BTreeMap<JobId, Job>,
     queued: BTreeSet<JobId>,
+    /// The users who have had a job started, the most recent last.
+    served: Vec<String>,
     /// Jobs up to this one were submitted to earlier leaders.
     last_inherited: Option<JobId>,
     ended: Archive,
@@ -82,13 +84,14 @@ impl Jobs {
         self.tick(cluster);
     }
 
-    /// Fills the running places, each time from the user who has fewest of them.
+    /// Fills the running places, each time from the user who has fewest of them, or else has waited longest.
     fn start_queued(&mut self, cluster: &mut Cluster) {
         while self.running.len() < cluster.settings.max_running {
             let turn = |job: &JobId| {
                 let spec = &cluster.ledger.jobs[job].spec;
                 (
                     self.running.values().filter(|other| other.spec.user == spec.user).count(),
+                    self.served.iter().position(|user| *user == spec.user),
                     Reverse(spec.priority),
                 )
             };
@@ -108,6 +111,8 @@ impl Jobs {
         let mut job =
             Job::new(cluster, id, &record).expect("the ledger keeps the inputs of an unfinished job");
         tracing::info!(job = %id, user = job.spec.user, kind = job.program.kind, "job started");
+        self.served.retain(|user| *user != job.spec.user);
+        self.served.push(job.spec.user.clone());
         job.inherited = Some(id) <= self.last_inherited;
         cluster.table.open(job.flow(), &job.spec.user, job.spec.priority);
         job.take_cuts(cluster);
