@@ -189,7 +189,9 @@ fn changes_something(request: &Request) -> bool {
     use Request::*;
     match request {
         Submit(_) | Cancel(_) | Put { .. } | Adopt { .. } | Remove(_) | Configure(_) => true,
-        Plan(_) | Status { .. } | Jobs | Cluster | Datasets | Dataset(_) | Fetch(_) | Trace(_) => false,
+        Plan(_) | Status { .. } | Jobs | Cluster | Datasets | Dataset(_) | Fetch(_) | Probe | Trace(_) => {
+            false
+        }
     }
 }
 

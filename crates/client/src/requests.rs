@@ -113,6 +113,11 @@ impl Client {
         done(self.call(Request::Configure(setting), GiveUp::SinceStart).await?)
     }
 
+    /// Measures the switch, which takes up to a minute. The cluster must be idle.
+    pub async fn probe(&mut self) -> Result<Findings> {
+        expect!(self.call(Request::Probe, GiveUp::SinceContact).await?, Reply::Probe(findings) => findings)
+    }
+
     async fn ask_of_job(&mut self, request: Request, give_up: GiveUp) -> Result<JobStatus> {
         expect!(self.call(request, give_up).await?, Reply::Job(status) => *status)
     }

@@ -38,6 +38,8 @@ pub enum Request {
     Remove(String),
     /// Change a setting of the running cluster; operators only. Answered by [`Reply::Done`].
     Configure(Setting),
+    /// Measure the switch of an idle cluster; operators only. Answered by [`Reply::Probe`].
+    Probe,
     /// Answered by [`Reply::Trace`].
     Trace(JobId),
 }
@@ -70,6 +72,8 @@ pub enum Reply {
     Datasets(Vec<DatasetSummary>),
     /// One data set and, if it is a job's output, the program that can assemble it.
     Dataset(Dataset, Option<Program>),
+    /// What the switch carries.
+    Probe(Findings),
     /// One job, and its history if this leader has seen it run and still remembers that.
     Trace(Box<JobStatus>, Option<Arc<JobTrace>>),
 }
@@ -167,4 +171,30 @@ pub struct WorkerStatus {
     pub stored_bytes: u64,
     /// Room left on its disk.
     pub free_bytes: u64,
+}
+
+/// What a probe found. Rates are of payload, in bytes a second.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Findings {
+    /// The measurements, in order.
+    pub steps: Vec<ProbeStep>,
+    /// What one transfer carried at best.
+    pub port_rate: u64,
+    /// How many transfers' worth the switch carried at best.
+    pub slots: u32,
+    /// Whether more than that were tried. If not, the switch may carry more.
+    pub filled: bool,
+    /// The count in force, which the probe kept within.
+    pub configured_slots: u32,
+    /// The port rate that the schedulers were given.
+    pub configured_port_rate: u64,
+}
+
+/// One measurement of a probe.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProbeStep {
+    /// How many transfers ran at once.
+    pub transfers: u32,
+    /// What they carried together.
+    pub rate: u64,
 }

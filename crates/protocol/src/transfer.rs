@@ -30,13 +30,18 @@ pub enum Item {
     Excerpt { job: JobId, file: u32, file_bytes: u64, source: Source, range: Range<u64> },
     /// Another engine's bytes, by the number of their [`Borrow`](crate::Borrow). No node is sent this item.
     Foreign { number: u64, bytes: u64 },
+    /// Zeros that measure the switch. They come from no disk and go to none.
+    Filler { bytes: u64 },
 }
 
 impl Item {
     /// Its size.
     pub fn bytes(&self) -> u64 {
         match self {
-            Item::Segment { bytes, .. } | Item::Blob { bytes, .. } | Item::Foreign { bytes, .. } => *bytes,
+            Item::Segment { bytes, .. }
+            | Item::Blob { bytes, .. }
+            | Item::Foreign { bytes, .. }
+            | Item::Filler { bytes } => *bytes,
             Item::Upload { extents, .. } => extents.iter().map(|extent| extent.end - extent.start).sum(),
             Item::Excerpt { range, .. } => range.end - range.start,
         }
@@ -61,6 +66,8 @@ pub enum Purpose {
     Download,
     /// Another engine, such as Spark, has borrowed a slot.
     Loan,
+    /// The switch is being measured.
+    Probe,
 }
 
 /// Which end of a transfer a node is.

@@ -1,7 +1,7 @@
 //! The leader of one term: it takes each event to whatever it concerns.
 
 use crate::cluster::{Asker, Cluster, Link};
-use crate::data::{Copies, Errand, Finish, Repair};
+use crate::data::{Copies, Errand, Finish, Repair, Success};
 use crate::job::Jobs;
 use crate::ledger::{Origin, output_name};
 use crate::loans::Loans;
@@ -237,7 +237,9 @@ impl Leader {
             self.loans.client_left(cluster, node);
             self.watchers.retain(|(asker, ..)| asker.0 != node);
             let askers: Vec<_> = self.errands.keys().copied().filter(|asker| asker.0 == node).collect();
-            askers.into_iter().for_each(|asker| self.finish_errand(asker, Ok(None)));
+            askers
+                .into_iter()
+                .for_each(|asker| self.finish_errand(asker, Err(Refusal::new("the client left"))));
         }
         // The session's transfers are accounted for before the same worker can open another.
         self.run_table();
@@ -385,14 +387,14 @@ impl Leader {
         let cluster = &mut self.cluster;
         self.errands.remove(&asker);
         cluster.table.close(cluster.now, asker.flow());
-        match finish {
+        let reply = match finish {
             // Its blobs are kept until the change is applied, even if the client leaves.
-            Ok(Some(change)) => cluster.propose(change, Some(asker)),
-            finish => {
-                cluster.copies.release(asker.flow());
-                cluster.reply(asker, finish.map(|_| Reply::Done));
-            }
-        }
+            Ok(Success::Change(change)) => return cluster.propose(change, Some(asker)),
+            Ok(Success::Reply(reply)) => Ok(reply),
+            Err(refusal) => Err(refusal),
+        };
+        cluster.copies.release(asker.flow());
+        cluster.reply(asker, reply);
     }
 
     fn apply(&mut self, change: &Change) {

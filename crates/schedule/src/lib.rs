@@ -11,6 +11,7 @@
 //! | `job` | who maps what, when it is sealed, who reduces it, and when it may commit |
 //! | `data` | where blobs lie, and uploads, downloads and repairs |
 //! | `loans` | how other engines borrow slots |
+//! | `probe` | how many transfers the switch really carries |
 //! | `roster` | which workers are up, how fast they are, and which to avoid |
 
 mod cluster;
@@ -19,6 +20,7 @@ mod job;
 mod leader;
 mod ledger;
 mod loans;
+mod probe;
 mod requests;
 mod roster;
 mod settings;

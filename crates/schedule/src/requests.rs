@@ -1,9 +1,11 @@
 //! What clients are answered.
 
-use crate::cluster::Asker;
+use crate::cluster::{Asker, Cluster};
 use crate::data::{Adoption, Download, Errand, Title, Upload};
 use crate::job::Job;
 use crate::ledger::{Entry, Origin, output_name};
+use crate::probe::Probe;
+use crate::slots::NodeId;
 use crate::{Change, Leader};
 use sluice_protocol::*;
 use std::sync::Arc;
@@ -99,6 +101,12 @@ impl Leader {
             Request::Remove(name) => {
                 may_touch(&ledger.entry(&name)?.owner)?;
                 return self.change(asker, Change::Remove(name));
+            }
+            Request::Probe if !is_operator => {
+                return Err(Refusal::new("only an operator may probe the switch"));
+            }
+            Request::Probe => {
+                return self.start_errand(asker, &user, Errand::Probe(Probe::new(&self.cluster)?));
             }
             Request::Configure(_) if !is_operator => {
                 return Err(Refusal::new("only an operator may change settings"));
@@ -204,6 +212,21 @@ impl Leader {
         }
     }
 
+    /// Whether neither work nor data would go with this worker. Adopted files are never copied, so the last
+    /// holder of one is needed until its data set is removed.
+    fn can_do_without(&self, worker: NodeId) -> bool {
+        let Cluster { roster, copies, ledger, .. } = &self.cluster;
+        let stays = |name: &str| roster.find(name).is_some_and(|id| roster[id].up && !roster[id].draining);
+        let goes_with_it = |file: &DataFile| {
+            matches!(&file.location, Location::Adopted(held)
+                if held.iter().any(|(name, _)| *name == roster[worker].name)
+                    && !held.iter().any(|(name, _)| stays(name)))
+        };
+        !self.jobs.depend_on(worker)
+            && copies.held_by(worker).all(|(blob, _)| copies.is_safe(blob, roster))
+            && !ledger.datasets.values().flat_map(|entry| &entry.dataset.files).any(goes_with_it)
+    }
+
     fn cluster_status(&self) -> ClusterStatus {
         let cluster = &self.cluster;
         let workers = cluster.roster.iter().map(|(id, worker)| WorkerStatus {
@@ -212,9 +235,7 @@ impl Leader {
             address: worker.address.clone(),
             up: worker.up,
             draining: worker.draining,
-            drained: worker.draining
-                && !self.jobs.depend_on(id)
-                && cluster.copies.held_by(id).all(|(blob, _)| cluster.copies.is_safe(blob, &cluster.roster)),
+            drained: worker.draining && self.can_do_without(id),
             threads: worker.threads,
             mapping: worker.mapping,
             speed: worker.speed(),

@@ -111,7 +111,7 @@ impl World {
                 Item::Excerpt { job, file, source, range, .. } => {
                     worker.lacks(*job, source, &Split { file: *file, range: range.clone() })
                 }
-                Item::Upload { .. } | Item::Foreign { .. } => None,
+                Item::Upload { .. } | Item::Foreign { .. } | Item::Filler { .. } => None,
             }
         };
         match self.wires.open[&id].items.iter().find_map(lacks) {
@@ -192,6 +192,7 @@ impl World {
                     self.store(node, blob);
                     self.report(node, Up::Kept(blob));
                 }
+                Item::Filler { .. } => {}
                 Item::Segment { job, installment, partition, .. } => {
                     self.holdings(node, job)
                         .into_iter()

@@ -109,6 +109,12 @@ pub enum Command {
     /// Change a running cluster (operators only)
     #[command(subcommand)]
     Admin(admin::Command),
+    /// Measure how many transfers the switch carries at once (operators only)
+    ///
+    /// The cluster must be idle. The probe keeps within the configured slots, so set them to about twice what
+    /// you expect first. It changes nothing, and prints the command that would.
+    #[command(after_help = "Example:\n  sluice admin slots 96 && sluice probe")]
+    Probe,
     /// Make the credentials of a cluster and of its users
     #[command(subcommand)]
     Credentials(admin::CredentialsCommand),

@@ -18,6 +18,7 @@ mod job_args;
 mod jobs;
 pub mod local_cluster;
 mod outcome;
+mod probe;
 mod progress;
 mod show;
 
@@ -87,6 +88,7 @@ async fn run(Cli { global, command }: Cli, matches: &ArgMatches, registry: &Regi
         Command::Nodes => interrupts.or(admin::nodes(&global)).await,
         Command::Data(command) => interrupts.or(data::run(&global, command, registry)).await,
         Command::Admin(command) => interrupts.or(admin::configure(&global, command)).await,
+        Command::Probe => interrupts.or(probe::run(&global)).await,
         Command::Credentials(command) => admin::credentials(command),
         Command::Completions { shell } => {
             let mut script = Vec::new();

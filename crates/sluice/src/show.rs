@@ -178,7 +178,7 @@ fn headed<const N: usize>(heads: [&str; N], rows: impl Iterator<Item = [String; 
     table(0, std::iter::once(heads.map(String::from)).chain(rows).collect())
 }
 
-fn table<const N: usize>(indent: usize, rows: Vec<[String; N]>) -> String {
+pub fn table<const N: usize>(indent: usize, rows: Vec<[String; N]>) -> String {
     let widths: [usize; N] =
         std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
     let lines = rows.iter().map(|row| {

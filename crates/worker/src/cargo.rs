@@ -39,6 +39,7 @@ impl Cargo for Dock {
                 input: Input::open(worker, source, file_bytes)?,
                 left: range.clone(),
             })),
+            Item::Filler { .. } => Ok(Box::new(Filler)),
             Item::Upload { .. } => Err(Failure::Fatal("only a client can send an upload".into())),
             Item::Foreign { .. } => Err(Failure::Fatal("a worker has no part in a loan".into())),
         }
@@ -46,8 +47,11 @@ impl Cargo for Dock {
 
     fn write(&self, item: &Item) -> Result<Box<dyn Incoming>> {
         let Dock(worker) = self;
-        worker.store.check_room(item.bytes())?;
+        if !matches!(item, Item::Filler { .. }) {
+            worker.store.check_room(item.bytes())?;
+        }
         match *item {
+            Item::Filler { .. } => Ok(Box::new(Filler)),
             Item::Segment { job, installment, partition, bytes } => {
                 let site = worker.site(job)?;
                 Ok(Box::new(SegmentIn {
@@ -174,5 +178,24 @@ impl Incoming for ExcerptIn {
 
     fn keep(self: Box<Self>) -> Result<()> {
         self.site.excerpts.keep(self.draft)
+    }
+}
+
+struct Filler;
+
+impl Outgoing for Filler {
+    fn fill(&mut self, buffer: &mut [u8]) -> Result<()> {
+        buffer.fill(0);
+        Ok(())
+    }
+}
+
+impl Incoming for Filler {
+    fn take(&mut self, _: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
+    fn keep(self: Box<Self>) -> Result<()> {
+        Ok(())
     }
 }

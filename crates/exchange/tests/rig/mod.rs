@@ -38,6 +38,7 @@ pub fn number(item: &Item) -> u64 {
         Item::Segment { installment, .. } => installment.0,
         Item::Excerpt { file, .. } => u64::from(*file),
         Item::Foreign { number, .. } => *number,
+        Item::Filler { bytes } => *bytes,
     }
 }
 

@@ -1,7 +1,8 @@
-//! Requests that take a while: uploads, downloads and adoptions. Each lasts as long as its client's session.
+//! Requests that take a while: uploads, downloads, adoptions and probes. Each ends with its client's session.
 
 use crate::Change;
 use crate::cluster::{Asker, Cluster};
+use crate::probe::Probe;
 use crate::slots::{NodeId, Outcome};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,10 +18,16 @@ pub(crate) enum Errand {
     Upload(Upload),
     Download(Download),
     Adoption(Adoption),
+    Probe(Probe),
 }
 
-/// How an errand ends: by a change to the ledger, without one, or with a refusal.
-pub(crate) type Finish = Result<Option<Change>, Refusal>;
+/// How an errand ends, unless it is refused.
+pub(crate) enum Success {
+    Change(Change),
+    Reply(Reply),
+}
+
+pub(crate) type Finish = Result<Success, Refusal>;
 
 impl Errand {
     pub fn advance(&mut self, cluster: &mut Cluster, asker: Asker) -> Option<Finish> {
@@ -28,10 +35,13 @@ impl Errand {
             Errand::Upload(upload) => upload.advance(cluster, asker),
             Errand::Download(download) => download.advance(cluster, asker),
             Errand::Adoption(adoption) => adoption.advance(cluster),
+            Errand::Probe(probe) => {
+                Some(probe.advance(cluster, asker).transpose()?.map(Reply::Probe).map(Success::Reply))
+            }
         }
     }
 
-    /// Takes in what became of a transfer. Only a failure of the client's own disk ends the errand.
+    /// Takes in what became of a transfer. Only a probe, or a failure of the client's disk, gives up.
     pub fn moved(&mut self, asker: Asker, items: &[Item], outcome: &Outcome) -> Result<(), Refusal> {
         if let Outcome::Failed(node, failure) = outcome
             && *node == asker.0
@@ -45,6 +55,7 @@ impl Errand {
                     download.under_way -= 1;
                     download.wanted.extend((*outcome != Outcome::Stored).then_some(*blob));
                 }
+                (Errand::Probe(probe), Item::Filler { .. }) => probe.moved(outcome)?,
                 _ => {}
             }
         }
@@ -62,7 +73,7 @@ pub(crate) struct Title {
 impl Title {
     fn add(&self, files: Vec<DataFile>) -> Finish {
         let dataset = Arc::new(Dataset { name: self.name.clone(), files });
-        Ok(Some(Change::Add { dataset, owner: self.owner.clone(), token: self.token.clone() }))
+        Ok(Success::Change(Change::Add { dataset, owner: self.owner.clone(), token: self.token.clone() }))
     }
 }
 
@@ -208,7 +219,7 @@ impl Download {
             self.progressed = cluster.now;
             return None;
         }
-        let Some(blob) = self.wanted.first() else { return Some(Ok(None)) };
+        let Some(blob) = self.wanted.first() else { return Some(Ok(Success::Reply(Reply::Done))) };
         let patience = cluster.settings.input_patience;
         (cluster.now - self.progressed > patience).then(|| {
             let holders = cluster.copies.holder_names(*blob, &cluster.roster);

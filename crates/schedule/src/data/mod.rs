@@ -5,5 +5,5 @@ mod errand;
 mod repair;
 
 pub(crate) use copies::Copies;
-pub(crate) use errand::{Adoption, Download, Errand, Finish, Title, Upload};
+pub(crate) use errand::{Adoption, Download, Errand, Finish, Success, Title, Upload};
 pub(crate) use repair::Repair;

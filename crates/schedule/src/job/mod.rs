@@ -215,7 +215,7 @@ impl Job {
                     self.excerpt_moved(cluster, route, Split { file, range: range.clone() }, outcome, alone);
                 }
                 Item::Blob { blob, .. } => self.copy_moved(cluster, blob, outcome),
-                Item::Upload { .. } | Item::Foreign { .. } => {}
+                Item::Upload { .. } | Item::Foreign { .. } | Item::Filler { .. } => {}
             }
         }
     }

@@ -259,6 +259,21 @@ impl SlotTable {
         self.queue.waiting_bytes(flow)
     }
 
+    /// Whether another flow has a transfer under way.
+    pub fn serves_other_than(&self, flow: Flow) -> bool {
+        self.transfers.values().any(|transfer| transfer.batch.route.flow != flow)
+    }
+
+    /// For each of a flow's granted transfers: its sender, when it last made progress, and its bytes by then.
+    pub fn progress(&self, flow: Flow) -> impl Iterator<Item = (NodeId, Time, u64)> {
+        self.transfers.values().filter_map(move |Transfer { batch, phase, .. }| match *phase {
+            Phase::Granted { received_bytes, progressed, .. } if batch.route.flow == flow => {
+                Some((batch.route.from.node, progressed, received_bytes))
+            }
+            _ => None,
+        })
+    }
+
     /// The pairs of ports between which bytes wait.
     pub fn waiting_pairs(&self) -> usize {
         self.queue.waiting_pairs()
