@@ -1,0 +1,12 @@
+"""A client for Sluice: submit a job, wait for it, and read its output as Arrow or pandas.
+
+It drives the `sluice` program, because output crosses the switch only with a grant, and the code that keeps
+to grants should exist once.
+"""
+
+from ._cluster import Cluster, Job
+from ._errors import Busy, JobFailed, SluiceError, UnknownOutcome
+from ._status import Status
+from ._tables import read_output
+
+__all__ = ["Busy", "Cluster", "Job", "JobFailed", "SluiceError", "Status", "UnknownOutcome", "read_output"]

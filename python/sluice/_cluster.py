@@ -1,0 +1,177 @@
+"""A cluster and its jobs. Each call is one run of `sluice --json`, so these objects hold no connection."""
+
+from __future__ import annotations
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from ._errors import Busy, SluiceError, error_in
+from ._status import Status, show
+from ._tables import read_output
+
+if TYPE_CHECKING:
+    import pandas
+    import pyarrow
+
+Place = str | os.PathLike[str]
+Option = Place | int | float | bool | Sequence[Place] | None
+
+_REPORT_EVERY_S = 1.0
+
+
+class Cluster:
+    """A Sluice cluster.
+
+    `address` is the schedulers' addresses with commas, or a folder with a `client.toml`. What is left out comes
+    from `SLUICE_CLUSTER` and `SLUICE_CREDENTIAL`. A request is repeated for `patience_s` while there is no leader.
+    """
+
+    def __init__(
+        self,
+        address: Place | None = None,
+        *,
+        credential: Place | None = None,
+        patience_s: float | None = None,
+        program: Place = "sluice",
+    ) -> None:
+        found = shutil.which(program)
+        if found is None:
+            raise SluiceError(f"cannot find `{program}`; put it on PATH, or give its path as `program`")
+        self._program = os.path.abspath(found)
+        self._options: dict[str, Option] = {"cluster": address, "credential": credential, "patience": patience_s}
+
+    def submit(self, kind: str, inputs: Place | Job | Iterable[Place | Job], **options: Option) -> Job:
+        """Submits a job, and returns when the cluster has accepted it.
+
+        An input is a file, `"data:NAME"`, or a committed job. The options are those of `sluice run KIND --help`,
+        with `_` for `-`. Unlike there, `variants` writes Parquet unless given `format="vcf"`.
+        """
+        if kind == "variants":
+            options.setdefault("format", "parquet")
+        listed = [inputs] if isinstance(inputs, (str, os.PathLike, Job)) else inputs
+        names = [f"data:job-{one.id}" if isinstance(one, Job) else one for one in listed]
+        return Job(self, self._ask(["submit", kind], names, options)["job"])
+
+    def job(self, id: int) -> Job:
+        """A job that was submitted before."""
+        return Job(self, id)
+
+    def jobs(self) -> list[Status]:
+        """Every job that the cluster remembers, oldest first."""
+        return [Status.of(job) for job in self._ask(["jobs"])["jobs"]]
+
+    def put(self, name: str, files: Place | Iterable[Place], *, token: str | None = None) -> str:
+        """Uploads files to two machines each, and returns the input that names them: `"data:NAME"`."""
+        listed = [files] if isinstance(files, (str, os.PathLike)) else files
+        self._ask(["data", "put"], [name, *listed], {"token": token})
+        return f"data:{name}"
+
+    def remove(self, name: str) -> None:
+        """Deletes a data set, or with `"job-7"` an output."""
+        self._ask(["data", "rm"], [name])
+
+    def _ask(
+        self,
+        verb: Sequence[str],
+        arguments: Iterable[Place] = (),
+        options: Mapping[str, Option] | None = None,
+        meanwhile: Callable[[], None] = lambda: None,
+    ) -> dict[str, Any]:
+        flags = _flags({**self._options, **(options or {})})
+        words: list[Place] = [self._program, *verb, "--json", *flags, "--", *arguments]
+        pipe = subprocess.PIPE
+        with subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe) as child:
+            try:
+                while (streams := _streams_if_ended(child)) is None:
+                    meanwhile()
+            finally:
+                # Not a kill, so that a download removes its unfinished folder.
+                child.terminate()
+        try:
+            answer: dict[str, Any] = json.loads(streams[0])
+        except ValueError:
+            said = streams[1].decode(errors="replace")
+            raise SluiceError(f"`sluice {verb[0]}` ended with status {child.returncode}: {said}") from None
+        if child.returncode != 0:
+            raise error_in(answer)
+        return answer
+
+
+@dataclass(frozen=True)
+class Job:
+    """A job on a cluster. It runs on if this object, or this process, goes away."""
+
+    cluster: Cluster
+    id: int
+
+    def status(self) -> Status:
+        """Where it stands now."""
+        return Status.of(self.cluster._ask(["status"], [str(self.id)]))
+
+    def cancel(self) -> Status:
+        """Cancels it. Raises `SluiceError` if it was committed first."""
+        return Status.of(self.cluster._ask(["cancel"], [str(self.id)]))
+
+    def wait(self, *, progress: Callable[[Status], None] | None = show, timeout_s: float | None = None) -> Status:
+        """Waits for the commit, through any outage of the cluster, and tells `progress` about once a second.
+
+        Raises `JobFailed`, or `TimeoutError`. Neither a timeout nor Ctrl-C cancels the job.
+        """
+        started = time.monotonic()
+
+        def meanwhile() -> None:
+            if timeout_s is not None and time.monotonic() - started > timeout_s:
+                raise TimeoutError(f"job {self.id} has not ended after {timeout_s} s; it runs on")
+            if progress:
+                with suppress(Busy):
+                    answer = self.cluster._ask(["status"], [str(self.id)], {"patience": _REPORT_EVERY_S})
+                    if answer["state"] in ("queued", "running"):
+                        progress(Status.of(answer))
+
+        status = Status.of(self.cluster._ask(["wait"], [str(self.id)], meanwhile=meanwhile))
+        if progress:
+            progress(status)
+        return status
+
+    def fetch(self, folder: Place, *, overwrite: bool = False) -> Path:
+        """Waits for the commit, and copies the output into a new folder, which appears whole or not at all."""
+        return Path(self._fetch(folder, overwrite)["folder"])
+
+    def to_arrow(self) -> pyarrow.Table:
+        """Waits for the commit, and returns the output as `read_output` does. It passes through `TMPDIR`."""
+        with tempfile.TemporaryDirectory(prefix="sluice-") as scratch:
+            answer = self._fetch(Path(scratch, "output"), overwrite=False)
+            return read_output(answer["folder"], answer["kind"])
+
+    def to_pandas(self) -> pandas.DataFrame:
+        """The same, as a data frame."""
+        return self.to_arrow().to_pandas()
+
+    def _fetch(self, folder: Place, overwrite: bool) -> dict[str, Any]:
+        return self.cluster._ask(["wait"], [str(self.id)], {"output": folder, "overwrite": overwrite})
+
+
+def _flags(options: Mapping[str, Option]) -> Iterator[str]:
+    for name, value in options.items():
+        flag = f"-{name}" if len(name) == 1 else "--" + name.replace("_", "-")
+        if value is True:
+            yield flag
+        elif value is not None and value is not False:
+            for one in value if isinstance(value, (list, tuple)) else [value]:
+                yield f"{flag}={os.fspath(one) if isinstance(one, os.PathLike) else one}"
+
+
+def _streams_if_ended(child: subprocess.Popen[bytes]) -> tuple[bytes, bytes] | None:
+    try:
+        return child.communicate(timeout=_REPORT_EVERY_S)
+    except subprocess.TimeoutExpired:
+        return None

@@ -1,0 +1,37 @@
+"""What can go wrong, sorted by what the caller can do about it."""
+
+from typing import Any
+
+
+class SluiceError(Exception):
+    """A request failed. Unless it is one of the subclasses, repeating it will not help."""
+
+
+class JobFailed(SluiceError):
+    """The job failed or was cancelled. It has no output, and never will."""
+
+
+class Busy(SluiceError):
+    """Nothing has changed: the queue is full, or no leader answers. Try again, after `retry_after_s` if set."""
+
+    retry_after_s: float | None = None
+
+
+class UnknownOutcome(SluiceError):
+    """The request was sent and not answered. Repeating it with `token=error.token` does it at most once."""
+
+    token: str | None = None
+
+
+def error_in(answer: dict[str, Any]) -> SluiceError:
+    """The exception for what a failed command printed."""
+    message, kind = answer["error"], answer["error_kind"]
+    if kind in ("busy", "unreachable"):
+        busy = Busy(message)
+        busy.retry_after_s = answer.get("retry_after_s")
+        return busy
+    if kind == "unknown_outcome":
+        unknown = UnknownOutcome(message)
+        unknown.token = answer.get("token")
+        return unknown
+    return JobFailed(message) if answer.get("state") in ("failed", "cancelled") else SluiceError(message)

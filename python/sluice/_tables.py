@@ -1,0 +1,46 @@
+"""An output folder as an Arrow table."""
+
+from os import PathLike
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from ._errors import SluiceError
+
+_COUNTED = {"kmers": "kmer", "wordcount": "word"}
+
+
+def read_output(folder: str | PathLike[str], kind: str) -> pa.Table:
+    """Reads the output of a job of this kind, all of it into memory.
+
+    `variants` gives the columns of its Parquet file. `kmers` and `wordcount` give `kmer` or `word`, and `count`.
+    Other jobs that write lines give `key` and `value`, cut at the first tab. A column of text that is not all
+    UTF-8 stays bytes.
+    """
+    folder = Path(folder)
+    if (folder / "variants.parquet").exists():
+        return pq.read_table(folder / "variants.parquet")
+    files = sorted(folder.iterdir())
+    if any(file.suffix != ".tsv" for file in files):
+        advice = 'submit it with format="parquet"' if kind == "variants" else "fetch it, and read its files"
+        raise SluiceError(f"this output of {kind} is neither Parquet nor tab-separated; {advice}")
+    lines = pa.chunked_array([_lines(file) for file in files], pa.large_binary())
+    keys, values = pc.extract_regex(lines, r"(?s)^(?P<key>[^\t]*)\t?(?P<value>.*)$").flatten()
+    if kind in _COUNTED:
+        return pa.table({_COUNTED[kind]: _text(keys), "count": _text(values).cast(pa.int64())})
+    return pa.table({"key": _text(keys), "value": _text(values)})
+
+
+def _lines(file: Path) -> pa.Array:
+    # Arrow's CSV reader would drop a byte order mark from the first key, and refuse a long one.
+    lines = pc.split_pattern(pa.array([file.read_bytes()], pa.large_binary()), "\n").flatten()
+    return lines if lines[-1].as_py() else lines[:-1]
+
+
+def _text(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    try:
+        return column.cast(pa.large_string())
+    except pa.ArrowInvalid:
+        return column

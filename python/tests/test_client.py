@@ -1,0 +1,112 @@
+"""The installed client against a real cluster. It needs `sluice` and `sluice-lab` on PATH."""
+
+import gzip
+import json
+import os
+import re
+import signal
+import subprocess
+import tempfile
+import unittest
+from collections import Counter
+from contextlib import contextmanager
+from pathlib import Path
+
+import sluice
+
+README = Path(__file__).resolve().parent.parent / "README.md"
+
+
+def run(line):
+    return subprocess.run(line.split(), check=True, stdout=subprocess.PIPE).stdout
+
+
+def rows(table):
+    return list(zip(*table.to_pydict().values()))
+
+
+class Client(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        folder = tempfile.TemporaryDirectory()
+        cls.addClassCleanup(folder.cleanup)
+        os.chdir(folder.name)
+        run("sluice-lab cohort -o cohort --size 3MB --samples 3")
+        cls.nodes = json.loads(run("sluice cluster up --json --threads 1 --allow-stream"))["nodes"]
+        cls.addClassCleanup(run, "sluice cluster down")
+        os.environ["SLUICE_CLUSTER"] = os.path.abspath("sluice-cluster")
+        cls.cluster = sluice.Cluster()
+        Path("text").write_text("to be or not to be\n")
+
+    @contextmanager
+    def paused(self, role):
+        pids = [node["process"]["pid"] for node in self.nodes if node["name"].startswith(role)]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+
+    def test_the_readmes_example_gives_the_counts_of_the_vcf(self):
+        example = {}
+        exec(re.search(r"```python\n(.*?)```", README.read_text(), re.S)[1], example)
+
+        bams = " ".join(map(str, Path("cohort").glob("*.bam")))
+        run(f"sluice run variants --cluster= --reference cohort/reference.fa --min-alt-reads 5 -o vcf {bams}")
+        with gzip.open("vcf/variants.vcf.gz", "rt") as vcf:
+            heading, *lines = [line.split() for line in vcf if not line.startswith("##")]
+        expected = []
+        for line in lines:
+            for sample, cell in zip(heading[9:], line[9:]):
+                depth, _, _, ref_f, alt_f, ref_r, alt_r = map(int, re.split("[:,]", cell))
+                expected.append((line[0], int(line[1]), *line[3:5], sample, depth, ref_f, ref_r, alt_f, alt_r))
+        self.assertGreater(len(expected), 20)
+        self.assertEqual(list(example["counts"].itertuples(index=False, name=None)), expected)
+
+    def test_words_of_any_bytes_come_back_as_they_were(self):
+        text = b'\xef\xbb\xbfmark "quoted NA \xff\x00 NA 007 ' + b"long" * 1_000_000
+        Path("-odd name").write_bytes(text)
+        job = self.cluster.submit("wordcount", self.cluster.put("odd", "-odd name"))
+        self.assertEqual(rows(job.to_arrow()), sorted(Counter(text.split()).items()))
+        self.cluster.remove("odd")
+
+    def test_kmers_are_text_even_if_there_are_none(self):
+        Path("reads.fa").write_text(">read\nAAAAC\n")
+        some, none = (self.cluster.submit("kmers", "reads.fa", k=k).to_arrow() for k in (3, 9))
+        self.assertEqual(some.to_pydict(), {"kmer": ["AAA", "AAC"], "count": [2, 1]})
+        self.assertEqual((none.num_rows, none.schema), (0, some.schema))
+
+    def test_one_job_feeds_the_next(self):
+        words = self.cluster.submit("wordcount", "text")
+        words.wait(progress=None)
+        swapped = self.cluster.submit("stream", words, mapper="""awk '{ print $2 "\\t" $1 }'""")
+        self.assertEqual(rows(swapped.to_arrow()), [("1", "not"), ("1", "or"), ("2", "be"), ("2", "to")])
+
+    def test_waiting_reports_progress_and_outlasts_an_outage(self):
+        seen = []
+        with self.paused("worker"):
+            job = self.cluster.submit("wordcount", "text", token="once")
+            while not seen:
+                self.assertRaises(TimeoutError, job.wait, progress=seen.append, timeout_s=1.5)
+            with self.paused("scheduler"):
+                self.assertRaises(TimeoutError, job.wait, timeout_s=3)
+                self.assertRaises(sluice.Busy, sluice.Cluster(patience_s=1).jobs)
+        self.assertEqual((seen[0].state, seen[0].mapped), ("running", 0))
+        self.assertEqual(job.wait(progress=seen.append), seen[-1])
+        self.assertEqual((seen[-1].state, seen[-1].mapped), ("committed", 1))
+        self.assertEqual(self.cluster.submit("wordcount", "text", token="once"), job)
+
+    def test_failures_say_what_is_wrong(self):
+        with self.assertRaisesRegex(sluice.JobFailed, "text"):
+            self.cluster.submit("sort", "text").to_arrow()
+        with self.assertRaisesRegex(sluice.SluiceError, "--no-such-option"):
+            self.cluster.submit("wordcount", "text", no_such_option=1)
+        with self.assertRaisesRegex(sluice.SluiceError, "parquet"):
+            bam = next(Path("cohort").glob("*.bam"))
+            self.cluster.submit("variants", bam, reference="cohort/reference.fa", format="vcf").to_arrow()
+        with self.paused("worker"):
+            job = self.cluster.submit("wordcount", "text")
+            self.assertEqual(job.cancel().state, "cancelled")
+        self.assertRaises(sluice.JobFailed, job.wait)
