@@ -1,6 +1,6 @@
 # Everything is built once, in the release profile: the tests run real clusters on real data.
 
-.PHONY: build demo test lint setup
+.PHONY: build demo test test-deploy lint setup
 
 build:
 	@scripts/setup.sh build
@@ -15,6 +15,12 @@ demo:
 # Some tests start the programs of other crates, so all programs are built first.
 test: setup build
 	cargo test --release --locked --workspace --no-fail-fast
+
+# Apart from `test`, because installing Debian's Slurm also enables its services.
+test-deploy: build
+	@scripts/setup.sh deploy
+	PATH="$(CURDIR)/target/release:$$PATH" deploy/systemd/test.sh
+	PATH="$(CURDIR)/target/release:$$PATH" deploy/slurm/test.sh
 
 lint:
 	@scripts/setup.sh lint

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Installs what this machine lacks, and nothing else. Usage: scripts/setup.sh [build|lint|test]
+# Installs what this machine lacks, and nothing else. Usage: scripts/setup.sh [build|lint|test|deploy]
 #
 # Debian packages are installed with apt-get, through sudo unless run as root. Rust is only checked: where
 # a toolchain comes from is for the machine's owner to say.
@@ -16,6 +16,7 @@ to_test=(
     javac:openjdk-17-jdk-headless mvn:maven
     curl:curl chromium:chromium chromedriver:chromium-driver
 )
+to_deploy=(slurmctld:slurmctld slurmd:slurmd sbatch:slurm-client munged:munge systemd-analyze:systemd pgrep:procps)
 
 fail() {
     echo "setup: $*" >&2
@@ -39,12 +40,13 @@ install_lacking() {
         fail "could not install: ${lacking[*]}"
 }
 
-# Outside readers of our Parquet output, in an environment of their own.
-install_python_readers() {
-    target/python/bin/python -c 'import duckdb, pandas, pyarrow' 2>/dev/null && return
-    echo "setup: installing duckdb, pandas and pyarrow in target/python" >&2
-    python3 -m venv target/python && target/python/bin/pip install --quiet duckdb pandas pyarrow ||
-        fail "could not install duckdb, pandas and pyarrow with pip"
+# Readers of our Parquet output, and what the Python client and the Snakemake example are tested with.
+install_python_tools() {
+    local tools=(duckdb pandas pyarrow 'flit_core<4' mypy snakemake)
+    target/python/bin/pip install --quiet --no-index "${tools[@]}" 2>/dev/null && return
+    echo "setup: installing ${tools[*]} in target/python" >&2
+    python3 -m venv target/python && target/python/bin/pip install --quiet "${tools[@]}" ||
+        fail "could not install ${tools[*]} with pip"
 }
 
 check_rust() {
@@ -66,13 +68,14 @@ case ${1:-test} in
 build) install_lacking "${to_build[@]}" ;;
 test)
     install_lacking "${to_build[@]}" "${to_test[@]}"
-    install_python_readers
+    install_python_tools
     scripts/spark.sh
     ;;
+deploy) install_lacking "${to_deploy[@]}" ;;
 lint)
     install_lacking "${to_build[@]}"
     add_rust_component fmt rustfmt
     add_rust_component clippy clippy
     ;;
-*) fail "usage: scripts/setup.sh [build|lint|test]" ;;
+*) fail "usage: scripts/setup.sh [build|lint|test|deploy]" ;;
 esac
