@@ -2,6 +2,7 @@
 
 mod clusters;
 mod dashboard;
+mod documents;
 mod http_api;
 mod job_kinds;
 mod output_folder;
