@@ -60,7 +60,8 @@ pub fn show_seconds(span_s: f64) -> String {
         ..10.0 => format!("{span_s:.2} s"),
         ..120.0 => format!("{span_s:.1} s"),
         ..7200.0 => format!("{} min {} s", whole / 60, whole % 60),
-        _ => format!("{} h {} min", whole / 3600, whole / 60 % 60),
+        ..172_800.0 => format!("{} h {} min", whole / 3600, whole / 60 % 60),
+        _ => format!("{} d {} h", whole / 86_400, whole / 3600 % 24),
     }
 }
 
