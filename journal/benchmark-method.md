@@ -53,3 +53,7 @@ All on a machine with a load of 30 to 80 from other work, one run each.
 - **Like runs gave like samples.** Parts of uniform keys ranged from 1.7 to 19 MB, and the largest was copied alone for
   the last 10 s. Every run offered the middles of the same 64 slices, so 400 cuts had 64 clumps to go by. Each run now
   picks its own place in the slices.
+- **Shrinking the data and not the workers changes the test.** With 400 workers and 1 GB a transfer averaged 1.4 kB, and
+  the meter's peak was 37 of 48, where the full 10 GB gave 48. `--workers` shrinks both, but the bytes of each pair then grow.
+- **`flood` has a long tail.** With 160,000 transfers of 2 kB it had moved 73% after 21 s and 93% after 83 s, when no
+  transfer had broken; it was stopped at 90 s.
