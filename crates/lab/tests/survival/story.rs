@@ -5,7 +5,6 @@ use sluice_cohort::Records;
 use sluice_lab::{Fault, Lab, Node, Shape};
 use sluice_protocol::{ClusterStatus, JobStatus};
 use std::path::PathBuf;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use tempfile::TempDir;
 
@@ -15,19 +14,9 @@ pub const PORT_RATE: u64 = 1_000_000;
 pub const PAST_THE_LEASE: Duration = Duration::from_millis(2500);
 pub const PAST_THE_SESSION: Duration = Duration::from_millis(4000);
 
-/// A place among the labs that run at once: a small host could not keep the nodes of many alive.
-pub fn room_on_the_host() -> MutexGuard<'static, ()> {
-    static ROOMS: [Mutex<()>; 8] = [const { Mutex::new(()) }; 8];
-    static GUESTS: Mutex<usize> = Mutex::new(0);
-    let rooms = std::thread::available_parallelism().map_or(1, usize::from).clamp(2, ROOMS.len());
-    let guest = GUESTS.lock().map(|mut guests| (*guests += 1, *guests).1).unwrap();
-    ROOMS[guest % rooms].lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 pub struct Story {
     pub lab: Lab,
     dir: TempDir,
-    _room: MutexGuard<'static, ()>,
 }
 
 impl Story {
@@ -36,13 +25,13 @@ impl Story {
     }
 
     pub fn of(shape: Shape) -> Story {
-        let (_room, dir) = (room_on_the_host(), tempfile::tempdir().unwrap());
+        let dir = tempfile::tempdir().unwrap();
         let lab = Lab::start(&dir.path().join("lab"), shape).unwrap();
         lab.start_schedulers().unwrap();
         lab.start_workers(lab.shape().worker_nodes()).unwrap();
         lab.await_workers(lab.shape().workers.len()).unwrap();
         lab.reset_meter().unwrap();
-        Story { lab, dir, _room }
+        Story { lab, dir }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

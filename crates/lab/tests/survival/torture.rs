@@ -1,12 +1,10 @@
 //! A short run of the torture test: one fault of each kind.
 
-use crate::story::room_on_the_host;
 use serde_json::Value;
 use std::process::Command;
 
 #[test]
 fn a_short_torture_breaks_no_promise() {
-    let _room = room_on_the_host();
     let output = Command::new(env!("CARGO_BIN_EXE_sluice-lab")).args(["torture", "--json"]).output().unwrap();
     let figures = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success(), "{figures}\n{}", String::from_utf8_lossy(&output.stderr));
