@@ -2,7 +2,7 @@
 
 use crate::global::Global;
 use crate::job_args::{OutputArgs, some_bytes};
-use crate::outcome::Outcome;
+use crate::outcome::{Outcome, say};
 use crate::show;
 use anyhow::Result;
 use serde_json::json;
@@ -33,7 +33,8 @@ pub enum Command {
     },
     /// Make a data set of files that already lie on the workers' disks, without copying them
     ///
-    /// Files of one name on different workers are taken for copies of each other.
+    /// Files of one name on different workers are taken for copies of each other. Only workers that are up are
+    /// asked, so check the number of files.
     #[command(after_help = "Example:\n  sluice data adopt cohort /scratch/reads")]
     Adopt {
         /// The new data set's name
@@ -88,11 +89,22 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
             if let Err(error) = client.adopt(&name, &folder, &token).await {
                 return Ok(Outcome::of_request(error.into(), &token));
             }
-            // It is adopted, whether or not its size can be learned.
-            match client.datasets().await.unwrap_or_default().iter().find(|dataset| dataset.name == name) {
-                Some(dataset) => made(&name, dataset.files, dataset.bytes),
-                None => Outcome::new(json!({ "name": name }), format!("data:{name} is adopted")),
+            // It is adopted, whether or not more can be learned.
+            let workers = client.cluster().await.map(|cluster| cluster.workers).unwrap_or_default();
+            let down: Vec<_> = workers.into_iter().filter(|it| !it.up).map(|it| it.name).collect();
+            if !down.is_empty() {
+                say(format_args!(
+                    "warning: files that only these workers have are left out, as they are down: {}",
+                    down.join(", ")
+                ));
             }
+            let outcome =
+                match client.datasets().await.unwrap_or_default().iter().find(|dataset| dataset.name == name)
+                {
+                    Some(dataset) => made(&name, dataset.files, dataset.bytes),
+                    None => Outcome::new(json!({ "name": name }), format!("data:{name} is adopted")),
+                };
+            outcome.with("workers_down", down)
         }
         Command::Get { name, output } => {
             let destination = output.required()?;
