@@ -20,7 +20,7 @@ fi
 
 if [[ ! -e $into/built || $(find spark -name target -prune -o -type f -newer $into/built -print) ]]; then
     echo "spark: building the jars" >&2
-    mvn -Djansi.noreset=true --batch-mode --quiet --file spark/pom.xml package >&2
-    cp spark/*/target/sluice-*.jar $into
+    mvn --batch-mode --quiet --file spark/pom.xml package >&2
+    cp --remove-destination spark/*/target/sluice-*.jar $into
     touch $into/built
 fi

@@ -7,6 +7,7 @@
   <packaging>pom</packaging>
 
   <modules>
+    <module>plugin</module>
     <module>rival</module>
   </modules>
 

@@ -25,6 +25,9 @@ const SERVICE_PORT: u16 = 7337;
 /// A node has a core or less, which the JVM would otherwise not know.
 const SMALL_JVM: &str = "-XX:+UseSerialGC -XX:ActiveProcessorCount=1";
 
+/// The queries that an [`Application`] knows. Each is followed by its number of rows, of about 100 bytes.
+pub const QUERIES: [&str; 3] = ["group-by", "join", "sort"];
+
 /// Who serves shuffle blocks.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Server {
@@ -188,6 +191,8 @@ impl<'a> Standalone<'a> {
         let home = self.installed.join("pyspark");
         let mut command = self.lab.command(node, home.join("bin").join(script));
         command.current_dir(&self.logs).env("SPARK_HOME", home).env("SPARK_SCALA_VERSION", "2.13");
+        // A JVM would keep a file in /tmp under its process id, which a JVM in another lab may have too.
+        command.env("JAVA_TOOL_OPTIONS", "-XX:-UsePerfData");
         command.env("SPARK_LOCAL_HOSTNAME", node.to_string());
         command.env("SPARK_LOCAL_DIRS", self.lab.disk(node).with_file_name("spark"));
         command

@@ -36,6 +36,7 @@ function showCluster(cluster, datasets) {
     [`${total('mapping')} of ${total('threads')}`, 'threads mapping'],
     [`${cluster.busy_slots} of ${cluster.slots}`, `slots in use, ${bytes(cluster.port_rate)}/s each`],
     [cluster.waiting_transfers.toLocaleString('en'), 'transfers waiting'],
+    ...(cluster.bytes.loan ? [[bytes(cluster.bytes.loan), 'moved by other engines on borrowed slots']] : []),
     [bytes(total('stored_bytes')), `stored, ${bytes(total('free_bytes'))} free`],
   ].map(([figure, name]) => make('div', make('b', figure), make('small', name))));
 

@@ -14,6 +14,7 @@ mod nightly;
 mod options;
 mod scratch;
 mod spark;
+mod spark_plugin;
 mod trial;
 
 pub use kernel::Measure;
@@ -68,6 +69,7 @@ impl Options {
             Name::Night => night::run(&self, scratch),
             Name::Exchange | Name::Failover => exchange::run(&self, scratch),
             Name::Spark => spark::run(&self, scratch),
+            Name::SparkPlugin => spark_plugin::run(&self, scratch),
             Name::Kernel => kernel::run(&self, scratch),
         };
         let figures = figures?.with(json!({ "bench": self.name, "seed": self.seed }));

@@ -35,6 +35,8 @@ pub enum Name {
     Night,
     /// `variants` on 5 GB against warm Spark: 32 workers of half a core, 4 slots of 50 Mbit/s.
     Spark,
+    /// Three Spark queries with and without our slots, on a switch that Spark overruns and on one that it cannot.
+    SparkPlugin,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize)]
@@ -126,8 +128,8 @@ pub struct Options {
     pub(super) sends: Option<u64>,
 
     /// How often Spark runs each job. The best run counts, so the first ones are its warm-up.
-    #[arg(long, help_heading = "Spark", default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
-    pub(super) spark_runs: u32,
+    #[arg(long, help_heading = "Spark", value_parser = clap::value_parser!(u32).range(1..))]
+    pub(super) spark_runs: Option<u32>,
     /// A setting for Spark, in place of the benchmark's.
     #[arg(long, help_heading = "Spark", value_name = "KEY=VALUE")]
     pub(super) spark_conf: Vec<String>,

@@ -1,4 +1,4 @@
-//! `variants` against the same count in Spark: one lab, one copy of the input, the same CPU shares.
+//! `variants` against the same count in Spark: like labs, the same input, the same CPU shares.
 //!
 //! Doubts go Spark's way. It runs the job again and again, and its best time counts; Sluice runs it once.
 //! Sluice's time includes an index and a second copy of the output, and Spark's does not.
@@ -7,7 +7,7 @@ use super::trial::{INPUT, Trial, sizes, unix_ns};
 use super::{Figures, Options, client, is_right, nightly};
 use crate::spark::{Application, Report, Server, Standalone};
 use crate::{Lab, Reading};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use sluice_cohort::Cohort;
 use sluice_protocol::Purpose;
@@ -18,10 +18,14 @@ use std::time::SystemTime;
 const BYTES_PER_WORKER: u64 = 5_000_000_000 / 32;
 const BYTES_PER_SAMPLE: u64 = 25_000_000;
 const FILES_PER_WORKER: u64 = 16;
+/// Spark gets no faster after its third.
+const RUNS: u32 = 5;
 const CPU_SHARE: f64 = 0.5;
 
 /// What a careful user would set for this job. A task must wait for the machine that has its files.
-const SETTINGS: [&str; 5] = [
+const SETTINGS: [&str; 6] = [
+    // Left to ask all machines at once, Spark takes five times as long on this switch.
+    "spark.reducer.maxReqsInFlight=1",
     "spark.serializer=org.apache.spark.serializer.KryoSerializer",
     "spark.kryo.referenceTracking=false",
     "spark.io.compression.codec=zstd",
@@ -55,13 +59,18 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
         std::io::copy(&mut File::open(file)?, &mut std::io::sink())?;
     }
 
-    let trial = Trial::prepare(options, "sluice", scratch, shape, &cohort.files)?;
+    let trial = Trial::prepare(options, "sluice", scratch, shape.clone(), &cohort.files)?;
     let lab = &trial.lab;
     let before_s = cpu_s(lab)?;
     let (outcome, ()) = trial.time(client::variants(&cohort.reference), &[], |_| Ok(()))?;
     let sluice_cpu_s = cpu_s(lab)? - before_s;
     let correct = trial.verify(&outcome.job, |output| nightly::check(&cohort, output))?;
     let figures = trial.figures(&outcome)?;
+    drop(trial);
+
+    // The same seed lays the same files on the same machines.
+    let trial = Trial::prepare(options, "spark-lab", scratch, shape, &cohort.files)?;
+    let lab = &trial.lab;
     lab.shape().nodes().try_for_each(|node| lab.stop_node(node))?;
 
     eprintln!("spark: starting {workers} executors");
@@ -71,7 +80,7 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let mut application = spark.submit("driver", &settings, options.patience)?;
     let manifest = write_manifest(lab, scratch)?;
     let round = |_| count(lab, &mut application, &cohort, &manifest, scratch);
-    let rounds: Vec<Round> = (0..options.spark_runs).map(round).collect::<Result<_>>()?;
+    let rounds: Vec<Round> = (0..options.spark_runs.unwrap_or(RUNS)).map(round).collect::<Result<_>>()?;
     let best = rounds.iter().min_by(|a, b| a.report.wall_s.total_cmp(&b.report.wall_s)).context("no run")?;
 
     let (job, report) = (&outcome.job, &outcome.job.status.report);
@@ -104,6 +113,9 @@ fn count(
     let report = spark.run(&["variants", &manifest, &reference, &folder])?;
     let (cpu_s, reading) = (cpu_s(lab)? - before_s, lab.meter()?);
     eprintln!("spark: {:.1} s, of which {:.1} mapping; {cpu_s:.0} s of CPU", report.wall_s, report.mapped_s);
+
+    let core_rate = lab.shape().core_rate() as f64;
+    ensure!(reading.goodput_bytes_per_s <= core_rate * 1.05, "Spark's bytes got round the switch");
 
     let (parts, vcf) = (files_in(output.path())?, output.path().join("variants.vcf.gz"));
     fs::write(&vcf, parts.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?.concat())?;

@@ -1,0 +1,59 @@
+package sluice.spark;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.SparkConf;
+
+/**
+ * The {@code spark.sluice.*} settings.
+ *
+ * @param credential null for plain text
+ */
+record Settings(
+    List<String> schedulers, Path credential, String user, Map<String, String> machines, Duration patience) {
+
+  static Settings of(SparkConf conf) {
+    List<String> schedulers = list(conf, "spark.sluice.schedulers");
+    require(
+        !schedulers.isEmpty() && schedulers.stream().allMatch(address -> address.matches(".+:\\d{1,5}")),
+        "set spark.sluice.schedulers to the schedulers' addresses, as HOST:PORT,HOST:PORT,...");
+    String credential = conf.get("spark.sluice.credential", "");
+    require(
+        credential.isEmpty() == conf.getBoolean("spark.sluice.plaintext", false),
+        "set either spark.sluice.credential to a file from `sluice credentials issue`, or spark.sluice.plaintext=true");
+    require(
+        !conf.getBoolean("spark.shuffle.push.enabled", false),
+        "pushed blocks would cross the switch without a slot: unset spark.shuffle.push.enabled");
+    Map<String, String> machines = new HashMap<>();
+    for (String entry : list(conf, "spark.sluice.machines")) {
+      String[] names = entry.split("=");
+      require(names.length == 2, "write spark.sluice.machines as HOST=MACHINE,..., not " + entry);
+      machines.put(names[0], names[1]);
+    }
+    return new Settings(
+        schedulers,
+        credential.isEmpty() ? null : Path.of(credential),
+        conf.get("spark.sluice.user", System.getenv().getOrDefault("SPARK_USER", System.getProperty("user.name"))),
+        machines,
+        Duration.ofMillis(conf.getTimeAsMs("spark.sluice.patience", "60s")));
+  }
+
+  /** Sluice's name for the machine that Spark calls {@code host}. */
+  String machine(String host) {
+    return machines.getOrDefault(host, host);
+  }
+
+  private static List<String> list(SparkConf conf, String key) {
+    String value = conf.get(key, "").strip();
+    return value.isEmpty() ? List.of() : List.of(value.split("\\s*,\\s*"));
+  }
+
+  private static void require(boolean holds, String advice) {
+    if (!holds) {
+      throw new IllegalArgumentException("Sluice: " + advice);
+    }
+  }
+}
