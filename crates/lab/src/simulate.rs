@@ -1,8 +1,12 @@
 //! `sluice-lab simulate`: the real planner and slot table in virtual time, at full size.
 
 use anyhow::{Context, Result};
-use sluice_sim::Night;
+use sluice_protocol::{JobId, JobState, JobStatus};
+use sluice_sim::{Night, Timing};
+use sluice_web::JobView;
+use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::UNIX_EPOCH;
 
 /// Run the nightly job in virtual time, with the real planner and slot table
 #[derive(clap::Args)]
@@ -21,6 +25,9 @@ pub struct Simulate {
     /// How many times faster than it maps a worker seals or reduces a byte
     #[arg(long)]
     merge_speedup: Option<f64>,
+    /// Write the job's charts, as `sluice report --html` does
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -35,10 +42,14 @@ impl Simulate {
         night.merge_speedup = self.merge_speedup.unwrap_or(night.merge_speedup);
         night.files_a_sample = if self.unsorted { 0 } else { night.files_a_sample };
         let timing = night.run(self.seed);
+        if let Some(path) = self.html {
+            let report = sluice_web::report(&view(self.name, &timing));
+            std::fs::write(&path, report).with_context(|| format!("cannot write {}", path.display()))?;
+        }
         if self.json {
             println!("{}", serde_json::to_string(&timing)?);
         } else {
-            let sluice_sim::Timing { wall_s, bound_s, peak_transfers, report, .. } = timing;
+            let Timing { wall_s, bound_s, peak_transfers, report, .. } = timing;
             let (mapped_s, shuffled_s) = (report.mapped_s.unwrap_or(0.0), report.shuffled_s.unwrap_or(0.0));
             let (ratio, transfers) = (wall_s / bound_s, report.transfers.values().sum::<u64>());
             println!(
@@ -49,4 +60,18 @@ impl Simulate {
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn view(name: String, timing: &Timing) -> JobView {
+    let status = JobStatus {
+        job: JobId(1),
+        user: "simulated".into(),
+        kind: name,
+        state: JobState::Committed,
+        message: None,
+        submitted_unix_ms: UNIX_EPOCH.elapsed().map_or(0, |now| now.as_millis() as u64),
+        output: None,
+        report: timing.report.clone(),
+    };
+    JobView::new(status, timing.trace.clone())
 }

@@ -71,8 +71,8 @@ function gapInTrace({ status, trace }) {
   return trace || !isOver(status) ? '' : 'The leader has no charts of this job: it never ran, or it ended under an earlier leader or long ago.';
 }
 
-function showFaults({ faults, fault_count: all }) {
+function showFaults({ faults, fault_count: all, inherited }) {
   $('fault-count').textContent = all > faults.length ? `the first ${faults.length} of ${all}` : all || '';
   const row = (fault) => make('div', make('time', seconds(fault.at_s)), make('span', make('b', fault.worker), ` ${fault.what}`));
-  fill('faults', faults.length ? faults.map(row) : [make('span', 'None.')]);
+  fill('faults', faults.length ? faults.map(row) : [make('span', inherited ? 'None since the change of leader.' : 'None.')]);
 }

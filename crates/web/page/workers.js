@@ -36,7 +36,7 @@ function drawWorkers(view, endS) {
 
   const laneAt = (y) => lanes[Math.floor((y - plot.top) / pitch)];
   const canZoom = all.length > MOST_LANES;
-  $('lanes-hint').textContent = centre < 0 ? `${all.length.toLocaleString('en')}, by start` : `${lanes.length} of ${all.length}`;
+  $('lanes-hint').textContent = centre < 0 ? `${all.length.toLocaleString('en')}, by start${canZoom ? '; click to zoom' : ''}` : `${lanes.length} of ${all.length.toLocaleString('en')}`;
   plot.canvas.style.cursor = canZoom ? (centre < 0 ? 'zoom-in' : 'zoom-out') : '';
   plot.canvas.onclick = ({ offsetY }) => {
     timeline.around = centre < 0 ? laneAt(offsetY)?.name : null;

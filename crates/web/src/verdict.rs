@@ -30,6 +30,13 @@ pub(crate) fn sentences(JobStatus { state, report, .. }: &JobStatus) -> Vec<Stri
         saving(diagnosis.twice_the_slots_saves_s),
         saving(diagnosis.twice_the_workers_saves_s),
     ));
+    let is_loose = report.bound_s.is_some_and(|bound_s| whole_s > 2.0 * bound_s);
+    if is_loose && matches!(diagnosis.limit, Limit::Mapping | Limit::Switch) {
+        sentences.push(
+            "Most of the time is outside the bound, which leaves out other jobs, faults and fixed delays."
+                .into(),
+        );
+    }
     if report.remapped_bytes as f64 > NEGLIGIBLE * report.input_bytes as f64 {
         sentences.push(format!("{} of input had to be mapped again.", show_bytes(report.remapped_bytes)));
     }
@@ -45,11 +52,11 @@ fn limit(diagnosis: &Diagnosis, report: &JobReport) -> String {
         ),
         Limit::Switch => {
             format!(
-                "Limited by the switch: it needs {crossing} with every slot full; mapping needs {mapping}."
+                "Limited by the switch: the bytes need {crossing} to cross with every slot full; mapping needs {mapping}."
             )
         }
         Limit::Straggler { worker, alone_s } => format!(
-            "Limited by a straggler: {worker} was still mapping {} after the rest were done.",
+            "Limited by a straggler: the job waited {} for {worker} after the other mappers were done.",
             show_seconds(*alone_s)
         ),
         Limit::HotKey { partition, share, alone_s } => format!(
