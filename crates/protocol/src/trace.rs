@@ -28,7 +28,7 @@ pub enum Limit {
     Mapping,
     /// The slots.
     Switch,
-    /// This worker mapped on for so long after nearly all others were done.
+    /// The last few splits took so much longer than the rest, and this worker's longest.
     Straggler { worker: String, alone_s: f64 },
     /// This partition has so large a share of the map output, and took so much longer than the others.
     HotKey { partition: u32, share: f64, alone_s: f64 },

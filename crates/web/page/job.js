@@ -36,7 +36,10 @@ function when({ state, message, submitted_unix_ms: submittedMs, report }) {
   if (state === 'queued') return ['Queued', soFar];
   if (message) return ['Held up', soFar];
   if (report.remaining_s === null) return ['Measuring', soFar];
-  return report.remaining_s < 0.5 ? ['Finishing', soFar] : [`${roughly(report.remaining_s)} left`, `ends about ${end}`];
+  if (report.remaining_s >= 0.5) return [`${roughly(report.remaining_s)} left`, `ends about ${end}`];
+  // The planner does not foresee a straggler or a hot key, so it has no estimate to give for one.
+  const limit = report.diagnosis?.limit;
+  return [limit?.straggler || limit?.hot_key ? 'Overdue' : 'Finishing', soFar];
 }
 
 function bounds({ diagnosis, bound_s: boundS, elapsed_s: elapsedS, remaining_s: remainingS }) {

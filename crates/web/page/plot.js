@@ -18,7 +18,7 @@ class Plot {
     Object.assign(this.pen, { font: `11px ${getComputedStyle(canvas).fontFamily}`, textBaseline: 'middle', lineJoin: 'round' });
   }
 
-  x(atS) { return this.left + (this.width * atS) / this.endS; }
+  x(atS) { return this.left + (this.width * Math.min(atS, this.endS)) / this.endS; }
   y(value) { return this.bottom - this.height * Math.min(value / this.most, 1); }
   timeAt(x) { return ((x - this.left) / this.width) * this.endS; }
 

@@ -83,7 +83,7 @@ function drawBlend(plot, trace, lanes) {
     const most = Math.max(0, ...levels);
     return most ? tint(ground, hues[others[levels.indexOf(most)]], Math.min(1, 1.3 * most) ** (timeline.only ? 1 : 1.4)) : ground;
   };
-  plot.cells(buckets, rows, paint, plot.x(buckets * trace.bucket_s) - plot.left);
+  plot.cells(buckets, rows, paint, (plot.width * buckets * trace.bucket_s) / plot.endS);
   plot.text('first', plot.left - 8, plot.top + 5, 'right');
   plot.text('last', plot.left - 8, plot.bottom - 5, 'right');
 }

@@ -56,7 +56,7 @@ fn limit(diagnosis: &Diagnosis, report: &JobReport) -> String {
             )
         }
         Limit::Straggler { worker, alone_s } => format!(
-            "Limited by a straggler: the job waited {} for {worker} after the other mappers were done.",
+            "Limited by a straggler: the job waited {} for the last splits, and longest for {worker}.",
             show_seconds(*alone_s)
         ),
         Limit::HotKey { partition, share, alone_s } => format!(

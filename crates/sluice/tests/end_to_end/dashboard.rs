@@ -130,5 +130,13 @@ fn the_page_follows_a_job_through_a_change_of_leader_and_the_report_stands_alone
         assert_eq!(browser.evaluate("document.images.length"), 0);
     }
     assert_eq!(browser.evaluate("performance.getEntriesByType('resource').length"), 0);
+
+    sandbox.signal("worker", Signal::KILL);
+    sandbox.ok("submit wordcount words.txt");
+    browser.open(&link);
+    browser.until_it_shows("Job 3 · wordcount");
+    browser.evaluate("(window.confirm = () => true) && $('cancel').click()");
+    browser.until_it_shows("cancelled");
+    assert_eq!(sandbox.ok("report 3")["status"]["state"], "cancelled");
     assert_eq!(browser.errors(), Vec::<Value>::new());
 }

@@ -10,3 +10,4 @@ mod requests;
 mod same_answer;
 #[path = "../sandbox/mod.rs"]
 mod sandbox;
+mod verdicts;

@@ -67,7 +67,7 @@ impl Job {
         busy_s / spans().map(|(span_s, _)| span_s).sum::<f64>().max(1e-9)
     }
 
-    /// The worker that mapped last, and for how long after nine in ten were done.
+    /// The worker that mapped last, and for how long after nine in ten were done, or should have been.
     fn straggler(&self, cluster: &Cluster) -> Option<(f64, Limit)> {
         let mut last: Vec<_> = self.trace.tracks.iter().map(|track| track.last_map.clone()).collect();
         last.resize(cluster.roster.len(), None);
@@ -83,8 +83,17 @@ impl Job {
         last.sort_by(|(_, a), (_, b)| b.end.total_cmp(&a.end).then(a.start.total_cmp(&b.start)));
         let ((worker, span), others) = last.split_first()?;
         let (_, usual) = others.get((others.len() / 10).max(1)).or(others.last())?;
-        let alone_s = span.end - usual.end;
+        let alone_s = span.end - self.due_s().map_or(usual.end, |due_s| due_s.min(usual.end));
         Some((alone_s, Limit::Straggler { worker: cluster.roster[*worker].name.clone(), alone_s }))
+    }
+
+    /// When the maps would have ended, had the last tenth of the input gone as fast as the rest. Second tries at
+    /// a few slow splits can keep every worker of a small cluster busy, but they do not move this.
+    fn due_s(&self) -> Option<f64> {
+        let (since_s, nine_tenths) = (self.started.1.as_secs_f64(), self.report.input_bytes / 10 * 9);
+        let late = self.trace.moments.iter().rev().take_while(|moment| moment.mapped_bytes >= nine_tenths);
+        // A new leader has not seen the pace.
+        late.last().filter(|_| !self.inherited).map(|moment| since_s + (moment.at_s - since_s) / 0.9)
     }
 
     /// A partition far larger than the rest, and how long the job ran on after other reducers were done.
