@@ -7,8 +7,8 @@ and the thread that would record them is the one that refills slots.
 
 **The trace is sums, not events.** Each worker has 192 buckets of time for each of four activities, and the buckets
 double in width when the job outgrows them. In a profile of the first 150 s of `simulate thousand`, the trace and the
-reports that it samples were under 1% of the samples; the planner's `balance` was 63%. A 1,000-worker job is 862 kB
-of JSON, and a redraw of its page took 49 ms in headless Chromium (median of 11), once a second.
+reports that it samples were under 1% of the samples; the planner's `balance` was 63%. That job (150 TB, 1,339,457
+transfers) is 753 kB of JSON, and a redraw of its page took 60 ms in headless Chromium (median of 11), once a second.
 
 **Browsers get a proxy.** The schedulers' certificate is from a private authority and names no host, so a signed
 link to a scheduler would greet every analyst with a warning, and would die with that scheduler. `sluice dashboard`

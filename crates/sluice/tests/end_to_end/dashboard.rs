@@ -119,11 +119,15 @@ fn the_page_follows_a_job_through_a_change_of_leader_and_the_report_stands_alone
 
     sandbox.ok(&format!("run wordcount --user {markup} --reducers 3 --split-size 100kB -o counts words.txt"));
     let verdict = sandbox.ok("report 2 --html report.html")["verdict"].take();
+    // The page makes a heading of what comes before the colon.
+    let verdict = serde_json::from_value::<Vec<String>>(verdict).unwrap().join("\n\n");
+    let (heading, rest) = verdict.split_once(": ").unwrap();
+    let verdict = format!("{heading}\n\n{}{}", rest[..1].to_uppercase(), &rest[1..]);
     for url in [format!("{link}#job-2"), format!("file://{}", sandbox.path("report.html").display())] {
         browser.open(&url);
         browser.until_it_shows("Job 2 · wordcount");
         browser.until_it_shows(markup);
-        verdict.as_array().unwrap().iter().for_each(|line| browser.until_it_shows(line.as_str().unwrap()));
+        browser.until_it_shows(&verdict);
         ["progress", "lanes", "matrix"]
             .into_iter()
             .for_each(|chart| assert!(browser.is_drawn(chart), "{chart}"));
