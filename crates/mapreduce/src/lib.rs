@@ -30,4 +30,4 @@ pub use local::{LocalOptions, LocalOutput, run_locally};
 pub use registry::Registry;
 pub use run::{Run, Stretch};
 pub use sluice_protocol::{Cuts, Facts, Failure, Program, Seam, Tally};
-pub use tasks::{MapOutput, map, reduce, seal};
+pub use tasks::{MapOutput, map, merge_ahead, reduce, seal};

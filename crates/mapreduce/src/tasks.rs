@@ -88,6 +88,21 @@ pub fn seal(job: &dyn Job, runs: Vec<Run>, cuts: &Cuts, workspace: &Workspace) -
     })
 }
 
+/// Merges and combines some of a partition's segments into one, which is partition 0 of the run. Returns the
+/// tally of their records too.
+pub fn merge_ahead(
+    job: &dyn Job,
+    segments: &[(InstallmentId, Stretch)],
+    workspace: &Workspace,
+) -> Result<(Run, Tally)> {
+    catching_panics(|| {
+        let mut merged = merge(job, segments.iter().map(Source::Given), &half_of(workspace))?;
+        let mut writer = RunWriter::spill(job, &workspace.folder)?;
+        writer.append(&mut merged)?;
+        Ok((writer.finish()?, merged.finish()?))
+    })
+}
+
 /// Merges a partition's segments and reduces them into `out`. Returns the tally of all the segments' records,
 /// however many of them the job read. A segment that is missing or damaged is [`Failure::LostSegment`].
 pub fn reduce(

@@ -7,7 +7,7 @@ use crate::site::Site;
 use crate::worker::Worker;
 use sluice_exchange::{Cargo, Incoming, Outgoing};
 use sluice_mapreduce::{Result, disk};
-use sluice_protocol::{BlobId, Failure, InstallmentId, Item, Up};
+use sluice_protocol::{BlobId, Failure, InstallmentId, Item, JobId, Up};
 use sluice_store::{Blob, Draft, checked};
 use std::fs::File;
 use std::io;
@@ -57,6 +57,8 @@ impl Cargo for Dock {
                 Ok(Box::new(SegmentIn {
                     id: (installment, partition),
                     berth: site.inbox.reserve(bytes)?,
+                    job,
+                    worker: worker.clone(),
                     site,
                 }))
             }
@@ -101,6 +103,8 @@ impl Outgoing for SegmentOut {
 struct SegmentIn {
     id: SegmentId,
     berth: Berth,
+    job: JobId,
+    worker: Arc<Worker>,
     site: Arc<Site>,
 }
 
@@ -111,6 +115,7 @@ impl Incoming for SegmentIn {
 
     fn keep(self: Box<Self>) -> Result<()> {
         self.site.inbox.keep(self.id, self.berth);
+        self.worker.received(self.job, self.site, self.id);
         Ok(())
     }
 }

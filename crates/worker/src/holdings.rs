@@ -102,6 +102,14 @@ impl Holdings {
             .ok_or(Failure::LostSegment(installment))
     }
 
+    pub fn segments<'a>(
+        &self,
+        installments: impl IntoIterator<Item = &'a InstallmentId>,
+        partition: Partition,
+    ) -> Result<Vec<(InstallmentId, Stretch)>, Failure> {
+        installments.into_iter().map(|id| Ok((*id, self.segment(*id, partition)?))).collect()
+    }
+
     /// `blobs`, which ascend, are those that the same inventory lists.
     pub fn describe(&self, job: JobId, blobs: &[BlobId]) -> JobHoldings {
         let (mut busy, mut mapped) = (Vec::new(), Vec::new());

@@ -11,6 +11,7 @@
 //! outlives a session but not its process; only blobs are durable.
 
 mod budget;
+mod bundles;
 mod cargo;
 mod config;
 mod excerpts;

@@ -3,6 +3,7 @@
 //! Tasks and transfers each keep the site alive, and its folder goes when the last of them lets go. Nothing
 //! touches the disk until it is needed.
 
+use crate::bundles::Bundles;
 use crate::excerpts::Excerpts;
 use crate::inbox::Inbox;
 use crate::lock;
@@ -16,6 +17,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 pub struct Site {
     pub cuts: OnceLock<Arc<Cuts>>,
     pub inbox: Inbox,
+    pub bundles: Bundles,
     pub excerpts: Excerpts,
     program: Arc<Program>,
     job: Mutex<Option<Arc<dyn Job>>>,
@@ -25,7 +27,15 @@ pub struct Site {
 impl Site {
     pub fn new(program: Arc<Program>, folder: PathBuf) -> Site {
         let (inbox, excerpts) = (Inbox::new(folder.join("inbox")), Excerpts::default());
-        Site { cuts: OnceLock::new(), inbox, excerpts, program, job: Mutex::new(None), folder }
+        Site {
+            cuts: OnceLock::new(),
+            inbox,
+            bundles: Bundles::default(),
+            excerpts,
+            program,
+            job: Mutex::new(None),
+            folder,
+        }
     }
 
     /// The folder, which exists from now on.

@@ -1,5 +1,6 @@
-//! The bodies of the three tasks. They run on lanes, and may take as long as they need.
+//! The bodies of the tasks. They run on lanes, and may take as long as they need.
 
+use crate::bundles::Bundle;
 use crate::holdings::{Stop, Unsealed};
 use crate::input::Input;
 use crate::lock;
@@ -8,10 +9,14 @@ use crate::worker::Worker;
 use sluice_mapreduce::{self as mapreduce, ReadAt, Result, Run, Workspace};
 use sluice_protocol::*;
 use sluice_store::Draft;
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
+
+/// A bundle is made only if the disk has room for this many of its size.
+const ROOM_FOR_BUNDLES: u64 = 64;
 
 /// Runs a task unless it was stopped while it waited. A panic in a job's code costs that task only.
 pub fn guarded<T>(stop: &Stop, task: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -77,9 +82,9 @@ pub fn seal(
 
 pub fn reduce(worker: &Worker, job: JobId, site: &Site, task: &ReduceTask, stop: &Stop) -> Result<Part> {
     let ReduceTask { partition, blob, digest, .. } = *task;
-    let segments: Vec<_> = worker.with_job(job, |holdings| {
-        task.installments.iter().map(|id| Ok((*id, holdings.segment(*id, partition)?))).collect::<Result<_>>()
-    })??;
+    let mut segments =
+        worker.with_job(job, |holdings| holdings.segments(&task.installments, partition))??;
+    let bundles = site.bundles.substitute(partition, &mut segments);
     let code = site.job(&worker.registry, &worker.host)?;
     let workspace = workspace(worker, site)?;
     let cuts = site.cuts.get().ok_or_else(|| Failure::Flaky(format!("part {blob} came before its cuts")))?;
@@ -92,9 +97,26 @@ pub fn reduce(worker: &Worker, job: JobId, site: &Site, task: &ReduceTask, stop:
         site.inbox.discard((*lost, partition), stretch);
     }
     // The job saw only an I/O error, and may have blamed anything for it, or nothing.
-    let tally = out.failure.map_or(reduced, Err)?;
+    let mut tally = out.failure.map_or(reduced, Err)?;
+    bundles.iter().for_each(|bundle| bundle.retally(&mut tally));
     stop.check()?;
     Ok(Part { partition, blob, bytes: out.draft.keep()?, tally, digest })
+}
+
+pub fn bundle(
+    worker: &Worker,
+    job: JobId,
+    site: &Site,
+    partition: Partition,
+    installments: BTreeSet<InstallmentId>,
+) -> Result<()> {
+    let segments = worker.with_job(job, |holdings| holdings.segments(&installments, partition))??;
+    // Never at the cost of room that the job may need.
+    worker.store.check_room(segments.iter().map(|(_, stretch)| ROOM_FOR_BUNDLES * stretch.bytes).sum())?;
+    let code = site.job(&worker.registry, &worker.host)?;
+    let (run, tally) = mapreduce::merge_ahead(&*code, &segments, &workspace(worker, site)?)?;
+    site.bundles.add(partition, Bundle { installments, tally, run });
+    Ok(())
 }
 
 /// What a mapper reads.

@@ -5,6 +5,7 @@
 
 use crate::budget::Budget;
 use crate::holdings::{Attempt, Holdings, Stop, Unsealed};
+use crate::inbox::SegmentId;
 use crate::lanes::{Kind, Lanes};
 use crate::outbox::Outbox;
 use crate::site::Site;
@@ -178,6 +179,22 @@ impl Worker {
             });
             if unwanted.is_some() {
                 worker.store.delete(vec![blob])();
+            }
+        });
+    }
+
+    /// A segment has arrived: merges ahead, if that is due and the reducing has not begun. A failure costs
+    /// nothing, as the reduce will then read the segments themselves.
+    pub fn received(self: &Arc<Self>, job: JobId, site: Arc<Site>, (installment, partition): SegmentId) {
+        let Some(installments) = site.bundles.arrived(installment, partition) else {
+            return;
+        };
+        let worker = self.clone();
+        self.lanes.post(Kind::Reduce, move || {
+            let early =
+                |it: &Holdings| (it.reducing.is_empty() && it.parts.is_empty()).then(|| it.closed.clone());
+            if let Ok(Some(stop)) = worker.with_job(job, early) {
+                _ = tasks::guarded(&stop, || tasks::bundle(&worker, job, &site, partition, installments));
             }
         });
     }

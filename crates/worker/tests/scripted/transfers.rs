@@ -89,3 +89,28 @@ async fn a_mapper_reads_across_blobs_and_excerpts_and_asks_for_the_rest() {
     let [item] = excerpt(0..3);
     assert!(matches!(from.fail_to_transfer(&to, item).await, Failure::Fatal(_)));
 }
+
+#[tokio::test]
+async fn a_bundle_stands_in_only_for_a_reduce_that_names_all_of_its_segments() {
+    let (mapper, reducer) = (Rig::start().await, Rig::start().await);
+    let (mut from, mut to) = (mapper.session().await, reducer.session().await);
+    let (ids, mut emitted): (Vec<u64>, _) = ((100..170).collect(), Tally::default());
+    for &id in &ids {
+        from.map(mapper.task(id, &format!("a{id}\n"))).await.unwrap();
+        let installment = from.seal(id, &[id]).await.unwrap();
+        emitted += installment.segments[0].tally;
+        from.transfer(&mut to, &segments(&installment)).await;
+    }
+    let lines = |ids: &[u64]| ids.iter().map(|id| format!("a{id}\n")).collect::<String>();
+    while reducer.scratch_files("run").iter().all(|run| run.metadata().is_ok_and(|it| it.len() == 0)) {
+        tokio::task::yield_now().await;
+    }
+    to.reduce(20, 0, &ids[1..]).await.unwrap();
+    assert_eq!(reducer.blob(20), lines(&ids[1..]));
+
+    // With the first of its segments damaged, only the bundle can give the right answer.
+    let inbox = std::fs::File::options().write(true).open(&reducer.scratch_files("inbox")[0]).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&inbox, b"spoilt", 0).unwrap();
+    assert_eq!(to.reduce(21, 0, &ids).await.unwrap().tally, emitted);
+    assert_eq!(reducer.blob(21), lines(&ids));
+}
