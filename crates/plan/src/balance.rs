@@ -27,7 +27,9 @@ pub fn balance(mappers: &[Mapper], pools: &mut [Pool], sweeps: usize) -> Vec<f64
     }
     let mut vessels = Vec::new();
     for _ in 0..sweeps {
-        for pool in pools.iter_mut() {
+        for pool in
+            pools.iter_mut().filter(|pool| pool.bytes > 0.0 || pool.shares.iter().any(|share| share.1 > 0.0))
+        {
             vessels.clear();
             for &(holder, bytes) in &pool.shares {
                 ends[holder].start_s -= bytes / ends[holder].speed;

@@ -52,6 +52,8 @@ struct Pace {
     bytes: f64,
     thread_s: f64,
     reading_s: f64,
+    /// Bytes and seconds again, with all splits counting alike.
+    lifetime: (f64, f64),
 }
 
 impl Worker {
@@ -72,6 +74,11 @@ impl Worker {
     /// Its speed at this kind of job, if it has done any.
     pub fn measured_speed(&self, kind: &str) -> Option<f64> {
         self.paces.get(kind).map(|pace| self.speed_at(pace))
+    }
+
+    /// The same over its whole session: a worse forecast, and a better account of the past.
+    pub fn average_speed(&self, kind: &str) -> Option<f64> {
+        self.paces.get(kind).map(|pace| pace.lifetime.0 / pace.lifetime.1 * f64::from(self.threads))
     }
 
     /// Its speed at the kind of job that it has done most of, or else by its calibration.
@@ -104,6 +111,7 @@ impl Worker {
         let pace = self.paces.entry(kind.to_owned()).or_default();
         pace.bytes = pace.bytes * keep + bytes as f64;
         pace.thread_s = pace.thread_s * keep + took.as_secs_f64().max(1e-6);
+        pace.lifetime = (pace.lifetime.0 + bytes as f64, pace.lifetime.1 + took.as_secs_f64().max(1e-6));
         pace.reading_s = pace.reading_s * keep + reading.as_secs_f64();
     }
 

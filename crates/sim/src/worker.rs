@@ -229,6 +229,7 @@ impl World {
             .into_iter()
             .map(|(partition, bytes)| Segment { partition, bytes, tally: tally(id) })
             .collect();
+        let ordered_in = self.nodes[node].session;
         let took = self.merge_time(node, segments.iter().map(|segment| segment.bytes).sum());
         self.on(node, took, move |world| {
             let failure = world
@@ -237,7 +238,12 @@ impl World {
             let Some(holdings) = world.holdings(node, job) else { return };
             holdings.busy.retain(|attempt, _| !attempts.contains(attempt));
             if let Some(failure) = failure {
-                return world.fail(node, job, TaskId::Seal(id), failure);
+                // A later session has never heard of the seal, and waits for its attempts as busy ones.
+                let tasks = match world.nodes[node].session == ordered_in {
+                    true => vec![TaskId::Seal(id)],
+                    false => runs.iter().map(|(mapped, _)| TaskId::Map(mapped.attempt)).collect(),
+                };
+                return tasks.into_iter().for_each(|task| world.fail(node, job, task, failure.clone()));
             }
             let splits: Vec<_> =
                 runs.into_iter().map(|(mapped, _)| (mapped.attempt, mapped.split, mapped.seam)).collect();

@@ -230,7 +230,7 @@ impl Job {
         }
         match task {
             TaskId::Map(attempt) => self.map_failed(cluster, worker, attempt, failure),
-            TaskId::Seal(installment) => self.seal_failed(cluster, worker, installment, &failure),
+            TaskId::Seal(installment) => self.seal_failed(cluster, installment, &failure),
             TaskId::Reduce(blob) => self.reduce_failed(cluster, blob, &failure),
         }
     }

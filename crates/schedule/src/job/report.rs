@@ -81,7 +81,7 @@ impl Job {
             match (index < roster.len()).then(|| &roster[id]).filter(|worker| worker.up) {
                 Some(worker) => Mapper {
                     start_s: worker.since.map_or(0.0, |since| (since - self.started.0).as_secs_f64()),
-                    speed: worker.measured_speed(&self.program.kind).unwrap_or(planned.speed),
+                    speed: worker.average_speed(&self.program.kind).unwrap_or(planned.speed),
                 },
                 None => Mapper { start_s: planned_s + planned.start_s, ..*planned },
             }

@@ -44,7 +44,10 @@ impl Job {
             Some(reducers) => Layout { reducers, partitions: reducers },
             None => {
                 let up = cluster.roster.willing(cluster.now).count() as u32;
-                choose_layout(load.shuffle_bytes, up, cluster.coming(), switch)
+                // A switch with time to spare can catch up on what waited for a reducer that came a little late.
+                let wait_s = if self.switch_is_tight(cluster) { 0.0 } else { self.shares.end_s / 2.0 };
+                let soon = ((wait_s / cluster.settings.stagger.as_secs_f64()) as u32).min(cluster.coming());
+                choose_layout(load.shuffle_bytes, up + soon, cluster.coming() - soon, switch)
             }
         };
         let cuts =
@@ -177,24 +180,8 @@ impl Job {
         }
     }
 
-    pub(super) fn seal_failed(
-        &mut self,
-        cluster: &mut Cluster,
-        worker: NodeId,
-        id: InstallmentId,
-        failure: &Failure,
-    ) {
+    pub(super) fn seal_failed(&mut self, cluster: &mut Cluster, id: InstallmentId, failure: &Failure) {
         let lost = self.attempts_where(|attempt| attempt.stage == Stage::Sealing(id));
-        if lost.is_empty() {
-            // An earlier session asked for it, so its attempts are known only as busy. They cannot be told
-            // from the worker's others, and would never be reported.
-            let busy = |attempt: &Attempt| {
-                attempt.worker == worker
-                    && attempt.needs.is_empty()
-                    && matches!(attempt.stage, Stage::Mapping(_))
-            };
-            self.attempts_where(busy).into_iter().for_each(|attempt| self.abandon(cluster, attempt));
-        }
         lost.into_iter().for_each(|attempt| self.abandon(cluster, attempt));
         self.failed_seals += u32::from(!matches!(failure, Failure::Disk(_)));
         if self.failed_seals as usize >= TRIES as usize + self.crew.len() + self.installments.len() / 4 {

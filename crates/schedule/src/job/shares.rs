@@ -18,6 +18,8 @@ use std::time::Duration;
 /// Smaller splits spend too much on finding their first record.
 const LEAST_SPLIT_BYTES: u64 = 96 << 10;
 const MOST_SPLIT_BYTES: u64 = 256 << 20;
+const POURS_A_PLAN: usize = 100_000;
+const REST_PER_POOL: Duration = Duration::from_micros(10);
 
 #[derive(Default)]
 pub(super) struct Shares {
@@ -82,8 +84,12 @@ impl Job {
         if stale {
             self.gather(cluster);
         }
-        if stale || cluster.now >= self.shares.replan_at {
-            self.replan(cluster, if stale { 24 } else { 6 });
+        // No slot is refilled while the leader plans, so a large plan is made less often and in fewer sweeps. It
+        // needs fewer, too: with many pools, any two workers share some.
+        let pools = self.shares.pools.len().max(1);
+        let is_rested = cluster.now - self.shares.planned >= REST_PER_POOL * pools as u32;
+        if stale || (cluster.now >= self.shares.replan_at && is_rested) {
+            self.replan(cluster, (POURS_A_PLAN / pools).clamp(1, 6) * if stale { 4 } else { 1 });
             self.look_for_missing_input(cluster);
         }
     }

@@ -218,24 +218,36 @@ impl Job {
             .collect()
     }
 
-    /// Gives each reducer its first partitions. They are neighbours, so that a split of sorted input, whose
-    /// keys are too, goes to few reducers in large transfers.
+    /// Gives each reducer its first partitions: more to a faster one, as far as its port can take them. They
+    /// are neighbours, so that a split of sorted input, whose keys are too, goes to few reducers.
     fn seat_reducers(&mut self, cluster: &mut Cluster) {
-        let (bins, seats) = (self.bins.len(), self.reducers as usize);
+        let mut unplaced: Vec<_> =
+            (0..).zip(&self.bins).filter(|(_, bin)| !bin.was_placed).map(|(at, _)| at).collect();
         let is_seated = |id| self.crew.get(&id).is_some_and(|hand| hand.partitions > 0);
+        let seats =
+            (self.reducers as usize).saturating_sub(self.crew.keys().filter(|id| is_seated(**id)).count());
+        if unplaced.is_empty() || seats == 0 {
+            return;
+        }
         let speeds = cluster.roster.speeds(&self.program.kind);
+        let free = cluster.roster.willing(cluster.now).filter(|(id, _)| !is_seated(*id));
         let mut free: Vec<_> =
-            cluster.roster.willing(cluster.now).map(|(id, _)| id).filter(|id| !is_seated(*id)).collect();
-        // The best come last: those with least to reduce for other jobs, and of those the fastest.
-        let other_work = |id: &NodeId| cluster.roster[*id].partitions;
-        free.sort_by(|a, b| {
-            other_work(b).cmp(&other_work(a)).then(speeds[a.0 as usize].total_cmp(&speeds[b.0 as usize]))
-        });
-        for seat in (0..seats).map(|seat| seat * bins / seats..(seat + 1) * bins / seats) {
-            if self.bins[seat.clone()].iter().all(|bin| !bin.was_placed) {
-                let Some(worker) = free.pop() else { break };
-                seat.for_each(|partition| self.place(cluster, partition as Partition, Some(worker)));
-            }
+            free.map(|(id, worker)| (id, worker.partitions, speeds[id.0 as usize])).collect();
+        // Those with least to reduce for other jobs come first, and of those the fastest.
+        free.sort_by(|a, b| a.1.cmp(&b.1).then(b.2.total_cmp(&a.2)));
+        free.truncate(seats);
+        let to_come = (seats - free.len()) as f64 * speeds.iter().sum::<f64>() / speeds.len() as f64;
+        let mut speed_left = to_come + free.iter().map(|(_, _, speed)| speed).sum::<f64>();
+        let most_each = self.bins.len().div_ceil(self.reducers.min(2 * cluster.settings.slots) as usize);
+        for (taken, (worker, _, speed)) in free.into_iter().enumerate() {
+            let due = (unplaced.len() as f64 * speed / speed_left).round() as usize;
+            // Whatever the speeds, every later seat must get a partition, and none more than the most.
+            let later = seats - taken - 1;
+            let fewest = unplaced.len().saturating_sub(later * most_each).max(1);
+            let count =
+                due.min(unplaced.len().saturating_sub(later)).min(most_each).max(fewest).min(unplaced.len());
+            unplaced.drain(..count).for_each(|partition| self.place(cluster, partition, Some(worker)));
+            speed_left -= speed;
         }
     }
 
