@@ -60,4 +60,4 @@ At first a pileup held all of its indels. 1.5 million reads on one spot, each wi
 196 MiB under a budget of 64. Now an insertion of over 3 bases or a deletion of over 32 is a record of its own, which
 the engine can spill: 53 MiB, and under 1% more bytes on the cohort. With the same budget and a 2.4 GB reference, 1.5
 million reads on one spot took 22 MiB, and scattered over the genome 41. With 20,000 samples in one window they took
-68 MiB, which is still over.
+68 MiB; see [crowded windows](crowded-windows.md).

@@ -33,7 +33,8 @@ peaked at 144 MiB.
 | `kmers`, k = 31, 35 MB | 21 |
 | `variants`, 750,000 different insertions of one sample at 300 positions | **110** |
 
-The last breaks the budget. One sample's window is one record, and a record is held whole.
+The last broke the budget: one sample's window was one record, and a record is held whole. [Crowded windows](crowded-windows.md)
+has the later figures.
 
 **Idle.** 1,000 workers against a stand-in leader, in plain text on a busy machine: all had said hello 1.0 s after
 the first was started, and together they took 333 MiB (proportional set size) and 0.31 cores. In the first seconds

@@ -44,7 +44,8 @@ impl Window {
 pub struct Key<'k> {
     pub window: Window,
     pub sample: &'k [u8],
-    pub is_long_indel: bool,
+    /// The offset of the long indel that the record holds, if it is not the sample's pileup.
+    pub long_indel: Option<u16>,
 }
 
 impl<'k> Key<'k> {
@@ -64,7 +65,9 @@ impl<'k> Key<'k> {
         let number = u64::from_be_bytes(*window);
         let window = Window { contig: (number >> 32) as u32, index: number as u32 };
         let end = memchr::memchr(0, rest);
-        Ok(Key { window, sample: &rest[..end.unwrap_or(rest.len())], is_long_indel: end.is_some() })
+        let offset = |end: usize| postcard::take_from_bytes(&rest[end + 1..]).map(|(offset, _)| offset);
+        let long_indel = end.map(offset).transpose().map_err(|_| garbled())?;
+        Ok(Key { window, sample: &rest[..end.unwrap_or(rest.len())], long_indel })
     }
 }
 

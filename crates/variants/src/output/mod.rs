@@ -2,8 +2,10 @@
 //! with an end marker, are the whole file.
 
 mod csi;
+mod grid;
 mod lines;
 mod parquet;
+mod roll;
 mod rows;
 mod shelf;
 mod vcf;

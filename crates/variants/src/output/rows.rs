@@ -1,14 +1,14 @@
 //! The reducer: finds each window's rows, then fills in every sample's counts.
 
+use super::grid::Grid;
+use super::roll::{Roll, Row};
 use super::shelf::{Label, Shelf};
 use super::vcf::{self, Counts};
-use crate::options::Prepared;
 use crate::pileup::{Allele, Change, Pileup};
 use crate::reference::{Reference, plain};
 use crate::window::{Key, WIDTH, Window, garbled};
 use crate::{Variants, bgzf};
-use sluice_mapreduce::{Partition, Records, Result, unwritable};
-use std::collections::{BTreeMap, BTreeSet};
+use sluice_mapreduce::{Partition, Records, Result, Workspace, unwritable};
 use std::io::Write;
 
 /// Writes a partition's rows as BGZF blocks of VCF text. The first partition's begin with the header.
@@ -20,14 +20,19 @@ pub fn reduce(
     out: &mut dyn Write,
 ) -> Result<()> {
     let mut reducer = Reducer {
-        options,
         reference,
+        workspace: partition.workspace,
         samples: partition.labels.iter().map(String::as_str).collect(),
-        most_counts: partition.workspace.memory_bytes / 4 / size_of::<Counts>(),
         shelf: Shelf::new(partition.workspace),
-        alleles: BTreeSet::new(),
+        finder: Finder {
+            options,
+            window: Window::of(0, 0),
+            letters: Vec::new(),
+            roll: Roll::new(partition.workspace.memory_bytes / 4),
+            pileup: Pileup::default(),
+            whole: Pileup::default(),
+        },
         pileup: Pileup::default(),
-        whole: Pileup::default(),
         out: bgzf::Writer::new(out),
     };
     if partition.index == 0 {
@@ -40,123 +45,160 @@ pub fn reduce(
     while let Some((key, value)) = records.next()? {
         let key @ Key { window, .. } = Key::parse(key)?;
         if current != Some(window) {
-            let untouched = std::iter::from_fn(|| with_sites.next_if(|next| *next < window));
-            current
-                .replace(window)
-                .into_iter()
-                .chain(untouched)
-                .try_for_each(|done| reducer.write_rows(done))?;
+            current.replace(window).map_or(Ok(()), |_| reducer.finish_window())?;
+            let mut untouched = std::iter::from_fn(|| with_sites.next_if(|next| *next < window));
+            untouched.try_for_each(|window| reducer.write_untouched(window))?;
             with_sites.next_if_eq(&window);
+            reducer.begin_window(window)?;
         }
         reducer.add(&key, value)?;
     }
-    current.into_iter().chain(with_sites).try_for_each(|done| reducer.write_rows(done))?;
+    current.map_or(Ok(()), |_| reducer.finish_window())?;
+    with_sites.try_for_each(|window| reducer.write_untouched(window))?;
     reducer.out.finish().map_err(unwritable)
 }
 
-struct Reducer<'a> {
+/// Decides which alleles of the current window get a row.
+struct Finder<'a> {
     options: &'a Variants,
-    reference: &'a Reference,
-    samples: Vec<&'a str>,
-    /// How many counts may be held at once. A window with more is filled in several passes.
-    most_counts: usize,
-    shelf: Shelf<'a>,
-    /// The alleles of the current window that have earned a row.
-    alleles: BTreeSet<Allele>,
+    window: Window,
+    /// The reference from the window's start to its end or beyond, in `ACGTN`.
+    letters: Vec<u8>,
+    roll: Roll,
     pileup: Pileup,
-    /// The last sample's whole pileup, if depths are needed to find rows.
+    /// The last sample's whole pileup, if depths are needed.
     whole: Pileup,
-    out: bgzf::Writer<&'a mut dyn Write>,
 }
 
-impl Reducer<'_> {
-    /// Takes in a record of the current window.
-    fn add(&mut self, key: &Key<'_>, value: &[u8]) -> Result<()> {
-        let sample =
-            self.samples.binary_search_by(|name| name.as_bytes().cmp(key.sample)).map_err(|_| garbled())?;
-        self.shelf.push(Label { sample, is_long_indel: key.is_long_indel }, value)?;
-        if self.options.only_sites {
+impl Finder<'_> {
+    fn examine(&mut self, label: Label, value: &[u8]) -> Result<()> {
+        if self.options.only_sites || label.long_indel.is_some_and(|offset| !self.roll.spans(offset)) {
             return Ok(());
         }
         self.pileup.decode_alleles(value).ok_or_else(garbled)?;
         let candidates = self.pileup.alleles(self.options.min_alt_reads);
-        let mut new: Vec<_> = candidates.filter(|(allele, _)| !self.alleles.contains(allele)).collect();
+        let rows = candidates.map(|(allele, reads)| (Row::new(allele, &self.letters), reads));
+        let mut new: Vec<_> = rows.filter(|(row, _)| self.roll.lacks(row)).collect();
         let fraction = self.options.min_alt_fraction;
         if fraction > 0.0 {
-            if !key.is_long_indel {
+            if label.long_indel.is_none() {
                 self.whole.decode(value).ok_or_else(garbled)?;
             }
             new.sort_unstable();
             let mut site = self.whole.sites();
-            new.retain(|(allele, reads)| *reads as f64 >= fraction * site(allele.offset).depth as f64);
+            new.retain(|(row, reads)| *reads as f64 >= fraction * site(row.allele.offset).depth as f64);
         }
-        self.alleles.extend(new.into_iter().map(|(allele, _)| allele));
+        new.into_iter().for_each(|(row, _)| self.roll.add(row));
         Ok(())
     }
 
-    /// Writes the rows of the current window, and forgets it.
-    fn write_rows(&mut self, window: Window) -> Result<()> {
-        let Prepared { regions, sites, .. } = &self.options.prepared.0;
-        self.alleles.extend(sites.in_window(window).cloned());
-        let mut alleles = Vec::from_iter(std::mem::take(&mut self.alleles));
-        if let Some(regions) = regions {
-            alleles
-                .retain(|allele| regions.contain(window.contig, window.start() + u64::from(allele.offset)));
+    /// As [`Roll::take`], with the given sites and within the given regions.
+    fn take(&mut self) -> (Vec<Row>, bool) {
+        let (prepared, window) = (&self.options.prepared.0, self.window);
+        for allele in prepared.sites.in_window(window) {
+            self.roll.add(Row::new(allele.clone(), &self.letters));
         }
-        if !alleles.is_empty() {
-            let contig = &self.reference.contigs().get(window.contig as usize).ok_or_else(garbled)?.name;
-            let letters = self.letters(window, &alleles)?;
-            alleles.sort_by(|a, b| {
-                a.offset.cmp(&b.offset).then_with(|| spell(a, &letters).cmp(&spell(b, &letters)))
-            });
-            for batch in alleles.chunks((self.most_counts / self.samples.len()).max(1)) {
-                let counts = self.count(batch)?;
-                for (allele, counts) in batch.iter().zip(counts.chunks(self.samples.len())) {
-                    let position = window.start() + u64::from(allele.offset) + 1;
-                    let (before, after) = spell(allele, &letters);
-                    vcf::row(contig, position, before, &after, counts, &mut self.out.text);
-                    self.out.drain().map_err(unwritable)?;
-                }
-            }
+        let (mut rows, more) = self.roll.take();
+        if let Some(regions) = &prepared.regions {
+            rows.retain(|row| regions.contain(window.contig, window.start() + u64::from(row.allele.offset)));
         }
+        (rows, more)
+    }
+}
+
+struct Reducer<'a> {
+    reference: &'a Reference,
+    workspace: &'a Workspace,
+    samples: Vec<&'a str>,
+    shelf: Shelf<'a>,
+    finder: Finder<'a>,
+    pileup: Pileup,
+    out: bgzf::Writer<&'a mut dyn Write>,
+}
+
+impl<'a> Reducer<'a> {
+    fn begin_window(&mut self, window: Window) -> Result<()> {
+        self.reference.contigs().get(window.contig as usize).ok_or_else(garbled)?;
+        self.finder.window = window;
         self.shelf.clear();
+        self.read_letters(WIDTH.into())
+    }
+
+    fn read_letters(&mut self, count: u64) -> Result<()> {
+        let Finder { window, letters, .. } = &mut self.finder;
+        self.reference.read(window.contig, window.start()..window.start() + count, letters)?;
+        letters.iter_mut().for_each(|letter| *letter = plain(*letter));
         Ok(())
     }
 
-    /// The reference from the window's start to the end of its longest deletion, in `ACGTN`.
-    fn letters(&self, window: Window, alleles: &[Allele]) -> Result<Vec<u8>> {
-        let reach = |allele: &Allele| match allele.change {
-            Change::Deletion(length) => u64::from(allele.offset) + 1 + u64::from(length),
-            _ => 0,
-        };
-        let end = window.start() + alleles.iter().map(reach).fold(WIDTH.into(), u64::max);
-        let mut letters = Vec::new();
-        self.reference.read(window.contig, window.start()..end, &mut letters)?;
-        letters.iter_mut().for_each(|letter| *letter = plain(*letter));
-        Ok(letters)
+    /// Takes in a record of the current window.
+    fn add(&mut self, key: &Key<'_>, value: &[u8]) -> Result<()> {
+        let sample =
+            self.samples.binary_search_by(|name| name.as_bytes().cmp(key.sample)).map_err(|_| garbled())?;
+        let label = Label { sample, long_indel: key.long_indel };
+        self.shelf.push(label, value)?;
+        self.finder.examine(label, value)
     }
 
-    /// Every sample's counts for each of `alleles` in turn.
-    fn count(&mut self, alleles: &[Allele]) -> Result<Vec<Counts>> {
-        let samples = self.samples.len();
-        let mut counts = vec![Counts::default(); alleles.len() * samples];
-        let rows: BTreeMap<_, _> = alleles.iter().zip(0usize..).collect();
-        self.shelf.for_each(|Label { sample, is_long_indel }, value| {
-            self.pileup.decode(value).ok_or_else(garbled)?;
-            if is_long_indel {
-                let (allele, reads) = self.pileup.indels.first().ok_or_else(garbled)?;
-                if let Some(row) = rows.get(allele) {
-                    counts[row * samples + sample].allele = *reads;
-                }
+    fn finish_window(&mut self) -> Result<()> {
+        loop {
+            let (rows, more) = self.finder.take();
+            self.write(&rows)?;
+            if !more {
                 return Ok(());
             }
-            let mut site = self.pileup.sites();
-            for (allele, row) in alleles.iter().zip(counts.chunks_mut(samples)) {
-                row[sample] = Counts { site: site(allele.offset), allele: self.pileup.support(allele) };
+            self.shelf.for_each(|label, value| self.finder.examine(label, value))?;
+        }
+    }
+
+    fn write_untouched(&mut self, window: Window) -> Result<()> {
+        self.begin_window(window)?;
+        self.finish_window()
+    }
+
+    fn write(&mut self, rows: &[Row]) -> Result<()> {
+        let reach = |row: &Row| match row.allele.change {
+            Change::Deletion(length) => u64::from(row.allele.offset) + 1 + u64::from(length),
+            _ => 0,
+        };
+        let Some(reach) = rows.iter().map(reach).max() else { return Ok(()) };
+        if reach > self.finder.letters.len() as u64 {
+            self.read_letters(reach)?;
+        }
+        let grid = self.count(rows)?;
+        let Finder { window, letters, .. } = &self.finder;
+        let contig = &self.reference.contigs()[window.contig as usize].name;
+        grid.for_each(|row, counts| {
+            let allele = &rows[row].allele;
+            let (before, after) = spell(allele, letters);
+            let position = window.start() + u64::from(allele.offset) + 1;
+            vcf::row(contig, position, before, &after, counts, &mut self.out.text);
+            self.out.drain().map_err(unwritable)
+        })
+    }
+
+    /// Every sample's counts for each of `rows`, of which there is at least one.
+    fn count(&mut self, rows: &[Row]) -> Result<Grid<'a>> {
+        let mut grid = Grid::new(self.workspace, rows.len(), self.samples.len());
+        let offsets = rows[0].allele.offset..=rows[rows.len() - 1].allele.offset;
+        self.shelf.for_each(|Label { sample, long_indel }, value| {
+            if long_indel.is_some_and(|offset| !offsets.contains(&offset)) {
+                return Ok(());
             }
-            Ok(())
+            self.pileup.decode(value).ok_or_else(garbled)?;
+            if long_indel.is_some() {
+                let (allele, reads) = self.pileup.indels.pop().ok_or_else(garbled)?;
+                let found = rows.binary_search(&Row::new(allele, &self.finder.letters));
+                let counts = Counts { allele: reads, ..Counts::default() };
+                return found.map_or(Ok(()), |row| grid.add(row, sample, counts));
+            }
+            let mut site = self.pileup.sites();
+            rows.iter().enumerate().try_for_each(|(row, Row { allele, .. })| {
+                let counts = Counts { site: site(allele.offset), allele: self.pileup.support(allele) };
+                grid.add(row, sample, counts)
+            })
         })?;
-        Ok(counts)
+        Ok(grid)
     }
 }
 

@@ -6,9 +6,21 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 /// What a value is.
+#[derive(Clone, Copy)]
 pub struct Label {
     pub sample: usize,
-    pub is_long_indel: bool,
+    /// As in the record's key.
+    pub long_indel: Option<u16>,
+}
+
+impl Label {
+    fn pack(self) -> usize {
+        self.sample << 16 | usize::from(self.long_indel.unwrap_or(u16::MAX))
+    }
+
+    fn unpack(word: usize) -> Label {
+        Label { sample: word >> 16, long_indel: Some(word as u16).filter(|offset| *offset != u16::MAX) }
+    }
 }
 
 pub struct Shelf<'a> {
@@ -39,7 +51,7 @@ impl<'a> Shelf<'a> {
             self.ends.push(start + self.batch.len() as u64);
             self.batch.clear();
         }
-        self.batch.extend((2 * label.sample + usize::from(label.is_long_indel)).to_ne_bytes());
+        self.batch.extend(label.pack().to_ne_bytes());
         self.batch.extend(value.len().to_ne_bytes());
         self.batch.extend_from_slice(value);
         Ok(())
@@ -52,7 +64,7 @@ impl<'a> Shelf<'a> {
                 let [label, length] = [label, length].map(usize::from_ne_bytes);
                 let value;
                 (value, batch) = batch[2 * size_of::<usize>()..].split_at(length);
-                visit(Label { sample: label / 2, is_long_indel: label % 2 == 1 }, value)?;
+                visit(Label::unpack(label), value)?;
             }
             Ok(())
         };

@@ -1,0 +1,135 @@
+//! Turns counts that come sample by sample into rows.
+//!
+//! The rows are cut into *bands* that fit in memory. The first band is filled in place, and is usually the only
+//! one. Counts for later bands are logged to a temporary file, so each pileup is decoded once however many
+//! bands there are. A band's stretches of the file are chained backwards, and need no index in memory.
+
+use super::vcf::Counts;
+use crate::window::garbled;
+use sluice_mapreduce::{Result, Workspace, disk};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+/// A cell of its band, and what to add to its depth and to the strands of the reference and of the allele.
+type Entry = (usize, u64, [u64; 2], [u64; 2]);
+
+/// An offset in the file, and a length.
+type Stretch = (u64, usize);
+
+/// The log of a band other than the first.
+#[derive(Clone, Default)]
+struct Log {
+    /// Empty, or the band's last stretch in the file and then the entries since.
+    tail: Vec<u8>,
+    last: Option<Stretch>,
+}
+
+pub struct Grid<'a> {
+    workspace: &'a Workspace,
+    samples: usize,
+    rows: usize,
+    band_rows: usize,
+    band: Vec<Counts>,
+    logs: Vec<Log>,
+    tails_bytes: usize,
+    file: Option<File>,
+    file_bytes: u64,
+}
+
+impl<'a> Grid<'a> {
+    /// All counts are zero at first.
+    pub fn new(workspace: &'a Workspace, rows: usize, samples: usize) -> Grid<'a> {
+        let band_rows = (workspace.memory_bytes / 4 / size_of::<Counts>() / samples.max(1)).min(rows).max(1);
+        let band = vec![Counts::default(); band_rows * samples];
+        let logs = vec![Log::default(); rows.saturating_sub(1) / band_rows];
+        Grid { workspace, samples, rows, band_rows, band, logs, tails_bytes: 0, file: None, file_bytes: 0 }
+    }
+
+    #[inline]
+    pub fn add(&mut self, row: usize, sample: usize, Counts { site, allele }: Counts) -> Result<()> {
+        let entry = |row| (row * self.samples + sample, site.depth, site.reference, allele);
+        if row < self.band_rows {
+            let entry = entry(row);
+            apply(&mut self.band, entry)
+        } else if site.depth == 0 && allele == [0, 0] {
+            Ok(())
+        } else {
+            self.log(row / self.band_rows - 1, entry(row % self.band_rows))
+        }
+    }
+
+    fn log(&mut self, log: usize, entry: Entry) -> Result<()> {
+        let Log { tail, last } = &mut self.logs[log];
+        self.tails_bytes -= tail.capacity();
+        if tail.is_empty() {
+            append(last, tail);
+        }
+        append(&entry, tail);
+        self.tails_bytes += tail.capacity();
+        if self.tails_bytes > self.workspace.memory_bytes / 4 { self.spill() } else { Ok(()) }
+    }
+
+    fn spill(&mut self) -> Result<()> {
+        let folder = &self.workspace.folder;
+        for Log { tail, last } in self.logs.iter_mut().filter(|log| !log.tail.is_empty()) {
+            let file =
+                self.file.take().map_or_else(|| tempfile::tempfile_in(folder), Ok).map_err(disk(folder))?;
+            self.file.insert(file).write_all_at(tail, self.file_bytes).map_err(disk(folder))?;
+            *last = Some((self.file_bytes, tail.len()));
+            self.file_bytes += std::mem::take(tail).len() as u64;
+        }
+        self.tails_bytes = 0;
+        Ok(())
+    }
+
+    /// Visits each row's number and counts, in order.
+    pub fn for_each(mut self, mut visit: impl FnMut(usize, &[Counts]) -> Result<()>) -> Result<()> {
+        for row in 0..self.rows {
+            if row > 0 && row % self.band_rows == 0 {
+                self.load(row / self.band_rows - 1)?;
+            }
+            visit(row, &self.band[row % self.band_rows * self.samples..][..self.samples])?;
+        }
+        Ok(())
+    }
+
+    fn load(&mut self, log: usize) -> Result<()> {
+        self.band.fill(Counts::default());
+        let Log { tail: mut bytes, mut last } = std::mem::take(&mut self.logs[log]);
+        if !bytes.is_empty() {
+            replay(&bytes, &mut self.band)?;
+        }
+        while let Some(((offset, length), file)) = last.zip(self.file.as_ref()) {
+            bytes.resize(length, 0);
+            file.read_exact_at(&mut bytes, offset).map_err(disk(&self.workspace.folder))?;
+            last = replay(&bytes, &mut self.band)?;
+        }
+        Ok(())
+    }
+}
+
+fn append(value: &impl serde::Serialize, bytes: &mut Vec<u8>) {
+    *bytes = postcard::to_extend(value, std::mem::take(bytes)).expect("a vector can grow");
+}
+
+/// Applies a stretch of a log, and returns the stretch before it.
+fn replay(bytes: &[u8], band: &mut [Counts]) -> Result<Option<Stretch>> {
+    let (before, mut rest) = postcard::take_from_bytes(bytes).map_err(|_| garbled())?;
+    while !rest.is_empty() {
+        let entry;
+        (entry, rest) = postcard::take_from_bytes(rest).map_err(|_| garbled())?;
+        apply(band, entry)?;
+    }
+    Ok(before)
+}
+
+#[inline]
+fn apply(band: &mut [Counts], (cell, depth, reference, allele): Entry) -> Result<()> {
+    let counts = band.get_mut(cell).ok_or_else(garbled)?;
+    counts.site.depth += depth;
+    for strand in 0..2 {
+        counts.site.reference[strand] += reference[strand];
+        counts.allele[strand] += allele[strand];
+    }
+    Ok(())
+}
