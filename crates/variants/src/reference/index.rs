@@ -91,7 +91,7 @@ pub fn scan(mut text: impl BufRead) -> Result<Vec<Contig>, String> {
                 contigs.push(Contig { name, offset, ..Contig::default() });
                 after_short_line = false;
             }
-            (Some(0x1f), None) => return Err(at("the file is compressed")),
+            (Some(0x1f), None) => return Err(at("the file is compressed, but not by bgzip")),
             (Some(b'\n' | b'\r'), None) => offset += measure_line(&mut text).map_err(failed)?.1,
             (Some(_), None) => return Err(at("it does not begin with '>'")),
             (Some(_), Some(contig)) => {

@@ -6,6 +6,7 @@
 
 mod index;
 mod pages;
+mod text;
 
 pub use index::Contig;
 pub use pages::{Letters, PAGE_LEAD, Pages, code};
@@ -15,12 +16,11 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result};
-use std::fs::File;
 use std::io::BufReader;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use text::Text;
 use xxhash_rust::xxh3::Xxh3;
 
 const MOST_CHUNKS: u64 = 256;
@@ -39,7 +39,7 @@ impl Fingerprint {
         self.bytes.div_ceil(MOST_CHUNKS).max(READ_BYTES)
     }
 
-    fn hash(&self, file: &File, chunk: u64) -> std::io::Result<u64> {
+    fn hash(&self, file: &Text, chunk: u64) -> std::io::Result<u64> {
         let end = self.bytes.min((chunk + 1) * self.chunk_bytes());
         let (mut hash, mut buffer) = (Xxh3::new(), vec![0; READ_BYTES as usize]);
         for offset in (chunk * self.chunk_bytes()..end).step_by(READ_BYTES as usize) {
@@ -54,7 +54,7 @@ impl Fingerprint {
 /// An open FASTA file.
 pub struct Reference {
     path: PathBuf,
-    file: File,
+    file: Text,
     contigs: Vec<Contig>,
     numbers: FxHashMap<Box<[u8]>, u32>,
     md5s: Vec<OnceLock<Result<String>>>,
@@ -65,8 +65,8 @@ pub struct Reference {
 impl Reference {
     /// Opens the file at the client, which reads all of it and trusts no `.fai`.
     pub fn survey(path: &Path) -> Result<Reference> {
-        let file = File::open(path).map_err(unreadable(path))?;
-        let bytes = file.metadata().map_err(unreadable(path))?.len();
+        let file = Text::open(path).map_err(unreadable(path))?;
+        let bytes = file.bytes;
         let mut print = Fingerprint { bytes, ..Fingerprint::default() };
         let hashes =
             (0..bytes.div_ceil(print.chunk_bytes())).into_par_iter().map(|chunk| print.hash(&file, chunk));
@@ -78,16 +78,16 @@ impl Reference {
 
     /// Opens the file that the client fingerprinted, or a copy of it.
     pub fn open(path: &Path, fingerprint: Fingerprint) -> Result<Reference> {
-        let file = File::open(path).map_err(unreadable(path))?;
+        let file = Text::open(path).map_err(unreadable(path))?;
         let fits = |contigs: &Vec<Contig>| index::digest(contigs) == fingerprint.index;
         let contigs = index::read_fai(path).filter(fits).map_or_else(|| scan(path, &file), Ok)?;
-        if !fits(&contigs) || file.metadata().map_err(unreadable(path))?.len() != fingerprint.bytes {
+        if !fits(&contigs) || file.bytes != fingerprint.bytes {
             return Err(differs(path));
         }
         Ok(Reference::new(path, file, contigs, fingerprint))
     }
 
-    fn new(path: &Path, file: File, contigs: Vec<Contig>, fingerprint: Fingerprint) -> Reference {
+    fn new(path: &Path, file: Text, contigs: Vec<Contig>, fingerprint: Fingerprint) -> Reference {
         Reference {
             path: path.to_owned(),
             file,
@@ -168,15 +168,17 @@ pub fn plain(letter: u8) -> u8 {
     }
 }
 
-fn scan(path: &Path, file: &File) -> Result<Vec<Contig>> {
-    index::scan(BufReader::with_capacity(READ_BYTES as usize, file)).map_err(|problem| {
+fn scan(path: &Path, file: &Text) -> Result<Vec<Contig>> {
+    index::scan(BufReader::with_capacity(READ_BYTES as usize, file.reader())).map_err(|problem| {
         let path = path.display();
-        Failure::Fatal(format!("{path}: {problem}; give --reference a plain FASTA file with even lines"))
+        Failure::Fatal(format!(
+            "{path}: {problem}; give --reference a FASTA file with even lines, plain or from bgzip"
+        ))
     })
 }
 
 fn unreadable(path: &Path) -> impl Fn(std::io::Error) -> Failure + '_ {
-    move |error| Failure::Fatal(format!("{}: {error}; check the path of --reference", path.display()))
+    move |error| Failure::Fatal(format!("{}: {error}; check the file given as --reference", path.display()))
 }
 
 fn differs(path: &Path) -> Failure {

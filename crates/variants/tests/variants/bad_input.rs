@@ -103,6 +103,25 @@ fn a_contig_must_match_the_reference_only_if_reads_are_on_it() {
 }
 
 #[test]
+fn a_read_that_runs_absurdly_far_past_its_contig_is_refused() {
+    let bench = bench!();
+    bench.bam("s.bam", &(SMALL_HEADER.to_owned() + &sam_lines(&["0 one 1 2M200000000D2M ACGT *"; 3])));
+    assert_mentions(&bench.refusal("", &["s.bam"]), &["s.bam", "read r", "past the end of its contig"]);
+}
+
+#[test]
+fn a_compressed_reference_that_is_damaged_is_refused() {
+    let bench = bench!();
+    let whole = blocks(SMALL_REFERENCE.as_bytes(), 0, || 50);
+    let mut flipped = whole.clone();
+    flipped[40] ^= 2;
+    for damaged in [&whole[..whole.len() - 28], &whole[..100], &flipped] {
+        bench.write("ref.fa", damaged);
+        assert_mentions(&bench.job("").err().unwrap().to_string(), &["ref.fa", "truncated or corrupt"]);
+    }
+}
+
+#[test]
 fn a_bad_reference_is_refused_at_the_client() {
     let bench = bench!();
     let cases: [(&[u8], _); 5] = [

@@ -1,7 +1,7 @@
 //! The rules of `docs/counting.md`.
 
 use crate::awkward::Awkward;
-use crate::bench::{SMALL_HEADER, bench, sam_lines};
+use crate::bench::{SMALL_HEADER, assert_same_lines, bench, blocks, sam_lines};
 use crate::mpileup::{DEFAULTS, Rules, check};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use sluice_cohort::{Cohort, Shape};
@@ -87,6 +87,41 @@ fn a_cohort_gives_its_known_answer_even_in_very_little_memory() {
         bench.run("", &files).unwrap();
         cohort.truth.check(&bench.path("out/variants.vcf.gz")).unwrap();
     }
+}
+
+#[test]
+fn more_rows_and_samples_in_a_window_than_fit_in_memory_change_nothing() {
+    let mut bench = bench!();
+    let groups: String = (0..50).map(|group| format!("@RG\tID:{group}\tSM:s{group}\n")).collect();
+    let read = |number: usize| {
+        let letters = (0..7).map(|place| ["A", "C", "G", "T"][(number * 7919) >> (2 * place) & 3]);
+        let (bases, cigar) = (String::from_iter(letters), ["1M5I1M", "2M2I3M", "3M1D4M"][number % 3]);
+        format!("{} one {} {cigar} {bases} * RG:Z:{}", number % 2 * 16, 1 + number % 7, number % 50)
+    };
+    let reads = Vec::from_iter((0..5000).map(read));
+    let reads = sam_lines(&Vec::from_iter(reads.iter().map(String::as_str)));
+    bench.bam("s.bam", &[SMALL_HEADER, &groups, &reads].concat());
+    for options in ["--min-alt-reads 1", "--min-alt-reads 1 --min-alt-fraction 0.02"] {
+        bench.memory_bytes = 64 << 20;
+        let rows = bench.run(options, &["s.bam"]).unwrap().rows();
+        let order = |row: &str| {
+            let fields = Vec::from_iter(row.split(' ').map(String::from));
+            (fields[1].parse::<u32>().unwrap(), fields[2].clone(), fields[3].clone())
+        };
+        assert!(rows.len() > 500 && rows.is_sorted_by(|a, b| order(a) < order(b)));
+        bench.memory_bytes = 64 << 10;
+        assert_same_lines(bench.run(options, &["s.bam"]).unwrap().rows(), rows);
+    }
+}
+
+#[test]
+fn a_reference_from_bgzip_gives_the_same_output() {
+    let bench = bench!();
+    let mut awkward = Awkward::new(&bench, 5);
+    bench.bam("s.bam", &awkward.sam(2000));
+    let plain = bench.run("--min-alt-reads 1", &["s.bam"]).unwrap().vcf;
+    bench.write("ref.fa", blocks(&bench.read("ref.fa"), 6, || 1000));
+    assert_same_lines(bench.run("--min-alt-reads 1", &["s.bam"]).unwrap().vcf.lines(), plain.lines());
 }
 
 #[test]
