@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+const KIB: f64 = 1024.0;
+
 fn scaled(text: &str, units: &[(&str, f64)], example: &str) -> Result<f64, String> {
     let text = text.trim();
-    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let (number, unit) = text.split_at(text.trim_end_matches(char::is_alphabetic).len());
     let scale = units.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit));
     match (number.trim().parse::<f64>(), scale) {
         (Ok(number), Some((_, scale))) if (0.0..1e18).contains(&(number * scale)) => Ok(number * scale),
@@ -14,22 +16,33 @@ fn scaled(text: &str, units: &[(&str, f64)], example: &str) -> Result<f64, Strin
 
 /// Reads a size such as `64MiB`, `10GB` or `4096`, in bytes.
 pub fn parse_bytes(text: &str) -> Result<u64, String> {
-    const KIB: f64 = 1024.0;
     let decimal = [("", 1.0), ("B", 1.0), ("kB", 1e3), ("MB", 1e6), ("GB", 1e9), ("TB", 1e12)];
     let binary = [("KiB", KIB), ("MiB", KIB.powi(2)), ("GiB", KIB.powi(3)), ("TiB", KIB.powi(4))];
     let short = [("K", KIB), ("M", KIB.powi(2)), ("G", KIB.powi(3)), ("T", KIB.powi(4))];
     scaled(text, &[&decimal[..], &binary, &short].concat(), "64MiB or 10GB").map(|bytes| bytes as u64)
 }
 
-/// Reads a rate such as `1Gbit`, `3.3Mbit/s`, `50M` (bits) or `2MB/s`, in bytes a second.
+/// Reads a rate in bytes a second. `1Gbit`, `3.3Mbit/s`, `50M`, `50Mbps` and `50Mb/s` are bits, and only a
+/// capital `B` is bytes, as in `2MB/s`.
 pub fn parse_rate(text: &str) -> Result<u64, String> {
-    let bits = [("bit", 0.125), ("kbit", 125.0), ("Mbit", 125e3), ("Gbit", 125e6)];
-    let short = [("", 0.125), ("k", 125.0), ("M", 125e3), ("G", 125e6)];
-    let bytes = [("B", 1.0), ("kB", 1e3), ("MB", 1e6), ("GB", 1e9)];
-    match scaled(text.trim_end_matches("/s"), &[&bits[..], &short, &bytes].concat(), "1Gbit or 3.3Mbit")? {
-        rate if rate >= 1.0 => Ok(rate as u64),
-        _ => Err(format!("a rate of `{text}` carries nothing: write it like 1Gbit")),
+    let amount = without(text.trim(), &["/s", "ps"]);
+    let (amount, unit_bytes) = match amount.strip_suffix('B') {
+        Some(amount) => (amount, 1.0),
+        None => (without(amount, &["bits", "bit", "b"]), 0.125),
+    };
+    let decimal = [("", 1.0), ("k", 1e3), ("M", 1e6), ("G", 1e9)];
+    let binary = [("Ki", KIB), ("Mi", KIB.powi(2)), ("Gi", KIB.powi(3))];
+    match scaled(amount, &[&decimal[..], &binary].concat(), "").map(|units| units * unit_bytes) {
+        Ok(rate) if rate >= 1.0 => Ok(rate as u64),
+        Ok(_) => Err(format!("a rate of `{text}` carries nothing: write it like 1Gbit")),
+        Err(_) => Err(format!("cannot read `{text}`: write it like 1Gbit, 3.3Mbit or 2MB/s")),
     }
+}
+
+/// `text` less the first of `endings` that it has, in either case.
+fn without<'t>(text: &'t str, endings: &[&str]) -> &'t str {
+    let lower = text.to_ascii_lowercase();
+    &text[..endings.iter().find_map(|ending| lower.strip_suffix(ending)).map_or(text.len(), str::len)]
 }
 
 /// Reads a span such as `100ms`, `2s`, `0.1` (seconds), `10m` or `7d`.
@@ -76,6 +89,17 @@ mod tests {
         assert_eq!(parse_rate("8Mbit/s"), Ok(1_000_000));
         assert_eq!(parse_duration("0.1"), Ok(Duration::from_millis(100)));
         assert_eq!(show_bytes(1_500_000_000), "1.50 GB");
+    }
+
+    #[test]
+    fn only_a_capital_b_makes_a_rate_bytes() {
+        for text in [
+            "8mbit", "8 Mbit/s", "8MBIT", "8Mbits", "8M", "8Mb", "8Mb/s", "8Mbps", "8mbps", "8e6", "1MB/s",
+            "1MBps",
+        ] {
+            assert_eq!(parse_rate(text), Ok(1_000_000), "{text}");
+        }
+        assert_eq!(parse_rate("1MiB/s"), Ok(1 << 20));
     }
 
     #[test]

@@ -8,6 +8,7 @@ use crate::layout::Layout;
 use crate::orders::Order;
 use crate::{Lab, Node, Reading, exec, keeper};
 use anyhow::{Context, Result};
+use serde_json::json;
 use sluice_protocol::units::show_bytes;
 use std::ffi::OsString;
 use std::fs::{File, TryLockError};
@@ -40,6 +41,9 @@ pub enum Command {
         /// The lab's folder
         #[arg(long)]
         dir: PathBuf,
+        /// Print one JSON object
+        #[arg(long, global = true)]
+        json: bool,
         #[command(subcommand)]
         fault: fault::Words,
     },
@@ -63,6 +67,9 @@ pub enum Command {
         /// The lab's folder
         #[arg(long)]
         dir: PathBuf,
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
     },
     /// Lend this box to a lab that is started elsewhere with --boxes, until that ends (needs root)
     Join {
@@ -89,9 +96,10 @@ impl Command {
         match self {
             Command::Up(up) => up.run()?,
             Command::Exec { dir, node, command } => return exec::run(&Layout::find(&dir), node, &command),
-            Command::Fault { dir, fault } => {
+            Command::Fault { dir, json, fault } => {
                 let lab = Lab::attach(&dir)?;
-                println!("{}", lab.fault(fault.meaning(&lab)?)?);
+                let done = lab.fault(fault.meaning(&lab)?)?;
+                println!("{}", if json { json!({ "done": done }).to_string() } else { done });
             }
             Command::Meter { dir, pcap, reset, json } => {
                 let lab = Lab::attach(&dir)?;
@@ -101,7 +109,12 @@ impl Command {
                 }
                 println!("{}", if json { serde_json::to_string(&reading?)? } else { describe(&reading?) });
             }
-            Command::Down { dir } => down(&dir)?,
+            Command::Down { dir, json } => {
+                down(&dir)?;
+                if json {
+                    println!("{}", json!({ "down": true }));
+                }
+            }
             Command::Join { dir, switch, trunk_port } => {
                 keeper::join(&Layout::create(&dir)?, SocketAddrV4::new(switch, trunk_port))?
             }

@@ -129,6 +129,9 @@ impl Up {
         if let Err(error) = calibration.require() {
             eprintln!("warning: time nothing in this lab: {error}");
         }
+        if shape.engine && self.workers == 1 {
+            eprintln!("warning: no job can commit in this lab: output needs a copy on a second worker");
+        }
         let awaited = if shape.stagger.is_zero() { self.workers } else { self.workers.min(1) };
         if shape.engine {
             lab.start_schedulers()?;
