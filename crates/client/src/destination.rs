@@ -167,11 +167,23 @@ fn resolve(path: &Path) -> io::Result<PathBuf> {
     })
 }
 
-fn sync_tree(path: &Path) -> io::Result<()> {
-    if path.is_dir() {
-        fs::read_dir(path)?.try_for_each(|entry| sync_tree(&entry?.path()))?;
+/// Syncs that wait at the same time share one commit of the file system's journal.
+const SYNCS_AT_ONCE: usize = 16;
+
+fn sync_tree(root: &Path) -> io::Result<()> {
+    let (mut paths, mut listed) = (vec![root.to_owned()], 0);
+    while let Some(path) = paths.get(listed) {
+        if path.is_dir() {
+            fs::read_dir(path)?.try_for_each(|entry| entry.map(|entry| paths.push(entry.path())))?;
+        }
+        listed += 1;
     }
-    File::open(path)?.sync_all()
+    let sync = |paths: &[PathBuf]| paths.iter().try_for_each(|path| File::open(path)?.sync_all());
+    std::thread::scope(|scope| {
+        let shares = paths.chunks(paths.len().div_ceil(SYNCS_AT_ONCE));
+        let threads = Vec::from_iter(shares.map(|share| scope.spawn(move || sync(share))));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("syncing does not panic"))
+    })
 }
 
 #[cfg(test)]

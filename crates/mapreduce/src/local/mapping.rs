@@ -1,10 +1,13 @@
 //! The map phase on one machine: all splits at once on a guess, then again those whose seams do not chain.
 
 use super::files::InputFile;
-use super::{Crew, TASKS_PER_THREAD, retrying};
+use super::{Crew, retrying};
 use crate::{Failure, MapOutput, Result, Split, map};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
+
+/// More would even out the threads, but each split combines only its own records.
+const SPLITS_PER_THREAD: usize = 4;
 
 /// What came of the first try at a split.
 enum Guess {
@@ -24,7 +27,7 @@ impl Crew<'_> {
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Vec<MapOutput>> {
         let input_bytes: u64 = files.iter().map(|file| file.bytes).sum();
-        let even_bytes = input_bytes / (self.threads * TASKS_PER_THREAD) as u64;
+        let even_bytes = input_bytes / (self.threads * SPLITS_PER_THREAD) as u64;
         let split_bytes = split_bytes.unwrap_or(even_bytes.clamp(1 << 20, 64 << 20)).max(1);
 
         let indivisible: Vec<_> = files.iter().map(|_| AtomicBool::new(false)).collect();
