@@ -14,7 +14,7 @@ pub struct LocalFile {
     pub path: PathBuf,
     /// Its length.
     pub bytes: u64,
-    modified_ns: i64,
+    pub(crate) modified_ns: i64,
     inode: (u64, u64),
 }
 

@@ -17,10 +17,11 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tokio::sync::mpsc;
+use xxhash_rust::xxh3::xxh3_64;
 
 impl Client {
     /// Uploads files as the data set `name`, and returns once every block is synced on two machines. The files
-    /// keep their names, without their folders.
+    /// keep their names, without their folders. A repeat must have the same token and the same, unchanged files.
     pub async fn put(
         &mut self,
         name: &str,
@@ -29,6 +30,7 @@ impl Client {
         token: &str,
     ) -> Result<()> {
         let listing = listing(files)?;
+        let token = bind(token, files);
         let (alarm, mut failure) = mpsc::channel(1);
         let upload = Arc::new(Upload {
             files: files.to_vec(),
@@ -39,7 +41,7 @@ impl Client {
         });
         let request = || {
             upload.sent_bytes.store(0, Relaxed);
-            Request::Put { name: name.into(), token: token.into(), files: listing.clone(), block_bytes }
+            Request::Put { name: name.into(), token: token.clone(), files: listing.clone(), block_bytes }
         };
         tokio::select! {
             biased;
@@ -47,6 +49,16 @@ impl Client {
             reply = self.call_with(request, GiveUp::SinceContact, Some(Arc::new(Hold(upload.clone())))) => done(reply?),
         }
     }
+}
+
+/// A token that stands for these files as they are now. With any others, the leader finds the name taken, and
+/// does not confirm an upload that never happened.
+fn bind(token: &str, files: &[LocalFile]) -> String {
+    let stamp = |file: &LocalFile| {
+        let name = file.path.file_name().unwrap_or_default().display();
+        xxh3_64(format!("{name}/{}/{}", file.bytes, file.modified_ns).as_bytes())
+    };
+    format!("{token}/{:016x}", files.iter().map(stamp).fold(0, u64::wrapping_add))
 }
 
 fn listing(files: &[LocalFile]) -> Result<Vec<(String, u64)>> {
