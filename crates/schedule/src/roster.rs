@@ -217,6 +217,11 @@ impl Roster {
         ports.len() as u32
     }
 
+    /// Whether any worker's speed at a kind of job has been measured.
+    pub fn has_timed(&self, kind: &str) -> bool {
+        self.workers.iter().any(|worker| worker.measured_speed(kind).is_some())
+    }
+
     /// Every worker's speed at a kind of job. One that has done none is judged by its calibration, scaled as
     /// the others' calibrations turned out; one that was never seen is taken to be average.
     pub fn speeds(&self, kind: &str) -> Vec<f64> {

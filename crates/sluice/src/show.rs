@@ -82,6 +82,11 @@ pub fn counters(report: &JobReport) -> String {
     table(2, report.counters.iter().map(|(name, sum)| [name.clone(), sum.to_string()]).collect())
 }
 
+const CALIBRATED: &str = "
+
+These speeds are only calibrated: they know nothing of the disks or of this kind of job, and the times may be off
+several times over. Run such a job once, even a small one, and they will be measured.";
+
 pub fn forecast(forecast: &Forecast) -> String {
     let rows = by_name(&forecast.shares, |share| &share.worker).map(|share| {
         let percent = 100.0 * share.bytes as f64 / forecast.input_bytes.max(1) as f64;
@@ -89,12 +94,13 @@ pub fn forecast(forecast: &Forecast) -> String {
         [share.worker.clone(), seconds(share.start_s), speed(share.speed), share_of_input]
     });
     format!(
-        "{}\ninput        {}, with {:.3} bytes of map output a byte\npredicted    {}\nlower bound  {}",
+        "{}\ninput        {}, with {:.3} bytes of map output a byte\npredicted    {}\nlower bound  {}{}",
         headed(["WORKER", "STARTS IN", "SPEED", "SHARE"], rows),
         show_bytes(forecast.input_bytes),
         forecast.gamma,
         seconds(forecast.predicted_s),
-        seconds(forecast.bound_s)
+        seconds(forecast.bound_s),
+        if forecast.measured { "" } else { CALIBRATED }
     )
 }
 

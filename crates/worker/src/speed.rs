@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 const ROUNDS: usize = 8;
 const STEPS: u32 = 1 << 17;
-/// Mapping is mostly inflating, which takes about one such step for each byte of input.
-const BYTES_PER_STEP: f64 = 1.0;
+/// A core that took 370 million steps a second counted variants in 90 to 130 MB of BAM a second.
+const BYTES_PER_STEP: f64 = 0.3;
 
 /// Input bytes a second. Takes a few milliseconds.
 pub fn calibrate(cores: usize) -> f64 {

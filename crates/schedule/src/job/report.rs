@@ -132,6 +132,7 @@ impl Job {
         Ok(Forecast {
             input_bytes: job.report.input_bytes,
             gamma: load.gamma(),
+            measured: cluster.roster.has_timed(&job.spec.program.kind),
             shares: present.map(share).collect(),
             predicted_s: shuffled_s + load.output_bytes / switch.capacity(),
             bound_s,

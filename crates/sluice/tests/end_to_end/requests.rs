@@ -32,6 +32,17 @@ fn a_repeated_submission_is_one_job_even_under_a_new_leader() {
 }
 
 #[test]
+fn an_upload_is_a_repeat_only_with_the_same_token_and_the_same_files() {
+    let sandbox = cluster_with_text();
+    fs::write(sandbox.path("other"), "words").unwrap();
+    sandbox.ok("data put set --token nightly text other");
+    sandbox.ok("data put set --token nightly other text");
+    sandbox.fails("data put set --token nightly text", "exists");
+    fs::write(sandbox.path("other"), "sword").unwrap();
+    sandbox.fails("data put set --token nightly text other", "exists");
+}
+
+#[test]
 fn a_job_is_either_cancelled_or_committed() {
     let sandbox = cluster_with_text();
     sandbox.signal("worker", Signal::STOP);
@@ -111,4 +122,9 @@ fn a_plan_shares_out_all_of_the_input_and_runs_nothing() {
     assert!(shares.len() == 3 && shared.abs_diff(10_000_000_000) <= 3, "{plan}");
     assert!(plan["predicted_s"].as_f64() >= plan["bound_s"].as_f64() && plan["bound_s"].as_f64() > Some(0.0));
     assert_eq!(sandbox.ok("jobs")["jobs"].as_array().unwrap().len(), 0);
+
+    assert_eq!(plan["measured"], false);
+    fs::write(sandbox.path("words"), "word ".repeat(1 << 20)).unwrap();
+    sandbox.ok("run wordcount words");
+    assert_eq!(sandbox.ok("plan wordcount large")["measured"], true);
 }
