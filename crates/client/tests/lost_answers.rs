@@ -44,6 +44,7 @@ fn spec() -> JobSpec {
         program: Program { kind: "wordcount".into(), options: "{}".into() },
         inputs: vec![Input::Dataset("text".into())],
         landmarks: Vec::new(),
+        yields: Yields::default(),
         strategy: Strategy::default(),
         split_bytes: None,
         reducers: None,

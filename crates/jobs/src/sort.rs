@@ -24,6 +24,10 @@ impl Recipe for Sort {
 }
 
 impl Job for Sort {
+    fn yields(&self) -> Yields {
+        Yields { shuffle: 1.0, output: 1.0 }
+    }
+
     fn map(&self, split: &Split<'_>, out: &mut dyn Emit) -> Result<Seam> {
         let Split { name, file_bytes, .. } = *split;
         if !file_bytes.is_multiple_of(RECORD_BYTES as u64) {

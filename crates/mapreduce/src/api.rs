@@ -3,7 +3,7 @@
 //! Keys and values are bytes. Keys are sorted bytewise, and partitions are ranges of keys, so the parts of
 //! any job, read in order, are sorted.
 
-use crate::{Cuts, Failure, Seam};
+use crate::{Cuts, Failure, Seam, Yields};
 use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -100,6 +100,11 @@ pub trait Job: Send + Sync {
     /// Up to 4,096 ascending groups that should divide the records evenly, if the job can tell beforehand.
     fn landmarks(&self) -> Vec<Vec<u8>> {
         Vec::new()
+    }
+
+    /// About how much the job makes of its input, for the first plan and for judging whether it fits the disks.
+    fn yields(&self) -> Yields {
+        Yields::default()
     }
 
     /// Turns one partition's records, ascending by key, into its part. Called for empty partitions too.

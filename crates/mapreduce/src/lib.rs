@@ -29,5 +29,5 @@ pub use input::{Lines, Reader};
 pub use local::{LocalOptions, LocalOutput, run_locally};
 pub use registry::Registry;
 pub use run::{Run, Stretch};
-pub use sluice_protocol::{Cuts, Facts, Failure, Program, Seam, Tally};
+pub use sluice_protocol::{Cuts, Facts, Failure, Program, Seam, Tally, Yields};
 pub use tasks::{MapOutput, map, merge_ahead, reduce, seal};

@@ -35,6 +35,21 @@ pub enum Strategy {
     Equal,
 }
 
+/// The bytes that a job makes for each byte of input.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Yields {
+    /// Map output.
+    pub shuffle: f64,
+    /// Output.
+    pub output: f64,
+}
+
+impl Default for Yields {
+    fn default() -> Self {
+        Yields { shuffle: 1.0 / 12.0, output: 0.0 }
+    }
+}
+
 /// A request to run a job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobSpec {
@@ -51,6 +66,8 @@ pub struct JobSpec {
     /// Groups of keys that the job expects to divide its records evenly. They temper a sample that has seen
     /// only some of the input. May be empty.
     pub landmarks: Vec<Vec<u8>>,
+    /// What the job expects to make of its input, until one of its kind has been measured.
+    pub yields: Yields,
     /// How to share the input out.
     pub strategy: Strategy,
     /// The largest split, if not the planner's choice.

@@ -21,8 +21,8 @@ pub(crate) struct Cluster {
     pub links: FxHashMap<NodeId, Link>,
     pub copies: Copies,
     pub table: SlotTable,
-    /// Shuffled and output bytes for each byte of input, by kind of job, as last measured.
-    pub yields: BTreeMap<String, (f64, f64)>,
+    /// By kind of job, as last measured.
+    pub yields: BTreeMap<String, Yields>,
     pub rng: StdRng,
     pub next_id: u64,
     pub commands: VecDeque<Command>,
@@ -85,10 +85,11 @@ impl Cluster {
         self.roster.coming(self.now, &self.settings)
     }
 
-    /// Shuffled and output bytes for each byte of input, as last measured for this kind of job, or as for the
-    /// job that Sluice was built for.
-    pub fn yield_of(&self, kind: &str) -> (f64, f64) {
-        self.yields.get(kind).copied().unwrap_or((1.0 / 12.0, 0.0))
+    /// What a job will make of its input: as the last of its kind did, or else as it says itself.
+    pub fn yields_of(&self, spec: &JobSpec) -> Yields {
+        let sane = |ratio: f64| if (0.0..1e3).contains(&ratio) { ratio } else { 0.0 };
+        let said = Yields { shuffle: sane(spec.yields.shuffle), output: sane(spec.yields.output) };
+        self.yields.get(&spec.program.kind).copied().unwrap_or(said)
     }
 
     /// Sends to a node, if it has a session.

@@ -179,6 +179,7 @@ async fn a_client_is_who_its_credential_says_and_no_more() {
         program: Program { kind: "wordcount".into(), options: "{}".into() },
         inputs: vec![Input::File(file)],
         landmarks: Vec::new(),
+        yields: Yields::default(),
         strategy: Strategy::default(),
         split_bytes: None,
         reducers: None,

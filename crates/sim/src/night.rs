@@ -238,6 +238,7 @@ pub(crate) fn spec(token: String, inputs: Vec<Input>) -> JobSpec {
         program: Program { kind: "model".into(), options: String::new() },
         inputs,
         landmarks: Vec::new(),
+        yields: Yields::default(),
         strategy: Strategy::Installments,
         split_bytes: None,
         reducers: None,

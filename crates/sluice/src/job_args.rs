@@ -116,8 +116,10 @@ impl Submission {
             allow_programs: true,
             folder: folder.path().into(),
         };
+        let job = registry.open(&self.program, &host)?;
         Ok(JobSpec {
-            landmarks: registry.open(&self.program, &host)?.landmarks(),
+            landmarks: job.landmarks(),
+            yields: job.yields(),
             token: self.args.token.unwrap_or_else(sluice_client::new_token),
             user: user.into(),
             priority: self.args.priority,

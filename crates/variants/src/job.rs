@@ -6,7 +6,7 @@ use crate::reference::Reference;
 use crate::selection::Regions;
 use crate::window::{KEY_BYTES, garbled};
 use crate::{Variants, output, pileup};
-use sluice_mapreduce::{Emit, Host, Job, Partition, Records, Result, Seam, Split};
+use sluice_mapreduce::{Emit, Host, Job, Partition, Records, Result, Seam, Split, Yields};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
@@ -35,6 +35,10 @@ impl Counting {
 }
 
 impl Job for Counting {
+    fn yields(&self) -> Yields {
+        Yields { shuffle: 0.035, output: 0.002 }
+    }
+
     fn map(&self, split: &Split<'_>, out: &mut dyn Emit) -> Result<Seam> {
         input::map(self, split, out)
     }

@@ -153,8 +153,10 @@ impl Job {
         };
         let files: Vec<_> = parts.iter().map(file).collect();
         let per_input = |bytes: u64| bytes as f64 / self.report.input_bytes.max(1) as f64;
-        let yields =
-            (per_input(self.report.sealed_bytes), per_input(parts.iter().map(|part| part.bytes).sum()));
+        let yields = Yields {
+            shuffle: per_input(self.report.sealed_bytes),
+            output: per_input(parts.iter().map(|part| part.bytes).sum()),
+        };
         // A tiny job is mostly headers, and says nothing about a large one.
         if self.report.input_bytes > 10 << 20 {
             cluster.yields.insert(self.program.kind.clone(), yields);

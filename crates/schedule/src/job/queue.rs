@@ -46,8 +46,8 @@ impl Jobs {
         }
         // Map output lies at its mapper and at its reducer until the commit, and the output lies twice too.
         let input_bytes = cluster.ledger.files(spec)?.iter().map(|file| file.bytes as f64).sum::<f64>();
-        let (shuffled, output) = cluster.yield_of(&spec.program.kind);
-        let needed = (input_bytes * 2.0 * (shuffled + output)) as u64;
+        let Yields { shuffle, output } = cluster.yields_of(spec);
+        let needed = (input_bytes * 2.0 * (shuffle + output)) as u64;
         let free = cluster
             .roster
             .willing(cluster.now)

@@ -241,11 +241,11 @@ impl Job {
 
     /// The job's sizes, as far as they can be told.
     pub(super) fn load(&self, cluster: &Cluster) -> Load {
-        let (usual_gamma, output_per_input) = cluster.yield_of(&self.program.kind);
+        let usual = cluster.yields_of(&self.spec);
         let gamma =
-            if self.yielded.0 > 0 { self.yielded.1 as f64 / self.yielded.0 as f64 } else { usual_gamma };
+            if self.yielded.0 > 0 { self.yielded.1 as f64 / self.yielded.0 as f64 } else { usual.shuffle };
         let input_bytes = self.report.input_bytes as f64;
-        Load { input_bytes, shuffle_bytes: input_bytes * gamma, output_bytes: input_bytes * output_per_input }
+        Load { input_bytes, shuffle_bytes: input_bytes * gamma, output_bytes: input_bytes * usual.output }
     }
 
     fn look_for_missing_input(&mut self, cluster: &mut Cluster) {
