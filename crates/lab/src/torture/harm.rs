@@ -55,8 +55,10 @@ impl Harm {
         deck.extend([Kill, Pause, CutOneWay, Wipe, RollBack].map(|harm| harm(Follower)));
         deck.extend([Kill, Pause, Isolate].map(|harm| harm(Client)));
         deck.extend([SlowLink, SlowReads, FlipScratchBit, CutLeaderFromPeers, KillManyWorkers]);
-        deck.extend([PauseBothEnds, CutPair, LoseMachine, Restart(Worker), Isolate(Worker)].repeat(2));
-        deck.extend([CutBothEndsFromSchedulers, KillSlowSender].repeat(3));
+        deck.extend(
+            [CutBothEndsFromSchedulers, CutPair, LoseMachine, Restart(Worker), Isolate(Worker)].repeat(2),
+        );
+        deck.extend([PauseBothEnds, KillSlowSender].repeat(4));
         deck.extend([KillEverything, LoseQuorum, Amnesia]);
         deck
     }

@@ -54,12 +54,11 @@ impl<'a> Nemesis<'a> {
             self.keep_silence(&mut blow)?;
             pending.push((blow, later));
             // Some end within a lease, and some outlast a session and an election.
-            self.pause(if harm == Harm::CutBothEndsFromSchedulers {
-                2.5..4.0
-            } else if hand.is_empty() {
-                0.3..5.0
-            } else {
-                0.0..1.5
+            self.pause(match harm {
+                // Until their slot has gone to another, the ends can do no harm.
+                Harm::PauseBothEnds | Harm::CutBothEndsFromSchedulers => 4.0..6.0,
+                _ if hand.is_empty() => 0.3..5.0,
+                _ => 0.0..1.5,
             });
         }
         let packets_were_cut = self.arena.lab.meter()?.cut_packets > cut_packets;

@@ -19,7 +19,7 @@ fn paused(leader: Node) -> [Fault; 2] {
 /// Every worker sends a little to every other. Returns how many transfers waited when the leader was lost.
 fn nothing_is_redone(workers: u64, slots: u32, lose: impl Fn(Node) -> [Fault; 2]) -> u64 {
     let story = Story::begin(workers as usize, slots);
-    let bytes = workers * workers * if workers < 100 { 25_000 } else { 5000 };
+    let bytes = workers * workers * if workers < 100 { 25_000 } else { 3000 };
     let records = story.records(bytes);
     let leader = story.lab.leader().unwrap();
     story.ok(&format!("submit sort --reducers {workers} --strategy equal records/*"));
@@ -66,11 +66,13 @@ fn a_leader_keeps_its_workers_and_loses_its_peers() {
 }
 
 #[test]
-#[ignore = "three labs of 200 workers, which take ten minutes"]
+#[ignore = "three labs of 180 workers at once, for three minutes"]
 fn a_leader_is_lost_with_twenty_thousand_transfers_waiting() {
-    for lose in [killed, paused, |leader| cut_off(leader, Vec::new())] {
-        assert!(nothing_is_redone(200, 16, lose) >= 20_000);
-    }
+    std::thread::scope(|scope| {
+        for lose in [killed, paused, |leader| cut_off(leader, Vec::new())] {
+            scope.spawn(move || assert!(nothing_is_redone(180, 6, lose) >= 20_000));
+        }
+    });
 }
 
 #[test]

@@ -10,8 +10,9 @@ use tempfile::TempDir;
 
 pub const PORT_RATE: u64 = 1_000_000;
 
-/// Longer than a lease and its margin at that rate, so the slot has gone to another, but within a session.
+/// A worker that is silent for this long has lost its lease, but not its session.
 pub const PAST_THE_LEASE: Duration = Duration::from_millis(2500);
+/// By this time it has lost both, and its slot has gone to another.
 pub const PAST_THE_SESSION: Duration = Duration::from_millis(4000);
 
 pub struct Story {

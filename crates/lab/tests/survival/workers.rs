@@ -21,11 +21,10 @@ fn ends_that_are_paused_past_their_lease_wake_and_overrun_nothing() {
     story.ends_well(&records);
 }
 
-/// No abort can reach them, and their transfer has seconds to go: only their own clocks can end it.
-#[test]
-fn ends_that_lose_the_schedulers_but_not_each_other_stop_by_themselves() {
+/// Strikes both ends of an upload that has seconds to go, while a job waits for the only slot.
+fn a_long_transfer_loses_its_slot(harm: impl Fn([Node; 2]) -> [Vec<Fault>; 2]) {
     let story = Story::begin(4, 1);
-    let records = story.records(1_000_000);
+    let records = story.records(3_000_000);
     fs::write(story.path("long"), Vec::from_iter((0..6_000_000).map(|_| rand::random::<u8>()))).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| story.ok("data put long --block-size 6MB long"));
@@ -33,13 +32,28 @@ fn ends_that_lose_the_schedulers_but_not_each_other_stop_by_themselves() {
         story.ok("submit sort --reducers 4 records/*");
         until("the job waits for the one slot", || story.status(1).report.mapped_s.is_some());
         let upload = story.lab.transfers().unwrap()[0];
-        let (side, other) = (vec![upload.from, upload.to], (0..3).map(Node::Scheduler).collect());
-        story.inflict([Fault::Partition { side, other, one_way: false }]);
+        let [begin, end] = harm([upload.from, upload.to]);
+        story.inflict(begin);
         sleep(PAST_THE_SESSION);
-        story.inflict([Fault::Heal]);
+        story.a_fresh_transfer();
+        story.inflict(end);
     });
     assert!(story.lab.transfers().unwrap()[0].bytes < 6_000_000, "the upload was not cut short");
     story.ends_well(&records);
+}
+
+#[test]
+fn ends_that_wake_when_their_slot_is_anothers_send_nothing() {
+    a_long_transfer_loses_its_slot(|ends| [ends.map(Fault::Pause).into(), ends.map(Fault::Resume).into()]);
+}
+
+/// No abort can reach them: only their own clocks can end the transfer.
+#[test]
+fn ends_that_lose_the_schedulers_but_not_each_other_stop_by_themselves() {
+    a_long_transfer_loses_its_slot(|ends| {
+        let (side, other) = (ends.into(), (0..3).map(Node::Scheduler).collect());
+        [vec![Fault::Partition { side, other, one_way: false }], vec![Fault::Heal]]
+    });
 }
 
 #[test]
