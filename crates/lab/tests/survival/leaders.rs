@@ -1,7 +1,7 @@
 //! The leader is lost while every slot is busy and many transfers wait.
 
-use crate::story::{PAST_THE_SESSION, Story, until};
-use sluice_lab::{Fault, Node};
+use crate::story::{PAST_THE_SESSION, PORT_RATE, Story, until};
+use sluice_lab::{Fault, Node, Shape};
 use sluice_protocol::JobState;
 
 fn cut_off(leader: Node, other: Vec<Node>) -> [Fault; 2] {
@@ -73,6 +73,20 @@ fn a_leader_is_lost_with_twenty_thousand_transfers_waiting() {
             scope.spawn(move || assert!(nothing_is_redone(180, 6, lose) >= 20_000));
         }
     });
+}
+
+#[test]
+fn a_new_leader_goes_on_with_the_job_that_was_running_and_starts_no_other() {
+    let scheduler_flags = vec!["--max-running=1".into()];
+    let story = Story::of(Shape { scheduler_flags, ..Shape::new(4, 1, PORT_RATE) });
+    let records = story.records(4_000_000);
+    story.ok("submit sort --reducers 4 records/*");
+    story.ok("submit sort --priority 9 records/*");
+    story.await_bytes(1);
+    story.inflict([Fault::Kill(story.lab.leader().unwrap())]);
+    until("the first job runs again", || story.status(1).state == JobState::Running);
+    assert_eq!(story.ok("cancel 2")["report"]["input_bytes"], 0, "the second job was started");
+    story.ends_well(&records);
 }
 
 #[test]

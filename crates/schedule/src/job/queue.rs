@@ -80,16 +80,22 @@ impl Jobs {
             }
             _ => return,
         }
-        self.start_queued(cluster);
         self.tick(cluster);
     }
 
     /// Fills the running places, each time from the user who has fewest of them, or else has waited longest.
     fn start_queued(&mut self, cluster: &mut Cluster) {
-        while self.running.len() < cluster.settings.max_running {
+        let places = cluster.settings.max_running;
+        // If a new leader has to choose, it first hears from the workers which jobs were running.
+        let has_inherited = self.queued.first().is_some_and(|job| Some(*job) <= self.last_inherited);
+        if has_inherited && !cluster.is_settled() && self.running.len() + self.queued.len() > places {
+            return;
+        }
+        while self.running.len() < places {
             let turn = |job: &JobId| {
-                let spec = &cluster.ledger.jobs[job].spec;
+                let JobRecord { spec, cuts, .. } = &cluster.ledger.jobs[job];
                 (
+                    cuts.is_none(),
                     self.running.values().filter(|other| other.spec.user == spec.user).count(),
                     self.served.iter().position(|user| *user == spec.user),
                     Reverse(spec.priority),
@@ -142,7 +148,9 @@ impl Jobs {
     pub fn worker_joined(&mut self, cluster: &mut Cluster, worker: NodeId, holdings: Vec<JobHoldings>) {
         self.running.values_mut().for_each(|job| job.worker_joined(cluster, worker));
         for holdings in holdings {
-            self.start(cluster, holdings.job);
+            if self.running.len() < cluster.settings.max_running {
+                self.start(cluster, holdings.job);
+            }
             match self.running.get_mut(&holdings.job) {
                 Some(job) => job.take_holdings(cluster, worker, holdings),
                 None => cluster.send(worker, Down::Close(holdings.job)),
@@ -164,6 +172,7 @@ impl Jobs {
     }
 
     pub fn tick(&mut self, cluster: &mut Cluster) {
+        self.start_queued(cluster);
         self.running.values_mut().for_each(|job| job.tick(cluster));
         if self.running.values().any(|job| job.shares.has_input()) {
             cluster.roster.ids().for_each(|worker| self.dispatch(cluster, worker));
