@@ -4,16 +4,24 @@ use anyhow::Result;
 use sluice_cohort::Records;
 use sluice_lab::spark::{Application, QUERIES, Report, Server, Standalone, install};
 use sluice_lab::{Fault, Lab, Node, Shape, Transfer};
+use sluice_schedule::slots::Lease;
 use std::process::Command;
 use std::sync::{LazyLock, Mutex, MutexGuard};
 use std::thread::{scope, sleep};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use tempfile::TempDir;
 
 const ROWS: &str = "60000";
 const SLOTS: u32 = 2;
 const PORT_RATE: u64 = 1_000_000;
 const PATIENCE: Duration = Duration::from_secs(300);
+
+/// These applications end before a second compiler, or 200 partitions, could repay what they cost.
+const BRIEF: [&str; 3] = [
+    "spark.driver.extraJavaOptions=-XX:+UseSerialGC -XX:TieredStopAtLevel=1",
+    "spark.executor.extraJavaOptions=-XX:+UseSerialGC -XX:TieredStopAtLevel=1",
+    "spark.sql.shuffle.partitions=24",
+];
 
 /// One lab at a time: a small host could not keep the JVMs of several alive.
 static HOST: Mutex<()> = Mutex::new(());
@@ -22,7 +30,7 @@ static HOST: Mutex<()> = Mutex::new(());
 static STOCK: LazyLock<[String; 3]> = LazyLock::new(|| {
     let rig = Rig::new(3, Server::Service, false);
     let spark = rig.spark();
-    let mut application = spark.submit("stock", &[], PATIENCE).unwrap();
+    let mut application = spark.submit("stock", &BRIEF.map(String::from), PATIENCE).unwrap();
     let answers = QUERIES.map(|query| application.run(&[query, ROWS]).unwrap().answer);
     assert!(rig.lab.meter().unwrap().peak_transfers > SLOTS);
     answers
@@ -73,7 +81,10 @@ impl Rig {
 }
 
 fn with_plugin(spark: &Standalone, more: &[&str]) -> Result<Application> {
-    let settings = spark.plugin_settings().into_iter().chain(more.iter().map(|setting| setting.to_string()));
+    let settings = spark
+        .plugin_settings()
+        .into_iter()
+        .chain(BRIEF.iter().chain(more).map(|setting| setting.to_string()));
     spark.submit("plugin", &settings.collect::<Vec<_>>(), PATIENCE)
 }
 
@@ -91,6 +102,7 @@ fn spark_keeps_to_the_slots() {
     let application = &mut with_plugin(&spark, &impatient).unwrap();
     beside_a_native_job(&rig, application, stock);
     while_the_leader_changes(&rig, application, stock);
+    while_cut_off_from_the_schedulers(&rig, application, stock);
     while_a_machine_is_paused(&rig, application, stock);
     without_a_quorum(&rig, application);
 }
@@ -126,6 +138,25 @@ fn while_the_leader_changes(rig: &Rig, application: &mut Application, stock: &[S
         assert!(rig.lab.nodes_report().unwrap()["bytes"]["loan"].is_number(), "the new leader lent nothing");
         rig.lab.start_node(leader).unwrap();
     }
+    assert_eq!(rig.peak(), SLOTS);
+}
+
+/// Links are slowed, so that a fetch that nothing stopped would outlast its lease by seconds.
+fn while_cut_off_from_the_schedulers(rig: &Rig, application: &mut Application, stock: &[String; 3]) {
+    let (lab, lease) = (&rig.lab, Lease::new(PORT_RATE));
+    let fault = |fault| drop(lab.fault(fault).unwrap());
+    lab.shape().worker_nodes().for_each(|node| fault(Fault::SlowLink(node, Some(PORT_RATE / 7))));
+    let report = rig.disturb(application, QUERIES[2], || {
+        let (side, other) = (lab.shape().worker_nodes().collect(), (0..3).map(Node::Scheduler).collect());
+        fault(Fault::Partition { side, other, one_way: false });
+        let cut = UNIX_EPOCH.elapsed().unwrap();
+        sleep(Duration::from_secs(4));
+        let last = Duration::from_nanos(lab.transfers().unwrap().iter().map(|it| it.last_ns).max().unwrap());
+        fault(Fault::Heal);
+        assert!(last > cut, "no fetch was under way");
+        assert!(last < cut + lease.length + lease.margin, "a fetch went on for {:?}", last - cut);
+    });
+    assert_eq!(report.answer, stock[2]);
     assert_eq!(rig.peak(), SLOTS);
 }
 

@@ -81,6 +81,7 @@ pub struct Options {
     #[arg(long, value_name = "DIR", env = "SLUICE_LAB_COHORTS")]
     pub(super) cohorts: Option<PathBuf>,
     /// Go on though this host cannot carry the switch's rate: for checking answers and peaks, not times.
+    /// `spark` then also does without CPU shares.
     #[arg(long)]
     pub(super) untimed: bool,
     /// Give up on a job after this long.

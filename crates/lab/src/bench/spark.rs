@@ -18,13 +18,13 @@ use std::time::SystemTime;
 const BYTES_PER_WORKER: u64 = 5_000_000_000 / 32;
 const BYTES_PER_SAMPLE: u64 = 25_000_000;
 const FILES_PER_WORKER: u64 = 16;
-/// Spark gets no faster after its third.
-const RUNS: u32 = 5;
+/// On half a core, the JVM is still compiling in the fifth.
+const RUNS: u32 = 8;
 const CPU_SHARE: f64 = 0.5;
 
 /// What a careful user would set for this job. A task must wait for the machine that has its files.
 const SETTINGS: [&str; 6] = [
-    // Left to ask all machines at once, Spark takes five times as long on this switch.
+    // Left to ask all machines at once, Spark takes three times as long on this switch.
     "spark.reducer.maxReqsInFlight=1",
     "spark.serializer=org.apache.spark.serializer.KryoSerializer",
     "spark.kryo.referenceTracking=false",

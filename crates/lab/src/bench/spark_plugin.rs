@@ -13,7 +13,7 @@ use std::path::Path;
 
 const ROW_BYTES: u64 = 100;
 /// What each query shuffles.
-const BYTES: u64 = 150_000_000;
+const BYTES: u64 = 60_000_000;
 const RUNS: u32 = 3;
 
 /// The runs of one application, each of which is all the queries.
@@ -28,8 +28,8 @@ struct Runs {
 
 pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     crate::spark::install()?;
-    let narrow = options.shape(32, 6_250_000)?;
-    let ports = (2 * narrow.slots).min(narrow.workers.len() as u32);
+    let narrow = options.shape(16, 6_250_000)?;
+    let ports = (narrow.workers.len() as u32 / 2).max(2);
     let mut wide = narrow.clone();
     wide.workers.truncate(ports as usize);
     (wide.slots, wide.port_rate) = (ports, narrow.core_rate() / u64::from(ports));

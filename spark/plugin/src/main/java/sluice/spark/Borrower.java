@@ -171,7 +171,8 @@ final class Borrower implements Session.Listener {
     }
     try {
       opened.listen(this);
-    } catch (IOException failure) {
+    } catch (IOException | RuntimeException failure) {
+      opened.close();
       LOG.warn("Lost Sluice's leader, so fetches wait for another: {}", failure.toString());
     }
     synchronized (this) {

@@ -2,12 +2,12 @@ package sluice.rival;
 
 import static org.apache.spark.sql.functions.expr;
 
+import java.util.List;
 import org.apache.spark.api.java.function.MapPartitionsFunction;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
-import java.util.List;
 import scala.Tuple2;
 
 /** Three everyday queries on made-up rows. Each shuffles about 100 bytes a row that do not compress. */
