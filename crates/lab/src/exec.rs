@@ -22,12 +22,14 @@ use std::process::{Command, ExitCode};
 /// Runs `words` on `node`, or on the least busy client. The process must have one thread.
 pub fn run(layout: &Layout, node: Option<Node>, words: &[OsString]) -> Result<ExitCode> {
     let (program, arguments) = words.split_first().context("there is no command to run")?;
+    // Inside, /proc is the lab's and does not know this process.
+    let path = path_with_our_programs()?;
     let (door, visit): (Door, _) = ask(layout, &Order::Enter(node))?;
     go_through(&door, getsockopt(&visit, PeerCredentials)?.pid())
         .with_context(|| format!("cannot enter {}", door.node))?;
 
     let mut command = Command::new(program);
-    command.args(arguments).envs(door.environment);
+    command.args(arguments).env("PATH", path).envs(door.environment);
     command.env("SLUICE_CLUSTER", layout.cluster()).env("SLUICE_MACHINE", door.node.to_string());
     use Signal::*;
     let signals = SigSet::from_iter([SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2]);
@@ -47,6 +49,13 @@ pub fn run(layout: &Layout, node: Option<Node>, words: &[OsString]) -> Result<Ex
             kill(Pid::from_raw(child.id() as i32), Signal::try_from(signal.ssi_signo as i32)?)?;
         }
     }
+}
+
+/// The `sluice` that the lab runs comes first: it may not be installed, and another may be of another version.
+fn path_with_our_programs() -> Result<OsString> {
+    let ours = std::env::current_exe()?.with_file_name("");
+    let inherited = std::env::var_os("PATH").unwrap_or("/usr/bin:/bin".into());
+    Ok(std::env::join_paths([ours].into_iter().chain(std::env::split_paths(&inherited))).unwrap_or(inherited))
 }
 
 fn go_through(door: &Door, keeper: i32) -> Result<()> {

@@ -2,10 +2,13 @@
 
 use crate::Node;
 use anyhow::{Context, Result};
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
+
+const SHIM: &str = "shim.so";
 
 /// Finds one of this project's programs: beside the running one, or one folder up, as from a test.
 pub fn program(name: &str) -> Result<PathBuf> {
@@ -52,7 +55,18 @@ impl Layout {
     }
 
     pub fn shim(&self) -> PathBuf {
-        self.own().join("shim.so")
+        self.own().join(SHIM)
+    }
+
+    /// The environment that loads the shim. `LD_PRELOAD` is split at spaces, but the search path is not.
+    pub fn preload(&self) -> Vec<(String, PathBuf)> {
+        if !self.dir.to_string_lossy().contains(' ') {
+            return vec![("LD_PRELOAD".into(), self.shim())];
+        }
+        let inherited = std::env::var_os("LD_LIBRARY_PATH").filter(|path| !path.is_empty());
+        let folders = Vec::from_iter([self.own().into_os_string()].into_iter().chain(inherited));
+        let search = folders.join(OsStr::new(":"));
+        vec![("LD_PRELOAD".into(), SHIM.into()), ("LD_LIBRARY_PATH".into(), search.into())]
     }
 
     pub fn pcap(&self) -> PathBuf {

@@ -66,7 +66,7 @@ impl Host {
     /// What a process needs in order to be on this node.
     pub fn door(&self) -> Door {
         let knobs = (KNOBS_VARIABLE.to_string_lossy().into(), self.file("knobs"));
-        let environment = vec![("LD_PRELOAD".into(), self.layout.shim()), knobs];
+        let environment = [self.layout.preload(), vec![knobs]].concat();
         Door { node: self.node, netns_fd: self.netns.fd(), cgroup: self.cgroup.clone(), environment }
     }
 

@@ -37,8 +37,11 @@ pub struct Rack {
 impl Rack {
     /// Builds the nodes of box `number`, with the routes to them in `table`.
     pub fn build(layout: &Layout, shape: &Arc<Shape>, number: usize, table: &str) -> Result<Rack> {
-        let splits_preload = layout.shim().to_string_lossy().contains([' ', ':']);
-        ensure!(!splits_preload, "the path of a lab's folder cannot have a space or a colon: choose another");
+        let splits_preload = layout.shim().to_string_lossy().contains([':', ';']);
+        ensure!(
+            !splits_preload,
+            "the path of a lab's folder cannot have a colon or a semicolon: choose another"
+        );
         std::fs::write(layout.shim(), SHIM)?;
         std::fs::create_dir(layout.shared())?;
         wiring::become_router()?;

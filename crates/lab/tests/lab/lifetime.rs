@@ -147,3 +147,28 @@ fn it_needs_no_root() {
     }
     assert!(site.is_clean());
 }
+
+#[test]
+fn a_folder_with_a_space_will_do_and_every_command_takes_json() {
+    let Some(mut site) = Site::new() else { return };
+    site.dir = tempfile::Builder::new().prefix("my lab").tempdir().unwrap();
+    let lines = [
+        &format!("{UP} --json"),
+        "exec -- grep -c shim.so /proc/self/maps",
+        "fault heal --json",
+        "down --json",
+    ];
+    for output in lines.map(|words| site.lab(words).output().unwrap()) {
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap();
+    }
+}
+
+#[test]
+fn exec_finds_the_programs_beside_the_lab_without_a_path_to_them() {
+    let Some(site) = Site::new() else { return };
+    said(site.lab(UP));
+    let mut exec = site.lab("exec -- sluice-lab --version");
+    exec.env("PATH", "/usr/bin:/bin");
+    assert!(said(exec).contains("sluice-lab"));
+}
