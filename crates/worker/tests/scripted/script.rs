@@ -244,16 +244,17 @@ impl Leader {
         assert_eq!(self.list("no such folder").await, Ok(Vec::new()));
     }
 
-    /// The news that ends a transfer.
-    async fn outcome(&mut self) -> TransferNews {
+    /// The news that ends a transfer, and the blobs that the worker said before then that it had kept.
+    async fn outcome(&mut self) -> (TransferNews, Vec<BlobId>) {
+        let mut kept = Vec::new();
         loop {
             match self.hear().await {
                 Some(Up::Transfer(
                     _,
                     TransferNews::Ready | TransferNews::Progress(_) | TransferNews::Drained,
                 )) => {}
-                Some(Up::Kept(_)) => {}
-                Some(Up::Transfer(_, news)) => return news,
+                Some(Up::Kept(blob)) => kept.push(blob),
+                Some(Up::Transfer(_, news)) => return (news, kept),
                 other => panic!("a transfer was answered by {other:?}"),
             }
         }
@@ -272,14 +273,15 @@ impl Leader {
 
     pub async fn transfer(&self, receiver: &mut Leader, items: &[Item]) {
         self.stage(receiver, items);
-        assert_eq!(receiver.outcome().await, TransferNews::Stored);
+        let blob = |item: &Item| if let Item::Blob { blob, .. } = item { Some(*blob) } else { None };
+        assert_eq!(receiver.outcome().await, (TransferNews::Stored, items.iter().filter_map(blob).collect()));
     }
 
     /// Why the sender cannot send this.
     pub async fn fail_to_transfer(&mut self, receiver: &Leader, item: Item) -> Failure {
         self.stage(receiver, &[item]);
         match self.outcome().await {
-            TransferNews::Failed(failure) => failure,
+            (TransferNews::Failed(failure), kept) if kept.is_empty() => failure,
             other => panic!("the sender says {other:?}"),
         }
     }
