@@ -14,8 +14,11 @@ use std::cmp::Reverse;
 pub(super) struct Queue {
     flows: Vec<FlowQueue>,
     users: Vec<User>,
-    /// The account of the user served last. One who was away returns at this level, not with credit.
+    /// The highest account at which a user has been served.
     level: u64,
+    /// How far below that level an account can lie. A user whose ports were busy makes up the turns that went
+    /// to others, and one who was long away cannot shut them out.
+    pub credit_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -60,7 +63,8 @@ impl Queue {
 
     /// The next batch whose ports are both free.
     pub fn take(&mut self, idle_slots: usize, full_out: &PortSet, full_in: &PortSet) -> Option<Batch> {
-        let account = |queue: &FlowQueue| self.users[queue.user].account.max(self.level);
+        let floor = self.level.saturating_sub(self.credit_bytes);
+        let account = |queue: &FlowQueue| self.users[queue.user].account.max(floor);
         self.flows.sort_by_key(|queue| (account(queue), Reverse(queue.priority), queue.served_bytes));
         let (queue, batch) = self.flows.iter_mut().find_map(|queue| {
             let urgent = queue.urgent.take(full_out, full_in);
@@ -70,8 +74,9 @@ impl Queue {
         })?;
         queue.served_bytes += batch.bytes;
         let account = &mut self.users[queue.user].account;
+        *account = floor.max(*account);
         self.level = self.level.max(*account);
-        *account = self.level + batch.bytes;
+        *account += batch.bytes;
         Some(batch)
     }
 

@@ -14,6 +14,8 @@ const TRIES: u32 = 3;
 const BACK_OFF: Duration = Duration::from_millis(250);
 /// A receiver that takes longer to keep what it has received has a failing disk.
 const STORE_PATIENCE: Duration = Duration::from_secs(120);
+/// For how many seconds of the whole switch a user can make up turns that were missed.
+const CREDIT_S: u64 = 2;
 
 /// Hands out slots. Tell it what happened, call [`SlotTable::fill`], then [`SlotTable::poll`] it dry.
 pub struct SlotTable {
@@ -221,6 +223,7 @@ impl SlotTable {
             self.actions.push_back(Action::Grant(id, transfer.batch.route, until));
         }
         let limits = self.admission.limits(self.slots);
+        self.queue.credit_bytes = self.port_rate.saturating_mul(CREDIT_S * u64::from(self.slots));
         while self.connecting + self.ready.len() + self.busy < limits.total {
             let Some(batch) = self.queue.take(self.idle_slots(), &self.out_of.full, &self.into.full) else {
                 break;

@@ -179,3 +179,16 @@ fn a_second_user_does_not_wait_behind_the_firsts_backlog() {
     (0..3).for_each(|nth| story.receiver_says(nth, TransferNews::Drained));
     assert!(story.granted.iter().any(|(_, route)| route.flow == Flow::Job(JobId(2))));
 }
+
+#[test]
+fn a_user_makes_up_a_few_missed_turns_and_no_more() {
+    let mut story = Story::with_slots(1);
+    (0..100).for_each(|pair| story.want(1, pair, 100 + pair));
+    (0..20).for_each(|nth| story.receiver_says(nth, TransferNews::Drained));
+    (0..100).for_each(|pair| story.want(2, 300 + pair, 400 + pair));
+    (20..40).for_each(|nth| story.receiver_says(nth, TransferNews::Drained));
+    let user = |(_, route): &(_, Route)| if route.flow == Flow::Job(JobId(1)) { 'a' } else { 'b' };
+    let turns: String = story.granted.iter().map(user).skip_while(|user| *user == 'a').take(10).collect();
+    // Two seconds of credit, the turn that was due, and the tie.
+    assert_eq!(turns, "bbbbababab");
+}
