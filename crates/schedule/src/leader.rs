@@ -4,8 +4,9 @@ use crate::cluster::{Asker, Cluster, Link};
 use crate::data::{Copies, Errand, Finish, Repair, Success};
 use crate::job::Jobs;
 use crate::ledger::{Origin, output_name};
+use crate::limits::{MAX_MACHINES, check_name};
 use crate::loans::Loans;
-use crate::roster::Roster;
+use crate::roster::{Roster, Worker};
 use crate::slots::{Action, Flow, NodeId, Outcome, Route, SlotTable};
 use crate::{Admission, Change, Ledger, Settings};
 use rand::{SeedableRng, rngs::StdRng};
@@ -177,7 +178,11 @@ impl Leader {
             self.hang_up(earlier);
         }
         let cluster = &mut self.cluster;
-        let (now, port) = (cluster.now, cluster.roster.port(&hello.machine));
+        // Clients from too many machines share one port, which slows only them.
+        let most = if hello.worker.is_some() { usize::MAX } else { MAX_MACHINES };
+        let port =
+            cluster.roster.port_within(&hello.machine, most).unwrap_or_else(|| cluster.roster.port(""));
+        let now = cluster.now;
         let link = Link { session, role, name: hello.name, port, heard: now, anchor: (hello.clock, now) };
         cluster.links.insert(node, link);
         self.sessions.insert(session, node);
@@ -198,11 +203,17 @@ impl Leader {
                 "this folder belongs to another cluster; check the addresses, or use an empty one".into()
             );
         }
+        for name in [&hello.name, &hello.machine] {
+            check_name("a name", name).map_err(|refusal| refusal.reason)?;
+        }
         match (role, &hello.worker) {
             (Role::Client | Role::Operator, None) => Ok(()),
-            (Role::Worker, Some(_)) => {
+            (Role::Worker, Some(inventory)) => {
+                // Namesakes would oust each other for ever. One that has only moved gets in when its old session ends.
+                let is_another =
+                    |other: &Worker| other.machine != hello.machine || other.address != inventory.address;
                 match self.cluster.roster.find(&hello.name).map(|id| &self.cluster.roster[id]) {
-                    Some(other) if other.up && other.machine != hello.machine => Err(format!(
+                    Some(other) if other.up && is_another(other) => Err(format!(
                         "a worker {} is up on {}; give this one another name",
                         other.name, other.machine
                     )),
@@ -365,7 +376,11 @@ impl Leader {
             Flow::Repair => self.repair.advance(cluster),
             Flow::Request(node, number) => {
                 let asker = Asker(node, number);
-                match self.errands.get_mut(&asker).map(|errand| errand.moved(asker, items, outcome)) {
+                match self
+                    .errands
+                    .get_mut(&asker)
+                    .map(|errand| errand.moved(cluster, asker, route, items, outcome))
+                {
                     Some(Err(refusal)) => self.finish_errand(asker, Err(refusal)),
                     // After a mishap the errand waits for the next tick, which keeps it from spinning.
                     Some(Ok(())) if *outcome == Outcome::Stored => self.advance_errand(asker),
@@ -470,7 +485,8 @@ impl Leader {
     fn expire_outputs(&mut self) {
         let cluster = &mut self.cluster;
         let Some(keep) = cluster.ledger.keep_outputs.unwrap_or(cluster.settings.keep_outputs) else { return };
-        let oldest_unix_ms = cluster.unix_ms().saturating_sub(keep.as_millis() as u64);
+        let oldest_unix_ms =
+            cluster.unix_ms().saturating_sub(keep.as_millis().try_into().unwrap_or(u64::MAX));
         let is_old = |origin: &Origin| matches!(origin, Origin::Job { committed_unix_ms, .. } if *committed_unix_ms < oldest_unix_ms);
         let old = cluster.ledger.datasets.iter().filter(|(_, entry)| is_old(&entry.origin));
         for change in old.map(|(name, _)| Change::Remove(name.clone())).collect::<Vec<_>>() {

@@ -19,6 +19,7 @@ mod data;
 mod job;
 mod leader;
 mod ledger;
+mod limits;
 mod loans;
 mod probe;
 mod requests;

@@ -5,13 +5,11 @@
 //! and cools if it ends in any way but drained. So a dead borrower's slot comes back, and never too early.
 
 use crate::cluster::Cluster;
+use crate::limits::{MAX_MACHINES, MAX_NAME_BYTES};
 use crate::slots::{Endpoint, Flow, NodeId, Outcome, Route};
 use rustc_hash::FxHashMap;
 use sluice_protocol::{Borrow, Down, Item, Loan, MAX_OPEN_LOANS, Purpose};
 
-/// Ports are never forgotten within a term, so borrowers may not name machines without end.
-const MAX_MACHINES: usize = 1 << 14;
-const MAX_NAME_BYTES: usize = 255;
 const MAX_BYTES: u64 = 1 << 40;
 
 /// How many loans each borrower has open.

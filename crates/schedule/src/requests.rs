@@ -4,6 +4,7 @@ use crate::cluster::{Asker, Cluster};
 use crate::data::{Adoption, Download, Errand, Title, Upload};
 use crate::job::Job;
 use crate::ledger::{Entry, Origin, output_name};
+use crate::limits::{check_job, check_name};
 use crate::probe::Probe;
 use crate::slots::NodeId;
 use crate::{Change, Leader};
@@ -13,7 +14,6 @@ use std::time::Duration;
 
 /// Requests that one session may have waiting.
 const MOST_WAITING: usize = 256;
-const MOST_REDUCERS: u32 = 100_000;
 
 impl Leader {
     pub(crate) fn request(&mut self, asker: Asker, request: Request) {
@@ -45,7 +45,10 @@ impl Leader {
                 }
                 return self.submit(asker, spec);
             }
-            Request::Plan(spec) => Reply::Forecast(Job::forecast(&mut self.cluster, spec)?),
+            Request::Plan(spec) => {
+                check_job(ledger, &spec)?;
+                Reply::Forecast(Job::forecast(&mut self.cluster, spec)?)
+            }
             Request::Status { job, patience } => {
                 self.status(job)?;
                 self.watchers.push((asker, job, self.cluster.now + patience));
@@ -84,7 +87,9 @@ impl Leader {
                 Reply::Done
             }
             Request::Put { name, token, files, block_bytes } => {
-                let upload = Upload::new(&mut self.cluster, title(name, &user, token)?, files, block_bytes)?;
+                let (title, under_way) =
+                    (title(name, &user, token)?, self.errands.values().map(Errand::blocks).sum());
+                let upload = Upload::new(&mut self.cluster, title, files, block_bytes, under_way)?;
                 return self.start_errand(asker, &user, Errand::Upload(upload));
             }
             Request::Adopt { name, token, folder } => {
@@ -122,13 +127,7 @@ impl Leader {
         if let Some(job) = self.cluster.ledger.repeated_job(&spec)? {
             return Ok(Some(Reply::Job(Box::new(self.status(job)?))));
         }
-        if spec.reducers.is_some_and(|reducers| !(1..=MOST_REDUCERS).contains(&reducers))
-            || spec.split_bytes == Some(0)
-        {
-            return Err(Refusal::new(format!(
-                "a job needs 1 to {MOST_REDUCERS} reducers, and splits of some size"
-            )));
-        }
+        check_job(&self.cluster.ledger, &spec)?;
         // A repeat must not be refused for want of the place that its own first try is about to take.
         let is_first_try =
             |change: &Change| matches!(change, Change::Submit { spec: other, .. } if **other == spec);
@@ -259,6 +258,7 @@ impl Leader {
 }
 
 fn title(name: String, owner: &str, token: String) -> Result<Title, Refusal> {
+    check_name("a token", &token)?;
     let plain = name.chars().all(|letter| letter.is_ascii_alphanumeric() || "._-".contains(letter));
     if !plain || name.len() > 200 || !name.starts_with(char::is_alphanumeric) || name.starts_with("job-") {
         let rule =

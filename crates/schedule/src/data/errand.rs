@@ -3,7 +3,7 @@
 use crate::Change;
 use crate::cluster::{Asker, Cluster};
 use crate::probe::Probe;
-use crate::slots::{NodeId, Outcome};
+use crate::slots::{NodeId, Outcome, Route};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,6 +13,13 @@ use std::time::Duration;
 const WINDOW: usize = 16;
 /// How long an upload waits for two machines with room.
 const ROOM_PATIENCE: Duration = Duration::from_secs(30);
+
+/// The listing of a data set has to fit in one message.
+const MOST_BLOCKS: u64 = 1_000_000;
+/// Of all uploads together. A request of a few bytes can ask for a million.
+const MOST_BLOCKS_UNDER_WAY: u64 = 4 * MOST_BLOCKS;
+/// How long a client's transfers may do nothing but break. This outlasts a restart of a switch or a firewall.
+const REACH_PATIENCE: Duration = Duration::from_secs(120);
 
 pub(crate) enum Errand {
     Upload(Upload),
@@ -41,8 +48,26 @@ impl Errand {
         }
     }
 
-    /// Takes in what became of a transfer. Only a probe, or a failure of the client's disk, gives up.
-    pub fn moved(&mut self, asker: Asker, items: &[Item], outcome: &Outcome) -> Result<(), Refusal> {
+    /// The blocks that it keeps track of.
+    pub fn blocks(&self) -> u64 {
+        if let Errand::Upload(upload) = self { upload.blocks.len() as u64 } else { 0 }
+    }
+
+    /// Takes in what became of a transfer. Only a probe, a failure of the client's disk, or a client that
+    /// stays out of the workers' reach gives up.
+    pub fn moved(
+        &mut self,
+        cluster: &Cluster,
+        asker: Asker,
+        route: Route,
+        items: &[Item],
+        outcome: &Outcome,
+    ) -> Result<(), Refusal> {
+        if let Errand::Upload(Upload { reach, .. }) | Errand::Download(Download { reach, .. }) = self
+            && route.touches(asker.0)
+        {
+            reach.note(cluster, route, outcome)?;
+        }
         if let Outcome::Failed(node, failure) = outcome
             && *node == asker.0
         {
@@ -58,6 +83,29 @@ impl Errand {
                 (Errand::Probe(probe), Item::Filler { .. }) => probe.moved(outcome)?,
                 _ => {}
             }
+        }
+        Ok(())
+    }
+}
+
+/// Since when every transfer between a client and the workers has broken.
+#[derive(Default)]
+struct Reach(Option<Time>);
+
+impl Reach {
+    fn note(&mut self, cluster: &Cluster, route: Route, outcome: &Outcome) -> Result<(), Refusal> {
+        match outcome {
+            Outcome::Stored => self.0 = None,
+            Outcome::Severed if cluster.now - *self.0.get_or_insert(cluster.now) > REACH_PATIENCE => {
+                let end = if cluster.roster.is_worker(route.to.node) { route.to } else { route.from };
+                let worker = &cluster.roster[end.node];
+                let reason = format!(
+                    "this client cannot reach the workers, such as {} at {}; check firewalls and --advertise",
+                    worker.name, worker.address
+                );
+                return Err(Refusal { reason, retry_after: Some(REACH_PATIENCE) });
+            }
+            _ => {}
         }
         Ok(())
     }
@@ -85,6 +133,7 @@ pub(crate) struct Upload {
     /// Blocks, by index, that are not known to be on two machines.
     unsafe_blocks: BTreeSet<usize>,
     sending: BTreeSet<BlobId>,
+    reach: Reach,
     progressed: Time,
 }
 
@@ -94,8 +143,8 @@ impl Upload {
         title: Title,
         files: Vec<(String, u64)>,
         block_bytes: Option<u64>,
+        blocks_under_way: u64,
     ) -> Result<Upload, Refusal> {
-        const MOST_BLOCKS: u64 = 2_000_000;
         let mut names = BTreeSet::new();
         if let Some((name, _)) = files.iter().find(|(name, _)| !names.insert(name)) {
             return Err(Refusal::new(format!("two files are called {name}; give each once, or rename one")));
@@ -104,8 +153,14 @@ impl Upload {
         // Enough blocks for shares to follow speeds, and few enough for margins to cost little.
         let per_worker = total / (16 * cluster.roster.len().max(1) as u64);
         let block_bytes = block_bytes.unwrap_or(per_worker.clamp(2 << 20, 256 << 20)).max(1);
-        if files.is_empty() || total / block_bytes + files.len() as u64 > MOST_BLOCKS {
+        let count =
+            files.iter().map(|(_, bytes)| bytes.div_ceil(block_bytes).max(1)).fold(0, u64::saturating_add);
+        if !(1..=MOST_BLOCKS).contains(&count) {
             return Err(Refusal::new(format!("a data set must have between 1 and {MOST_BLOCKS} blocks")));
+        }
+        if blocks_under_way + count > MOST_BLOCKS_UNDER_WAY {
+            let reason = "too many large uploads are under way; wait for one to end".into();
+            return Err(Refusal { reason, retry_after: Some(Duration::from_secs(10)) });
         }
         let mut blocks = Vec::new();
         for (file, &(_, bytes)) in (0..).zip(&files) {
@@ -115,7 +170,15 @@ impl Upload {
             }
         }
         let unsafe_blocks = (0..blocks.len()).collect();
-        Ok(Upload { title, files, blocks, unsafe_blocks, sending: BTreeSet::new(), progressed: cluster.now })
+        Ok(Upload {
+            title,
+            files,
+            blocks,
+            unsafe_blocks,
+            sending: BTreeSet::new(),
+            reach: Reach::default(),
+            progressed: cluster.now,
+        })
     }
 
     fn advance(&mut self, cluster: &mut Cluster, asker: Asker) -> Option<Finish> {
@@ -193,12 +256,15 @@ impl Upload {
 pub(crate) struct Download {
     wanted: Vec<BlobId>,
     under_way: usize,
+    reach: Reach,
     progressed: Time,
 }
 
 impl Download {
-    pub fn new(now: Time, wanted: Vec<BlobId>) -> Download {
-        Download { wanted, under_way: 0, progressed: now }
+    pub fn new(now: Time, mut wanted: Vec<BlobId>) -> Download {
+        wanted.sort_unstable();
+        wanted.dedup();
+        Download { wanted, under_way: 0, reach: Reach::default(), progressed: now }
     }
 
     fn advance(&mut self, cluster: &mut Cluster, asker: Asker) -> Option<Finish> {

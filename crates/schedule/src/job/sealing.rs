@@ -12,6 +12,7 @@ use crate::cluster::Cluster;
 use crate::slots::NodeId;
 use sluice_plan::{Layout, choose_cuts, choose_layout};
 use sluice_protocol::*;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// Enough sampled keys to cut any number of partitions well.
@@ -154,7 +155,7 @@ impl Job {
         let in_range = segments.iter().all(|segment| (segment.partition as usize) < self.bins.len());
         let attempts: Vec<_> =
             splits.iter().map(|(attempt, ..)| *attempt).filter(|id| ours(id).is_some()).collect();
-        if !fits || !in_range {
+        if !fits || !in_range || !are_distinct(&splits) {
             return attempts.into_iter().for_each(|attempt| self.abandon(cluster, attempt));
         }
         if attempts.len() < splits.len() {
@@ -188,4 +189,13 @@ impl Job {
             self.fail(cluster, format!("merging map output failed {} times: {failure}", self.failed_seals));
         }
     }
+}
+
+/// Whether no attempt and no byte is named twice.
+fn are_distinct(splits: &[(AttemptId, Split, Seam)]) -> bool {
+    let attempts: BTreeSet<_> = splits.iter().map(|(attempt, ..)| attempt).collect();
+    let mut ranges: Vec<_> =
+        splits.iter().map(|(_, it, _)| (it.file, it.range.start, it.range.end)).collect();
+    ranges.sort_unstable();
+    attempts.len() == splits.len() && ranges.is_sorted_by(|a, b| a.0 < b.0 || a.2.max(1) <= b.1)
 }

@@ -75,7 +75,7 @@ impl Route {
         std::iter::once(from).chain((to != from).then_some(to))
     }
 
-    fn touches(&self, node: NodeId) -> bool {
+    pub(crate) fn touches(&self, node: NodeId) -> bool {
         self.from.node == node || self.to.node == node
     }
 }
