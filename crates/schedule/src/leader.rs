@@ -59,7 +59,7 @@ pub enum Event {
     Closed(SessionId),
     /// A quorum that was asked at this time confirmed the leader.
     Quorum(Time),
-    /// The next change of the log is committed.
+    /// The next change of the log is committed. It is the oldest that this leader has proposed and not heard of.
     Applied(Change),
     /// Time has passed; send one about every 50 ms.
     Tick,
@@ -414,8 +414,8 @@ impl Leader {
 
     fn apply(&mut self, change: &Change) {
         let cluster = &mut self.cluster;
-        let ours = cluster.proposed.front().is_some_and(|(proposed, _)| proposed == change);
-        let asker = ours.then(|| cluster.proposed.pop_front()).flatten().and_then(|(_, asker)| asker);
+        // Matched by order, since a change that holds a NaN does not equal itself.
+        let asker = cluster.proposed.pop_front().and_then(|(_, asker)| asker);
         let verdict = cluster.ledger.check(change);
         let touched = match change {
             Change::Add { dataset, .. } => Some(dataset.name.clone()),

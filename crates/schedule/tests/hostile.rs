@@ -68,6 +68,7 @@ fn spec(bytes: u64) -> JobSpec {
         strategy: Strategy::Installments,
         split_bytes: None,
         reducers: None,
+        yields: Yields::default(),
     }
 }
 
@@ -156,4 +157,14 @@ fn an_installment_that_claims_bytes_twice_is_not_taken() {
     );
     let maps_all = |command: &Command| matches!(command, Command::Send(_, Down::Map(_, task)) if task.split.range == (0..100));
     assert!(commands.iter().any(maps_all), "{commands:?}");
+}
+
+#[test]
+fn a_job_with_a_number_that_equals_nothing_does_not_silence_the_leader() {
+    let mut story = Story::new();
+    let odd = JobSpec { token: "odd".into(), yields: Yields { shuffle: f64::NAN, output: 0.0 }, ..spec(1) };
+    for (number, spec) in (0..).zip([odd, spec(1)]) {
+        let commands = story.happen(Event::Received(CLIENT, Up::Request(number, Request::Submit(spec))));
+        assert!(matches!(commands[..], [Command::Send(CLIENT, Down::Reply(_, Ok(_)))]), "{commands:?}");
+    }
 }
