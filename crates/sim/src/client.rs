@@ -16,6 +16,9 @@ pub(crate) struct Client {
     /// What it was last told of its job.
     pub status: Option<JobStatus>,
     pub trace: Option<std::sync::Arc<JobTrace>>,
+    /// Whether it stops at the first refusal, and what that was.
+    pub gives_up: bool,
+    pub refusal: Option<Refusal>,
     asked: u64,
 }
 
@@ -38,14 +41,18 @@ impl World {
     }
 
     pub fn answered(&mut self, node: usize, reply: Result<Reply, Refusal>) {
+        let client = self.nodes[node].client.as_mut().expect("only clients ask");
         let reply = match reply {
             Ok(reply) => reply,
+            Err(refusal) if client.gives_up => {
+                client.refusal = Some(refusal);
+                return client.script.clear();
+            }
             Err(Refusal { retry_after: Some(_), .. }) => {
                 return self.on(node, ms(1000), move |world| world.disconnect(node));
             }
             Err(refusal) => panic!("a sound request was refused for good: {refusal}"),
         };
-        let client = self.nodes[node].client.as_mut().expect("only clients ask");
         match (client.script.pop_front(), reply) {
             (_, Reply::Job(status)) => {
                 let job = status.job;

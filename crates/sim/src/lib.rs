@@ -10,6 +10,8 @@ mod check;
 mod client;
 mod night;
 mod office;
+#[cfg(test)]
+mod stories;
 mod storm;
 mod wire;
 mod worker;

@@ -19,6 +19,7 @@
 mod input;
 mod mapping;
 mod output;
+mod overdue;
 mod queue;
 mod recovery;
 mod report;

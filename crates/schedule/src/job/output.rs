@@ -65,7 +65,7 @@ impl Job {
             return;
         }
         let blob = BlobId(cluster.fresh_id());
-        bin.reducing = Some((blob, digest));
+        (bin.reducing, bin.reduce_began) = (Some((blob, digest)), cluster.now);
         self.report.shuffled_s = Some(elapsed_s);
         self.trace.reducing(partition, elapsed_s);
         let installments = bin.pieces.iter().map(|piece| piece.installment).collect();

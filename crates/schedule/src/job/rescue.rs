@@ -3,6 +3,7 @@
 use super::Job;
 use super::input::Holders;
 use super::mapping::{Attempt, Stage};
+use super::overdue::LEAST_PATIENCE;
 use super::shares::weight;
 use crate::cluster::Cluster;
 use crate::slots::NodeId;
@@ -47,9 +48,15 @@ impl Job {
             }
             _ => None,
         });
-        let stragglers: Vec<_> = running.filter(|(_, left_s)| *left_s > LEAST_GAIN_S).collect();
+        // The strategies of fixed shares race a split only if it may never end.
+        let least_s = if self.spec.strategy == Strategy::Installments {
+            LEAST_GAIN_S
+        } else {
+            LEAST_PATIENCE.as_secs_f64()
+        };
+        let stragglers: Vec<_> = running.filter(|(_, left_s)| *left_s > least_s).collect();
         self.read_remotely(cluster, &mut idle);
-        if self.spec.strategy == Strategy::Installments && self.shares.is_current() {
+        if self.shares.is_current() {
             stragglers.into_iter().for_each(|(id, left_s)| self.back_up(cluster, id, left_s, &mut idle));
         }
     }

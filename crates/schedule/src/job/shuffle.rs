@@ -25,6 +25,7 @@ pub(super) struct Bin {
     pub digest: u64,
     /// The blob that the reducer is making, and from what digest.
     pub reducing: Option<(BlobId, u64)>,
+    pub reduce_began: Time,
     /// Every part that was made for it, stale ones too: a voided installment may yet return.
     pub parts: Vec<Part>,
     pub strikes: u32,
@@ -171,6 +172,7 @@ impl Job {
 
     /// Goes over every partition, and sets right whatever a fault has upset.
     pub(super) fn review(&mut self, cluster: &mut Cluster) {
+        self.redo_what_is_overdue(cluster);
         let (now, partitions) = (cluster.now, 0..self.bins.len() as Partition);
         for partition in partitions.clone() {
             if self.bins[partition as usize]

@@ -1,0 +1,40 @@
+//! Seals and reduces that never end, on a worker whose disk hangs while its process still beats.
+//!
+//! Nothing tells such a task from a long one, so none is stopped: another is started, and whichever ends first
+//! counts. The wait grows with the job, so a task that is merely long is seldom doubled, and never without end.
+
+use super::Job;
+use super::mapping::Stage;
+use crate::cluster::Cluster;
+use sluice_protocol::{Partition, Time};
+use std::time::Duration;
+
+pub(super) const LEAST_PATIENCE: Duration = Duration::from_secs(120);
+/// A task may take this many times as long as all of the job before it.
+const PATIENCE_FACTOR: u32 = 4;
+
+impl Job {
+    pub(super) fn redo_what_is_overdue(&mut self, cluster: &mut Cluster) {
+        let (now, started) = (cluster.now, self.started.0);
+        if cluster.roster.willing(now).nth(1).is_none() {
+            return;
+        }
+        let is_overdue = |began: Time| now - began > LEAST_PATIENCE.max((began - started) * PATIENCE_FACTOR);
+        let stuck = self.attempts_where(|attempt| {
+            matches!(attempt.stage, Stage::Sealing(_))
+                && self.crew[&attempt.worker].sealed.is_some_and(is_overdue)
+        });
+        for id in stuck {
+            cluster.roster[self.attempts[&id].worker].rest(now, "a seal is long overdue");
+            self.abandon(cluster, id);
+        }
+        for partition in 0..self.bins.len() as Partition {
+            let bin = &mut self.bins[partition as usize];
+            if bin.reducing.is_some() && is_overdue(bin.reduce_began) {
+                tracing::warn!(job = %self.id, partition, "a reduce is long overdue, and is tried elsewhere too");
+                bin.shuns = bin.reducer;
+                self.place(cluster, partition, None);
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Situations that a storm does not come upon, since its faults all pass and its jobs are few.
+
+use crate::client::Client;
+use crate::night::spec;
+use crate::worker::{Worker, Workload};
+use crate::world::{World, ms};
+use sluice_protocol::*;
+use sluice_schedule::Settings;
+
+const WORKERS: usize = 8;
+
+/// Fast workers behind a slow switch of two slots.
+fn cluster(seed: u64) -> World {
+    let workload = Workload {
+        gamma: 1.0,
+        output: 1.0,
+        files_a_round: 0,
+        merge_speedup: 2.0,
+        reading: 0.0,
+        overhead_bytes: 0.0,
+        hot_share: 0.0,
+    };
+    let mut world =
+        World::new(seed, Settings { slots: 2, port_rate: 625_000, ..Settings::default() }, workload);
+    world.checker.input = vec![1_200_000];
+    for index in 0..WORKERS {
+        world.add_node(format!("w{index}"), format!("m{index}"), Some(Worker::new(50e6, 1)), None);
+        world.start(index);
+    }
+    world.elect();
+    world
+}
+
+impl World {
+    fn add_client(&mut self, user: &str, request: Request) -> usize {
+        let machine = format!("desk{}", self.nodes.len());
+        let node = self.add_node(user.into(), machine, None, Some(Client::new([request])));
+        self.start(node);
+        node
+    }
+
+    fn submit(&mut self, user: &str, priority: i32) -> usize {
+        let location = Location::Shared(PlainFile { path: String::new(), modified_ns: 0 });
+        let file = DataFile { name: "f0".into(), bytes: self.checker.input[0], location };
+        let spec = spec(self.nodes.len().to_string(), vec![Input::File(file)]);
+        self.add_client(
+            user,
+            Request::Submit(JobSpec {
+                priority,
+                split_bytes: Some(50_000),
+                reducers: Some(WORKERS as u32),
+                ..spec
+            }),
+        )
+    }
+
+    fn client(&self, node: usize) -> &Client {
+        self.nodes[node].client.as_ref().expect("it is a client")
+    }
+
+    fn client_mut(&mut self, node: usize) -> &mut Client {
+        self.nodes[node].client.as_mut().expect("it is a client")
+    }
+
+    fn cut_for_good(&mut self, client: usize, workers: std::ops::Range<usize>) {
+        self.wires.cuts.extend(workers.map(|worker| ((worker, client), Time(u64::MAX))));
+    }
+
+    /// Runs until a client has its last answer, and returns that if it was a refusal.
+    fn refusal(&mut self, client: usize) -> Option<Refusal> {
+        self.client_mut(client).gives_up = true;
+        assert!(self.run(ms(3_600_000), |world| world.client(client).script.is_empty()), "it waits for ever");
+        self.client(client).refusal.clone()
+    }
+}
+
+fn put(name: &str) -> Request {
+    let files = vec![("f0".into(), 1_200_000)];
+    Request::Put { name: name.into(), token: String::new(), files, block_bytes: Some(100_000) }
+}
+
+/// Uploads a data set, and adds a client that wants it.
+fn downloader(world: &mut World) -> usize {
+    let uploader = world.add_client("ada", put("reads"));
+    assert_eq!(world.refusal(uploader), None);
+    world.add_client("ada", Request::Dataset("reads".into()))
+}
+
+#[test]
+fn the_switch_is_shared_by_analyst_and_then_by_priority() {
+    for seed in 0..100 {
+        let mut world = cluster(seed);
+        let jobs = [("ada", 7), ("ada", 7), ("ada", 7), ("bob", 0), ("bob", 1)];
+        let mut clients = jobs.map(|(user, priority)| world.submit(user, priority));
+        assert!(world.run(ms(600_000), |world| clients.iter().all(|it| world.client(*it).script.is_empty())));
+        let end_s = |client: &usize| {
+            let status = world.client(*client).status.as_ref().expect("it was answered");
+            status.submitted_unix_ms as f64 / 1e3 + status.report.elapsed_s
+        };
+        let (ends, [.., second, first]) = (clients.each_ref().map(end_s), clients);
+        clients.sort_by(|a, b| end_s(a).total_cmp(&end_s(b)));
+        // The jobs are alike. Bob has half of the switch, and gives it to one job; Ada spreads hers over three.
+        assert_eq!(clients[..2], [first, second], "seed {seed}: {ends:?}");
+    }
+}
+
+#[test]
+fn a_client_that_can_reach_no_worker_is_told_so() {
+    let mut world = cluster(0);
+    let clients = [downloader(&mut world), world.add_client("bob", put("more"))];
+    for client in clients {
+        world.cut_for_good(client, 0..WORKERS);
+        world.client_mut(client).gives_up = true;
+    }
+    for client in clients {
+        assert!(world.refusal(client).expect("nothing could move").reason.contains("cannot reach"));
+    }
+}
+
+#[test]
+fn a_client_that_cannot_reach_one_worker_uses_the_others() {
+    for seed in 0..20 {
+        let mut world = cluster(seed);
+        let uploader = world.add_client("ada", put("reads"));
+        world.cut_for_good(uploader, 0..1);
+        assert_eq!(world.refusal(uploader), None);
+        let downloader = world.add_client("ada", Request::Dataset("reads".into()));
+        world.cut_for_good(downloader, 1..2);
+        assert_eq!(world.refusal(downloader), None);
+    }
+}
+
+#[test]
+fn a_job_outlives_a_worker_that_beats_and_finishes_nothing() {
+    for seed in 0..200 {
+        let mut world = cluster(seed);
+        let client = world.submit("ada", 0);
+        if let Some(Request::Submit(spec)) = world.client_mut(client).script.front_mut() {
+            spec.strategy =
+                [Strategy::Installments, Strategy::OneInstallment, Strategy::Equal][seed as usize % 3];
+        }
+        // Maps and seals are over in moments, and the reduces follow the shuffle.
+        let hangs = if seed % 2 == 0 { world.between(0, 400) } else { world.between(400, 3000) };
+        world.after(hangs, move |world| world.worker(seed as usize / 2 % WORKERS).speed = 1e-3);
+        assert!(
+            world.run(ms(3_600_000), |world| world.client(client).script.is_empty()),
+            "seed {seed} hangs"
+        );
+        assert_eq!(world.client(client).status.as_ref().map(|it| it.state), Some(JobState::Committed));
+    }
+}
