@@ -1,5 +1,6 @@
 //! The promises, checked against what the modelled nodes really did. Nothing here trusts the leader.
 
+use crate::client::Client;
 use crate::world::World;
 use rustc_hash::FxHashMap;
 use sluice_protocol::*;
@@ -24,6 +25,12 @@ pub(crate) struct Checker {
 }
 
 impl Checker {
+    /// Whether this client's job was committed, and its output has since been removed.
+    pub fn was_removed(&self, client: &Client) -> bool {
+        let output = client.status.as_ref().and_then(|status| status.output.as_ref());
+        output.is_some_and(|name| !self.promised.contains_key(name))
+    }
+
     pub fn segment(&self, installment: &InstallmentId, partition: Partition) -> Segment {
         let segments = &self.installments[installment].segments;
         segments[segments.binary_search_by_key(&partition, |it| it.partition).expect("it has that segment")]
@@ -90,6 +97,9 @@ impl World {
             },
             Change::Add { dataset, .. } if !self.checker.promised.contains_key(&dataset.name) => {
                 (dataset.name.clone(), &dataset.files)
+            }
+            Change::Remove(name) if self.checker.promised.remove(name).is_some() => {
+                return self.marks.note("output removed");
             }
             _ => return,
         };

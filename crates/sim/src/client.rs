@@ -51,6 +51,11 @@ impl World {
             Err(Refusal { retry_after: Some(_), .. }) => {
                 return self.on(node, ms(1000), move |world| world.disconnect(node));
             }
+            Err(refusal) if self.checker.was_removed(client) => {
+                self.marks.note("download lost its data set");
+                client.refusal = Some(refusal);
+                return client.script.clear();
+            }
             Err(refusal) => panic!("a sound request was refused for good: {refusal}"),
         };
         match (client.script.pop_front(), reply) {

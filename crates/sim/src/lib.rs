@@ -18,4 +18,4 @@ mod worker;
 mod world;
 
 pub use night::{Night, Timing};
-pub use storm::{Marks, storm};
+pub use storm::{Marks, awkward_storm, storm};

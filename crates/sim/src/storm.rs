@@ -3,8 +3,8 @@
 
 use crate::client::Client;
 use crate::office::Fate;
-use crate::worker::{Worker, Workload};
-use crate::world::{World, ms};
+use crate::worker::{SHARED_PATH, Worker, Workload};
+use crate::world::{OPERATOR, World, ms};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use sluice_protocol::*;
@@ -28,7 +28,34 @@ impl Marks {
 /// # Panics
 /// If a promise is broken.
 pub fn storm(seed: u64) -> Marks {
+    let (world, workers) = cluster(seed);
+    weather(world, workers)
+}
+
+/// The same, but the first file cannot be split, the job's code sometimes fails, one worker cannot read shared
+/// storage, and an operator drains a worker, changes the slots and removes outputs.
+///
+/// # Panics
+/// If a promise is broken.
+pub fn awkward_storm(seed: u64) -> Marks {
     let (mut world, workers) = cluster(seed);
+    world.awkward = true;
+    let mut requests = vec![Request::Configure(Setting::Drain("w0".into(), true))];
+    for job in 1..=3 {
+        let slots = world.rng.random_range(1..=world.settings.slots);
+        requests.extend([Request::Configure(Setting::Slots(slots)), Request::Remove(format!("job-{job}"))]);
+    }
+    for request in requests {
+        let mut client = Client::new([request]);
+        client.gives_up = true;
+        let node = world.add_node(OPERATOR.into(), "console".into(), None, Some(client));
+        let delay = world.between(0, 40_000);
+        world.after(delay, move |world| world.start(node));
+    }
+    weather(world, workers)
+}
+
+fn weather(mut world: World, workers: usize) -> Marks {
     world.stormy = true;
     let rough = world.between(5_000, 40_000);
     let mean_gap_ms = world.rng.random_range(300..4000);
@@ -113,7 +140,11 @@ fn client(world: &mut World, name: String, workers: usize) -> Client {
     match world.rng.random_range(0..3) {
         0 => {
             let shared = |(name, bytes)| {
-                Input::File(DataFile { name, bytes, location: Location::Shared(plain.clone()) })
+                Input::File(DataFile {
+                    name,
+                    bytes,
+                    location: Location::Shared(PlainFile { path: SHARED_PATH.into(), ..plain }),
+                })
             };
             inputs = files.into_iter().map(shared).collect();
         }

@@ -11,6 +11,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// The path of every file on shared storage.
+pub(crate) const SHARED_PATH: &str = "/shared";
+
 /// What the modelled job does with its input.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Workload {
@@ -147,11 +150,32 @@ impl World {
         self.marks.note(match failure {
             Failure::Elsewhere(_) => "record ran into another worker's block",
             Failure::Doubt(_) => "wrong guess broke a map",
+            Failure::Indivisible => "file could not be split",
+            Failure::Input(_) => "mount was stale",
+            Failure::Flaky(_) => "task failed by chance",
             Failure::LostBlob(_) => "map found its block damaged",
             Failure::LostSegment(_) => "reduce found a segment damaged",
             _ => "task found its disk full",
         });
         self.report(node, Up::Failed(job, task, failure));
+    }
+
+    fn awkward_failure(
+        &mut self,
+        node: usize,
+        source: &Source,
+        split: &Split,
+        file_bytes: u64,
+    ) -> Option<Failure> {
+        match source {
+            _ if !self.awkward => None,
+            Source::Plain(file) if node == 1 && file.path == SHARED_PATH => {
+                Some(Failure::Input("a stale mount".into()))
+            }
+            _ if split.file == 0 && split.range != (0..file_bytes) => Some(Failure::Indivisible),
+            // At the start of a file no wrong guess adds to the strikes.
+            _ => (split.range.start == 0 && self.mishap(0.01)).then(|| Failure::Flaky("a panic".into())),
+        }
     }
 
     fn map(&mut self, node: usize, job: JobId, task: MapTask) {
@@ -170,9 +194,14 @@ impl World {
             let misguessed = start > 0 && first.is_none() && world.mishap(0.03);
             let overhang = if world.mishap(0.05) { 200_000 } else { 0 };
             let read = Split { file: split.file, range: start..file_bytes.min(end + overhang) };
+            let awkward = world.awkward_failure(node, &source, &split, file_bytes);
             let doubt = (misguessed && world.rng.random()).then(|| Failure::Doubt("not a record".into()));
-            if let Some(failure) =
-                world.worker(node).lacks(job, &source, &read).or(doubt).or(world.disk_failure(node))
+            if let Some(failure) = world
+                .worker(node)
+                .lacks(job, &source, &read)
+                .or(doubt)
+                .or(world.disk_failure(node))
+                .or(awkward)
             {
                 return world.fail(node, job, TaskId::Map(attempt), failure);
             }

@@ -16,6 +16,9 @@ pub(crate) const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
+/// The name of the clients that have an operator's credential.
+pub(crate) const OPERATOR: &str = "operator";
+
 type Step = Box<dyn FnOnce(&mut World)>;
 
 pub(crate) struct World {
@@ -27,6 +30,8 @@ pub(crate) struct World {
     pub workload: Workload,
     /// Whether messages are sometimes late or doubled, and connections break.
     pub stormy: bool,
+    /// Whether this is an [`awkward_storm`](crate::awkward_storm).
+    pub awkward: bool,
     pub nodes: Vec<Node>,
     pub sessions: Vec<Session>,
     pub quorum: Quorum,
@@ -75,6 +80,7 @@ impl World {
             settings,
             workload,
             stormy: false,
+            awkward: false,
             nodes: Vec::new(),
             sessions: Vec::new(),
             quorum: Quorum::founded(),
@@ -212,7 +218,11 @@ impl World {
         let it = &mut self.nodes[node];
         (it.session, it.heard) = (Some(session), self.now);
         let worker = it.worker.as_ref().map(Worker::inventory);
-        let role = if worker.is_some() { Role::Worker } else { Role::Client };
+        let role = match worker {
+            Some(_) => Role::Worker,
+            None if it.name == OPERATOR => Role::Operator,
+            None => Role::Client,
+        };
         let hello =
             Hello { name: it.name.clone(), machine: it.machine.clone(), cluster: None, clock, worker };
         self.send_up(session, Event::Opened(SessionId(session as u64), hello, role));

@@ -1,19 +1,19 @@
-//! Ten thousand storms. To replay one with every event shown:
+//! Ten thousand storms. To replay one with every event shown (and `AWKWARD=1` for one of the awkward ones):
 //!
 //! ```text
 //! SEED=17 cargo test --release -p sluice-sim --test storms replays -- --nocapture
 //! ```
 
 use rayon::prelude::*;
-use sluice_sim::storm;
+use sluice_sim::{Marks, awkward_storm, storm};
 use std::collections::BTreeMap;
 
 fn setting(name: &str) -> Option<u64> {
     std::env::var(name).ok().map(|text| text.parse().expect("a number"))
 }
 
-#[test]
-fn every_promise_holds_and_every_job_ends() {
+/// Runs every seed, and insists that each of the `rare` things happened in some.
+fn weather(storm: fn(u64) -> Marks, rare: &[&str]) {
     let seeds = 0..setting("SEEDS").unwrap_or(10_000);
     let runs: Vec<_> =
         seeds.into_par_iter().map(|seed| (seed, std::panic::catch_unwind(|| storm(seed)))).collect();
@@ -30,6 +30,13 @@ fn every_promise_holds_and_every_job_ends() {
         *marks.entry(what).or_insert(0) += count;
     }
     println!("{marks:#?}");
+    for what in rare {
+        assert!(marks.contains_key(what), "no storm reached: {what}");
+    }
+}
+
+#[test]
+fn every_promise_holds_and_every_job_ends() {
     let rare = [
         "change committed unknown to its leader",
         "lease ran out at a sender",
@@ -42,13 +49,26 @@ fn every_promise_holds_and_every_job_ends() {
         "everything killed",
         "job cancelled",
     ];
-    for what in rare {
-        assert!(marks.contains_key(what), "no storm reached: {what}");
-    }
+    weather(storm, &rare);
+}
+
+#[test]
+fn so_it_is_with_awkward_input_and_a_busy_operator() {
+    weather(
+        awkward_storm,
+        &[
+            "file could not be split",
+            "mount was stale",
+            "task failed by chance",
+            "output removed",
+            "download lost its data set",
+        ],
+    );
 }
 
 #[test]
 fn a_seed_replays_exactly() {
+    let storm = if setting("AWKWARD").is_some() { awkward_storm } else { storm };
     match setting("SEED") {
         Some(seed) => {
             let events =
