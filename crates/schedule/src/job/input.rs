@@ -161,13 +161,13 @@ impl Input {
     }
 
     /// A worker found a file bad. Says whether the fault may lie with that worker's copy or mount alone.
-    pub fn distrust(&mut self, cluster: &Cluster, file: u32, worker: NodeId) -> bool {
+    pub fn distrust(&mut self, file: u32, worker: NodeId) -> bool {
         let file = &mut self.files[file as usize];
         match file.data.location {
             Location::Shared(_) => {
                 self.barred.insert(worker);
+                // Even if no other is up yet: the job cannot commit without a second one anyway.
                 self.barred.len() == 1
-                    && cluster.roster.willing(cluster.now).any(|(other, _)| other != worker)
             }
             Location::Adopted(_) if file.adopters.contains(&worker) => {
                 file.bad.insert(worker);

@@ -226,7 +226,13 @@ impl Job {
     }
 
     fn bad_input(&mut self, cluster: &mut Cluster, file: u32, worker: NodeId, reason: &str) {
-        if self.input.distrust(cluster, file, worker) {
+        if self.input.distrust(file, worker) {
+            if cluster.roster.willing(cluster.now).all(|(other, _)| other == worker) {
+                self.obstruct(
+                    cluster,
+                    format!("waiting for a second worker, since the only one says: {reason}"),
+                );
+            }
             tracing::warn!(job = %self.id, worker = cluster.roster[worker].name, reason, "trying another copy");
             self.shares.regather();
         } else {

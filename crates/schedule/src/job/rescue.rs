@@ -43,18 +43,13 @@ impl Job {
                     (cluster.now - since).as_secs_f64(),
                 );
                 // One that is overdue is taken to need as long again as it is late. Before any split is done
-                // nothing can be called late.
-                Some((*id, if self.yielded.0 > 0 { (due_s - age_s).abs() } else { age_s / 20.0 }))
+                // nothing can be called late for a long while.
+                let can_be_late = self.yielded.0 > 0 || cluster.now - since > LEAST_PATIENCE;
+                Some((*id, if can_be_late { (due_s - age_s).abs() } else { age_s / 20.0 }))
             }
             _ => None,
         });
-        // The strategies of fixed shares race a split only if it may never end.
-        let least_s = if self.spec.strategy == Strategy::Installments {
-            LEAST_GAIN_S
-        } else {
-            LEAST_PATIENCE.as_secs_f64()
-        };
-        let stragglers: Vec<_> = running.filter(|(_, left_s)| *left_s > least_s).collect();
+        let stragglers: Vec<_> = running.filter(|(_, left_s)| *left_s > LEAST_GAIN_S).collect();
         self.read_remotely(cluster, &mut idle);
         if self.shares.is_current() {
             stragglers.into_iter().for_each(|(id, left_s)| self.back_up(cluster, id, left_s, &mut idle));
@@ -127,17 +122,30 @@ impl Job {
     }
 
     fn back_up(&mut self, cluster: &mut Cluster, id: AttemptId, left_s: f64, idle: &mut Vec<(NodeId, f64)>) {
-        let Some(Attempt { worker, split, .. }) = self.attempts.get(&id) else { return };
+        let Some(Attempt { worker, split, stage: Stage::Mapping(since), .. }) = self.attempts.get(&id) else {
+            return;
+        };
+        // One that may never end is raced under any strategy, and even if its input has to move for that.
+        let is_overdue = cluster.now - *since > LEAST_PATIENCE;
+        if !is_overdue && self.spec.strategy != Strategy::Installments {
+            return;
+        }
         let stretches = self.input.stretches(cluster, split.file, &split.range);
         let holds = |helper: NodeId| {
             helper != *worker && stretches.iter().all(|(_, holders)| holders.contains(helper))
         };
-        let pays = |speed: f64| weight(split) / speed < left_s * CLEAR_GAIN - LEAST_GAIN_S;
-        let Some(at) =
-            idle.iter().take_while(|(_, speed)| pays(*speed)).position(|(helper, _)| holds(*helper))
-        else {
-            return;
+        let pays =
+            |speed: f64, moving_s: f64| moving_s + weight(split) / speed < left_s * CLEAR_GAIN - LEAST_GAIN_S;
+        let moving_s = weight(split) / cluster.settings.port_rate as f64;
+        let pays_to_move = |(helper, speed): &(NodeId, f64)| helper != worker && pays(*speed, moving_s);
+        let holder =
+            idle.iter().take_while(|(_, speed)| pays(*speed, 0.0)).position(|(helper, _)| holds(*helper));
+        // An untimed worker's speed is guessed from the others', and so perhaps from the straggler's alone.
+        let is_worth_a_try = |(helper, _): &(NodeId, f64)| {
+            holds(*helper) && cluster.roster[*helper].measured_speed(&self.program.kind).is_none()
         };
+        let other = || idle.iter().position(|it| pays_to_move(it) || is_worth_a_try(it));
+        let Some(at) = holder.or_else(|| is_overdue.then(other)?) else { return };
         let (worker, split, twin) = (idle.remove(at).0, split.clone(), AttemptId(cluster.fresh_id()));
         let needs = vec![split.range.clone()];
         self.enter(
