@@ -11,14 +11,14 @@ use std::time::{Duration, Instant};
 
 pub fn audit(client: Client) -> Result<Remains> {
     let arena = client.arena;
-    let settle = |is_settled: &dyn Fn() -> Result<bool>| {
+    let settle = |is_settled: &mut dyn FnMut() -> Result<bool>| {
         let began = Instant::now();
         while !is_settled()? && began.elapsed() < arena.patience {
             std::thread::sleep(Duration::from_millis(300));
         }
         anyhow::Ok(())
     };
-    let lone_blobs = || {
+    let find_lone_blobs = || {
         let mut holders = BTreeMap::<_, Vec<_>>::new();
         for (worker, file) in arena.files_under("blobs") {
             holders.entry(file.file_name().unwrap_or_default().to_owned()).or_default().push(worker);
@@ -32,8 +32,12 @@ pub fn audit(client: Client) -> Result<Remains> {
     };
 
     client.insist(&Ask::Jobs, &[])?;
-    settle(&|| Ok(lone_blobs().is_empty()))?;
-    let lone_blobs = lone_blobs();
+    // The look that ends the wait is the verdict: a later one may catch a removed blob between its deletions.
+    let mut lone_blobs = Vec::new();
+    settle(&mut || {
+        lone_blobs = find_lone_blobs();
+        Ok(lone_blobs.is_empty())
+    })?;
     if let Answer::Catalog(catalog) = client.insist(&Ask::Catalog, &[])? {
         // One client's port would take far longer.
         catalog.into_par_iter().enumerate().try_for_each(|(index, set)| {
@@ -44,7 +48,7 @@ pub fn audit(client: Client) -> Result<Remains> {
             client.insist(&Ask::Remove(set.name), &[]).map(drop)
         })?;
     }
-    settle(&|| {
+    settle(&mut || {
         let Answer::Nodes(nodes) = client.ask(&Ask::Nodes, &[])? else { return Ok(false) };
         Ok(nodes.transfers == 0 && nodes.up == arena.servers().count() && leftovers().is_empty())
     })?;
