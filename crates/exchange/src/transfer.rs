@@ -10,6 +10,7 @@ use crate::packing::{Packer, Unpacker, packed_bytes};
 use crate::{Cargo, Stop, call};
 use sluice_protocol::{End, Fence, Item, TransferId, TransferNews, Up};
 use sluice_wire::{Security, Stream, Uplink};
+use std::io::ErrorKind;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -74,9 +75,11 @@ impl Transfer {
         };
         grant.cover(self.owning_up(pour)).await?;
         // The kernel may still hold bytes, so the lease applies until the receiver hangs up. Only the receiver
-        // knows whether they all came.
-        let _ = grant.cover(async { Ok(link.stirred().await?) }).await;
-        Ok(())
+        // knows whether they all came; but if this kernel gives up on them, the receiver is never told.
+        match grant.cover(async { Ok(link.stirred().await) }).await {
+            Ok(Err(error)) if error.kind() == ErrorKind::TimedOut => Err(error.into()),
+            _ => Ok(()),
+        }
     }
 
     async fn receive(&self, items: Vec<Item>, meeting: Meeting, lease: Lease) -> Result<(), Stop> {

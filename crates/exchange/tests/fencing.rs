@@ -180,6 +180,17 @@ async fn the_kernel_gives_up_on_bytes_that_are_not_taken() {
     assert!(sender.broken().await.contains("timed out"));
 }
 
+/// Nothing reaches the receiver when a kernel gives up, so it would wait until the leader lost patience.
+#[tokio::test]
+async fn a_sender_that_has_written_everything_still_says_when_its_kernel_gives_up() {
+    let mut sender = Node::new(&plain());
+    sender.new_session(Fence { user_timeout: SHORT_LEASE, ..FENCE });
+    sender.stage(ID, End::Sender, None, &[blob(1, 200_000)]);
+    let _never_read = call(&plain(), &sender, ID, TICKET).await;
+    sender.grant(ID, far_future());
+    assert!(sender.broken().await.contains("timed out"));
+}
+
 #[tokio::test]
 async fn a_ticket_must_be_right_and_works_once() {
     for security in plain_and_tls() {
