@@ -1,3 +1,5 @@
+//! `kmers` against Jellyfish, on FASTA and FASTQ files that are split at any byte.
+
 use crate::sandbox::{Sandbox, WHOLE};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use sluice_mapreduce::Failure;

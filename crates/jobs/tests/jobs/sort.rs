@@ -1,3 +1,5 @@
+//! `sort` against the one of coreutils.
+
 use crate::sandbox::{Sandbox, WHOLE};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use sluice_mapreduce::Failure;

@@ -1,3 +1,5 @@
+//! `stream`: the user's programs against the same ones in a pipeline, and what they may not do.
+
 use crate::sandbox::{Sandbox, WHOLE};
 use sluice_mapreduce::{Failure, Program};
 

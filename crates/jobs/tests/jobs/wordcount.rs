@@ -1,3 +1,5 @@
+//! `wordcount` against a pipeline of coreutils.
+
 use crate::sandbox::{Sandbox, WHOLE};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
