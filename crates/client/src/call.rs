@@ -103,7 +103,8 @@ impl Client {
             let patience = if give_up == GiveUp::Never { Duration::MAX } else { self.patience };
             let left = move || patience.saturating_sub(in_touch.elapsed());
             if left().is_zero() {
-                return Err(if in_doubt { Error::Unanswered } else { Error::Unreachable }(retries.cause));
+                let cause = retries.cause;
+                return Err(if in_doubt { Error::Unanswered(cause) } else { Error::Unreachable(cause) });
             }
             let mut session = match timeout(left(), self.connect()).await {
                 Ok(Ok(session)) => session,
@@ -133,7 +134,8 @@ impl Client {
                     retries.pause("the cluster", reason).await;
                 }
                 Ok(Ok(answer)) => {
-                    self.session = Some(session).filter(|_| exchange.is_none());
+                    // A session that had transfers ends with them.
+                    self.session = exchange.is_none().then_some(session);
                     return Ok(answer?);
                 }
                 Ok(Err(error)) => {

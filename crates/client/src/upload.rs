@@ -43,10 +43,11 @@ impl Client {
             upload.sent_bytes.store(0, Relaxed);
             Request::Put { name: name.into(), token: token.clone(), files: listing.clone(), block_bytes }
         };
+        let cargo = Arc::new(Hold(upload.clone()));
         tokio::select! {
             biased;
             Some(failure) = failure.recv() => Err(failure.into()),
-            reply = self.call_with(request, GiveUp::SinceContact, Some(Arc::new(Hold(upload.clone())))) => done(reply?),
+            reply = self.call_with(request, GiveUp::SinceContact, Some(cargo)) => done(reply?),
         }
     }
 }

@@ -38,7 +38,10 @@ impl Disk {
         let count = bytes.div_ceil(CHUNK_BYTES).max(1);
         let shift = move || {
             for _ in 0..count {
-                let Some(mut chunk) = chunks.blocking_recv().filter(|_| !done.is_closed()) else { return };
+                let Some(mut chunk) = chunks.blocking_recv() else { return };
+                if done.is_closed() {
+                    return;
+                }
                 let outcome = work(&mut chunk).map(|()| chunk);
                 let failed = outcome.is_err();
                 if done.try_send(outcome).is_err() || failed {

@@ -104,9 +104,9 @@ impl Records for Sorted<'_> {
         let Some(first) = self.entries.next() else { return Ok(None) };
         let (key, value) = (first.key(&self.arena), first.value(&self.arena));
         let same_key = |other: &Entry| other.prefix == first.prefix && other.key(&self.arena) == key;
-        let Some(job) = self.combiner.filter(|_| self.entries.as_slice().first().is_some_and(same_key))
-        else {
-            return Ok(Some((key, value)));
+        let job = match self.combiner {
+            Some(job) if self.entries.as_slice().first().is_some_and(same_key) => job,
+            _ => return Ok(Some((key, value))),
         };
         value.clone_into(&mut self.value);
         while let Some(other) = self.entries.as_slice().first().filter(|other| same_key(other)) {

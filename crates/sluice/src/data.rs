@@ -98,12 +98,11 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
                     down.join(", ")
                 ));
             }
-            let outcome =
-                match client.datasets().await.unwrap_or_default().iter().find(|dataset| dataset.name == name)
-                {
-                    Some(dataset) => made(&name, dataset.files, dataset.bytes),
-                    None => Outcome::new(json!({ "name": name }), format!("data:{name} is adopted")),
-                };
+            let datasets = client.datasets().await.unwrap_or_default();
+            let outcome = match datasets.iter().find(|dataset| dataset.name == name) {
+                Some(dataset) => made(&name, dataset.files, dataset.bytes),
+                None => Outcome::new(json!({ "name": name }), format!("data:{name} is adopted")),
+            };
             outcome.with("workers_down", down)
         }
         Command::Get { name, output } => {

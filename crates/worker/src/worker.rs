@@ -159,7 +159,9 @@ impl Worker {
             return outbox.send(Up::Failed(job, TaskId::Reduce(blob), not_open(job)));
         };
         // A blob is made once: a second run of a job that is not deterministic could differ from a copy.
-        if let Some(part) = holdings.parts.get(&blob).filter(|_| self.store.contains(blob)) {
+        if let Some(part) = holdings.parts.get(&blob)
+            && self.store.contains(blob)
+        {
             return outbox.send(Up::Reduced(job, *part));
         }
         if holdings.reducing.contains_key(&blob) {
@@ -224,7 +226,10 @@ impl Worker {
         record: impl FnOnce(&mut Holdings, &mut Outbox, Result<T, Failure>),
     ) -> Option<T> {
         let State { jobs, outbox, .. } = &mut *lock(&self.state);
-        let Some(holdings) = jobs.get_mut(&job).filter(|_| !stop.is_raised()) else { return result.ok() };
+        if stop.is_raised() {
+            return result.ok();
+        }
+        let Some(holdings) = jobs.get_mut(&job) else { return result.ok() };
         record(holdings, outbox, result);
         None
     }

@@ -126,7 +126,7 @@ impl Script {
             idle = if writable || printed { Duration::ZERO } else { idle + waiting_since.elapsed() };
             running &= !exited;
 
-            if let Some(pipe) = stdin.as_mut().filter(|_| writable) {
+            if writable && let Some(pipe) = stdin {
                 match pipe.write(&input[sent..]) {
                     Ok(bytes) => sent += bytes,
                     // It wants no more, as `head` does. Its status will tell whether that was on purpose.

@@ -45,10 +45,11 @@ impl Shipped {
         fs::create_dir_all(parent).map_err(disk(parent))?;
         let folder = TempDir::with_prefix_in("shipped-", parent).map_err(disk(parent))?;
         for (name, contents) in &self.0 {
-            let is_plain_name = Path::new(name).file_name().is_some_and(|last| last == name.as_str());
-            let contents = BASE64_STANDARD.decode(contents).ok().filter(|_| is_plain_name);
-            let contents =
-                contents.ok_or_else(|| Failure::Fatal(format!("the shipped file {name:?} is not valid")))?;
+            let invalid = || Failure::Fatal(format!("the shipped file {name:?} is not valid"));
+            if Path::new(name).file_name().is_none_or(|last| last != name.as_str()) {
+                return Err(invalid());
+            }
+            let contents = BASE64_STANDARD.decode(contents).map_err(|_| invalid())?;
             let path = folder.path().join(name);
             fs::write(&path, contents)
                 .and_then(|()| fs::set_permissions(&path, fs::Permissions::from_mode(0o700)))

@@ -153,9 +153,12 @@ impl Crew<'_> {
                 });
             }
         });
+        if let Some(failure) = failure.into_inner() {
+            return Err(failure);
+        }
         let mut results = results.into_inner().expect("pushing does not panic");
         results.sort_unstable_by_key(|(place, _)| *place);
-        failure.into_inner().map_or_else(|| Ok(results.into_iter().map(|(_, result)| result).collect()), Err)
+        Ok(results.into_iter().map(|(_, result)| result).collect())
     }
 }
 

@@ -35,7 +35,9 @@ impl Process {
 
     /// Signals it and its children, unless it has ended.
     pub fn signal(&self, signal: Signal) {
-        if let Some(pid) = Pid::from_raw(self.pid).filter(|_| self.is_alive()) {
+        if let Some(pid) = Pid::from_raw(self.pid)
+            && self.is_alive()
+        {
             let _ = kill_process_group(pid, signal);
         }
     }
@@ -49,9 +51,11 @@ fn birth(pid: i32) -> Option<String> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let fields: Vec<&str> = stat.rsplit_once(')')?.1.split_whitespace().collect();
     // Until its last thread has gone, a dying process still holds its ports and its files.
-    let ended = matches!(*fields.get(STATE)?, "Z" | "X") && matches!(*fields.get(THREADS)?, "0" | "1");
+    if matches!(*fields.get(STATE)?, "Z" | "X") && matches!(*fields.get(THREADS)?, "0" | "1") {
+        return None;
+    }
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-    Some(format!("{}/{}", boot.trim(), fields.get(START_TIME)?)).filter(|_| !ended)
+    Some(format!("{}/{}", boot.trim(), fields.get(START_TIME)?))
 }
 
 #[cfg(test)]

@@ -109,9 +109,10 @@ impl<'a> Counter<'a> {
     /// a contig that the reference lacks stay in, or a misspelt contig would give no rows and no error.
     fn is_in_regions(&self, read: &Read<'_>, span: u64) -> bool {
         let Some(regions) = &self.options.prepared.0.regions else { return true };
-        let Some((contig, position)) = read.place.filter(|_| read.flags & UNMAPPED == 0) else {
+        if read.flags & UNMAPPED != 0 {
             return false;
-        };
+        }
+        let Some((contig, position)) = read.place else { return false };
         let number = self.reference.number(&self.header.contigs[contig as usize].name);
         number.is_none_or(|contig| regions.overlap(contig, position.into()..u64::from(position) + span))
     }

@@ -23,6 +23,12 @@ impl Listed {
         Listed { name, length, md5: None, matched: OnceLock::new() }
     }
 
+    /// From the tags of an `@SQ` line.
+    fn parse(line: &[u8]) -> Option<Listed> {
+        let length = str::from_utf8(tag(line, b"LN:")?).ok()?.parse().ok()?;
+        Some(Listed::new(tag(line, b"SN:")?.to_vec(), length))
+    }
+
     /// Its place in the reference, or how the two disagree. Headers often list contigs that no read is on, so
     /// this is not asked until one is.
     #[inline]
@@ -92,8 +98,11 @@ impl Header {
         for line in lines(text, b"@RG\t") {
             let id = tag(line, b"ID:").ok_or_else(|| bad("a read group has no ID"))?;
             let own = tag(line, b"SM:").filter(|name| !name.is_empty() && !options.pooled);
-            let sample = named(Some(id)).map_or_else(|| own.map_or(Ok(ungrouped), str::from_utf8), Ok);
-            let sample = sample.map_err(|_| bad("a sample's name is not UTF-8"))?;
+            let sample = match (named(Some(id)), own) {
+                (Some(in_sheet), _) => in_sheet,
+                (None, Some(own)) => str::from_utf8(own).map_err(|_| bad("a sample's name is not UTF-8"))?,
+                (None, None) => ungrouped,
+            };
             let number = numbers.entry(sample).or_insert_with(|| {
                 samples.push(sample.to_owned());
                 samples.len() as u32 - 1
@@ -113,18 +122,9 @@ impl Header {
             return Err(source.bad("header", &problem, "rename the file or the sample"));
         }
 
-        let sequences = || lines(text, b"@SQ\t");
-        let listed = |line| {
-            let length = str::from_utf8(tag(line, b"LN:")?).ok()?.parse().ok()?;
-            Some(Listed::new(tag(line, b"SN:")?.to_vec(), length))
-        };
-        let contigs = contigs.or_else(|| sequences().map(listed).collect());
+        let contigs = contigs.or_else(|| lines(text, b"@SQ\t").map(Listed::parse).collect());
         let mut contigs = contigs.ok_or_else(|| bad("a contig lacks its name or its length"))?;
-        let md5s: FxHashMap<_, _> =
-            sequences().filter_map(|line| tag(line, b"SN:").zip(tag(line, b"M5:"))).collect();
-        for contig in &mut contigs {
-            contig.md5 = md5s.get(&contig.name[..]).map(|md5| md5.to_vec());
-        }
+        add_md5s(&mut contigs, text);
         Ok(Header { contigs, samples, groups, group_ids, numbers: OnceLock::new(), end })
     }
 
@@ -148,6 +148,15 @@ impl Header {
 
     fn entries(&self) -> usize {
         8 + self.contigs.len() + self.groups.len()
+    }
+}
+
+/// Only the text has checksums, even where the contigs are listed apart from it.
+fn add_md5s(contigs: &mut [Listed], text: &[u8]) {
+    let md5s: FxHashMap<_, _> =
+        lines(text, b"@SQ\t").filter_map(|line| tag(line, b"SN:").zip(tag(line, b"M5:"))).collect();
+    for contig in contigs {
+        contig.md5 = md5s.get(&contig.name[..]).map(|md5| md5.to_vec());
     }
 }
 
