@@ -62,19 +62,20 @@ fn figures(report: &JobReport) -> Vec<[String; 2]> {
     let (input, mappers) = (show_bytes(report.input_bytes), count(report.mappers, "worker"));
     let (sealed, installments) = (show_bytes(report.sealed_bytes), count(report.installments, "installment"));
     let (partitions, reducers) = (count(report.partitions, "partition"), count(report.reducers, "worker"));
-    let rows = [
-        Some(("time", time)),
-        Some((
-            "map",
-            format!("{input} on {mappers}, to {sealed} in {installments}{}", done_at(report.mapped_s)),
-        )),
-        report.bytes.contains_key(&Purpose::RemoteRead).then(|| ("remote reads", moved(Purpose::RemoteRead))),
-        (report.remapped_bytes > 0).then(|| ("mapped again", show_bytes(report.remapped_bytes))),
-        Some(("shuffle", moved(Purpose::Shuffle) + &done_at(report.shuffled_s))),
-        Some(("reduce", format!("{partitions} on {reducers}, to {}", show_bytes(report.output_bytes)))),
-        Some(("second copy", moved(Purpose::OutputCopy))),
-    ];
-    rows.into_iter().flatten().map(|(name, value)| [name.into(), value]).collect()
+    let mapped_at = done_at(report.mapped_s);
+
+    let mut rows = vec![("time", time)];
+    rows.push(("map", format!("{input} on {mappers}, to {sealed} in {installments}{mapped_at}")));
+    if report.bytes.contains_key(&Purpose::RemoteRead) {
+        rows.push(("remote reads", moved(Purpose::RemoteRead)));
+    }
+    if report.remapped_bytes > 0 {
+        rows.push(("mapped again", show_bytes(report.remapped_bytes)));
+    }
+    rows.push(("shuffle", moved(Purpose::Shuffle) + &done_at(report.shuffled_s)));
+    rows.push(("reduce", format!("{partitions} on {reducers}, to {}", show_bytes(report.output_bytes))));
+    rows.push(("second copy", moved(Purpose::OutputCopy)));
+    rows.into_iter().map(|(name, value)| [name.into(), value]).collect()
 }
 
 /// The job's own counters.

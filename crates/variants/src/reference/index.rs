@@ -80,11 +80,7 @@ pub fn scan(mut text: impl BufRead) -> Result<Vec<Contig>, String> {
                 let mut title = Vec::new();
                 offset +=
                     (&mut text).take(LONGEST_TITLE).read_until(b'\n', &mut title).map_err(failed)? as u64;
-                let name = title[1..].split(u8::is_ascii_whitespace).find(|word| !word.is_empty());
-                let name = name
-                    .filter(|_| (title.len() as u64) < LONGEST_TITLE)
-                    .and_then(|name| String::from_utf8(name.to_vec()).ok())
-                    .ok_or_else(|| at("a sequence has no readable name"))?;
+                let name = name_in(&title).ok_or_else(|| at("a sequence has no readable name"))?;
                 if !names.insert(name.clone()) {
                     return Err(at(&format!("a second sequence is named {name}")));
                 }
@@ -109,6 +105,15 @@ pub fn scan(mut text: impl BufRead) -> Result<Vec<Contig>, String> {
         }
     }
     if contigs.is_empty() { Err("it holds no sequence".into()) } else { Ok(contigs) }
+}
+
+/// The first word after the `>`, unless the line was too long to be read whole.
+fn name_in(title: &[u8]) -> Option<String> {
+    if title.len() as u64 >= LONGEST_TITLE {
+        return None;
+    }
+    let name = title[1..].split(u8::is_ascii_whitespace).find(|word| !word.is_empty())?;
+    String::from_utf8(name.to_vec()).ok()
 }
 
 /// Passes a line, which may be a whole chromosome, and returns its length without and with its ending.

@@ -35,19 +35,16 @@ impl Sites {
                 ));
             }
             // Symbolic alleles, and the marks for none and for a spanning deletion, name nothing that reads show.
-            for after in
-                alternatives.split(',').filter(|after| after.bytes().all(|byte| byte.is_ascii_alphabetic()))
-            {
+            let is_spelt_out = |after: &&str| after.bytes().all(|byte| byte.is_ascii_alphabetic());
+            for after in alternatives.split(',').filter(is_spelt_out) {
                 let change = change(&spelt(before), &spelt(after)).ok_or_else(|| {
                     format!(
                         "{before} to {after} is not one SNV or anchored indel; use bcftools norm --atomize"
                     )
                 })?;
                 if regions.is_none_or(|regions| regions.contain(contig, position.into())) {
-                    sites.push((
-                        Window::of(contig, position),
-                        Allele { offset: (position % WIDTH) as u16, change },
-                    ));
+                    let allele = Allele { offset: (position % WIDTH) as u16, change };
+                    sites.push((Window::of(contig, position), allele));
                 }
             }
             Ok(())

@@ -140,12 +140,8 @@ impl Reader<'_> {
             let external = || blocks.iter().zip(&contents).skip(1);
             let block =
                 |id: i32| external().find(|(block, _)| block.id == id).map(|(_, content)| &content[..]);
-            let records = Records::new(
-                &scheme,
-                self.header,
-                Streams::new(&scheme, &contents[0], block, largest),
-                &slice.extent,
-            );
+            let streams = Streams::new(&scheme, &contents[0], block, largest);
+            let records = Records::new(&scheme, self.header, streams, &slice.extent);
             self.count_slice(file, offset, slice, records, block(slice.embedded))?;
         }
         Ok(container.bytes())
@@ -195,20 +191,24 @@ impl Reader<'_> {
                 out.resize(length, b'N');
                 Some(())
             };
-            let read = records.next(&mut bases);
-            self.counter
-                .add(&read.ok_or_else(|| failure.unwrap_or_else(|| corrupt(file, offset)))?, &place)?;
+            let Some(read) = records.next(&mut bases) else {
+                return Err(failure.unwrap_or_else(|| corrupt(file, offset)));
+            };
+            self.counter.add(&read, &place)?;
         }
         Ok(())
     }
 
     fn agrees_with_reference(&self, slice: &Slice<'_>) -> Result<bool> {
-        let listed = self.header.contigs.get(slice.extent.contig as usize).filter(|_| slice.md5 != [0; 16]);
+        if slice.md5 == [0; 16] {
+            return Ok(true);
+        }
+        let listed = self.header.contigs.get(slice.extent.contig as usize);
         let Some(contig) = listed.and_then(|listed| self.reference.number(&listed.name)) else {
             return Ok(true);
         };
-        let (positions, length) =
-            (slice.extent.positions(), self.reference.contigs()[contig as usize].length);
+        let positions = slice.extent.positions();
+        let length = self.reference.contigs()[contig as usize].length;
         Ok(self.reference.md5_of(contig, positions.start..positions.end.min(length))? == slice.md5)
     }
 }
