@@ -13,6 +13,7 @@ mod night;
 mod nightly;
 mod options;
 mod scratch;
+mod slots;
 mod spark;
 mod spark_plugin;
 mod trial;
@@ -70,6 +71,7 @@ impl Options {
             Name::Exchange | Name::Failover => exchange::run(&self, scratch),
             Name::Spark => spark::run(&self, scratch),
             Name::SparkPlugin => spark_plugin::run(&self, scratch),
+            Name::Slots => slots::run(&self),
             Name::Kernel => kernel::run(&self, scratch),
         };
         let figures = figures?.with(json!({ "bench": self.name, "seed": self.seed }));

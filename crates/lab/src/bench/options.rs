@@ -37,6 +37,8 @@ pub enum Name {
     Spark,
     /// Three Spark queries with and without our slots, on a switch that Spark overruns and on one that it cannot.
     SparkPlugin,
+    /// The slot table alone, on one core: grants a second among 1,000 workers, with 120 slots.
+    Slots,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize)]
