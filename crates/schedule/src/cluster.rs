@@ -81,6 +81,11 @@ impl Cluster {
         self.now >= self.settles
     }
 
+    /// Whether a worker that has not been heard from in this term may merely be slow to find its leader.
+    pub fn awaits_returns(&self) -> bool {
+        self.now - self.epoch.1 < 2 * SESSION_TIMEOUT
+    }
+
     pub fn coming(&self) -> u32 {
         self.roster.coming(self.now, &self.settings)
     }

@@ -21,6 +21,8 @@ const COUNTER_BITS: u32 = 40;
 const FIRST_CLIENT: u32 = 1 << 24;
 /// How long after an election the workers are given to come and say what they hold.
 const SETTLE: Duration = Duration::from_secs(2);
+/// Workers of a leader that was only paused return late, and in a wave. It is over after so long a lull.
+const LULL: Duration = Duration::from_millis(750);
 
 /// What a leader starts from.
 pub struct Office {
@@ -193,6 +195,9 @@ impl Leader {
             cluster.roster.join(now, node, &hello.machine, &inventory);
             cluster.copies.replace(node, &inventory.blobs);
             self.repair.review_soon(now);
+            if !inventory.jobs.is_empty() && !cluster.is_settled() && cluster.awaits_returns() {
+                cluster.settles = cluster.settles.max(now + LULL);
+            }
             self.jobs.worker_joined(cluster, node, inventory.jobs);
         }
     }

@@ -57,6 +57,8 @@ pub(crate) struct Job {
     started: (Time, Duration),
     /// Whether an earlier leader may have worked on it.
     inherited: bool,
+    /// It is inherited, and has yet to hear what is already done.
+    recovering: bool,
     /// Its end is proposed, and nothing more is done for it.
     ending: bool,
     crew: BTreeMap<NodeId, Hand>,
@@ -121,6 +123,7 @@ impl Job {
             program: Arc::new(record.spec.program.clone()),
             started: (cluster.now, queued_for),
             inherited: false,
+            recovering: false,
             ending: false,
             crew: BTreeMap::new(),
             report: JobReport { input_bytes: input.bytes(), ..JobReport::default() },
@@ -149,9 +152,9 @@ impl Job {
         Flow::Job(self.id)
     }
 
-    /// Whether to start new work. An inherited job first hears what is already done.
-    fn is_active(&self, cluster: &Cluster) -> bool {
-        !self.ending && (!self.inherited || cluster.is_settled())
+    /// Whether to start new work.
+    fn is_active(&self) -> bool {
+        !self.ending && !self.recovering
     }
 
     /// A worker's part in the job. If it had none, it is told of the job first.
@@ -168,7 +171,8 @@ impl Job {
     }
 
     fn tick(&mut self, cluster: &mut Cluster) {
-        if !self.is_active(cluster) {
+        self.recovering = self.recovering && self.expects_returns(cluster);
+        if !self.is_active() {
             return;
         }
         let done = self.report.mapped_bytes

@@ -41,7 +41,7 @@ impl Job {
 
     /// Takes a partition's next step, if it is ready for one.
     pub(super) fn advance(&mut self, cluster: &mut Cluster, partition: Partition) {
-        if !self.all_sealed || !self.is_active(cluster) {
+        if !self.all_sealed || !self.is_active() {
             return;
         }
         match self.part_of(cluster, partition) {

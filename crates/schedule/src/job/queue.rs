@@ -120,6 +120,7 @@ impl Jobs {
         self.served.retain(|user| *user != job.spec.user);
         self.served.push(job.spec.user.clone());
         job.inherited = Some(id) <= self.last_inherited;
+        job.recovering = job.inherited;
         cluster.table.open(job.flow(), &job.spec.user, job.spec.priority);
         job.take_cuts(cluster);
         self.running.insert(id, job);
@@ -186,8 +187,7 @@ impl Jobs {
             let held = |user| {
                 self.running.values().filter(|job| job.spec.user == user).map(|job| job.threads).sum::<u32>()
             };
-            let offers =
-                self.running.values().filter(|job| job.is_active(cluster) && job.has_input_for(worker));
+            let offers = self.running.values().filter(|job| job.is_active() && job.has_input_for(worker));
             let next = offers
                 .min_by_key(|job| (held(job.spec.user.as_str()), Reverse(job.spec.priority), job.threads));
             let Some(job) = next.map(|job| job.id).and_then(|job| self.running.get_mut(&job)) else { break };

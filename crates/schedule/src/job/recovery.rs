@@ -15,6 +15,13 @@ use std::time::Duration;
 const RECONNECT: Duration = Duration::from_millis(300);
 
 impl Job {
+    /// Whether an inherited job should go on waiting for workers, lest it redo what they have done. Some are
+    /// plainly missing while none is back, or while reducers hold segments that no mapper has owned to.
+    pub(super) fn expects_returns(&self, cluster: &Cluster) -> bool {
+        let some_are_missing = !self.receipts.is_empty() || !cluster.roster.iter().any(|(_, it)| it.up);
+        !cluster.is_settled() || (some_are_missing && cluster.awaits_returns())
+    }
+
     pub(super) fn worker_left(&mut self, cluster: &mut Cluster, worker: NodeId) {
         self.shares.replan_soon();
         // Even one that had no tasks may have held the second copy of a part.

@@ -19,10 +19,7 @@ const MARGINS_BYTES: f64 = 150e3;
 
 impl Job {
     pub(super) fn rescue(&mut self, cluster: &mut Cluster) {
-        if !self.is_active(cluster)
-            || !self.shares.is_current()
-            || (self.threads == 0 && !self.shares.has_input())
-        {
+        if !self.is_active() || !self.shares.is_current() || (self.threads == 0 && !self.shares.has_input()) {
             return;
         }
         let speeds = cluster.roster.speeds(&self.program.kind);

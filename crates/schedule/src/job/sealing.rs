@@ -31,7 +31,7 @@ impl Job {
     /// Nothing can be sent before the keys are cut, and the later they are cut, the better the sample. So they
     /// are cut early only if the switch has no time to spare.
     pub(super) fn cut_if_due(&mut self, cluster: &mut Cluster) {
-        let Some(sampled) = self.sample.as_ref().map(Vec::len).filter(|_| self.is_active(cluster)) else {
+        let Some(sampled) = self.sample.as_ref().map(Vec::len).filter(|_| self.is_active()) else {
             return;
         };
         let (load, switch) = (self.load(cluster), cluster.settings.switch());
@@ -119,7 +119,7 @@ impl Job {
             cluster.roster[worker].is_willing(cluster.now)
                 && (!self.shares.is_current() || self.has_input_for(worker))
         };
-        if is_idle && self.cuts.is_some() && self.is_active(cluster) && !has_more() {
+        if is_idle && self.cuts.is_some() && self.is_active() && !has_more() {
             self.seal(cluster, worker);
         }
     }

@@ -75,7 +75,7 @@ impl Job {
         for (partition, holder) in self.receipts.remove(&installment).unwrap_or_default() {
             self.note_received(installment, partition, holder);
         }
-        for segment in segments.iter().filter(|_| self.is_active(cluster)).collect::<Vec<_>>() {
+        for segment in segments.iter().filter(|_| self.is_active()).collect::<Vec<_>>() {
             if let Ok(at) = self.bins[segment.partition as usize].find(installment) {
                 self.send_piece(cluster, segment.partition, at);
             }
