@@ -13,9 +13,32 @@ const MOST_ITEMS: usize = 1024;
 pub(super) struct Lines {
     pub waiting_bytes: u64,
     batches: FxHashMap<(Port, Port), VecDeque<Batch>>,
-    senders: PortSet,
-    receivers_of: FxHashMap<Port, PortSet>,
-    last: (Port, Port),
+    senders: Side,
+    receivers: Side,
+}
+
+/// The ports at one end of the lines.
+#[derive(Debug, Default)]
+struct Side {
+    ports: PortSet,
+    /// For each, the ports at the other end of its lines.
+    partners: FxHashMap<Port, PortSet>,
+    /// The one that was served last.
+    last: Port,
+}
+
+impl Side {
+    fn set(&mut self, port: Port, partner: Port, waits: bool) {
+        let partners = self.partners.entry(port).or_default();
+        partners.set(partner, waits);
+        self.ports.set(port, waits || !partners.is_empty());
+    }
+
+    /// The next of these ports that is free and has a free partner, and that partner.
+    fn next_pair(&self, full: &PortSet, other: &Side, other_full: &PortSet) -> Option<(Port, Port)> {
+        let pair = |port| Some((port, self.partners[&port].after(other.last, other_full).next()?));
+        self.ports.after(self.last, full).find_map(pair)
+    }
 }
 
 impl Lines {
@@ -42,13 +65,18 @@ impl Lines {
 
     /// The next batch whose ports are both free.
     pub fn take(&mut self, full_out: &PortSet, full_in: &PortSet) -> Option<Batch> {
-        let receiver =
-            |from| self.receivers_of[&from].after(self.last.1, full_in).next().map(|to| (from, to));
-        self.last = self.senders.after(self.last.0, full_out).find_map(receiver)?;
-        let line = self.batches.get_mut(&self.last)?;
+        let Lines { senders, receivers, .. } = self;
+        // When a thousand senders wait for a few busy receivers, only the receivers are worth looking through.
+        let ports = if senders.ports.len_without(full_out) <= receivers.ports.len_without(full_in) {
+            senders.next_pair(full_out, receivers, full_in)?
+        } else {
+            receivers.next_pair(full_in, senders, full_out).map(|(to, from)| (from, to))?
+        };
+        (senders.last, receivers.last) = ports;
+        let line = self.batches.get_mut(&ports)?;
         let batch = line.pop_front()?;
         if line.is_empty() {
-            self.remove_line(self.last);
+            self.remove_line(ports);
         }
         self.waiting_bytes -= batch.bytes;
         Some(batch)
@@ -63,14 +91,11 @@ impl Lines {
         full_out: &PortSet,
         full_in: &PortSet,
     ) -> Option<Batch> {
-        if self.batches.is_empty() {
+        let (senders, receivers) = (&others.senders.ports, &others.receivers.ports);
+        if self.batches.is_empty() || receivers.len() >= idle_slots.max(1) {
             return None;
         }
-        let receivers = others.receivers_of.values().fold(PortSet::default(), PortSet::union);
-        if receivers.len() >= idle_slots.max(1) {
-            return None;
-        }
-        self.take(&full_out.clone().union(&others.senders), &receivers.union(full_in))
+        self.take(&full_out.clone().union(senders), &full_in.clone().union(receivers))
     }
 
     /// Lets `edit` take items out of every batch.
@@ -97,15 +122,14 @@ impl Lines {
     fn line(&mut self, route: Route, bytes: u64) -> &mut VecDeque<Batch> {
         let (from, to) = (route.from.port, route.to.port);
         self.waiting_bytes += bytes;
-        self.senders.set(from, true);
-        self.receivers_of.entry(from).or_default().set(to, true);
+        self.senders.set(from, to, true);
+        self.receivers.set(to, from, true);
         self.batches.entry((from, to)).or_insert_with(|| VecDeque::with_capacity(1))
     }
 
     fn remove_line(&mut self, (from, to): (Port, Port)) {
         self.batches.remove(&(from, to));
-        let receivers = self.receivers_of.entry(from).or_default();
-        receivers.set(to, false);
-        self.senders.set(from, !receivers.is_empty());
+        self.senders.set(from, to, false);
+        self.receivers.set(to, from, false);
     }
 }

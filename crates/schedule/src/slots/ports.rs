@@ -21,7 +21,12 @@ impl PortSet {
     }
 
     pub fn len(&self) -> usize {
-        self.0.iter().map(|word| word.count_ones() as usize).sum()
+        self.len_without(&PortSet::default())
+    }
+
+    pub fn len_without(&self, except: &PortSet) -> usize {
+        let except = except.0.iter().chain(std::iter::repeat(&0));
+        self.0.iter().zip(except).map(|(word, except)| (word & !except).count_ones() as usize).sum()
     }
 
     pub fn is_empty(&self) -> bool {
