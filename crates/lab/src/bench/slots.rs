@@ -106,7 +106,7 @@ impl Shuffle {
                 if from != to {
                     let installment = InstallmentId(mapper.into());
                     let route = Route { flow: Flow::Job(job), purpose: Purpose::Shuffle, from, to };
-                    table.want(route, Item::Segment { job, installment, partition, bytes: 1 << 20 });
+                    table.want(route, Item::Segment { job, installment, partition, bytes: PORT_RATE });
                     wanted += 1;
                 }
             }
