@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::json;
 use sluice_cohort::{Cohort, Shape};
+use sluice_protocol::units::show_bytes;
 use std::path::Path;
 
 const ANALYSTS: usize = 20;
@@ -76,7 +77,16 @@ fn small(trial: &Trial, number: usize, cohort: &Cohort) -> Result<Committed> {
     let mut job = client::variants(&cohort.reference);
     job.push(format!("--user=analyst-{}", number % ANALYSTS));
     job.extend(cohort.files.iter().map(|file| file.display().to_string()));
-    Client { loud: false, ..trial.client() }.run(&job)
+    let committed = Client { loud: false, ..trial.client() }.run(&job)?;
+    let (job, report) = (committed.status.job, &committed.status.report);
+    let [mapped_s, shuffled_s] = [report.mapped_s, report.shuffled_s].map(|it| it.unwrap_or(f64::NAN));
+    eprintln!(
+        "small job {job}, {}: mapped {mapped_s:.2} shuffled {shuffled_s:.2} committed {:.2} heard {:.2}",
+        show_bytes(report.input_bytes),
+        report.elapsed_s,
+        committed.wall_s
+    );
+    Ok(committed)
 }
 
 /// The least of some values that 95% of them do not exceed.
