@@ -32,11 +32,6 @@ impl Grantor {
 pub(crate) struct Lease(watch::Receiver<Option<Time>>);
 
 impl Lease {
-    /// Whether the first grant has come.
-    pub fn is_granted(&self) -> bool {
-        self.0.borrow().is_some()
-    }
-
     /// Waits for the leader's first grant, which may have run out already.
     pub async fn granted(mut self) -> Result<Grant, Stop> {
         let granted = self.0.wait_for(Option::is_some).await.is_ok();

@@ -88,9 +88,7 @@ impl Transfer {
         let mut unpacker = Unpacker::new(self.cargo.clone(), items);
         let mut disk = Disk::new(bytes, move |chunk| unpacker.unpack(chunk));
         let mut link = Link::incoming(self.meet(meeting).await?, &self.fence)?;
-        if !lease.is_granted() {
-            self.tell(TransferNews::Ready);
-        }
+        self.tell(TransferNews::Ready);
         let grant = tokio::select! {
             biased;
             grant = lease.granted() => grant?,

@@ -63,9 +63,7 @@ impl World {
                 {
                     self.on(receiver.node, Duration::from_micros(400), move |world| {
                         world.wires.open.entry(id).and_modify(|wire| wire.connected = true);
-                        if world.wires.end(id, RECEIVER).is_some_and(|end| end.lease.is_none()) {
-                            world.say(id, RECEIVER, TransferNews::Ready);
-                        }
+                        world.say(id, RECEIVER, TransferNews::Ready);
                         world.on(sender.node, Duration::ZERO, move |world| world.begin(id, sender.node));
                     });
                 }

@@ -67,7 +67,8 @@ impl Lines {
     pub fn take(&mut self, full_out: &PortSet, full_in: &PortSet) -> Option<Batch> {
         let Lines { senders, receivers, .. } = self;
         // When a thousand senders wait for a few busy receivers, only the receivers are worth looking through.
-        let ports = if senders.ports.len_without(full_out) <= receivers.ports.len_without(full_in) {
+        // Otherwise the senders take turns, or one with much to send would be left until last.
+        let ports = if senders.ports.len_without(full_out) <= 8 * receivers.ports.len_without(full_in) {
             senders.next_pair(full_out, receivers, full_in)?
         } else {
             receivers.next_pair(full_in, senders, full_out).map(|(to, from)| (from, to))?
