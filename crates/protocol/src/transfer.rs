@@ -9,8 +9,6 @@
 //! leader ◄── Stored ── receiver      the bytes are checked and kept, and synced if they are blobs
 //! ```
 //!
-//! A short transfer that finds a slot idle is granted together with its `Stage`, without waiting for `Ready`.
-//!
 //! A grant is not a token that could be forged or replayed: each end hears it from the leader itself.
 
 use crate::{BlobId, Failure, InstallmentId, JobId, Partition, Source, Time, TransferId};

@@ -21,8 +21,6 @@ pub(crate) struct Wires {
 struct Wire {
     ends: [Option<WireEnd>; 2],
     items: Vec<Item>,
-    connected: bool,
-    begun: bool,
     sent_bytes: u64,
 }
 
@@ -62,9 +60,7 @@ impl World {
                     && self.can_reach(sender.node, receiver.node)
                 {
                     self.on(receiver.node, Duration::from_micros(400), move |world| {
-                        world.wires.open.entry(id).and_modify(|wire| wire.connected = true);
-                        world.say(id, RECEIVER, TransferNews::Ready);
-                        world.on(sender.node, Duration::ZERO, move |world| world.begin(id, sender.node));
+                        world.say(id, RECEIVER, TransferNews::Ready)
                     });
                 }
             }
@@ -76,8 +72,9 @@ impl World {
                     return;
                 };
                 let Some(WireEnd { lease, .. }) = &mut wire.ends[side] else { return };
+                let is_first = lease.is_none();
                 *lease = Some(lease.map_or(until, |ends| if ends > now { ends.max(until) } else { ends }));
-                if side == SENDER {
+                if is_first && side == SENDER {
                     self.begin(id, node);
                 }
             }
@@ -99,13 +96,7 @@ impl World {
         self.wires.open.entry(id).and_modify(|wire| wire.ends[side] = None);
     }
 
-    /// The sender starts, once it has both its connection and its grant.
     fn begin(&mut self, id: TransferId, sender: usize) {
-        let is_granted = self.wires.end(id, SENDER).is_some_and(|end| end.lease.is_some());
-        match self.wires.open.get_mut(&id) {
-            Some(wire) if is_granted && wire.connected && !wire.begun => wire.begun = true,
-            _ => return,
-        }
         let lacks = |item: &Item| {
             let worker = self.nodes[sender].worker.as_ref()?;
             match item {

@@ -11,8 +11,6 @@ pub struct Limits {
     pub out_of_port: u32,
     /// Into one port.
     pub into_port: u32,
-    /// Whether a short transfer may be granted an idle slot before its ends have connected.
-    pub grants_unready: bool,
 }
 
 /// What the transfers that hold ports are doing.
@@ -49,7 +47,7 @@ impl Admission for Slotted {
         // A few more than the slots connect ahead, so that a hand-over is one message. Many more would tie up
         // ports that the transfers of a busy reducer need.
         let slots = slots as usize;
-        Limits { total: slots + slots / 3 + 2, out_of_port: 1, into_port: 1, grants_unready: true }
+        Limits { total: slots + slots / 3 + 2, out_of_port: 1, into_port: 1 }
     }
 
     fn grants(&mut self, slots: u32, census: Census) -> usize {

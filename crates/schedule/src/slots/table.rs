@@ -215,7 +215,12 @@ impl SlotTable {
         let Some(until) = self.horizon(now) else { return };
         for _ in 0..self.admission.grants(self.slots, self.census()) {
             let Some(id) = self.ready.pop_front() else { break };
-            self.grant(now, id, until);
+            let transfer =
+                self.transfers.get_mut(&id).expect("a transfer leaves the ready line when it ends");
+            transfer.phase = Phase::Granted { until, received_bytes: 0, progressed: now };
+            transfer.since = now;
+            self.busy += 1;
+            self.actions.push_back(Action::Grant(id, transfer.batch.route, until));
         }
         let limits = self.admission.limits(self.slots);
         self.queue.credit_bytes = self.port_rate.saturating_mul(CREDIT_S * u64::from(self.slots));
@@ -225,30 +230,12 @@ impl SlotTable {
             };
             let id = TransferId(self.next_id);
             self.next_id += 1;
-            // For a short transfer, asking whether it is ready is much of the leader's work and of the ports'
-            // time. A slot that nothing else is on its way to can be risked on its first try.
-            let at_once = limits.grants_unready
-                && self.has_idle_slot()
-                && batch.failures == 0
-                && batch.bytes <= self.port_rate / 10;
+            self.connecting += 1;
             self.out_of.hold(batch.route.from.port, limits.out_of_port);
             self.into.hold(batch.route.to.port, limits.into_port);
             self.actions.push_back(Action::Stage(id, batch.route, batch.items.clone()));
             self.transfers.insert(id, Transfer { batch, phase: Phase::Connecting, since: now });
-            if at_once {
-                self.grant(now, id, until);
-            } else {
-                self.connecting += 1;
-            }
         }
-    }
-
-    fn grant(&mut self, now: Time, id: TransferId, until: Time) {
-        let transfer = self.transfers.get_mut(&id).expect("a transfer leaves the ready line when it ends");
-        transfer.phase = Phase::Granted { until, received_bytes: 0, progressed: now };
-        transfer.since = now;
-        self.busy += 1;
-        self.actions.push_back(Action::Grant(id, transfer.batch.route, until));
     }
 
     /// The next thing to do.

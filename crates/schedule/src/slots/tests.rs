@@ -84,24 +84,6 @@ fn a_drained_slot_is_refilled_at_once() {
 }
 
 #[test]
-fn a_short_transfer_gets_an_idle_slot_without_being_ready_and_no_other() {
-    let Story { mut table, now, .. } = Story::with_slots(2);
-    for pair in 0..4 {
-        let end = |node| Endpoint { node: NodeId(node), port: Port(node) };
-        let (flow, from, to) = (Flow::Job(JobId(1)), end(pair), end(10 + pair));
-        let item = Item::Blob { blob: BlobId(0), bytes: if pair == 0 { RATE } else { 100 } };
-        table.want(Route { flow, purpose: Purpose::Shuffle, from, to }, item);
-        table.fill(now);
-    }
-    let senders: Vec<_> = std::iter::from_fn(|| table.poll())
-        .filter_map(
-            |action| if let Action::Grant(_, route, _) = action { Some(route.from.port.0) } else { None },
-        )
-        .collect();
-    assert_eq!((senders, table.census().connecting), (vec![1], 3));
-}
-
-#[test]
 fn a_port_has_one_transfer_out_and_one_in() {
     let mut story = Story::with_slots(9);
     [(0, 1), (0, 2), (3, 1), (1, 0)].into_iter().for_each(|(from, to)| story.want(1, from, to));
