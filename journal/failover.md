@@ -30,3 +30,9 @@ and its grant, came back in 80 µs (median; 168 µs at the 99th percentile); a r
 **What failed.** A term must have one tenure, as ids are made from it. So a leader that gave up for want of a quorum needs a new
 term when the quorum returns, and openraft has no call to resign. Making it vote for itself in the next term left the cluster
 without a leader for good, which two tests caught. Handing leadership over to itself works: the hand-over lapses, and it stands again.
+
+**Waiting for the workers.** After a pause the last workers came back only 0.3 s before an inherited job stopped waiting and would have
+redone their maps. A longer fixed wait would slow every change of leader. So the 2 s now stretch while workers with holdings keep coming,
+and a job waits up to 6 s while reducers hold segments that no mapper has owned to. This was argued, not raced. In one run of
+`bench failover`, with a second lab on the machine and 120,158 transfers waiting, the slots were full again after 3.8 s, nothing was
+mapped again, and the meter counted 4,835.7 MB where an undisturbed run had 4,835.8.
