@@ -33,6 +33,10 @@ busy, was lost. Seeds of 100 in which both his jobs ended first:
 He now keeps two seconds. The rest seems to be grain: one of four parts takes a quarter of the lead that he should have.
 The three-job test is now the simulator's, with eight parts; the lab keeps the one with six.
 
+**Filling 48 slots.** The 400-worker test had stopped asking for a peak of exactly 48, because the meter sees a transfer
+only from its first packet to its last. With transfers of 3 kB on average the peak was 44 and 41 (two seeds), with 4 kB it
+was 46 twice, and with 10 kB 48 twice. The test now runs that last shape too, and asks for 48.
+
 **Not mended,** and listed in the limits: a split that kills its worker's process is tried on one after another; a job's
 options are bounded only by the size of a message; a client that lies about its progress can keep a slot. These were
 seen by reading and have no test. Nothing detects two live schedulers with one id.

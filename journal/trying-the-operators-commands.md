@@ -14,4 +14,5 @@ A tie now goes to the analyst who was served longest ago, and they alternate.
 **Shares of the switch are equal only while both can use them.** With three like jobs of Ada's against two of Bob's, on 8 workers
 and 2 slots, his second should end at 7.5 s and hers at 9.4. In three runs on a busy machine it ended at 8.6 to 9.5 s, and her
 first at 9.2 to 10.6; in one run of the test, hers came before his. The likely reason is that a slot does not idle for an
-analyst whose ports are busy, and he gets no credit for it. That was left so, and the test now gives Ada six jobs.
+analyst whose ports are busy, and he gets no credit for it. The test was given six jobs of Ada's, and
+[a review](review.md) later added the credit.

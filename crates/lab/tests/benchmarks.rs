@@ -83,6 +83,12 @@ fn four_hundred_workers_count_right_within_the_slots() {
     // With a tenth of the data most transfers are one packet, which the meter sees for no time at all, so
     // the peak need not reach the slots.
     assert!((2..=48).contains(&figures["peak_transfers"].as_u64().unwrap()), "{figures}");
+
+    // Few samples have a long genome, which can be cut for two reducers a slot. Sent all at once, it makes
+    // transfers of about seven packets.
+    let long = "--size 2GB --samples 8 --reducers 100 --strategy equal --map-time 10s --port-rate 1Mbit";
+    let figures = bench("nightly", long);
+    assert_eq!(figures["peak_transfers"], 48, "{figures}");
 }
 
 #[test]
