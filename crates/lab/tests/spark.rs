@@ -175,6 +175,9 @@ fn while_a_machine_is_paused(rig: &Rig, application: &mut Application, stock: &[
 
 fn without_a_quorum(rig: &Rig, application: &mut Application) {
     (0..2).for_each(|number| rig.lab.stop_node(Node::Scheduler(number)).unwrap());
+    // The leader may rightly lend for as long as its last confirmation lasts.
+    let lease = Lease::new(PORT_RATE);
+    sleep(lease.length + lease.margin);
     rig.lab.reset_meter().unwrap();
     let error = application.run(&[QUERIES[0], ROWS]).unwrap_err().to_string();
     assert!(error.contains("No Sluice scheduler has led for 10 s"), "{error}");
