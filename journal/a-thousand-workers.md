@@ -31,6 +31,15 @@ The leader averages 0.48 of a core and peaks at 148 MB.
   busy. We did not find where the rest of each turn goes. `bench exchange` falls short too: slot use 0.84 with 400 workers (0.79 with
   a second lab on the machine), against a target of 0.95.
 
+**Where the turn went.** We had blamed the hand-over, and a profile seemed to agree: a send costs the leader 30 to 50 µs, over half of
+it in waking the receiver. But timing the phases in the slot table (`exchange`, busy machine) showed grant to last byte at 26 to 28 ms for 25 ms
+of bytes, while *connecting* took 8 to 12 ms on average, not the fraction of one that we had allowed for: its small packets wait in the
+core's one queue whenever the host is late. With 18 transfers staged ahead, 30 to 56% of freed slots found none ready. The number ahead now
+grows with the number still connecting, up to as many again as the slots. Over the first 14 s of the shuffle, in alternating runs on the busy
+machine, the switch carried 0.83, 0.83 and 0.92 of its rate, against 0.82, 0.85 and 0.81 before: too noisy to prove much, and
+[the final figures](../docs/performance.md) are the better judge. With one reducer a slot this cannot help, since a port is not staged until it is free.
+Staging the next transfer into a port that is still busy would; it is not built.
+
 **A wrong guess: that resent bytes were tail-loss probes.** With 40 workers and no drops, the kernels counted 1 probe, 187 fast
 retransmissions and 80 reorderings. The likely cause is the lab's switch, which lets packets under 128 bytes go first, so that a
 transfer's short last packet overtakes the others: 67 of some 1,600 connections went into recovery, and one in twenty ends in such a

@@ -26,7 +26,7 @@ version used every worker that was up.
 | `lab-thousand` | 1.096, 1.106 | 1.093, 1.096 | 1.065, 1.072 | 1.065, 1.066 | 1.064, 1.067 |
 | its transfers | 160,000 | 189,000 | 246,000 | 303,000 | 360,000 |
 
-Two a slot it is, and more only while each mapper still has a twentieth of a second to send to each. At full size that allows
+Two a slot it is ([later, fewer where the leader could not follow](a-thousand-workers.md)), and more only while each mapper still has a twentieth of a second to send to each. At full size that allows
 hundreds, and there the tail is the reducing itself, which the bound takes to be free:
 
 | | customer | at 10 Gbit/s |

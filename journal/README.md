@@ -1,0 +1,39 @@
+# Journal
+
+One file for each decision that shaped Sluice: the problem, what was tried, the numbers, and what went wrong. Entries record
+what was true when they were written; [the documents](../README.md#documents) describe what is.
+
+**The idea**
+- [What we took from divisible-load theory](01-divisible-load.md), and the first version
+- [Shares, when input has holders and speeds are unknown](shares.md)
+- [The slot table](slot-table.md), and [grants and leases at the two ends](leases-at-the-ends.md)
+- [Four policies, at the baseline](policies.md): where planning pays, and where it gains nothing
+- [When to seal, how many reducers, and which transfer next](reducers-and-installments.md)
+- [A thousand workers, and what the leader can follow](a-thousand-workers.md)
+- [Probing the switch](probing-the-switch.md)
+
+**Right answers**
+- [Each record once, and the storms that test it](exactly-once.md)
+- [Schedulers whose disks forget](rolled-back-disks.md)
+- [How long a change of leader takes](failover.md), and [finding the leader](finding-the-leader.md)
+- [What a client may conclude](what-a-client-may-conclude.md)
+- [What a worker keeps on disk](store.md)
+- [The torture test](torture.md), [fuzzing](fuzzing.md), [a review](review.md) and [the independent check](independent-check.md)
+- [Separate machines](separate-machines.md)
+
+**The jobs**
+- [What the mappers of `variants` send](pileups.md), and [crowded windows](crowded-windows.md)
+- [Reading BAM and CRAM](reading-alignments.md), and [splitting text](splitting-text.md)
+- [Segments and merges](segments-and-merges.md), and [a worker's memory](worker-memory.md)
+- [Confining the programs of a `stream` job](confining-stream-programs.md)
+
+**Measuring**
+- [The lab's switch](lab-switch.md), [its meter](lab-meter.md) and [its slow disks](lab-slow-disks.md)
+- [A made-up cohort](synthetic-cohort.md), and [how the benchmarks measure](benchmark-method.md)
+- [A Spark worth racing](spark-rival.md)
+- [The cost of TLS](cost-of-tls.md)
+
+**Around it**
+- [Showing a job without slowing it](dashboard.md)
+- [Slots for Spark](slots-for-spark.md)
+- [Trying the operator's commands](trying-the-operators-commands.md)
