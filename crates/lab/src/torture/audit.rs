@@ -18,13 +18,12 @@ pub fn audit(client: Client) -> Result<Remains> {
         }
         anyhow::Ok(())
     };
-    let find_lone_blobs = || {
+    let holders = || {
         let mut holders = BTreeMap::<_, Vec<_>>::new();
         for (worker, file) in arena.files_under("blobs") {
             holders.entry(file.file_name().unwrap_or_default().to_owned()).or_default().push(worker);
         }
-        let lone = holders.into_iter().filter(|(_, holders)| holders.len() < 2);
-        Vec::from_iter(lone.map(|(blob, holders)| format!("{} on {}", blob.display(), holders[0])))
+        holders
     };
     let leftovers = || {
         let files = ["blobs", "scratch"].into_iter().flat_map(|folder| arena.files_under(folder));
@@ -32,12 +31,18 @@ pub fn audit(client: Client) -> Result<Remains> {
     };
 
     client.insist(&Ask::Jobs, &[])?;
-    // The look that ends the wait is the verdict: a later one may catch a removed blob between its deletions.
-    let mut lone_blobs = Vec::new();
+    settle(&mut || Ok(holders().values().all(|holders| holders.len() >= 2)))?;
+    // A second look can catch a removed blob between its two deletions. Such a blob soon has no copy at all,
+    // whereas one that lost a copy keeps the other, whether it is repaired or not.
+    let mut lone = holders();
+    lone.retain(|_, holders| holders.len() < 2);
     settle(&mut || {
-        lone_blobs = find_lone_blobs();
-        Ok(lone_blobs.is_empty())
+        let present = holders();
+        lone.retain(|blob, _| present.contains_key(blob));
+        Ok(lone.is_empty())
     })?;
+    let lone_blobs =
+        lone.iter().map(|(blob, holders)| format!("{} on {}", blob.display(), holders[0])).collect();
     if let Answer::Catalog(catalog) = client.insist(&Ask::Catalog, &[])? {
         // One client's port would take far longer.
         catalog.into_par_iter().enumerate().try_for_each(|(index, set)| {
