@@ -16,11 +16,10 @@ const SLOTS: u32 = 2;
 const PORT_RATE: u64 = 1_000_000;
 const PATIENCE: Duration = Duration::from_secs(300);
 
-/// These applications end before a second compiler, or 200 partitions, could repay what they cost.
-const BRIEF: [&str; 3] = [
+/// These applications end before a second compiler could repay what it costs.
+const BRIEF: [&str; 2] = [
     "spark.driver.extraJavaOptions=-XX:+UseSerialGC -XX:TieredStopAtLevel=1",
     "spark.executor.extraJavaOptions=-XX:+UseSerialGC -XX:TieredStopAtLevel=1",
-    "spark.sql.shuffle.partitions=24",
 ];
 
 /// One lab at a time: a small host could not keep the JVMs of several alive.
