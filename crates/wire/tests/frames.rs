@@ -170,7 +170,7 @@ fn mutants_of_an_up_never_panic_or_balloon() {
         Up::Transfer(TransferId(9), TransferNews::Failed(Failure::Disk("full".into()))),
         Up::Listed(1, Ok(vec![])),
     ]);
-    assert!(kinds >= 9, "only {kinds} kinds of message were reached");
+    assert!(kinds >= 11, "only {kinds} kinds of message were reached");
 }
 
 #[test]
@@ -187,5 +187,5 @@ fn mutants_of_a_down_never_panic_or_balloon() {
         Down::Transfer(TransferOrder::Stage(stage)),
         Down::Seal(JobId(1), InstallmentId(1), vec![AttemptId(1), AttemptId(2)]),
     ]);
-    assert!(kinds >= 14, "only {kinds} kinds of message were reached");
+    assert!(kinds >= 16, "only {kinds} kinds of message were reached");
 }
