@@ -216,7 +216,10 @@ impl Jobs {
             return (JobState::Running, job.waiting_for(cluster), job.report(cluster));
         }
         let elapsed_s = cluster.unix_ms().saturating_sub(record.submitted_unix_ms) as f64 / 1000.0;
-        let message = format!("waiting for one of {} running jobs to end", self.running.len());
+        let message = match self.running.len() {
+            0 => "waiting for a new leader to hear from the workers".to_owned(),
+            running => format!("waiting for one of {running} running jobs to end"),
+        };
         (JobState::Queued, Some(message), JobReport { elapsed_s, ..JobReport::default() })
     }
 }
