@@ -22,7 +22,6 @@ mod ledger;
 mod limits;
 mod loans;
 mod probe;
-mod requests;
 mod roster;
 mod settings;
 pub mod slots;

@@ -7,7 +7,7 @@ use crate::ledger::{Entry, Origin, output_name};
 use crate::limits::{check_job, check_name};
 use crate::probe::Probe;
 use crate::slots::NodeId;
-use crate::{Change, Leader};
+use crate::{Change, Ending, Leader};
 use sluice_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use std::time::Duration;
 const MOST_WAITING: usize = 256;
 
 impl Leader {
-    pub(crate) fn request(&mut self, asker: Asker, request: Request) {
+    pub(super) fn request(&mut self, asker: Asker, request: Request) {
         if let Some(reply) = self.consider(asker, request).transpose() {
             self.cluster.reply(asker, reply);
         }
@@ -24,13 +24,7 @@ impl Leader {
 
     /// The reply, unless it will come later.
     fn consider(&mut self, asker: Asker, request: Request) -> Result<Option<Reply>, Refusal> {
-        let proposers = self.cluster.proposed.iter().filter_map(|(_, asker)| *asker);
-        let waiting = proposers.chain(self.errands.keys().copied()).chain(self.watchers.iter().map(|w| w.0));
-        let waiting: Vec<_> = waiting.filter(|other| other.0 == asker.0).collect();
-        if waiting.len() >= MOST_WAITING || waiting.contains(&asker) {
-            let reason = "this session has too many requests waiting, or one of the same number".into();
-            return Err(Refusal { reason, retry_after: Some(Duration::from_secs(1)) });
-        }
+        self.check_backlog(asker)?;
         let link = &self.cluster.links[&asker.0];
         let (user, is_operator) = (link.name.clone(), link.role == Role::Operator);
         let may_touch = |owner: &str| match is_operator || owner == user {
@@ -63,10 +57,8 @@ impl Leader {
                 may_touch(&status.user)?;
                 if !status.state.is_final() {
                     let (report, unix_ms) = (Box::new(status.report), self.cluster.unix_ms());
-                    return self.change(
-                        asker,
-                        Change::End { job, ending: crate::Ending::Cancelled, report, unix_ms },
-                    );
+                    return self
+                        .change(asker, Change::End { job, ending: Ending::Cancelled, report, unix_ms });
                 }
                 Reply::Job(Box::new(status))
             }
@@ -87,8 +79,8 @@ impl Leader {
                 Reply::Done
             }
             Request::Put { name, token, files, block_bytes } => {
-                let (title, under_way) =
-                    (title(name, &user, token)?, self.errands.values().map(Errand::blocks).sum());
+                let title = title(name, &user, token)?;
+                let under_way = self.errands.values().map(Errand::blocks).sum();
                 let upload = Upload::new(&mut self.cluster, title, files, block_bytes, under_way)?;
                 return self.start_errand(asker, &user, Errand::Upload(upload));
             }
@@ -97,11 +89,8 @@ impl Leader {
                 return self.start_errand(asker, &user, Errand::Adoption(adoption));
             }
             Request::Fetch(blobs) => {
-                return self.start_errand(
-                    asker,
-                    &user,
-                    Errand::Download(Download::new(self.cluster.now, blobs)),
-                );
+                let download = Download::new(self.cluster.now, blobs);
+                return self.start_errand(asker, &user, Errand::Download(download));
             }
             Request::Remove(name) => {
                 may_touch(&ledger.entry(&name)?.owner)?;
@@ -121,6 +110,19 @@ impl Leader {
             }
             Request::Configure(setting) => return self.change(asker, Change::Configure(setting)),
         }))
+    }
+
+    /// Bounds what one session has waiting, and keeps the numbers of its requests distinct.
+    fn check_backlog(&self, asker: Asker) -> Result<(), Refusal> {
+        let proposers = self.cluster.proposed.iter().filter_map(|(_, asker)| *asker);
+        let watchers = self.watchers.iter().map(|(asker, ..)| *asker);
+        let waiting = proposers.chain(self.errands.keys().copied()).chain(watchers);
+        let waiting: Vec<_> = waiting.filter(|other| other.0 == asker.0).collect();
+        if waiting.len() >= MOST_WAITING || waiting.contains(&asker) {
+            let reason = "this session has too many requests waiting, or one of the same number".into();
+            return Err(Refusal { reason, retry_after: Some(Duration::from_secs(1)) });
+        }
+        Ok(())
     }
 
     fn submit(&mut self, asker: Asker, spec: JobSpec) -> Result<Option<Reply>, Refusal> {
@@ -143,15 +145,8 @@ impl Leader {
         Ok(None)
     }
 
-    fn start_errand(&mut self, asker: Asker, user: &str, errand: Errand) -> Result<Option<Reply>, Refusal> {
-        self.cluster.table.open(asker.flow(), user, 0);
-        self.errands.insert(asker, errand);
-        self.advance_errand(asker);
-        Ok(None)
-    }
-
     /// The reply to the request that proposed a change, now that it is made.
-    pub(crate) fn answer_to(&self, change: &Change) -> Result<Reply, Refusal> {
+    pub(super) fn answer_to(&self, change: &Change) -> Result<Reply, Refusal> {
         let job = match change {
             Change::Submit { spec, .. } => self.cluster.ledger.job_of(spec),
             Change::End { job, .. } => Some(*job),
@@ -160,7 +155,7 @@ impl Leader {
         job.map_or(Ok(Reply::Done), |job| Ok(Reply::Job(Box::new(self.status(job)?))))
     }
 
-    pub(crate) fn wake_watchers(&mut self) {
+    pub(super) fn wake_watchers(&mut self) {
         let cluster = &self.cluster;
         let has_ended = |job: &JobId| cluster.ledger.jobs.get(job).is_none_or(|record| record.end.is_some());
         let due = self.watchers.extract_if(.., |(_, job, until)| *until <= cluster.now || has_ended(job));
@@ -249,8 +244,8 @@ impl Leader {
             port_rate: cluster.settings.port_rate,
             busy_slots: cluster.table.census().busy as u32,
             waiting_transfers: cluster.table.waiting_pairs() as u64,
-            transfers: self.traffic.0,
-            bytes: self.traffic.1.clone(),
+            transfers: self.transfers,
+            bytes: self.transferred_bytes.clone(),
             workers,
             schedulers: Vec::new(),
         }

@@ -1,0 +1,84 @@
+//! What follows from a change once it is committed. Only then does the leader act on it, or answer for it.
+
+use super::Leader;
+use crate::ledger::{Origin, output_name};
+use crate::{Change, Ledger};
+use sluice_protocol::Setting;
+
+impl Leader {
+    pub(super) fn apply(&mut self, change: &Change) {
+        // Matched by order, since a change that holds a NaN does not equal itself.
+        let asker = self.cluster.proposed.pop_front().and_then(|(_, asker)| asker);
+        let verdict = self.cluster.ledger.check(change);
+        self.enter_in_ledger(change);
+        if let Change::Configure(setting) = change {
+            self.configure(setting);
+        }
+        let cluster = &mut self.cluster;
+        self.jobs.applied(cluster, change);
+        if let Some(asker) = asker {
+            if let Change::Add { .. } = change {
+                cluster.copies.release(asker.flow());
+            }
+            let reply = verdict.and_then(|()| self.answer_to(change));
+            self.cluster.reply(asker, reply);
+        }
+        self.wake_watchers();
+    }
+
+    /// Changes the ledger, and keeps the list of copies in step with its catalog.
+    fn enter_in_ledger(&mut self, change: &Change) {
+        let cluster = &mut self.cluster;
+        let touched = match change {
+            Change::Add { dataset, .. } => dataset.name.clone(),
+            Change::End { job, .. } => output_name(*job),
+            Change::Remove(name) => name.clone(),
+            _ => return cluster.ledger.apply(change),
+        };
+        let dataset = |ledger: &Ledger| ledger.datasets.get(&touched).map(|entry| entry.dataset.clone());
+        let before = dataset(&cluster.ledger);
+        cluster.ledger.apply(change);
+        match (before, dataset(&cluster.ledger)) {
+            (None, Some(added)) => {
+                cluster.copies.list(&added, &mut cluster.roster);
+                self.repair.review_soon(cluster.now);
+            }
+            (Some(removed), None) => cluster.copies.unlist(&removed),
+            _ => {}
+        }
+    }
+
+    fn configure(&mut self, setting: &Setting) {
+        let cluster = &mut self.cluster;
+        cluster.settings.slots = cluster.ledger.slots.unwrap_or(cluster.settings.slots);
+        cluster.table.set_slots(cluster.settings.slots);
+        if let Setting::Drain(name, draining) = setting {
+            let worker = cluster.roster.named(name);
+            cluster.roster[worker].draining = *draining;
+            self.repair.review_soon(cluster.now);
+            self.jobs.reconsider();
+        }
+    }
+
+    /// Proposes to remove the outputs that have been kept for long enough.
+    pub(super) fn expire_outputs(&mut self) {
+        let cluster = &mut self.cluster;
+        let Some(keep) = cluster.ledger.keep_outputs.unwrap_or(cluster.settings.keep_outputs) else { return };
+        let oldest_unix_ms =
+            cluster.unix_ms().saturating_sub(keep.as_millis().try_into().unwrap_or(u64::MAX));
+        let mut removals = Vec::new();
+        for (name, entry) in &cluster.ledger.datasets {
+            if let Origin::Job { committed_unix_ms, .. } = entry.origin
+                && committed_unix_ms < oldest_unix_ms
+            {
+                removals.push(Change::Remove(name.clone()));
+            }
+        }
+        for removal in removals {
+            let is_proposed = cluster.proposed.iter().any(|(other, _)| *other == removal);
+            if !is_proposed && cluster.ledger.check(&removal).is_ok() {
+                cluster.propose(removal, None);
+            }
+        }
+    }
+}
