@@ -1,0 +1,102 @@
+//! Adoptions: files that already lie on the workers become a data set, and no byte moves.
+
+use super::errand::{Finish, Title};
+use crate::cluster::Cluster;
+use crate::slots::NodeId;
+use sluice_protocol::*;
+use std::collections::BTreeMap;
+
+/// Every worker that is up lists a folder, and the lists are joined by file name.
+pub(crate) struct Adoption {
+    title: Title,
+    folder: String,
+    /// The number that the listings will carry, once they have been asked for.
+    number: Option<u64>,
+    /// Workers that have yet to answer, and when their sessions began.
+    awaited: BTreeMap<NodeId, Option<Time>>,
+    found: BTreeMap<String, Vec<(NodeId, FoundFile)>>,
+    error: Option<String>,
+}
+
+impl Adoption {
+    pub fn new(title: Title, folder: String) -> Adoption {
+        Adoption {
+            title,
+            folder,
+            number: None,
+            awaited: BTreeMap::new(),
+            found: BTreeMap::new(),
+            error: None,
+        }
+    }
+
+    pub fn listed(
+        &mut self,
+        cluster: &Cluster,
+        worker: NodeId,
+        number: u64,
+        files: &Result<Vec<FoundFile>, String>,
+    ) {
+        if self.number != Some(number) || self.awaited.remove(&worker).is_none() {
+            return;
+        }
+        match files {
+            Ok(files) => {
+                for file in files {
+                    self.found.entry(file.name.clone()).or_default().push((worker, file.clone()));
+                }
+            }
+            Err(error) => self.error = Some(format!("{}: {error}", cluster.roster[worker].name)),
+        }
+    }
+
+    pub(super) fn advance(&mut self, cluster: &mut Cluster) -> Option<Finish> {
+        // Files that only an absent worker has would silently be left out.
+        if self.number.is_none() && cluster.is_settled() && cluster.coming() == 0 {
+            let number = *self.number.insert(cluster.fresh_id());
+            self.awaited = cluster.roster.iter().filter(|(_, w)| w.up).map(|(id, w)| (id, w.since)).collect();
+            for worker in self.awaited.keys() {
+                cluster.send(*worker, Down::List(number, self.folder.clone()));
+            }
+        }
+        if let Some((worker, _)) =
+            self.awaited.iter().find(|(id, since)| cluster.roster[**id].since != **since)
+        {
+            let reason = format!("{} left before it had listed its files", cluster.roster[*worker].name);
+            return Some(Err(Refusal { reason, retry_after: Some(SESSION_TIMEOUT) }));
+        }
+        if self.number.is_none() || !self.awaited.is_empty() {
+            return None;
+        }
+        Some(self.join(cluster).map_err(Refusal::new).and_then(|files| self.title.add(files)))
+    }
+
+    fn join(&self, cluster: &Cluster) -> Result<Vec<DataFile>, String> {
+        if let Some(error) = &self.error {
+            return Err(error.clone());
+        }
+        if self.found.is_empty() {
+            return Err(format!("no worker has any files in {}", self.folder));
+        }
+        let worker = |id: &NodeId| cluster.roster[*id].name.clone();
+        let mut files = Vec::new();
+        for (name, copies) in &self.found {
+            let (first_holder, first) = &copies[0];
+            let differs =
+                |copy: &FoundFile| (copy.bytes, copy.fingerprint) != (first.bytes, first.fingerprint);
+            if let Some((holder, _)) = copies.iter().find(|(_, copy)| differs(copy)) {
+                let (one, other) = (worker(first_holder), worker(holder));
+                return Err(format!(
+                    "{name} differs between {one} and {other}; rename one, or make them the same"
+                ));
+            }
+            let held = copies.iter().map(|(holder, copy)| (worker(holder), copy.file.clone())).collect();
+            files.push(DataFile {
+                name: name.clone(),
+                bytes: first.bytes,
+                location: Location::Adopted(held),
+            });
+        }
+        Ok(files)
+    }
+}

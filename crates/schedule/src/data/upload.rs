@@ -1,0 +1,144 @@
+//! Uploads. A data set is proposed only when every one of its blocks is on two machines at once.
+
+use super::errand::{Finish, Reach, Title};
+use crate::cluster::{Asker, Cluster};
+use sluice_protocol::*;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// Blocks of one upload that are on their way at once.
+const WINDOW: usize = 16;
+/// How long an upload waits for two machines with room.
+const ROOM_PATIENCE: Duration = Duration::from_secs(30);
+/// The listing of a data set has to fit in one message.
+const MOST_BLOCKS: u64 = 1_000_000;
+/// Of all uploads together. A request of a few bytes can ask for a million.
+const MOST_BLOCKS_UNDER_WAY: u64 = 4 * MOST_BLOCKS;
+
+/// Each block goes from the client to one worker, and from there to a second.
+pub(crate) struct Upload {
+    title: Title,
+    files: Vec<(String, u64)>,
+    blocks: Vec<(u32, Block)>,
+    /// Blocks, by index, that are not known to be on two machines.
+    unsafe_blocks: BTreeSet<usize>,
+    sending: BTreeSet<BlobId>,
+    pub(super) reach: Reach,
+    progressed: Time,
+}
+
+impl Upload {
+    pub fn new(
+        cluster: &mut Cluster,
+        title: Title,
+        files: Vec<(String, u64)>,
+        block_bytes: Option<u64>,
+        blocks_under_way: u64,
+    ) -> Result<Upload, Refusal> {
+        let mut names = BTreeSet::new();
+        if let Some((name, _)) = files.iter().find(|(name, _)| !names.insert(name)) {
+            return Err(Refusal::new(format!("two files are called {name}; give each once, or rename one")));
+        }
+        let total = files.iter().fold(0u64, |total, (_, bytes)| total.saturating_add(*bytes));
+        // Enough blocks for shares to follow speeds, and few enough for margins to cost little.
+        let per_worker = total / (16 * cluster.roster.len().max(1) as u64);
+        let block_bytes = block_bytes.unwrap_or(per_worker.clamp(2 << 20, 256 << 20)).max(1);
+        let count =
+            files.iter().map(|(_, bytes)| bytes.div_ceil(block_bytes).max(1)).fold(0, u64::saturating_add);
+        if !(1..=MOST_BLOCKS).contains(&count) {
+            return Err(Refusal::new(format!("a data set must have between 1 and {MOST_BLOCKS} blocks")));
+        }
+        if blocks_under_way + count > MOST_BLOCKS_UNDER_WAY {
+            let reason = "too many large uploads are under way; wait for one to end".into();
+            return Err(Refusal { reason, retry_after: Some(Duration::from_secs(10)) });
+        }
+        let mut blocks = Vec::new();
+        for (file, &(_, bytes)) in (0..).zip(&files) {
+            for index in 0..bytes.div_ceil(block_bytes).max(1) {
+                let range = index * block_bytes..(index + 1).saturating_mul(block_bytes).min(bytes);
+                blocks.push((file, Block { blob: BlobId(cluster.fresh_id()), range, holders: Vec::new() }));
+            }
+        }
+        let unsafe_blocks = (0..blocks.len()).collect();
+        Ok(Upload {
+            title,
+            files,
+            blocks,
+            unsafe_blocks,
+            sending: BTreeSet::new(),
+            reach: Reach::default(),
+            progressed: cluster.now,
+        })
+    }
+
+    pub(super) fn blocks(&self) -> u64 {
+        self.blocks.len() as u64
+    }
+
+    /// A block's transfer from the client has ended, well or not.
+    pub(super) fn moved(&mut self, blob: BlobId) {
+        self.sending.remove(&blob);
+    }
+
+    pub(super) fn advance(&mut self, cluster: &mut Cluster, asker: Asker) -> Option<Finish> {
+        let is_safe = |cluster: &Cluster, index: usize| {
+            cluster.copies.is_safe(self.blocks[index].1.blob, &cluster.roster)
+        };
+        let window = |blocks: &BTreeSet<usize>| blocks.iter().take(WINDOW).copied().collect::<Vec<_>>();
+        for index in window(&self.unsafe_blocks).into_iter().filter(|index| is_safe(cluster, *index)) {
+            self.unsafe_blocks.remove(&index);
+        }
+        if self.unsafe_blocks.is_empty() {
+            // A holder of an early block may have been lost since.
+            self.unsafe_blocks.extend((0..self.blocks.len()).filter(|index| !is_safe(cluster, *index)));
+        }
+        if self.unsafe_blocks.is_empty() {
+            return Some(self.title.add(self.listing(cluster)));
+        }
+        for index in window(&self.unsafe_blocks) {
+            if self.push(cluster, asker, index) {
+                self.progressed = cluster.now;
+            }
+        }
+        if cluster.now - self.progressed <= ROOM_PATIENCE {
+            return None;
+        }
+        let reason = "an upload needs workers with room on two machines; `sluice nodes` shows them".into();
+        Some(Err(Refusal { reason, retry_after: Some(ROOM_PATIENCE) }))
+    }
+
+    /// Sees that a block is on its way to its next machine. Says whether it is.
+    fn push(&mut self, cluster: &mut Cluster, asker: Asker, index: usize) -> bool {
+        let (file, block) = &self.blocks[index];
+        if self.sending.contains(&block.blob) || cluster.copies.is_safe(block.blob, &cluster.roster) {
+            return true;
+        }
+        let holders = cluster.copies.holders(block.blob);
+        if holders.iter().any(|holder| !cluster.roster.is_out_of_reach(cluster.now, *holder)) {
+            return cluster.copy(block.blob, asker.flow(), Purpose::Upload);
+        }
+        let item = Item::Upload {
+            file: *file,
+            extents: block.extents(self.files[*file as usize].1),
+            blob: block.blob,
+        };
+        let Some(home) = cluster.choose_home(asker.flow(), Purpose::Upload, item.bytes(), &[]) else {
+            return false;
+        };
+        cluster.copies.keep(block.blob, item.bytes(), asker.flow());
+        cluster.want(asker.flow(), Purpose::Upload, asker.0, home, item);
+        self.sending.insert(block.blob)
+    }
+
+    fn listing(&self, cluster: &Cluster) -> Vec<DataFile> {
+        let mut blocks_by_file = vec![Vec::new(); self.files.len()];
+        for (file, block) in &self.blocks {
+            let holders = cluster.copies.holder_names(block.blob, &cluster.roster);
+            blocks_by_file[*file as usize].push(Block { holders, ..block.clone() });
+        }
+        let files = self.files.iter().cloned().zip(blocks_by_file);
+        files
+            .map(|((name, bytes), blocks)| DataFile { name, bytes, location: Location::Blocks(blocks) })
+            .collect()
+    }
+}
