@@ -1,9 +1,9 @@
 //! One running job.
 //!
 //! ```text
-//! input ──► shares ──► mapping ──► sealing ──► shuffle ──► output
-//! tiles     who maps   attempts    cuts and    partitions  parts, their copies,
-//!           what       (rescue)    installments            and the commit
+//! input ──► shares ──► splits ──► mapping ──► sealing ──► shuffle ──► output
+//! tiles     who maps   what each  attempts    cuts and    partitions  parts, their copies,
+//!           how much   maps next  (rescue)    installments            and the commit
 //! ```
 //!
 //! Each record is counted once because of three rules.
@@ -17,6 +17,7 @@
 //! None of this is in the ledger. `recovery` rebuilds it from what workers hold, under the same rules.
 
 mod input;
+mod mappers;
 mod mapping;
 mod output;
 mod overdue;
@@ -27,6 +28,7 @@ mod rescue;
 mod sealing;
 mod shares;
 mod shuffle;
+mod splits;
 mod trace;
 
 pub(crate) use queue::Jobs;
