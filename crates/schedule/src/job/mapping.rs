@@ -17,6 +17,13 @@ pub(super) struct Attempt {
     pub twin: Option<AttemptId>,
 }
 
+impl Attempt {
+    /// One that has been given nothing yet: see [`Job::supply`].
+    pub fn new(worker: NodeId, split: Split) -> Attempt {
+        Attempt { worker, split, stage: Stage::Fetching(Vec::new()), needs: Vec::new(), twin: None }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Stage {
     /// These ranges are on their way to its worker.
@@ -44,11 +51,7 @@ impl Job {
             false => with_margins(&split.range, self.input.file(split.file).bytes),
         };
         let id = AttemptId(cluster.fresh_id());
-        self.enter(
-            cluster,
-            id,
-            Attempt { worker, split, stage: Stage::Fetching(Vec::new()), needs: Vec::new(), twin: None },
-        );
+        self.enter(cluster, id, Attempt::new(worker, split));
         self.supply(cluster, id, needs);
     }
 
@@ -56,9 +59,9 @@ impl Job {
     pub(super) fn supply(&mut self, cluster: &mut Cluster, id: AttemptId, needs: Vec<Range<u64>>) {
         let (worker, file) = (self.attempts[&id].worker, self.attempts[&id].split.file);
         let mut fetching = Vec::new();
-        for (range, holders) in
-            needs.iter().flat_map(|need| self.input.stretches(cluster, file, need)).collect::<Vec<_>>()
-        {
+        let stretches: Vec<_> =
+            needs.iter().flat_map(|need| self.input.stretches(cluster, file, need)).collect();
+        for (range, holders) in stretches {
             let Holders::Only(holders) = holders else { continue };
             if holders.contains(&worker) || range.is_empty() {
                 continue;
@@ -123,7 +126,7 @@ impl Job {
                 self.start_if_supplied(cluster, id);
             }
         }
-        if let (Outcome::Failed(worker, Failure::Input(reason)), true) = (outcome, alone) {
+        if alone && let Outcome::Failed(worker, Failure::Input(reason)) = outcome {
             self.bad_input(cluster, excerpt.file, *worker, reason);
         }
     }
@@ -195,14 +198,13 @@ impl Job {
             Failure::Elsewhere(offset) if offset < file_bytes && attempt.needs.len() < 64 => {
                 let (attempt, again) = (self.leave(cluster, id), AttemptId(cluster.fresh_id()));
                 self.enter(cluster, again, attempt);
-                self.supply(
-                    cluster,
-                    again,
-                    std::iter::once(offset..(offset + reach).min(file_bytes)).collect(),
-                );
+                let excerpt = offset..(offset + reach).min(file_bytes);
+                self.supply(cluster, again, vec![excerpt]);
             }
             Failure::Doubt(_) if !is_certain => {
-                attempt.twin.into_iter().for_each(|twin| self.abandon(cluster, twin));
+                if let Some(twin) = attempt.twin {
+                    self.abandon(cluster, twin);
+                }
                 self.abandon(cluster, id);
                 self.input.claim(&split, Tile::Doubted);
                 self.check_chain(cluster, split.file);
@@ -243,11 +245,13 @@ impl Job {
     /// Frees a claimed split, undoing whatever has become of it.
     fn revoke(&mut self, cluster: &mut Cluster, split: &Split) {
         let is_it = |other: &Split| (other.file, other.range.start) == (split.file, split.range.start);
-        self.attempts_where(|attempt| is_it(&attempt.split))
-            .into_iter()
-            .for_each(|id| self.abandon(cluster, id));
+        for id in self.attempts_where(|attempt| is_it(&attempt.split)) {
+            self.abandon(cluster, id);
+        }
         let sealed = self.installments.iter().find(|(_, sealed)| sealed.splits.iter().any(is_it));
-        sealed.map(|(id, _)| *id).into_iter().for_each(|id| self.void(cluster, id));
+        if let Some((&id, _)) = sealed {
+            self.void(cluster, id);
+        }
         self.release(split);
     }
 

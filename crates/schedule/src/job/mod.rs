@@ -165,7 +165,9 @@ impl Job {
             cluster.send(worker, Down::Open(self.id, self.program.clone()));
             Hand { began: cluster.now, ..Hand::default() }
         });
-        if let Some(cuts) = self.cuts.as_ref().filter(|_| !hand.knows_cuts) {
+        if let Some(cuts) = &self.cuts
+            && !hand.knows_cuts
+        {
             hand.knows_cuts = true;
             cluster.send(worker, Down::Cut(self.id, cuts.clone()));
         }

@@ -60,8 +60,8 @@ impl Job {
     fn reduce_if_gathered(&mut self, cluster: &mut Cluster, partition: Partition) {
         let (digest, elapsed_s) = (self.digest(partition), self.elapsed_s(cluster.now));
         let bin = &mut self.bins[partition as usize];
-        let Some(reducer) = bin.reducer.filter(|_| bin.missing == 0) else { return };
-        if bin.reducing.is_some_and(|(_, from)| from == digest) {
+        let Some(reducer) = bin.reducer else { return };
+        if bin.missing > 0 || bin.reducing.is_some_and(|(_, from)| from == digest) {
             return;
         }
         let blob = BlobId(cluster.fresh_id());

@@ -102,12 +102,12 @@ impl Job {
         job.replan_if_due(cluster);
         let (load, switch, shares) = (job.load(cluster), cluster.settings.switch(), &job.shares);
         let bound_s = lower_bound(&shares.mappers, load, switch);
-        if let Some((what, _)) = job
-            .obstacle
-            .clone()
-            .or_else(|| bound_s.is_infinite().then(|| ("waiting for a worker".into(), cluster.now)))
-        {
-            return Err(Refusal::new(format!("there is no plan yet: the job would be {what}")));
+        let no_plan = |what: &str| Refusal::new(format!("there is no plan yet: the job would be {what}"));
+        if let Some((what, _)) = &job.obstacle {
+            return Err(no_plan(what));
+        }
+        if bound_s.is_infinite() {
+            return Err(no_plan("waiting for a worker"));
         }
         let shuffled_s = match job.spec.strategy {
             Strategy::Installments => {

@@ -6,8 +6,9 @@ use super::mapping::{Attempt, Stage};
 use super::overdue::LEAST_PATIENCE;
 use super::shares::weight;
 use crate::cluster::Cluster;
+use crate::roster::Worker;
 use crate::slots::NodeId;
-use sluice_protocol::{AttemptId, Strategy};
+use sluice_protocol::{AttemptId, Strategy, Time};
 use std::collections::BTreeMap;
 
 /// Help is sent only if it would be done in this part of the time, since every estimate may be off.
@@ -33,24 +34,32 @@ impl Job {
             return;
         }
         idle.sort_by(|a, b| b.1.total_cmp(&a.1));
-        let running = self.attempts.iter().filter_map(|(id, attempt)| match attempt.stage {
-            Stage::Mapping(since) if attempt.twin.is_none() => {
-                let (due_s, age_s) = (
-                    weight(&attempt.split) / thread_speed(attempt.worker),
-                    (cluster.now - since).as_secs_f64(),
-                );
-                // One that is overdue is taken to need as long again as it is late. Before any split is done
-                // nothing can be called late for a long while.
-                let can_be_late = self.yielded.0 > 0 || cluster.now - since > LEAST_PATIENCE;
-                Some((*id, if can_be_late { (due_s - age_s).abs() } else { age_s / 20.0 }))
-            }
-            _ => None,
-        });
-        let stragglers: Vec<_> = running.filter(|(_, left_s)| *left_s > LEAST_GAIN_S).collect();
+
+        let stragglers = self.stragglers(cluster.now, thread_speed);
         self.read_remotely(cluster, &mut idle);
         if self.shares.is_current() {
-            stragglers.into_iter().for_each(|(id, left_s)| self.back_up(cluster, id, left_s, &mut idle));
+            for (id, left_s) in stragglers {
+                self.back_up(cluster, id, left_s, &mut idle);
+            }
         }
+    }
+
+    /// The attempts that may be worth a race, and how long each seems to have left.
+    fn stragglers(&self, now: Time, thread_speed: impl Fn(NodeId) -> f64) -> Vec<(AttemptId, f64)> {
+        let mut stragglers = Vec::new();
+        for (id, attempt) in &self.attempts {
+            let (&Stage::Mapping(since), None) = (&attempt.stage, attempt.twin) else { continue };
+            let due_s = weight(&attempt.split) / thread_speed(attempt.worker);
+            let age_s = (now - since).as_secs_f64();
+            // One that is overdue is taken to need as long again as it is late. Before any split is done
+            // nothing can be called late for a long while.
+            let can_be_late = self.yielded.0 > 0 || now - since > LEAST_PATIENCE;
+            let left_s = if can_be_late { (due_s - age_s).abs() } else { age_s / 20.0 };
+            if left_s > LEAST_GAIN_S {
+                stragglers.push((*id, left_s));
+            }
+        }
+        stragglers
     }
 
     /// Moving input costs many times what moving its map output does, so it takes only idle slots, and only
@@ -69,39 +78,20 @@ impl Job {
                 holders.into_iter().for_each(|holder| *readers.entry(holder).or_default() += 1);
             }
         }
-        let may_choose = self.spec.strategy == Strategy::Installments && cluster.table.has_idle_slot();
-        let mut behind = Vec::new();
-        for (index, stock) in
-            self.shares.stocks.iter().enumerate().filter(|(_, stock)| !stock.pieces.is_empty())
-        {
-            let Holders::Only(holders) = &stock.holders else { continue };
-            let end = |holder: &NodeId| self.shares.ends.get(holder.0 as usize).copied().unwrap_or(0.0);
-            let left_s =
-                self.shares.until(cluster.now, holders.iter().map(end).fold(f64::INFINITY, f64::min));
-            let mut up = holders.iter().map(|holder| &cluster.roster[*holder]).filter(|holder| holder.up);
-            if up.any(|holder| {
-                left_s.is_infinite() || (may_choose && !holder.is_bound_by_disk(&self.program.kind))
-            }) {
-                behind.push((index, left_s));
-            }
-        }
-        behind.sort_by(|a, b| b.1.total_cmp(&a.1));
-        for (stock, left_s) in behind {
+        for (stock, left_s) in self.stocks_worth_moving(cluster) {
             let Holders::Only(holders) = &self.shares.stocks[stock].holders else { continue };
             if room == 0 || idle.is_empty() || !self.shares.is_current() {
                 break;
             }
             let ahead = holders.iter().filter_map(|holder| readers.get(holder)).copied().max().unwrap_or(0);
-            let reaches = |helper: NodeId| {
-                holders
-                    .iter()
-                    .any(|h| cluster.roster[*h].up && !cluster.roster.are_severed(cluster.now, *h, helper))
-            };
-            let Some(at) =
-                idle.iter().position(|(helper, _)| reaches(*helper)).filter(|_| ahead <= holders.len())
-            else {
+            if ahead > holders.len() {
                 continue;
-            };
+            }
+            let roster = &cluster.roster;
+            let can_serve =
+                |holder, helper| roster[holder].up && !roster.are_severed(cluster.now, holder, helper);
+            let is_served = |helper| holders.iter().any(|holder| can_serve(*holder, helper));
+            let Some(at) = idle.iter().position(|(helper, _)| is_served(*helper)) else { continue };
             let (helper, speed) = idle[at];
             let seconds_per_byte = (1 + ahead) as f64 / cluster.settings.port_rate as f64 + 1.0 / speed;
             let affordable = (left_s * CLEAR_GAIN - LEAST_GAIN_S) / seconds_per_byte;
@@ -116,6 +106,28 @@ impl Job {
                 room -= 1;
             }
         }
+    }
+
+    /// The stocks that others may read from, and how long their holders would take: the longest first.
+    fn stocks_worth_moving(&self, cluster: &Cluster) -> Vec<(usize, f64)> {
+        let may_choose = self.spec.strategy == Strategy::Installments && cluster.table.has_idle_slot();
+        let end = |holder: &NodeId| self.shares.ends.get(holder.0 as usize).copied().unwrap_or(0.0);
+        let mut behind = Vec::new();
+        for (index, stock) in self.shares.stocks.iter().enumerate() {
+            let Holders::Only(holders) = &stock.holders else { continue };
+            if stock.pieces.is_empty() {
+                continue;
+            }
+            let first_end_s = holders.iter().map(end).fold(f64::INFINITY, f64::min);
+            let left_s = self.shares.until(cluster.now, first_end_s);
+            let can_spare = |holder: &Worker| may_choose && !holder.is_bound_by_disk(&self.program.kind);
+            let mut up = holders.iter().map(|holder| &cluster.roster[*holder]).filter(|holder| holder.up);
+            if up.any(|holder| left_s.is_infinite() || can_spare(holder)) {
+                behind.push((index, left_s));
+            }
+        }
+        behind.sort_by(|a, b| b.1.total_cmp(&a.1));
+        behind
     }
 
     fn back_up(&mut self, cluster: &mut Cluster, id: AttemptId, left_s: f64, idle: &mut Vec<(NodeId, f64)>) {
@@ -141,15 +153,14 @@ impl Job {
         let is_worth_a_try = |(helper, _): &(NodeId, f64)| {
             holds(*helper) && cluster.roster[*helper].measured_speed(&self.program.kind).is_none()
         };
-        let other = || idle.iter().position(|it| pays_to_move(it) || is_worth_a_try(it));
-        let Some(at) = holder.or_else(|| is_overdue.then(other)?) else { return };
+        let chosen = match holder {
+            None if is_overdue => idle.iter().position(|it| pays_to_move(it) || is_worth_a_try(it)),
+            holder => holder,
+        };
+        let Some(at) = chosen else { return };
         let (worker, split, twin) = (idle.remove(at).0, split.clone(), AttemptId(cluster.fresh_id()));
         let needs = vec![split.range.clone()];
-        self.enter(
-            cluster,
-            twin,
-            Attempt { worker, split, stage: Stage::Fetching(Vec::new()), needs: Vec::new(), twin: Some(id) },
-        );
+        self.enter(cluster, twin, Attempt { twin: Some(id), ..Attempt::new(worker, split) });
         self.supply(cluster, twin, needs);
     }
 }

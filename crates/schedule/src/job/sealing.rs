@@ -31,9 +31,10 @@ impl Job {
     /// Nothing can be sent before the keys are cut, and the later they are cut, the better the sample. So they
     /// are cut early only if the switch has no time to spare.
     pub(super) fn cut_if_due(&mut self, cluster: &mut Cluster) {
-        let Some(sampled) = self.sample.as_ref().map(Vec::len).filter(|_| self.is_active()) else {
+        if !self.is_active() {
             return;
-        };
+        }
+        let Some(sampled) = self.sample.as_ref().map(Vec::len) else { return };
         let (load, switch) = (self.load(cluster), cluster.settings.switch());
         let elapsed_s = (cluster.now - self.started.0).as_secs_f64();
         let switch_is_behind = self.yielded.1 as f64 > switch.capacity() * elapsed_s / 2.0;
@@ -58,20 +59,18 @@ impl Job {
 
     /// Takes the cuts from the ledger, if they are there.
     pub(super) fn take_cuts(&mut self, cluster: &mut Cluster) {
-        let Some((cuts, reducers)) =
-            cluster.ledger.jobs[&self.id].cuts.clone().filter(|_| self.cuts.is_none())
-        else {
+        if self.cuts.is_some() {
             return;
-        };
+        }
+        let Some((cuts, reducers)) = cluster.ledger.jobs[&self.id].cuts.clone() else { return };
         self.bins.resize_with(cuts.partitions() as usize, Default::default);
         (self.reducers, self.cuts, self.sample) = (reducers.min(cuts.partitions()), Some(cuts), None);
         self.review_by(cluster.now);
-        self.crew
-            .keys()
-            .copied()
-            .collect::<Vec<_>>()
-            .into_iter()
-            .for_each(|worker| _ = self.hand(cluster, worker));
+        // Asking for a hand tells its worker of the cuts.
+        let workers: Vec<_> = self.crew.keys().copied().collect();
+        for worker in workers {
+            self.hand(cluster, worker);
+        }
         self.tick(cluster);
     }
 
@@ -162,7 +161,9 @@ impl Job {
             self.shares.regather();
         }
         for attempt in attempts {
-            self.attempts[&attempt].twin.into_iter().for_each(|twin| self.abandon(cluster, twin));
+            if let Some(twin) = self.attempts[&attempt].twin {
+                self.abandon(cluster, twin);
+            }
             let split = self.leave(cluster, attempt).split;
             if self.input.release(&split) {
                 self.report.mapped_bytes -= split.range.end - split.range.start;

@@ -75,7 +75,10 @@ impl Job {
         for (partition, holder) in self.receipts.remove(&installment).unwrap_or_default() {
             self.note_received(installment, partition, holder);
         }
-        for segment in segments.iter().filter(|_| self.is_active()).collect::<Vec<_>>() {
+        if !self.is_active() {
+            return;
+        }
+        for segment in segments {
             if let Ok(at) = self.bins[segment.partition as usize].find(installment) {
                 self.send_piece(cluster, segment.partition, at);
             }
@@ -160,7 +163,9 @@ impl Job {
             Outcome::Failed(worker, _) if *worker == route.from.node => self.void(cluster, id),
             _ => {}
         }
-        if let Some(at) = awaited.filter(|_| self.installments.contains_key(&id)) {
+        if let Some(at) = awaited
+            && self.installments.contains_key(&id)
+        {
             self.put(partition, at, Place::AtMapper);
             self.review_by(cluster.now + RETRY);
         }
@@ -175,23 +180,29 @@ impl Job {
         self.redo_what_is_overdue(cluster);
         let (now, partitions) = (cluster.now, 0..self.bins.len() as Partition);
         for partition in partitions.clone() {
-            if self.bins[partition as usize]
-                .reducer
-                .is_some_and(|reducer| !cluster.roster[reducer].is_able(now))
+            if let Some(reducer) = self.bins[partition as usize].reducer
+                && !cluster.roster[reducer].is_able(now)
             {
                 self.place(cluster, partition, None);
             }
         }
         // Voiding spoils parts, whose partitions may then lack segments of other lost mappers.
-        while let Some(stranded) = Some(self.stranded(cluster)).filter(|stranded| !stranded.is_empty()) {
-            stranded.into_iter().for_each(|installment| self.void(cluster, installment));
+        loop {
+            let stranded = self.stranded(cluster);
+            if stranded.is_empty() {
+                break;
+            }
+            for installment in stranded {
+                self.void(cluster, installment);
+            }
         }
         self.seat_reducers(cluster);
         for partition in partitions {
             if self.part_of(cluster, partition).is_none() {
                 self.find_reducer(cluster, partition);
-                (0..self.bins[partition as usize].pieces.len())
-                    .for_each(|at| self.send_piece(cluster, partition, at));
+                for at in 0..self.bins[partition as usize].pieces.len() {
+                    self.send_piece(cluster, partition, at);
+                }
             }
             self.advance(cluster, partition);
         }
@@ -267,9 +278,12 @@ impl Job {
         // Another reducer needs every segment, also those that have reached this one.
         let is_cut_off = |id: NodeId| misses(id, |_| true);
         let awaits_newcomer = !bin.was_placed && cluster.coming() > 0 && !self.input.is_chained();
+        if awaits_newcomer {
+            return self.review_by(now + RETRY);
+        }
         let load = |id| self.crew.get(&id).map_or(0, |hand| hand.partitions);
         let cost = |id: &NodeId| (is_cut_off(*id), bin.shuns == Some(*id), load(*id), roster[*id].partitions);
-        match roster.willing(now).map(|(id, _)| id).min_by_key(cost).filter(|_| !awaits_newcomer) {
+        match roster.willing(now).map(|(id, _)| id).min_by_key(cost) {
             Some(best) if bin.reducer.is_none() => self.place(cluster, partition, Some(best)),
             Some(best) if !is_cut_off(best) => {
                 self.place(cluster, partition, Some(best));
