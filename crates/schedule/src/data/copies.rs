@@ -201,9 +201,10 @@ impl Cluster {
         };
         let (bytes, mut holders) = (blob.bytes, blob.holders.clone());
         holders.retain(|holder| self.roster[*holder].up);
-        let Some(to) = holders.first().and_then(|_| self.choose_home(flow, purpose, bytes, &holders)) else {
+        if holders.is_empty() {
             return false;
-        };
+        }
+        let Some(to) = self.choose_home(flow, purpose, bytes, &holders) else { return false };
         let Some(from) = self.choose_sender(&holders, to) else { return false };
         self.want(flow, purpose, from, to, Item::Blob { blob: id, bytes });
         self.copies.blobs.entry(id).or_default().copying = true;
@@ -215,13 +216,8 @@ impl Cluster {
         let mut doomed: BTreeMap<NodeId, Vec<BlobId>> = BTreeMap::new();
         for id in std::mem::take(&mut self.copies.strays) {
             if self.copies.blobs.get(&id).is_some_and(|blob| blob.keeper.is_none()) {
-                for holder in self
-                    .copies
-                    .blobs
-                    .remove(&id)
-                    .into_iter()
-                    .flat_map(|blob| BTreeSet::from_iter([blob.holders, blob.suspects].concat()))
-                {
+                let Blob { holders, suspects, .. } = self.copies.blobs.remove(&id).unwrap_or_default();
+                for holder in BTreeSet::from_iter(holders.into_iter().chain(suspects)) {
                     self.copies.by_worker.entry(holder).or_default().remove(&id);
                     doomed.entry(holder).or_default().push(id);
                 }

@@ -48,20 +48,18 @@ impl Jobs {
         let input_bytes = cluster.ledger.files(spec)?.iter().map(|file| file.bytes as f64).sum::<f64>();
         let Yields { shuffle, output } = cluster.yields_of(spec);
         let needed = (input_bytes * 2.0 * (shuffle + output)) as u64;
-        let free = cluster
-            .roster
-            .willing(cluster.now)
-            .map(|(_, worker)| worker.free_bytes)
-            .reduce(u64::saturating_add);
-        match free.filter(|free| needed > *free && cluster.is_settled() && cluster.coming() == 0) {
-            None => Ok(()),
-            Some(free) => {
-                let (needed, free) = (show_bytes(needed), show_bytes(free));
-                let reason =
-                    format!("the job needs about {needed} of disk and the workers have {free}; make room");
-                Err(Refusal { reason, retry_after: Some(Duration::from_secs(60)) })
-            }
+        let rooms = cluster.roster.willing(cluster.now).map(|(_, worker)| worker.free_bytes);
+        let all_have_come = cluster.is_settled() && cluster.coming() == 0;
+        if let Some(free) = rooms.reduce(u64::saturating_add)
+            && needed > free
+            && all_have_come
+        {
+            let (needed, free) = (show_bytes(needed), show_bytes(free));
+            let reason =
+                format!("the job needs about {needed} of disk and the workers have {free}; make room");
+            return Err(Refusal { reason, retry_after: Some(Duration::from_secs(60)) });
         }
+        Ok(())
     }
 
     pub fn applied(&mut self, cluster: &mut Cluster, change: &Change) {

@@ -30,17 +30,17 @@ impl Job {
             return;
         }
         self.trace_fault(cluster, worker, "left the cluster");
-        self.attempts_where(|attempt| attempt.worker == worker)
-            .into_iter()
-            .for_each(|id| self.abandon(cluster, id));
+        for id in self.attempts_where(|attempt| attempt.worker == worker) {
+            self.abandon(cluster, id);
+        }
         for partition in 0..self.bins.len() {
             if self.bins[partition].reducer == Some(worker) {
                 self.place(cluster, partition as Partition, None);
             }
         }
-        self.installments
-            .values_mut()
-            .for_each(|sealed| _ = sealed.mapper.take_if(|mapper| *mapper == worker));
+        for sealed in self.installments.values_mut() {
+            sealed.mapper.take_if(|mapper| *mapper == worker);
+        }
         self.receipts.values_mut().for_each(|receipts| receipts.retain(|(_, holder)| *holder != worker));
         self.crew.remove(&worker);
     }
@@ -85,7 +85,7 @@ impl Job {
         self.enter(
             cluster,
             id,
-            Attempt { worker, split, stage: Stage::Mapping(cluster.now), needs: Vec::new(), twin: None },
+            Attempt { stage: Stage::Mapping(cluster.now), ..Attempt::new(worker, split) },
         );
     }
 }
