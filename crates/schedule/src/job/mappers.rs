@@ -64,14 +64,14 @@ impl Job {
     /// For the strategies that fix each worker's share in advance: vessels that fill in proportion to it.
     pub(super) fn quotas(&self, cluster: &Cluster, mappers: &[Mapper]) -> Vec<Mapper> {
         let hand = |index: usize| self.crew.get(&NodeId(index as u32));
-        let elapsed_s = (cluster.now - self.started.0).as_secs_f64();
+        let elapsed_s = (cluster.now - self.started).as_secs_f64();
         let quotas = if self.spec.strategy == Strategy::Equal {
             vec![1.0; mappers.len()]
         } else {
             let mut from_the_start = mappers.to_vec();
             for (index, mapper) in from_the_start.iter_mut().enumerate() {
                 mapper.start_s = match hand(index) {
-                    Some(hand) if mapper.start_s.is_finite() => (hand.began - self.started.0).as_secs_f64(),
+                    Some(hand) if mapper.start_s.is_finite() => (hand.began - self.started).as_secs_f64(),
                     _ => elapsed_s + mapper.start_s,
                 };
             }

@@ -150,7 +150,8 @@ impl Job {
         let bytes = split.range.end - split.range.start;
         cluster.roster[worker].measure(&self.program.kind, bytes, took, reading);
         self.trace.mapped(worker, bytes);
-        self.yielded = (self.yielded.0 + bytes, self.yielded.1.saturating_add(run_bytes));
+        self.yielded.input_bytes += bytes;
+        self.yielded.run_bytes = self.yielded.run_bytes.saturating_add(run_bytes);
         let each = run_bytes as f64 / sample.len() as f64;
         if let Some(all) = &mut self.sample {
             all.extend(sample.into_iter().map(|key| (key, each)));

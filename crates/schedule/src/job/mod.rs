@@ -56,7 +56,8 @@ pub(crate) struct Job {
     spec: Arc<JobSpec>,
     program: Arc<Program>,
     /// When this leader took it up, and how long after its submission that was.
-    started: (Time, Duration),
+    started: Time,
+    queued_for: Duration,
     /// Whether an earlier leader may have worked on it.
     inherited: bool,
     /// It is inherited, and has yet to hear what is already done.
@@ -92,11 +93,17 @@ pub(crate) struct Job {
     obstacle: Option<(String, Time)>,
     /// The most that was ever done. Work that is lost and redone is not progress.
     high_water: u64,
-    /// Input and output bytes of every map so far.
-    yielded: (u64, u64),
+    yielded: Yielded,
     failed_seals: u32,
     report: JobReport,
     trace: trace::Trace,
+}
+
+/// What went into every map so far, and what came out.
+#[derive(Default)]
+struct Yielded {
+    input_bytes: u64,
+    run_bytes: u64,
 }
 
 /// One worker's part in a job, in its present session.
@@ -123,7 +130,8 @@ impl Job {
             id,
             spec: record.spec.clone(),
             program: Arc::new(record.spec.program.clone()),
-            started: (cluster.now, queued_for),
+            started: cluster.now,
+            queued_for,
             inherited: false,
             recovering: false,
             ending: false,
@@ -144,7 +152,7 @@ impl Job {
             review_at: None,
             obstacle: None,
             high_water: 0,
-            yielded: (0, 0),
+            yielded: Yielded::default(),
             failed_seals: 0,
             trace: Default::default(),
         })

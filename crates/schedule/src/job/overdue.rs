@@ -15,7 +15,7 @@ const PATIENCE_FACTOR: u32 = 4;
 
 impl Job {
     pub(super) fn redo_what_is_overdue(&mut self, cluster: &mut Cluster) {
-        let (now, started) = (cluster.now, self.started.0);
+        let (now, started) = (cluster.now, self.started);
         if cluster.roster.willing(now).nth(1).is_none() {
             return;
         }

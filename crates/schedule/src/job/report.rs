@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 impl Job {
     pub(super) fn elapsed_s(&self, now: Time) -> f64 {
-        (now - self.started.0 + self.started.1).as_secs_f64()
+        (now - self.started + self.queued_for).as_secs_f64()
     }
 
     pub(super) fn waiting_for(&self, cluster: &Cluster) -> Option<String> {
@@ -47,7 +47,7 @@ impl Job {
         if self.report.delivered_bytes > 0 && !self.inherited {
             load.shuffle_bytes *= (sent(Purpose::Shuffle) / self.report.delivered_bytes as f64).min(1.0);
         }
-        let is_measured = self.yielded.0 > 0;
+        let is_measured = self.yielded.input_bytes > 0;
         let mut mappers: Vec<_> = self.installments.values().filter_map(|sealed| sealed.mapper).collect();
         mappers.sort_unstable();
         mappers.dedup();
@@ -75,12 +75,12 @@ impl Job {
 
     /// Every worker that came or is expected, with starts that count from the job's.
     fn mappers_so_far(&self, cluster: &Cluster) -> Vec<Mapper> {
-        let (roster, planned_s) = (&cluster.roster, (self.shares.planned - self.started.0).as_secs_f64());
+        let (roster, planned_s) = (&cluster.roster, (self.shares.planned - self.started).as_secs_f64());
         let mapper = |(index, planned): (usize, &Mapper)| {
             let id = NodeId(index as u32);
             match (index < roster.len()).then(|| &roster[id]).filter(|worker| worker.up) {
                 Some(worker) => Mapper {
-                    start_s: worker.since.map_or(0.0, |since| (since - self.started.0).as_secs_f64()),
+                    start_s: worker.since.map_or(0.0, |since| (since - self.started).as_secs_f64()),
                     speed: worker.average_speed(&self.program.kind).unwrap_or(planned.speed),
                 },
                 None => Mapper { start_s: planned_s + planned.start_s, ..*planned },

@@ -53,7 +53,7 @@ impl Job {
             let age_s = (now - since).as_secs_f64();
             // One that is overdue is taken to need as long again as it is late. Before any split is done
             // nothing can be called late for a long while.
-            let can_be_late = self.yielded.0 > 0 || now - since > LEAST_PATIENCE;
+            let can_be_late = self.yielded.input_bytes > 0 || now - since > LEAST_PATIENCE;
             let left_s = if can_be_late { (due_s - age_s).abs() } else { age_s / 20.0 };
             if left_s > LEAST_GAIN_S {
                 stragglers.push((*id, left_s));

@@ -36,8 +36,8 @@ impl Job {
         }
         let Some(sampled) = self.sample.as_ref().map(Vec::len) else { return };
         let (load, switch) = (self.load(cluster), cluster.settings.switch());
-        let elapsed_s = (cluster.now - self.started.0).as_secs_f64();
-        let switch_is_behind = self.yielded.1 as f64 > switch.capacity() * elapsed_s / 2.0;
+        let elapsed_s = (cluster.now - self.started).as_secs_f64();
+        let switch_is_behind = self.yielded.run_bytes as f64 > switch.capacity() * elapsed_s / 2.0;
         let enough = load.input_bytes * if switch_is_behind { 0.02 } else { 0.08 };
         if self.report.mapped_bytes as f64 <= enough && sampled < MOST_SAMPLED && !self.input.is_chained() {
             return;

@@ -159,7 +159,7 @@ impl Job {
         }
         (shares.mappers, shares.planned) = (mappers, cluster.now);
         // Plan more often as the end nears, when there is less time left to make up for a mistake.
-        let elapsed_s = (cluster.now - self.started.0).as_secs_f64();
+        let elapsed_s = (cluster.now - self.started).as_secs_f64();
         shares.replan_at =
             cluster.now + Duration::from_secs_f64((shares.end_s.min(elapsed_s) / 50.0).clamp(0.1, 5.0));
     }
@@ -167,8 +167,11 @@ impl Job {
     /// The job's sizes, as far as they can be told.
     pub(super) fn load(&self, cluster: &Cluster) -> Load {
         let usual = cluster.yields_of(&self.spec);
-        let gamma =
-            if self.yielded.0 > 0 { self.yielded.1 as f64 / self.yielded.0 as f64 } else { usual.shuffle };
+        let gamma = if self.yielded.input_bytes > 0 {
+            self.yielded.run_bytes as f64 / self.yielded.input_bytes as f64
+        } else {
+            usual.shuffle
+        };
         let input_bytes = self.report.input_bytes as f64;
         Load { input_bytes, shuffle_bytes: input_bytes * gamma, output_bytes: input_bytes * usual.output }
     }
@@ -194,7 +197,7 @@ impl Job {
 
     /// How long the mapping will have taken in all.
     pub(super) fn map_span_s(&self, now: Time) -> f64 {
-        (now - self.started.0).as_secs_f64() + self.shares.until(now, self.shares.end_s)
+        (now - self.started).as_secs_f64() + self.shares.until(now, self.shares.end_s)
     }
 }
 

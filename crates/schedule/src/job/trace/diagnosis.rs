@@ -32,7 +32,7 @@ impl Job {
         let twice_the_slots_saves_s = bound_s - lower_bound(mappers, load, wider);
         let twice_the_workers_saves_s = bound_s - lower_bound(&mappers.repeat(2), load, switch);
 
-        let since_s = self.started.1.as_secs_f64();
+        let since_s = self.queued_for.as_secs_f64();
         let whole_s = self.elapsed_s(cluster.now) - since_s + remaining_s;
         let queued_s = Some(since_s).filter(|_| !self.inherited);
         let laggard = [self.straggler(cluster), self.hot_key(cluster)].into_iter().flatten();
@@ -90,7 +90,7 @@ impl Job {
     /// When the maps would have ended, had the last tenth of the input gone as fast as the rest. Second tries at
     /// a few slow splits can keep every worker of a small cluster busy, but they do not move this.
     fn due_s(&self) -> Option<f64> {
-        let (since_s, nine_tenths) = (self.started.1.as_secs_f64(), self.report.input_bytes / 10 * 9);
+        let (since_s, nine_tenths) = (self.queued_for.as_secs_f64(), self.report.input_bytes / 10 * 9);
         let late = self.trace.moments.iter().rev().take_while(|moment| moment.mapped_bytes >= nine_tenths);
         // A new leader has not seen the pace.
         late.last().filter(|_| !self.inherited).map(|moment| since_s + (moment.at_s - since_s) / 0.9)

@@ -135,7 +135,7 @@ impl Job {
         }
         let (bytes, now_s) = (items.iter().map(Item::bytes).sum::<u64>(), self.elapsed_s(cluster.now));
         let began_s = now_s - bytes as f64 / cluster.settings.port_rate as f64;
-        let (span, trace) = (began_s.max(self.started.1.as_secs_f64())..now_s, &mut self.trace);
+        let (span, trace) = (began_s.max(self.queued_for.as_secs_f64())..now_s, &mut self.trace);
         trace.track(from).send.add(span.clone(), 1.0);
         trace.track(to).receive.add(span.clone(), 1.0);
         let [shuffle, remote_reads, copies] = &mut trace.carried;
@@ -258,7 +258,7 @@ impl Job {
         let names = |line: &[NodeId]| line.iter().map(name).collect();
         let [shuffle, remote_reads, copies] = trace.carried.clone().map(|series| series.means(now_s));
         JobTrace {
-            since_s: self.started.1.as_secs_f64(),
+            since_s: self.queued_for.as_secs_f64(),
             inherited: self.inherited,
             slots: cluster.settings.slots,
             bucket_s: bucket_s(now_s),
