@@ -178,9 +178,13 @@ impl Input {
         }
     }
 
-    /// A worker has returned, perhaps with its disk mended.
+    /// A worker has returned, perhaps with its disk mended. Says whether it had been distrusted.
     pub fn trust(&mut self, worker: NodeId) -> bool {
-        self.files.iter_mut().fold(self.barred.remove(&worker), |any, file| file.bad.remove(&worker) | any)
+        let mut was_distrusted = self.barred.remove(&worker);
+        for file in &mut self.files {
+            was_distrusted |= file.bad.remove(&worker);
+        }
+        was_distrusted
     }
 
     /// Every unclaimed range, in pieces of one set of holders and of `most_bytes` at most.
@@ -218,10 +222,8 @@ impl Input {
         match &file.data.location {
             Location::Shared(_) => vec![(range.clone(), Holders::Everyone)],
             Location::Adopted(_) => {
-                vec![(
-                    range.clone(),
-                    only(file.adopters.iter().copied().filter(|w| !file.bad.contains(w)).collect()),
-                )]
+                let good = file.adopters.iter().copied().filter(|worker| !file.bad.contains(worker));
+                vec![(range.clone(), only(good.collect()))]
             }
             Location::Blocks(blocks) => overlapping(blocks, range)
                 .map(|block| {

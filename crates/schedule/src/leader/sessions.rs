@@ -40,18 +40,23 @@ impl Leader {
         let link = Link { session, role, name: hello.name, port, heard: now, anchor: (hello.clock, now) };
         cluster.links.insert(node, link);
         self.sessions.insert(session, node);
-        cluster
-            .send(node, Down::Welcome { cluster: identity, term: self.term, fence: cluster.table.fence() });
+        let fence = cluster.table.fence();
+        cluster.send(node, Down::Welcome { cluster: identity, term: self.term, fence });
         if let Some(inventory) = hello.worker {
-            tracing::info!(worker = cluster.roster[node].name, node = node.0, "worker joined");
-            cluster.roster.join(now, node, &hello.machine, &inventory);
-            cluster.copies.replace(node, &inventory.blobs);
-            self.repair.review_soon(now);
-            if !inventory.jobs.is_empty() && !cluster.is_settled() && cluster.awaits_returns() {
-                cluster.settles = cluster.settles.max(now + LULL);
-            }
-            self.jobs.worker_joined(cluster, node, inventory.jobs);
+            self.worker_joined(node, &hello.machine, inventory);
         }
+    }
+
+    fn worker_joined(&mut self, node: NodeId, machine: &str, inventory: Inventory) {
+        let (now, cluster) = (self.cluster.now, &mut self.cluster);
+        tracing::info!(worker = cluster.roster[node].name, node = node.0, "worker joined");
+        cluster.roster.join(now, node, machine, &inventory);
+        cluster.copies.replace(node, &inventory.blobs);
+        self.repair.review_soon(now);
+        if !inventory.jobs.is_empty() && !cluster.is_settled() && cluster.awaits_returns() {
+            cluster.settles = cluster.settles.max(now + LULL);
+        }
+        self.jobs.worker_joined(cluster, node, inventory.jobs);
     }
 
     fn vet(&self, hello: &Hello, role: Role, identity: u128) -> Result<(), String> {

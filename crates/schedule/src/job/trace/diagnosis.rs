@@ -34,7 +34,7 @@ impl Job {
 
         let since_s = self.queued_for.as_secs_f64();
         let whole_s = self.elapsed_s(cluster.now) - since_s + remaining_s;
-        let queued_s = Some(since_s).filter(|_| !self.inherited);
+        let queued_s = (!self.inherited).then_some(since_s);
         let laggard = [self.straggler(cluster), self.hot_key(cluster)].into_iter().flatten();
         let laggard =
             laggard.max_by(|a, b| a.0.total_cmp(&b.0)).filter(|(cost_s, _)| *cost_s >= TELLING * whole_s);
@@ -90,16 +90,22 @@ impl Job {
     /// When the maps would have ended, had the last tenth of the input gone as fast as the rest. Second tries at
     /// a few slow splits can keep every worker of a small cluster busy, but they do not move this.
     fn due_s(&self) -> Option<f64> {
+        // A new leader has not seen the pace.
+        if self.inherited {
+            return None;
+        }
         let (since_s, nine_tenths) = (self.queued_for.as_secs_f64(), self.report.input_bytes / 10 * 9);
         let late = self.trace.moments.iter().rev().take_while(|moment| moment.mapped_bytes >= nine_tenths);
-        // A new leader has not seen the pace.
-        late.last().filter(|_| !self.inherited).map(|moment| since_s + (moment.at_s - since_s) / 0.9)
+        late.last().map(|moment| since_s + (moment.at_s - since_s) / 0.9)
     }
 
     /// A partition far larger than the rest, and how long the job ran on after other reducers were done.
     fn hot_key(&self, cluster: &Cluster) -> Option<(f64, Limit)> {
         let (heaps, now_s) = (&self.trace.heaps, self.elapsed_s(cluster.now));
-        let mapped_s = self.report.mapped_s.filter(|_| self.all_sealed && self.bins.len() > 1)?;
+        if !self.all_sealed || self.bins.len() < 2 {
+            return None;
+        }
+        let mapped_s = self.report.mapped_s?;
         let (partition, hottest) = heaps.iter().enumerate().max_by_key(|(_, heap)| heap.bytes)?;
         let all_bytes = heaps.iter().map(|heap| heap.bytes as f64).sum::<f64>();
         let usual_bytes = (all_bytes - hottest.bytes as f64) / (self.bins.len() - 1) as f64;
