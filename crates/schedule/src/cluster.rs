@@ -11,8 +11,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 pub(crate) struct Cluster {
     pub now: Time,
-    /// The wall clock when the term began, and the time then. Only reports and retention depend on it.
-    pub epoch: (u64, Time),
+    /// When the term began, and the wall clock then. Only reports and retention depend on the wall clock.
+    pub began: Time,
+    pub began_unix_ms: u64,
     /// By then, every worker that could has had time to say what it holds.
     pub settles: Time,
     pub settings: Settings,
@@ -74,7 +75,7 @@ impl Cluster {
     }
 
     pub fn unix_ms(&self) -> u64 {
-        self.epoch.0 + (self.now - self.epoch.1).as_millis() as u64
+        self.began_unix_ms + (self.now - self.began).as_millis() as u64
     }
 
     pub fn is_settled(&self) -> bool {
@@ -83,7 +84,7 @@ impl Cluster {
 
     /// Whether a worker that has not been heard from in this term may merely be slow to find its leader.
     pub fn awaits_returns(&self) -> bool {
-        self.now - self.epoch.1 < 2 * SESSION_TIMEOUT
+        self.now - self.began < 2 * SESSION_TIMEOUT
     }
 
     pub fn coming(&self) -> u32 {

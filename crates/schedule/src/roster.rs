@@ -53,7 +53,8 @@ struct Pace {
     thread_s: f64,
     reading_s: f64,
     /// Bytes and seconds again, with all splits counting alike.
-    lifetime: (f64, f64),
+    lifetime_bytes: f64,
+    lifetime_s: f64,
 }
 
 impl Worker {
@@ -78,7 +79,7 @@ impl Worker {
 
     /// The same over its whole session: a worse forecast, and a better account of the past.
     pub fn average_speed(&self, kind: &str) -> Option<f64> {
-        self.paces.get(kind).map(|pace| pace.lifetime.0 / pace.lifetime.1 * f64::from(self.threads))
+        self.paces.get(kind).map(|pace| pace.lifetime_bytes / pace.lifetime_s * f64::from(self.threads))
     }
 
     /// Its speed at the kind of job that it has done most of, or else by its calibration.
@@ -108,11 +109,13 @@ impl Worker {
         }
         // About four splits of each thread are remembered.
         let keep = 1.0 - 0.25 / f64::from(self.threads);
+        let took_s = took.as_secs_f64().max(1e-6);
         let pace = self.paces.entry(kind.to_owned()).or_default();
         pace.bytes = pace.bytes * keep + bytes as f64;
-        pace.thread_s = pace.thread_s * keep + took.as_secs_f64().max(1e-6);
-        pace.lifetime = (pace.lifetime.0 + bytes as f64, pace.lifetime.1 + took.as_secs_f64().max(1e-6));
+        pace.thread_s = pace.thread_s * keep + took_s;
         pace.reading_s = pace.reading_s * keep + reading.as_secs_f64();
+        pace.lifetime_bytes += bytes as f64;
+        pace.lifetime_s += took_s;
     }
 
     /// Gives it no new work for a while.

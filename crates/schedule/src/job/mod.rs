@@ -78,7 +78,8 @@ pub(crate) struct Job {
     cuts: Option<Arc<Cuts>>,
     installments: BTreeMap<InstallmentId, Sealed>,
     /// The labels of the whole input, and their hash, as of when it was last all sealed.
-    labels: (BTreeSet<String>, u64),
+    labels: BTreeSet<String>,
+    labels_hash: u64,
     all_sealed: bool,
 
     bins: Vec<Bin>,
@@ -144,7 +145,8 @@ impl Job {
             sample: Some(Vec::new()),
             cuts: None,
             installments: BTreeMap::new(),
-            labels: Default::default(),
+            labels: BTreeSet::new(),
+            labels_hash: 0,
             all_sealed: false,
             bins: Vec::new(),
             reducers: 0,

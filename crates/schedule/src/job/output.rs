@@ -13,8 +13,11 @@ impl Job {
     pub(super) fn begin_reducing(&mut self, cluster: &mut Cluster) {
         let mut facts = Facts::default();
         self.installments.values().for_each(|sealed| facts.absorb(&sealed.facts));
-        let hash = facts.labels.iter().fold(0, |hash, label| xxh3_64_with_seed(label.as_bytes(), hash));
-        (self.labels, self.report.counters, self.all_sealed) = ((facts.labels, hash), facts.counters, true);
+        self.labels_hash =
+            facts.labels.iter().fold(0, |hash, label| xxh3_64_with_seed(label.as_bytes(), hash));
+        self.labels = facts.labels;
+        self.report.counters = facts.counters;
+        self.all_sealed = true;
         self.report.mapped_s = Some(self.elapsed_s(cluster.now));
         // A partition whose part has just gone stale may have segments that nobody is sending.
         self.review_by(cluster.now);
@@ -22,7 +25,7 @@ impl Job {
     }
 
     fn digest(&self, partition: Partition) -> u64 {
-        self.bins[partition as usize].digest.wrapping_add(self.labels.1)
+        self.bins[partition as usize].digest.wrapping_add(self.labels_hash)
     }
 
     /// A part that was made from exactly the segments now in the partition, and that is within reach.
@@ -69,7 +72,7 @@ impl Job {
         self.report.shuffled_s = Some(elapsed_s);
         self.trace.reducing(partition, elapsed_s);
         let installments = bin.pieces.iter().map(|piece| piece.installment).collect();
-        let task = ReduceTask { partition, installments, labels: self.labels.0.clone(), blob, digest };
+        let task = ReduceTask { partition, installments, labels: self.labels.clone(), blob, digest };
         cluster.send(reducer, Down::Reduce(self.id, task));
     }
 

@@ -122,7 +122,8 @@ impl Leader {
         repair.review_soon(now);
         let mut cluster = Cluster {
             now,
-            epoch: (unix_ms, now),
+            began: now,
+            began_unix_ms: unix_ms,
             settles: now + SETTLE,
             settings,
             ledger,
