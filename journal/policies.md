@@ -40,7 +40,16 @@ happened next, also when the kernel gave up, of which the receiver hears nothing
 after 1.5 s without progress, but the rivals wait for 900 s. The same fault may have slowed `flood`, and is the likely end
 of its one unfinished run with deep buffers, which had 399 of 400 partitions reduced.
 
-@@AGAIN@@
+The sender now reports it. We ran both again with shallow buffers at `df14e29`, which has that fix and other changes too:
+
+| policy | commit, s | the unfinished runs, near 480 s |
+|---|---|---|
+| `pull` | unfinished, 276, 286 | 386 of 400 partitions reduced, up from 319 three minutes before |
+| `flood` | unfinished, unfinished, unfinished | 2.42, 2.14 and 2.39 GB of the shuffle delivered, nothing reduced |
+
+So `pull` takes about 1.5 times as long as the planned run, or worse, and the verdict on `flood` stands. Both are still our
+imitations: they end with a long tail of transfers that wait out TCP's back-off or their own lease of 60 s, where an engine
+built for it might give up and fetch again sooner.
 
 ## `nightly`: the shares decide
 

@@ -18,8 +18,8 @@ slots and rate and the bytes that it sent. The switch sets it in every row. Inpu
 | `sort` | 25 | 0.6 GB | 19.8, 19.4, 19.3 | 16.4 | 1.17 to 1.21 | 0.01 | 20 MB |
 | `sort` | 100 | 2.5 GB | 20.3, 20.4 | 16.7 | 1.22 | 0.04 | 26 MB |
 
-The leader's figures are the kernel's, for its process. Seen from outside, its whole machine was 43% busy during the `sort`
-on 100 workers, tunnel and our sampling included. That gap is the thing to watch at 400.
+The leader's figures are the kernel's, for its process. Seen from outside, its whole machine was 43% busy over half a
+minute of the jobs on 100 workers, tunnel and our sampling included. That gap is the thing to watch at 400.
 
 Each worker checked its own column of the VCF, and that none of its alleles lacked a row, against the counts that it kept
 while it made the reads. That was done for one run of each size; the other two on 25 workers had the same rows and columns. The
@@ -51,3 +51,32 @@ the others. The input is half of the benchmark's, which did not fit the first bo
 right, the switch passed its calibration, and **the peak was 93 of 120 slots**. It took 64.9 s against a bound of 50.7. The
 leader used 0.37 cores and 120 MB. The maps ended on time, and the rest is the same cost again: 234,526 transfers of 1.8 kB.
 
+## Faults under load
+
+Three schedulers, eight workers and a client, each on its own machine, with TLS, at `df14e29`. For eight minutes four loops ran
+`variants` on 186 MB, sorted 12 MB, uploaded random files, and read back whatever had been confirmed earlier. They recorded every
+command and its answer, and compared every output with that of a run on one machine. This was one pass, with one seed of data, and
+again with no meter. Undisturbed, a `variants` job took 0.3 s.
+
+| fault | for | the longest `variants` job, s |
+|---|---|---|
+| all schedulers' disks at 20 operations a second; the leader stayed | 20 s | 3.9 |
+| one worker's disk at 20 operations and 2 MiB a second | 15 s | 4.2 |
+| round trips of 80 ms, then also 2% loss | 20 s each | 10.0 |
+| each scheduler cut off one way; twice it was the leader | 7 s each | 4.4 |
+| each scheduler cut off both ways, with no, one or two workers | 6 to 8 s each | 8.7 |
+| one worker's packets to the other workers lost, its session intact | 14 s, and later 60 s | 17.9 |
+| power lost on one worker, then on each scheduler in turn | 2 to 3 s each | 3.7 |
+| power lost on all eleven within a second of a commit, and again of a confirmed upload | 4 s each | 7.7 |
+| clocks moved by +1 h, −1 h, +2 days and −20 min, and left so; then a rolling restart | | under 2.5 |
+| a worker and the leader destroyed together, and replaced empty | 1 to 2 min | 4.1 |
+
+The loss of power was real: a file written without a sync just before it came back empty or not at all on every machine.
+
+**Nothing was wrong and nothing was lost.** All 1,126 jobs committed, each once, and all 848 uploads were confirmed; no command
+failed. All 1,474 reads during the faults gave the right bytes. So did all 1,974 outputs and uploads when read again at the end, when
+each had two copies or more. We had expected slow disks to unseat the leader, and they did not.
+
+**One thing was slow, and is not fixed.** A worker that the leader can reach but other workers cannot held up every job and upload
+for about 16 s. Each pair must fail to connect three times, at 1.5 s a try and one try at a time for a port, and three pairs must fail
+before the worker is rested. It is tried again later, which stalled the jobs for another 13 s and then 6 s within that minute.
