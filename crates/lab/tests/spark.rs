@@ -103,7 +103,7 @@ fn spark_keeps_to_the_slots() {
     while_the_leader_changes(&rig, application, stock);
     while_cut_off_from_the_schedulers(&rig, application, stock);
     while_a_machine_is_paused(&rig, application, stock);
-    without_a_quorum(&rig, application);
+    without_a_quorum(&rig, application, stock);
 }
 
 fn beside_a_native_job(rig: &Rig, application: &mut Application, stock: &[String; 3]) {
@@ -172,15 +172,23 @@ fn while_a_machine_is_paused(rig: &Rig, application: &mut Application, stock: &[
     assert_eq!(report.answer, stock[2]);
 }
 
-fn without_a_quorum(rig: &Rig, application: &mut Application) {
-    (0..2).for_each(|number| rig.lab.stop_node(Node::Scheduler(number)).unwrap());
-    // The leader may rightly lend for as long as its last confirmation lasts.
-    let lease = Lease::new(PORT_RATE);
-    sleep(lease.length + lease.margin);
-    rig.lab.reset_meter().unwrap();
-    let error = application.run(&[QUERIES[0], ROWS]).unwrap_err().to_string();
+/// The leader is spared and Spark asks at once, so that the leader's last lease is used, and must be the last.
+/// Links are slowed, so that the query cannot end within it.
+fn without_a_quorum(rig: &Rig, application: &mut Application, stock: &[String; 3]) {
+    let (lab, lease) = (&rig.lab, Lease::new(PORT_RATE));
+    let slow = |node| drop(lab.fault(Fault::SlowLink(node, Some(PORT_RATE / 7))).unwrap());
+    lab.shape().worker_nodes().for_each(slow);
+    let leader = lab.leader().unwrap();
+    (0..3).map(Node::Scheduler).filter(|&node| node != leader).for_each(|node| lab.stop_node(node).unwrap());
+    let deadline = UNIX_EPOCH.elapsed().unwrap() + lease.length + lease.margin;
+    // After a refused fetch Spark maps again. If all tasks then land on one machine, it needs no switch.
+    let escaped =
+        |report: Report| assert!(report.answer == stock[0] && report.shuffle_bytes == 0, "{report:?}");
+    let error = (0..60).find_map(|_| application.run(&[QUERIES[0], ROWS]).map(escaped).err());
+    let error = error.expect("no query failed").to_string();
     assert!(error.contains("No Sluice scheduler has led for 10 s"), "{error}");
-    assert_eq!(rig.lab.meter().unwrap().payload_bytes, 0);
+    let late = lab.transfers().unwrap().into_iter().find(|it| Duration::from_nanos(it.last_ns) >= deadline);
+    assert_eq!(late, None, "the last lease and its margin ended at {deadline:?}");
 }
 
 #[test]
