@@ -61,7 +61,7 @@ struct Rounds;
 
 impl Admission for Rounds {
     /// The next round connects while this one runs, so that only its rigidity counts against it.
-    fn limits(&self, slots: u32, _census: Census) -> Limits {
+    fn limits(&self, slots: u32) -> Limits {
         Limits { total: 2 * slots as usize, out_of_port: 1, into_port: 1 }
     }
 
@@ -77,7 +77,7 @@ struct Unslotted {
 }
 
 impl Admission for Unslotted {
-    fn limits(&self, _slots: u32, _census: Census) -> Limits {
+    fn limits(&self, _slots: u32) -> Limits {
         Limits { total: usize::MAX, out_of_port: u32::MAX, into_port: self.into_port }
     }
 

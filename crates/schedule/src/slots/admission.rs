@@ -27,7 +27,7 @@ pub struct Census {
 /// Decides how many transfers run at once.
 pub trait Admission: Send {
     /// The limits on a switch of so many slots.
-    fn limits(&self, slots: u32, census: Census) -> Limits;
+    fn limits(&self, slots: u32) -> Limits;
 
     /// How many of the ready transfers to grant now.
     fn grants(&mut self, slots: u32, census: Census) -> usize;
@@ -43,12 +43,11 @@ pub trait Admission: Send {
 pub struct Slotted;
 
 impl Admission for Slotted {
-    fn limits(&self, slots: u32, census: Census) -> Limits {
-        // Some more than the slots connect ahead, so that a hand-over is one message. They tie up ports that
-        // a busy reducer needs, so there are many only if connecting is seen to take long.
+    fn limits(&self, slots: u32) -> Limits {
+        // A few more than the slots connect ahead, so that a hand-over is one message. Many more would tie up
+        // ports that the transfers of a busy reducer need.
         let slots = slots as usize;
-        let ahead = (slots / 3 + census.connecting * 3 / 4).min(slots) + 2;
-        Limits { total: slots + ahead, out_of_port: 1, into_port: 1 }
+        Limits { total: slots + slots / 3 + 2, out_of_port: 1, into_port: 1 }
     }
 
     fn grants(&mut self, slots: u32, census: Census) -> usize {

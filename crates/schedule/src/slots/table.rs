@@ -222,7 +222,7 @@ impl SlotTable {
             self.busy += 1;
             self.actions.push_back(Action::Grant(id, transfer.batch.route, until));
         }
-        let limits = self.admission.limits(self.slots, self.census());
+        let limits = self.admission.limits(self.slots);
         self.queue.credit_bytes = self.port_rate.saturating_mul(CREDIT_S * u64::from(self.slots));
         while self.connecting + self.ready.len() + self.busy < limits.total {
             let Some(batch) = self.queue.take(self.idle_slots(), &self.out_of.full, &self.into.full) else {
