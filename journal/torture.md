@@ -34,8 +34,8 @@ equalled the slots. One of the eleven was in plain text, and three had five sche
 
 **The one report at 400 workers** (seed 104) was of four blobs with one copy, and we put it down to the audit. It looked at the
 disks twice, within 40 ms of a client's removing an output: the first look found no such blob, and the second, it seems, found the
-deletion half done. The catalog had two copies of everything, and all was read back right. The audit now keeps the look that
-ended its wait. That run has not been repeated.
+deletion half done. The catalog had two copies of everything, and all was read back right. The audit now excuses such a blob
+only if it then vanishes. The seed was [run again](independent-check.md), without a violation.
 
 With 180 workers and about 25,800 transfers waiting, the leader was killed, paused and cut off, once each. No map was
 redone (the input had been deleted), and the switch carried no more than map output, parts and a twentieth of the input.

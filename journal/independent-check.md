@@ -1,0 +1,97 @@
+# The independent check
+
+**The problem.** The torture test was written beside the engine, and compares it with its own one-machine run. A mistake that
+both share would pass.
+
+**The method.** The promises below were listed from the design and the documents, without reading the engine. A separate recorder
+(Python, not in this repository) ran 7 to 15 clients that used only the command line, in labs of 3 to 40 workers with 3 or 5
+schedulers and 1 to 10 slots. It dealt every fault that [the lab](../docs/lab.md#faults) has but `read-rate`, several at once, and
+killed or interrupted clients too. A separate judge saw only the record, the workers' file names and the packet headers. Right
+answers came from `samtools mpileup`, `jellyfish` and coreutils. The machine was busy throughout.
+
+**The result.** No violation, in either pass. The second was on `53634d4`, after the last fix.
+
+## The promises
+
+*Record:* judged in every run. *Probe:* one directed try on a small lab, in each pass.
+
+| | promise | how |
+|---|---|---|
+| 1 | P1: `variants` gives samtools' counts | record: three sets of options, from files and from data sets |
+| 2 | Its text is the same under any plan and fault, and its index works | record: three strategies, random split sizes and reducers; one query a folder |
+| 3 | `kmers`, `wordcount` and `sort` are right, and their parts in order | record |
+| 4 | A mapper that is not deterministic counts each record once | record: a `stream` mapper with random keys |
+| 5 | One job's output can be another's input | record |
+| 6 | Input that changes under a job fails it | record: it fails by that file's name, or gives the old answer |
+| 7 | Bad input fails, is named, and publishes nothing | record: cut, flipped, odd length; probe: missing, empty, twice, other format, wrong reference |
+| 8 | A script that fails or hangs fails the job | probe |
+| 9 | P2: an end is final, and no accepted job is forgotten | record |
+| 10 | No output without a commit; `run` and `wait` exit 0 only on one | record |
+| 11 | A folder appears whole or not at all, and is not overwritten unasked | record: looked at every 10 ms, also under SIGKILL; probe |
+| 12 | One token is one job, and is refused with other input | record: repeated, and sent twice at once |
+| 13 | Of a cancellation and a commit, one wins | record |
+| 14 | Ended jobs and removed data leave no files and hold no slots | record: at the end of each run |
+| 15 | P3: outputs and uploads survive the loss of a machine | record: listed and read until removed, through wipes and rollbacks |
+| 16 | Lost copies are made anew; flipped bits and full disks are worked around | record: two files of each blob at the end; in half of the runs all is read with a worker destroyed |
+| 17 | A drained worker can go with no loss | probe: two drained and a third destroyed |
+| 18 | P4: transfers never outnumber the slots | record: recounted from the pcap |
+| 19 | One transfer out and one in for each port | the same |
+| 20 | No payload crosses the core but on the data port | the same |
+| 21 | P5: `--max-running` and `--max-queued` hold, and a refusal makes no job | record |
+| 22 | Nothing is answered without a quorum, and all resumes by itself | record: schedulers killed or cut apart; every node killed at once |
+| 23 | No job fails without a cause, and all end | record; probe: a cut pair, a full disk and a dead worker that all stay so |
+| 24 | A job names input that has no living copy, resumes with it, or fails in time | probe |
+| 25 | P6: a scheduler that has forgotten does not make a quorum | record: the only witness within reach is wiped or rolled back |
+| 26 | A worker may return with any disk; wall clocks may jump | record |
+| 27 | Exit statuses are the documented ones, `--json` prints one object, nothing panics | record |
+| 28 | No entry without a credential of this cluster; a client is no node, operator or other user | probe |
+| 29 | Names cannot escape, and no job reads the worker's credential | probe |
+| 30 | Garbage on a port costs bounded memory | probe: 700 connections without a credential raised the largest node from 17 to 19 MB |
+
+**Not checked here.** Syncs under loss of power. Forged or replayed grants, and hostile frames from a holder of a credential.
+That control messages carry no records. Paths outside the roots. That a change of leader redoes no maps.
+The memory budget: workers had 64 MiB, but the inputs were of a few megabytes. Fair shares, priorities,
+`--keep-outputs`, `probe`, replacing a scheduler, compaction. CRAM, SAM, regions, sites and Parquet. Spark, the web port, Python,
+Slurm, and every figure of speed.
+
+## Counts
+
+| | commit | runs | faults | calls | jobs | committed | folders compared | transfers | violations |
+|---|---|---|---|---|---|---|---|---|---|
+| first pass | `82083b6`, `bc9f4c1` | 24 | 2,385 | 35,792 | 2,486 | 1,489 | 3,136 | 103,217 | 0 |
+| second pass | `53634d4` | 7 | 1,070 | 17,651 | 1,424 | 940 | 2,011 | 47,912 | 0 |
+| after a change of build settings alone | `359e3b2` | 3 | 125 | 2,415 | 205 | 140 | 284 | 6,723 | 0 |
+| `torture`, seeds 2401 to 2404, two with five schedulers | `53634d4` | 4 | 444 | 20,425 | 611 | | | | 0 |
+| `torture`, seed 2400, 400 workers, five schedulers | `53634d4` | 1 | 61 | 2,957 | 138 | | | | 0 |
+
+The jobs that did not commit were cancelled, or had bad input on purpose. In the first three rows a fault is one command to the
+lab, so killing every node counts once for each, and not every one met a transfer. In the second pass 200 jobs mapped something
+again, and 102 calls fell wholly within a time without a quorum. The recounted peak equalled the meter's in every run, and the
+slots in all but one, where it was one less.
+
+## The check can fail
+
+- Eighteen lies, each put into an honest record, were each caught by the rule meant for them.
+- With one slot more than the switch has, the recount gave 4 in 3. With four of eight workers destroyed, it reported lost data.
+- With `scripts/teeth/deduplication.patch` **the first try caught nothing**: the faults were so heavy that only 7 jobs committed.
+  So runs were added in which workers come and go every few seconds under many short jobs. The first of those found 20 wrong
+  folders. Two runs of each pass are of that kind.
+
+## Findings
+
+- After a change of leader, a job that was running may be shown as queued for a moment. That is allowed, but it said "waiting for
+  one of 0 running jobs to end". It now says what it waits for.
+- An upload of a few megabytes took up to four minutes while sessions broke every ten seconds or so. It starts again from its first
+  block, as [the limits](../docs/limits.md) say. A large one would never end in such weather. Not changed.
+- Two alarms were the check's own mistakes. It took the `"job": null` of an interrupted `run` for an id; the same record was judged
+  again. And it expected a worker with a client's credential to exit, whereas that is refused, says why, and keeps trying.
+
+## Fault tests that their authors had changed
+
+| test | verdict |
+|---|---|
+| The torture audit's one look at the disks | Weaker: a copy lost just after a clean look went unseen. It looks twice again, and excuses a blob with one copy only if that then vanishes too. |
+| Seed 104, which had prompted that | Run again with the one look: 62 faults, 168 jobs, no violation. Its timing does not repeat and the first record was not at hand, so a deletion half done is the likely cause, and not a proven one. Seed 2400 above had the stricter audit. |
+| `wire`'s count of the kinds of message that mutants reach | Stricter than counting the starting inputs. Its floors had fallen behind the protocol, and are now all 11 and 16 kinds. |
+| Spark with 24 partitions for 200 | No assertion was weakened, but faults met fewer blocks. The 200 are back; the tests passed in four minutes, also on two cores. |
+| Spark without a quorum (read, not run) | As strict: the same deadline for the last byte, and the leader's last lease is now used. |
