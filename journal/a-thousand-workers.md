@@ -34,11 +34,14 @@ The leader averages 0.48 of a core and peaks at 148 MB.
 **Where the turn went.** We had blamed the hand-over, and a profile seemed to agree: a send costs the leader 30 to 50 µs, over half of
 it in waking the receiver. But timing the phases in the slot table (`exchange`, busy machine) showed grant to last byte at 26 to 28 ms for 25 ms
 of bytes, while *connecting* took 8 to 12 ms on average, not the fraction of one that we had allowed for: its small packets wait in the
-core's one queue whenever the host is late. With 18 transfers staged ahead, 30 to 56% of freed slots found none ready. The number ahead now
-grows with the number still connecting, up to as many again as the slots. Over the first 14 s of the shuffle, in alternating runs on the busy
-machine, the switch carried 0.83, 0.83 and 0.92 of its rate, against 0.82, 0.85 and 0.81 before: too noisy to prove much, and
-[the final figures](../docs/performance.md) are the better judge. With one reducer a slot this cannot help, since a port is not staged until it is free.
-Staging the next transfer into a port that is still busy would; it is not built.
+core's one queue whenever the host is late. With 18 transfers staged ahead, 30 to 56% of freed slots found none ready. So we let the
+number ahead grow with the number still connecting (`67fefe1`). On the busy machine that seemed to help: 0.83, 0.83 and 0.92 of the switch's rate,
+against 0.82, 0.85 and 0.81. It did not. With both builds run in turn on each of 21 virtual machines, for 14 s of steady shuffle, it carried 0.911 on
+average against 0.921, and was taken out. The same runs showed what does decide: one build gave 0.73 on one machine and 0.99 on another, and
+mostly the same again when repeated there. On a host that runs the core's queue promptly the hand-over is all but invisible. The baseline commit
+averaged 0.935 against that build's 0.915, so about 0.01 has been lost since to something else, perhaps to merging during the shuffle.
+
+**Not built:** staging the next transfer into a port that is still busy. With one reducer a slot, every turn now waits for its connecting.
 
 **A wrong guess: that resent bytes were tail-loss probes.** With 40 workers and no drops, the kernels counted 1 probe, 187 fast
 retransmissions and 80 reorderings. The likely cause is the lab's switch, which lets packets under 128 bytes go first, so that a

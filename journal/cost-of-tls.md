@@ -27,6 +27,9 @@ That TLS beats plain text in the first row was not looked into; runs of one buil
 The handshake adds under a millisecond and is over before the grant, so it costs no slot time. Resumption was not
 tried: a pair of workers may meet only once, and a ticket is payload that comes after the handshake.
 
+**In the benchmarks** (three runs each, every run on its own virtual machine of 8 cores), `nightly` took 54.7 to 56.4 s with TLS and 53.4 to
+54.7 s without; `exchange` 191 to 195 s with and 182 to 200 s without, where the machines differ by more than TLS does.
+
 **What did not pay.** rustls reads 4 kB a system call, which looked like the limit at 10 Gbit/s. A buffer of 64 kB beneath
 it gave 14.8 to 16.7 Gbit/s behind the small fences, but 14.4 and 17.9 behind the large one that a fast port gets: no
 gain where it mattered. It was taken out.
