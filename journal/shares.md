@@ -24,7 +24,7 @@ remaining arrivals, and as fast as its holdings suggest.
 | simulated customer | 1,333 s | 1,339 s |
 
 **Remote reads** are taken only in idle slots, and only from a holder that waits for its processor and not for its disk, which
-workers report with each split. When the disk is the limit, as in the lab, a remote read takes from the holder exactly what it gives the helper.
+workers report with each split. When the disk is the limit, as in the lab, a remote read takes from the holder exactly what it gives the reader.
 **Backup attempts** go to an idle holder that would finish in under half the time that the straggler still needs.
 
 **What failed.**
