@@ -141,7 +141,7 @@ impl Input {
         self.files[split.file as usize].firsts.get(&split.range.start).copied()
     }
 
-    /// Whether a piece may be cut smaller. One with a certain start is not, as that would need a new guess.
+    /// Whether a split may be cut smaller. One with a certain start is not, as that would need a new guess.
     pub fn is_divisible(&self, split: &Split) -> bool {
         !self.files[split.file as usize].indivisible && self.first_of(split).is_none()
     }
@@ -187,15 +187,15 @@ impl Input {
         was_distrusted
     }
 
-    /// Every unclaimed range, in pieces of one set of holders and of `most_bytes` at most.
+    /// Every unclaimed range, in splits of one set of holders and of `most_bytes` at most.
     pub fn unclaimed(&self, cluster: &Cluster, most_bytes: u64) -> Vec<(Split, Holders)> {
-        let mut pieces = Vec::new();
+        let mut splits = Vec::new();
         for (index, file) in (0..).zip(&self.files).filter(|(_, file)| !file.tiling.is_complete()) {
             let whole = 0..file.data.bytes;
             for (stretch, holders) in self.stretches(cluster, index, &whole) {
                 if file.indivisible || whole.is_empty() {
                     let split = Split { file: index, range: whole };
-                    pieces.extend(self.is_free(&split).then_some((split, holders)));
+                    splits.extend(self.is_free(&split).then_some((split, holders)));
                     break;
                 }
                 for Range { mut start, end } in file.tiling.gaps(stretch) {
@@ -203,13 +203,13 @@ impl Input {
                         let certain =
                             file.firsts.range(start + 1..).next().map_or(end, |(offset, _)| end.min(*offset));
                         let length = (certain - start).div_ceil((certain - start).div_ceil(most_bytes));
-                        pieces.push((Split { file: index, range: start..start + length }, holders.clone()));
+                        splits.push((Split { file: index, range: start..start + length }, holders.clone()));
                         start += length;
                     }
                 }
             }
         }
-        pieces
+        splits
     }
 
     /// A range of a file, cut wherever its holders change.

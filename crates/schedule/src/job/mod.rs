@@ -41,13 +41,13 @@ use input::Input;
 use mapping::Attempt;
 use sealing::Sealed;
 use shares::Shares;
-use shuffle::Bin;
+use shuffle::PartitionState;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// How often one piece of work may fail before the job does.
+/// How often one task may fail before the job does.
 const TRIES: u32 = 4;
 const STANDSTILL_REVIEW: Duration = Duration::from_secs(10);
 
@@ -82,7 +82,7 @@ pub(crate) struct Job {
     labels_hash: u64,
     all_sealed: bool,
 
-    bins: Vec<Bin>,
+    partitions: Vec<PartitionState>,
     /// The number of reducers that the cuts were made for.
     reducers: u32,
     /// Segments that reducers hold, of installments that their mappers have yet to report.
@@ -148,7 +148,7 @@ impl Job {
             labels: BTreeSet::new(),
             labels_hash: 0,
             all_sealed: false,
-            bins: Vec::new(),
+            partitions: Vec::new(),
             reducers: 0,
             receipts: BTreeMap::new(),
             review_at: None,

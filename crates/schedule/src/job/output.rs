@@ -21,11 +21,11 @@ impl Job {
         self.report.mapped_s = Some(self.elapsed_s(cluster.now));
         // A partition whose part has just gone stale may have segments that nobody is sending.
         self.review_by(cluster.now);
-        (0..self.bins.len() as Partition).for_each(|partition| self.advance(cluster, partition));
+        (0..self.partitions.len() as Partition).for_each(|partition| self.advance(cluster, partition));
     }
 
     fn digest(&self, partition: Partition) -> u64 {
-        self.bins[partition as usize].digest.wrapping_add(self.labels_hash)
+        self.partitions[partition as usize].digest.wrapping_add(self.labels_hash)
     }
 
     /// A part that was made from exactly the segments now in the partition, and that is within reach.
@@ -37,7 +37,7 @@ impl Job {
                 .iter()
                 .any(|holder| !cluster.roster.is_out_of_reach(cluster.now, *holder))
         };
-        let parts = self.bins[partition as usize].parts.iter().copied();
+        let parts = self.partitions[partition as usize].parts.iter().copied();
         let usable = parts.filter(|part| part.digest == self.digest(partition) && in_reach(part));
         usable.min_by_key(|part| !cluster.copies.is_safe(part.blob, &cluster.roster))
     }
@@ -62,26 +62,26 @@ impl Job {
 
     fn reduce_if_gathered(&mut self, cluster: &mut Cluster, partition: Partition) {
         let (digest, elapsed_s) = (self.digest(partition), self.elapsed_s(cluster.now));
-        let bin = &mut self.bins[partition as usize];
-        let Some(reducer) = bin.reducer else { return };
-        if bin.missing > 0 || bin.reducing.is_some_and(|(_, from)| from == digest) {
+        let state = &mut self.partitions[partition as usize];
+        let Some(reducer) = state.reducer else { return };
+        if state.missing > 0 || state.reducing.is_some_and(|(_, from)| from == digest) {
             return;
         }
         let blob = BlobId(cluster.fresh_id());
-        (bin.reducing, bin.reduce_began) = (Some((blob, digest)), cluster.now);
+        (state.reducing, state.reduce_began) = (Some((blob, digest)), cluster.now);
         self.report.shuffled_s = Some(elapsed_s);
         self.trace.reducing(partition, elapsed_s);
-        let installments = bin.pieces.iter().map(|piece| piece.installment).collect();
+        let installments = state.segments.iter().map(|segment| segment.installment).collect();
         let task = ReduceTask { partition, installments, labels: self.labels.clone(), blob, digest };
         cluster.send(reducer, Down::Reduce(self.id, task));
     }
 
     pub fn reduced(&mut self, cluster: &mut Cluster, part: Part) {
         let flow = self.flow();
-        let Some(bin) = self.bins.get_mut(part.partition as usize) else { return };
-        bin.reducing.take_if(|(blob, _)| *blob == part.blob);
-        if !bin.parts.contains(&part) {
-            bin.parts.push(part);
+        let Some(state) = self.partitions.get_mut(part.partition as usize) else { return };
+        state.reducing.take_if(|(blob, _)| *blob == part.blob);
+        if !state.parts.contains(&part) {
+            state.parts.push(part);
         }
         cluster.copies.keep(part.blob, part.bytes, flow);
         self.trace_reduced(cluster, part.partition);
@@ -90,11 +90,11 @@ impl Job {
 
     pub(super) fn reduce_failed(&mut self, cluster: &mut Cluster, blob: BlobId, failure: &Failure) {
         let Some(partition) =
-            self.bins.iter().position(|bin| bin.reducing.is_some_and(|(ours, _)| ours == blob))
+            self.partitions.iter().position(|state| state.reducing.is_some_and(|(ours, _)| ours == blob))
         else {
             return;
         };
-        self.bins[partition].reducing = None;
+        self.partitions[partition].reducing = None;
         self.review_by(cluster.now);
         if let Failure::LostSegment(installment) = failure {
             // The mapper's own copy may be the damaged one.
@@ -107,18 +107,18 @@ impl Job {
 
     /// A partition that fails twice is tried on another worker, and one that keeps failing fails the job.
     fn strike(&mut self, cluster: &mut Cluster, partition: Partition, why: &str) {
-        let bin = &mut self.bins[partition as usize];
-        bin.strikes += 1;
-        if bin.strikes >= TRIES {
+        let state = &mut self.partitions[partition as usize];
+        state.strikes += 1;
+        if state.strikes >= TRIES {
             self.fail(cluster, format!("reducing partition {partition} failed {TRIES} times: {why}"));
-        } else if bin.strikes >= 2 {
-            bin.shuns = bin.reducer;
+        } else if state.strikes >= 2 {
+            state.shuns = state.reducer;
             self.place(cluster, partition, None);
         }
     }
 
     pub(super) fn copy_moved(&mut self, cluster: &mut Cluster, blob: BlobId, outcome: &Outcome) {
-        match self.bins.iter().position(|bin| bin.parts.iter().any(|part| part.blob == blob)) {
+        match self.partitions.iter().position(|state| state.parts.iter().any(|part| part.blob == blob)) {
             Some(partition) if *outcome == Outcome::Stored => self.advance(cluster, partition as Partition),
             _ => self.review_by(cluster.now + RETRY),
         }
@@ -130,7 +130,7 @@ impl Job {
 
     /// The one place where a commit is proposed.
     fn commit_if_safe(&mut self, cluster: &mut Cluster, just_safe: Partition) {
-        let partitions = self.bins.len() as Partition;
+        let partitions = self.partitions.len() as Partition;
         // Parts become safe roughly in order, so one that is not is soonest found by looking ahead.
         let looking_ahead = (just_safe..partitions).chain(0..just_safe);
         let Some(mut parts) = looking_ahead.map(|p| self.safe_part(cluster, p)).collect::<Option<Vec<_>>>()
@@ -139,10 +139,10 @@ impl Job {
         };
         parts.sort_by_key(|part| part.partition);
         for part in &parts {
-            let (bin, mut emitted) = (&mut self.bins[part.partition as usize], Tally::default());
-            bin.pieces.iter().for_each(|piece| emitted += piece.tally);
+            let (state, mut emitted) = (&mut self.partitions[part.partition as usize], Tally::default());
+            state.segments.iter().for_each(|segment| emitted += segment.tally);
             if emitted != part.tally {
-                bin.parts.retain(|other| other != part);
+                state.parts.retain(|other| other != part);
                 self.review_by(cluster.now);
                 let why = format!("its mappers emitted {emitted:?}, but it reduced {:?}", part.tally);
                 return self.strike(cluster, part.partition, &why);

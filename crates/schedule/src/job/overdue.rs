@@ -28,11 +28,11 @@ impl Job {
             cluster.roster[self.attempts[&id].worker].rest(now, "a seal is long overdue");
             self.abandon(cluster, id);
         }
-        for partition in 0..self.bins.len() as Partition {
-            let bin = &mut self.bins[partition as usize];
-            if bin.reducing.is_some() && is_overdue(bin.reduce_began) {
+        for partition in 0..self.partitions.len() as Partition {
+            let state = &mut self.partitions[partition as usize];
+            if state.reducing.is_some() && is_overdue(state.reduce_began) {
                 tracing::warn!(job = %self.id, partition, "a reduce is long overdue, and is tried elsewhere too");
-                bin.shuns = bin.reducer;
+                state.shuns = state.reducer;
                 self.place(cluster, partition, None);
             }
         }

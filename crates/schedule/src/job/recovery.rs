@@ -33,8 +33,8 @@ impl Job {
         for id in self.attempts_where(|attempt| attempt.worker == worker) {
             self.abandon(cluster, id);
         }
-        for partition in 0..self.bins.len() {
-            if self.bins[partition].reducer == Some(worker) {
+        for partition in 0..self.partitions.len() {
+            if self.partitions[partition].reducer == Some(worker) {
                 self.place(cluster, partition as Partition, None);
             }
         }
@@ -62,7 +62,7 @@ impl Job {
         }
         self.review_by(cluster.now);
         for (installment, partition) in holdings.received {
-            if self.bins.get(partition as usize).is_some_and(|bin| bin.reducer.is_none()) {
+            if self.partitions.get(partition as usize).is_some_and(|state| state.reducer.is_none()) {
                 self.place(cluster, partition, Some(worker));
             }
             self.note_received(installment, partition, worker);

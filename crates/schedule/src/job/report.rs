@@ -26,7 +26,7 @@ impl Job {
     }
 
     pub(super) fn report(&self, cluster: &Cluster) -> JobReport {
-        let partitions = 0..self.bins.len() as Partition;
+        let partitions = 0..self.partitions.len() as Partition;
         let parts: Vec<_> =
             partitions.clone().filter_map(|partition| self.part_of(cluster, partition)).collect();
         let output_bytes = parts.iter().map(|part| part.bytes).sum();
@@ -35,7 +35,7 @@ impl Job {
             load.shuffle_bytes = self.report.sealed_bytes as f64;
         }
         if !parts.is_empty() {
-            load.output_bytes = output_bytes as f64 * self.bins.len() as f64 / parts.len() as f64;
+            load.output_bytes = output_bytes as f64 * self.partitions.len() as f64 / parts.len() as f64;
         }
         let sent = |purpose| self.report.bytes.get(&purpose).map_or(0.0, |bytes| *bytes as f64);
         let mapping_s = if self.all_sealed { 0.0 } else { self.shares.until(cluster.now, self.shares.end_s) };

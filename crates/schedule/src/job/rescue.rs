@@ -115,7 +115,7 @@ impl Job {
         let mut behind = Vec::new();
         for (index, stock) in self.shares.stocks.iter().enumerate() {
             let Holders::Only(holders) = &stock.holders else { continue };
-            if stock.pieces.is_empty() {
+            if stock.splits.is_empty() {
                 continue;
             }
             let first_end_s = holders.iter().map(end).fold(f64::INFINITY, f64::min);

@@ -63,7 +63,7 @@ impl Job {
             return;
         }
         let Some((cuts, reducers)) = cluster.ledger.jobs[&self.id].cuts.clone() else { return };
-        self.bins.resize_with(cuts.partitions() as usize, Default::default);
+        self.partitions.resize_with(cuts.partitions() as usize, Default::default);
         (self.reducers, self.cuts, self.sample) = (reducers.min(cuts.partitions()), Some(cuts), None);
         self.review_by(cluster.now);
         // Asking for a hand tells its worker of the cuts.
@@ -151,7 +151,7 @@ impl Job {
             Some(ours) => ours.split == *split,
             None => self.input.is_free(split),
         });
-        let in_range = segments.iter().all(|segment| (segment.partition as usize) < self.bins.len());
+        let in_range = segments.iter().all(|segment| (segment.partition as usize) < self.partitions.len());
         let attempts: Vec<_> =
             splits.iter().map(|(attempt, ..)| *attempt).filter(|id| ours(id).is_some()).collect();
         if !fits || !in_range || !are_distinct(&splits) {

@@ -25,7 +25,7 @@ pub(super) struct Shares {
     /// The stocks that each worker holds, and the one that all do.
     pub held: FxHashMap<NodeId, Vec<usize>>,
     pub shared: Option<usize>,
-    pub pieces: usize,
+    pub splits: usize,
     /// The input that each worker held when it was first gathered.
     pub holdings: FxHashMap<NodeId, f64>,
     /// The version of the copies that the stocks were gathered at, unless input has been claimed or released
@@ -40,15 +40,15 @@ pub(super) struct Shares {
     replan_at: Time,
 }
 
-/// Unclaimed pieces of input that have the same holders.
+/// Unclaimed splits that have the same holders.
 pub(super) struct Stock {
     pub holders: Holders,
-    pub pieces: Vec<Split>,
+    pub splits: Vec<Split>,
 }
 
 impl Shares {
     pub fn has_input(&self) -> bool {
-        self.pieces > 0
+        self.splits > 0
     }
 
     pub fn is_current(&self) -> bool {
@@ -86,7 +86,7 @@ impl Shares {
                 }
             }
         }
-        self.stocks.push(Stock { holders: holders.clone(), pieces: Vec::new() });
+        self.stocks.push(Stock { holders: holders.clone(), splits: Vec::new() });
         self.pools.push(pool);
         stock
     }
@@ -114,12 +114,12 @@ impl Job {
         // In random order, what is mapped first is a fair sample of the keys.
         unclaimed.shuffle(&mut cluster.rng);
         let mut shares =
-            Shares { pieces: unclaimed.len(), gathered: Some(cluster.copies.version), ..Shares::default() };
+            Shares { splits: unclaimed.len(), gathered: Some(cluster.copies.version), ..Shares::default() };
         let mut by_holders = FxHashMap::default();
-        for (piece, holders) in unclaimed {
+        for (split, holders) in unclaimed {
             let stock = *by_holders.entry(holders).or_insert_with_key(|holders| shares.add_stock(holders));
-            shares.pools[stock].bytes += weight(&piece);
-            shares.stocks[stock].pieces.push(piece);
+            shares.pools[stock].bytes += weight(&split);
+            shares.stocks[stock].splits.push(split);
         }
         shares.holdings = std::mem::take(&mut self.shares.holdings);
         for (worker, held) in &shares.held {
@@ -155,7 +155,7 @@ impl Job {
             }
         }
         for held in shares.held.values_mut() {
-            held.retain(|stock| !shares.stocks[*stock].pieces.is_empty());
+            held.retain(|stock| !shares.stocks[*stock].splits.is_empty());
         }
         (shares.mappers, shares.planned) = (mappers, cluster.now);
         // Plan more often as the end nears, when there is less time left to make up for a mistake.
@@ -179,14 +179,14 @@ impl Job {
     fn look_for_missing_input(&mut self, cluster: &mut Cluster) {
         let is_missing = |stock: &&Stock| match &stock.holders {
             Holders::Only(holders) => {
-                !stock.pieces.is_empty() && !holders.iter().any(|h| cluster.roster[*h].up)
+                !stock.splits.is_empty() && !holders.iter().any(|h| cluster.roster[*h].up)
             }
             Holders::Everyone => false,
         };
         if let Some(stock) = self.shares.stocks.iter().find(is_missing)
             && cluster.coming() == 0
         {
-            self.miss(cluster, stock.pieces[0].file);
+            self.miss(cluster, stock.splits[0].file);
         }
     }
 

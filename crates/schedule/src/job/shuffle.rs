@@ -11,14 +11,14 @@ use xxhash_rust::xxh3::xxh3_64;
 /// How soon to try again when a partition has nowhere to go.
 pub(super) const RETRY: Duration = Duration::from_millis(200);
 
-/// One partition.
+/// What the leader knows of one partition.
 #[derive(Default)]
-pub(super) struct Bin {
+pub(super) struct PartitionState {
     pub reducer: Option<NodeId>,
     /// Whether it has ever had one.
     was_placed: bool,
     /// Its segments, by ascending installment.
-    pub pieces: Vec<Piece>,
+    pub segments: Vec<SegmentState>,
     /// How many of them are not at the reducer.
     pub missing: usize,
     /// The wrapping sum of the hashes of their installments.
@@ -33,7 +33,8 @@ pub(super) struct Bin {
     pub shuns: Option<NodeId>,
 }
 
-pub(super) struct Piece {
+/// What the leader knows of one segment.
+pub(super) struct SegmentState {
     pub installment: InstallmentId,
     bytes: u64,
     pub tally: Tally,
@@ -47,9 +48,9 @@ enum Place {
     AtReducer,
 }
 
-impl Bin {
+impl PartitionState {
     fn find(&self, installment: InstallmentId) -> Result<usize, usize> {
-        self.pieces.binary_search_by_key(&installment, |piece| piece.installment)
+        self.segments.binary_search_by_key(&installment, |segment| segment.installment)
     }
 }
 
@@ -65,10 +66,10 @@ impl Job {
         segments: &[Segment],
     ) {
         for &Segment { partition, bytes, tally } in segments {
-            let bin = &mut self.bins[partition as usize];
-            let (Ok(at) | Err(at)) = bin.find(installment);
-            bin.pieces.insert(at, Piece { installment, bytes, tally, place: Place::AtMapper });
-            (bin.missing, bin.digest) = (bin.missing + 1, bin.digest.wrapping_add(hash(installment)));
+            let state = &mut self.partitions[partition as usize];
+            let (Ok(at) | Err(at)) = state.find(installment);
+            state.segments.insert(at, SegmentState { installment, bytes, tally, place: Place::AtMapper });
+            (state.missing, state.digest) = (state.missing + 1, state.digest.wrapping_add(hash(installment)));
             self.report.sealed_bytes += bytes;
             self.trace.sealed(partition, bytes);
         }
@@ -79,8 +80,8 @@ impl Job {
             return;
         }
         for segment in segments {
-            if let Ok(at) = self.bins[segment.partition as usize].find(installment) {
-                self.send_piece(cluster, segment.partition, at);
+            if let Ok(at) = self.partitions[segment.partition as usize].find(installment) {
+                self.send_segment(cluster, segment.partition, at);
             }
         }
     }
@@ -89,34 +90,34 @@ impl Job {
     pub(super) fn void(&mut self, cluster: &mut Cluster, installment: InstallmentId) {
         let Some(sealed) = self.installments.remove(&installment) else { return };
         for partition in sealed.partitions {
-            let Ok(at) = self.bins[partition as usize].find(installment) else { continue };
+            let Ok(at) = self.partitions[partition as usize].find(installment) else { continue };
             self.put(partition, at, Place::AtMapper);
-            let bin = &mut self.bins[partition as usize];
-            self.report.sealed_bytes -= bin.pieces.remove(at).bytes;
-            (bin.missing, bin.digest) = (bin.missing - 1, bin.digest.wrapping_sub(hash(installment)));
+            let state = &mut self.partitions[partition as usize];
+            self.report.sealed_bytes -= state.segments.remove(at).bytes;
+            (state.missing, state.digest) = (state.missing - 1, state.digest.wrapping_sub(hash(installment)));
         }
         sealed.splits.iter().for_each(|split| self.release(split));
         self.review_by(cluster.now);
     }
 
     fn put(&mut self, partition: Partition, at: usize, place: Place) {
-        let bin = &mut self.bins[partition as usize];
-        let piece = &mut bin.pieces[at];
-        if piece.place == Place::AtReducer {
-            bin.missing += 1;
-            self.report.delivered_bytes -= piece.bytes;
+        let state = &mut self.partitions[partition as usize];
+        let segment = &mut state.segments[at];
+        if segment.place == Place::AtReducer {
+            state.missing += 1;
+            self.report.delivered_bytes -= segment.bytes;
         }
-        piece.place = place;
+        segment.place = place;
         if place == Place::AtReducer {
-            bin.missing -= 1;
-            self.report.delivered_bytes += piece.bytes;
+            state.missing -= 1;
+            self.report.delivered_bytes += segment.bytes;
         }
     }
 
-    fn send_piece(&mut self, cluster: &mut Cluster, partition: Partition, at: usize) {
-        let bin = &self.bins[partition as usize];
-        let Piece { installment, bytes, place, .. } = bin.pieces[at];
-        let (Some(to), Place::AtMapper) = (bin.reducer, place) else { return };
+    fn send_segment(&mut self, cluster: &mut Cluster, partition: Partition, at: usize) {
+        let state = &self.partitions[partition as usize];
+        let SegmentState { installment, bytes, place, .. } = state.segments[at];
+        let (Some(to), Place::AtMapper) = (state.reducer, place) else { return };
         let Some(from) = self.installments[&installment].mapper else { return };
         if from != to {
             cluster.want(
@@ -132,10 +133,12 @@ impl Job {
 
     /// A worker holds a segment, which matters if it is that partition's reducer.
     pub(super) fn note_received(&mut self, installment: InstallmentId, partition: Partition, holder: NodeId) {
-        let Some(bin) = self.bins.get(partition as usize).filter(|bin| bin.reducer == Some(holder)) else {
+        let Some(state) =
+            self.partitions.get(partition as usize).filter(|state| state.reducer == Some(holder))
+        else {
             return;
         };
-        match bin.find(installment) {
+        match state.find(installment) {
             Ok(at) => self.put(partition, at, Place::AtReducer),
             Err(_) => self.receipts.entry(installment).or_default().push((partition, holder)),
         }
@@ -149,11 +152,11 @@ impl Job {
         partition: Partition,
         outcome: &Outcome,
     ) {
-        let bin = &self.bins[partition as usize];
-        let awaited = bin
+        let state = &self.partitions[partition as usize];
+        let awaited = state
             .find(id)
             .ok()
-            .filter(|at| bin.reducer == Some(route.to.node) && bin.pieces[*at].place == Place::Sent);
+            .filter(|at| state.reducer == Some(route.to.node) && state.segments[*at].place == Place::Sent);
         match outcome {
             Outcome::Stored => {
                 self.note_received(id, partition, route.to.node);
@@ -178,9 +181,9 @@ impl Job {
     /// Goes over every partition, and sets right whatever a fault has upset.
     pub(super) fn review(&mut self, cluster: &mut Cluster) {
         self.redo_what_is_overdue(cluster);
-        let (now, partitions) = (cluster.now, 0..self.bins.len() as Partition);
+        let (now, partitions) = (cluster.now, 0..self.partitions.len() as Partition);
         for partition in partitions.clone() {
-            if let Some(reducer) = self.bins[partition as usize].reducer
+            if let Some(reducer) = self.partitions[partition as usize].reducer
                 && !cluster.roster[reducer].is_able(now)
             {
                 self.place(cluster, partition, None);
@@ -200,17 +203,17 @@ impl Job {
         for partition in partitions {
             if self.part_of(cluster, partition).is_none() {
                 self.find_reducer(cluster, partition);
-                for at in 0..self.bins[partition as usize].pieces.len() {
-                    self.send_piece(cluster, partition, at);
+                for at in 0..self.partitions[partition as usize].segments.len() {
+                    self.send_segment(cluster, partition, at);
                 }
             }
             self.advance(cluster, partition);
         }
         cluster.table.withdraw(self.flow(), |route, item| match item {
             Item::Segment { installment, partition, .. } => {
-                let bin = &self.bins[*partition as usize];
-                let is_sent = |at: usize| bin.pieces[at].place == Place::Sent;
-                bin.reducer == Some(route.to.node) && bin.find(*installment).is_ok_and(is_sent)
+                let state = &self.partitions[*partition as usize];
+                let is_sent = |at: usize| state.segments[at].place == Place::Sent;
+                state.reducer == Some(route.to.node) && state.find(*installment).is_ok_and(is_sent)
             }
             _ => true,
         });
@@ -221,8 +224,8 @@ impl Job {
         let is_lost =
             |mapper: Option<NodeId>| mapper.is_none_or(|id| cluster.roster.is_out_of_reach(cluster.now, id));
         let needs = |id, partition: Partition| {
-            let bin = &self.bins[partition as usize];
-            bin.find(id).is_ok_and(|at| bin.pieces[at].place != Place::AtReducer)
+            let state = &self.partitions[partition as usize];
+            state.find(id).is_ok_and(|at| state.segments[at].place != Place::AtReducer)
                 && self.part_of(cluster, partition).is_none()
         };
         let lost = self.installments.iter().filter(|(_, sealed)| is_lost(sealed.mapper));
@@ -235,7 +238,7 @@ impl Job {
     /// are neighbours, so that a split of sorted input, whose keys are too, goes to few reducers.
     fn seat_reducers(&mut self, cluster: &mut Cluster) {
         let mut unplaced: Vec<_> =
-            (0..).zip(&self.bins).filter(|(_, bin)| !bin.was_placed).map(|(at, _)| at).collect();
+            (0..).zip(&self.partitions).filter(|(_, state)| !state.was_placed).map(|(at, _)| at).collect();
         let is_seated = |id| self.crew.get(&id).is_some_and(|hand| hand.partitions > 0);
         let seats =
             (self.reducers as usize).saturating_sub(self.crew.keys().filter(|id| is_seated(**id)).count());
@@ -251,7 +254,8 @@ impl Job {
         free.truncate(seats);
         let to_come = (seats - free.len()) as f64 * speeds.iter().sum::<f64>() / speeds.len() as f64;
         let mut speed_left = to_come + free.iter().map(|(_, _, speed)| speed).sum::<f64>();
-        let most_each = self.bins.len().div_ceil(self.reducers.min(2 * cluster.settings.slots) as usize);
+        let most_each =
+            self.partitions.len().div_ceil(self.reducers.min(2 * cluster.settings.slots) as usize);
         for (taken, (worker, _, speed)) in free.into_iter().enumerate() {
             let due = (unplaced.len() as f64 * speed / speed_left).round() as usize;
             // Whatever the speeds, every later seat must get a partition, and none more than the most.
@@ -266,25 +270,26 @@ impl Job {
 
     /// Finds a reducer for a partition that has none, or whose reducer some of its mappers cannot reach.
     fn find_reducer(&mut self, cluster: &mut Cluster, partition: Partition) {
-        let (bin, roster, now) = (&self.bins[partition as usize], &cluster.roster, cluster.now);
-        let mapper = |piece: &Piece| self.installments[&piece.installment].mapper;
-        let misses = |id: NodeId, needs: fn(&Piece) -> bool| {
-            let mappers = || bin.pieces.iter().filter(|piece| needs(piece)).filter_map(mapper);
+        let (state, roster, now) = (&self.partitions[partition as usize], &cluster.roster, cluster.now);
+        let mapper = |segment: &SegmentState| self.installments[&segment.installment].mapper;
+        let misses = |id: NodeId, needs: fn(&SegmentState) -> bool| {
+            let mappers = || state.segments.iter().filter(|segment| needs(segment)).filter_map(mapper);
             roster.severed_from(now, id).any(|other| mappers().any(|mapper| mapper == other))
         };
-        if bin.reducer.is_some_and(|reducer| !misses(reducer, |piece| piece.place == Place::AtMapper)) {
+        if state.reducer.is_some_and(|reducer| !misses(reducer, |segment| segment.place == Place::AtMapper)) {
             return;
         }
         // Another reducer needs every segment, also those that have reached this one.
         let is_cut_off = |id: NodeId| misses(id, |_| true);
-        let awaits_newcomer = !bin.was_placed && cluster.coming() > 0 && !self.input.is_chained();
+        let awaits_newcomer = !state.was_placed && cluster.coming() > 0 && !self.input.is_chained();
         if awaits_newcomer {
             return self.review_by(now + RETRY);
         }
         let load = |id| self.crew.get(&id).map_or(0, |hand| hand.partitions);
-        let cost = |id: &NodeId| (is_cut_off(*id), bin.shuns == Some(*id), load(*id), roster[*id].partitions);
+        let cost =
+            |id: &NodeId| (is_cut_off(*id), state.shuns == Some(*id), load(*id), roster[*id].partitions);
         match roster.willing(now).map(|(id, _)| id).min_by_key(cost) {
-            Some(best) if bin.reducer.is_none() => self.place(cluster, partition, Some(best)),
+            Some(best) if state.reducer.is_none() => self.place(cluster, partition, Some(best)),
             Some(best) if !is_cut_off(best) => {
                 self.place(cluster, partition, Some(best));
                 // Some of what must now be sent again may be from mappers that are gone.
@@ -297,10 +302,10 @@ impl Job {
 
     /// Moves a partition. What its earlier reducer received no longer counts.
     pub(super) fn place(&mut self, cluster: &mut Cluster, partition: Partition, reducer: Option<NodeId>) {
-        let bin = &mut self.bins[partition as usize];
-        let earlier = std::mem::replace(&mut bin.reducer, reducer);
-        (bin.was_placed, bin.reducing) = (true, None);
-        (0..bin.pieces.len()).for_each(|at| self.put(partition, at, Place::AtMapper));
+        let state = &mut self.partitions[partition as usize];
+        let earlier = std::mem::replace(&mut state.reducer, reducer);
+        (state.was_placed, state.reducing) = (true, None);
+        (0..state.segments.len()).for_each(|at| self.put(partition, at, Place::AtMapper));
         if let Some(earlier) = earlier {
             self.hand(cluster, earlier).partitions -= 1;
             cluster.roster[earlier].partitions -= 1;

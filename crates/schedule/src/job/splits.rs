@@ -24,7 +24,7 @@ impl Job {
         let shared = if self.input.barred.contains(&worker) { None } else { shares.shared };
         let held = shares.held.get(&worker).into_iter().flatten().copied().chain(shared);
         let (stock, claim) = held
-            .filter(|stock| !shares.stocks[*stock].pieces.is_empty())
+            .filter(|stock| !shares.stocks[*stock].splits.is_empty())
             .map(|stock| (stock, shares.share(stock, worker) / shares.pools[stock].bytes))
             .max_by(|a, b| a.1.total_cmp(&b.1))?;
         (claim > 0.0 || self.spec.strategy == Strategy::Installments).then_some(stock)
@@ -69,16 +69,16 @@ impl Job {
     /// Cuts about `bytes` from a stock that is not empty.
     pub(super) fn cut_split(&mut self, stock: usize, worker: NodeId, bytes: u64) -> Split {
         let shares = &mut self.shares;
-        let pieces = &mut shares.stocks[stock].pieces;
-        let mut split = pieces.pop().expect("the caller saw a piece");
+        let splits = &mut shares.stocks[stock].splits;
+        let mut split = splits.pop().expect("the caller saw a split");
         // A little more is taken rather than leave a sliver, unless the user has set the size.
         let most = (bytes + bytes / 3).min(self.spec.split_bytes.unwrap_or(u64::MAX));
         if split.range.end - split.range.start > most && self.input.is_divisible(&split) {
             let cut = split.range.start + bytes;
-            pieces.push(Split { file: split.file, range: cut..split.range.end });
+            splits.push(Split { file: split.file, range: cut..split.range.end });
             split.range.end = cut;
         } else {
-            shares.pieces -= 1;
+            shares.splits -= 1;
         }
         let pool = &mut shares.pools[stock];
         pool.bytes = (pool.bytes - weight(&split)).max(0.0);

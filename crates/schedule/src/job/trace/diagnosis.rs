@@ -102,15 +102,15 @@ impl Job {
     /// A partition far larger than the rest, and how long the job ran on after other reducers were done.
     fn hot_key(&self, cluster: &Cluster) -> Option<(f64, Limit)> {
         let (heaps, now_s) = (&self.trace.heaps, self.elapsed_s(cluster.now));
-        if !self.all_sealed || self.bins.len() < 2 {
+        if !self.all_sealed || self.partitions.len() < 2 {
             return None;
         }
         let mapped_s = self.report.mapped_s?;
         let (partition, hottest) = heaps.iter().enumerate().max_by_key(|(_, heap)| heap.bytes)?;
         let all_bytes = heaps.iter().map(|heap| heap.bytes as f64).sum::<f64>();
-        let usual_bytes = (all_bytes - hottest.bytes as f64) / (self.bins.len() - 1) as f64;
-        let reducer = self.bins[partition].reducer;
-        let elsewhere = heaps.iter().zip(&self.bins).filter(|(_, bin)| bin.reducer != reducer);
+        let usual_bytes = (all_bytes - hottest.bytes as f64) / (self.partitions.len() - 1) as f64;
+        let reducer = self.partitions[partition].reducer;
+        let elsewhere = heaps.iter().zip(&self.partitions).filter(|(_, state)| state.reducer != reducer);
         let others_s = elsewhere.map(|(heap, _)| heap.reduced_s.unwrap_or(now_s)).fold(mapped_s, f64::max);
         let alone_s =
             if hottest.reduced_s.is_some_and(|end_s| end_s < others_s) { 0.0 } else { now_s - others_s };

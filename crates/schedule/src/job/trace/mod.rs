@@ -102,12 +102,13 @@ impl Job {
     }
 
     pub(super) fn trace_reduced(&mut self, cluster: &Cluster, partition: Partition) {
-        let (now_s, Some(bin)) = (self.elapsed_s(cluster.now), self.bins.get(partition as usize)) else {
+        let (now_s, Some(state)) = (self.elapsed_s(cluster.now), self.partitions.get(partition as usize))
+        else {
             return;
         };
         let heap = entry(&mut self.trace.heaps, partition);
         heap.reduced_s = Some(now_s);
-        if let Some((since_s, reducer)) = heap.reducing_since_s.take().zip(bin.reducer) {
+        if let Some((since_s, reducer)) = heap.reducing_since_s.take().zip(state.reducer) {
             self.trace.track(reducer).reduce.add(since_s..now_s, 1.0);
         }
     }
@@ -228,8 +229,10 @@ impl Job {
                 track.took_part = true;
             }
         }
-        for (heap, bin) in self.trace.heaps.iter().zip(&self.bins).filter(|(_, bin)| bin.reducing.is_some()) {
-            if let Some((since_s, reducer)) = heap.reducing_since_s.zip(bin.reducer) {
+        for (heap, state) in
+            self.trace.heaps.iter().zip(&self.partitions).filter(|(_, state)| state.reducing.is_some())
+        {
+            if let Some((since_s, reducer)) = heap.reducing_since_s.zip(state.reducer) {
                 let track = entry(&mut tracks, reducer.0);
                 track.reduce.add(since_s..now_s, 1.0);
                 track.took_part = true;
