@@ -1,11 +1,21 @@
 //! The promises, checked against what the modelled nodes really did. Nothing here trusts the leader.
 
 use crate::client::Client;
-use crate::world::World;
+use crate::world::{Node, World};
 use rustc_hash::FxHashMap;
 use sluice_protocol::*;
 use sluice_schedule::{Change, Ending};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// How often each rare thing happened, so that a test can insist that it did.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Marks(pub BTreeMap<&'static str, u64>);
+
+impl Marks {
+    pub(crate) fn note(&mut self, what: &'static str) {
+        *self.0.entry(what).or_default() += 1;
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Checker {
@@ -52,9 +62,7 @@ impl World {
 
     /// The machines that have a blob now, whether they are up or not.
     pub fn machines_with(&self, blob: BlobId) -> BTreeSet<&str> {
-        let holds = |node: &&crate::world::Node| {
-            node.worker.as_ref().is_some_and(|worker| worker.blobs.contains(&blob))
-        };
+        let holds = |node: &&Node| node.worker.as_ref().is_some_and(|worker| worker.blobs.contains(&blob));
         self.nodes.iter().filter(holds).map(|node| node.machine.as_str()).collect()
     }
 

@@ -1,8 +1,10 @@
 //! A client that works through a list of requests, repeating each until it is answered.
 
+use crate::check::blobs;
 use crate::world::{World, ms};
 use sluice_protocol::*;
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 #[derive(Default)]
@@ -15,7 +17,7 @@ pub(crate) struct Client {
     pub wanted: BTreeSet<BlobId>,
     /// What it was last told of its job.
     pub status: Option<JobStatus>,
-    pub trace: Option<std::sync::Arc<JobTrace>>,
+    pub trace: Option<Arc<JobTrace>>,
     /// Whether it stops at the first refusal, and what that was.
     pub gives_up: bool,
     pub refusal: Option<Refusal>,
@@ -26,9 +28,37 @@ impl Client {
     pub fn new(script: impl IntoIterator<Item = Request>) -> Client {
         Client { script: script.into_iter().collect(), ..Client::default() }
     }
+
+    pub fn is_done(&self) -> bool {
+        self.script.is_empty()
+    }
+}
+
+/// A job that leaves every choice to the planner.
+pub(crate) fn spec(token: String, inputs: Vec<Input>) -> JobSpec {
+    JobSpec {
+        token,
+        user: String::new(),
+        priority: 0,
+        program: Program { kind: "model".into(), options: String::new() },
+        inputs,
+        landmarks: Vec::new(),
+        yields: Yields::default(),
+        strategy: Strategy::Installments,
+        split_bytes: None,
+        reducers: None,
+    }
 }
 
 impl World {
+    pub fn client(&self, node: usize) -> &Client {
+        self.nodes[node].client.as_ref().expect("it is a client")
+    }
+
+    pub fn client_mut(&mut self, node: usize) -> &mut Client {
+        self.nodes[node].client.as_mut().expect("it is a client")
+    }
+
     pub fn ask(&mut self, node: usize) {
         let Some(client) = &mut self.nodes[node].client else { return };
         let Some(mut request) = client.script.front().cloned() else { return };
@@ -71,17 +101,16 @@ impl World {
                 if let Some(output) = status.output.filter(|_| client.fetches) {
                     client.script.push_front(Request::Dataset(output));
                 } else if !status.state.is_final() {
-                    let cancels = client.cancels_after.take();
-                    cancels.into_iter().for_each(|_| client.script.push_front(Request::Cancel(job)));
-                    if client.script.front() != Some(&Request::Cancel(job)) || cancels.is_some() {
-                        client
-                            .script
-                            .push_front(Request::Status { job, patience: cancels.unwrap_or(ms(10_000)) });
+                    if let Some(patience) = client.cancels_after.take() {
+                        client.script.push_front(Request::Cancel(job));
+                        client.script.push_front(Request::Status { job, patience });
+                    } else if client.script.front() != Some(&Request::Cancel(job)) {
+                        client.script.push_front(Request::Status { job, patience: ms(10_000) });
                     }
                 }
             }
             (_, Reply::Dataset(dataset, _)) => {
-                client.wanted = crate::check::blobs(&dataset.files).collect();
+                client.wanted = blobs(&dataset.files).collect();
                 client.script.push_front(Request::Fetch(client.wanted.iter().copied().collect()));
             }
             (_, Reply::Trace(_, trace)) => client.trace = trace,

@@ -8,8 +8,9 @@
 
 mod check;
 mod client;
+mod consensus;
+mod faults;
 mod night;
-mod office;
 #[cfg(test)]
 mod stories;
 mod storm;
@@ -17,5 +18,6 @@ mod wire;
 mod worker;
 mod world;
 
+pub use check::Marks;
 pub use night::{Night, Timing};
-pub use storm::{Marks, awkward_storm, storm};
+pub use storm::{awkward_storm, storm};

@@ -1,8 +1,8 @@
 //! The nightly job at any size, without faults.
 
-use crate::client::Client;
+use crate::client::{Client, spec};
 use crate::worker::{Worker, Workload, key};
-use crate::world::{World, ms};
+use crate::world::{Node, World, ms};
 use rand::Rng;
 use rand::distr::{Distribution, weighted::WeightedIndex};
 use rand::seq::SliceRandom;
@@ -133,7 +133,7 @@ impl Night {
         let workload = Workload {
             gamma: load.gamma(),
             output: load.output_bytes / load.shuffle_bytes,
-            files_a_round: self.files_a_sample,
+            files_a_sample: self.files_a_sample,
             merge_speedup: self.merge_speedup,
             reading: 0.9,
             overhead_bytes: 15e3,
@@ -146,12 +146,7 @@ impl Night {
         let mut speeds: Vec<f64> = (0..self.workers).map(speed).collect();
         speeds.shuffle(&mut world.rng);
         for (index, speed) in speeds.iter().enumerate() {
-            world.add_node(
-                format!("w{index}"),
-                format!("m{index}"),
-                Some(Worker::new(*speed, self.threads)),
-                None,
-            );
+            world.add(Node::worker(index, index, Worker::new(*speed, self.threads)));
         }
         self.lay_input(&mut world, &speeds);
         speeds[0] /= self.straggling;
@@ -165,21 +160,15 @@ impl Night {
             strategy: self.strategy,
             ..spec("nightly".into(), vec![Input::Dataset("input".into())])
         };
-        let client = world.add_node(
-            "analyst".into(),
-            "client".into(),
-            None,
-            Some(Client::new([Request::Submit(spec), Request::Trace(JobId(1))])),
-        );
+        let script = [Request::Submit(spec), Request::Trace(JobId(1))];
+        let client = world.add(Node::client("analyst", "client", Client::new(script)));
         let submitted = world.now;
         world.start(client);
         (0..speeds.len())
             .for_each(|index| world.after(ms(10) + stagger * index as u32, move |world| world.start(index)));
-        let status = |world: &World| world.nodes[client].client.as_ref()?.status.clone();
-        let ended = world.run(ms(100_000_000), |world| {
-            world.nodes[client].client.as_ref().is_some_and(|it| it.script.is_empty())
-        });
-        let report = status(&world).filter(|_| ended).expect("a job without faults ends").report;
+        let ended = world.run(ms(100_000_000), |world| world.client(client).is_done());
+        let Client { status, trace, .. } = std::mem::take(world.client_mut(client));
+        let report = status.filter(|_| ended).expect("a job without faults ends").report;
 
         let mapper = |(index, speed): (u32, f64)| Mapper { start_s: (stagger * index).as_secs_f64(), speed };
         let crossed = |purpose| report.bytes.get(&purpose).map_or(0.0, |bytes| *bytes as f64);
@@ -194,7 +183,7 @@ impl Night {
             bound_s,
             peak_transfers: world.checker.peak,
             report,
-            trace: world.nodes[client].client.take().and_then(|client| client.trace),
+            trace,
         }
     }
 
@@ -226,21 +215,5 @@ impl Night {
         }
         let dataset = Arc::new(Dataset { name: "input".into(), files });
         world.commit(&Change::Add { dataset, owner: String::new(), token: String::new() });
-    }
-}
-
-/// A job that leaves every choice to the planner.
-pub(crate) fn spec(token: String, inputs: Vec<Input>) -> JobSpec {
-    JobSpec {
-        token,
-        user: String::new(),
-        priority: 0,
-        program: Program { kind: "model".into(), options: String::new() },
-        inputs,
-        landmarks: Vec::new(),
-        yields: Yields::default(),
-        strategy: Strategy::Installments,
-        split_bytes: None,
-        reducers: None,
     }
 }

@@ -1,9 +1,8 @@
 //! Situations that a storm does not come upon, since its faults all pass and its jobs are few.
 
-use crate::client::Client;
-use crate::night::spec;
+use crate::client::{Client, spec};
 use crate::worker::{Worker, Workload};
-use crate::world::{World, ms};
+use crate::world::{Node, World, ms};
 use sluice_protocol::*;
 use sluice_schedule::Settings;
 
@@ -11,20 +10,12 @@ const WORKERS: usize = 8;
 
 /// Fast workers behind a slow switch of two slots.
 fn cluster(seed: u64) -> World {
-    let workload = Workload {
-        gamma: 1.0,
-        output: 1.0,
-        files_a_round: 0,
-        merge_speedup: 2.0,
-        reading: 0.0,
-        overhead_bytes: 0.0,
-        hot_share: 0.0,
-    };
+    let workload = Workload { gamma: 1.0, output: 1.0, merge_speedup: 2.0, ..Workload::default() };
     let mut world =
         World::new(seed, Settings { slots: 2, port_rate: 625_000, ..Settings::default() }, workload);
     world.checker.input = vec![1_200_000];
     for index in 0..WORKERS {
-        world.add_node(format!("w{index}"), format!("m{index}"), Some(Worker::new(50e6, 1)), None);
+        world.add(Node::worker(index, index, Worker::new(50e6, 1)));
         world.start(index);
     }
     world.elect();
@@ -34,7 +25,7 @@ fn cluster(seed: u64) -> World {
 impl World {
     fn add_client(&mut self, user: &str, request: Request) -> usize {
         let machine = format!("desk{}", self.nodes.len());
-        let node = self.add_node(user.into(), machine, None, Some(Client::new([request])));
+        let node = self.add(Node::client(user, &machine, Client::new([request])));
         self.start(node);
         node
     }
@@ -54,14 +45,6 @@ impl World {
         )
     }
 
-    fn client(&self, node: usize) -> &Client {
-        self.nodes[node].client.as_ref().expect("it is a client")
-    }
-
-    fn client_mut(&mut self, node: usize) -> &mut Client {
-        self.nodes[node].client.as_mut().expect("it is a client")
-    }
-
     fn cut_for_good(&mut self, client: usize, workers: std::ops::Range<usize>) {
         self.wires.cuts.extend(workers.map(|worker| ((worker, client), Time(u64::MAX))));
     }
@@ -69,7 +52,7 @@ impl World {
     /// Runs until a client has its last answer, and returns that if it was a refusal.
     fn refusal(&mut self, client: usize) -> Option<Refusal> {
         self.client_mut(client).gives_up = true;
-        assert!(self.run(ms(3_600_000), |world| world.client(client).script.is_empty()), "it waits for ever");
+        assert!(self.run(ms(3_600_000), |world| world.client(client).is_done()), "it waits for ever");
         self.client(client).refusal.clone()
     }
 }
@@ -92,7 +75,7 @@ fn the_switch_is_shared_by_analyst_and_then_by_priority() {
         let mut world = cluster(seed);
         let jobs = [("ada", 7), ("ada", 7), ("ada", 7), ("bob", 0), ("bob", 1)];
         let mut clients = jobs.map(|(user, priority)| world.submit(user, priority));
-        assert!(world.run(ms(600_000), |world| clients.iter().all(|it| world.client(*it).script.is_empty())));
+        assert!(world.run(ms(600_000), |world| clients.iter().all(|it| world.client(*it).is_done())));
         let end_s = |client: &usize| {
             let status = world.client(*client).status.as_ref().expect("it was answered");
             status.submitted_unix_ms as f64 / 1e3 + status.report.elapsed_s
@@ -142,10 +125,7 @@ fn a_job_outlives_a_worker_that_beats_and_finishes_nothing() {
         // Maps and seals are over in moments, and the reduces follow the shuffle.
         let hangs = if seed % 2 == 0 { world.between(0, 400) } else { world.between(400, 3000) };
         world.after(hangs, move |world| world.worker(seed as usize / 2 % WORKERS).speed = 1e-3);
-        assert!(
-            world.run(ms(3_600_000), |world| world.client(client).script.is_empty()),
-            "seed {seed} hangs"
-        );
+        assert!(world.run(ms(3_600_000), |world| world.client(client).is_done()), "seed {seed} hangs");
         assert_eq!(world.client(client).status.as_ref().map(|it| it.state), Some(JobState::Committed));
     }
 }

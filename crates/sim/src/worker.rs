@@ -14,14 +14,19 @@ use std::time::Duration;
 /// The path of every file on shared storage.
 pub(crate) const SHARED_PATH: &str = "/shared";
 
+/// More than any job needs, and little enough that all workers' can be added up.
+pub(crate) const FREE_BYTES: u64 = u64::MAX / 4096;
+
+const OPENED: &str = "a job is opened before its first task";
+
 /// What the modelled job does with its input.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Workload {
     /// Shuffled bytes for each byte of input, and output bytes for each of those.
     pub gamma: f64,
     pub output: f64,
     /// In how many files, each sorted, the keys go round once. With 0, every split has keys from all over.
-    pub files_a_round: u32,
+    pub files_a_sample: u32,
     /// How many times faster than it maps a worker seals or reduces a byte.
     pub merge_speedup: f64,
     /// The part of a map's time that goes in waiting for the disk.
@@ -32,6 +37,7 @@ pub(crate) struct Workload {
     pub hot_share: f64,
 }
 
+#[derive(Default)]
 pub(crate) struct Worker {
     pub speed: f64,
     pub threads: u32,
@@ -48,12 +54,15 @@ pub(crate) struct Worker {
 pub(crate) struct Holdings {
     cuts: Option<Arc<Cuts>>,
     busy: BTreeMap<AttemptId, Split>,
-    runs: BTreeMap<AttemptId, (Mapped, Range<f64>)>,
+    runs: BTreeMap<AttemptId, Run>,
     pub sealed: BTreeMap<InstallmentId, Installment>,
     pub received: BTreeSet<(InstallmentId, Partition)>,
     pub excerpts: Vec<Split>,
     parts: Vec<Part>,
 }
+
+/// What was reported of an attempt, and the keys over which its output is evenly spread.
+type Run = (Mapped, Range<f64>);
 
 pub(crate) fn key(fraction: f64) -> Vec<u8> {
     ((fraction * f64::from(u32::MAX)) as u32).to_be_bytes().to_vec()
@@ -65,8 +74,7 @@ fn fraction(key: &[u8]) -> f64 {
 
 impl Worker {
     pub fn new(speed: f64, threads: u32) -> Worker {
-        let (blobs, full_until, slow_until, jobs, reduces_end) = Default::default();
-        Worker { speed, threads, blobs, full_until, slow_until, jobs, reduces_end }
+        Worker { speed, threads, ..Worker::default() }
     }
 
     pub fn crash(&mut self) {
@@ -88,13 +96,13 @@ impl Worker {
             address: String::new(),
             threads: self.threads,
             speed: 200e6,
-            free_bytes: u64::MAX / 4096,
+            free_bytes: FREE_BYTES,
             blobs,
             jobs,
         }
     }
 
-    /// The first byte of a range of a file that this worker cannot read.
+    /// Why this worker cannot read all of a split, if it cannot.
     pub fn lacks(&self, job: JobId, source: &Source, split: &Split) -> Option<Failure> {
         let Source::Blobs(blobs) = source else { return None };
         if let Some((blob, _)) = blobs.iter().find(|(blob, _)| !self.blobs.contains(blob)) {
@@ -126,7 +134,6 @@ impl World {
     }
 
     pub fn obey(&mut self, node: usize, message: Down) {
-        const OPENED: &str = "a job is opened before its first task";
         match message {
             Down::Open(job, _) => _ = self.worker(node).jobs.entry(job).or_default(),
             Down::Cut(job, cuts) => self.holdings(node, job).expect(OPENED).cuts = Some(cuts),
@@ -134,10 +141,12 @@ impl World {
                 self.holdings(node, job).expect(OPENED).busy.insert(task.attempt, task.split.clone());
                 self.map(node, job, task);
             }
-            Down::Abandon(job, attempt) => self.holdings(node, job).into_iter().for_each(|holdings| {
-                holdings.busy.remove(&attempt);
-                holdings.runs.remove(&attempt);
-            }),
+            Down::Abandon(job, attempt) => {
+                if let Some(holdings) = self.holdings(node, job) {
+                    holdings.busy.remove(&attempt);
+                    holdings.runs.remove(&attempt);
+                }
+            }
             Down::Seal(job, installment, attempts) => self.seal(node, job, installment, attempts),
             Down::Reduce(job, task) => self.reduce(node, job, task),
             Down::Close(job) => _ = self.worker(node).jobs.remove(&job),
@@ -206,9 +215,9 @@ impl World {
                 return world.fail(node, job, TaskId::Map(attempt), failure);
             }
             let place = |offset: u64| {
-                f64::from(split.file % workload.files_a_round) + offset as f64 / file_bytes.max(1) as f64
+                f64::from(split.file % workload.files_a_sample) + offset as f64 / file_bytes.max(1) as f64
             };
-            let keys = match f64::from(workload.files_a_round) {
+            let keys = match f64::from(workload.files_a_sample) {
                 0.0 => 0.0..1.0,
                 files => place(start) / files..place(end) / files,
             };
@@ -234,27 +243,11 @@ impl World {
 
     fn seal(&mut self, node: usize, job: JobId, id: InstallmentId, attempts: Vec<AttemptId>) {
         let hot_share = self.workload.hot_share;
-        let holdings = self.holdings(node, job).expect("a job is opened before its first task");
+        let holdings = self.holdings(node, job).expect(OPENED);
         let cuts = holdings.cuts.clone().expect("the cuts come before the first seal");
         let runs: Vec<_> = attempts.iter().filter_map(|attempt| holdings.runs.remove(attempt)).collect();
         holdings.busy.extend(runs.iter().map(|(mapped, _)| (mapped.attempt, mapped.split.clone())));
-        let mut sizes = BTreeMap::new();
-        for (mapped, keys) in &runs {
-            let hot_bytes = (mapped.run_bytes as f64 * hot_share) as u64;
-            if hot_bytes > 0 {
-                *sizes.entry(cuts.partition_of(&key(0.5))).or_insert(20) += hot_bytes;
-            }
-            for partition in cuts.partition_of(&key(keys.start))..=cuts.partition_of(&key(keys.end)) {
-                let edge =
-                    |cut: Option<u32>| cut.and_then(|cut| cuts.0.get(cut as usize)).map(|cut| fraction(cut));
-                let (from, to) =
-                    (edge(partition.checked_sub(1)).unwrap_or(0.0), edge(Some(partition)).unwrap_or(1.0));
-                let part = (to.min(keys.end) - from.max(keys.start)) / (keys.end - keys.start);
-                *sizes.entry(partition).or_insert(20) +=
-                    ((mapped.run_bytes - hot_bytes) as f64 * part) as u64;
-            }
-        }
-        let segments: Vec<_> = sizes
+        let segments: Vec<_> = segment_sizes(&runs, &cuts, hot_share)
             .into_iter()
             .map(|(partition, bytes)| Segment { partition, bytes, tally: tally(id) })
             .collect();
@@ -318,6 +311,27 @@ impl World {
             world.report(node, Up::Reduced(job, part));
         });
     }
+}
+
+/// The bytes that these runs have for each partition that they touch.
+fn segment_sizes(runs: &[Run], cuts: &Cuts, hot_share: f64) -> BTreeMap<Partition, u64> {
+    const HEADER_BYTES: u64 = 20;
+    let edge = |cut: Partition| cuts.0.get(cut as usize).map(|cut| fraction(cut));
+    let mut sizes = BTreeMap::new();
+    for (mapped, keys) in runs {
+        let hot_bytes = (mapped.run_bytes as f64 * hot_share) as u64;
+        if hot_bytes > 0 {
+            *sizes.entry(cuts.partition_of(&key(0.5))).or_insert(HEADER_BYTES) += hot_bytes;
+        }
+        for partition in cuts.partition_of(&key(keys.start))..=cuts.partition_of(&key(keys.end)) {
+            let from = partition.checked_sub(1).and_then(edge).unwrap_or(0.0);
+            let to = edge(partition).unwrap_or(1.0);
+            let share = (to.min(keys.end) - from.max(keys.start)) / (keys.end - keys.start);
+            *sizes.entry(partition).or_insert(HEADER_BYTES) +=
+                ((mapped.run_bytes - hot_bytes) as f64 * share) as u64;
+        }
+    }
+    sizes
 }
 
 fn tally(installment: InstallmentId) -> Tally {

@@ -1,11 +1,10 @@
 //! The clock, the nodes, and the sessions between them and the leaders.
 
-use crate::check::Checker;
+use crate::check::{Checker, Marks};
 use crate::client::Client;
-use crate::office::Quorum;
-use crate::storm::Marks;
+use crate::consensus::Quorum;
 use crate::wire::Wires;
-use crate::worker::{Worker, Workload};
+use crate::worker::{FREE_BYTES, Worker, Workload};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use sluice_protocol::*;
 use sluice_schedule::{Event, SessionId, Settings};
@@ -40,6 +39,8 @@ pub(crate) struct World {
     pub marks: Marks,
 }
 
+/// A worker's or a client's process, and the machine under it.
+#[derive(Default)]
 pub(crate) struct Node {
     pub name: String,
     pub machine: String,
@@ -48,8 +49,7 @@ pub(crate) struct Node {
     life: u32,
     pub paused_until: Time,
     pub cut_until: Time,
-    /// Its clock's reading at time zero, and its rate.
-    clock: (f64, f64),
+    clock: Clock,
     pub session: Option<usize>,
     welcomed: bool,
     heard: Time,
@@ -60,15 +60,42 @@ pub(crate) struct Node {
     pub client: Option<Client>,
 }
 
+impl Node {
+    /// The worker of this number, which is also its place among the nodes.
+    pub fn worker(number: usize, machine: usize, worker: Worker) -> Node {
+        Node {
+            name: format!("w{number}"),
+            machine: format!("m{machine}"),
+            worker: Some(worker),
+            ..Node::default()
+        }
+    }
+
+    pub fn client(user: &str, machine: &str, client: Client) -> Node {
+        Node { name: user.into(), machine: machine.into(), client: Some(client), ..Node::default() }
+    }
+}
+
+/// A process's own clock, which is drawn anew when it starts.
+#[derive(Clone, Copy, Default)]
+struct Clock {
+    /// Its reading at time zero.
+    offset: f64,
+    rate: f64,
+}
+
 /// A connection. Each direction delivers in order.
 pub(crate) struct Session {
     pub node: usize,
     pub term: Term,
     up: VecDeque<Event>,
     down: VecDeque<Option<Down>>,
-    /// When the last message that was sent up and down arrives.
+    /// When the last message in each direction arrives.
     due: [Time; 2],
 }
+
+const UP: usize = 0;
+const DOWN: usize = 1;
 
 impl World {
     pub fn new(seed: u64, settings: Settings, workload: Workload) -> World {
@@ -90,32 +117,9 @@ impl World {
         }
     }
 
-    pub fn add_node(
-        &mut self,
-        name: String,
-        machine: String,
-        worker: Option<Worker>,
-        client: Option<Client>,
-    ) -> usize {
-        let (paused_until, cut_until, heard) = Default::default();
-        let (running, life, clock, session, welcomed, term, held) =
-            (false, 0, (0.0, 1.0), None, false, 0, Vec::new());
-        self.nodes.push(Node {
-            name,
-            machine,
-            running,
-            life,
-            paused_until,
-            cut_until,
-            clock,
-            session,
-            welcomed,
-            heard,
-            term,
-            held,
-            worker,
-            client,
-        });
+    /// Adds a node that is not yet running, and returns its place.
+    pub fn add(&mut self, node: Node) -> usize {
+        self.nodes.push(node);
         self.nodes.len() - 1
     }
 
@@ -166,18 +170,19 @@ impl World {
     }
 
     pub fn clock_of(&self, node: usize) -> Time {
-        let (offset, rate) = self.nodes[node].clock;
+        let Clock { offset, rate } = self.nodes[node].clock;
         Time((offset + self.now.0 as f64 * rate) as u64)
     }
 
     /// When a node's clock will show this reading.
     pub fn when(&self, node: usize, reading: Time) -> Time {
-        let (offset, rate) = self.nodes[node].clock;
+        let Clock { offset, rate } = self.nodes[node].clock;
         Time(((reading.0 as f64 - offset) / rate) as u64)
     }
 
     pub fn start(&mut self, node: usize) {
-        let clock = (self.rng.random_range(0.0..1e10), self.rng.random_range(0.9996..1.0004));
+        let clock =
+            Clock { offset: self.rng.random_range(0.0..1e10), rate: self.rng.random_range(0.9996..1.0004) };
         let it = &mut self.nodes[node];
         if !std::mem::replace(&mut it.running, true) {
             (it.life, it.clock, it.term, it.paused_until) = (it.life + 1, clock, 0, Time(0));
@@ -197,7 +202,7 @@ impl World {
             if world.now - world.nodes[node].heard > SESSION_TIMEOUT {
                 world.disconnect(node);
             }
-            world.report(node, Up::Beat { clock: world.clock_of(node), free_bytes: u64::MAX / 4096 });
+            world.report(node, Up::Beat { clock: world.clock_of(node), free_bytes: FREE_BYTES });
             world.beat(node);
         });
     }
@@ -268,7 +273,7 @@ impl World {
 
     fn send_up(&mut self, session: usize, event: Event) {
         self.sessions[session].up.push_back(event);
-        let (time, term) = (self.arrival(session, 0), self.sessions[session].term);
+        let (time, term) = (self.arrival(session, UP), self.sessions[session].term);
         self.at_leader(term, time, move |world| {
             if let Some(event) = world.sessions[session].up.pop_front() {
                 world.tell_leader(session, event);
@@ -279,7 +284,7 @@ impl World {
     /// Sends a leader's message, or with `None` the end of the connection.
     pub fn send_down(&mut self, session: usize, message: Option<Down>) {
         self.sessions[session].down.push_back(message);
-        let (node, time) = (self.sessions[session].node, self.arrival(session, 1));
+        let (node, time) = (self.sessions[session].node, self.arrival(session, DOWN));
         self.on(node, time - self.now, move |world| {
             let message = world.sessions[session].down.pop_front().flatten();
             if world.nodes[node].session == Some(session) {

@@ -1,0 +1,136 @@
+//! What a storm does to a cluster. Every fault passes, and none takes the last copy of a blob that had two.
+
+use crate::consensus::Fate;
+use crate::world::World;
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use sluice_protocol::{BlobId, Time, Up};
+use std::time::Duration;
+
+impl World {
+    /// Inflicts a random fault. The first `workers` nodes are the workers.
+    pub fn strike(&mut self, workers: usize) {
+        let (anyone, worker) =
+            (self.rng.random_range(0..self.nodes.len()), self.rng.random_range(0..workers));
+        let (span, interregnum) = (self.between(50, 8000), self.between(0, 3000));
+        let until = self.now + span;
+        let what = match self.rng.random_range(0..14) {
+            0 | 1 => {
+                self.restart(anyone, span);
+                "node killed"
+            }
+            2 => {
+                self.lose_most_blobs(worker);
+                self.restart(worker, span);
+                "disk wiped or rolled back"
+            }
+            3 => {
+                prolong(&mut self.nodes[anyone].paused_until, until);
+                "node paused"
+            }
+            4 => {
+                prolong(&mut self.nodes[anyone].cut_until, until);
+                "node cut off"
+            }
+            5 => {
+                let pair = (anyone.min(worker), anyone.max(worker));
+                prolong(self.wires.cuts.entry(pair).or_default(), until + span * 4);
+                "pair cut"
+            }
+            6 => {
+                prolong(&mut self.worker(worker).full_until, until);
+                "disk full"
+            }
+            7 => {
+                prolong(&mut self.worker(worker).slow_until, until);
+                "worker slowed"
+            }
+            8 => {
+                if self.rng.random() {
+                    self.damage_segment(worker)
+                } else {
+                    self.damage_blob(worker)
+                }
+                "bit flipped"
+            }
+            9 => {
+                self.depose(Fate::Killed, interregnum);
+                "leader killed"
+            }
+            10 => {
+                self.depose(Fate::Paused, interregnum);
+                "leader paused"
+            }
+            11 => {
+                self.depose(Fate::CutFromPeers, interregnum);
+                "leader cut off"
+            }
+            12 => {
+                self.depose(Fate::CutFromPeers, span * 2);
+                "quorum lost"
+            }
+            _ if self.rng.random_bool(0.7) => return,
+            _ => {
+                (0..self.nodes.len()).for_each(|node| self.restart(node, span));
+                self.depose(Fate::Killed, span);
+                "everything killed"
+            }
+        };
+        tracing::debug!("{} fault: {what} (any {anyone}, worker {worker}, {span:?})", self.now.0);
+        self.marks.note(what);
+    }
+
+    fn restart(&mut self, node: usize, after: Duration) {
+        if self.nodes[node].running {
+            self.kill(node);
+            self.after(after, move |world| world.start(node));
+        }
+    }
+
+    /// Leaves a worker with an empty disk, or an old one.
+    fn lose_most_blobs(&mut self, worker: usize) {
+        let kept_share = self.rng.random_range(0.0..0.5);
+        for blob in self.worker(worker).blobs.clone() {
+            if !self.rng.random_bool(kept_share) {
+                self.lose(worker, blob);
+            }
+        }
+    }
+
+    /// Destroys a copy, unless that would be the second loss of one blob, which nothing promises to survive.
+    fn lose(&mut self, worker: usize, blob: BlobId) -> bool {
+        let is_last = self.checker.synced[&blob].len() >= 2 && self.machines_with(blob).len() < 2;
+        !is_last && self.worker(worker).blobs.remove(&blob)
+    }
+
+    /// Takes a segment that the worker has received for some job, or else an installment that it has sealed.
+    fn damage_segment(&mut self, node: usize) {
+        let worker = self.nodes[node].worker.as_mut().expect("it is a worker");
+        let Some(holdings) = worker.jobs.values_mut().choose(&mut self.rng) else { return };
+        let received = holdings.received.iter().copied().choose(&mut self.rng);
+        let sealed = holdings.sealed.keys().copied().choose(&mut self.rng);
+        if let Some(segment) = received {
+            holdings.received.remove(&segment);
+        } else if let Some(installment) = sealed {
+            holdings.sealed.remove(&installment);
+        }
+    }
+
+    fn damage_blob(&mut self, node: usize) {
+        let worker = self.nodes[node].worker.as_ref().expect("it is a worker");
+        let Some(blob) = worker.blobs.iter().copied().choose(&mut self.rng) else { return };
+        if self.lose(node, blob) {
+            // The scrub comes upon it in the end, unless a reader does first.
+            let delay = self.between(0, 10_000);
+            self.on(node, delay, move |world| {
+                if !world.worker(node).blobs.contains(&blob) {
+                    world.report(node, Up::LostBlob(blob));
+                }
+            });
+        }
+    }
+}
+
+fn prolong(end: &mut Time, until: Time) {
+    *end = until.max(*end);
+}
