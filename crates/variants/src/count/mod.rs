@@ -15,10 +15,6 @@ use piles::Piles;
 use sluice_mapreduce::{Emit, Failure, Result, Split};
 use std::fmt::Display;
 
-/// A read may run past its contig's end, as on a circular one. Far more than this is damage, and one deletion
-/// could then make a `REF` of gigabytes.
-const MOST_OVERHANG: u64 = 1 << 20;
-
 /// What became of a read.
 #[derive(Clone, Copy)]
 enum Fate {
@@ -86,11 +82,9 @@ impl<'a> Counter<'a> {
                 let listed = &self.header.contigs[contig as usize];
                 let contig = listed.in_reference(self.reference)?.map_err(bad)?;
                 if u64::from(position) < listed.length {
-                    let overhang = (u64::from(position) + span).saturating_sub(listed.length);
-                    if overhang > MOST_OVERHANG {
-                        return Err(bad(format!(
-                            "its CIGAR runs {overhang} bases past the end of its contig; align the file again"
-                        )));
+                    // A read may run past its contig's end by any length, so only a contig of over 2³¹ gets here.
+                    if u64::from(position) + span > u64::from(u32::MAX) {
+                        return Err(bad("it reaches beyond position 2³²; divide its contig".into()));
                     }
                     let sample = self.header.sample_of(read.group);
                     self.saw_ungrouped |= sample == Header::UNGROUPED;

@@ -3,7 +3,7 @@
 //! The genome is divided into bins at seven levels, each eight times as wide as the one below. A row belongs to
 //! the smallest bin that holds all of its `REF`, and the index lists where each bin's rows lie in the file.
 
-use super::lines::{Row, for_each_line};
+use super::lines::for_each_place;
 use crate::bgzf::{self, END_MARKER, virtual_offset};
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -29,21 +29,18 @@ pub struct Stretch {
 /// The stretches of a part that will lie at `offset` of the whole file.
 pub fn survey(part: &Path, offset: u64) -> io::Result<Vec<Stretch>> {
     let mut stretches: Vec<Stretch> = Vec::new();
-    let bytes = for_each_line(part, |line, start| {
-        let Some(row) = Row::parse(line)? else { return Ok(()) };
-        let (start, reach) =
-            (virtual_offset(offset, 0) + start, row.position - 1 + row.reference.len() as u64);
-        let (bin, bin_start) = bin_of(row.position - 1..reach);
+    let bytes = for_each_place(part, |contig, positions, start| {
+        let (start, reach) = (virtual_offset(offset, 0) + start, positions.end);
+        let (bin, bin_start) = bin_of(positions);
         if let Some(last) = stretches.last_mut() {
-            if last.bin == bin && last.contig == row.contig {
+            if last.bin == bin && last.contig == contig {
                 (last.reach, last.rows) = (last.reach.max(reach), last.rows + 1);
-                return Ok(());
+                return;
             }
             last.offsets.end = start;
         }
-        let contig = row.contig.to_vec();
+        let contig = contig.to_vec();
         stretches.push(Stretch { contig, bin, bin_start, reach, offsets: start..start, rows: 1 });
-        Ok(())
     })?;
     if let Some(last) = stretches.last_mut() {
         last.offsets.end = virtual_offset(offset + bytes, 0);

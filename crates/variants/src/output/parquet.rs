@@ -36,7 +36,7 @@ pub fn assemble_parquet(parts: &[PathBuf], folder: &Path) -> Result<()> {
     let path = folder.join("variants.parquet");
     let mut table = Table::create(&path).map_err(disk(&path))?;
     for part in parts {
-        for_each_line(part, |line, _| table.add(line)).map_err(disk(&path))?;
+        for_each_line(part, |line| table.add(line)).map_err(disk(&path))?;
     }
     table.flush().and_then(|()| table.writer.close()).map(drop).map_err(|error| disk(&path)(error.into()))
 }

@@ -10,6 +10,7 @@ use crate::window::{Key, WIDTH, Window, garbled};
 use crate::{Variants, bgzf};
 use sluice_mapreduce::{Partition, Records, Result, Workspace, unwritable};
 use std::io::Write;
+use std::ops::Range;
 
 /// Writes a partition's rows as BGZF blocks of VCF text. The first partition's begin with the header.
 pub fn reduce(
@@ -62,7 +63,7 @@ pub fn reduce(
 struct Finder<'a> {
     options: &'a Variants,
     window: Window,
-    /// The reference from the window's start to its end or beyond, in `ACGTN`.
+    /// The reference in the window, in `ACGTN`.
     letters: Vec<u8>,
     roll: Roll,
     pileup: Pileup,
@@ -121,14 +122,8 @@ impl<'a> Reducer<'a> {
         self.reference.contigs().get(window.contig as usize).ok_or_else(garbled)?;
         self.finder.window = window;
         self.shelf.clear();
-        self.read_letters(WIDTH.into())
-    }
-
-    fn read_letters(&mut self, count: u64) -> Result<()> {
-        let Finder { window, letters, .. } = &mut self.finder;
-        self.reference.read(window.contig, window.start()..window.start() + count, letters)?;
-        letters.iter_mut().for_each(|letter| *letter = plain(*letter));
-        Ok(())
+        let positions = window.start()..window.start() + u64::from(WIDTH);
+        read_plain(self.reference, window.contig, positions, &mut self.finder.letters)
     }
 
     /// Takes in a record of the current window.
@@ -157,22 +152,27 @@ impl<'a> Reducer<'a> {
     }
 
     fn write(&mut self, rows: &[Row]) -> Result<()> {
-        let reach = |row: &Row| match row.allele.change {
-            Change::Deletion(length) => u64::from(row.allele.offset) + 1 + u64::from(length),
-            _ => 0,
-        };
-        let Some(reach) = rows.iter().map(reach).max() else { return Ok(()) };
-        if reach > self.finder.letters.len() as u64 {
-            self.read_letters(reach)?;
+        if rows.is_empty() {
+            return Ok(());
         }
         let grid = self.count(rows)?;
         let Finder { window, letters, .. } = &self.finder;
         let contig = &self.reference.contigs()[window.contig as usize].name;
         grid.for_each(|row, counts| {
             let allele = &rows[row].allele;
-            let (before, after) = spell(allele, letters);
+            let (inside, beyond, after) = spell(allele, letters);
             let position = window.start() + u64::from(allele.offset) + 1;
-            vcf::row(contig, position, before, &after, counts, &mut self.out.text);
+            vcf::begin_row(contig, position, &mut self.out.text);
+            self.out.text.extend(inside);
+            // One deletion can make a `REF` of gigabytes.
+            let (next, mut more) = (window.start() + u64::from(WIDTH), Vec::new());
+            for start in (next..next + beyond).step_by(bgzf::BLOCK_BYTES) {
+                let end = (next + beyond).min(start + bgzf::BLOCK_BYTES as u64);
+                read_plain(self.reference, window.contig, start..end, &mut more)?;
+                self.out.text.extend(&more);
+                self.out.drain().map_err(unwritable)?;
+            }
+            vcf::end_row(&after, counts, &mut self.out.text);
             self.out.drain().map_err(unwritable)
         })
     }
@@ -202,12 +202,27 @@ impl<'a> Reducer<'a> {
     }
 }
 
-/// An allele's `REF` and `ALT`, given the letters of its window.
-fn spell<'l>(allele: &Allele, letters: &'l [u8]) -> (&'l [u8], Vec<u8>) {
+fn read_plain(
+    reference: &Reference,
+    contig: u32,
+    positions: Range<u64>,
+    letters: &mut Vec<u8>,
+) -> Result<()> {
+    reference.read(contig, positions, letters)?;
+    letters.iter_mut().for_each(|letter| *letter = plain(*letter));
+    Ok(())
+}
+
+/// Given the letters of an allele's window: those of its `REF`, how many more lie beyond the window, and its `ALT`.
+fn spell<'l>(allele: &Allele, letters: &'l [u8]) -> (&'l [u8], u64, Vec<u8>) {
     let from = &letters[allele.offset.into()..];
     match &allele.change {
-        Change::Snv(base) => (&from[..1], vec![b"ACGT"[usize::from(*base)]]),
-        Change::Insertion(inserted) => (&from[..1], [&from[..1], inserted].concat()),
-        Change::Deletion(length) => (&from[..=*length as usize], vec![from[0]]),
+        Change::Snv(base) => (&from[..1], 0, vec![b"ACGT"[usize::from(*base)]]),
+        Change::Insertion(inserted) => (&from[..1], 0, [&from[..1], inserted].concat()),
+        Change::Deletion(length) => {
+            let whole = u64::from(*length) + 1;
+            let inside = whole.min(from.len() as u64);
+            (&from[..inside as usize], whole - inside, vec![from[0]])
+        }
     }
 }

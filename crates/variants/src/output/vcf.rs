@@ -51,18 +51,16 @@ pub fn header(contigs: &[Contig], samples: &[&str], text: &mut Vec<u8>) {
     text.push(b'\n');
 }
 
-/// Appends one allele's line. `position` counts from 1.
-pub fn row(
-    contig: &str,
-    position: u64,
-    reference: &[u8],
-    allele: &[u8],
-    samples: &[Counts],
-    text: &mut Vec<u8>,
-) {
+/// Appends one allele's line as far as its `REF`, which the caller appends. `position` counts from 1.
+pub fn begin_row(contig: &str, position: u64, text: &mut Vec<u8>) {
     text.extend(contig.as_bytes());
     number(b'\t', position, text);
-    for field in [b"\t.\t", reference, b"\t", allele, b"\t.\t.\tNS"] {
+    text.extend(b"\t.\t");
+}
+
+/// Appends all that follows `REF`.
+pub fn end_row(allele: &[u8], samples: &[Counts], text: &mut Vec<u8>) {
+    for field in [b"\t", allele, b"\t.\t.\tNS"] {
         text.extend(field);
     }
     number(b'=', samples.iter().filter(|counts| counts.site.depth > 0).count() as u64, text);

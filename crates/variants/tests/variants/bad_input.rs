@@ -103,13 +103,6 @@ fn a_contig_must_match_the_reference_only_if_reads_are_on_it() {
 }
 
 #[test]
-fn a_read_that_runs_absurdly_far_past_its_contig_is_refused() {
-    let bench = bench!();
-    bench.bam("s.bam", &(SMALL_HEADER.to_owned() + &sam_lines(&["0 one 1 2M200000000D2M ACGT *"; 3])));
-    assert_mentions(&bench.refusal("", &["s.bam"]), &["s.bam", "read r", "past the end of its contig"]);
-}
-
-#[test]
 fn a_compressed_reference_that_is_damaged_is_refused() {
     let bench = bench!();
     let whole = blocks(SMALL_REFERENCE.as_bytes(), 0, || 50);

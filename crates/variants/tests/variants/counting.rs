@@ -217,3 +217,17 @@ fn any_layout_of_the_reference_will_do_and_a_stale_index_is_ignored() {
         assert_eq!(rows, ["two 19 TTGG T 1:0,1:0,1:0,0", "two 23 G A 1:0,1:0,1:0,0"], "{layout}");
     }
 }
+
+#[test]
+fn reads_that_run_far_past_their_contig_count_as_in_samtools() {
+    let bench = bench!();
+    let reads = [
+        "0 one 1 4M1100000D4M TTTTCCCC *",
+        "16 one 3 4M1100000N4M1I2M GGGGAAAAAAA *",
+        "0 one 38 4M70000D2M1030000D4M AAAAGGCCCC *",
+    ];
+    bench.bam("s.bam", &(SMALL_HEADER.to_owned() + &sam_lines(&reads)));
+    check(&bench, Rules { min_alt_reads: 1, ..DEFAULTS }, &["s.bam"]);
+    let found = bench.shell("bcftools query -r one:1000000 -f '%POS ' out/variants.vcf.gz");
+    assert_eq!(found, "4 70043 ");
+}
