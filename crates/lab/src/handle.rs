@@ -115,9 +115,16 @@ impl Lab {
         self.fault(Fault::Kill(node)).map(drop)
     }
 
+    /// Starts the schedulers and then the workers, and waits until all are up.
+    pub fn start_cluster(&self) -> Result<()> {
+        self.start_schedulers()?;
+        self.start_workers(self.shape.worker_nodes())?;
+        self.await_workers(self.shape.workers.len())
+    }
+
     /// Starts the schedulers, and waits until they have a leader.
     pub fn start_schedulers(&self) -> Result<()> {
-        (0..self.shape.schedulers).try_for_each(|number| self.start_node(Node::Scheduler(number)))?;
+        self.shape.scheduler_nodes().try_for_each(|node| self.start_node(node))?;
         self.await_workers(0)
     }
 
@@ -128,7 +135,7 @@ impl Lab {
 
     /// When each node that has been started was last started.
     pub fn start_times(&self) -> Result<BTreeMap<Node, SystemTime>> {
-        self.ask(Order::Started)
+        self.ask(Order::StartTimes)
     }
 
     /// Every time that a scheduler or a worker ended without being killed by the lab: how, and its last words.
@@ -228,7 +235,7 @@ impl Lab {
 
     /// Makes the meter forget all that it has seen.
     pub fn reset_meter(&self) -> Result<()> {
-        self.ask(Order::Reset)
+        self.ask(Order::ResetMeter)
     }
 
     /// Reads the meter. Fails if it missed a packet.
@@ -243,7 +250,7 @@ impl Lab {
 
     /// The payload of all transfers so far. Cheap enough to poll.
     pub fn carried_bytes(&self) -> Result<u64> {
-        self.ask(Order::Carried)
+        self.ask(Order::CarriedBytes)
     }
 
     /// Writes the headers of all packets that the meter saw.

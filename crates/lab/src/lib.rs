@@ -10,7 +10,7 @@
 
 pub mod bench;
 pub mod cli;
-pub mod cohort;
+mod disk;
 mod exec;
 mod fault;
 mod handle;
@@ -21,7 +21,6 @@ mod node;
 mod orders;
 pub mod rivals;
 mod shape;
-pub mod simulate;
 pub mod spark;
 pub mod torture;
 

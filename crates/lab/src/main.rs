@@ -9,8 +9,6 @@ use std::process::ExitCode;
 enum Command {
     #[command(flatten)]
     Lab(sluice_lab::cli::Command),
-    Cohort(sluice_lab::cohort::Command),
-    Simulate(sluice_lab::simulate::Simulate),
     Bench(Box<sluice_lab::bench::Options>),
     Torture(sluice_lab::torture::Options),
     #[command(hide = true)]
@@ -23,8 +21,6 @@ fn main() -> ExitCode {
     // Start no thread before this point: only a process with one thread can change its namespaces.
     let outcome = match Command::parse() {
         Command::Lab(command) => command.run(),
-        Command::Cohort(command) => command.run(),
-        Command::Simulate(simulate) => simulate.run(),
         Command::Bench(options) => options.run(),
         Command::Torture(options) => options.run(),
         Command::Measure(measure) => measure.run(),

@@ -17,7 +17,7 @@ pub enum Order {
     Down,
     /// Starts these nodes, a stagger apart.
     Start(Vec<Node>),
-    Started,
+    StartTimes,
     Exits,
     Fault(Fault),
     Usage(Vec<Node>),
@@ -30,10 +30,10 @@ pub enum Order {
     CoreRate(u64),
     Calibrate,
     Calibration,
-    Reset,
+    ResetMeter,
     Reading,
     Transfers,
-    Carried,
+    CarriedBytes,
     /// Asks how much of the pcap file is complete.
     Pcap,
 }

@@ -102,8 +102,17 @@ impl Shape {
 
     /// Every node: schedulers, workers, clients.
     pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
-        let schedulers = (0..self.schedulers).map(Node::Scheduler);
-        schedulers.chain(self.worker_nodes()).chain((0..self.clients).map(Node::Client))
+        self.scheduler_nodes().chain(self.worker_nodes()).chain((0..self.clients).map(Node::Client))
+    }
+
+    /// Every scheduler.
+    pub fn scheduler_nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        (0..self.schedulers).map(Node::Scheduler)
+    }
+
+    /// Where the schedulers take sessions, as `--cluster` lists them.
+    pub fn scheduler_addresses(&self) -> Vec<String> {
+        self.scheduler_nodes().map(|node| format!("{}:{CONTROL_PORT}", node.address())).collect()
     }
 
     /// Every worker.

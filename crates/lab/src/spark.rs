@@ -129,15 +129,13 @@ impl<'a> Standalone<'a> {
 
     /// The settings that make an application take its slots from the lab's schedulers.
     pub fn plugin_settings(&self) -> Vec<String> {
-        let schedulers = (0..self.lab.shape().schedulers)
-            .map(|number| format!("{}:{}", Node::Scheduler(number).address(), crate::CONTROL_PORT));
         let security = match self.lab.shape().tls {
             true => format!("credential={}", self.lab.cluster_dir().join("operator.pem").display()),
             false => "plaintext=true".into(),
         };
         vec![
             "spark.shuffle.manager=sluice.spark.SluiceShuffleManager".into(),
-            format!("spark.sluice.schedulers={}", schedulers.collect::<Vec<_>>().join(",")),
+            format!("spark.sluice.schedulers={}", self.lab.shape().scheduler_addresses().join(",")),
             format!("spark.sluice.{security}"),
         ]
     }

@@ -97,9 +97,7 @@ fn two_jobs_an_upload_and_a_download_share_the_slots() {
     let folder = tempfile::tempdir().unwrap();
     let records = Records::generate(&folder.path().join("records"), 6, 200_000, 1).unwrap();
     let lab = Lab::start(&folder.path().join("lab"), Shape::new(8, 3, 625_000)).unwrap();
-    lab.start_schedulers().unwrap();
-    lab.start_workers(lab.shape().worker_nodes()).unwrap();
-    lab.await_workers(8).unwrap();
+    lab.start_cluster().unwrap();
     let start = |words: &str, files: &[_]| {
         let mut command = lab.sluice().unwrap();
         command.current_dir(folder.path()).args(words.split(' ')).args(files).stdout(Stdio::null());

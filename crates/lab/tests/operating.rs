@@ -28,9 +28,7 @@ impl Site {
         let records = Records::generate(&folder.path().join("records"), 6, 200_000, 1).unwrap();
         let scheduler_flags = scheduler_flags.iter().map(|&flag| flag.into()).collect();
         let lab = Lab::start(&folder.path().join("lab"), Shape { scheduler_flags, ..shape }).unwrap();
-        lab.start_schedulers().unwrap();
-        lab.start_workers(lab.shape().worker_nodes()).unwrap();
-        lab.await_workers(lab.shape().workers.len()).unwrap();
+        lab.start_cluster().unwrap();
         Site { lab, records, folder, _host }
     }
 

@@ -1,8 +1,9 @@
 //! The shuffle alone: every worker sends a little to every other, so that the hand-over of slots decides.
 
 use super::options::Name;
-use super::trial::{Trial, Watch, unix_ns};
+use super::trial::{Trial, Watch};
 use super::{Figures, Options};
+use crate::meter::unix_ns;
 use crate::{Fault, Transfer};
 use anyhow::Result;
 use serde_json::json;

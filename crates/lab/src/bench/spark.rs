@@ -3,8 +3,10 @@
 //! Doubts go Spark's way. It runs the job again and again, and its best time counts; Sluice runs it once.
 //! Sluice's time includes an index and a second copy of the output, and Spark's does not.
 
-use super::trial::{INPUT, Trial, sizes, unix_ns};
+use super::trial::{INPUT, Trial, sizes};
 use super::{Figures, Options, client, is_right, nightly};
+use crate::disk::listing;
+use crate::meter::unix_ns;
 use crate::spark::{Application, Report, Server, Standalone};
 use crate::{Lab, Reading};
 use anyhow::{Context, Result, ensure};
@@ -117,7 +119,7 @@ fn count(
     let core_rate = lab.shape().core_rate() as f64;
     ensure!(reading.goodput_bytes_per_s <= core_rate * 1.05, "Spark's bytes got round the switch");
 
-    let (parts, vcf) = (files_in(output.path())?, output.path().join("variants.vcf.gz"));
+    let (parts, vcf) = (listing(output.path())?, output.path().join("variants.vcf.gz"));
     fs::write(&vcf, parts.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?.concat())?;
     let shuffle_s = reading.last_unix_s - unix_ns(submitted) as f64 / 1e9 - report.mapped_s;
     Ok(Round { correct: is_right(cohort.truth.check(&vcf)), report, cpu_s, shuffle_s, reading })
@@ -127,7 +129,7 @@ fn count(
 fn write_manifest(lab: &Lab, scratch: &Path) -> Result<PathBuf> {
     let (manifest, mut text) = (scratch.join("manifest.tsv"), String::new());
     for host in lab.shape().worker_nodes() {
-        let files = files_in(&lab.input_dir(host).join(INPUT))?;
+        let files = listing(&lab.input_dir(host).join(INPUT))?;
         for (file, bytes) in files.iter().zip(sizes(&files)?) {
             let sample = file.file_prefix().context("a file has no name")?;
             text += &format!("{host}\t{}\t{bytes}\t{}\n", sample.display(), file.display());
@@ -135,12 +137,6 @@ fn write_manifest(lab: &Lab, scratch: &Path) -> Result<PathBuf> {
     }
     fs::write(&manifest, text)?;
     Ok(manifest)
-}
-
-fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
-    let mut files = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-    files.sort();
-    Ok(files)
 }
 
 fn cpu_s(lab: &Lab) -> Result<f64> {

@@ -5,6 +5,7 @@
 //! service, whose port carries nothing else, so the meter counts fetches alone.
 
 use super::{Figures, Options};
+use crate::meter::mbit_s;
 use crate::spark::{QUERIES, Server, Standalone};
 use crate::{Lab, Shape};
 use anyhow::{Context, Result};
@@ -60,7 +61,7 @@ fn compare(options: &Options, scratch: &Path, name: &str, mut shape: Shape) -> R
     let expected = stock.answers.iter().take(QUERIES.len()).cycle();
     Ok(json!({
         "correct": ours.answers.iter().zip(expected).all(|(ours, stock)| ours == stock),
-        "workers": shape.workers.len(), "slots": shape.slots, "port_mbit_s": shape.port_rate as f64 / 125e3,
+        "workers": shape.workers.len(), "slots": shape.slots, "port_mbit_s": mbit_s(shape.port_rate as f64),
         "wall_s": best(&ours)?, "spark_wall_s": best(&stock)?, "wall_over_spark": best(&ours)? / best(&stock)?,
         "runs_s": ours.walls_s, "spark_runs_s": stock.walls_s,
         "peak_transfers": ours.peak_transfers, "spark_peak_transfers": stock.peak_transfers,

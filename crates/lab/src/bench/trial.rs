@@ -2,6 +2,7 @@
 
 use super::client::{Client, Committed};
 use super::{Figures, Options, fleet, is_right};
+use crate::meter::mbit_s;
 use crate::{Calibration, Lab, Node, Reading, Shape, Transfer, Usage};
 use anyhow::{Context, Result, ensure};
 use rand::{SeedableRng, rngs::StdRng};
@@ -12,7 +13,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 /// The data set that the job reads, and its folder on each worker.
@@ -29,7 +30,7 @@ pub struct Trial<'a> {
     calibration: Calibration,
     input_bytes: u64,
     folder: TempDir,
-    lifted: AtomicBool,
+    limits_lifted: AtomicBool,
 }
 
 /// What was seen of a timed job.
@@ -43,14 +44,16 @@ pub struct Outcome {
 }
 
 /// Lets what runs beside a job wait for its moment.
-pub struct Watch(AtomicBool);
+pub struct Watch {
+    job_ended: AtomicBool,
+}
 
 impl Watch {
     /// Polls until `condition` holds. Fails if the job ends first, since a fault must not miss.
     pub fn until(&self, moment: &str, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
         loop {
             let holds = condition()?;
-            ensure!(!self.0.load(Ordering::Relaxed), "the job ended before {moment}");
+            ensure!(!self.job_ended.load(Ordering::Relaxed), "the job ended before {moment}");
             if holds {
                 return Ok(());
             }
@@ -87,8 +90,8 @@ impl<'a> Trial<'a> {
             }
         }
         lab.deliver_input()?;
-        let (input_bytes, lifted) = (sizes.iter().sum(), AtomicBool::new(false));
-        let trial = Trial { lab, options, name, calibration, input_bytes, folder, lifted };
+        let (input_bytes, limits_lifted) = (sizes.iter().sum(), AtomicBool::new(false));
+        let trial = Trial { lab, options, name, calibration, input_bytes, folder, limits_lifted };
         trial.lab.start_schedulers()?;
         trial.lab.shape().worker_nodes().try_for_each(|worker| trial.lab.start_node(worker))?;
         trial.lab.await_workers(speeds.len())?;
@@ -120,17 +123,16 @@ impl<'a> Trial<'a> {
     ) -> Result<(Outcome, T)> {
         job.extend(["--strategy".into(), self.options.strategy().into(), format!("data:{INPUT}")]);
         job.extend(self.options.reducers.map(|reducers| format!("--reducers={reducers}")));
-        let schedulers = (0..self.lab.shape().schedulers).map(Node::Scheduler);
-        let usage =
-            || schedulers.clone().map(|node| Ok((node, self.lab.usage([node])?))).collect::<Result<_>>();
+        let schedulers = || self.lab.shape().scheduler_nodes();
+        let usage = || schedulers().map(|node| Ok((node, self.lab.usage([node])?))).collect::<Result<_>>();
         let before: BTreeMap<Node, Usage> = usage()?;
         self.lab.reset_meter()?;
 
-        let watch = Watch(AtomicBool::new(false));
+        let watch = Watch { job_ended: AtomicBool::new(false) };
         let (job, after, beside) = std::thread::scope(|scope| {
             let beside = scope.spawn(|| beside(&watch));
             let job = self.lab.start_workers(starting.to_vec()).and_then(|()| self.client().run(&job));
-            watch.0.store(true, Ordering::Relaxed);
+            watch.job_ended.store(true, Ordering::Relaxed);
             (job, usage(), beside.join().expect("it does not panic"))
         });
         let (job, after, beside): (_, BTreeMap<Node, Usage>, _) = (job?, after?, beside?);
@@ -156,7 +158,7 @@ impl<'a> Trial<'a> {
     /// Fetches a job's output, and says whether `check` accepts the folder. Nothing can be timed after this:
     /// it lifts the lab's limits, under which the output of `exchange` would take an hour to reach a client.
     pub fn verify(&self, job: &Committed, check: impl FnOnce(&Path) -> Result<()>) -> Result<bool> {
-        if !self.lifted.swap(true, Ordering::Relaxed) {
+        if !self.limits_lifted.swap(true, Ordering::Relaxed) {
             self.lab.lift_limits()?;
         }
         let output = self.folder.path().join(format!("output-{}", job.status.job));
@@ -176,7 +178,7 @@ impl<'a> Trial<'a> {
         let setting = json!({
             "policy": self.options.policy, "strategy": self.options.strategy(), "tls": shape.tls,
             "buffers": self.options.buffers, "workers": shape.workers.len(), "slots": shape.slots,
-            "port_mbit_s": shape.port_rate as f64 / 125e3, "input_bytes": self.input_bytes,
+            "port_mbit_s": mbit_s(shape.port_rate as f64), "input_bytes": self.input_bytes,
             "switch_calibrated": self.calibration.require().is_ok(),
         });
         let times = json!({
@@ -247,11 +249,6 @@ impl Outcome {
         let bytes = &self.job.status.report.bytes;
         [Purpose::Shuffle, Purpose::OutputCopy].iter().filter_map(|purpose| bytes.get(purpose)).sum()
     }
-}
-
-/// A moment on the meter's clock.
-pub fn unix_ns(moment: SystemTime) -> u64 {
-    moment.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64
 }
 
 pub fn sizes(files: &[PathBuf]) -> Result<Vec<u64>> {

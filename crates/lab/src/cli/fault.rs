@@ -6,7 +6,7 @@ use sluice_protocol::units::{parse_duration, parse_rate};
 use std::time::Duration;
 
 #[derive(Debug, clap::Subcommand)]
-pub enum Words {
+pub enum Request {
     /// Kill every process on a node
     Kill { node: String },
     /// Kill a node if it is alive, and start it again
@@ -85,34 +85,34 @@ pub enum Words {
     },
 }
 
-impl Words {
-    /// The fault that is meant, in this lab at this moment.
-    pub fn meaning(self, lab: &Lab) -> Result<Fault> {
+impl Request {
+    /// The fault that is meant, with `leader` standing for whoever leads now.
+    pub fn resolve(self, lab: &Lab) -> Result<Fault> {
         let one = |name: &str| match name {
             "leader" => lab.leader(),
             _ => name.parse::<Node>().map_err(|error| anyhow!(error)),
         };
         let many = |names: &str| names.split_terminator(',').map(one).collect::<Result<_>>();
         Ok(match self {
-            Words::Kill { node } => Fault::Kill(one(&node)?),
-            Words::Restart { node } => Fault::Restart(one(&node)?),
-            Words::Pause { node } => Fault::Pause(one(&node)?),
-            Words::Resume { node } => Fault::Resume(one(&node)?),
-            Words::Partition { side, other, one_way } => {
+            Request::Kill { node } => Fault::Kill(one(&node)?),
+            Request::Restart { node } => Fault::Restart(one(&node)?),
+            Request::Pause { node } => Fault::Pause(one(&node)?),
+            Request::Resume { node } => Fault::Resume(one(&node)?),
+            Request::Partition { side, other, one_way } => {
                 Fault::Partition { side: many(&side)?, other: many(&other.unwrap_or_default())?, one_way }
             }
-            Words::Loss { node, share } => Fault::Loss(one(&node)?, share),
-            Words::SlowLink { node, rate } => Fault::SlowLink(one(&node)?, rate),
-            Words::Heal => Fault::Heal,
-            Words::Wipe { node } => Fault::Wipe(one(&node)?),
-            Words::Destroy { node } => Fault::Destroy(one(&node)?),
-            Words::Snapshot { node } => Fault::Snapshot(one(&node)?),
-            Words::Rollback { node } => Fault::RollBack(one(&node)?),
-            Words::DiskFull { node, off } => Fault::DiskFull(one(&node)?, !off),
-            Words::Corrupt { node, under, seed } => Fault::Corrupt { node: one(&node)?, under, seed },
-            Words::SlowSync { node, delay } => Fault::SlowSync(one(&node)?, delay),
-            Words::ReadRate { node, rate } => Fault::ReadRate(one(&node)?, rate),
-            Words::Clock { node, offset } => Fault::Clock(one(&node)?, offset),
+            Request::Loss { node, share } => Fault::Loss(one(&node)?, share),
+            Request::SlowLink { node, rate } => Fault::SlowLink(one(&node)?, rate),
+            Request::Heal => Fault::Heal,
+            Request::Wipe { node } => Fault::Wipe(one(&node)?),
+            Request::Destroy { node } => Fault::Destroy(one(&node)?),
+            Request::Snapshot { node } => Fault::Snapshot(one(&node)?),
+            Request::Rollback { node } => Fault::RollBack(one(&node)?),
+            Request::DiskFull { node, off } => Fault::DiskFull(one(&node)?, !off),
+            Request::Corrupt { node, under, seed } => Fault::Corrupt { node: one(&node)?, under, seed },
+            Request::SlowSync { node, delay } => Fault::SlowSync(one(&node)?, delay),
+            Request::ReadRate { node, rate } => Fault::ReadRate(one(&node)?, rate),
+            Request::Clock { node, offset } => Fault::Clock(one(&node)?, offset),
         })
     }
 }

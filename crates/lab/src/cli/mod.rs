@@ -1,10 +1,13 @@
-//! The commands that run a lab by hand.
+//! The commands that run a lab by hand, and the two that need none: `cohort` and `simulate`.
 
+mod cohort;
 mod fault;
+mod simulate;
 mod up;
 
 use crate::handle::ask;
 use crate::layout::Layout;
+use crate::meter::mbit_s;
 use crate::orders::Order;
 use crate::{Lab, Node, Reading, exec, keeper};
 use anyhow::{Context, Result};
@@ -45,7 +48,7 @@ pub enum Command {
         #[arg(long, global = true)]
         json: bool,
         #[command(subcommand)]
-        fault: fault::Words,
+        fault: fault::Request,
     },
     /// Say what has crossed the core since the lab started or the meter was reset
     Meter {
@@ -83,6 +86,8 @@ pub enum Command {
         #[arg(long, value_name = "PORT", default_value_t = crate::shape::TRUNK_PORT)]
         trunk_port: u16,
     },
+    Cohort(cohort::Generate),
+    Simulate(simulate::Simulate),
     #[command(hide = true)]
     Keep {
         #[arg(long)]
@@ -98,7 +103,7 @@ impl Command {
             Command::Exec { dir, node, command } => return exec::run(&Layout::find(&dir), node, &command),
             Command::Fault { dir, json, fault } => {
                 let lab = Lab::attach(&dir)?;
-                let done = lab.fault(fault.meaning(&lab)?)?;
+                let done = lab.fault(fault.resolve(&lab)?)?;
                 println!("{}", if json { json!({ "done": done }).to_string() } else { done });
             }
             Command::Meter { dir, pcap, reset, json } => {
@@ -118,6 +123,8 @@ impl Command {
             Command::Join { dir, switch, trunk_port } => {
                 keeper::join(&Layout::create(&dir)?, SocketAddrV4::new(switch, trunk_port))?
             }
+            Command::Cohort(cohort) => cohort.run()?,
+            Command::Simulate(simulate) => simulate.run()?,
             Command::Keep { dir } => keeper::keep(Layout::find(&dir))?,
         }
         Ok(ExitCode::SUCCESS)
@@ -164,7 +171,7 @@ fn describe(reading: &Reading) -> String {
          control    {control} in {control_packets} packets\n\
          drops      {core_drops} at the core, {port_drops} at ports, {cut_packets} by faults",
         reading.last_unix_s - reading.first_unix_s,
-        reading.goodput_bytes_per_s / 125e3,
+        mbit_s(reading.goodput_bytes_per_s),
     )
 }
 

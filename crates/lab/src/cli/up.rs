@@ -1,5 +1,6 @@
 //! `sluice-lab up`: from flags to a running cluster.
 
+use crate::meter::mbit_s;
 use crate::{Lab, Machine, Shape};
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -141,7 +142,7 @@ impl Up {
         let (cluster, seconds) = (lab.cluster_dir(), since.elapsed().as_secs_f64());
         lab.detach()?;
 
-        let (workers, slots, mbit) = (self.workers, self.slots, self.port_rate as f64 / 125e3);
+        let (workers, slots, mbit) = (self.workers, self.slots, mbit_s(self.port_rate as f64));
         if self.json {
             let (fit_to_time, starting) = (calibration.require().is_ok(), workers - awaited);
             let summary = json!({ "cluster": cluster, "workers": workers, "still_starting": starting, "slots": slots,
@@ -153,7 +154,7 @@ impl Up {
         println!(
             "{} long transfers carried {:.1} Mbit/s",
             calibration.streams,
-            calibration.carried_bytes_per_s / 125e3
+            mbit_s(calibration.carried_bytes_per_s)
         );
         if shape.engine && awaited < workers {
             println!("{} more workers are starting, {:?} apart", workers - awaited, shape.stagger);

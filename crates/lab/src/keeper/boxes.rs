@@ -9,9 +9,9 @@
 use super::netns::{Netns, ip};
 use super::rack::{Rack, Task};
 use super::wiring::{self, End, INNER, NO_OFFLOAD, OUTER};
-use super::{disk, enclosure};
+use super::{enclosure, locked};
 use crate::layout::Layout;
-use crate::{Node, Shape, orders};
+use crate::{Node, Shape, disk, orders};
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -71,7 +71,7 @@ impl Boxes {
     }
 
     /// The devices by which packets leave the switch.
-    pub fn exits(&self) -> Vec<String> {
+    pub fn egress_devices(&self) -> Vec<String> {
         let trunks = (1..=self.calls.len()).map(|number| format!("trunk-{number}"));
         self.local.nodes().map(|node| node.to_string()).chain(trunks).collect()
     }
@@ -120,7 +120,7 @@ impl Boxes {
     }
 
     fn tell(&self, number: usize, message: &Message, mut body: impl Read) -> Result<Value> {
-        let mut call = self.calls[number - 1].lock().expect("no holder panics");
+        let mut call = locked(&self.calls[number - 1]);
         let mut tell = || {
             orders::send(call.get_mut(), message)?;
             io::copy(&mut body, call.get_mut())?;

@@ -2,6 +2,7 @@
 //! meter. What they carry is also the yardstick for slot use.
 
 use super::boxes::Boxes;
+use super::locked;
 use super::netns::Netns;
 use super::rack::Task;
 use crate::meter::{CALIBRATION_PORT, FULL_PACKET_BYTES, Meter};
@@ -50,7 +51,7 @@ pub fn measure(shape: &Shape, boxes: &Boxes, meter: &Meter) -> Result<Calibratio
         })
     };
     let calibration = run();
-    boxes.ask_all::<()>(Task::Hush)?;
+    boxes.ask_all::<()>(Task::EndStreams)?;
     // Let the queues drain, so that nothing of this is in the next measurement.
     for _ in 0..500 {
         meter.reset()?;
@@ -110,14 +111,14 @@ impl Streams {
         Ok(())
     }
 
-    pub fn hush(&self) {
+    pub fn end(&self) {
         self.round.fetch_add(1, Relaxed);
-        self.threads.lock().expect("no holder panics").drain(..).for_each(|thread| drop(thread.join()));
+        locked(&self.threads).drain(..).for_each(|thread| drop(thread.join()));
     }
 
     fn repeat(&self, mut step: impl FnMut() + Send + 'static) {
         let (round, mine) = (self.round.clone(), self.round.load(Relaxed));
-        self.threads.lock().expect("no holder panics").push(thread::spawn(move || {
+        locked(&self.threads).push(thread::spawn(move || {
             while round.load(Relaxed) == mine {
                 step();
             }

@@ -22,7 +22,7 @@ pub fn found_cluster(layout: &Layout, shape: &Shape) -> Result<()> {
         fs::create_dir_all(&folder)?;
         "plaintext = true".into()
     };
-    let schedulers = serde_json::to_string(&schedulers(shape))?;
+    let schedulers = serde_json::to_string(&shape.scheduler_addresses())?;
     Ok(fs::write(folder.join("client.toml"), format!("schedulers = {schedulers}\n{security}\n"))?)
 }
 
@@ -34,8 +34,12 @@ pub fn command(layout: &Layout, shape: &Shape, node: Node) -> Result<Command> {
     let mut flags = vec![("--dir", text(&layout.disk(node)))];
     let (role, own_program, extra_flags) = match node {
         Node::Scheduler(number) => {
-            let peers: Vec<_> =
-                schedulers(shape).iter().zip(1..).map(|(address, id)| format!("{id}={address}")).collect();
+            let peers: Vec<_> = shape
+                .scheduler_addresses()
+                .iter()
+                .zip(1..)
+                .map(|(address, id)| format!("{id}={address}"))
+                .collect();
             flags.extend([("--id", (number + 1).to_string()), ("--peers", peers.join(","))]);
             flags.extend([("--listen", at(CONTROL_PORT)), ("--http", at(WEB_PORT))]);
             flags.extend([
@@ -53,7 +57,7 @@ pub fn command(layout: &Layout, shape: &Shape, node: Node) -> Result<Command> {
             flags.extend([("--name", node.to_string()), ("--machine", node.to_string())]);
             flags.extend([("--listen", at(DATA_PORT)), ("--advertise", at(DATA_PORT))]);
             flags.extend([
-                ("--cluster", schedulers(shape).join(",")),
+                ("--cluster", shape.scheduler_addresses().join(",")),
                 ("--threads", machine.threads.to_string()),
             ]);
             flags.extend(machine.memory_bytes.map(|bytes| ("--memory", bytes.to_string())));
@@ -85,10 +89,4 @@ pub fn command(layout: &Layout, shape: &Shape, node: Node) -> Result<Command> {
     }
     command.args(extra_flags);
     Ok(command)
-}
-
-fn schedulers(shape: &Shape) -> Vec<String> {
-    (0..shape.schedulers)
-        .map(|number| format!("{}:{CONTROL_PORT}", Node::Scheduler(number).address()))
-        .collect()
 }

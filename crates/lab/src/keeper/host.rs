@@ -1,10 +1,10 @@
 //! One node as a machine: its namespace, its folder, its knobs and its processes.
 
 use super::netns::Netns;
-use super::{cgroup, disk, engine, processes, wiring};
+use super::{cgroup, engine, processes, wiring};
 use crate::layout::Layout;
 use crate::orders::Door;
-use crate::{Fault, Node, Shape};
+use crate::{Fault, Node, Shape, disk};
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
 use sluice_lab_shim::{FOLDER_BYTES, KNOBS_VARIABLE, Knobs};
@@ -136,13 +136,13 @@ impl Host {
             Fault::Corrupt { ref under, seed, .. } => {
                 return disk::flip_a_bit(&disk.join(under), seed).map(Some);
             }
-            Fault::DiskFull(_, full) => self.turn(offset_of!(Knobs, disk_full), full.into())?,
+            Fault::DiskFull(_, full) => self.set_knob(offset_of!(Knobs, disk_full), full.into())?,
             Fault::SlowSync(_, delay) => {
-                self.turn(offset_of!(Knobs, sync_delay_ns), delay.as_nanos().try_into()?)?
+                self.set_knob(offset_of!(Knobs, sync_delay_ns), delay.as_nanos().try_into()?)?
             }
             Fault::ReadRate(_, rate) => self.set_read_rate(rate)?,
             Fault::Clock(_, offset_ms) => {
-                self.turn(offset_of!(Knobs, clock_offset_ns), offset_ms.saturating_mul(1_000_000))?
+                self.set_knob(offset_of!(Knobs, clock_offset_ns), offset_ms.saturating_mul(1_000_000))?
             }
         }
         Ok(None)
@@ -168,12 +168,13 @@ impl Host {
     }
 
     fn set_read_rate(&self, rate: Option<u64>) -> Result<()> {
-        self.turn(offset_of!(Knobs, read_bytes_per_s), rate.map_or(0, |rate| rate.max(1)).try_into()?)
+        self.set_knob(offset_of!(Knobs, read_bytes_per_s), rate.map_or(0, |rate| rate.max(1)).try_into()?)
     }
 
-    fn turn(&self, knob: usize, value: i64) -> Result<()> {
+    /// Writes a field of the shim's [`Knobs`], which the node's processes have mapped.
+    fn set_knob(&self, offset: usize, value: i64) -> Result<()> {
         let knobs = File::options().write(true).open(self.file("knobs"))?;
-        Ok(knobs.write_all_at(&value.to_ne_bytes(), knob as u64)?)
+        Ok(knobs.write_all_at(&value.to_ne_bytes(), offset as u64)?)
     }
 
     fn file(&self, name: &str) -> PathBuf {

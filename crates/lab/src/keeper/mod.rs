@@ -3,7 +3,6 @@
 mod boxes;
 mod calibration;
 mod cgroup;
-pub(crate) mod disk;
 mod enclosure;
 mod engine;
 mod host;
@@ -59,8 +58,8 @@ struct Keeper {
     boxes: Boxes,
     meter: Arc<Meter>,
     switch: Mutex<Switch>,
-    /// The switch's counters and the ports' drops when the meter was reset.
-    baseline: Mutex<(Counters, u64)>,
+    /// As they were when the meter was reset.
+    baseline: Mutex<Counters>,
     calibration: Mutex<Calibration>,
     started: Mutex<BTreeMap<Node, SystemTime>>,
     /// Staggered starts that failed when nobody was there to be told.
@@ -81,7 +80,7 @@ impl Keeper {
         engine::found_cluster(&layout, &shape)?;
         let boxes = Boxes::gather(&layout, &shape, &host)?;
         let keeper = Keeper {
-            switch: Mutex::new(Switch::build(&shape, &boxes.exits())?),
+            switch: Mutex::new(Switch::build(&shape, &boxes.egress_devices())?),
             meter: Meter::start(CORE, &shape, &layout.pcap())?,
             baseline: Mutex::default(),
             calibration: Mutex::default(),
@@ -125,7 +124,7 @@ impl Keeper {
             Order::Describe => json!(*self.shape),
             Order::Detach => json!(DETACHED.store(true, SeqCst)),
             Order::Start(nodes) => json!(self.start_in_turn(nodes)?),
-            Order::Started => json!(*locked(&self.started)),
+            Order::StartTimes => json!(*locked(&self.started)),
             Order::Exits => {
                 let exits = self.boxes.ask_all::<Vec<(Node, String)>>(Task::Exits)?;
                 json!([exits.concat(), locked(&self.failed_starts).clone()].concat())
@@ -140,10 +139,10 @@ impl Keeper {
             Order::CoreRate(rate) => json!(locked(&self.switch).set_rate(rate)?),
             Order::Calibrate => json!(self.calibrate()?),
             Order::Calibration => json!(*locked(&self.calibration)),
-            Order::Reset => json!(self.reset_meter()?),
+            Order::ResetMeter => json!(self.reset_meter()?),
             Order::Reading => json!(self.reading()?),
             Order::Transfers => json!(self.meter.transfers()?),
-            Order::Carried => json!(self.meter.totals()?.payload_bytes),
+            Order::CarriedBytes => json!(self.meter.totals()?.payload_bytes),
             Order::Pcap => json!(self.meter.flush_pcap()?),
         })
     }
@@ -200,9 +199,9 @@ impl Keeper {
         Ok(*calibration)
     }
 
-    fn counters(&self) -> Result<(Counters, u64)> {
-        let counters = locked(&self.switch).counters()?;
-        Ok((counters, self.boxes.ask_all::<u64>(Task::PortDrops)?.iter().sum()))
+    fn counters(&self) -> Result<Counters> {
+        let port_drops = self.boxes.ask_all::<u64>(Task::PortDrops)?.iter().sum();
+        Ok(Counters { port_drops, ..locked(&self.switch).counters()? })
     }
 
     fn reset_meter(&self) -> Result<()> {
@@ -212,16 +211,15 @@ impl Keeper {
     }
 
     fn reading(&self) -> Result<Reading> {
-        let baseline = locked(&self.baseline);
-        let (reading, (then, port_drops_then), (now, port_drops)) =
-            (self.meter.reading()?, *baseline, self.counters()?);
+        let then = locked(&self.baseline);
+        let (reading, now) = (self.meter.reading()?, self.counters()?);
         Ok(Reading {
             slots: self.shape.slots,
             control_packets: now.control_packets - then.control_packets,
             control_bytes: now.control_bytes - then.control_bytes,
             cut_packets: now.cut_packets - then.cut_packets,
             core_drops: now.core_drops - then.core_drops,
-            port_drops: port_drops - port_drops_then,
+            port_drops: now.port_drops - then.port_drops,
             ..reading
         })
     }

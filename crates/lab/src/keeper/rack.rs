@@ -2,7 +2,7 @@
 
 use super::calibration::Streams;
 use super::host::Host;
-use super::{processes, shaper, wiring};
+use super::{locked, processes, shaper, wiring};
 use crate::layout::Layout;
 use crate::{Fault, Node, Shape};
 use anyhow::{Context, Result, ensure};
@@ -25,8 +25,7 @@ pub enum Task {
     Listen(Node),
     /// Send one, from the first node to the second.
     Stream(Node, Node),
-    /// End them all.
-    Hush,
+    EndStreams,
 }
 
 pub struct Rack {
@@ -58,7 +57,7 @@ impl Rack {
 
     pub fn host(&self, node: Node) -> Result<MutexGuard<'_, Host>> {
         let host = self.hosts.get(&node).with_context(|| format!("there is no {node} on this box"))?;
-        Ok(host.lock().expect("a host does not panic"))
+        Ok(locked(host))
     }
 
     pub fn perform(&self, task: Task) -> Result<Value> {
@@ -83,7 +82,7 @@ impl Rack {
             Task::PortDrops => json!(shaper::drops(|device| device.parse::<Node>().is_ok())?),
             Task::Listen(node) => json!(self.streams.listen(self.host(node)?.netns())?),
             Task::Stream(from, to) => json!(self.streams.send(self.host(from)?.netns(), to)?),
-            Task::Hush => json!(self.streams.hush()),
+            Task::EndStreams => json!(self.streams.end()),
         })
     }
 }

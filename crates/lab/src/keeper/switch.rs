@@ -30,18 +30,20 @@ pub struct Counters {
     pub control_bytes: u64,
     pub cut_packets: u64,
     pub core_drops: u64,
+    /// Counted on the boxes that have the ports.
+    pub port_drops: u64,
 }
 
 impl Switch {
     /// Builds the core, and puts it in front of each of these devices.
-    pub fn build(shape: &Shape, exits: &[String]) -> Result<Switch> {
+    pub fn build(shape: &Shape, devices: &[String]) -> Result<Switch> {
         ip(&format!("link add {CORE} {NO_OFFLOAD} txqueuelen 1000 type ifb\n"))?;
         tc(&shaper::install(CORE, shape.core_rate(), shape.core_buffer_bytes, &[]))?;
         ip(&format!("link set {CORE} up\n"))?;
 
         let filter = "filter add block 1 protocol ip prio 1 u32";
         let mut script: String =
-            exits.iter().map(|exit| format!("qdisc add dev {exit} egress_block 1 clsact\n")).collect();
+            devices.iter().map(|device| format!("qdisc add dev {device} egress_block 1 clsact\n")).collect();
         script.extend(
             shaper::matches(&shape.control_ports).map(|port| format!("{filter} {port} flowid 1:1\n")),
         );
@@ -103,6 +105,7 @@ impl Switch {
             control_bytes: read("control", "bytes")?,
             cut_packets: read("cut", "packets")?,
             core_drops: shaper::drops(|device| device == CORE)?,
+            port_drops: 0,
         })
     }
 

@@ -11,7 +11,7 @@ mod reading;
 mod ring;
 mod timeline;
 
-pub use reading::{Calibration, Moment, Reading, Transfer};
+pub use reading::{Calibration, Reading, Step, Transfer, mbit_s, unix_ns};
 
 use crate::Shape;
 use anyhow::{Context, Result, ensure};

@@ -3,6 +3,17 @@
 use crate::Node;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+/// A moment on the meter's clock: nanoseconds since 1970.
+pub fn unix_ns(moment: SystemTime) -> u64 {
+    moment.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64
+}
+
+/// A rate as people speak of a network's.
+pub fn mbit_s(bytes_per_s: f64) -> f64 {
+    bytes_per_s * 8.0 / 1e6
+}
 
 /// One direction of a connection on a data port, for as long as new payload kept coming.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,7 +32,7 @@ pub struct Transfer {
 
 /// One step of the timeline.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Moment {
+pub struct Step {
     /// When the step begins, in seconds after the first transfer did.
     pub at_s: f64,
     /// The most transfers at one instant.
@@ -68,7 +79,7 @@ pub struct Reading {
     /// Packets dropped by a partition or by injected loss.
     pub cut_packets: u64,
     /// Concurrent transfers over time.
-    pub timeline: Vec<Moment>,
+    pub timeline: Vec<Step>,
 }
 
 /// What as many long transfers as there are slots carried through this switch, on this host.
@@ -93,7 +104,7 @@ impl Calibration {
             "this host carried {:.0}% of the switch's {:.1} Mbit/s, so a timing would measure the host: \
              lower the port rate or the slots, or stop other work",
             share * 100.0,
-            self.configured_bytes_per_s / 125e3
+            mbit_s(self.configured_bytes_per_s)
         );
         Ok(())
     }

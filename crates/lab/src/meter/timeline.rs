@@ -1,6 +1,6 @@
 //! How many transfers ran at once. The peak is exact: nothing is sampled.
 
-use super::{Moment, Reading, Transfer};
+use super::{Reading, Step, Transfer};
 
 const SHORTEST_STEP_NS: u64 = 100_000_000;
 const MAX_STEPS: u64 = 1000;
@@ -18,24 +18,24 @@ pub fn summarize(transfers: &[Transfer]) -> Reading {
     };
     let span_ns = last_ns - first_ns;
     let step_ns = SHORTEST_STEP_NS * (span_ns / (SHORTEST_STEP_NS * MAX_STEPS) + 1);
-    let moment = |step| Moment { at_s: seconds(step * step_ns), ..Moment::default() };
-    let mut timeline: Vec<Moment> = (0..=span_ns / step_ns).map(moment).collect();
+    let empty = |index| Step { at_s: seconds(index * step_ns), ..Step::default() };
+    let mut timeline: Vec<Step> = (0..=span_ns / step_ns).map(empty).collect();
 
     let (mut running, mut peak, mut since_ns) = (0, (0, first_ns), 0);
     for (at_ns, ends) in edges {
         let until_ns = at_ns - first_ns;
-        for step in since_ns / step_ns..=until_ns / step_ns {
-            let overlap_ns = until_ns.min((step + 1) * step_ns) - since_ns.max(step * step_ns);
-            let moment = &mut timeline[step as usize];
-            moment.peak = moment.peak.max(running);
-            moment.mean += f64::from(running) * overlap_ns as f64 / step_ns as f64;
+        for index in since_ns / step_ns..=until_ns / step_ns {
+            let overlap_ns = until_ns.min((index + 1) * step_ns) - since_ns.max(index * step_ns);
+            let step = &mut timeline[index as usize];
+            step.peak = step.peak.max(running);
+            step.mean += f64::from(running) * overlap_ns as f64 / step_ns as f64;
         }
         (running, since_ns) = (if ends { running - 1 } else { running + 1 }, until_ns);
         if running > peak.0 {
             peak = (running, at_ns);
         }
     }
-    timeline.iter_mut().for_each(|moment| moment.mean = (moment.mean * 100.0).round() / 100.0);
+    timeline.iter_mut().for_each(|step| step.mean = (step.mean * 100.0).round() / 100.0);
 
     let payload_bytes = transfers.iter().map(|transfer| transfer.bytes).sum();
     Reading {
@@ -76,7 +76,7 @@ mod tests {
     #[test]
     fn the_timeline_has_each_steps_peak_and_mean() {
         let timeline = read(&[(0, 250_000_000), (50_000_000, 75_000_000)]).timeline;
-        let steps: Vec<_> = timeline.iter().map(|moment| (moment.peak, moment.mean)).collect();
+        let steps: Vec<_> = timeline.iter().map(|step| (step.peak, step.mean)).collect();
         assert_eq!(steps, [(2, 1.25), (1, 1.0), (1, 0.5)]);
     }
 }

@@ -1,8 +1,9 @@
 //! The engine's command line on one of the lab's clients. Every call goes into the history.
 
 use super::Arena;
-use super::corpus::{Work, digest_of_files, digest_of_output, listing};
+use super::corpus::{Work, digest_of_files, digest_of_output};
 use super::history::{Answer, Ask, Call, Job, Nodes};
+use crate::disk::listing;
 use crate::{Node, program};
 use anyhow::Result;
 use serde_json::{Value, from_value};

@@ -1,6 +1,7 @@
 //! The work that clients bring: input for every kind of job, and what one machine makes of it.
 
 use super::history::Digest;
+use crate::disk::listing;
 use crate::{Lab, Node, program};
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -132,12 +133,6 @@ fn sequences(folder: &Path, file_bytes: u64, seed: u64) -> Result<Vec<PathBuf>> 
         Ok(fs::write(&path, text).map(|()| path)?)
     };
     (0..FILES).map(write).collect()
-}
-
-pub fn listing(folder: &Path) -> Result<Vec<PathBuf>> {
-    let mut files = folder.read_dir()?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-    files.sort();
-    Ok(files)
 }
 
 /// Of the files' names and bytes, in any order.

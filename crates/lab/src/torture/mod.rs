@@ -19,8 +19,7 @@ mod harm;
 mod history;
 mod nemesis;
 
-use crate::keeper::disk;
-use crate::{Lab, Node, Shape};
+use crate::{Lab, Node, Shape, disk};
 use analyst::Analyst;
 use anyhow::{Result, ensure};
 use check::Limits;
@@ -38,7 +37,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 /// 8 Mbit/s: slow enough that faults find transfers under way, and that a small host carries many.
 const PORT_RATE: u64 = 1_000_000;
@@ -106,7 +105,7 @@ impl Arena {
     }
 
     fn servers(&self) -> impl Iterator<Item = Node> + use<> {
-        self.lab.shape().nodes().filter(|node| !matches!(node, Node::Client(_)))
+        self.lab.shape().scheduler_nodes().chain(self.lab.shape().worker_nodes())
     }
 
     fn start_all(&self) -> Result<()> {
@@ -176,7 +175,7 @@ impl Options {
             vec![format!("--max-running={}", self.running()), format!("--max-queued={queued}")];
         let lab = Lab::start(&scratch.join("lab"), shape)?;
         corpus.lay_out(&lab)?;
-        history.began_unix_s = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64();
+        history.began_unix_s = UNIX_EPOCH.elapsed()?.as_secs_f64();
         Ok(Arena {
             lab,
             corpus,
@@ -193,13 +192,15 @@ impl Options {
         arena.start_all()?;
         arena.lab.await_workers(self.workers.into())?;
         let mut random = StdRng::seed_from_u64(self.seed);
-        let mut part = |number| (Client { arena, node: Node::Client(number) }, StdRng::from_rng(&mut random));
-        let [(hauler, its_dice), (own_client, dice)] = [0, 1].map(|n| part(usize::from(self.analysts) + n));
+        let mut role = |number| (Client { arena, node: Node::Client(number) }, StdRng::from_rng(&mut random));
+        let [(hauler, hauler_random), (own_client, own_random)] =
+            [0, 1].map(|n| role(usize::from(self.analysts) + n));
         std::thread::scope(|scope| {
-            let analysts = (0..self.analysts.into()).map(&mut part).map(|(it, dice)| Analyst::new(it, dice));
+            let analysts =
+                (0..self.analysts.into()).map(&mut role).map(|(client, random)| Analyst::new(client, random));
             let mut analysts: Vec<_> = analysts.map(|analyst| scope.spawn(|| analyst.work())).collect();
-            analysts.push(scope.spawn(move || Analyst::new(hauler, its_dice).haul()));
-            let mut nemesis = Nemesis::new(own_client, dice);
+            analysts.push(scope.spawn(move || Analyst::new(hauler, hauler_random).haul()));
+            let mut nemesis = Nemesis::new(own_client, own_random);
             // A cluster that gets nothing done must not keep the test going for ever.
             let mut rounds = (0..self.faults + 30).take_while(|_| !self.is_enough(&arena.recorder.history()));
             let harmed = rounds.try_for_each(|_| nemesis.round());

@@ -1,7 +1,7 @@
 //! The faults, in rounds: up to three overlap, all are ended, and the cluster gets a moment's peace.
 //!
-//! Harms are dealt from a shuffled deck, so even a short run meets every one; one that misses goes back. The seed fixes the deck and the
-//! dice; the victims also depend on who leads and who is sending at the time.
+//! Harms are dealt from a shuffled deck, so even a short run meets every one; one that misses goes back. The
+//! seed fixes the deck and every other choice; the victims also depend on who leads and who is sending.
 //!
 //! It keeps to what the promises assume: of the workers, and of the schedulers, only one has lost data that
 //! the cluster has not yet made good.
@@ -10,12 +10,13 @@ use super::client::Client;
 use super::harm::{Harm, Whom};
 use super::history::{Answer, Ask, Blow, Silence};
 use super::{Arena, PORT_RATE};
+use crate::meter::unix_ns;
 use crate::{Fault, Node, Transfer};
 use anyhow::Result;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom, seq::SliceRandom};
 use sluice_protocol::SESSION_TIMEOUT;
 use std::thread::sleep;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime};
 
 /// A node that has lost data, and is the only one of its kind that may lose more.
 struct Wound {
@@ -237,7 +238,7 @@ impl<'a> Nemesis<'a> {
     }
 
     fn schedulers(&self) -> Vec<Node> {
-        (0..self.arena.lab.shape().schedulers).map(Node::Scheduler).collect()
+        self.arena.lab.shape().scheduler_nodes().collect()
     }
 
     fn followers(&self) -> Vec<Node> {
@@ -248,7 +249,7 @@ impl<'a> Nemesis<'a> {
     fn ends_of_a_long_transfer(&self) -> Result<[Node; 2]> {
         let (lab, began) = (&self.arena.lab, Instant::now());
         while began.elapsed() < Duration::from_secs(8) {
-            let since_ns = SystemTime::now().duration_since(UNIX_EPOCH)?.as_nanos() as u64;
+            let since_ns = unix_ns(SystemTime::now());
             sleep(Duration::from_millis(100));
             let is_long =
                 |it: &Transfer| it.last_ns > since_ns && (PORT_RATE / 2..PORT_RATE).contains(&it.bytes);

@@ -2,10 +2,11 @@
 
 use serde_json::Value;
 use sluice_cohort::Records;
+use sluice_lab::meter::unix_ns;
 use sluice_lab::{Fault, Lab, Node, Shape};
 use sluice_protocol::{ClusterStatus, JobStatus};
 use std::path::PathBuf;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime};
 use tempfile::TempDir;
 
 pub const PORT_RATE: u64 = 1_000_000;
@@ -28,9 +29,7 @@ impl Story {
     pub fn of(shape: Shape) -> Story {
         let dir = tempfile::tempdir().unwrap();
         let lab = Lab::start(&dir.path().join("lab"), shape).unwrap();
-        lab.start_schedulers().unwrap();
-        lab.start_workers(lab.shape().worker_nodes()).unwrap();
-        lab.await_workers(lab.shape().workers.len()).unwrap();
+        lab.start_cluster().unwrap();
         lab.reset_meter().unwrap();
         Story { lab, dir }
     }
@@ -86,8 +85,7 @@ impl Story {
 
     /// The sender and the receiver of a transfer that has only just begun.
     pub fn a_fresh_transfer(&self) -> [Node; 2] {
-        let (since, mut fresh) =
-            (SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64, None);
+        let (since, mut fresh) = (unix_ns(SystemTime::now()), None);
         until("a transfer begins", || {
             fresh = self.lab.transfers().unwrap().pop().filter(|transfer| transfer.first_ns > since);
             fresh.is_some()

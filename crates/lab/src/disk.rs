@@ -1,4 +1,4 @@
-//! What can happen to a node's folder.
+//! Looking through a node's folder, and what can happen to it.
 
 use anyhow::{Context, Result};
 use rand::rngs::StdRng;
@@ -30,6 +30,13 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// What is directly in `folder`, in order.
+pub fn listing(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut files = folder.read_dir()?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    files.sort();
+    Ok(files)
 }
 
 /// The plain files under `folder` and their sizes, in order. Those that vanish meanwhile are passed over.

@@ -4,11 +4,10 @@ use anyhow::{Result, ensure};
 use sluice_cohort::{Cohort, Shape};
 use sluice_protocol::units::{parse_bytes, show_bytes};
 use std::path::PathBuf;
-use std::process::ExitCode;
 
 /// Writes a reference, BAM files of people sequenced near 30×, and the counts that `variants` must give.
 #[derive(Debug, clap::Args)]
-pub struct Command {
+pub struct Generate {
     /// A new or empty folder.
     #[arg(short, long, value_name = "DIR")]
     output: PathBuf,
@@ -26,9 +25,8 @@ pub struct Command {
     seed: u64,
 }
 
-impl Command {
-    /// Runs it.
-    pub fn run(self) -> Result<ExitCode> {
+impl Generate {
+    pub fn run(self) -> Result<()> {
         let Self { output, size, samples, file_size, seed } = self;
         let occupied = output.read_dir().is_ok_and(|mut entries| entries.next().is_some());
         ensure!(!occupied, "{} is not empty: remove it, or name another folder", output.display());
@@ -41,6 +39,6 @@ impl Command {
             cohort.reference.display(),
             cohort.truth.rows()
         );
-        Ok(ExitCode::SUCCESS)
+        Ok(())
     }
 }

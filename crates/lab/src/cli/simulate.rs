@@ -5,11 +5,10 @@ use sluice_protocol::{JobId, JobState, JobStatus};
 use sluice_sim::{Night, Timing};
 use sluice_web::JobView;
 use std::path::PathBuf;
-use std::process::ExitCode;
 use std::time::UNIX_EPOCH;
 
 /// Run the nightly job in virtual time, with the real planner and slot table
-#[derive(clap::Args)]
+#[derive(Debug, clap::Args)]
 pub struct Simulate {
     /// customer, customer-10g or thousand; or lab-nightly, lab-tight or lab-thousand, to compare with `bench`
     name: String,
@@ -34,8 +33,7 @@ pub struct Simulate {
 }
 
 impl Simulate {
-    /// Runs it and prints the figures.
-    pub fn run(self) -> Result<ExitCode> {
+    pub fn run(self) -> Result<()> {
         let mut night =
             Night::named(&self.name).with_context(|| format!("no simulation {}; see --help", self.name))?;
         night.strategy = serde_json::from_value(self.strategy.into()).context("--strategy")?;
@@ -58,7 +56,7 @@ impl Simulate {
                 report.reducers, report.installments
             );
         }
-        Ok(ExitCode::SUCCESS)
+        Ok(())
     }
 }
 
