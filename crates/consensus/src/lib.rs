@@ -14,11 +14,13 @@
 mod disk;
 mod machine;
 mod member;
+mod network;
 mod peers;
 mod raft;
 mod rejoin;
 mod store;
 mod tenure;
+mod twins;
 
 pub use member::{Config, Member, Status};
 pub use tenure::{News, Proposer, Tenure};

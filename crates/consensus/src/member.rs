@@ -6,6 +6,7 @@ use crate::raft::{self, Snapshot};
 use crate::rejoin::{Standing, rejoin};
 use crate::store::Store;
 use crate::tenure::{self, Raft, Tenure};
+use crate::twins::Verdict;
 use crate::{MemberId, State};
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
@@ -95,8 +96,13 @@ impl<S: State> Member<S> {
     }
 
     /// Takes part until this member leads, and returns its tenure with the state that it starts from. The first
-    /// call starts Raft on the current runtime. An error, such as a failed disk, is the end of the member.
+    /// call starts Raft on the current runtime. An error, such as a failed disk or another process with this id,
+    /// is the end of the member.
     pub async fn next_tenure(&self) -> io::Result<(Tenure<S>, S)> {
+        self.peers.unless_twin(self.await_tenure()).await
+    }
+
+    async fn await_tenure(&self) -> io::Result<(Tenure<S>, S)> {
         let raft = self.raft.get_or_try_init(|| self.start()).await?;
         loop {
             let elected =
@@ -145,21 +151,44 @@ impl<S: State> Member<S> {
     /// that it holds a scheduler's credential.
     pub async fn answer<Out>(&self, receiver: Receiver<Opening>, sender: Sender<Out>) -> io::Result<()> {
         let (mut receiver, mut sender) = (receiver.retype::<Greeting>(GREETING_BYTES), sender.retype());
-        if let Err(why) = self.peers.admit(timeout(GREETING_PATIENCE, receiver.recv()).await??) {
-            return sender.send(&Reply::Refused(why)).await;
+        let (caller, me): (Greeting, _) =
+            (timeout(GREETING_PATIENCE, receiver.recv()).await??, self.peers.process);
+        if let Err(why) = self.peers.admit(&caller) {
+            return sender.send(&(me, Reply::Refused(why))).await;
         }
-        let mut receiver = receiver.retype(MAX_CALL_BYTES);
+        // A call can only follow the reply to the one before, so the caller was alive after that.
+        let (mut receiver, mut replied) = (receiver.retype(MAX_CALL_BYTES), None);
         loop {
-            let call = receiver.recv_unless_silent(IDLE_LINE).await?;
-            let reply = self.reply(call).await.unwrap_or_else(|error| Reply::Refused(error.to_string()));
-            timeout(IDLE_LINE, sender.send(&reply)).await??;
+            let call = self.peers.unless_twin(receiver.recv_unless_silent(IDLE_LINE)).await?;
+            let verdict = match call {
+                Call::Who => Verdict::Member,
+                _ => self.peers.judge_caller(&caller, replied).await,
+            };
+            let reply = match verdict {
+                Verdict::Member => self
+                    .reply(caller.from, call)
+                    .await
+                    .unwrap_or_else(|error| Reply::Refused(error.to_string())),
+                Verdict::Unproven => Reply::Again,
+                Verdict::Twin => Reply::Twin,
+            };
+            replied = Some(std::time::Instant::now());
+            timeout(IDLE_LINE, sender.send(&(me, reply))).await??;
         }
     }
 
-    async fn reply(&self, call: Call) -> Result<Reply, Box<dyn std::error::Error + Send + Sync>> {
+    async fn reply(
+        &self,
+        from: MemberId,
+        call: Call,
+    ) -> Result<Reply, Box<dyn std::error::Error + Send + Sync>> {
         let raft = self.raft.get().ok_or("it has not caught up with its peers yet");
         Ok(match call {
-            Call::Standing => Reply::Standing(self.store.read(Standing::of)),
+            Call::Who | Call::Standing => Reply::Standing(self.store.read(Standing::of)),
+            Call::Twin => {
+                self.peers.denounced_by(from);
+                Reply::Refused("it is stopping".into())
+            }
             Call::Image => Reply::Image(Box::new(self.store.read(Clone::clone))),
             Call::PreVote(request) => Reply::Vote(raft?.pre_vote(request).await?),
             Call::Vote(request) => Reply::Vote(raft?.vote(request).await?),

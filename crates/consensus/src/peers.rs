@@ -2,24 +2,22 @@
 //!
 //! Raft opens separate lines for heartbeats, entries and snapshots, so a long message delays no short one.
 
-use crate::raft::{LogId, Snapshot, SnapshotMeta, Types, Vote};
-use crate::rejoin::{Standing, VOTE_LIFE};
+use crate::raft::{LogId, SnapshotMeta, Types, Vote};
+use crate::rejoin::Standing;
 use crate::store::{Image, Store};
+use crate::twins::{Lineage, Process, Verdict};
 use crate::{Config, MemberId};
 use bytes::Bytes;
-use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::RPCOption;
-use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
-    TransferLeaderResponse, VoteRequest, VoteResponse,
-};
-use openraft::{EmptyNode, EntryPayload, RaftNetworkFactory, RaftNetworkV2};
+use futures_util::future::join_all;
+use openraft::EntryPayload;
+use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 use sluice_wire::{Opening, Receiver, Role, Sender, framed};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
+use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
 /// The largest message, which is a whole log with its snapshot.
@@ -32,7 +30,8 @@ const SLOWEST_LINK_BYTES_PER_S: f64 = 250e3;
 /// Follows [`Opening::Peer`]. It catches a wrong `--peers` before that can break a quorum's arithmetic.
 #[derive(Serialize, Deserialize)]
 pub struct Greeting {
-    from: MemberId,
+    pub from: MemberId,
+    process: Process,
     /// Where the caller believes itself to be.
     address: String,
     to: MemberId,
@@ -41,6 +40,10 @@ pub struct Greeting {
 
 #[derive(Serialize, Deserialize)]
 pub enum Call {
+    /// Only to learn which process answers. Anyone may ask.
+    Who,
+    /// Another process runs with the id of the one called.
+    Twin,
     Standing,
     Image,
     PreVote(VoteRequest<Types>),
@@ -49,8 +52,13 @@ pub enum Call {
     Snapshot(Vote, SnapshotMeta, Bytes),
 }
 
+/// It is sent with the [`Process`] that gives it.
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
+    /// Repeat the call, if you are alive.
+    Again,
+    /// Another process runs with the caller's id.
+    Twin,
     Standing(Standing),
     Image(Box<Image>),
     Vote(VoteResponse<Types>),
@@ -93,6 +101,9 @@ impl Reply {
 pub struct Peers {
     config: Arc<Config>,
     store: Store,
+    pub process: Process,
+    /// The peer that has called this process a twin. From then on it neither calls nor answers.
+    denouncer: Arc<SetOnce<MemberId>>,
     contacts: Arc<Mutex<BTreeMap<MemberId, Contact>>>,
 }
 
@@ -102,14 +113,25 @@ struct Contact {
     /// member can be replaced on another machine without restarting the rest.
     announced: String,
     took_entries: Option<Instant>,
+    lineage: Lineage,
 }
 
 impl Peers {
     pub fn new(config: Arc<Config>, store: Store) -> Peers {
-        let contact =
-            |at: &String| Contact { address: at.clone(), announced: at.clone(), took_entries: None };
+        let contact = |at: &String| Contact {
+            address: at.clone(),
+            announced: at.clone(),
+            took_entries: None,
+            lineage: Lineage::default(),
+        };
         let contacts = config.members.iter().map(|(id, address)| (*id, contact(address))).collect();
-        Peers { config, store, contacts: Arc::new(Mutex::new(contacts)) }
+        Peers {
+            config,
+            store,
+            process: Process::draw(),
+            denouncer: Arc::default(),
+            contacts: Arc::new(Mutex::new(contacts)),
+        }
     }
 
     /// A line to a member, which connects when it is first used and again after any failure.
@@ -124,20 +146,62 @@ impl Peers {
     }
 
     /// Checks that a caller means this member of this cluster.
-    pub fn admit(&self, Greeting { from, address, to, members }: Greeting) -> Result<(), String> {
+    pub fn admit(&self, Greeting { from, to, members, .. }: &Greeting) -> Result<(), String> {
         let (me, ours) = (self.config.id, self.config.ids());
-        if to != me || from == me || members != ours || !ours.contains(&from) {
+        if *to != me || *from == me || *members != ours || !ours.contains(from) {
             return Err(format!(
                 "scheduler {from} called {to} of {members:?} but reached {me} of {ours:?}; check --id and --peers"
             ));
         }
-        self.contact(from, |contact| contact.announced = address);
         Ok(())
     }
 
-    async fn connect(&self, to: MemberId) -> io::Result<Connection> {
-        let address = self.contact(to, |contact| contact.address.clone());
-        let connecting = timeout(CONNECT_PATIENCE, self.config.security.connect(&address, Role::Scheduler));
+    /// Judges a caller that has been admitted, and notes where it is if it is the member.
+    pub async fn judge_caller(&self, caller: &Greeting, alive_after: Option<Instant>) -> Verdict {
+        let verdict = self.judge(caller.from, caller.process, alive_after).await;
+        if verdict == Verdict::Member {
+            self.contact(caller.from, |contact| contact.announced.clone_from(&caller.address));
+        }
+        verdict
+    }
+
+    async fn judge(&self, id: MemberId, process: Process, alive_after: Option<Instant>) -> Verdict {
+        loop {
+            match self.contact(id, |contact| contact.lineage.judge(process, alive_after)) {
+                Ok(verdict) => return verdict,
+                Err(rival) if self.answers(id, rival).await => return Verdict::Twin,
+                Err(rival) => self.contact(id, |contact| contact.lineage.displace(rival, process)),
+            }
+        }
+    }
+
+    /// Whether this very process answers at one of its member's addresses.
+    async fn answers(&self, id: MemberId, process: Process) -> bool {
+        let announced = self.contact(id, |contact| contact.announced.clone());
+        let addresses = BTreeSet::from([&self.config.members[&id], &announced]);
+        let who = async |address: &String| ask(&mut self.connect(id, address).await?, &Call::Who).await;
+        let asked = addresses.into_iter().map(|address| timeout(CONNECT_PATIENCE, who(address)));
+        join_all(asked).await.into_iter().flatten().flatten().any(|(answerer, _)| answerer == process)
+    }
+
+    pub fn denounced_by(&self, peer: MemberId) {
+        _ = self.denouncer.set(peer);
+    }
+
+    /// Does some work, unless this process is called a twin first.
+    pub async fn unless_twin<T>(&self, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        tokio::select! {
+            biased;
+            denouncer = self.denouncer.wait() => Err(io::Error::other(format!(
+                "scheduler {denouncer} knows another process with the id {}; see that only one runs, or check --id",
+                self.config.id
+            ))),
+            done = work => done,
+        }
+    }
+
+    async fn connect(&self, to: MemberId, address: &str) -> io::Result<Connection> {
+        let connecting = timeout(CONNECT_PATIENCE, self.config.security.connect(address, Role::Scheduler));
         let stream =
             connecting.await.map_err(|_| io::Error::other(format!("{address} does not answer")))??;
         let (receiver, mut sender) = framed(stream, MAX_CALL_BYTES);
@@ -145,7 +209,7 @@ impl Peers {
         let address = self.config.members[&from].clone();
         sender.feed(&Opening::Peer);
         let mut sender = sender.retype();
-        sender.feed(&Greeting { from, address, to, members: self.config.ids() });
+        sender.feed(&Greeting { from, process: self.process, address, to, members: self.config.ids() });
         Ok((receiver, sender.retype()))
     }
 
@@ -166,7 +230,12 @@ impl Peers {
     }
 }
 
-type Connection = (Receiver<Reply>, Sender<Call>);
+type Connection = (Receiver<(Process, Reply)>, Sender<Call>);
+
+async fn ask((receiver, sender): &mut Connection, call: &Call) -> io::Result<(Process, Reply)> {
+    timeout(call.patience(), sender.send(call)).await??;
+    receiver.recv_unless_silent(call.patience()).await
+}
 
 pub struct Line {
     peers: Peers,
@@ -177,7 +246,7 @@ pub struct Line {
 impl Line {
     pub async fn call(&mut self, call: Call) -> io::Result<Reply> {
         let fresh_to = self.connection.is_none().then(|| self.peers.contact(self.to, |c| c.address.clone()));
-        let reply = self.exchange(call).await;
+        let reply = self.peers.clone().unless_twin(self.exchange(call)).await;
         if let (Err(_), Some(address)) = (&reply, fresh_to) {
             self.peers.try_other_address(self.to, &address);
         }
@@ -186,97 +255,41 @@ impl Line {
 
     async fn exchange(&mut self, call: Call) -> io::Result<Reply> {
         // The connection is put back only after the reply, so no reply is ever taken for a later call's.
-        let (mut receiver, mut sender) = match self.connection.take() {
+        let (peers, to, asked) = (&self.peers, self.to, Instant::now());
+        let mut connection = match self.connection.take() {
             Some(connection) => connection,
-            None => self.peers.connect(self.to).await?,
+            None => peers.connect(to, &peers.contact(to, |contact| contact.address.clone())).await?,
         };
-        timeout(call.patience(), sender.send(&call)).await??;
-        let reply = receiver.recv_unless_silent(call.patience()).await?;
-        self.connection = Some((receiver, sender));
+        let (process, reply) = match ask(&mut connection, &call).await? {
+            (_, Reply::Again) => ask(&mut connection, &call).await?,
+            answer => answer,
+        };
+        match reply {
+            Reply::Twin => peers.denounced_by(to),
+            // It may come from another member altogether, and counts for nothing.
+            Reply::Refused(_) => {}
+            _ => {
+                let verdict = peers.judge(to, process, Some(asked)).await;
+                if verdict == Verdict::Twin {
+                    // A follower calls nobody for as long as it is called, and so would never learn.
+                    ask(&mut connection, &Call::Twin).await?;
+                }
+                if verdict != Verdict::Member {
+                    return Err(io::Error::other(format!("two processes have answered as scheduler {to}")));
+                }
+            }
+        }
+        self.connection = Some(connection);
         Ok(reply)
     }
 
-    async fn ask_for_vote(&mut self, call: Call) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        match self.call(call).await.map_err(unreachable)? {
-            Reply::Vote(response) => Ok(response),
-            other => Err(unreachable(other.unexpected()).into()),
-        }
-    }
-}
-
-fn unreachable(error: io::Error) -> Unreachable<Types> {
-    Unreachable::new(&error)
-}
-
-impl RaftNetworkFactory<Types> for Peers {
-    type Network = Line;
-
-    async fn new_client(&mut self, to: MemberId, _: &EmptyNode) -> Line {
-        self.line(to)
-    }
-}
-
-impl RaftNetworkV2<Types> for Line {
-    type SnapshotData = Bytes;
-
-    async fn append_entries(
-        &mut self,
-        request: AppendEntriesRequest<Types>,
-        _: RPCOption,
-    ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        match self.call(Call::Append(request)).await.map_err(unreachable)? {
-            Reply::Appended(last) => {
-                self.peers.contact(self.to, |contact| contact.took_entries = Some(Instant::now()));
-                Ok(Ok(last))
-            }
-            Reply::Conflict(log_id) => Ok(Err(AppendError::Conflict { log_id, hint: None })),
-            Reply::HigherVote(vote) => Ok(Err(AppendError::HigherVote(vote))),
-            other => Err(unreachable(other.unexpected()).into()),
-        }
+    /// The member has taken entries from this one.
+    pub fn note_following(&self) {
+        self.peers.contact(self.to, |contact| contact.took_entries = Some(Instant::now()));
     }
 
-    async fn pre_vote(
-        &mut self,
-        request: VoteRequest<Types>,
-        _: RPCOption,
-    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.ask_for_vote(Call::PreVote(request)).await
-    }
-
-    async fn vote(
-        &mut self,
-        request: VoteRequest<Types>,
-        _: RPCOption,
-    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let response = self.ask_for_vote(Call::Vote(request)).await?;
-        if self.peers.store.vote_age() > VOTE_LIFE {
-            return Err(unreachable(io::Error::other("a vote came so late that it may be forgotten")).into());
-        }
-        Ok(response)
-    }
-
-    /// A leader only ever hands over to itself, of which the others need not hear.
-    async fn transfer_leader(
-        &mut self,
-        _: TransferLeaderRequest<Types>,
-        _: RPCOption,
-    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        Ok(Ok(()))
-    }
-
-    async fn full_snapshot(
-        &mut self,
-        vote: Vote,
-        Snapshot { meta, snapshot }: Snapshot,
-        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
-        _: RPCOption,
-    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        tokio::select! {
-            closed = cancel => Err(closed.into()),
-            reply = self.call(Call::Snapshot(vote, meta, snapshot)) => match reply.map_err(unreachable)? {
-                Reply::Installed(vote) => Ok(SnapshotResponse::new(vote)),
-                other => Err(unreachable(other.unexpected()).into()),
-            },
-        }
+    /// How long ago this member last voted.
+    pub fn vote_age(&self) -> Duration {
+        self.peers.store.vote_age()
     }
 }

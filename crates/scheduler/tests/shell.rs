@@ -191,9 +191,9 @@ async fn a_client_is_who_its_credential_says_and_no_more() {
     let scheduler = Security::load(&cluster.folder.path().join("credentials/scheduler.pem")).unwrap();
     for (security, is_heard) in [(scheduler, true), (ada, false)] {
         let stream = security.connect(&cluster.addresses[0], Role::Scheduler).await.unwrap();
-        let (mut replies, mut sender) = framed::<(u32, String), _>(stream, MAX_FRAME_BYTES);
+        let (mut replies, mut sender) = framed::<(u128, u32, String), _>(stream, MAX_FRAME_BYTES);
         sender.feed(&Opening::Peer);
-        sender.retype().send(&(9u64, "nowhere:1", 1u64, vec![1u64, 9])).await.unwrap();
+        sender.retype().send(&(9u64, 0u128, "nowhere:1", 1u64, vec![1u64, 9])).await.unwrap();
         assert_eq!(replies.recv().await.is_ok(), is_heard);
     }
 }

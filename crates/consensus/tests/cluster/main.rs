@@ -4,3 +4,4 @@ mod forgetting;
 mod leading;
 mod rig;
 mod storm;
+mod twins;

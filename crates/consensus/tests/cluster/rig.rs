@@ -47,10 +47,17 @@ pub struct Record {
     pub lines: Vec<String>,
 }
 
-struct Running {
+pub struct Running {
     _runtime: Runtime,
-    member: Arc<Member<Diary>>,
+    address: SocketAddr,
+    pub member: Arc<Member<Diary>>,
     seen: Arc<Mutex<Seen>>,
+}
+
+impl Running {
+    pub fn failure(&self) -> Option<String> {
+        self.seen.lock().unwrap().failure.clone()
+    }
 }
 
 #[derive(Default)]
@@ -109,6 +116,13 @@ impl Cluster {
 
     /// Starts a member whose settings have been adjusted by one who knows where it listens.
     pub fn start_with(&mut self, id: MemberId, adjust: impl FnOnce(&mut Config, SocketAddr)) {
+        let running = self.launch(id, adjust);
+        self.network.lock().unwrap().listening.insert(id, running.address);
+        self.running.insert(id, running);
+    }
+
+    /// The same, but the others are not told of it.
+    pub fn launch(&self, id: MemberId, adjust: impl FnOnce(&mut Config, SocketAddr)) -> Running {
         let runtime = runtime();
         let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
         let address = listener.local_addr().unwrap();
@@ -117,8 +131,7 @@ impl Cluster {
         let (member, seen) = (Arc::new(Member::open(config).unwrap()), Arc::default());
         runtime.spawn(answer(listener, member.clone()));
         runtime.spawn(lead(member.clone(), Arc::clone(&seen), self.records.clone()));
-        self.network.lock().unwrap().listening.insert(id, address);
-        self.running.insert(id, Running { _runtime: runtime, member, seen });
+        Running { _runtime: runtime, address, member, seen }
     }
 
     pub fn config(&self, id: MemberId) -> Config {
@@ -129,6 +142,11 @@ impl Cluster {
             security: Security::plaintext(false),
             presume_lost: BTreeSet::new(),
         }
+    }
+
+    /// Where a member listens, behind the relays.
+    pub fn address(&self, id: MemberId) -> String {
+        self.running[&id].address.to_string()
     }
 
     pub fn kill(&mut self, id: MemberId) {
@@ -167,7 +185,7 @@ impl Cluster {
     }
 
     pub fn failure(&self, id: MemberId) -> Option<String> {
-        self.running[&id].seen.lock().unwrap().failure.clone()
+        self.running[&id].failure()
     }
 
     fn in_office<T>(&self, id: MemberId, look: impl FnOnce(&Office) -> T) -> Option<T> {
