@@ -74,6 +74,8 @@ pub enum Up {
     Request(u64, Request),
     /// A transfer left this blob here. It may have been aborted just too late, and so never be called stored.
     Kept(BlobId),
+    /// Said once, after a restart, of each task that may have killed the worker.
+    Died(JobId, Death),
 }
 
 /// From the leader to a node.

@@ -95,6 +95,8 @@ pub struct MapTask {
     pub source: Source,
     /// The split's [`Seam::first`], if it is known for certain.
     pub first: Option<u64>,
+    /// Run no other task meanwhile, so that if the worker dies it is plain of what.
+    pub alone: bool,
 }
 
 /// A split was mapped.
@@ -211,6 +213,17 @@ pub enum Failure {
     /// This worker's copy of a segment is missing or damaged.
     #[error("a segment of installment {0} is missing or damaged")]
     LostSegment(InstallmentId),
+}
+
+/// A worker's last process crashed or ran out of memory during a task. No other kind of end is reported.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Death {
+    /// What the task mapped. One that merged or reduced has none.
+    pub split: Option<Split>,
+    /// How it died, such as "crashed with signal 6".
+    pub how: String,
+    /// Whether no other task can have been the cause.
+    pub is_certain: bool,
 }
 
 /// All that a worker holds for one job, or is making.

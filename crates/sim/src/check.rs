@@ -100,6 +100,7 @@ impl World {
                     self.check_output(parts);
                     (format!("job-{job}"), parts)
                 }
+                Ending::Failed(_) if self.workload.poison.is_some_and(|(of, _)| of == *job) => return,
                 Ending::Failed(reason) => panic!("job {job} has sound input, and failed: {reason}"),
                 Ending::Cancelled => return self.marks.note("job cancelled"),
             },

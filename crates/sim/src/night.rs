@@ -131,6 +131,7 @@ impl Night {
             ..Settings::default()
         };
         let workload = Workload {
+            poison: None,
             gamma: load.gamma(),
             output: load.output_bytes / load.shuffle_bytes,
             files_a_sample: self.files_a_sample,

@@ -129,3 +129,25 @@ fn a_job_outlives_a_worker_that_beats_and_finishes_nothing() {
         assert_eq!(world.client(client).status.as_ref().map(|it| it.state), Some(JobState::Committed));
     }
 }
+
+#[test]
+fn a_split_that_takes_all_memory_fails_its_job_and_no_other_and_spares_most_workers() {
+    for seed in 0..100 {
+        let mut world = cluster(seed);
+        world.workload.poison = Some((JobId(1), 600_000));
+        // Slow maps on many threads, so that the jobs are often in each other's company.
+        (0..WORKERS).for_each(|node| *world.worker(node) = Worker::new(1e5, 4));
+        let guilty = world.submit("ada", 0);
+        assert!(world.run(ms(60_000), |world| world.client(guilty).status.is_some()));
+        let innocent = world.submit("bob", 0);
+        let is_over = |world: &World| {
+            let dead = world.nodes.iter().filter(|node| !node.running).count();
+            assert!(dead <= 4, "seed {seed}: {dead} are dead at once");
+            [guilty, innocent].iter().all(|it| world.client(*it).is_done())
+        };
+        assert!(world.run(ms(600_000), is_over), "seed {seed} goes on for ever");
+        let status = |client| world.client(client).status.clone().expect("it was answered");
+        assert!(status(guilty).message.is_some_and(|why| why.contains("mapping f0, bytes")), "seed {seed}");
+        assert_eq!(status(innocent).state, JobState::Committed);
+    }
+}

@@ -35,6 +35,8 @@ pub(crate) struct Workload {
     pub overhead_bytes: f64,
     /// The part of the map output that has the middle key.
     pub hot_share: f64,
+    /// A job whose mapper takes all of its worker's memory when it comes to this byte of a file.
+    pub poison: Option<(JobId, u64)>,
 }
 
 #[derive(Default)]
@@ -195,6 +197,9 @@ impl World {
         let took =
             Duration::from_secs_f64(((end - start) as f64 + workload.overhead_bytes) / thread_speed * noise);
         self.on(node, took, move |world| {
+            if workload.poison.is_some_and(|(of, at)| of == job && task.split.range.contains(&at)) {
+                return world.run_out_of_memory(node, job, task);
+            }
             let MapTask { attempt, split, file_bytes, source, first, .. } = task;
             if world.holdings(node, job).and_then(|holdings| holdings.busy.remove(&attempt)).is_none() {
                 return;
@@ -234,6 +239,24 @@ impl World {
             let mapped = Mapped { attempt, split, seam, run_bytes, took, reading, sample };
             holdings.runs.insert(attempt, (mapped.clone(), keys));
             world.report(node, Up::Mapped(job, mapped));
+        });
+    }
+
+    /// The worker dies and is restarted. It cannot tell which of its tasks was to blame.
+    fn run_out_of_memory(&mut self, node: usize, job: JobId, task: MapTask) {
+        let jobs = self.worker(node).jobs.iter();
+        let mut tasks: Vec<_> =
+            jobs.flat_map(|(job, it)| it.busy.values().map(|split| (*job, split.clone()))).collect();
+        tasks.retain(|other| !task.alone || *other == (job, task.split.clone()));
+        self.marks.note("worker ran out of memory");
+        self.kill(node);
+        self.after(ms(2000), move |world| {
+            world.start(node);
+            let is_certain = tasks.len() == 1;
+            for (job, split) in tasks {
+                let death = Death { split: Some(split), how: "ran out of memory".into(), is_certain };
+                world.on(node, ms(1), move |world| world.report(node, Up::Died(job, death)));
+            }
         });
     }
 

@@ -14,12 +14,14 @@ const IDLE_LIFE: Duration = Duration::from_secs(30);
 /// Lanes give way to the socket thread: a late beat costs a session, and a late hand-over idles a slot.
 const NICENESS: i32 = 5;
 
-/// The kinds of task, most urgent first.
+/// The kinds of task. Of the first three, the more urgent come first.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
     Seal,
     Map,
     Reduce,
+    /// A map that is suspected of killing workers. All else makes way for it, and waits until it is over.
+    Lone,
 }
 
 type Work = Box<dyn FnOnce() + Send>;
@@ -34,21 +36,28 @@ struct Shared {
 /// By kind. The queues are as long as the leader makes them.
 #[derive(Default)]
 struct Board {
-    waiting: [VecDeque<Work>; 3],
-    running: [usize; 3],
+    waiting: [VecDeque<Work>; 4],
+    running: [usize; 4],
     threads: usize,
     lanes: usize,
 }
 
 impl Board {
     fn start_next(&mut self) -> Option<(Kind, Work)> {
-        let [_, maps, reduces] = self.running;
-        let room_for = |same_kind| same_kind < self.threads && maps + reduces <= self.threads;
-        [(Kind::Seal, true), (Kind::Map, room_for(maps)), (Kind::Reduce, room_for(reduces))]
-            .into_iter()
-            .filter(|(_, room)| *room)
-            .find_map(|(kind, _)| Some((kind, self.waiting[kind as usize].pop_front()?)))
-            .inspect(|(kind, _)| self.running[*kind as usize] += 1)
+        let [seals, maps, reduces, lone] = self.running;
+        let shares = lone == 0 && self.waiting[Kind::Lone as usize].is_empty();
+        let room_for = |same_kind| shares && same_kind < self.threads && maps + reduces <= self.threads;
+        let is_idle = seals + maps + reduces + lone == 0;
+        [
+            (Kind::Seal, shares),
+            (Kind::Map, room_for(maps)),
+            (Kind::Reduce, room_for(reduces)),
+            (Kind::Lone, is_idle),
+        ]
+        .into_iter()
+        .filter(|(_, room)| *room)
+        .find_map(|(kind, _)| Some((kind, self.waiting[kind as usize].pop_front()?)))
+        .inspect(|(kind, _)| self.running[*kind as usize] += 1)
     }
 
     fn tasks(&self) -> usize {
@@ -94,6 +103,9 @@ impl Shared {
                 work();
                 board = lock(&self.board);
                 board.running[kind as usize] -= 1;
+                if kind == Kind::Lone {
+                    self.posted.notify_all();
+                }
                 continue;
             }
             let waited;
@@ -111,7 +123,7 @@ impl Shared {
 mod tests {
     use super::*;
 
-    fn started(threads: usize, posts: &[Kind]) -> [usize; 3] {
+    fn started(threads: usize, posts: &[Kind]) -> [usize; 4] {
         let mut board = Board { threads, ..Board::default() };
         for kind in posts {
             board.waiting[*kind as usize].push_back(Box::new(|| ()));
@@ -123,7 +135,14 @@ mod tests {
     #[test]
     fn no_kind_shuts_another_out() {
         use Kind::*;
-        assert_eq!(started(2, &[Map, Map, Map, Reduce, Reduce, Seal]), [1, 2, 1]);
-        assert_eq!(started(2, &[Reduce, Reduce, Reduce, Map, Map, Seal]), [1, 1, 2]);
+        assert_eq!(started(2, &[Map, Map, Map, Reduce, Reduce, Seal]), [1, 2, 1, 0]);
+        assert_eq!(started(2, &[Reduce, Reduce, Reduce, Map, Map, Seal]), [1, 1, 2, 0]);
+    }
+
+    #[test]
+    fn a_lone_map_has_no_company() {
+        use Kind::*;
+        assert_eq!(started(2, &[Lone, Lone, Map, Reduce, Seal]), [0, 0, 0, 1]);
+        assert_eq!(started(2, &[Map, Lone, Map, Seal]), [0, 1, 0, 0]);
     }
 }

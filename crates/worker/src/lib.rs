@@ -18,6 +18,7 @@ mod excerpts;
 mod holdings;
 mod inbox;
 mod input;
+mod inquest;
 mod lanes;
 mod list;
 mod outbox;

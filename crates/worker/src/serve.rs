@@ -2,13 +2,14 @@
 
 use crate::budget::{Budget, tune_allocator};
 use crate::cargo::Dock;
+use crate::inquest::{Notes, watch_for_crashes};
 use crate::worker::Worker;
 use crate::{Config, list, speed};
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sluice_exchange::Exchange;
 use sluice_mapreduce::{Host, Registry};
-use sluice_protocol::{Down, Hello, Inventory, Up};
+use sluice_protocol::{Death, Down, Hello, Inventory, JobId, Up};
 use sluice_store::{Scrub, Store};
 use sluice_wire::{Dialer, Session};
 use std::convert::Infallible;
@@ -35,6 +36,7 @@ const GRACE: Duration = Duration::from_secs(1);
 /// Runs a worker until SIGTERM or SIGINT. It fails only at the start.
 pub fn serve(config: Config, registry: Registry) -> anyhow::Result<()> {
     tune_allocator(config.memory);
+    watch_for_crashes();
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(MAX_DISK_THREADS)
         .enable_all()
@@ -82,6 +84,8 @@ struct Node {
     worker: Arc<Worker>,
     dialer: Dialer,
     exchange: Exchange,
+    /// What killed the last process, until a leader has been told.
+    deaths: Vec<(JobId, Death)>,
 }
 
 impl Node {
@@ -110,7 +114,12 @@ impl Node {
             allow_programs: config.allow_stream,
             folder: store.scratch().to_owned(),
         };
-        let worker = Arc::new(Worker::new(store, registry, host, budget));
+        let (notes, deaths) = Notes::open(&config.dir.join("running"))
+            .with_context(|| format!("cannot use {}", config.dir.display()))?;
+        deaths
+            .iter()
+            .for_each(|(job, death)| tracing::warn!(%job, ?death, "the last process died in a task"));
+        let worker = Arc::new(Worker::new(store, notes, registry, host, budget));
         let machine = config.machine();
         let name = config.name.clone().unwrap_or_else(|| format!("{machine}:{}", listening.port()));
         tracing::info!(name, %listening, threads = budget.threads, "the worker has started");
@@ -123,6 +132,7 @@ impl Node {
             machine,
             listening,
             worker,
+            deaths,
         })
     }
 
@@ -186,6 +196,7 @@ impl Node {
     async fn follow(&mut self, mut session: Session) -> io::Result<Infallible> {
         tracing::info!(leader = session.leader, term = session.term, "in session");
         self.worker.attach(session.uplink());
+        self.deaths.drain(..).for_each(|(job, death)| self.worker.report(Up::Died(job, death)));
         self.exchange.attach(session.uplink(), session.fence);
         let mut measure = interval(MEASURE_ROOM_EVERY);
         measure.set_missed_tick_behavior(MissedTickBehavior::Delay);

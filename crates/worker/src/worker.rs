@@ -6,6 +6,7 @@
 use crate::budget::Budget;
 use crate::holdings::{Attempt, Holdings, Stop, Unsealed};
 use crate::inbox::SegmentId;
+use crate::inquest::Notes;
 use crate::lanes::{Kind, Lanes};
 use crate::outbox::Outbox;
 use crate::site::Site;
@@ -24,6 +25,7 @@ pub struct Worker {
     pub host: Host,
     pub budget: Budget,
     pub lanes: Lanes,
+    notes: Notes,
     /// Never held while the disk is touched or a job's code runs.
     state: Mutex<State>,
 }
@@ -37,8 +39,16 @@ struct State {
 }
 
 impl Worker {
-    pub fn new(store: Store, registry: Registry, host: Host, budget: Budget) -> Worker {
-        Worker { store, registry, host, budget, lanes: Lanes::new(budget.threads), state: Mutex::default() }
+    pub fn new(store: Store, notes: Notes, registry: Registry, host: Host, budget: Budget) -> Worker {
+        Worker {
+            store,
+            notes,
+            registry,
+            host,
+            budget,
+            lanes: Lanes::new(budget.threads),
+            state: Mutex::default(),
+        }
     }
 
     /// All that is here now. Whatever happens from now on is reported after [`Worker::attach`].
@@ -102,8 +112,9 @@ impl Worker {
         }
         holdings.attempts.insert(attempt, Attempt::Mapping(task.split.clone(), stop.clone()));
         let (worker, site) = (self.clone(), holdings.site.clone());
-        self.lanes.post(Kind::Map, move || {
-            let result = tasks::guarded(&stop, || tasks::map(&worker, &site, &task, &stop));
+        self.lanes.post(if task.alone { Kind::Lone } else { Kind::Map }, move || {
+            let result =
+                worker.run(job, Some(&task.split), &stop, || tasks::map(&worker, &site, &task, &stop));
             worker.finish(job, &stop, result, |holdings, outbox, result| match result {
                 Ok(unsealed) => {
                     outbox.send(Up::Mapped(job, unsealed.mapped.clone()));
@@ -132,7 +143,7 @@ impl Worker {
         let (worker, site, stop) = (self.clone(), holdings.site.clone(), holdings.closed.clone());
         let ordered_in = outbox.session();
         self.lanes.post(Kind::Seal, move || {
-            let result = tasks::guarded(&stop, || tasks::seal(&worker, &site, id, &attempts, runs));
+            let result = worker.run(job, None, &stop, || tasks::seal(&worker, &site, id, &attempts, runs));
             worker.finish(job, &stop, result, |holdings, outbox, result| {
                 taken.iter().for_each(|attempt| _ = holdings.attempts.remove(attempt));
                 match result {
@@ -170,7 +181,7 @@ impl Worker {
         holdings.reducing.insert(blob, stop.clone());
         let (worker, site) = (self.clone(), holdings.site.clone());
         self.lanes.post(Kind::Reduce, move || {
-            let result = tasks::guarded(&stop, || tasks::reduce(&worker, job, &site, &task, &stop));
+            let result = worker.run(job, None, &stop, || tasks::reduce(&worker, job, &site, &task, &stop));
             let unwanted = worker.finish(job, &stop, result, |holdings, outbox, result| {
                 holdings.reducing.remove(&blob);
                 holdings.parts.extend(result.iter().map(|part| (blob, *part)));
@@ -196,7 +207,8 @@ impl Worker {
             let early =
                 |it: &Holdings| (it.reducing.is_empty() && it.parts.is_empty()).then(|| it.closed.clone());
             if let Ok(Some(stop)) = worker.with_job(job, early) {
-                _ = tasks::guarded(&stop, || tasks::bundle(&worker, job, &site, partition, installments));
+                _ = worker
+                    .run(job, None, &stop, || tasks::bundle(&worker, job, &site, partition, installments));
             }
         });
     }
@@ -214,6 +226,16 @@ impl Worker {
             }
         }
         spawn_blocking(self.store.delete(blobs));
+    }
+
+    fn run<T>(
+        &self,
+        job: JobId,
+        split: Option<&Split>,
+        stop: &Stop,
+        task: impl FnOnce() -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        self.notes.during(job, split, || tasks::guarded(stop, task))
     }
 
     /// Records and reports a task's result in one step. What a stopped task made is handed back instead, to

@@ -91,6 +91,10 @@ impl Input {
         &self.files[file as usize].data
     }
 
+    pub fn has(&self, file: u32) -> bool {
+        (file as usize) < self.files.len()
+    }
+
     pub fn is_chained(&self) -> bool {
         self.unchained == 0
     }

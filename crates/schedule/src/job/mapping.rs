@@ -101,6 +101,7 @@ impl Job {
             file_bytes: file.bytes,
             source: self.input.source(cluster, attempt.split.file, &attempt.needs, attempt.worker),
             first: self.input.first_of(&attempt.split),
+            alone: self.deaths.suspects(&attempt.split),
         };
         cluster.send(attempt.worker, Down::Map(self.id, task));
     }
@@ -266,6 +267,7 @@ impl Job {
     }
 
     pub(super) fn release(&mut self, split: &Split) {
+        self.deaths.end_hold(split);
         if self.input.release(split) {
             self.report.mapped_bytes -= split.range.end - split.range.start;
             self.report.remapped_bytes += split.range.end - split.range.start;

@@ -16,6 +16,7 @@
 //!
 //! None of this is in the ledger. `recovery` rebuilds it from what workers hold, under the same rules.
 
+mod deaths;
 mod input;
 mod mappers;
 mod mapping;
@@ -96,6 +97,7 @@ pub(crate) struct Job {
     high_water: u64,
     yielded: Yielded,
     failed_seals: u32,
+    deaths: deaths::Deaths,
     report: JobReport,
     trace: trace::Trace,
 }
@@ -156,6 +158,7 @@ impl Job {
             high_water: 0,
             yielded: Yielded::default(),
             failed_seals: 0,
+            deaths: Default::default(),
             trace: Default::default(),
         })
     }
@@ -198,6 +201,7 @@ impl Job {
             // Some causes of a standstill, such as a worker's rest, end without an event.
             self.review_by(cluster.now + STANDSTILL_REVIEW);
         }
+        self.release_what_was_held(cluster.now);
         if self.review_at.take_if(|time| *time <= cluster.now).is_some() {
             self.review(cluster);
         }

@@ -31,7 +31,10 @@ impl Job {
         }
         self.trace_fault(cluster, worker, "left the cluster");
         for id in self.attempts_where(|attempt| attempt.worker == worker) {
+            let Attempt { stage, split, .. } = &self.attempts[&id];
+            let was_mapping = matches!(stage, Stage::Mapping(_)).then(|| split.clone());
             self.abandon(cluster, id);
+            was_mapping.into_iter().for_each(|split| self.deserted(cluster.now, split));
         }
         for partition in 0..self.partitions.len() {
             if self.partitions[partition].reducer == Some(worker) {

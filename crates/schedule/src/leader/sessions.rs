@@ -155,6 +155,9 @@ impl Leader {
                 self.jobs
                     .tell(&mut self.cluster, job, node, |job, c| job.task_failed(c, node, task, failure));
             }
+            Up::Died(job, death) if is_worker => {
+                self.jobs.with(cluster, job, |job, cluster| job.died(cluster, node, death))
+            }
             Up::Kept(blob) if is_worker => cluster.copies.suspect(blob, node),
             Up::LostBlob(blob) if is_worker => self.blame(node, &Failure::LostBlob(blob)),
             Up::Listed(number, files) if is_worker => {

@@ -12,7 +12,7 @@ use sandbox::{Running, Sandbox, VARIANTS, until};
 use sluice::local_cluster::Signal;
 use sluice_protocol::{JobReport, JobState, Purpose};
 use std::process::ExitCode;
-use trap::{Gate, Gated, Tripwire};
+use trap::{Gate, Gated, POISON_AT, Tripwire};
 
 fn main() -> ExitCode {
     let arguments: Vec<_> = std::env::args().collect();
@@ -22,6 +22,8 @@ fn main() -> ExitCode {
     let tests = [
         ("while_it_maps", while_it_maps as fn(Story)),
         ("while_it_maps_and_returns_at_once", while_it_maps_and_returns_at_once),
+        ("again_and_again_in_one_split", again_and_again_in_one_split),
+        ("but_a_split_that_crashes_it_fails_the_job", but_a_split_that_crashes_it_fails_the_job),
         ("in_a_shuffle_transfer", in_a_shuffle_transfer),
         ("while_it_reduces", while_it_reduces),
         ("while_a_part_is_copied", while_a_part_is_copied),
@@ -90,6 +92,45 @@ fn while_it_maps_and_returns_at_once(story: Story) {
     story.sandbox.restart();
     gate.open();
     story.ends_well(run);
+}
+
+/// Puts the first file under the name that the job looks out for. Its reads name their sample.
+fn poison(sandbox: &Sandbox) {
+    let first = sandbox.names("cohort").into_iter().find(|name| name.ends_with(".bam")).unwrap();
+    std::fs::rename(sandbox.path("cohort").join(first), sandbox.path("cohort/poison.bam")).unwrap();
+}
+
+fn again_and_again_in_one_split(story: Story) {
+    poison(&story.sandbox);
+    let gate = Gate::close(&story.sandbox, "poison");
+    let run = story.run("cohort/*.bam");
+    for _ in 0..3 {
+        story.kill(&gate.caught(&story.sandbox));
+        story.sandbox.restart();
+    }
+    gate.open();
+    story.ends_well(run);
+}
+
+fn but_a_split_that_crashes_it_fails_the_job(story: Story) {
+    let sandbox = &story.sandbox;
+    poison(sandbox);
+    std::fs::write(sandbox.path("cluster/deadly"), "").unwrap();
+    let run = story.run("cohort/*.bam");
+    until("three have died", || {
+        sandbox.cluster().nodes().iter().filter(|node| !node.is_alive()).count() >= 3
+    });
+    // No more may die while the test starts them again, nor may the job finish.
+    let gate = Gate::close(sandbox, "poison");
+    sandbox.restart();
+    run.ends_with(1);
+    let reason = sandbox.status(1).message.unwrap();
+    let (start, rest) = reason.split_once("poison.bam, bytes ").unwrap().1.split_once("..").unwrap();
+    let range = start.parse().unwrap()..rest.split_once(':').unwrap().0.parse().unwrap();
+    assert!(range.contains(&POISON_AT) && reason.contains("crashed with signal 6"), "{reason}");
+    std::fs::remove_file(sandbox.path("cluster/deadly")).unwrap();
+    gate.open();
+    story.ends_well(sandbox.start(&format!("run {VARIANTS} -o out data:cohort")));
 }
 
 fn in_a_shuffle_transfer(story: Story) {

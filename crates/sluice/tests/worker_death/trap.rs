@@ -45,6 +45,9 @@ impl Gate {
     }
 }
 
+/// Mapping this byte of `poison.bam` passes the gate `poison`, and then crashes if the file `deadly` exists.
+pub const POISON_AT: u64 = 100_000;
+
 /// `variants`, with gates named `map` and `reduce`.
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Gated {
@@ -72,6 +75,12 @@ struct GatedJob {
 
 impl Job for GatedJob {
     fn map(&self, split: &Split<'_>, out: &mut dyn Emit) -> Result<Seam> {
+        if split.name.ends_with("poison.bam") && split.range.contains(&POISON_AT) {
+            Gate::pass("poison");
+            if Path::new("deadly").exists() {
+                std::process::abort();
+            }
+        }
         let seam = self.job.map(split, out);
         // Not at once: the worker should have finished work to lose too.
         if self.maps.fetch_add(1, SeqCst) >= 10 {
