@@ -92,9 +92,15 @@ pub trait Job: Send + Sync {
         Ok(())
     }
 
-    /// The prefix of `key` that decides its partition. Keys of one group reach one reducer.
+    /// The prefix of `key` that decides its partition. Keys of one group reach one reducer, unless the job has
+    /// a [`Job::divider`].
     fn group<'k>(&self, key: &'k [u8]) -> &'k [u8] {
         key
+    }
+
+    /// For a job in which one group can make far more output than others, and can be shared among reducers.
+    fn divider(&self) -> Option<&dyn Divide> {
+        None
     }
 
     /// Up to 4,096 ascending groups that should divide the records evenly, if the job can tell beforehand.
@@ -119,6 +125,27 @@ pub trait Job: Send + Sync {
         }
         Ok(())
     }
+}
+
+/// How the work on one group is shared among reducers.
+///
+/// Each row of output has a *place*: its group, and then bytes that order it within the group. Cuts may fall at
+/// places, and a reducer makes the rows whose places lie in its partition.
+pub trait Divide {
+    /// Calls `row` with the place of each row that this record makes likely, and a number that tells it from
+    /// other rows there. Only the choice of cuts rests on this, so a rough answer will do.
+    fn foresee(&self, key: &[u8], value: &[u8], row: &mut dyn FnMut(&[u8], u64)) -> Result<()>;
+
+    /// Divides a record at `cuts`, which ascend and lie inside its group. Calls `share` with the number of each
+    /// piece that needs anything of it (0 is before the first cut), and the value for that piece. The shares
+    /// keep the record's key, and if they were combined again they must stand for what it did.
+    fn divide(
+        &self,
+        key: &[u8],
+        value: &[u8],
+        cuts: &[Vec<u8>],
+        share: &mut dyn FnMut(usize, &[u8]),
+    ) -> Result<()>;
 }
 
 /// The bytes of an input file, wherever they lie.

@@ -15,6 +15,7 @@
 mod api;
 mod block;
 mod buffer;
+mod cutting;
 mod input;
 mod local;
 mod merge;
@@ -22,6 +23,7 @@ mod registry;
 mod run;
 mod sample;
 mod segment;
+mod sorter;
 mod tasks;
 
 pub use api::*;
@@ -29,5 +31,5 @@ pub use input::{Lines, Reader};
 pub use local::{LocalOptions, LocalOutput, run_locally};
 pub use registry::Registry;
 pub use run::{Run, Stretch};
-pub use sluice_protocol::{Cuts, Facts, Failure, Program, Seam, Tally, Yields};
+pub use sluice_protocol::{Cuts, Facts, Failure, Outlook, Program, Seam, Tally, Yields};
 pub use tasks::{MapOutput, map, merge_ahead, reduce, seal};

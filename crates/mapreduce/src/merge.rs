@@ -76,8 +76,8 @@ pub(crate) fn merge<'a>(
             }
         }
         let mut pass = Merge::new(job, batch, tally)?;
-        let mut writer = RunWriter::spill(job, &workspace.folder)?;
-        writer.append(&mut pass)?;
+        let mut writer = RunWriter::spill(&workspace.folder)?;
+        writer.append(0, &mut pass)?;
         tally = pass.tally;
         if let Some(spill) = Source::spill(writer.finish()?) {
             let (width, spill) = spill.with_width()?;

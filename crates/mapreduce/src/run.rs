@@ -1,8 +1,7 @@
 //! Runs: temporary files of sorted records, with one segment for each partition that has any.
 
-use crate::sample::Sampler;
 use crate::segment::{self, SegmentWriter};
-use crate::{Cuts, Failure, Job, Records, Result, Tally, disk};
+use crate::{Cuts, Records, Result, Tally, disk};
 use sluice_protocol::Segment;
 use std::fs::File;
 use std::hash::{Hash, Hasher};
@@ -78,49 +77,48 @@ pub(crate) fn digest(cuts: &Cuts) -> u64 {
 /// What a run is before the cuts are chosen: a single partition.
 pub(crate) static UNCUT: Cuts = Cuts(Vec::new());
 
-/// Writes ascending records as a run.
-pub(crate) struct RunWriter<'a> {
-    job: &'a dyn Job,
-    cuts: &'a Cuts,
+/// Writes records as a run: partition by partition, and ascending within each.
+pub(crate) struct RunWriter {
     run: Run,
     file: BufWriter<File>,
     segment: SegmentWriter,
     partition: u32,
     tally: Tally,
-    pub sampler: Option<Sampler>,
 }
 
-impl<'a> RunWriter<'a> {
+impl RunWriter {
     /// For a run that may cross the network.
-    pub fn new(job: &'a dyn Job, cuts: &'a Cuts, folder: &Path) -> Result<Self> {
+    pub fn new(cuts: &Cuts, folder: &Path) -> Result<Self> {
         let (file, path) =
             tempfile::Builder::new().prefix("run-").tempfile_in(folder).map_err(disk(folder))?.into_parts();
         Ok(RunWriter {
-            job,
-            cuts,
             run: Run { path, segments: Vec::new(), offsets: Vec::new(), cuts_digest: digest(cuts) },
             file: BufWriter::with_capacity(128 << 10, file),
             segment: SegmentWriter::compressing(),
             partition: 0,
             tally: Tally::default(),
-            sampler: None,
         })
     }
 
     /// For a run that this task will read back at once, which is not worth compressing.
-    pub fn spill(job: &'a dyn Job, folder: &Path) -> Result<Self> {
-        Ok(RunWriter { segment: SegmentWriter::default(), ..Self::new(job, &UNCUT, folder)? })
+    pub fn spill(folder: &Path) -> Result<Self> {
+        Ok(RunWriter { segment: SegmentWriter::default(), ..Self::new(&UNCUT, folder)? })
     }
 
-    pub fn append(&mut self, records: &mut impl Records) -> Result<()> {
+    /// Adds a record, and returns its size before compression.
+    #[inline]
+    pub fn push(&mut self, partition: u32, key: &[u8], value: &[u8]) -> Result<usize> {
+        if partition != self.partition {
+            self.end_segment()?;
+            self.partition = partition;
+        }
+        self.tally += segment::tally(key, value);
+        self.segment.push(key, value, &mut self.file).map_err(disk(&self.run.path))
+    }
+
+    pub fn append(&mut self, partition: u32, records: &mut impl Records) -> Result<()> {
         while let Some((key, value)) = records.next()? {
-            let group = self.job.group(key);
-            self.enter_partition_of(group)?;
-            let bytes = self.segment.push(key, value, &mut self.file).map_err(disk(&self.run.path))?;
-            self.tally += segment::tally(key, value);
-            if let Some(sampler) = &mut self.sampler {
-                sampler.observe(group, bytes as u64);
-            }
+            self.push(partition, key, value)?;
         }
         Ok(())
     }
@@ -143,21 +141,6 @@ impl<'a> RunWriter<'a> {
         self.end_segment()?;
         self.file.into_inner().map_err(|error| disk(&self.run.path)(error.into_error()))?;
         Ok(self.run)
-    }
-
-    #[inline]
-    fn enter_partition_of(&mut self, group: &[u8]) -> Result<()> {
-        let (passed, ahead) = self.cuts.0.split_at(self.partition as usize);
-        if passed.last().is_some_and(|cut| group < cut.as_slice()) {
-            return Err(Failure::Fatal(
-                "the job's groups do not ascend with its keys; fix its `group`".into(),
-            ));
-        }
-        if ahead.first().is_some_and(|cut| group >= cut.as_slice()) {
-            self.end_segment()?;
-            self.partition = self.cuts.partition_of(group);
-        }
-        Ok(())
     }
 
     fn end_segment(&mut self) -> Result<()> {

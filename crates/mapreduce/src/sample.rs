@@ -1,9 +1,13 @@
 //! Picks groups at equal steps through a run's bytes, in one pass and without knowing how long it will be.
+//! Of the rows that its records foreshadow, keeps those with the lowest hashes.
 
+use crate::Outlook;
+use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const SAMPLE_SIZE: usize = 64;
 const MOST_MARKS: usize = 16 * SAMPLE_SIZE;
+const MOST_ROWS: usize = 256;
 /// A prefix of a group divides keys as well as the group does, and samples travel in control messages.
 const LONGEST_MARK: usize = 128;
 
@@ -12,11 +16,13 @@ pub(crate) struct Sampler {
     marks: Vec<Vec<u8>>,
     step_bytes: u64,
     seen_bytes: u64,
+    /// Lots and places. One more is kept than is told, to show where the bar lies.
+    rows: BTreeSet<(u32, Vec<u8>)>,
 }
 
 impl Sampler {
     pub fn new() -> Self {
-        Sampler { marks: Vec::new(), step_bytes: 16, seen_bytes: 0 }
+        Sampler { marks: Vec::new(), step_bytes: 16, seen_bytes: 0, rows: BTreeSet::new() }
     }
 
     /// A heavy group is marked many times, which is how its weight is told.
@@ -31,9 +37,26 @@ impl Sampler {
         }
     }
 
+    pub fn foresee(&mut self, place: &[u8], row: u64) {
+        let lot = xxh3_64_with_seed(place, row) as u32;
+        if self.rows.len() <= MOST_ROWS || self.rows.last().is_some_and(|last| lot < last.0) {
+            self.rows.insert((lot, place[..place.len().min(LONGEST_MARK)].to_vec()));
+        }
+        if self.rows.len() > MOST_ROWS + 1 {
+            self.rows.pop_last();
+        }
+    }
+
+    pub fn finish(self) -> (Vec<Vec<u8>>, Outlook) {
+        let bar = self.rows.iter().nth(MOST_ROWS).map_or(u32::MAX, |(lot, _)| lot.saturating_sub(1));
+        let marks = self.spaced_marks();
+        let rows = self.rows.into_iter().take(MOST_ROWS).map(|(lot, place)| (place, lot)).collect();
+        (marks, Outlook { rows, bar })
+    }
+
     /// One mark from each of up to 64 equal slices. Its place in them differs from run to run: if like runs all
     /// gave their middles, their samples would fall in 64 clumps, and say nothing of what lies between.
-    pub fn finish(self) -> Vec<Vec<u8>> {
+    fn spaced_marks(&self) -> Vec<Vec<u8>> {
         let (marks, size) = (self.marks.len(), self.marks.len().min(SAMPLE_SIZE));
         let hash = self.marks.iter().fold(self.seen_bytes, |hash, mark| xxh3_64_with_seed(mark, hash));
         (0..size).map(|slice| self.marks[(slice * marks + hash as usize % marks) / size].clone()).collect()
@@ -45,11 +68,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_rows_told_and_their_bar_show_how_many_there_were() {
+        let mut sampler = Sampler::new();
+        (0..60_000u32).for_each(|row| sampler.foresee(&(row % 10_000).to_be_bytes(), (row % 20_000).into()));
+        let Outlook { rows, bar } = sampler.finish().1;
+        assert!(rows.len() == MOST_ROWS && rows.iter().all(|row| row.1 <= bar));
+        assert!((16_000..24_000).contains(&(MOST_ROWS as u32 * (u32::MAX / bar))));
+    }
+
+    #[test]
     fn the_samples_of_like_runs_leave_no_wide_gap() {
         let sample = |run: u32| {
             let mut sampler = Sampler::new();
             (0..10_000u32).for_each(|key| sampler.observe(&(key * 100 + run).to_be_bytes(), 100));
-            sampler.finish()
+            sampler.finish().0
         };
         let mut keys: Vec<_> =
             (0..100).flat_map(sample).map(|key| u32::from_be_bytes(key.try_into().unwrap())).collect();

@@ -3,13 +3,14 @@
 //! They hold against careless job code. A panic becomes a failure of the job and not of the worker, and a
 //! failure of the engine's ends the task even if the job swallows it.
 
-use crate::buffer::SortBuffer;
+use crate::cutting::cut;
 use crate::merge::{Merge, Source, merge};
 use crate::run::{self, RunWriter, UNCUT};
 use crate::sample::Sampler;
+use crate::sorter::Sorter;
 use crate::{
-    Cuts, Emit, Facts, Failure, Job, Partition, Records, Result, Run, Seam, Split, Stretch, Tally, Workspace,
-    unwritable,
+    Cuts, Emit, Facts, Failure, Job, Outlook, Partition, Records, Result, Run, Seam, Split, Stretch, Tally,
+    Workspace, unwritable,
 };
 use sluice_protocol::InstallmentId;
 use std::io::{BufWriter, Write};
@@ -26,6 +27,8 @@ pub struct MapOutput {
     pub facts: Facts,
     /// Up to 64 groups at equal steps through the run's bytes. Empty if the cuts were given.
     pub sample: Vec<Vec<u8>>,
+    /// Where its records will make output. Empty if the cuts were given.
+    pub outlook: Outlook,
 }
 
 /// Maps a split into a run: cut if the cuts are chosen, and otherwise sampled. The job's code gets half of the
@@ -33,27 +36,15 @@ pub struct MapOutput {
 pub fn map(job: &dyn Job, split: &Split<'_>, cuts: Option<&Cuts>) -> Result<MapOutput> {
     catching_panics(|| {
         let workspace = &half_of(split.workspace);
-        let mut collector = Collector {
-            job,
-            workspace,
-            buffer: SortBuffer::new(workspace.memory_bytes),
-            spills: Vec::new(),
-            facts: Facts::default(),
-            failure: None,
-        };
+        let mut collector =
+            Collector { sorter: Sorter::new(job, workspace), facts: Facts::default(), failure: None };
         let seam = job.map(&Split { range: split.range.clone(), workspace, ..*split }, &mut collector);
         let seam = collector.failure.take().map_or(seam, Err)?;
 
-        let mut writer = RunWriter::new(job, cuts.unwrap_or(&UNCUT), &workspace.folder)?;
-        writer.sampler = cuts.is_none().then(Sampler::new);
-        if collector.spills.is_empty() {
-            writer.append(&mut collector.buffer.drain(job))?;
-        } else {
-            collector.spill()?;
-            writer.append(&mut merge(job, collector.spills, workspace)?)?;
-        }
-        let sample = writer.sampler.take().map(Sampler::finish).unwrap_or_default();
-        Ok(MapOutput { run: writer.finish()?, seam, facts: collector.facts, sample })
+        let (mut records, mut sampler) = (collector.sorter.finish()?, cuts.is_none().then(Sampler::new));
+        let run = cut(job, &mut *records, cuts.unwrap_or(&UNCUT), workspace, sampler.as_mut())?;
+        let (sample, outlook) = sampler.map(Sampler::finish).unwrap_or_default();
+        Ok(MapOutput { run, seam, facts: collector.facts, sample, outlook })
     })
 }
 
@@ -62,26 +53,24 @@ pub fn seal(job: &dyn Job, runs: Vec<Run>, cuts: &Cuts, workspace: &Workspace) -
     catching_panics(|| {
         let workspace = &half_of(workspace);
         let digest = run::digest(cuts);
-        let (mut cut, uncut): (Vec<_>, Vec<_>) = runs.into_iter().partition(|run| run.is_cut_by(digest));
+        let (mut ready, uncut): (Vec<_>, Vec<_>) = runs.into_iter().partition(|run| run.is_cut_by(digest));
         if !uncut.is_empty() {
             let sources = uncut.iter().flat_map(Run::stretches).map(Source::within_run);
-            let mut writer = RunWriter::new(job, cuts, &workspace.folder)?;
-            writer.append(&mut merge(job, sources, workspace)?)?;
-            cut.push(writer.finish()?);
+            ready.push(cut(job, &mut merge(job, sources, workspace)?, cuts, workspace, None)?);
             drop(uncut);
         }
-        if cut.len() == 1 {
-            return Ok(cut.remove(0));
+        if ready.len() == 1 {
+            return Ok(ready.remove(0));
         }
 
-        let mut writer = RunWriter::new(job, cuts, &workspace.folder)?;
+        let mut writer = RunWriter::new(cuts, &workspace.folder)?;
         for partition in 0..cuts.partitions() {
-            let found: Vec<_> = cut.iter().filter_map(|run| run.find(partition)).collect();
+            let found: Vec<_> = ready.iter().filter_map(|run| run.find(partition)).collect();
             if let [(segment, stretch)] = &found[..] {
                 writer.copy(*segment, stretch)?;
             } else {
                 let sources = found.into_iter().map(|(_, stretch)| Source::within_run(stretch));
-                writer.append(&mut merge(job, sources, workspace)?)?;
+                writer.append(partition, &mut merge(job, sources, workspace)?)?;
             }
         }
         writer.finish()
@@ -97,8 +86,8 @@ pub fn merge_ahead(
 ) -> Result<(Run, Tally)> {
     catching_panics(|| {
         let mut merged = merge(job, segments.iter().map(Source::Given), &half_of(workspace))?;
-        let mut writer = RunWriter::spill(job, &workspace.folder)?;
-        writer.append(&mut merged)?;
+        let mut writer = RunWriter::spill(&workspace.folder)?;
+        writer.append(0, &mut merged)?;
         Ok((writer.finish()?, merged.finish()?))
     })
 }
@@ -137,30 +126,14 @@ fn half_of(workspace: &Workspace) -> Workspace {
 
 /// What a mapper emits into.
 struct Collector<'a> {
-    job: &'a dyn Job,
-    workspace: &'a Workspace,
-    buffer: SortBuffer,
-    spills: Vec<Source<'a>>,
+    sorter: Sorter<'a>,
     facts: Facts,
     failure: Option<Failure>,
 }
 
-impl Collector<'_> {
-    fn spill(&mut self) -> Result<()> {
-        let mut sorted = self.buffer.drain(self.job);
-        let mut writer = RunWriter::spill(self.job, &self.workspace.folder)?;
-        writer.append(&mut sorted)?;
-        self.spills.extend(Source::spill(writer.finish()?));
-        Ok(())
-    }
-}
-
 impl Emit for Collector<'_> {
     fn emit(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
-        self.buffer
-            .push(key, value)
-            .and_then(|()| if self.buffer.is_full() { self.spill() } else { Ok(()) })
-            .inspect_err(|failure| self.failure = Some(failure.clone()))
+        self.sorter.push(key, value).inspect_err(|failure| self.failure = Some(failure.clone()))
     }
 
     fn count(&mut self, counter: &str, amount: u64) {

@@ -1,16 +1,21 @@
 //! Where to cut the keys so that partitions hold equal bytes.
 
-/// Up to `partitions - 1` ascending cuts, from keys that each stand for some bytes.
+/// A key, and how much it stands for.
+pub(crate) type Weighted<'k> = (&'k [u8], f64);
+
+/// Up to `partitions - 1` ascending cuts between the groups that [`weigh_groups`] finds.
+pub fn choose_cuts(sample: Vec<(Vec<u8>, f64)>, landmarks: &[Vec<u8>], partitions: usize) -> Vec<Vec<u8>> {
+    let groups = weigh_groups(sample, landmarks);
+    let groups = Vec::from_iter(groups.iter().map(|(group, bytes)| (&group[..], *bytes)));
+    even_cuts(&groups, partitions).into_iter().map(Vec::from).collect()
+}
+
+/// Distinct, ascending groups and their weights, from groups that each stand for some bytes.
 ///
 /// A sample of sorted input comes in clumps, with stretches of keys that it has not seen at all. If the job
 /// has `landmarks`, they are therefore given as much weight as the sample: whichever of the two is right, no
-/// partition gets more than twice its due. A key that outweighs a partition gets one to itself, and the
-/// other keys share the rest evenly.
-pub fn choose_cuts(
-    mut sample: Vec<(Vec<u8>, f64)>,
-    landmarks: &[Vec<u8>],
-    partitions: usize,
-) -> Vec<Vec<u8>> {
+/// partition gets more than twice its due.
+pub fn weigh_groups(mut sample: Vec<(Vec<u8>, f64)>, landmarks: &[Vec<u8>]) -> Vec<(Vec<u8>, f64)> {
     let sampled = sample.iter().map(|(_, bytes)| bytes).sum::<f64>().max(1.0);
     sample.extend(landmarks.iter().map(|key| (key.clone(), sampled / landmarks.len() as f64)));
     sample.sort_unstable_by(|a, b| a.0.cmp(&b.0));
@@ -19,10 +24,15 @@ pub fn choose_cuts(
         first.1 += if same { again.1 } else { 0.0 };
         same
     });
+    sample
+}
 
-    let due = due(sample.iter().map(|(_, bytes)| *bytes).collect(), partitions);
+/// Up to `partitions - 1` of the ascending `keys`, never the first. A key that outweighs a partition gets one to
+/// itself, and the other keys share the rest evenly.
+pub(crate) fn even_cuts<'k>(keys: &[Weighted<'k>], partitions: usize) -> Vec<&'k [u8]> {
+    let due = due(keys.iter().map(|(_, bytes)| *bytes).collect(), partitions);
     let (mut cuts, mut before, mut current) = (Vec::new(), 0.0, None);
-    for (key, bytes) in sample {
+    for &(key, bytes) in keys {
         // A key goes where its middle falls.
         let bytes = bytes.min(due);
         let partition = (((before + bytes / 2.0) / due) as usize).min(partitions.saturating_sub(1));

@@ -7,13 +7,15 @@
 mod balance;
 mod bound;
 mod cuts;
+mod density;
 mod one_installment;
 mod reducers;
 mod tiling;
 
 pub use balance::{Pool, balance};
 pub use bound::{lower_bound, map_time};
-pub use cuts::choose_cuts;
+pub use cuts::{choose_cuts, weigh_groups};
+pub use density::Density;
 pub use one_installment::{OneInstallment, one_installment};
 pub use reducers::{Layout, choose_layout};
 pub use tiling::Tiling;

@@ -64,7 +64,7 @@ impl Facts {
 }
 
 /// The keys that divide a job into partitions, ascending. Partition `p` holds the groups from cut `p - 1`
-/// up to, but not including, cut `p`.
+/// up to, but not including, cut `p`. If the job can divide its records, a cut may fall inside a group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cuts(pub Vec<Vec<u8>>);
 
@@ -116,6 +116,17 @@ pub struct Mapped {
     pub reading: Duration,
     /// Up to 64 groups of keys at equal steps through the run's bytes. Empty once the job has its cuts.
     pub sample: Vec<Vec<u8>>,
+    /// Where its records will make output. Empty once the job has its cuts.
+    pub outlook: Outlook,
+}
+
+/// A fair sample of the rows of output that a run's records foreshadow.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Outlook {
+    /// Each row's place among the keys, and its *lot*: a hash that is the same at every mapper.
+    pub rows: Vec<(Vec<u8>, u32)>,
+    /// The rows left out are those whose lots are higher than this.
+    pub bar: u32,
 }
 
 /// The runs of some attempts, merged and cut into one segment for each partition that has records.

@@ -236,7 +236,16 @@ impl World {
             let seam = Seam { first: start + u64::from(misguessed), next: end + u64::from(misguessed) };
             let (run_bytes, reading) =
                 (((end - start) as f64 * workload.gamma) as u64, took.mul_f64(workload.reading));
-            let mapped = Mapped { attempt, split, seam, run_bytes, took, reading, sample };
+            let mapped = Mapped {
+                attempt,
+                split,
+                seam,
+                run_bytes,
+                took,
+                reading,
+                sample,
+                outlook: Outlook::default(),
+            };
             holdings.runs.insert(attempt, (mapped.clone(), keys));
             world.report(node, Up::Mapped(job, mapped));
         });

@@ -2,11 +2,14 @@
 
 use crate::input::{self, Headers};
 use crate::options::Format;
+use crate::pileup::{Allele, Pileup};
 use crate::reference::Reference;
 use crate::selection::Regions;
-use crate::window::{KEY_BYTES, garbled};
+use crate::window::{KEY_BYTES, Key, garbled};
 use crate::{Variants, output, pileup};
-use sluice_mapreduce::{Emit, Host, Job, Partition, Records, Result, Seam, Split, Yields};
+use rustc_hash::FxBuildHasher;
+use sluice_mapreduce::{Divide, Emit, Host, Job, Partition, Records, Result, Seam, Split, Yields};
+use std::hash::BuildHasher;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
@@ -55,6 +58,10 @@ impl Job for Counting {
         key.get(..KEY_BYTES).unwrap_or(key)
     }
 
+    fn divider(&self) -> Option<&dyn Divide> {
+        Some(self)
+    }
+
     fn landmarks(&self) -> Vec<Vec<u8>> {
         let Ok(reference) = self.reference() else { return Vec::new() };
         let whole = || Regions::whole(reference);
@@ -77,5 +84,50 @@ impl Job for Counting {
             Format::Vcf => output::assemble_vcf(parts, folder),
             Format::Parquet => output::assemble_parquet(parts, folder),
         }
+    }
+}
+
+/// Where reads pile up deep, errors alone pass the threshold, and one window can make as many rows as fifty.
+impl Divide for Counting {
+    fn foresee(&self, key: &[u8], value: &[u8], row: &mut dyn FnMut(&[u8], u64)) -> Result<()> {
+        let (window, options) = (Key::parse(key)?.window, &self.options);
+        let mut foresee =
+            |allele: &Allele| row(&window.place(allele.offset), FxBuildHasher.hash_one(&allele.change));
+        options.prepared.0.sites.in_window(window).for_each(&mut foresee);
+        if options.only_sites {
+            return Ok(());
+        }
+        let (mut pileup, fraction) = (Pileup::default(), options.min_alt_fraction);
+        let decoded = if fraction > 0.0 { pileup.decode(value) } else { pileup.decode_alleles(value) };
+        decoded.ok_or_else(garbled)?;
+        // Cuts are chosen when few samples have been seen. Where errors come within one read of the threshold in
+        // those, they will pass it in some of the others. But a single read is everywhere, and tells nothing.
+        let least = if options.min_alt_reads > 2 { options.min_alt_reads - 1 } else { options.min_alt_reads };
+        let (mut alleles, mut site) = (Vec::from_iter(pileup.alleles(least)), pileup.sites());
+        alleles.sort_unstable();
+        for (allele, reads) in alleles {
+            if fraction == 0.0 || reads as f64 >= fraction * site(allele.offset).depth as f64 {
+                foresee(&allele);
+            }
+        }
+        Ok(())
+    }
+
+    fn divide(
+        &self,
+        key: &[u8],
+        value: &[u8],
+        cuts: &[Vec<u8>],
+        share: &mut dyn FnMut(usize, &[u8]),
+    ) -> Result<()> {
+        let window = Key::parse(key)?.window;
+        let offsets = Vec::from_iter(cuts.iter().map(|cut| window.positions_before(cut)));
+        let (mut pileup, mut coded) = (Pileup::default(), Vec::new());
+        pileup.decode(value).ok_or_else(garbled)?;
+        for (piece, pileup) in pileup.divide(&offsets).enumerate().filter(|(_, pileup)| !pileup.is_empty()) {
+            pileup.encode(&mut coded);
+            share(piece, &coded);
+        }
+        Ok(())
     }
 }

@@ -1,7 +1,8 @@
 //! Windows of the genome, and the keys that name them.
 //!
 //! A record's key is its window and its sample's name. Each long indel has a record of its own, whose key goes on
-//! with a zero byte and the allele, and so follows that of the sample's pileup.
+//! with a zero byte and the allele, and so follows that of the sample's pileup. A cut may fall inside a window, at the
+//! *place* of a position.
 
 use crate::pileup::Allele;
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,24 @@ impl Window {
     /// Bytes that sort as the windows do.
     pub fn key(self) -> [u8; KEY_BYTES] {
         (u64::from(self.contig) << 32 | u64::from(self.index)).to_be_bytes()
+    }
+
+    /// Bytes that sort as the positions do, each after its window's key.
+    pub fn place(self, offset: u16) -> [u8; KEY_BYTES + 2] {
+        let mut place = [0; _];
+        place[..KEY_BYTES].copy_from_slice(&self.key());
+        place[KEY_BYTES..].copy_from_slice(&offset.to_be_bytes());
+        place
+    }
+
+    /// How many of its positions have their place before `cut`.
+    pub fn positions_before(self, cut: &[u8]) -> u16 {
+        let (mut low, mut high) = (0, WIDTH as u16);
+        while low < high {
+            let middle = low.midpoint(high);
+            (low, high) = if self.place(middle)[..] < *cut { (middle + 1, high) } else { (low, middle) };
+        }
+        low
     }
 }
 

@@ -49,10 +49,10 @@ pub fn map(worker: &Worker, site: &Site, task: &MapTask, stop: &Stop) -> Result<
     let output = mapreduce::map(&*job, &split, site.cuts.get().map(|cuts| &**cuts));
     // First, because a file that is being rewritten also looks damaged.
     input.check_unchanged()?;
-    let mapreduce::MapOutput { run, seam, facts, sample } = output?;
+    let mapreduce::MapOutput { run, seam, facts, sample, outlook } = output?;
     let (attempt, split) = (task.attempt, task.split.clone());
     let (took, reading) = (began.elapsed(), *lock(&file.waited));
-    let mapped = Mapped { attempt, split, seam, run_bytes: run.bytes(), took, reading, sample };
+    let mapped = Mapped { attempt, split, seam, run_bytes: run.bytes(), took, reading, sample, outlook };
     Ok(Unsealed { mapped, run, facts })
 }
 

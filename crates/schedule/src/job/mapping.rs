@@ -133,7 +133,7 @@ impl Job {
     }
 
     pub fn mapped(&mut self, cluster: &mut Cluster, worker: NodeId, mapped: Mapped) {
-        let Mapped { attempt: id, split, seam, run_bytes, took, reading, sample } = mapped;
+        let Mapped { attempt: id, split, seam, run_bytes, took, reading, sample, outlook } = mapped;
         let is_ours = |attempt: &Attempt| {
             (attempt.worker, &attempt.split) == (worker, &split) && attempt.stage.holds_thread()
         };
@@ -156,6 +156,7 @@ impl Job {
         let each = run_bytes as f64 / sample.len() as f64;
         if let Some(all) = &mut self.sample {
             all.extend(sample.into_iter().map(|key| (key, each)));
+            self.density.add(outlook.rows, outlook.bar);
         }
         self.input.release(&split);
         self.count_mapped(&split, seam);

@@ -43,6 +43,7 @@ use mapping::Attempt;
 use sealing::Sealed;
 use shares::Shares;
 use shuffle::PartitionState;
+use sluice_plan::Density;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -76,6 +77,8 @@ pub(crate) struct Job {
 
     /// Groups of keys and the bytes that each stands for, until the cuts are proposed.
     sample: Option<Vec<(Vec<u8>, f64)>>,
+    /// Where the output will be dense, until then too.
+    density: Density,
     cuts: Option<Arc<Cuts>>,
     installments: BTreeMap<InstallmentId, Sealed>,
     /// The labels of the whole input, and their hash, as of when it was last all sealed.
@@ -145,6 +148,7 @@ impl Job {
             attempts: BTreeMap::new(),
             threads: 0,
             sample: Some(Vec::new()),
+            density: Density::default(),
             cuts: None,
             installments: BTreeMap::new(),
             labels: BTreeSet::new(),

@@ -10,7 +10,7 @@ use super::{Job, TRIES};
 use crate::Change;
 use crate::cluster::Cluster;
 use crate::slots::NodeId;
-use sluice_plan::{Layout, choose_cuts, choose_layout};
+use sluice_plan::{Layout, choose_layout, weigh_groups};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -42,18 +42,25 @@ impl Job {
         if self.report.mapped_bytes as f64 <= enough && sampled < MOST_SAMPLED && !self.input.is_chained() {
             return;
         }
-        let Layout { reducers, partitions } = match self.spec.reducers {
-            Some(reducers) => Layout { reducers, partitions: reducers },
+        let (layout, workers) = match self.spec.reducers {
+            Some(reducers) => (Layout { reducers, partitions: reducers }, None),
             None => {
                 let up = cluster.roster.willing(cluster.now).count() as u32;
                 // A switch with time to spare can catch up on what waited for a reducer that came a little late.
                 let wait_s = if self.switch_is_tight(cluster) { 0.0 } else { self.shares.end_s / 2.0 };
                 let soon = ((wait_s / cluster.settings.stagger.as_secs_f64()) as u32).min(cluster.coming());
-                choose_layout(load.shuffle_bytes, up + soon, cluster.coming() - soon, switch)
+                (
+                    choose_layout(load.shuffle_bytes, up + soon, cluster.coming() - soon, switch),
+                    Some(up + soon),
+                )
             }
         };
-        let cuts =
-            choose_cuts(self.sample.take().unwrap_or_default(), &self.spec.landmarks, partitions as usize);
+        // Dense output may take any workers that the shuffle does not need to keep the slots full.
+        let needed = layout.reducers.min(switch.slots.saturating_mul(2));
+        let spare = workers.map_or(0, |workers| workers.saturating_sub(needed));
+        let groups = weigh_groups(self.sample.take().unwrap_or_default(), &self.spec.landmarks);
+        let (cuts, reducers) = std::mem::take(&mut self.density).cut(&groups, layout, spare);
+        let reducers = reducers.min(layout.reducers.max(workers.unwrap_or(0)));
         cluster.propose(Change::Cut { job: self.id, cuts: Arc::new(Cuts(cuts)), reducers }, None);
     }
 

@@ -254,8 +254,10 @@ impl Job {
         free.truncate(seats);
         let to_come = (seats - free.len()) as f64 * speeds.iter().sum::<f64>() / speeds.len() as f64;
         let mut speed_left = to_come + free.iter().map(|(_, _, speed)| speed).sum::<f64>();
-        let most_each =
-            self.partitions.len().div_ceil(self.reducers.min(2 * cluster.settings.slots) as usize);
+        // With under three reducers a slot, a port that has more than its part is still receiving after the maps.
+        let slots = cluster.settings.slots;
+        let ports = if self.reducers < slots.saturating_mul(3) { self.reducers } else { 2 * slots };
+        let most_each = self.partitions.len().div_ceil(ports as usize);
         for (taken, (worker, _, speed)) in free.into_iter().enumerate() {
             let due = (unplaced.len() as f64 * speed / speed_left).round() as usize;
             // Whatever the speeds, every later seat must get a partition, and none more than the most.

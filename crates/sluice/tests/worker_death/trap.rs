@@ -2,7 +2,7 @@
 
 use crate::sandbox::{Sandbox, until};
 use serde::{Deserialize, Serialize};
-use sluice::mapreduce::{Emit, Host, Job, Partition, Recipe, Records, Result, Seam, Split};
+use sluice::mapreduce::{Divide, Emit, Host, Job, Partition, Recipe, Records, Result, Seam, Split};
 use sluice_variants::Variants;
 use std::fs;
 use std::io::{Read, Write};
@@ -108,6 +108,10 @@ impl Job for GatedJob {
 
     fn group<'k>(&self, key: &'k [u8]) -> &'k [u8] {
         self.job.group(key)
+    }
+
+    fn divider(&self) -> Option<&dyn Divide> {
+        self.job.divider()
     }
 
     fn landmarks(&self) -> Vec<Vec<u8>> {

@@ -27,6 +27,7 @@ pub fn reduce(
         shelf: Shelf::new(partition.workspace),
         finder: Finder {
             options,
+            partition,
             window: Window::of(0, 0),
             letters: Vec::new(),
             roll: Roll::new(partition.workspace.memory_bytes / 4),
@@ -40,7 +41,7 @@ pub fn reduce(
         vcf::header(reference.contigs(), &reducer.samples, &mut reducer.out.text);
     }
     // Given sites get their rows even in windows that no read has touched.
-    let ours = |window: &Window| partition.cuts.partition_of(&window.key()) == partition.index;
+    let ours = |window: &Window| !offsets_in(partition, *window).is_empty();
     let mut with_sites = options.prepared.0.sites.windows().filter(ours).peekable();
     let mut current = None;
     while let Some((key, value)) = records.next()? {
@@ -59,9 +60,17 @@ pub fn reduce(
     reducer.out.finish().map_err(unwritable)
 }
 
+/// The positions of a window that a partition has: all or none, unless a cut falls inside it.
+fn offsets_in(partition: &Partition<'_>, window: Window) -> Range<u16> {
+    let (before, after) = partition.cuts.0.split_at(partition.index as usize);
+    let offset = |cut: &Vec<u8>| window.positions_before(cut);
+    before.last().map_or(0, offset)..after.first().map_or(WIDTH as u16, offset)
+}
+
 /// Decides which alleles of the current window get a row.
 struct Finder<'a> {
     options: &'a Variants,
+    partition: &'a Partition<'a>,
     window: Window,
     /// The reference in the window, in `ACGTN`.
     letters: Vec<u8>,
@@ -96,7 +105,8 @@ impl Finder<'_> {
     /// As [`Roll::take`], with the given sites and within the given regions.
     fn take(&mut self) -> (Vec<Row>, bool) {
         let (prepared, window) = (&self.options.prepared.0, self.window);
-        for allele in prepared.sites.in_window(window) {
+        let ours = offsets_in(self.partition, window);
+        for allele in prepared.sites.in_window(window).filter(|allele| ours.contains(&allele.offset)) {
             self.roll.add(Row::new(allele.clone(), &self.letters));
         }
         let (mut rows, more) = self.roll.take();

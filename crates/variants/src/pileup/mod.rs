@@ -15,6 +15,7 @@
 mod bits;
 mod codec;
 mod column;
+mod divide;
 
 pub use codec::combine;
 pub use column::Column;
@@ -54,7 +55,7 @@ impl Track {
 const _: () = assert!(Track::CELLS <= 1 << 16);
 
 /// How an allele differs from the reference at the base that it is anchored on.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Change {
     /// The base is this one of `ACGT`, by index.
     Snv(u8),

@@ -4,6 +4,7 @@ mod awkward;
 mod bad_input;
 mod bench;
 mod counting;
+mod dividing;
 mod formats;
 mod fuzz;
 mod index;

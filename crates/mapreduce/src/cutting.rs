@@ -1,0 +1,99 @@
+//! Cuts ascending records into the segments of a run.
+//!
+//! A group goes whole to its partition, unless the job can [divide](Divide) its records and cuts fall inside it.
+//! Each record is then divided as it comes. Segments are written one after another, so the shares wait in a
+//! sorter until the group ends.
+
+use crate::run::RunWriter;
+use crate::sample::Sampler;
+use crate::sorter::Sorter;
+use crate::{Cuts, Divide, Failure, Job, Records, Result, Run, Workspace};
+
+/// Writes `records` as a run that is cut by `cuts`, and shows each to the sampler if there is one.
+pub(crate) fn cut(
+    job: &dyn Job,
+    records: &mut dyn Records,
+    cuts: &Cuts,
+    workspace: &Workspace,
+    mut sampler: Option<&mut Sampler>,
+) -> Result<Run> {
+    let mut writer = RunWriter::new(cuts, &workspace.folder)?;
+    let (mut partition, divider) = (0, job.divider());
+    let mut divided: Option<Divided<'_>> = None;
+    while let Some((key, value)) = records.next()? {
+        let group = job.group(key);
+        if let Some(ended) = divided.take_if(|divided| divided.group != group) {
+            partition = ended.write(&mut writer)?;
+        }
+        let (passed, ahead) = cuts.0.split_at(partition as usize);
+        if passed.last().is_some_and(|cut| group < cut.as_slice()) {
+            return Err(Failure::Fatal(
+                "the job's groups do not ascend with its keys; fix its `group`".into(),
+            ));
+        }
+        if ahead.first().is_some_and(|cut| group >= cut.as_slice()) {
+            partition = cuts.partition_of(group);
+        }
+        if let (Some(divider), None) = (divider, &divided) {
+            let ahead = &cuts.0[partition as usize..];
+            let inside = ahead.iter().take_while(|cut| cut.starts_with(group) && job.group(cut) == group);
+            divided = Some(&ahead[..inside.count()]).filter(|cuts| !cuts.is_empty()).map(|cuts| Divided {
+                divider,
+                group: group.to_vec(),
+                first: partition,
+                cuts,
+                shares: Sorter::new(job, workspace),
+            });
+        }
+        match &mut divided {
+            Some(divided) => divided.add(key, value)?,
+            None => {
+                let bytes = writer.push(partition, key, value)?;
+                if let Some(sampler) = &mut sampler {
+                    sampler.observe(group, bytes as u64);
+                    divider.map_or(Ok(()), |it| {
+                        it.foresee(key, value, &mut |at, row| sampler.foresee(at, row))
+                    })?;
+                }
+            }
+        }
+    }
+    divided.map(|ended| ended.write(&mut writer)).transpose()?;
+    writer.finish()
+}
+
+/// A group with cuts inside it, as far as it has been read.
+struct Divided<'a> {
+    divider: &'a dyn Divide,
+    group: Vec<u8>,
+    /// The partition in which it begins.
+    first: u32,
+    cuts: &'a [Vec<u8>],
+    /// Each key is behind the number of its partition.
+    shares: Sorter<'a>,
+}
+
+impl Divided<'_> {
+    fn add(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+        let mut numbered = [&[0; 4], key].concat();
+        let mut kept = Ok(());
+        self.divider.divide(key, value, self.cuts, &mut |piece, share| {
+            assert!(piece <= self.cuts.len(), "`divide` gave a share beyond its last cut");
+            numbered[..4].copy_from_slice(&(self.first + piece as u32).to_be_bytes());
+            if kept.is_ok() {
+                kept = self.shares.push(&numbered, share);
+            }
+        })?;
+        kept
+    }
+
+    /// Writes the shares, and returns the partition in which the group ends.
+    fn write(self, writer: &mut RunWriter) -> Result<u32> {
+        let mut shares = self.shares.finish()?;
+        while let Some((numbered, share)) = shares.next()? {
+            let (partition, key) = numbered.split_first_chunk().expect("`add` numbered it");
+            writer.push(u32::from_be_bytes(*partition), key, share)?;
+        }
+        Ok(self.first + self.cuts.len() as u32)
+    }
+}
