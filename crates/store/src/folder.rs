@@ -13,7 +13,7 @@ pub(crate) struct Folder {
     path: PathBuf,
     pub blobs: PathBuf,
     pub scratch: PathBuf,
-    _lock: File,
+    lock: File,
 }
 
 impl Folder {
@@ -36,7 +36,7 @@ impl Folder {
         for folder in [&blobs, &scratch] {
             fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         }
-        Ok(Folder { path, blobs, scratch, _lock: lock })
+        Ok(Folder { path, blobs, scratch, lock })
     }
 
     /// The cluster that the folder has joined, if any.
@@ -73,7 +73,28 @@ impl Folder {
     }
 }
 
+/// Closing is not enough: a child that another thread is starting shares the lock until it has run its program.
+impl Drop for Folder {
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
+    }
+}
+
 /// Makes the names in a folder durable.
 pub(crate) fn sync_folder(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_of_the_locks_descriptor_does_not_keep_the_folder() {
+        let path = tempfile::tempdir().unwrap();
+        let folder = Folder::claim(path.path()).unwrap();
+        let _as_in_a_child = folder.lock.try_clone().unwrap();
+        drop(folder);
+        Folder::claim(path.path()).unwrap();
+    }
 }
