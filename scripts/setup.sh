@@ -29,6 +29,7 @@ install_lacking() {
         command -v "${entry%:*}" >/dev/null || [[ $entry == /* && -e ${entry%:*} ]] || lacking+=("${entry#*:}")
     done
     ((${#lacking[@]})) || return 0
+    mapfile -t lacking < <(printf '%s\n' "${lacking[@]}" | sort --unique)
     command -v apt-get >/dev/null || fail "no apt-get here; install your system's equivalents of: ${lacking[*]}"
     if ((EUID != 0)); then
         command -v sudo >/dev/null || fail "no sudo here; as root, run: apt-get install ${lacking[*]}"

@@ -12,10 +12,12 @@ exec 9>$into/lock
 flock 9
 
 # Spark's Python package is its whole distribution: the jars and the scripts.
-if [[ ! -d $into/pyspark-$version.dist-info ]]; then
+if [[ ! -e $into/installed-$version ]]; then
     echo "spark: installing Spark $version in $into" >&2
     python3 -m venv $into/python
     $into/python/bin/pip install --quiet --no-cache-dir --no-deps --upgrade --target $into "pyspark==$version" >&2
+    rm -f $into/installed-*
+    touch $into/installed-$version
 fi
 
 if [[ ! -e $into/built || $(find spark -name target -prune -o -type f -newer $into/built -print) ]]; then
