@@ -1,6 +1,6 @@
-# Everything is built once, in the release profile: the tests run real clusters on real data.
+# Everything is built in the release profile: the tests run real clusters on real data.
 
-.PHONY: build demo test test-deploy lint setup
+.PHONY: build build-tests demo test test-deploy lint setup
 
 build:
 	@scripts/setup.sh build
@@ -12,12 +12,16 @@ demo:
 	cargo build --release --locked --bin sluice --bin sluice-lab
 	@scripts/demo.sh
 
-# Some tests start the programs of other crates, so all programs are built first.
-test: setup build
-	cargo test --release --locked --workspace --no-fail-fast
+# This builds the programs too. Tests ask for more of tokio, so `build` as well would compile most crates twice.
+build-tests:
+	@scripts/setup.sh build
+	cargo test --release --locked --workspace --no-run
+
+test: setup build-tests
+	scripts/test.sh
 
 # Apart from `test`, because installing Debian's Slurm also enables its services.
-test-deploy: build
+test-deploy: build-tests
 	@scripts/setup.sh deploy
 	PATH="$(CURDIR)/target/release:$$PATH" deploy/systemd/test.sh
 	PATH="$(CURDIR)/target/release:$$PATH" deploy/slurm/test.sh
