@@ -95,8 +95,21 @@ pub struct MapTask {
     pub source: Source,
     /// The split's [`Seam::first`], if it is known for certain.
     pub first: Option<u64>,
-    /// Run no other task meanwhile, so that if the worker dies it is plain of what.
-    pub alone: bool,
+    /// How it stands to the worker's other splits.
+    pub precedence: Precedence,
+}
+
+/// Which of two splits goes first on a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Precedence {
+    /// It has a thread, and may have to stand still for a split that overtakes.
+    GivesWay,
+    /// It has a thread, and keeps it.
+    Keeps,
+    /// It begins though no thread is idle, in the place of a split that gives way.
+    Overtakes,
+    /// No other task runs meanwhile, so that if the worker dies it is plain of what.
+    Alone,
 }
 
 /// A split was mapped.

@@ -33,7 +33,7 @@ pub(crate) struct Worker {
     pub since: Option<Time>,
     pub draining: bool,
     pub threads: u32,
-    /// Threads that have a split.
+    /// Threads that have a split, and one more while a split overtakes another.
     pub mapping: u32,
     /// Partitions of all jobs that are placed here.
     pub partitions: u32,
@@ -239,6 +239,12 @@ impl Roster {
             .iter()
             .map(|worker| if worker.since.is_some() { speed(worker) } else { average })
             .collect()
+    }
+
+    /// What an average thread maps of a kind of job in a second.
+    pub fn thread_speed(&self, kind: &str) -> f64 {
+        let threads: f64 = self.workers.iter().map(|worker| f64::from(worker.threads)).sum();
+        (self.speeds(kind).iter().sum::<f64>() / threads).max(1.0)
     }
 
     pub fn expect_from(&mut self, now: Time) {

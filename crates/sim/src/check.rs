@@ -26,8 +26,9 @@ pub(crate) struct Checker {
     pub synced: FxHashMap<BlobId, BTreeSet<String>>,
     /// Blobs that clients were promised, by data set.
     pub promised: BTreeMap<String, Vec<BlobId>>,
-    /// The lengths of the files that every job reads.
+    /// The lengths of the files that a job reads, unless it is among the others.
     pub input: Vec<u64>,
+    pub other_inputs: BTreeMap<JobId, Vec<u64>>,
     ended: BTreeSet<JobId>,
     /// Transfers that may have bytes in the switch: their ends, and until when.
     crossing: Vec<(TransferId, usize, usize, Time)>,
@@ -97,7 +98,7 @@ impl World {
         let (name, files) = match change {
             Change::End { job, ending, .. } if self.checker.ended.insert(*job) => match ending {
                 Ending::Committed(parts) => {
-                    self.check_output(parts);
+                    self.check_output(*job, parts);
                     (format!("job-{job}"), parts)
                 }
                 Ending::Failed(_) if self.workload.poison.is_some_and(|(of, _)| of == *job) => return,
@@ -123,8 +124,9 @@ impl World {
 
     /// P1: the parts were made from one set of installments, each in full, that maps every byte once and from
     /// its true start.
-    fn check_output(&mut self, parts: &[DataFile]) {
+    fn check_output(&mut self, job: JobId, parts: &[DataFile]) {
         let checker = &self.checker;
+        let input = checker.other_inputs.get(&job).unwrap_or(&checker.input);
         let made: Vec<_> = blobs(parts).map(|blob| &checker.parts[&blob]).collect();
         let mut reduced: BTreeMap<InstallmentId, Vec<Partition>> = BTreeMap::new();
         for (partition, part) in (0..).zip(&made) {
@@ -141,7 +143,7 @@ impl World {
         }
         assert!(made.iter().all(|part| part.labels == labels), "P1: a reducer had the wrong labels");
         splits.sort_by_key(|(split, _)| (split.file, split.range.start));
-        let mut reached = vec![None; checker.input.len()];
+        let mut reached = vec![None; input.len()];
         for (split, seam) in splits {
             let at = reached[split.file as usize].replace(split.range.end);
             assert!(
@@ -150,10 +152,7 @@ impl World {
             );
             assert_eq!(seam.first, split.range.start, "P1: {split:?} guessed its start wrong");
         }
-        assert!(
-            reached.into_iter().eq(checker.input.iter().copied().map(Some)),
-            "P1: some input was not mapped"
-        );
+        assert!(reached.into_iter().eq(input.iter().copied().map(Some)), "P1: some input was not mapped");
         self.marks.note("job committed");
     }
 }

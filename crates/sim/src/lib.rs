@@ -12,6 +12,8 @@ mod consensus;
 mod faults;
 mod night;
 #[cfg(test)]
+mod sharing;
+#[cfg(test)]
 mod stories;
 mod storm;
 mod wire;

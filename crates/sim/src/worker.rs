@@ -48,6 +48,8 @@ pub(crate) struct Worker {
     /// Until then its maps take twenty times as long.
     pub slow_until: Time,
     pub jobs: BTreeMap<JobId, Holdings>,
+    /// The splits under way that give way, and how long each has yet to stand still for those that overtook it.
+    standstills: BTreeMap<AttemptId, Duration>,
     /// When it is done with the reduces that it has.
     reduces_end: Time,
 }
@@ -81,6 +83,7 @@ impl Worker {
 
     pub fn crash(&mut self) {
         self.jobs.clear();
+        self.standstills.clear();
     }
 
     pub fn inventory(&self) -> Inventory {
@@ -196,7 +199,15 @@ impl World {
             worker.speed / f64::from(worker.threads) / if worker.slow_until > now { 20.0 } else { 1.0 };
         let took =
             Duration::from_secs_f64(((end - start) as f64 + workload.overhead_bytes) / thread_speed * noise);
-        self.on(node, took, move |world| {
+        match task.precedence {
+            Precedence::GivesWay => _ = worker.standstills.insert(task.attempt, Duration::ZERO),
+            Precedence::Keeps | Precedence::Alone => {}
+            Precedence::Overtakes => {
+                worker.standstills.values_mut().take(1).for_each(|standstill| *standstill += took);
+                self.marks.note("split overtook another");
+            }
+        }
+        self.after_mapping(node, task.attempt, took, move |world| {
             if workload.poison.is_some_and(|(of, at)| of == job && task.split.range.contains(&at)) {
                 return world.run_out_of_memory(node, job, task);
             }
@@ -256,7 +267,7 @@ impl World {
         let jobs = self.worker(node).jobs.iter();
         let mut tasks: Vec<_> =
             jobs.flat_map(|(job, it)| it.busy.values().map(|split| (*job, split.clone()))).collect();
-        tasks.retain(|other| !task.alone || *other == (job, task.split.clone()));
+        tasks.retain(|other| task.precedence != Precedence::Alone || *other == (job, task.split.clone()));
         self.marks.note("worker ran out of memory");
         self.kill(node);
         self.after(ms(2000), move |world| {
@@ -265,6 +276,26 @@ impl World {
             for (job, split) in tasks {
                 let death = Death { split: Some(split), how: "ran out of memory".into(), is_certain };
                 world.on(node, ms(1), move |world| world.report(node, Up::Died(job, death)));
+            }
+        });
+    }
+
+    /// Takes a step when a split has run for `left`, not counting the time that it stands still.
+    fn after_mapping(
+        &mut self,
+        node: usize,
+        id: AttemptId,
+        left: Duration,
+        step: impl FnOnce(&mut World) + 'static,
+    ) {
+        self.on(node, left, move |world| {
+            let standstills = &mut world.worker(node).standstills;
+            match standstills.get_mut(&id).map(std::mem::take) {
+                Some(left) if !left.is_zero() => world.after_mapping(node, id, left, step),
+                _ => {
+                    standstills.remove(&id);
+                    step(world);
+                }
             }
         });
     }

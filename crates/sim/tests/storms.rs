@@ -44,6 +44,7 @@ fn every_promise_holds_and_every_job_ends() {
         "record ran into another worker's block",
         "reduce found a segment damaged",
         "remote read",
+        "split overtook another",
         "task found its disk full",
         "wrong guess broke a map",
         "everything killed",

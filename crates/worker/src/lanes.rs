@@ -2,7 +2,7 @@
 //!
 //! There are `threads + 2`. Maps may take `threads` of them and so may reduces, but together they leave one
 //! free. So neither kind can shut the other out, and a seal, which the switch is waiting for, never queues
-//! behind them.
+//! behind them. A map that overtakes another is short, and may have that last lane.
 
 use crate::lock;
 use std::collections::VecDeque;
@@ -18,6 +18,7 @@ const NICENESS: i32 = 5;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
     Seal,
+    Overtake,
     Map,
     Reduce,
     /// A map that is suspected of killing workers. All else makes way for it, and waits until it is over.
@@ -36,20 +37,21 @@ struct Shared {
 /// By kind. The queues are as long as the leader makes them.
 #[derive(Default)]
 struct Board {
-    waiting: [VecDeque<Work>; 4],
-    running: [usize; 4],
+    waiting: [VecDeque<Work>; 5],
+    running: [usize; 5],
     threads: usize,
     lanes: usize,
 }
 
 impl Board {
     fn start_next(&mut self) -> Option<(Kind, Work)> {
-        let [seals, maps, reduces, lone] = self.running;
+        let [seals, overtaking, maps, reduces, lone] = self.running;
         let shares = lone == 0 && self.waiting[Kind::Lone as usize].is_empty();
         let room_for = |same_kind| shares && same_kind < self.threads && maps + reduces <= self.threads;
-        let is_idle = seals + maps + reduces + lone == 0;
+        let is_idle = seals + overtaking + maps + reduces + lone == 0;
         [
             (Kind::Seal, shares),
+            (Kind::Overtake, shares && overtaking + maps <= self.threads),
             (Kind::Map, room_for(maps)),
             (Kind::Reduce, room_for(reduces)),
             (Kind::Lone, is_idle),
@@ -123,7 +125,7 @@ impl Shared {
 mod tests {
     use super::*;
 
-    fn started(threads: usize, posts: &[Kind]) -> [usize; 4] {
+    fn started(threads: usize, posts: &[Kind]) -> [usize; 5] {
         let mut board = Board { threads, ..Board::default() };
         for kind in posts {
             board.waiting[*kind as usize].push_back(Box::new(|| ()));
@@ -135,14 +137,20 @@ mod tests {
     #[test]
     fn no_kind_shuts_another_out() {
         use Kind::*;
-        assert_eq!(started(2, &[Map, Map, Map, Reduce, Reduce, Seal]), [1, 2, 1, 0]);
-        assert_eq!(started(2, &[Reduce, Reduce, Reduce, Map, Map, Seal]), [1, 1, 2, 0]);
+        assert_eq!(started(2, &[Map, Map, Map, Reduce, Reduce, Seal]), [1, 0, 2, 1, 0]);
+        assert_eq!(started(2, &[Reduce, Reduce, Reduce, Map, Map, Seal]), [1, 0, 1, 2, 0]);
     }
 
     #[test]
     fn a_lone_map_has_no_company() {
         use Kind::*;
-        assert_eq!(started(2, &[Lone, Lone, Map, Reduce, Seal]), [0, 0, 0, 1]);
-        assert_eq!(started(2, &[Map, Lone, Map, Seal]), [0, 1, 0, 0]);
+        assert_eq!(started(2, &[Lone, Lone, Map, Reduce, Seal]), [0, 0, 0, 0, 1]);
+        assert_eq!(started(2, &[Map, Lone, Map, Seal]), [0, 0, 1, 0, 0]);
+    }
+
+    #[test]
+    fn one_map_overtakes_when_all_threads_are_busy() {
+        use Kind::*;
+        assert_eq!(started(2, &[Map, Map, Map, Reduce, Overtake, Overtake]), [0, 1, 2, 1, 0]);
     }
 }

@@ -23,6 +23,7 @@ mod lanes;
 mod list;
 mod outbox;
 mod plain;
+mod right_of_way;
 mod serve;
 mod site;
 mod speed;

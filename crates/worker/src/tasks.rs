@@ -4,6 +4,7 @@ use crate::bundles::Bundle;
 use crate::holdings::{Stop, Unsealed};
 use crate::input::Input;
 use crate::lock;
+use crate::right_of_way::RightOfWay;
 use crate::site::Site;
 use crate::worker::Worker;
 use sluice_mapreduce::{self as mapreduce, ReadAt, Result, Run, Workspace};
@@ -37,7 +38,9 @@ pub fn map(worker: &Worker, site: &Site, task: &MapTask, stop: &Stop) -> Result<
     // Opening the job is paid once, and would make the worker look slow.
     let began = Instant::now();
     let input = Input::open(worker, &task.source, task.file_bytes)?;
-    let file = SplitFile { input: &input, site, file: task.split.file, stop, waited: Mutex::default() };
+    let way = (task.precedence == Precedence::GivesWay).then_some(&worker.right_of_way);
+    let (waited, stood) = Default::default();
+    let file = SplitFile { input: &input, site, file: task.split.file, stop, way, waited, stood };
     let split = mapreduce::Split {
         name: &task.name,
         file: &file,
@@ -51,7 +54,7 @@ pub fn map(worker: &Worker, site: &Site, task: &MapTask, stop: &Stop) -> Result<
     input.check_unchanged()?;
     let mapreduce::MapOutput { run, seam, facts, sample, outlook } = output?;
     let (attempt, split) = (task.attempt, task.split.clone());
-    let (took, reading) = (began.elapsed(), *lock(&file.waited));
+    let (took, reading) = (began.elapsed().saturating_sub(*lock(&file.stood)), *lock(&file.waited));
     let mapped = Mapped { attempt, split, seam, run_bytes: run.bytes(), took, reading, sample, outlook };
     Ok(Unsealed { mapped, run, facts })
 }
@@ -125,11 +128,17 @@ struct SplitFile<'a> {
     site: &'a Site,
     file: u32,
     stop: &'a Stop,
+    /// Set if it is to stand still for a split that overtakes.
+    way: Option<&'a RightOfWay>,
+    /// How long it has waited for its input, and how long it has given way.
     waited: Mutex<Duration>,
+    stood: Mutex<Duration>,
 }
 
 impl ReadAt for SplitFile<'_> {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let stood = self.way.map_or(Duration::ZERO, RightOfWay::give_way);
+        *lock(&self.stood) += stood;
         self.stop.check()?;
         let began = Instant::now();
         let read = self.input.read_at(offset, buffer, Some((&self.site.excerpts, self.file)));

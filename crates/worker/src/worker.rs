@@ -9,6 +9,7 @@ use crate::inbox::SegmentId;
 use crate::inquest::Notes;
 use crate::lanes::{Kind, Lanes};
 use crate::outbox::Outbox;
+use crate::right_of_way::RightOfWay;
 use crate::site::Site;
 use crate::{lock, tasks};
 use sluice_mapreduce::{Host, Registry};
@@ -25,6 +26,7 @@ pub struct Worker {
     pub host: Host,
     pub budget: Budget,
     pub lanes: Lanes,
+    pub right_of_way: RightOfWay,
     notes: Notes,
     /// Never held while the disk is touched or a job's code runs.
     state: Mutex<State>,
@@ -47,6 +49,7 @@ impl Worker {
             host,
             budget,
             lanes: Lanes::new(budget.threads),
+            right_of_way: RightOfWay::default(),
             state: Mutex::default(),
         }
     }
@@ -112,9 +115,15 @@ impl Worker {
         }
         holdings.attempts.insert(attempt, Attempt::Mapping(task.split.clone(), stop.clone()));
         let (worker, site) = (self.clone(), holdings.site.clone());
-        self.lanes.post(if task.alone { Kind::Lone } else { Kind::Map }, move || {
-            let result =
-                worker.run(job, Some(&task.split), &stop, || tasks::map(&worker, &site, &task, &stop));
+        let kind = match task.precedence {
+            Precedence::GivesWay | Precedence::Keeps => Kind::Map,
+            Precedence::Overtakes => Kind::Overtake,
+            Precedence::Alone => Kind::Lone,
+        };
+        self.lanes.post(kind, move || {
+            let map =
+                || worker.run(job, Some(&task.split), &stop, || tasks::map(&worker, &site, &task, &stop));
+            let result = if kind == Kind::Overtake { worker.right_of_way.overtake(map) } else { map() };
             worker.finish(job, &stop, result, |holdings, outbox, result| match result {
                 Ok(unsealed) => {
                     outbox.send(Up::Mapped(job, unsealed.mapped.clone()));

@@ -101,7 +101,10 @@ impl Job {
             file_bytes: file.bytes,
             source: self.input.source(cluster, attempt.split.file, &attempt.needs, attempt.worker),
             first: self.input.first_of(&attempt.split),
-            alone: self.deaths.suspects(&attempt.split),
+            precedence: match self.deaths.suspects(&attempt.split) {
+                true => Precedence::Alone,
+                false => self.standing.precedence(&cluster.roster[attempt.worker]),
+            },
         };
         cluster.send(attempt.worker, Down::Map(self.id, task));
     }
@@ -149,7 +152,13 @@ impl Job {
         self.enter(cluster, id, Attempt { stage: Stage::Mapped(run_bytes), needs: Vec::new(), ..attempt });
 
         let bytes = split.range.end - split.range.start;
-        cluster.roster[worker].measure(&self.program.kind, bytes, took, reading);
+        // A split that goes ahead may have shared the disk with the last read of one that it overtook. If the
+        // speed rests on longer splits, that would only mislead their job's plan.
+        if !self.standing.is_ahead
+            || 4.0 * bytes as f64 > cluster.roster[worker].proven_bytes(&self.program.kind)
+        {
+            cluster.roster[worker].measure(&self.program.kind, bytes, took, reading);
+        }
         self.trace.mapped(worker, bytes);
         self.yielded.input_bytes += bytes;
         self.yielded.run_bytes = self.yielded.run_bytes.saturating_add(run_bytes);

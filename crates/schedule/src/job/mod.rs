@@ -31,6 +31,7 @@ mod shares;
 mod shuffle;
 mod splits;
 mod trace;
+mod turns;
 
 pub(crate) use queue::Jobs;
 
@@ -74,6 +75,7 @@ pub(crate) struct Job {
     attempts: BTreeMap<AttemptId, Attempt>,
     /// Those of them that hold a thread.
     threads: u32,
+    standing: turns::Standing,
 
     /// Groups of keys and the bytes that each stands for, until the cuts are proposed.
     sample: Option<Vec<(Vec<u8>, f64)>>,
@@ -147,6 +149,7 @@ impl Job {
             shares: Shares::default(),
             attempts: BTreeMap::new(),
             threads: 0,
+            standing: Default::default(),
             sample: Some(Vec::new()),
             density: Density::default(),
             cuts: None,

@@ -1,7 +1,8 @@
-//! The jobs of all users: which are let in, which run, and whose split an idle thread maps next.
+//! The jobs of all users: which are let in, and which run.
 
 use super::Job;
 use super::trace::Archive;
+use super::turns::{self, Turns};
 use crate::Change;
 use crate::cluster::Cluster;
 use crate::ledger::JobRecord;
@@ -21,6 +22,7 @@ pub(crate) struct Jobs {
     served: Vec<String>,
     /// Jobs up to this one were submitted to earlier leaders.
     last_inherited: Option<JobId>,
+    turns: Turns,
     ended: Archive,
 }
 
@@ -173,23 +175,22 @@ impl Jobs {
     pub fn tick(&mut self, cluster: &mut Cluster) {
         self.start_queued(cluster);
         self.running.values_mut().for_each(|job| job.tick(cluster));
+        self.turns.reckon(cluster, &mut self.running);
         if self.running.values().any(|job| job.shares.has_input()) {
-            cluster.roster.ids().for_each(|worker| self.dispatch(cluster, worker));
+            let mut workers: Vec<_> = cluster.roster.ids().collect();
+            // A job that goes ahead can have any worker, and may need only some.
+            if self.running.values().any(|job| job.standing.is_ahead && job.shares.has_input()) {
+                workers.sort_by_cached_key(|id| Reverse(cluster.roster[*id].speed() as u64));
+            }
+            workers.into_iter().for_each(|worker| self.dispatch(cluster, worker));
         }
         self.running.values_mut().for_each(|job| job.rescue(cluster));
     }
 
-    /// Gives each idle thread of a worker a split, of the user who holds fewest threads.
+    /// Gives a worker as many splits as it should have.
     fn dispatch(&mut self, cluster: &mut Cluster, worker: NodeId) {
-        while cluster.roster[worker].has_idle_thread() && cluster.roster[worker].is_willing(cluster.now) {
-            let held = |user| {
-                self.running.values().filter(|job| job.spec.user == user).map(|job| job.threads).sum::<u32>()
-            };
-            let offers = self.running.values().filter(|job| job.is_active() && job.has_input_for(worker));
-            let next = offers
-                .min_by_key(|job| (held(job.spec.user.as_str()), Reverse(job.spec.priority), job.threads));
-            let Some(job) = next.map(|job| job.id).and_then(|job| self.running.get_mut(&job)) else { break };
-            job.map_next(cluster, worker);
+        while let Some(job) = turns::next(cluster, &self.running, worker) {
+            self.with(cluster, job, |job, cluster| job.map_next(cluster, worker));
         }
     }
 

@@ -249,8 +249,10 @@ impl Job {
         let free = cluster.roster.willing(cluster.now).filter(|(id, _)| !is_seated(*id));
         let mut free: Vec<_> =
             free.map(|(id, worker)| (id, worker.partitions, speeds[id.0 as usize])).collect();
-        // Those with least to reduce for other jobs come first, and of those the fastest.
-        free.sort_by(|a, b| a.1.cmp(&b.1).then(b.2.total_cmp(&a.2)));
+        // Those with least to reduce for other jobs come first, and of those the fastest. But a small job's part
+        // would be long in leaving a slow worker that is busy mapping.
+        let is_slow = |id: NodeId| self.standing.is_ahead && self.is_slow_on(&cluster.roster[id]);
+        free.sort_by(|a, b| (is_slow(a.0), a.1).cmp(&(is_slow(b.0), b.1)).then(b.2.total_cmp(&a.2)));
         free.truncate(seats);
         let to_come = (seats - free.len()) as f64 * speeds.iter().sum::<f64>() / speeds.len() as f64;
         let mut speed_left = to_come + free.iter().map(|(_, _, speed)| speed).sum::<f64>();

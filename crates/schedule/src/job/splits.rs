@@ -11,6 +11,10 @@ use sluice_protocol::{Split, Strategy};
 
 /// Smaller splits spend too much on finding their first record.
 const LEAST_SPLIT_BYTES: u64 = 96 << 10;
+/// Even those spend a tenth. A job that goes ahead does so at another's expense, so it takes this much, as far
+/// as its thread can map that in the time below.
+const THRIFTY_SPLIT_BYTES: f64 = 512e3;
+const THRIFTY_SPLIT_S: f64 = 0.35;
 pub(super) const MOST_SPLIT_BYTES: u64 = 256 << 20;
 
 impl Job {
@@ -51,7 +55,8 @@ impl Job {
             // The first split is the calibration: a small part of even a slow worker's share.
             None => {
                 let threads = shares.mappers.len().max(1) as u64 * u64::from(worker.threads);
-                (self.report.input_bytes / threads / 32).clamp(2 * LEAST_SPLIT_BYTES, 32 << 20)
+                let least = LEAST_SPLIT_BYTES * if self.standing.is_ahead { 1 } else { 2 };
+                (self.report.input_bytes / threads / 32).clamp(least, 32 << 20)
             }
             // Half of the time left, so that errors shrink geometrically; but never so much that the network
             // waits long for the output, nor so little that the cutting costs more than it saves.
@@ -59,8 +64,10 @@ impl Job {
                 let end_s = shares.ends.get(id.0 as usize).map_or(shares.end_s, |end| end.min(shares.end_s));
                 let (left_s, whole_s) = (shares.until(cluster.now, end_s), self.map_span_s(cluster.now));
                 let split_s = (left_s / 2.0).min(whole_s / 20.0).max(whole_s / 200.0).max(0.05);
-                (speed / f64::from(worker.threads) * split_s)
-                    .min(4.0 * worker.proven_bytes(&self.program.kind)) as u64
+                let speed = speed / f64::from(worker.threads);
+                let thrifty = THRIFTY_SPLIT_BYTES.min(speed * THRIFTY_SPLIT_S);
+                let least = if self.standing.is_ahead { thrifty } else { 0.0 };
+                (speed * split_s).max(least).min(4.0 * worker.proven_bytes(&self.program.kind)) as u64
             }
         };
         bytes.clamp(LEAST_SPLIT_BYTES, MOST_SPLIT_BYTES).min(self.spec.split_bytes.unwrap_or(u64::MAX))

@@ -130,7 +130,7 @@ pub fn task_over(attempt: u64, path: &Path) -> MapTask {
         file_bytes: metadata.len(),
         source: Source::Plain(PlainFile { path: path.display().to_string(), modified_ns }),
         first: None,
-        alone: false,
+        precedence: Precedence::GivesWay,
     }
 }
 

@@ -23,6 +23,19 @@ async fn a_job_runs_from_split_to_part_and_leaves_only_the_part() {
 }
 
 #[tokio::test]
+async fn a_split_overtakes_one_that_has_the_only_thread_and_both_are_mapped() {
+    let rig = Rig::start().await;
+    let (mut leader, gate) = (rig.session().await, Gate::new(rig.root.path()));
+    leader.send(Down::Map(JOB, rig.task(1, &gate.line("map"))));
+    gate.reached().await;
+    let short = MapTask { precedence: Precedence::Overtakes, ..rig.task(2, "fig\n") };
+    assert_eq!(leader.map(short).await.unwrap().attempt, AttemptId(2));
+    gate.open();
+    assert!(matches!(leader.hear().await, Some(Up::Mapped(_, long)) if long.attempt == AttemptId(1)));
+    assert_eq!(leader.seal(10, &[1, 2]).await.unwrap().facts.counters["lines"], 2);
+}
+
+#[tokio::test]
 async fn a_new_leader_is_told_everything_and_a_restart_keeps_only_blobs() {
     let mut rig = Rig::start().await;
     let mut leader = rig.session().await;

@@ -1,0 +1,101 @@
+//! Small jobs beside a large one, on workers whose threads are all that is scarce.
+
+use crate::client::{Client, spec};
+use crate::worker::{Worker, Workload};
+use crate::world::{Node, World, ms};
+use sluice_protocol::*;
+use sluice_schedule::Settings;
+use std::ops::Range;
+
+const WORKERS: usize = 10;
+/// What all of them map in a second.
+const SPEED: f64 = 100e6;
+const LARGE_S: f64 = 400.0;
+const SEEDS: Range<u64> = 0..10;
+
+/// Ada's large job has run for a minute, and its splits last twenty seconds.
+fn busy_cluster(seed: u64) -> (World, usize) {
+    let workload = Workload { gamma: 0.01, output: 0.1, merge_speedup: 8.0, ..Workload::default() };
+    let mut world = World::new(seed, Settings::default(), workload);
+    for index in 0..WORKERS {
+        world.add(Node::worker(index, index, Worker::new(SPEED / WORKERS as f64, 1)));
+        world.start(index);
+    }
+    world.elect();
+    let large = world.submit_work("ada", 0, LARGE_S);
+    world.run(ms(60_000), |_| false);
+    (world, large)
+}
+
+impl World {
+    /// Submits a job that all the workers together would map in so long, and returns its client.
+    fn submit_work(&mut self, user: &str, priority: i32, work_s: f64) -> usize {
+        let (token, bytes) = (self.nodes.len().to_string(), (work_s * SPEED) as u64);
+        let location = Location::Shared(PlainFile { path: String::new(), modified_ns: 0 });
+        let spec = spec(token, vec![Input::File(DataFile { name: "f0".into(), bytes, location })]);
+        let script = [Request::Submit(JobSpec { priority, ..spec })];
+        let client = self.add(Node::client(user, "desk", Client::new(script)));
+        self.start(client);
+        self.run(ms(60_000), |world| world.client(client).status.is_some());
+        let job = self.client(client).status.as_ref().expect("it was accepted").job;
+        self.checker.other_inputs.insert(job, vec![bytes]);
+        client
+    }
+
+    /// Runs until a client's job is committed, and returns how long that took.
+    fn time_s(&mut self, client: usize) -> f64 {
+        assert!(self.run(ms(3_600_000), |world| world.client(client).is_done()), "it waits for ever");
+        self.client(client).status.as_ref().expect("it was answered").report.elapsed_s
+    }
+}
+
+#[test]
+fn a_small_job_does_not_wait_for_long_splits_and_costs_them_only_its_work() {
+    for seed in SEEDS {
+        let (mut world, large) = busy_cluster(seed);
+        let alone_s = world.time_s(large);
+
+        let (mut world, large) = busy_cluster(seed);
+        for _ in 0..20 {
+            let small = world.submit_work("bob", 0, 2.0);
+            let small_s = world.time_s(small);
+            assert!(small_s < 2.5, "seed {seed}: {small_s}");
+            world.run(ms(5000), |_| false);
+        }
+        let loss_s = world.time_s(large) - alone_s;
+        assert!((36.0..44.0).contains(&loss_s), "seed {seed}: {loss_s}");
+    }
+}
+
+#[test]
+fn the_smallest_job_goes_first() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed);
+        let jobs = [("bob", 4.0), ("cy", 3.0), ("di", 2.0)].map(|(user, it)| world.submit_work(user, 0, it));
+        let times_s = jobs.map(|job| world.time_s(job));
+        // Side by side they would take 9, 8 and 6 s.
+        assert!(times_s[0] < 9.7 && times_s[1] < 5.6 && times_s[2] < 2.6, "seed {seed}: {times_s:?}");
+    }
+}
+
+#[test]
+fn an_endless_stream_of_small_jobs_gets_little_more_than_its_half() {
+    for seed in SEEDS {
+        let (mut world, large) = busy_cluster(seed);
+        let mut small = [(); 3].map(|()| world.submit_work("bob", 0, 2.0));
+        let fair_s = 60.0 + 2.0 * (LARGE_S - 60.0);
+        while !world.client(large).is_done() {
+            assert!(world.now < Time(0) + ms(1100 * fair_s as u64), "seed {seed}: the large job starves");
+            world.time_s(small[0]);
+            small[0] = world.submit_work("bob", 0, 2.0);
+            small.rotate_left(1);
+        }
+    }
+}
+
+#[test]
+fn a_small_job_stays_behind_its_own_analysts_more_urgent_one() {
+    let (mut world, _) = busy_cluster(0);
+    let small = world.submit_work("ada", -1, 2.0);
+    assert!(world.time_s(small) > LARGE_S - 60.0 - 5.0);
+}
