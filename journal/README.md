@@ -6,6 +6,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 **The idea**
 - [What we took from divisible-load theory](01-divisible-load.md), and the first version
 - [Shares, when input has holders and speeds are unknown](shares.md)
+- [Small jobs beside a large one](small-jobs.md)
 - [The slot table](slot-table.md), and [grants and leases at the two ends](leases-at-the-ends.md)
 - [Four policies, at the baseline](policies.md): where planning pays, and where it gains nothing
 - [When to seal, how many reducers, and which transfer next](reducers-and-installments.md)
