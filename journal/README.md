@@ -21,7 +21,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [Two schedulers with one id](two-with-one-id.md), and [a split that kills its worker](deadly-splits.md)
 - [What a worker keeps on disk](store.md)
 - [The torture test](torture.md), [fuzzing](fuzzing.md), [a review](review.md) and [the independent check](independent-check.md)
-- [Separate machines](separate-machines.md)
+- [Separate machines](separate-machines.md), and [a worker that only the leader can reach](unreachable-workers.md)
 
 **The jobs**
 - [What the mappers of `variants` send](pileups.md), and [crowded windows](crowded-windows.md)

@@ -77,6 +77,6 @@ The loss of power was real: a file written without a sync just before it came ba
 failed. All 1,474 reads during the faults gave the right bytes. So did all 1,974 outputs and uploads when read again at the end, when
 each had two copies or more. We had expected slow disks to unseat the leader, and they did not.
 
-**One thing was slow, and is not fixed.** A worker that the leader can reach but other workers cannot held up every job and upload
+**One thing was slow,** and has [since been fixed](unreachable-workers.md). A worker that the leader can reach but other workers cannot held up every job and upload
 for about 16 s. Each pair must fail to connect three times, at 1.5 s a try and one try at a time for a port, and three pairs must fail
 before the worker is rested. It is tried again later, which stalled the jobs for another 13 s and then 6 s within that minute.

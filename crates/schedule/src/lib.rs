@@ -11,9 +11,11 @@
 //! | `job` | who maps what, when it is sealed, who reduces it, and when it may commit |
 //! | `data` | where blobs lie, and uploads, downloads and repairs |
 //! | `loans` | how other engines borrow slots |
+//! | `checkups` | which workers the others cannot reach |
 //! | `probe` | how many transfers the switch really carries |
 //! | `roster` | which workers are up, how fast they are, and which to avoid |
 
+mod checkups;
 mod cluster;
 mod data;
 mod job;

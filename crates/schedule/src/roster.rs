@@ -32,6 +32,7 @@ pub(crate) struct Worker {
     /// When it last came or went.
     pub since: Option<Time>,
     pub draining: bool,
+    pub reach: Reach,
     pub threads: u32,
     /// Threads that have a split, and one more while a split overtakes another.
     pub mapping: u32,
@@ -44,6 +45,17 @@ pub(crate) struct Worker {
     severed: BTreeMap<NodeId, Time>,
     resting_until: Time,
     rests: u32,
+}
+
+/// What a worker's last checkup found. Between workers it is the sender who calls.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Reach {
+    pub calls: bool,
+    pub is_called: bool,
+}
+
+impl Reach {
+    pub const FULL: Reach = Reach { calls: true, is_called: true };
 }
 
 /// Sums over a worker's splits, in which older ones count for less.
@@ -60,7 +72,7 @@ struct Pace {
 impl Worker {
     /// Whether it can be given work at all.
     pub fn is_able(&self, now: Time) -> bool {
-        self.up && now >= self.resting_until
+        self.up && self.reach == Reach::FULL && now >= self.resting_until
     }
 
     /// Whether it should be given work that another could do.
@@ -147,6 +159,7 @@ impl Roster {
             up: false,
             since: None,
             draining: false,
+            reach: Reach::FULL,
             threads: 1,
             mapping: 0,
             partitions: 0,
@@ -184,7 +197,7 @@ impl Roster {
         worker.calibration = if inventory.speed.is_finite() { inventory.speed.max(1.0) } else { 1.0 };
         // It may have come back as other hardware, or mended.
         worker.paces.clear();
-        worker.resting_until = Time(0);
+        (worker.resting_until, worker.reach) = (Time(0), Reach::FULL);
         self.last_join = now;
     }
 
@@ -287,10 +300,12 @@ impl Roster {
         self[a].severed.get(&b).is_some_and(|until| *until > now)
     }
 
-    /// Whether what this worker holds is out of reach: it is down, or resting for being cut off.
+    /// Whether what this worker holds is out of reach: it is down, can call nobody, or rests for being cut off.
     pub fn is_out_of_reach(&self, now: Time, id: NodeId) -> bool {
         let worker = &self[id];
-        !worker.up || (!worker.is_able(now) && self.severed_from(now, id).count() >= 2)
+        !worker.up
+            || !worker.reach.calls
+            || (now < worker.resting_until && self.severed_from(now, id).count() >= 2)
     }
 }
 

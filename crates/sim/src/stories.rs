@@ -151,3 +151,46 @@ fn a_split_that_takes_all_memory_fails_its_job_and_no_other_and_spares_most_work
         assert_eq!(status(innocent).state, JobState::Committed);
     }
 }
+
+/// The virtual seconds that a job and an upload take together.
+fn round_s(world: &mut World) -> f64 {
+    let (began, name) = (world.now, format!("reads{}", world.nodes.len()));
+    let clients = [world.submit("ada", 0), world.add_client("bob", put(&name))];
+    assert!(world.run(ms(600_000), |world| clients.iter().all(|it| world.client(*it).is_done())));
+    (world.now - began).as_secs_f64()
+}
+
+#[test]
+fn a_worker_that_no_other_can_reach_costs_seconds_once_and_is_used_again_when_they_can() {
+    const LONER: usize = 3;
+    let (mut first_s, mut later_s) = (0f64, 0f64);
+    for seed in 0..50 {
+        let mut world = cluster(seed);
+        world.run(ms(5000), |_| false);
+        let usual_s = round_s(&mut world);
+        let (delay, pairs) =
+            (world.between(0, 1000), (0..WORKERS).map(|other| (other.min(LONER), other.max(LONER))));
+        world.after(delay, |world| world.wires.cuts.extend(pairs.map(|pair| (pair, Time(u64::MAX)))));
+        first_s = first_s.max(round_s(&mut world) - usual_s);
+        later_s = (0..20).map(|_| round_s(&mut world) - usual_s).fold(later_s, f64::max);
+
+        world.wires.cuts.clear();
+        world.run(ms(3000), |_| false);
+        let held = world.worker(LONER).blobs.len();
+        round_s(&mut world);
+        assert!(world.worker(LONER).blobs.len() > held, "seed {seed}: it is still shunned");
+    }
+    println!("at worst, the first round lost {first_s:.1} s and a later one {later_s:.1} s");
+    assert!(first_s < 5.0 && later_s < 1.5);
+}
+
+#[test]
+fn a_job_ends_if_all_workers_reach_only_one() {
+    for seed in 0..20 {
+        let mut world = cluster(seed);
+        let pairs = (1..WORKERS).flat_map(|a| (a + 1..WORKERS).map(move |b| (a, b)));
+        world.wires.cuts.extend(pairs.map(|pair| (pair, Time(u64::MAX))));
+        let client = world.submit("ada", 0);
+        assert!(world.run(ms(1_800_000), |world| world.client(client).is_done()), "seed {seed}");
+    }
+}

@@ -181,6 +181,9 @@ impl Job {
     /// Goes over every partition, and sets right whatever a fault has upset.
     pub(super) fn review(&mut self, cluster: &mut Cluster) {
         self.redo_what_is_overdue(cluster);
+        for id in self.attempts_where(|attempt| !cluster.roster[attempt.worker].reach.calls) {
+            self.abandon(cluster, id);
+        }
         let (now, partitions) = (cluster.now, 0..self.partitions.len() as Partition);
         for partition in partitions.clone() {
             if let Some(reducer) = self.partitions[partition as usize].reducer

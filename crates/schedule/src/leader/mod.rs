@@ -13,6 +13,7 @@ mod requests;
 mod sessions;
 mod transfers;
 
+use crate::checkups::Checkups;
 use crate::cluster::{Asker, Cluster};
 use crate::data::{Copies, Errand, Repair};
 use crate::job::Jobs;
@@ -98,6 +99,7 @@ pub struct Leader {
     transfers: u64,
     transferred_bytes: BTreeMap<Purpose, u64>,
     repair: Repair,
+    checkups: Checkups,
     loans: Loans,
     sessions: FxHashMap<SessionId, NodeId>,
     next_client: u32,
@@ -146,6 +148,7 @@ impl Leader {
             transfers: 0,
             transferred_bytes: BTreeMap::new(),
             repair,
+            checkups: Checkups::default(),
             loans: Loans::default(),
             sessions: FxHashMap::default(),
             next_client: FIRST_CLIENT,
@@ -180,6 +183,7 @@ impl Leader {
         let now = self.cluster.now;
         self.hang_up_on_the_silent();
         self.cluster.table.tick(now);
+        self.avoid_the_cut_off();
         self.jobs.tick(&mut self.cluster);
         self.advance_errands();
         self.wake_watchers();

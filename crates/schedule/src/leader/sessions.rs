@@ -130,7 +130,12 @@ impl Leader {
         let Some(link) = cluster.links.get_mut(&node) else { return };
         link.heard = now;
         match message {
-            Up::Transfer(transfer, news) => cluster.table.hear(now, node, transfer, news),
+            Up::Transfer(transfer, news) => {
+                if news == TransferNews::Ready && is_worker {
+                    self.checkups.connected(node, transfer);
+                }
+                cluster.table.hear(now, node, transfer, news)
+            }
             Up::Beat { clock, free_bytes } => {
                 link.beat(now, clock);
                 if is_worker {

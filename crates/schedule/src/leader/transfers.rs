@@ -3,6 +3,7 @@
 use super::Leader;
 use crate::cluster::{Asker, Cluster};
 use crate::loans::Loans;
+use crate::roster::Reach;
 use crate::slots::{Action, Flow, NodeId, Outcome, Route};
 use sluice_protocol::*;
 
@@ -26,9 +27,24 @@ impl Leader {
                     for node in route.nodes() {
                         cluster.send(node, Down::Transfer(TransferOrder::Abort(transfer)));
                     }
+                    if route.nodes().all(|node| cluster.roster.is_worker(node) && cluster.roster[node].up) {
+                        route.nodes().for_each(|worker| self.checkups.suspect(worker));
+                    }
                 }
                 Some(Action::Report(route, items, outcome)) => self.moved(route, &items, &outcome),
             }
+        }
+    }
+
+    /// Takes back the transfers of workers that turn out to be cut off, as each try would hold a good port.
+    pub(super) fn avoid_the_cut_off(&mut self) {
+        for worker in self.checkups.tick(&mut self.cluster) {
+            let cluster = &mut self.cluster;
+            if cluster.roster[worker].reach != Reach::FULL {
+                cluster.table.node_left(cluster.now, worker);
+                self.run_table();
+            }
+            self.jobs.reconsider();
         }
     }
 
