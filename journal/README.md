@@ -19,7 +19,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [How long a change of leader takes](failover.md), and [finding the leader](finding-the-leader.md)
 - [What a client may conclude](what-a-client-may-conclude.md)
 - [Two schedulers with one id](two-with-one-id.md), and [a split that kills its worker](deadly-splits.md)
-- [What a worker keeps on disk](store.md)
+- [What a worker keeps on disk](store.md), and [resuming an upload](resuming-uploads.md)
 - [The torture test](torture.md), [fuzzing](fuzzing.md), [a review](review.md) and [the independent check](independent-check.md)
 - [Separate machines](separate-machines.md), and [a worker that only the leader can reach](unreachable-workers.md)
 

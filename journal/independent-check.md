@@ -81,8 +81,8 @@ slots in all but one, where it was one less.
 
 - After a change of leader, a job that was running may be shown as queued for a moment. That is allowed, but it said "waiting for
   one of 0 running jobs to end". It now says what it waits for.
-- An upload of a few megabytes took up to four minutes while sessions broke every ten seconds or so. It starts again from its first
-  block, as [the limits](../docs/limits.md) say. A large one would never end in such weather. Not changed.
+- An upload of a few megabytes took up to four minutes while sessions broke every ten seconds or so. It started again from its first
+  block. A large one would never end in such weather. [Since fixed](resuming-uploads.md).
 - Two alarms were the check's own mistakes. It took the `"job": null` of an interrupted `run` for an id; the same record was judged
   again. And it expected a worker with a client's credential to exit, whereas that is refused, says why, and keeps trying.
 

@@ -39,15 +39,12 @@ impl Client {
             observer: self.observer.clone(),
             alarm,
         });
-        let request = || {
-            upload.sent_bytes.store(0, Relaxed);
-            Request::Put { name: name.into(), token: token.clone(), files: listing.clone(), block_bytes }
-        };
+        let request = Request::Put { name: name.into(), token, files: listing, block_bytes };
         let cargo = Arc::new(Hold(upload.clone()));
         tokio::select! {
             biased;
             Some(failure) = failure.recv() => Err(failure.into()),
-            reply = self.call_with(request, GiveUp::SinceContact, Some(cargo)) => done(reply?),
+            reply = self.call_with(|| request.clone(), GiveUp::SinceContact, Some(cargo)) => done(reply?),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What all of the leader's work shares: the nodes, the blobs, the slots, and the way out for commands.
 
-use crate::data::Copies;
+use crate::data::{Copies, Drafts};
 use crate::roster::Roster;
 use crate::slots::{Endpoint, Flow, NodeId, Port, Route, SlotTable};
 use crate::{Change, Command, Ledger, SessionId, Settings};
@@ -21,6 +21,7 @@ pub(crate) struct Cluster {
     pub roster: Roster,
     pub links: FxHashMap<NodeId, Link>,
     pub copies: Copies,
+    pub drafts: Drafts,
     pub table: SlotTable,
     /// By kind of job, as last measured.
     pub yields: BTreeMap<String, Yields>,
@@ -70,8 +71,13 @@ impl Link {
 impl Cluster {
     /// A number that no leader has used or will use.
     pub fn fresh_id(&mut self) -> u64 {
-        self.next_id += 1;
-        self.next_id
+        self.fresh_ids(1)
+    }
+
+    /// The first of so many in a row.
+    pub fn fresh_ids(&mut self, count: u64) -> u64 {
+        self.next_id += count;
+        self.next_id - count + 1
     }
 
     pub fn unix_ms(&self) -> u64 {

@@ -4,6 +4,7 @@
 //! settled here, once. A job ends by its first [`Change::End`], and a commit publishes the whole output in
 //! that same step.
 
+use crate::Draft;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
@@ -25,6 +26,7 @@ pub struct Ledger {
     pub(crate) slots: Option<u32>,
     pub(crate) keep_outputs: Option<Option<Duration>>,
     pub(crate) draining: BTreeSet<String>,
+    pub(crate) drafts: Vec<Draft>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +73,10 @@ pub enum Change {
     Holders(Vec<(BlobId, Vec<String>)>),
     /// Changes a setting.
     Configure(Setting),
+    /// Sets blobs aside for an upload.
+    BeginUpload(Draft),
+    /// Gives up the upload with this first blob, or forgets it now that it is a data set.
+    EndUpload(BlobId),
 }
 
 /// How a job ends.
@@ -119,6 +125,8 @@ impl Ledger {
                 self.datasets.entry(dataset.name.clone()).or_insert(entry);
             }
             Change::Remove(name) => drop(self.datasets.remove(name)),
+            Change::BeginUpload(draft) => self.drafts.push(draft.clone()),
+            Change::EndUpload(first) => self.drafts.retain(|draft| draft.first != *first),
             Change::Holders(moves) => self.rehouse(moves),
             Change::Configure(Setting::Slots(slots)) => self.slots = Some(*slots),
             Change::Configure(Setting::KeepOutputs(keep)) => self.keep_outputs = Some(*keep),

@@ -28,6 +28,7 @@ mod roster;
 mod settings;
 pub mod slots;
 
+pub use data::Draft;
 pub use leader::{Command, Event, Leader, Office, SessionId};
 pub use ledger::{Change, Ending, Ledger};
 pub use settings::Settings;

@@ -1,6 +1,7 @@
 //! Situations that a storm does not come upon, since its faults all pass and its jobs are few.
 
 use crate::client::{Client, spec};
+use crate::consensus::Fate;
 use crate::worker::{Worker, Workload};
 use crate::world::{Node, World, ms};
 use sluice_protocol::*;
@@ -192,5 +193,42 @@ fn a_job_ends_if_all_workers_reach_only_one() {
         world.wires.cuts.extend(pairs.map(|pair| (pair, Time(u64::MAX))));
         let client = world.submit("ada", 0);
         assert!(world.run(ms(1_800_000), |world| world.client(client).is_done()), "seed {seed}");
+    }
+}
+
+#[test]
+fn an_upload_ends_though_no_session_and_no_leader_lasts_for_all_of_it() {
+    for seed in 0..40 {
+        let mut world = cluster(seed);
+        let files = vec![("f0".into(), 24_000_000)];
+        let put =
+            Request::Put { name: "reads".into(), token: String::new(), files, block_bytes: Some(100_000) };
+        let client = world.add_client("ada", put);
+        // Undisturbed, it takes over a minute.
+        let ended = (0..60).any(|_| {
+            match seed % 2 {
+                0 => world.disconnect(client),
+                _ => world.depose(Fate::Killed, ms(1500)),
+            }
+            world.run(ms(10_000), |world| world.client(client).is_done())
+        });
+        assert!(ended && world.checker.promised.contains_key("reads"), "seed {seed}");
+    }
+}
+
+#[test]
+fn an_upload_whose_client_never_returns_leaves_nothing() {
+    for leader_goes in [false, true] {
+        let mut world = cluster(0);
+        let client = world.add_client("ada", put("reads"));
+        let blobs = |world: &World| {
+            world.nodes.iter().flat_map(|it| &it.worker).map(|it| it.blobs.len()).sum::<usize>()
+        };
+        assert!(world.run(ms(60_000), |world| blobs(world) > 4));
+        world.kill(client);
+        if leader_goes {
+            world.depose(Fate::Killed, ms(1500));
+        }
+        assert!(world.run(ms(60_000), |world| blobs(world) == 0));
     }
 }

@@ -36,7 +36,7 @@ struct Blob {
     copying: bool,
 }
 
-/// Why a blob is kept. One without a keeper is deleted.
+/// Why a blob is kept. One without a keeper is deleted, unless it belongs to a draft.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Keeper {
     /// A job or an upload may yet commit it.
@@ -157,6 +157,11 @@ impl Copies {
         }
     }
 
+    /// Has the next sweep look at the blob again.
+    pub fn reconsider(&mut self, id: BlobId) {
+        self.strays.extend(self.blobs.contains_key(&id).then_some(id));
+    }
+
     /// A copy of the blob has arrived, or will not.
     pub fn copy_ended(&mut self, id: BlobId) {
         if let Some(blob) = self.blobs.get_mut(&id) {
@@ -215,7 +220,9 @@ impl Cluster {
     pub fn sweep(&mut self) {
         let mut doomed: BTreeMap<NodeId, Vec<BlobId>> = BTreeMap::new();
         for id in std::mem::take(&mut self.copies.strays) {
-            if self.copies.blobs.get(&id).is_some_and(|blob| blob.keeper.is_none()) {
+            if self.copies.blobs.get(&id).is_some_and(|blob| blob.keeper.is_none())
+                && self.drafts.containing(id).is_none()
+            {
                 let Blob { holders, suspects, .. } = self.copies.blobs.remove(&id).unwrap_or_default();
                 for holder in BTreeSet::from_iter(holders.into_iter().chain(suspects)) {
                     self.copies.by_worker.entry(holder).or_default().remove(&id);

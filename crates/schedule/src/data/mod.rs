@@ -3,6 +3,7 @@
 mod adoption;
 mod copies;
 mod download;
+mod drafts;
 mod errand;
 mod repair;
 mod upload;
@@ -10,6 +11,8 @@ mod upload;
 pub(crate) use adoption::Adoption;
 pub(crate) use copies::Copies;
 pub(crate) use download::Download;
+pub use drafts::Draft;
+pub(crate) use drafts::Drafts;
 pub(crate) use errand::{Errand, Finish, Success, Title};
 pub(crate) use repair::Repair;
 pub(crate) use upload::Upload;

@@ -1,10 +1,12 @@
 //! Uploads. A data set is proposed only when every one of its blocks is on two machines at once.
 
+use super::Draft;
 use super::errand::{Finish, Reach, Title};
 use crate::cluster::{Asker, Cluster};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
 use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_128;
 
 /// Blocks of one upload that are on their way at once.
 const WINDOW: usize = 16;
@@ -18,9 +20,12 @@ const MOST_BLOCKS_UNDER_WAY: u64 = 4 * MOST_BLOCKS;
 /// Each block goes from the client to one worker, and from there to a second.
 pub(crate) struct Upload {
     title: Title,
+    pub draft: Draft,
+    /// An earlier session began it, so workers may hold blocks that this one has not sent.
+    is_resumed: bool,
     files: Vec<(String, u64)>,
     blocks: Vec<(u32, Block)>,
-    /// Blocks, by index, that are not known to be on two machines.
+    /// Blocks, by index, that were not on two machines when all were last looked at, and have not been since.
     unsafe_blocks: BTreeSet<usize>,
     sending: BTreeSet<BlobId>,
     pub(super) reach: Reach,
@@ -42,6 +47,10 @@ impl Upload {
         let total = files.iter().fold(0u64, |total, (_, bytes)| total.saturating_add(*bytes));
         // Enough blocks for shares to follow speeds, and few enough for margins to cost little.
         let per_worker = total / (16 * cluster.roster.len().max(1) as u64);
+        let request = postcard::to_stdvec(&(&title.name, &title.token, &files, block_bytes));
+        let request = xxh3_128(&request.expect("plain data can be written"));
+        let begun = cluster.drafts.find(&title.owner, request).cloned();
+        let block_bytes = begun.as_ref().map(|draft| draft.block_bytes).or(block_bytes);
         let block_bytes = block_bytes.unwrap_or(per_worker.clamp(2 << 20, 256 << 20)).max(1);
         let count =
             files.iter().map(|(_, bytes)| bytes.div_ceil(block_bytes).max(1)).fold(0, u64::saturating_add);
@@ -52,19 +61,28 @@ impl Upload {
             let reason = "too many large uploads are under way; wait for one to end".into();
             return Err(Refusal { reason, retry_after: Some(Duration::from_secs(10)) });
         }
+        let is_resumed = begun.is_some();
+        let draft = begun.unwrap_or_else(|| {
+            let first = BlobId(cluster.fresh_ids(count));
+            let draft = Draft { owner: title.owner.clone(), request, block_bytes, first, blocks: count };
+            cluster.begin_draft(draft.clone());
+            draft
+        });
         let mut blocks = Vec::new();
         for (file, &(_, bytes)) in (0..).zip(&files) {
             for index in 0..bytes.div_ceil(block_bytes).max(1) {
                 let range = index * block_bytes..(index + 1).saturating_mul(block_bytes).min(bytes);
-                blocks.push((file, Block { blob: BlobId(cluster.fresh_id()), range, holders: Vec::new() }));
+                let blob = BlobId(draft.first.0 + blocks.len() as u64);
+                blocks.push((file, Block { blob, range, holders: Vec::new() }));
             }
         }
-        let unsafe_blocks = (0..blocks.len()).collect();
         Ok(Upload {
             title,
+            draft,
+            is_resumed,
             files,
             blocks,
-            unsafe_blocks,
+            unsafe_blocks: BTreeSet::new(),
             sending: BTreeSet::new(),
             reach: Reach::default(),
             progressed: cluster.now,
@@ -80,7 +98,16 @@ impl Upload {
         self.sending.remove(&blob);
     }
 
+    /// Its transfers are withdrawn, so whoever resumes it must not wait for them.
+    pub fn stop(self, cluster: &mut Cluster) {
+        self.draft.blobs().for_each(|blob| cluster.copies.copy_ended(blob));
+    }
+
     pub(super) fn advance(&mut self, cluster: &mut Cluster, asker: Asker) -> Option<Finish> {
+        cluster.drafts.tend(self.draft.first, cluster.now);
+        if self.is_resumed && !cluster.is_settled() {
+            return None;
+        }
         let is_safe = |cluster: &Cluster, index: usize| {
             cluster.copies.is_safe(self.blocks[index].1.blob, &cluster.roster)
         };
@@ -113,19 +140,19 @@ impl Upload {
         if self.sending.contains(&block.blob) || cluster.copies.is_safe(block.blob, &cluster.roster) {
             return true;
         }
-        let holders = cluster.copies.holders(block.blob);
-        if holders.iter().any(|holder| !cluster.roster.is_out_of_reach(cluster.now, *holder)) {
-            return cluster.copy(block.blob, asker.flow(), Purpose::Upload);
-        }
         let item = Item::Upload {
             file: *file,
             extents: block.extents(self.files[*file as usize].1),
             blob: block.blob,
         };
+        cluster.copies.keep(block.blob, item.bytes(), asker.flow());
+        let holders = cluster.copies.holders(block.blob);
+        if holders.iter().any(|holder| !cluster.roster.is_out_of_reach(cluster.now, *holder)) {
+            return cluster.copy(block.blob, asker.flow(), Purpose::Upload);
+        }
         let Some(home) = cluster.choose_home(asker.flow(), Purpose::Upload, item.bytes(), &[]) else {
             return false;
         };
-        cluster.copies.keep(block.blob, item.bytes(), asker.flow());
         cluster.want(asker.flow(), Purpose::Upload, asker.0, home, item);
         self.sending.insert(block.blob)
     }

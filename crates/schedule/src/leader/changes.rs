@@ -11,8 +11,11 @@ impl Leader {
         let asker = self.cluster.proposed.pop_front().and_then(|(_, asker)| asker);
         let verdict = self.cluster.ledger.check(change);
         self.enter_in_ledger(change);
-        if let Change::Configure(setting) = change {
-            self.configure(setting);
+        match change {
+            Change::Configure(setting) => self.configure(setting),
+            Change::Add { dataset, .. } => self.end_uploads_of(dataset, &verdict),
+            Change::EndUpload(first) => self.cluster.draft_ended(*first),
+            _ => {}
         }
         let cluster = &mut self.cluster;
         self.jobs.applied(cluster, change);

@@ -4,8 +4,9 @@
 use super::Leader;
 use crate::cluster::Asker;
 use crate::data::{Errand, Finish, Success};
+use crate::ledger::blocks;
 use crate::slots::{NodeId, Outcome, Route};
-use sluice_protocol::{Item, Refusal, Reply};
+use sluice_protocol::{Dataset, Item, Refusal, Reply};
 
 impl Leader {
     pub(super) fn start_errand(
@@ -44,6 +45,20 @@ impl Leader {
         }
     }
 
+    /// The data set is added, or cannot be. That goes for every client that was sending the same blocks.
+    pub(super) fn end_uploads_of(&mut self, dataset: &Dataset, verdict: &Result<(), Refusal>) {
+        let first = blocks(dataset).next().and_then(|(_, block)| self.cluster.drafts.containing(block.blob));
+        let Some(first) = first else { return };
+        self.cluster.end_draft(first);
+        let is_of_it =
+            |errand: &Errand| matches!(errand, Errand::Upload(upload) if upload.draft.first == first);
+        for asker in
+            Vec::from_iter(self.errands.iter().filter(|(_, it)| is_of_it(it)).map(|(asker, _)| *asker))
+        {
+            self.finish_errand(asker, verdict.clone().map(|()| Success::Reply(Reply::Done)));
+        }
+    }
+
     fn advance_errand(&mut self, asker: Asker) {
         let Some(errand) = self.errands.get_mut(&asker) else { return };
         if let Some(finish) = errand.advance(&mut self.cluster, asker) {
@@ -53,7 +68,9 @@ impl Leader {
 
     fn finish_errand(&mut self, asker: Asker, finish: Finish) {
         let cluster = &mut self.cluster;
-        self.errands.remove(&asker);
+        if let Some(Errand::Upload(upload)) = self.errands.remove(&asker) {
+            upload.stop(cluster);
+        }
         cluster.table.close(cluster.now, asker.flow());
         let reply = match finish {
             // Its blobs are kept until the change is applied, even if the client leaves.

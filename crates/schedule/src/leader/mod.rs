@@ -15,7 +15,7 @@ mod transfers;
 
 use crate::checkups::Checkups;
 use crate::cluster::{Asker, Cluster};
-use crate::data::{Copies, Errand, Repair};
+use crate::data::{Copies, Drafts, Errand, Repair};
 use crate::job::Jobs;
 use crate::loans::Loans;
 use crate::roster::Roster;
@@ -128,6 +128,7 @@ impl Leader {
             began_unix_ms: unix_ms,
             settles: now + SETTLE,
             settings,
+            drafts: Drafts::inherit(&ledger.drafts, now),
             ledger,
             roster,
             links: FxHashMap::default(),
@@ -194,6 +195,7 @@ impl Leader {
         if now >= self.next_upkeep {
             self.next_upkeep = now + Duration::from_secs(1);
             self.expire_outputs();
+            self.cluster.end_abandoned_drafts();
         }
     }
 }
