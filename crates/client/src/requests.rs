@@ -84,9 +84,11 @@ impl Client {
         expect!(reply, Reply::Dataset(dataset, program) => (dataset, program))
     }
 
-    /// Makes a data set of the files that the workers have in `folder`, where they lie.
-    pub async fn adopt(&mut self, name: &str, folder: &str, token: &str) -> Result<()> {
-        let request = Request::Adopt { name: name.into(), token: token.into(), folder: folder.into() };
+    /// Makes a data set of the files that the workers have in `folder`, where they lie. It is refused while any
+    /// worker is down, unless `allow_absent`: then what only those have is left out.
+    pub async fn adopt(&mut self, name: &str, folder: &str, allow_absent: bool, token: &str) -> Result<()> {
+        let request =
+            Request::Adopt { name: name.into(), token: token.into(), folder: folder.into(), allow_absent };
         done(self.call(request, GiveUp::SinceContact).await?)
     }
 

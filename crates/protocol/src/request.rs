@@ -30,8 +30,8 @@ pub enum Request {
     /// every block is synced on two machines. A repeat has the same `token`.
     Put { name: String, token: String, files: Vec<(String, u64)>, block_bytes: Option<u64> },
     /// Make a data set of what the workers have in `folder`, which is absolute or below one of their roots.
-    /// Answered by [`Reply::Done`].
-    Adopt { name: String, token: String, folder: String },
+    /// Answered by [`Reply::Done`]. It is put off while any worker is down, unless `allow_absent`.
+    Adopt { name: String, token: String, folder: String, allow_absent: bool },
     /// Send these blobs by transfers on this session. Answered by [`Reply::Done`] when all are stored.
     Fetch(Vec<BlobId>),
     /// Delete a data set. Answered by [`Reply::Done`].

@@ -26,6 +26,8 @@ pub struct Ledger {
     pub(crate) slots: Option<u32>,
     pub(crate) keep_outputs: Option<Option<Duration>>,
     pub(crate) draining: BTreeSet<String>,
+    /// Every worker that has ever joined, so that a new leader knows who is missing.
+    pub(crate) workers: BTreeSet<String>,
     pub(crate) drafts: Vec<Draft>,
 }
 
@@ -77,6 +79,8 @@ pub enum Change {
     BeginUpload(Draft),
     /// Gives up the upload with this first blob, or forgets it now that it is a data set.
     EndUpload(BlobId),
+    /// Notes a worker that has joined for the first time.
+    Enrol(String),
 }
 
 /// How a job ends.
@@ -127,6 +131,7 @@ impl Ledger {
             Change::Remove(name) => drop(self.datasets.remove(name)),
             Change::BeginUpload(draft) => self.drafts.push(draft.clone()),
             Change::EndUpload(first) => self.drafts.retain(|draft| draft.first != *first),
+            Change::Enrol(worker) => _ = self.workers.insert(worker.clone()),
             Change::Holders(moves) => self.rehouse(moves),
             Change::Configure(Setting::Slots(slots)) => self.slots = Some(*slots),
             Change::Configure(Setting::KeepOutputs(keep)) => self.keep_outputs = Some(*keep),

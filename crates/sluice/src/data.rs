@@ -33,8 +33,8 @@ pub enum Command {
     },
     /// Make a data set of files that already lie on the workers' disks, without copying them
     ///
-    /// Files of one name on different workers are taken for copies of each other. Only workers that are up are
-    /// asked, so check the number of files.
+    /// Files of one name on different workers are taken for copies of each other. It is refused while a worker
+    /// is down, since files that only that one has would be left out.
     #[command(after_help = "Example:\n  sluice data adopt cohort /scratch/reads")]
     Adopt {
         /// The new data set's name
@@ -42,6 +42,9 @@ pub enum Command {
         name: String,
         /// The folder on the workers: absolute, or relative to their roots
         folder: String,
+        /// Do without the workers that are down, and the files that only they have
+        #[arg(long)]
+        allow_absent: bool,
         /// Requests with one token are one request, so a retry is safe [default: a new one]
         #[arg(long)]
         token: Option<String>,
@@ -84,15 +87,15 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
                 Err(error) => Outcome::of_request(error.into(), &token),
             }
         }
-        Command::Adopt { name, folder, token } => {
+        Command::Adopt { name, folder, allow_absent, token } => {
             let token = token.unwrap_or_else(new_token);
-            if let Err(error) = client.adopt(&name, &folder, &token).await {
+            if let Err(error) = client.adopt(&name, &folder, allow_absent, &token).await {
                 return Ok(Outcome::of_request(error.into(), &token));
             }
             // It is adopted, whether or not more can be learned.
             let workers = client.cluster().await.map(|cluster| cluster.workers).unwrap_or_default();
             let down: Vec<_> = workers.into_iter().filter(|it| !it.up).map(|it| it.name).collect();
-            if !down.is_empty() {
+            if allow_absent && !down.is_empty() {
                 say(format_args!(
                     "warning: files that only these workers have are left out, as they are down: {}",
                     down.join(", ")

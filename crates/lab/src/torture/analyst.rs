@@ -94,12 +94,8 @@ impl<'a> Analyst<'a> {
             }
         };
         let Answer::Done = self.client.insist(&ask, &more)? else { return Ok(None) };
-        // An adoption takes what the workers that are up have, so it is for the analyst to count the files.
-        let Answer::Catalog(catalog) = self.client.insist(&Ask::Catalog, &[])? else { return Ok(None) };
-        let is_short = catalog.iter().any(|set| set.name == name && set.files < files.len() as u64);
-        if is_short && matches!(ask, Ask::Adopt(_)) {
-            return self.client.insist(&Ask::Remove(name), &[]).map(|_| None);
-        }
+        // The catalog must have it at once. If it lacks a file, the job's output will show that.
+        let Answer::Catalog(_) = self.client.insist(&Ask::Catalog, &[])? else { return Ok(None) };
         Ok(Some((Some(ask), vec![format!("data:{name}")])))
     }
 

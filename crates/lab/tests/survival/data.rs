@@ -106,7 +106,10 @@ fn input_without_a_living_copy_is_named_and_waited_for_but_not_for_ever() {
 
     waits(2);
     story.fails("wait 2", "rare.txt");
-    assert_eq!(story.ok("data adopt some text")["workers_down"], serde_json::json!(["worker-0"]));
+    assert_eq!(
+        story.ok("data adopt --allow-absent some text")["workers_down"],
+        serde_json::json!(["worker-0"])
+    );
     story.inflict([Fault::Restart(FIRST)]);
     story.await_tidiness();
 }

@@ -4,12 +4,16 @@ use super::errand::{Finish, Title};
 use crate::cluster::Cluster;
 use crate::slots::NodeId;
 use sluice_protocol::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// Every worker that is up lists a folder, and the lists are joined by file name.
+/// Absent workers beyond so many are not named in a refusal.
+const MOST_NAMED: usize = 10;
+
+/// Every worker lists a folder, and the lists are joined by file name.
 pub(crate) struct Adoption {
     title: Title,
     folder: String,
+    allow_absent: bool,
     /// The number that the listings will carry, once they have been asked for.
     number: Option<u64>,
     /// Workers that have yet to answer, and when their sessions began.
@@ -19,10 +23,11 @@ pub(crate) struct Adoption {
 }
 
 impl Adoption {
-    pub fn new(title: Title, folder: String) -> Adoption {
+    pub fn new(title: Title, folder: String, allow_absent: bool) -> Adoption {
         Adoption {
             title,
             folder,
+            allow_absent,
             number: None,
             awaited: BTreeMap::new(),
             found: BTreeMap::new(),
@@ -51,8 +56,14 @@ impl Adoption {
     }
 
     pub(super) fn advance(&mut self, cluster: &mut Cluster) -> Option<Finish> {
-        // Files that only an absent worker has would silently be left out.
         if self.number.is_none() && cluster.is_settled() && cluster.coming() == 0 {
+            if let Some(who) = absent(cluster).filter(|_| !self.allow_absent) {
+                let reason = format!(
+                    "files would be left out if only absent workers have them ({who}); start those, \
+                     drain any that are gone for good, or give --allow-absent"
+                );
+                return Some(Err(Refusal { reason, retry_after: Some(SESSION_TIMEOUT) }));
+            }
             let number = *self.number.insert(cluster.fresh_id());
             self.awaited = cluster.roster.iter().filter(|(_, w)| w.up).map(|(id, w)| (id, w.since)).collect();
             for worker in self.awaited.keys() {
@@ -99,4 +110,16 @@ impl Adoption {
         }
         Ok(files)
     }
+}
+
+/// Says which workers are not up, of those that have ever joined or are expected. A drained one is retired.
+fn absent(Cluster { roster, ledger, settings, .. }: &Cluster) -> Option<String> {
+    let mut names: BTreeSet<_> = ledger.workers.iter().chain(roster.iter().map(|(_, it)| &it.name)).collect();
+    let unseen = (settings.expect_workers as usize).saturating_sub(names.len());
+    names
+        .retain(|name| !ledger.draining.contains(*name) && roster.find(name).is_none_or(|id| !roster[id].up));
+    let mut who: Vec<_> = names.iter().take(MOST_NAMED).map(|name| name.to_string()).collect();
+    who.extend((names.len() > MOST_NAMED).then(|| format!("{} more", names.len() - MOST_NAMED)));
+    who.extend((unseen > 0).then(|| format!("{unseen} of --expect-workers that never joined")));
+    (!who.is_empty()).then(|| who.join(", "))
 }

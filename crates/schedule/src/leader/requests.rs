@@ -84,8 +84,8 @@ impl Leader {
                 let upload = Upload::new(&mut self.cluster, title, files, block_bytes, under_way)?;
                 return self.start_errand(asker, &user, Errand::Upload(upload));
             }
-            Request::Adopt { name, token, folder } => {
-                let adoption = Adoption::new(title(name, &user, token)?, folder);
+            Request::Adopt { name, token, folder, allow_absent } => {
+                let adoption = Adoption::new(title(name, &user, token)?, folder, allow_absent);
                 return self.start_errand(asker, &user, Errand::Adoption(adoption));
             }
             Request::Fetch(blobs) => {
@@ -105,7 +105,9 @@ impl Leader {
             Request::Configure(_) if !is_operator => {
                 return Err(Refusal::new("only an operator may change settings"));
             }
-            Request::Configure(Setting::Drain(name, _)) if self.cluster.roster.find(&name).is_none() => {
+            Request::Configure(Setting::Drain(name, _))
+                if self.cluster.roster.find(&name).is_none() && !ledger.workers.contains(&name) =>
+            {
                 return Err(Refusal::new(format!("there is no worker {name}; `sluice nodes` lists them")));
             }
             Request::Configure(setting) => return self.change(asker, Change::Configure(setting)),

@@ -3,6 +3,7 @@
 //! A node has one session at a time, and all of an earlier one is accounted for before the next begins.
 
 use super::{Command, Leader, SessionId};
+use crate::Change;
 use crate::cluster::{Asker, Link};
 use crate::data::Errand;
 use crate::limits::{MAX_MACHINES, check_name};
@@ -51,6 +52,10 @@ impl Leader {
         let (now, cluster) = (self.cluster.now, &mut self.cluster);
         tracing::info!(worker = cluster.roster[node].name, node = node.0, "worker joined");
         cluster.roster.join(now, node, machine, &inventory);
+        let name = &cluster.roster[node].name;
+        if !cluster.ledger.workers.contains(name) {
+            cluster.propose(Change::Enrol(name.clone()), None);
+        }
         cluster.copies.replace(node, &inventory.blobs);
         self.repair.review_soon(now);
         if !inventory.jobs.is_empty() && !cluster.is_settled() && cluster.awaits_returns() {

@@ -66,6 +66,26 @@ fn a_drained_worker_can_go_without_costing_a_copy() {
 }
 
 #[test]
+fn an_adoption_waits_for_a_worker_that_this_leader_has_never_seen() {
+    let sandbox = Sandbox::new();
+    fs::create_dir(sandbox.path("texts"))
+        .and_then(|()| fs::write(sandbox.path("texts/one"), "word"))
+        .unwrap();
+    sandbox.up("--threads 1");
+    // Its commit follows those that name the workers.
+    sandbox.ok("admin slots 7");
+    sandbox.signal("worker-2", Signal::KILL);
+    sandbox.signal(&sandbox.leader(), Signal::KILL);
+    until("another leads", || sandbox.workers_up() == 2);
+    let adopt = |options| format!("data adopt {options} {}", sandbox.path("texts").display());
+    let refusal = sandbox.start(&adopt("--patience 3s all")).ends_with(3);
+    assert!(refusal["error"].as_str().unwrap().contains("(worker-2)"), "{refusal}");
+    sandbox.ok(&adopt("--allow-absent some"));
+    sandbox.ok("admin drain worker-2");
+    sandbox.ok(&adopt("all"));
+}
+
+#[test]
 fn mistakes_are_reported_in_json_too() {
     let sandbox = Sandbox::new();
     assert_eq!(sandbox.start("run wordcount --no-such-option").ends_with(2)["error_kind"], "usage");
