@@ -25,11 +25,17 @@ impl Job {
         }
         let speeds = cluster.roster.speeds(&self.program.kind);
         let thread_speed = |id: NodeId| speeds[id.0 as usize] / f64::from(cluster.roster[id].threads);
-        let idle = cluster
-            .roster
-            .willing(cluster.now)
-            .filter(|(id, w)| w.has_idle_thread() && !self.input.barred.contains(id));
-        let mut idle: Vec<_> = idle.map(|(id, _)| (id, thread_speed(id))).collect();
+        let (roster, now) = (&cluster.roster, cluster.now);
+        let can_map = |id: &NodeId| roster[*id].is_able(now) && !self.input.barred.contains(id);
+        let (draining, willing): (Vec<_>, Vec<_>) =
+            roster.ids().filter(can_map).partition(|id| roster[*id].draining);
+        // If the one worker that is left sits on a split, only a draining one can end the job.
+        let is_stuck =
+            |it: &Attempt| matches!(it.stage, Stage::Mapping(since) if now - since > LEAST_PATIENCE);
+        let is_last_resort = willing.len() == 1 && self.attempts.values().any(is_stuck);
+        let helpers = willing.into_iter().chain(draining.into_iter().filter(|_| is_last_resort));
+        let mut idle: Vec<_> =
+            helpers.filter(|id| roster[*id].has_idle_thread()).map(|id| (id, thread_speed(id))).collect();
         if idle.is_empty() {
             return;
         }
