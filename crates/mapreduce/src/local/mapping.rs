@@ -3,11 +3,11 @@
 use super::files::InputFile;
 use super::{Crew, retrying};
 use crate::{Failure, MapOutput, Result, Split, map};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-/// More would even out the threads, but each split combines only its own records.
-const SPLITS_PER_THREAD: usize = 4;
+/// Each split combines only its own records, so large ones are cheaper; but threads end together only on small ones.
+const SPLIT_BYTES: RangeInclusive<u64> = 512 << 10..=64 << 20;
 
 /// What came of the first try at a split.
 enum Guess {
@@ -26,13 +26,11 @@ impl Crew<'_> {
         split_bytes: Option<u64>,
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Vec<MapOutput>> {
-        let input_bytes: u64 = files.iter().map(|file| file.bytes).sum();
-        let even_bytes = input_bytes / (self.threads * SPLITS_PER_THREAD) as u64;
-        let split_bytes = split_bytes.unwrap_or(even_bytes.clamp(1 << 20, 64 << 20)).max(1);
-
+        let sizes = Vec::from_iter(files.iter().map(|file| file.bytes));
+        let ranges = divide(&sizes, self.threads, split_bytes.map_or(SPLIT_BYTES, |bytes| bytes..=bytes));
         let indivisible: Vec<_> = files.iter().map(|_| AtomicBool::new(false)).collect();
-        let splits = files.iter().zip(&indivisible).flat_map(|(file, indivisible)| {
-            ranges(file, split_bytes).map(move |range| (file, range, indivisible))
+        let splits = files.iter().zip(&ranges).zip(&indivisible).flat_map(|((file, ranges), indivisible)| {
+            ranges.iter().map(move |range| (file, range.clone(), indivisible))
         });
         let guesses = self.each(splits, |(file, range, indivisible)| {
             let guess = self.guess(file, range.clone(), indivisible)?;
@@ -43,7 +41,8 @@ impl Crew<'_> {
         let mut guesses = guesses.into_iter();
         let by_file = files
             .iter()
-            .map(|file| (file, guesses.by_ref().take(ranges(file, split_bytes).count()).collect()));
+            .zip(&ranges)
+            .map(|(file, ranges)| (file, guesses.by_ref().take(ranges.len()).collect()));
         let chained = self.each(by_file, |(file, guesses)| self.chain(file, guesses))?;
         Ok(chained.into_iter().flatten().collect())
     }
@@ -100,9 +99,42 @@ impl Crew<'_> {
     }
 }
 
-/// An empty file has one split too, so that the job decides whether it is an error.
-fn ranges(file: &InputFile, split_bytes: u64) -> impl Iterator<Item = Range<u64>> + use<> {
-    let file_bytes = file.bytes;
-    (0..file_bytes.div_ceil(split_bytes).max(1))
-        .map(move |index| index * split_bytes..(index + 1).saturating_mul(split_bytes).min(file_bytes))
+/// The splits of files of these sizes. Each takes half of a thread's share of what is left, so they shrink towards
+/// the end, and one that is twice as slow as the rest still holds nobody up. An empty file has one split too, so
+/// that the job decides whether it is an error.
+fn divide(sizes: &[u64], threads: usize, split_bytes: RangeInclusive<u64>) -> Vec<Vec<Range<u64>>> {
+    let mut left_bytes: u64 = sizes.iter().sum();
+    let divide_file = |&file_bytes: &u64| {
+        let (mut ranges, mut start) = (Vec::new(), 0);
+        while start < file_bytes || ranges.is_empty() {
+            let due_bytes =
+                (left_bytes / (2 * threads as u64)).clamp(*split_bytes.start(), *split_bytes.end());
+            let bytes = due_bytes.max(1).min(file_bytes - start);
+            ranges.push(start..start + bytes);
+            (start, left_bytes) = (start + bytes, left_bytes - bytes);
+        }
+        ranges
+    };
+    sizes.iter().map(divide_file).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn threads_end_together_on_one_file_or_many() {
+        for sizes in [vec![1 << 30], vec![33 << 20; 31], vec![5 << 20, 0, 900 << 20, 1, 70 << 20]] {
+            let (ranges, mut loads) = (divide(&sizes, 16, SPLIT_BYTES), [0; 16]);
+            for (ranges, size) in ranges.iter().zip(&sizes) {
+                let end = ranges.iter().try_fold(0, |at, range| (range.start == at).then_some(range.end));
+                assert!(end == Some(*size) && !ranges.is_empty());
+            }
+            for range in ranges.iter().flatten() {
+                *loads.iter_mut().min().unwrap() += range.end - range.start;
+            }
+            assert!(loads.iter().max().unwrap() - loads.iter().min().unwrap() <= *SPLIT_BYTES.start());
+            assert!(ranges.iter().flatten().count() < 200);
+        }
+    }
 }
