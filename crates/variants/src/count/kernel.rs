@@ -45,6 +45,7 @@ impl<'a> Kernel<'a> {
         if read.length == 0 && self.min_baseq > 0 {
             return Ok(());
         }
+        self.piles.advance(Window::of(contig, position))?;
         self.vote(read.length.min(WIDTH as usize) as u16);
         let placed = Placed { read, contig, sample, strand: usize::from(read.flags & REVERSE != 0) };
         read.tidy_cigar(&mut self.cigar);
@@ -121,8 +122,9 @@ impl<'a> Kernel<'a> {
         let threshold = if read.length == 0 || read.qualities[0] == u8::MAX { 0 } else { self.min_baseq };
         if threshold > 0 {
             let qualities = &read.qualities[index..index + positions.len()];
-            let head = faint_run(qualities.iter(), threshold);
-            positions.end -= faint_run(qualities[head..].iter().rev(), threshold) as u32;
+            let head = faint_run(qualities.first_chunk(), qualities.iter(), threshold);
+            let rest = &qualities[head..];
+            positions.end -= faint_run(rest.last_chunk(), rest.iter().rev(), threshold) as u32;
             positions.start += head as u32;
             index += head;
         }
@@ -186,10 +188,17 @@ fn blank(pile: &mut Pile, offsets: Range<usize>) {
     }
 }
 
-/// How many faint qualities come first, if they are enough to be worth trimming.
-fn faint_run<'q>(qualities: impl Iterator<Item = &'q u8>, threshold: u8) -> usize {
-    let run = qualities.take_while(|quality| **quality < threshold).count();
-    if run >= FAINT_TAIL { run } else { 0 }
+/// How many faint qualities come first, if they are enough to be worth trimming. `edge` holds the first few:
+/// that all of them are faint is rare, so asking this first makes the branch predictable.
+fn faint_run<'q>(
+    edge: Option<&[u8; FAINT_TAIL]>,
+    qualities: impl Iterator<Item = &'q u8>,
+    threshold: u8,
+) -> usize {
+    match edge.map(|edge| edge.iter().fold(0, |best, quality| best.max(*quality))) {
+        Some(best) if best < threshold => qualities.take_while(|quality| **quality < threshold).count(),
+        _ => 0,
+    }
 }
 
 /// `positions`, cut at the edges of windows.

@@ -3,6 +3,7 @@
 //! A *pile* is a log of the cells that reads have added one to. Appending costs the same whatever the order of
 //! the reads or the number of samples, and memory follows what was seen, not the size of the genome. When the
 //! budget is used up, all piles are tallied and emitted; a window that is emitted twice is combined later.
+//! While reads come in order, a pile is emitted as soon as they have passed it, when it is still in the cache.
 
 use crate::pileup::{Allele, Change, Column, Pileup, Strands, Track};
 use crate::window::{Key, Window};
@@ -11,6 +12,9 @@ use sluice_mapreduce::{Emit, Result};
 
 /// Keeps every count of one tally far inside 32 bits.
 const MOST_BYTES: usize = 256 << 20;
+
+/// A loop over a mask's few bits would end in a mispredicted branch. Logging this many, set or not, costs less.
+const BITS_AT_ONCE: usize = 6;
 
 /// A window, and a sample by its place in the file's header.
 type Place = (Window, u32);
@@ -33,11 +37,17 @@ impl Pile {
     #[inline]
     pub fn add_each(&mut self, track: Track, first: usize, mut mask: u64) {
         let first = track.first().wrapping_add(first as u16);
-        self.log.extend((0..mask.count_ones()).map(|_| {
-            let bit = mask.trailing_zeros() as u16;
-            mask &= mask - 1;
-            first.wrapping_add(2 * bit)
-        }));
+        let length = self.log.len() + mask.count_ones() as usize;
+        loop {
+            self.log.extend((0..BITS_AT_ONCE).map(|_| {
+                let bit = mask.trailing_zeros() as u16;
+                mask &= mask.wrapping_sub(1);
+                first.wrapping_add(2 * bit)
+            }));
+            if mask == 0 {
+                return self.log.truncate(length);
+            }
+        }
     }
 
     pub fn add_indel(&mut self, allele: Allele, strand: usize) {
@@ -65,7 +75,11 @@ pub struct Piles<'a> {
     /// The memory of all piles but the current one.
     resting_bytes: usize,
     limit_bytes: usize,
+    /// The window that the last read began in, and whether no read has yet begun behind the one before it.
+    front: Window,
+    in_order: bool,
     tally: Tally,
+    pileup: Pileup,
 }
 
 impl<'a> Piles<'a> {
@@ -78,8 +92,23 @@ impl<'a> Piles<'a> {
             current: 0,
             resting_bytes: 0,
             limit_bytes: memory_bytes.clamp(16 << 10, MOST_BYTES),
+            front: Window::of(0, 0),
+            in_order: true,
             tally: Tally::default(),
+            pileup: Pileup::default(),
         }
+    }
+
+    /// Tells where the next read begins.
+    #[inline]
+    pub fn advance(&mut self, window: Window) -> Result<()> {
+        if !self.in_order || window == self.front {
+            return Ok(());
+        }
+        // A file's contigs need not be in the reference's order.
+        self.in_order = window.contig != self.front.contig || window > self.front;
+        self.front = window;
+        self.emit(|other| other.contig != window.contig || other < window)
     }
 
     /// The pile of a place. A new one gets `usual_length`.
@@ -107,9 +136,14 @@ impl<'a> Piles<'a> {
 
     /// Emits every pile, and forgets it.
     pub fn flush(&mut self) -> Result<()> {
-        let (mut pileup, mut lone) = (Pileup::default(), Pileup::default());
+        self.emit(|_| true)
+    }
+
+    /// Emits the piles of some windows, and forgets them.
+    fn emit(&mut self, is_due: impl Fn(Window) -> bool) -> Result<()> {
+        let (pileup, mut lone) = (&mut self.pileup, Pileup::default());
         let (mut key, mut value) = (Vec::new(), Vec::new());
-        for mut pile in self.piles.drain(..) {
+        for mut pile in self.piles.extract_if(.., |pile| is_due(pile.place.0)) {
             let mut emit = |pileup: &Pileup, long_indel: Option<&Allele>| {
                 Key::write(pile.place.0, &self.samples[pile.place.1 as usize], long_indel, &mut key);
                 pileup.encode(&mut value);
@@ -119,14 +153,15 @@ impl<'a> Piles<'a> {
             pileup.set_indels(pile.indels);
             let long = Vec::from_iter(pileup.indels.extract_if(.., |indel| indel.0.change.is_long()));
             self.tally.count(&mut pile.log, &mut pileup.columns);
-            emit(&pileup, None)?;
+            emit(pileup, None)?;
             for indel in long {
                 lone.indels = vec![indel];
                 emit(&lone, Some(&lone.indels[0].0))?;
             }
         }
         self.indexes.clear();
-        self.resting_bytes = 0;
+        self.indexes.extend(self.piles.iter().map(|pile| pile.place).zip(0..));
+        (self.current, self.resting_bytes) = (0, self.piles.iter().skip(1).map(Pile::bytes).sum());
         Ok(())
     }
 }
