@@ -121,6 +121,7 @@ impl<'a> Piles<'a> {
         Ok(&mut self.piles[self.current])
     }
 
+    #[inline(never)]
     fn turn_to(&mut self, place: Place, usual_length: u16) -> Result<()> {
         self.resting_bytes += self.piles.get(self.current).map_or(0, Pile::bytes);
         if self.resting_bytes > self.limit_bytes {

@@ -6,6 +6,9 @@
 
 use super::bits::{Reader, Writer};
 
+/// Sorting an entry takes about as long as scanning so many cells.
+const CELLS_PER_SORTED_ENTRY: usize = 12;
+
 /// The cells whose count is not zero, ascending, and their counts.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Column {
@@ -34,13 +37,34 @@ impl Column {
 
     /// The column that holds the sums of `entries`, which may be in any order.
     pub fn sum(mut entries: Vec<(u16, u64)>) -> Column {
+        let mut column = Column::default();
+        let span = entries.iter().map(|entry| usize::from(entry.0) + 1).max().unwrap_or(0);
+        if entries.len() * CELLS_PER_SORTED_ENTRY > span {
+            (column.cells, column.counts) = (vec![0; span], vec![0; span]);
+            for (cell, count) in entries {
+                column.counts[usize::from(cell)] = count.saturating_add(column.counts[usize::from(cell)]);
+            }
+            column.drop_zeros();
+            return column;
+        }
         // The entries are a few ascending runs, which the stable sort merges.
         entries.sort_by_key(|entry| entry.0);
-        let mut column = Column::default();
         for same in entries.chunk_by(|a, b| a.0 == b.0) {
             column.push(same[0].0, same.iter().fold(0, |sum, entry| entry.1.saturating_add(sum)));
         }
         column
+    }
+
+    /// Makes the column sparse, given a count for every cell from 0 on and as much room in `cells`.
+    fn drop_zeros(&mut self) {
+        let mut kept = 0;
+        for cell in 0..self.counts.len() {
+            let count = self.counts[cell];
+            (self.cells[kept], self.counts[kept]) = (cell as u16, count);
+            kept += usize::from(count > 0);
+        }
+        self.cells.truncate(kept);
+        self.counts.truncate(kept);
     }
 
     pub fn write(&self, out: &mut Writer<'_>) {
