@@ -41,23 +41,29 @@ impl<'a> Writer<'a> {
         self.put((low << 1 | 1) << zeros, zeros + 1 + shift);
     }
 
-    /// Many Rice codes. Gathering them into words first keeps the state in registers.
+    /// Many Rice codes: all of their unary parts, and then all of their low bits. Apart, neither has to be
+    /// shifted out before the next can be read. Gathering bits into words first keeps the state in registers.
     #[inline]
-    pub fn rices(&mut self, shift: u32, values: impl Iterator<Item = u32>) {
+    pub fn rices(&mut self, shift: u32, values: impl Iterator<Item = u32> + Clone) {
         let (mut word, mut used) = (0, 0);
-        for value in values {
-            let zeros = value >> shift;
-            let bits = zeros + 1 + shift;
-            if used + bits > STEP {
-                self.put(word, used);
-                (word, used) = (0, 0);
-                if bits > STEP {
-                    self.rice(value, shift);
-                    continue;
-                }
+        for value in values.clone() {
+            used += value >> shift;
+            while used >= STEP {
+                self.put(word, STEP);
+                (word, used) = (0, used - STEP);
             }
-            word |= (u64::from(value & ((1 << shift) - 1)) << 1 | 1) << (used + zeros);
-            used += bits;
+            word |= 1 << used;
+            used += 1;
+        }
+        if shift > 0 {
+            for value in values {
+                if used + shift > STEP {
+                    self.put(word, used);
+                    (word, used) = (0, 0);
+                }
+                word |= u64::from(value & ((1 << shift) - 1)) << used;
+                used += shift;
+            }
         }
         self.put(word, used);
     }
@@ -134,26 +140,27 @@ impl<'a> Reader<'a> {
         Some(zeros.checked_add(more)? << shift | self.take(shift) as u32)
     }
 
-    /// Fills `values` with Rice codes, taking as many from each word as it holds.
+    /// Fills `values` with what [`Writer::rices`] wrote.
     pub fn rices(&mut self, shift: u32, values: &mut [u16]) -> Option<()> {
-        let (mask, mut filled) = ((1 << shift) - 1, 0);
-        while filled < values.len() {
-            let (mut word, mut used) = (self.peek(), 0);
-            for value in &mut values[filled..] {
-                let zeros = word.trailing_zeros();
-                let bits = zeros + 1 + shift;
-                if used + bits > STEP {
-                    break;
-                }
-                *value = (zeros << shift | (word >> (zeros + 1)) as u32 & mask) as u16;
-                word >>= bits;
-                used += bits;
-                filled += 1;
+        let (mut unfilled, mut after_last_one) = (&mut values[..], self.at_bit);
+        while !unfilled.is_empty() {
+            (self.bits_left() > 0).then_some(())?;
+            let mut word = self.peek() & ((1 << STEP) - 1);
+            let ones = unfilled.len().min(word.count_ones() as usize);
+            for value in unfilled.split_off_mut(..ones)? {
+                let one = self.at_bit + word.trailing_zeros() as usize;
+                (*value, after_last_one) = ((one - after_last_one) as u16, one + 1);
+                word &= word - 1;
             }
-            self.at_bit += used as usize;
-            if used == 0 {
-                values[filled] = self.rice(shift)? as u16;
-                filled += 1;
+            self.at_bit += STEP as usize;
+        }
+        self.at_bit = after_last_one;
+        let Some(per_step) = STEP.checked_div(shift) else { return Some(()) };
+        for values in values.chunks_mut(per_step as usize) {
+            let mut word = self.take(shift * values.len() as u32);
+            for value in values {
+                *value = *value << shift | word as u16 & ((1 << shift) - 1);
+                word >>= shift;
             }
         }
         Some(())

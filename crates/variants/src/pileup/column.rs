@@ -2,9 +2,16 @@
 //!
 //! Reads begin, and bases fail, at nearly random places, so the gaps between occupied cells are geometric and
 //! a Rice code comes close to their entropy. Most counts are 1. Those that are not are listed in the same way,
-//! as a subset of the occupied cells, so the size grows only with the logarithm of the depth.
+//! as a subset of the occupied cells, and so are those over 2, and so on while the subsets keep halving. The counts
+//! that remain get a Golomb code, so the size grows only with the logarithm of the depth.
 
 use super::bits::{Reader, Writer};
+
+/// In the place of a Golomb code's parameter, this says that another subset follows.
+const NESTED: u32 = 15;
+/// Below this, a subset's size and first member cost more than it saves.
+const FEWEST_TO_NEST: usize = 16;
+const MOST_NESTING: u64 = 8;
 
 /// Sorting an entry takes about as long as scanning so many cells.
 const CELLS_PER_SORTED_ENTRY: usize = 12;
@@ -69,42 +76,67 @@ impl Column {
 
     pub fn write(&self, out: &mut Writer<'_>) {
         write_set(&self.cells, out);
-        if self.cells.is_empty() {
-            return;
-        }
-        let (mut repeated, mut found) = (vec![0; self.counts.len()], 0);
-        for (index, count) in self.counts.iter().enumerate() {
-            repeated[found] = index as u16;
-            found += usize::from(*count > 1);
-        }
-        repeated.truncate(found);
-        write_set(&repeated, out);
-        if !repeated.is_empty() {
-            let excesses = || repeated.iter().map(|index| self.counts[usize::from(*index)] - 2);
-            let width: usize = excesses().map(|excess| (u64::BITS - excess.leading_zeros()) as usize).sum();
-            let shift = (width / found).saturating_sub(1).min(15) as u32;
-            out.put(shift.into(), 4);
-            excesses().for_each(|excess| out.golomb(excess, shift));
-        }
+        write_counts(&self.counts, 1, out);
     }
 
     /// Replaces the column with the next one in `bits`.
     pub fn read(&mut self, bits: &mut Reader<'_>) -> Option<()> {
         read_set(bits, &mut self.cells)?;
-        self.counts.clear();
-        self.counts.resize(self.cells.len(), 1);
-        let mut repeated = Vec::new();
-        if !self.cells.is_empty() {
-            read_set(bits, &mut repeated)?;
-        }
-        if !repeated.is_empty() {
-            let shift = bits.take(4) as u32;
-            for index in repeated {
-                *self.counts.get_mut(usize::from(index))? = bits.golomb(shift)?.checked_add(2)?;
+        self.counts.resize(self.cells.len(), 0);
+        read_counts(bits, 1, &mut self.counts)
+    }
+}
+
+/// Which of the counts are over `least`, which none is under, and then those counts.
+fn write_counts(counts: &[u64], least: u64, out: &mut Writer<'_>) {
+    if counts.is_empty() {
+        return;
+    }
+    let (mut places, mut found) = (vec![0; counts.len()], 0);
+    for (place, count) in counts.iter().enumerate() {
+        places[found] = place as u16;
+        found += usize::from(*count > least);
+    }
+    places.truncate(found);
+    write_set(&places, out);
+    if places.is_empty() {
+        return;
+    }
+    let (counts, least) = (Vec::from_iter(places.iter().map(|place| counts[usize::from(*place)])), least + 1);
+    let halves = || 2 * counts.iter().filter(|count| **count > least).count() <= found;
+    if found >= FEWEST_TO_NEST && least < MOST_NESTING && halves() {
+        out.put(NESTED.into(), 4);
+        return write_counts(&counts, least, out);
+    }
+    let width: usize =
+        counts.iter().map(|count| (u64::BITS - (count - least).leading_zeros()) as usize).sum();
+    let shift = ((width / found).saturating_sub(1) as u32).min(NESTED - 1);
+    out.put(shift.into(), 4);
+    counts.iter().for_each(|count| out.golomb(count - least, shift));
+}
+
+fn read_counts(bits: &mut Reader<'_>, least: u64, counts: &mut [u64]) -> Option<()> {
+    counts.fill(least);
+    let mut places = Vec::new();
+    if !counts.is_empty() {
+        read_set(bits, &mut places)?;
+    }
+    if places.is_empty() {
+        return Some(());
+    }
+    let (mut greater, least) = (vec![0; places.len()], least + 1);
+    match bits.take(4) as u32 {
+        NESTED if least < MOST_NESTING => read_counts(bits, least, &mut greater)?,
+        shift => {
+            for count in &mut greater {
+                *count = bits.golomb(shift)?.checked_add(least)?;
             }
         }
-        Some(())
     }
+    for (place, count) in places.into_iter().zip(greater) {
+        *counts.get_mut(usize::from(place))? = count;
+    }
+    Some(())
 }
 
 /// The size, the first member, and the gaps. The first stands apart since a split may begin in mid-window.
@@ -136,4 +168,40 @@ fn read_set(bits: &mut Reader<'_>, members: &mut Vec<u16>) -> Option<()> {
         *gap = member as u16;
     }
     u16::try_from(member).ok().map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use std::collections::BTreeMap;
+
+    /// From crowded to sparse, with counts that thin out fast enough to nest to any depth, and a few huge ones.
+    fn entries() -> impl Strategy<Value = Vec<(u16, u64)>> {
+        let count = prop_oneof![
+            200 => any::<u32>().prop_map(|bits| 1 + u64::from(bits.trailing_zeros())),
+            1 => 1..1u64 << 50,
+        ];
+        (4..=16u32, prop::collection::vec((any::<u16>(), count), 0..8000)).prop_map(|(width, entries)| {
+            entries.into_iter().map(|(cell, count)| (cell >> (16 - width), count)).collect()
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn a_column_holds_the_sums_of_its_entries_and_survives_its_code(entries in entries()) {
+            let mut sums = BTreeMap::new();
+            entries.iter().for_each(|(cell, count)| *sums.entry(*cell).or_insert(0) += count);
+            let column = Column::sum(entries);
+            assert!(column.iter().eq(sums));
+
+            let (mut bytes, mut decoded) = (Vec::new(), Column::default());
+            let mut out = Writer::new(&mut bytes);
+            column.write(&mut out);
+            out.finish();
+            let mut bits = Reader::new(&bytes);
+            decoded.read(&mut bits).unwrap();
+            assert!(decoded == column && bits.bits_left() < 8);
+        }
+    }
 }
