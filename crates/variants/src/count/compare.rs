@@ -23,6 +23,12 @@ pub fn compare(packed: &[u8], qualities: &[u8], reference: &[u8; LANES], thresho
     }
 }
 
+/// One bit for each byte that is zero. The compiler drops the half of the comparison that is not used.
+#[inline]
+pub fn zeros(bytes: &[u8; LANES]) -> u64 {
+    lanes(&[0; _], bytes, &[0; _], 1).faint
+}
+
 fn padded<const N: usize>(bytes: &[u8]) -> [u8; N] {
     let (mut array, length) = ([0; N], bytes.len().min(N));
     array[..length].copy_from_slice(&bytes[..length]);

@@ -5,12 +5,13 @@
 //! budget is used up, all piles are tallied and emitted; a window that is emitted twice is combined later.
 //! While reads come in order, a pile is emitted as soon as they have passed it, when it is still in the cache.
 
+use super::compare::{LANES, zeros};
 use crate::pileup::{Allele, Change, Column, Pileup, Strands, Track};
 use crate::window::{Key, Window};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::{Emit, Result};
 
-/// Keeps every count of one tally far inside 32 bits.
+/// More would save few emissions.
 const MOST_BYTES: usize = 256 << 20;
 
 /// A loop over a mask's few bits would end in a mispredicted branch. Logging this many, set or not, costs less.
@@ -167,16 +168,18 @@ impl<'a> Piles<'a> {
     }
 }
 
-/// A counter and a bit for every cell, all zero between uses, and not allocated until a log is long.
+/// A counter for every cell, all zero between uses, and not allocated until a log is long. They are bytes, so
+/// that they stay in the nearest cache and are soon scanned.
 #[derive(Default)]
 struct Tally {
-    counts: Vec<u32>,
-    used: Vec<u64>,
+    counts: Vec<u8>,
+    /// A cell for each time that its counter was full and began again.
+    carries: Vec<u16>,
 }
 
 impl Tally {
-    /// A log shorter than this is sorted sooner than the bits are scanned.
-    const SHORT_LOG: usize = 128;
+    /// A log shorter than this is sorted sooner than the counters are scanned.
+    const SHORT_LOG: usize = 256;
 
     fn count(&mut self, log: &mut [u16], columns: &mut [Column; Track::ALL.len()]) {
         columns.iter_mut().for_each(Column::clear);
@@ -191,25 +194,52 @@ impl Tally {
             return;
         }
         self.counts.resize(Track::CELLS, 0);
-        self.used.resize(Track::CELLS / 64, 0);
-        for cell in log.iter().map(|cell| usize::from(*cell)) {
-            self.counts[cell] += 1;
-            self.used[cell / 64] |= 1 << (cell % 64);
+        for &cell in &*log {
+            let count = &mut self.counts[usize::from(cell)];
+            *count = count.checked_add(1).unwrap_or_else(|| {
+                self.carries.push(cell);
+                1
+            });
         }
-        for (index, word) in self.used.iter_mut().enumerate().filter(|(_, word)| **word != 0) {
-            let track = track_of(64 * index as u16);
-            let first = 64 * index as u16 - track.first();
-            columns[track as usize].cells.extend((0..word.count_ones()).map(|_| {
-                let bit = word.trailing_zeros() as u16;
-                *word &= *word - 1;
-                first + bit
+        for (counts, start) in self.counts.as_chunks_mut::<LANES>().0.iter_mut().zip((0..).step_by(LANES)) {
+            let mut used = !zeros(counts);
+            if used == 0 {
+                continue;
+            }
+            let track = track_of(start);
+            let (column, first) = (&mut columns[track as usize], start - track.first());
+            let known = column.cells.len();
+            column.cells.extend((0..used.count_ones()).map(|_| {
+                let lane = used.trailing_zeros() as u16;
+                used &= used - 1;
+                first + lane
             }));
+            let count_of = |cell: &u16| u64::from(counts[usize::from(*cell) % LANES]);
+            column.counts.extend(column.cells[known..].iter().map(count_of));
+            counts.fill(0);
         }
-        for (track, Column { cells, counts }) in Track::ALL.into_iter().zip(columns) {
-            let of_track = &mut self.counts[track.first().into()..];
-            counts.extend(
-                cells.iter().map(|cell| u64::from(std::mem::take(&mut of_track[usize::from(*cell)]))),
-            );
+        for cell in self.carries.drain(..) {
+            let track = track_of(cell);
+            let Column { cells, counts } = &mut columns[track as usize];
+            counts[cells.partition_point(|other| *other < cell - track.first())] += u64::from(u8::MAX);
+        }
+    }
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn a_tally_counts_each_cell_however_often_it_was_logged(
+        times in proptest::collection::btree_map(0..Track::CELLS as u16, 1..800usize, 0..20),
+    ) {
+        let (mut tally, mut pileup) = (Tally::default(), Pileup::default());
+        for _ in 0..2 {
+            let mut log = Vec::from_iter(times.iter().flat_map(|(cell, times)| vec![*cell; *times]));
+            tally.count(&mut log, &mut pileup.columns);
+            let counted = Track::ALL.into_iter().zip(&pileup.columns).flat_map(|(track, column)| {
+                column.iter().map(move |(cell, count)| (track.first() + cell, count as usize))
+            });
+            assert!(counted.eq(times.clone()));
         }
     }
 }
