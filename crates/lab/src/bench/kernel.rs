@@ -89,11 +89,15 @@ pub(super) fn run(options: &Options, scratch: &Path) -> Result<Figures> {
         anyhow::Ok(cost)
     };
 
-    let inflate = |file| Ok(measure(Some(1), &["bgzip", "-t"], &[file])?.cpu_s);
-    let inflate_cpu_s = cohort.files.iter().map(inflate).sum::<Result<f64>>()?;
+    let inflate = |cores, file| Ok(measure(cores, &["bgzip", "-t"], &[file])?.cpu_s);
+    let inflate_cpu_s = cohort.files.iter().map(|file| inflate(Some(1), file)).sum::<Result<f64>>()?;
     let (one, many) = (count(&cohort, 1)?, count(&cohort, cores)?);
+    // Cores that share caches or a clock are slower together, and that bounds any program's speedup.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(cores).build()?;
+    let together_cpu_s =
+        pool.install(|| cohort.files.par_iter().map(|file| inflate(Some(cores), file)).sum::<Result<f64>>())?;
     eprintln!("running samtools");
-    let (mpileup_cpu_s, by_region_s) = samtools(&cohort, cores)?;
+    let (mpileup_cpu_s, by_region_s) = pool.install(|| samtools(&cohort, cores))?;
     let tenfold = options.cohort(scratch, Shape { bytes: 10 * bytes, samples: 10 * samples, ..shape })?;
     let tenfold = count(&tenfold, cores)?;
     Ok(Figures::default().with(json!({
@@ -101,13 +105,14 @@ pub(super) fn run(options: &Options, scratch: &Path) -> Result<Figures> {
         "cores": cores, "wall_s": many.wall_s, "cpu_s": many.cpu_s, "peak_bytes": many.peak_bytes,
         "one_core_wall_s": one.wall_s, "one_core_cpu_s": one.cpu_s, "speedup": one.wall_s / many.wall_s,
         "inflate_cpu_s": inflate_cpu_s, "cpu_over_inflate": many.cpu_s / inflate_cpu_s,
+        "inflate_speedup": cores as f64 * inflate_cpu_s / together_cpu_s,
         "mpileup_cpu_s": mpileup_cpu_s, "cpu_over_mpileup": many.cpu_s / mpileup_cpu_s,
         "samtools_by_region_wall_s": by_region_s, "budget_bytes": BUDGET_BYTES,
         "tenfold_wall_s": tenfold.wall_s, "tenfold_cpu_s": tenfold.cpu_s, "tenfold_peak_bytes": tenfold.peak_bytes,
     })))
 }
 
-/// The CPU time of a pileup of each whole contig, and the wall time of one by regions on so many cores.
+/// The CPU time of a pileup of each whole contig, and the wall time of one by regions on a pool of so many threads.
 /// samtools is not charged for indexing, nor for turning its pileup into counts.
 fn samtools(cohort: &Cohort, cores: usize) -> Result<(f64, f64)> {
     let reference = cohort.reference.display().to_string();
@@ -130,14 +135,9 @@ fn samtools(cohort: &Cohort, cores: usize) -> Result<(f64, f64)> {
         );
     }
 
-    rayon::ThreadPoolBuilder::new().num_threads(cores).build()?.install(|| {
-        cohort
-            .files
-            .par_iter()
-            .try_for_each(|file| measure(None, &["samtools", "index"], &[file]).map(drop))?;
-        let cpu_s = contigs.par_iter().map(pile).sum::<Result<f64>>()?;
-        let began = Instant::now();
-        regions.iter().par_bridge().map(pile).sum::<Result<f64>>()?;
-        Ok((cpu_s, began.elapsed().as_secs_f64()))
-    })
+    cohort.files.par_iter().try_for_each(|file| measure(None, &["samtools", "index"], &[file]).map(drop))?;
+    let cpu_s = contigs.par_iter().map(pile).sum::<Result<f64>>()?;
+    let began = Instant::now();
+    regions.iter().par_bridge().map(pile).sum::<Result<f64>>()?;
+    Ok((cpu_s, began.elapsed().as_secs_f64()))
 }
