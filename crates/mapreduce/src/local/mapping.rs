@@ -27,7 +27,7 @@ impl Crew<'_> {
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Vec<MapOutput>> {
         let sizes = Vec::from_iter(files.iter().map(|file| file.bytes));
-        let ranges = divide(&sizes, self.threads, split_bytes.map_or(SPLIT_BYTES, |bytes| bytes..=bytes));
+        let ranges = divide(&sizes, self.threads(), split_bytes.map_or(SPLIT_BYTES, |bytes| bytes..=bytes));
         let indivisible: Vec<_> = files.iter().map(|_| AtomicBool::new(false)).collect();
         let splits = files.iter().zip(&ranges).zip(&indivisible).flat_map(|((file, ranges), indivisible)| {
             ranges.iter().map(move |range| (file, range.clone(), indivisible))
@@ -90,7 +90,7 @@ impl Crew<'_> {
 
     fn map_split(&self, file: &InputFile, range: Range<u64>, first: Option<u64>) -> Result<MapOutput> {
         let is_certain = range.start == 0 || first.is_some();
-        let (name, file_bytes, workspace) = (&file.name, file.bytes, &self.workspace);
+        let (name, file_bytes, workspace) = (&file.name, file.bytes, self.workspace());
         let split = Split { name, file: &file.open()?, file_bytes, range, first, workspace };
         retrying(|| map(self.job, &split, None)).map_err(|failure| match failure {
             Failure::Doubt(why) if is_certain => Failure::Input(why),
@@ -99,16 +99,16 @@ impl Crew<'_> {
     }
 }
 
-/// The splits of files of these sizes. Each takes half of a thread's share of what is left, so they shrink towards
-/// the end, and one that is twice as slow as the rest still holds nobody up. An empty file has one split too, so
-/// that the job decides whether it is an error.
+/// The splits of files of these sizes. They shrink towards the end: each is as large as it can be without holding
+/// up the other threads, even if it turns out twice as slow as theirs. An empty file has one split too, so that
+/// the job decides whether it is an error.
 fn divide(sizes: &[u64], threads: usize, split_bytes: RangeInclusive<u64>) -> Vec<Vec<Range<u64>>> {
     let mut left_bytes: u64 = sizes.iter().sum();
     let divide_file = |&file_bytes: &u64| {
         let (mut ranges, mut start) = (Vec::new(), 0);
         while start < file_bytes || ranges.is_empty() {
             let due_bytes =
-                (left_bytes / (2 * threads as u64)).clamp(*split_bytes.start(), *split_bytes.end());
+                (left_bytes / (2 * threads as u64 - 1)).clamp(*split_bytes.start(), *split_bytes.end());
             let bytes = due_bytes.max(1).min(file_bytes - start);
             ranges.push(start..start + bytes);
             (start, left_bytes) = (start + bytes, left_bytes - bytes);

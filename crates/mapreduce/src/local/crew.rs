@@ -1,0 +1,69 @@
+//! The threads that run one job, and what each may use.
+
+use crate::{Failure, Job, Result, Workspace, disk};
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use std::sync::{Mutex, OnceLock};
+use tempfile::TempDir;
+
+/// Threads beyond those that can have this much are not started.
+const LEAST_TASK_BYTES: usize = 8 << 20;
+
+pub struct Crew<'a> {
+    pub job: &'a dyn Job,
+    pool: ThreadPool,
+    /// One for each thread. A folder is locked while a file in it is made or deleted, so they do not share one.
+    workspaces: Vec<(Workspace, TempDir)>,
+}
+
+impl<'a> Crew<'a> {
+    /// Starts up to `threads`, and divides the workspace among them.
+    pub fn new(job: &'a dyn Job, threads: usize, workspace: &Workspace) -> Result<Crew<'a>> {
+        let threads = threads.min(workspace.memory_bytes / LEAST_TASK_BYTES).max(1);
+        let pool = ThreadPoolBuilder::new().num_threads(threads).build().map_err(|error| {
+            Failure::Fatal(format!("cannot start {threads} threads: {error}; ask for fewer with --threads"))
+        })?;
+        let Workspace { folder, memory_bytes } = workspace;
+        std::fs::create_dir_all(folder).map_err(disk(folder))?;
+        let share = |_| {
+            let own = TempDir::new_in(folder).map_err(disk(folder))?;
+            Ok((Workspace { folder: own.path().into(), memory_bytes: memory_bytes / threads }, own))
+        };
+        Ok(Crew { job, pool, workspaces: (0..threads).map(share).collect::<Result<_>>()? })
+    }
+
+    pub fn threads(&self) -> usize {
+        self.workspaces.len()
+    }
+
+    /// That of the calling thread, which is doing the work of [`Crew::each`].
+    pub fn workspace(&self) -> &Workspace {
+        &self.workspaces[self.pool.current_thread_index().expect("tasks run on the crew's threads")].0
+    }
+
+    /// Works through the items in order on all threads, and returns the results in order. Stops at the first failure.
+    pub fn each<I: Send, O: Send>(
+        &self,
+        items: impl IntoIterator<Item = I, IntoIter: Send>,
+        work: impl Fn(I) -> Result<O> + Sync,
+    ) -> Result<Vec<O>> {
+        let queue = Mutex::new(items.into_iter().enumerate());
+        let next = || queue.lock().expect("taking an item does not panic").next();
+        let failure = OnceLock::new();
+        let by_thread = self.pool.broadcast(|_| {
+            let mut results = Vec::new();
+            while let (None, Some((place, item))) = (failure.get(), next()) {
+                match work(item) {
+                    Ok(result) => results.push((place, result)),
+                    Err(error) => _ = failure.set(error),
+                }
+            }
+            results
+        });
+        if let Some(failure) = failure.into_inner() {
+            return Err(failure);
+        }
+        let mut results = Vec::from_iter(by_thread.into_iter().flatten());
+        results.sort_unstable_by_key(|(place, _)| *place);
+        Ok(results.into_iter().map(|(_, result)| result).collect())
+    }
+}
