@@ -36,7 +36,7 @@ impl Destination {
     /// Refuses if publishing would delete `input`.
     pub fn spare(&self, input: &Path) -> Result<()> {
         let mut names = input.ancestors().filter_map(|step| step.canonicalize().ok());
-        if names.any(|name| name.starts_with(&self.path)) {
+        if self.path.exists() && names.any(|name| name.starts_with(&self.path)) {
             return Err(self.refuse(format!("holds {}; choose another folder", input.display())));
         }
         Ok(())
