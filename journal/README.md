@@ -39,3 +39,4 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [Showing a job without slowing it](dashboard.md)
 - [Slots for Spark](slots-for-spark.md)
 - [Trying the operator's commands](trying-the-operators-commands.md)
+- [Where the tests' time went](time-of-the-tests.md)
