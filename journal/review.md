@@ -39,4 +39,5 @@ was 46 twice, and with 10 kB 48 twice. The test now runs that last shape too, an
 
 **Not mended,** and listed in the limits: a split that kills its worker's process is tried on one after another; a job's
 options are bounded only by the size of a message; a client that lies about its progress can keep a slot. These were
-seen by reading and have no test. Nothing detects two live schedulers with one id.
+seen by reading and have no test. Nothing detected two live schedulers with one id. ([That](two-with-one-id.md) and
+[the deadly split](deadly-splits.md) have since been dealt with.)

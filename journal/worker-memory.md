@@ -39,3 +39,7 @@ has the later figures.
 **Idle.** 1,000 workers against a stand-in leader, in plain text on a busy machine: all had said hello 1.0 s after
 the first was started, and together they took 333 MiB (proportional set size) and 0.31 cores. In the first seconds
 without a leader they took 1.05 cores; the pause between calls grows with the outage.
+
+**Many contigs.** With 200,000 of them a worker of 64 MiB took 81, and 92 with `M5` in the BAM's header. Each name was held up to
+five times, and the VCF's header whole. With tables of numbers into the one list, it takes 58 and 74 (one run each). Less would
+need the names packed into one buffer, which has not been done.

@@ -14,6 +14,7 @@ mod bgzf;
 mod count;
 mod input;
 mod job;
+mod names;
 mod options;
 mod output;
 mod pileup;

@@ -30,16 +30,17 @@ unsafe impl GlobalAlloc for Counting {
     }
 }
 
-/// Counts reads, each `POS CIGAR SEQ`, on one contig of `ACGT`s. Returns the most that was held at once, up to the
-/// finished index, and the size of the VCF's text.
-fn count(length: usize, reads: impl Iterator<Item = (usize, String, String)>) -> (usize, u64) {
+/// Counts reads with this CIGAR, one on each of so many short contigs. Returns the most that was held at once, up to
+/// the finished index, and the size of the VCF's text.
+fn count(contigs: usize, cigar: &str) -> (usize, u64) {
     let folder = tempfile::tempdir().unwrap();
     let path = |name: &str| folder.path().join(name);
-    let line =
-        |(position, cigar, bases)| format!("r\t0\tone\t{position}\t60\t{cigar}\t*\t0\t0\t{bases}\t*\n");
-    let sam = format!("@SQ\tSN:one\tLN:{length}\n") + &reads.map(line).collect::<String>();
-    std::fs::write(path("s.sam"), sam).unwrap();
-    std::fs::write(path("ref.fa"), format!(">one\n{}\n", "ACGT".repeat(length / 4))).unwrap();
+    let lines = |line: &dyn Fn(String) -> String| {
+        String::from_iter((0..contigs).map(|at| line(format!("scaffold_{at}"))))
+    };
+    let reads = lines(&|name| format!("r\t0\t{name}\t1\t60\t{cigar}\t*\t0\t0\tACGT\t*\n"));
+    std::fs::write(path("s.sam"), lines(&|name| format!("@SQ\tSN:{name}\tLN:8\n")) + &reads).unwrap();
+    std::fs::write(path("ref.fa"), lines(&|name| format!(">{name}\nACGTACGT\n"))).unwrap();
     let (registry, files) = (Registry::default().with::<Variants>(), [path("s.sam")]);
     let words = ["variants".into(), "--min-alt-reads=1".into(), "--reference".into(), path("ref.fa")];
     let options = registry.commands().remove(0).get_matches_from(words);
@@ -61,6 +62,11 @@ fn count(length: usize, reads: impl Iterator<Item = (usize, String, String)>) ->
 
 #[test]
 fn extremes_stay_within_the_budget() {
-    let (peak, text_bytes) = count(40, [(1, "2M100000000D2M".into(), "ACGT".into())].into_iter());
+    let (peak, text_bytes) = count(1, "2M100000000D2M");
     assert!(peak < BUDGET && text_bytes > 100_000_000, "a long deletion: {peak} held, {text_bytes} written");
+
+    // Their names are held besides, in the reference and in the header.
+    const CONTIGS: usize = 200_000;
+    let (peak, _) = count(CONTIGS, "4M");
+    assert!(peak < BUDGET + 240 * CONTIGS, "many contigs: {peak} held");
 }

@@ -2,6 +2,7 @@
 
 use super::source::Source;
 use crate::Variants;
+use crate::names::{Named, Numbers};
 use crate::reference::Reference;
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::Result;
@@ -12,15 +13,21 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// A contig as a header lists it.
 pub struct Listed {
-    pub name: Vec<u8>,
+    pub name: Box<[u8]>,
     pub length: u64,
-    md5: Option<Vec<u8>>,
+    md5: Option<Box<[u8]>>,
     matched: OnceLock<u32>,
+}
+
+impl Named for Listed {
+    fn name(&self) -> &[u8] {
+        &self.name
+    }
 }
 
 impl Listed {
     pub fn new(name: Vec<u8>, length: u64) -> Listed {
-        Listed { name, length, md5: None, matched: OnceLock::new() }
+        Listed { name: name.into(), length, md5: None, matched: OnceLock::new() }
     }
 
     /// From the tags of an `@SQ` line.
@@ -68,7 +75,7 @@ pub struct Header {
     groups: FxHashMap<Vec<u8>, u32>,
     /// The IDs of the read groups, in order.
     pub group_ids: Vec<Vec<u8>>,
-    numbers: OnceLock<FxHashMap<Vec<u8>, u32>>,
+    numbers: Numbers,
     /// Where the first record begins, as seams give it.
     pub end: u64,
 }
@@ -124,14 +131,26 @@ impl Header {
 
         let contigs = contigs.or_else(|| lines(text, b"@SQ\t").map(Listed::parse).collect());
         let mut contigs = contigs.ok_or_else(|| bad("a contig lacks its name or its length"))?;
-        add_md5s(&mut contigs, text);
-        Ok(Header { contigs, samples, groups, group_ids, numbers: OnceLock::new(), end })
+        let numbers = Numbers::of(&contigs);
+        // Only the text has checksums, even where the contigs are listed apart from it.
+        for (name, md5) in lines(text, b"@SQ\t").filter_map(|line| tag(line, b"SN:").zip(tag(line, b"M5:"))) {
+            if let Some(number) = numbers.find(&contigs, name) {
+                contigs[number as usize].md5 = Some(md5.into());
+            }
+        }
+        // A name that is listed twice has its checksum both times.
+        for index in 0..contigs.len() {
+            let last = numbers.find(&contigs, &contigs[index].name).map_or(index, |last| last as usize);
+            if last != index {
+                contigs[index].md5 = contigs[last].md5.clone();
+            }
+        }
+        Ok(Header { contigs, samples, groups, group_ids, numbers, end })
     }
 
     /// A contig's place in the header.
     pub fn number(&self, name: &[u8]) -> Option<u32> {
-        let numbers = || self.contigs.iter().map(|contig| contig.name.clone()).zip(0..).collect();
-        self.numbers.get_or_init(numbers).get(name).copied()
+        self.numbers.find(&self.contigs, name)
     }
 
     #[inline]
@@ -148,15 +167,6 @@ impl Header {
 
     fn entries(&self) -> usize {
         8 + self.contigs.len() + self.groups.len()
-    }
-}
-
-/// Only the text has checksums, even where the contigs are listed apart from it.
-fn add_md5s(contigs: &mut [Listed], text: &[u8]) {
-    let md5s: FxHashMap<_, _> =
-        lines(text, b"@SQ\t").filter_map(|line| tag(line, b"SN:").zip(tag(line, b"M5:"))).collect();
-    for contig in contigs {
-        contig.md5 = md5s.get(&contig.name[..]).map(|md5| md5.to_vec());
     }
 }
 

@@ -38,7 +38,7 @@ pub fn reduce(
         out: bgzf::Writer::new(out),
     };
     if partition.index == 0 {
-        vcf::header(reference.contigs(), &reducer.samples, &mut reducer.out.text);
+        vcf::header(reference.contigs(), &reducer.samples, &mut reducer.out).map_err(unwritable)?;
     }
     // Given sites get their rows even in windows that no read has touched.
     let ours = |window: &Window| !offsets_in(partition, *window).is_empty();

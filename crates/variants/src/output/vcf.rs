@@ -1,7 +1,9 @@
 //! The text of the VCF. Nothing in it depends on when, where or how the job ran.
 
+use crate::bgzf;
 use crate::pileup::{Site, Strands};
 use crate::reference::Contig;
+use std::io::{self, Write};
 
 const DEFINITIONS: &str = r#"##INFO=<ID=NS,Number=1,Type=Integer,Description="Samples with depth at the site">
 ##INFO=<ID=DP,Number=1,Type=Integer,Description="Depth, summed over the samples">
@@ -37,11 +39,13 @@ impl Counts {
     }
 }
 
-pub fn header(contigs: &[Contig], samples: &[&str], text: &mut Vec<u8>) {
-    text.extend(b"##fileformat=VCFv4.2\n##source=sluice variants\n");
+pub fn header(contigs: &[Contig], samples: &[&str], out: &mut bgzf::Writer<impl Write>) -> io::Result<()> {
+    out.text.extend(b"##fileformat=VCFv4.2\n##source=sluice variants\n");
     for Contig { name, length, .. } in contigs {
-        text.extend(format!("##contig=<ID={name},length={length}>\n").as_bytes());
+        writeln!(out.text, "##contig=<ID={name},length={length}>")?;
+        out.drain()?;
     }
+    let text = &mut out.text;
     text.extend(DEFINITIONS.as_bytes());
     text.extend(b"#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT");
     for sample in samples {
@@ -49,6 +53,7 @@ pub fn header(contigs: &[Contig], samples: &[&str], text: &mut Vec<u8>) {
         text.extend(sample.as_bytes());
     }
     text.push(b'\n');
+    Ok(())
 }
 
 /// Appends one allele's line as far as its `REF`, which the caller appends. `position` counts from 1.

@@ -1,7 +1,8 @@
 //! Where each contig lies in a FASTA file: read from its `.fai`, or found by reading the file once.
 
-use rustc_hash::FxHashSet;
-use std::io::{BufRead, Read};
+use crate::names::{Named, Numbers};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -16,6 +17,12 @@ pub struct Contig {
     offset: u64,
     line_bases: u64,
     line_bytes: u64,
+}
+
+impl Named for Contig {
+    fn name(&self) -> &[u8] {
+        self.name.as_bytes()
+    }
 }
 
 impl Contig {
@@ -50,7 +57,7 @@ pub fn digest(contigs: &[Contig]) -> u64 {
 
 /// The `.fai` beside `fasta`, if there is one. It may be stale: compare its [`digest`].
 pub fn read_fai(fasta: &Path) -> Option<Vec<Contig>> {
-    let text = std::fs::read_to_string(fasta.with_added_extension("fai")).ok()?;
+    let text = BufReader::new(File::open(fasta.with_added_extension("fai")).ok()?);
     let contig = |line: &str| {
         let mut fields = line.split('\t');
         let name = fields.next()?.to_owned();
@@ -63,13 +70,13 @@ pub fn read_fai(fasta: &Path) -> Option<Vec<Contig>> {
             line_bytes: number()?,
         })
     };
-    text.lines().map(contig).collect()
+    text.lines().map(|line| contig(&line.ok()?)).collect()
 }
 
 /// Indexes a FASTA file by reading all of it, or says what is wrong with it.
 pub fn scan(mut text: impl BufRead) -> Result<Vec<Contig>, String> {
     let mut contigs: Vec<Contig> = Vec::new();
-    let mut names = FxHashSet::default();
+    let mut names = Numbers::default();
     let (mut offset, mut after_short_line) = (0, false);
     for number in 1u64.. {
         let at = |problem: &str| format!("line {number}: {problem}");
@@ -81,10 +88,11 @@ pub fn scan(mut text: impl BufRead) -> Result<Vec<Contig>, String> {
                 offset +=
                     (&mut text).take(LONGEST_TITLE).read_until(b'\n', &mut title).map_err(failed)? as u64;
                 let name = name_in(&title).ok_or_else(|| at("a sequence has no readable name"))?;
-                if !names.insert(name.clone()) {
+                if names.find(&contigs, name.as_bytes()).is_some() {
                     return Err(at(&format!("a second sequence is named {name}")));
                 }
                 contigs.push(Contig { name, offset, ..Contig::default() });
+                names.add_last(&contigs);
                 after_short_line = false;
             }
             (Some(0x1f), None) => return Err(at("the file is compressed, but not by bgzip")),

@@ -11,15 +11,15 @@ mod text;
 pub use index::Contig;
 pub use pages::{Letters, PAGE_LEAD, Pages, code};
 
+use crate::names::Numbers;
 use md5::{Digest, Md5};
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result};
 use std::io::BufReader;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock, PoisonError};
 use text::Text;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -56,8 +56,8 @@ pub struct Reference {
     path: PathBuf,
     file: Text,
     contigs: Vec<Contig>,
-    numbers: FxHashMap<Box<[u8]>, u32>,
-    md5s: Vec<OnceLock<Result<String>>>,
+    numbers: Numbers,
+    md5s: Vec<Mutex<Option<[u8; 16]>>>,
     fingerprint: Fingerprint,
     checked: Vec<OnceLock<Result<()>>>,
 }
@@ -91,8 +91,8 @@ impl Reference {
         Reference {
             path: path.to_owned(),
             file,
-            numbers: contigs.iter().map(|contig| contig.name.as_bytes().into()).zip(0..).collect(),
-            md5s: vec![OnceLock::new(); contigs.len()],
+            numbers: Numbers::of(&contigs),
+            md5s: contigs.iter().map(|_| Mutex::default()).collect(),
             checked: vec![OnceLock::new(); fingerprint.chunks.len()],
             contigs,
             fingerprint,
@@ -113,7 +113,7 @@ impl Reference {
 
     /// A contig's place in the reference.
     pub fn number(&self, name: &[u8]) -> Option<u32> {
-        self.numbers.get(name).copied()
+        self.numbers.find(&self.contigs, name)
     }
 
     /// Replaces `letters` with the bases in `range`, as the file spells them. Past the contig's end they are N.
@@ -136,8 +136,9 @@ impl Reference {
     /// The contig's checksum as a header's `M5` gives it. Computed once.
     pub fn md5(&self, contig: u32) -> Result<String> {
         let length = self.contigs[contig as usize].length;
-        let hex = |digest: [u8; 16]| format!("{:032x}", u128::from_be_bytes(digest));
-        self.md5s[contig as usize].get_or_init(|| self.md5_of(contig, 0..length).map(hex)).clone()
+        let mut known = self.md5s[contig as usize].lock().unwrap_or_else(PoisonError::into_inner);
+        let digest = known.map_or_else(|| self.md5_of(contig, 0..length), Ok)?;
+        Ok(format!("{:032x}", u128::from_be_bytes(*known.insert(digest))))
     }
 
     /// The MD5 of some of a contig's bases, in upper case.
