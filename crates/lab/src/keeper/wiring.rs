@@ -7,6 +7,8 @@ use super::netns::{Netns, ip, sysctl, tc};
 use super::shaper;
 use crate::{Node, Shape};
 use anyhow::Result;
+use nix::sched::{CpuSet, sched_getaffinity};
+use nix::unistd::Pid;
 
 /// One end of a cable, as the other end knows it.
 pub struct End {
@@ -74,6 +76,7 @@ fn build_node(shape: &Shape, node: Node) -> Result<Netns> {
     let netns = Netns::create()?;
     netns.inside(|| {
         quiet_ipv6();
+        spread_receiving();
         let (inner, outer, keeper) = (INNER.hardware, OUTER.hardware, std::process::id());
         // The route names CUBIC, as a namespace inherits whatever the host prefers.
         ip(&format!(
@@ -99,4 +102,16 @@ fn shaper_for(shape: &Shape, node: Node, device: &str) -> String {
 /// Keeps new devices from announcing themselves. A kernel without IPv6 has nothing to set.
 fn quiet_ipv6() {
     let _ = sysctl("ipv6/conf/default/disable_ipv6", "1");
+}
+
+/// Has new devices hand what they receive to any of the lab's processors. Otherwise every node's TCP would run on
+/// the one that is working the core's queue, and short transfers would measure that processor. A kernel before
+/// 6.4 cannot be asked this.
+fn spread_receiving() {
+    let Ok(allowed) = sched_getaffinity(Pid::from_raw(0)) else { return };
+    let has = |cpu| allowed.is_set(cpu).unwrap_or(false);
+    let word = |index: usize| (0..32).filter(|bit| has(index * 32 + bit)).map(|bit| 1u32 << bit).sum::<u32>();
+    let words = (0..CpuSet::count() / 32).rev().map(word).skip_while(|word| *word == 0);
+    let _ =
+        sysctl("core/rps_default_mask", &words.map(|word| format!("{word:x}")).collect::<Vec<_>>().join(","));
 }
