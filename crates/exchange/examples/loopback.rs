@@ -79,8 +79,9 @@ impl Node {
 /// The time from stage to ready, and from grant to drained.
 fn transfer(sender: &Node, receiver: &mut Node, transfer: TransferId, bytes: u64) -> (Duration, Duration) {
     let items = vec![Item::Blob { blob: BlobId(1), bytes }];
-    let stage =
-        |end, dial| TransferOrder::Stage(Stage { transfer, end, dial, ticket: 1, items: items.clone() });
+    let stage = |end, dial| {
+        TransferOrder::Stage(Stage { transfer, end, dial, ticket: 1, items: items.clone(), behind: None })
+    };
     let staged = Instant::now();
     receiver.exchange.order(stage(End::Receiver, None));
     sender.exchange.order(stage(End::Sender, Some(receiver.address.clone())));

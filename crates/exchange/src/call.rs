@@ -74,6 +74,8 @@ impl Expected {
 
 /// Takes calls for ever.
 pub(crate) async fn listen(listener: TcpListener, security: Security, table: Arc<Table>) {
+    // Connections inherit this, so that a cue can acknowledge the ticket. It only saves a packet.
+    let _ = SockRef::from(&listener).set_tcp_quickack(false);
     let mut calls = JoinSet::new();
     let mut by_age = VecDeque::<AbortHandle>::new();
     loop {

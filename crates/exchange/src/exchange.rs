@@ -3,6 +3,7 @@
 //! A transfer belongs to the session that staged it: it reports to no other, and ends with it.
 
 use crate::Cargo;
+use crate::baton::Baton;
 use crate::call::{self, Expected};
 use crate::lease::{Grantor, lease};
 use crate::transfer::{Meeting, Transfer};
@@ -36,7 +37,8 @@ impl Exchange {
 
     /// Starts to take orders from a new session, and aborts all transfers of earlier ones.
     pub fn attach(&self, uplink: Uplink, fence: Fence) {
-        *self.table.lock() = Some(Attachment { uplink, fence, transfers: HashMap::new() });
+        *self.table.lock() =
+            Some(Attachment { uplink, fence, baton: Baton::default(), transfers: HashMap::new() });
     }
 
     /// Aborts all transfers. Orders are ignored until the next [`attach`](Self::attach).
@@ -80,7 +82,14 @@ impl Exchange {
         };
         let (grantor, lease) = lease();
         let (uplink, fence) = (attachment.uplink.clone(), attachment.fence);
-        let transfer = Transfer { id, uplink, fence, cargo: self.cargo.clone() };
+        let transfer = Transfer {
+            id,
+            behind: stage.behind,
+            baton: attachment.baton.clone(),
+            uplink,
+            fence,
+            cargo: self.cargo.clone(),
+        };
         let table = self.table.clone();
         let task = self.runtime.spawn(async move {
             transfer.run(stage.end, stage.items, meeting, lease).await;
@@ -106,6 +115,7 @@ pub(crate) struct Table {
 struct Attachment {
     uplink: Uplink,
     fence: Fence,
+    baton: Baton,
     transfers: HashMap<TransferId, Entry>,
 }
 

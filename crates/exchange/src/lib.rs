@@ -6,6 +6,7 @@
 //!
 //! ```text
 //! caller ── ticket ──────────────────────────► callee      staged: no slot is used
+//! sender ◄─ cue ────────────────────────────── receiver    for a follower: the one ahead has drained
 //! sender ══ item, checksum, item, checksum ══► receiver    under a grant
 //! sender ◄─ reset ──────────────────────────── receiver    no payload follows the last byte
 //! ```
@@ -16,10 +17,12 @@
 //! | `call` | how two ends that hold the same ticket meet |
 //! | `transfer` | the life of a sender and of a receiver |
 //! | `lease` | where a `Grant` value comes from, and when it ends |
+//! | `baton` | how a receiver passes a slot from one transfer to its follower |
 //! | `link` | the socket, which cannot be read or written without a `Grant` |
 //! | `packing` | items and checksums, as a row of bytes |
 //! | `disk` | keeps blocking calls off the socket's thread |
 
+mod baton;
 mod call;
 mod cargo;
 mod disk;

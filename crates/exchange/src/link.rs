@@ -22,12 +22,16 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::timeout;
 
 /// The most that is written on one look at the clock, and the size to which the kernel joins writes.
 const WRITE_BYTES: usize = 64 << 10;
 
 /// The handshake has promised the sender a window of 64 kB, and a smaller buffer would drop what was promised.
 const MIN_RECEIVE_BYTES: u32 = 128 << 10;
+
+/// Well within the interval at which a receiver reports progress.
+const GATHER_PATIENCE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Link(Stream);
 
@@ -36,6 +40,7 @@ impl Link {
     pub fn outgoing(mut stream: Stream, fence: &Fence) -> io::Result<Link> {
         let socket = SockRef::from(stream.tcp());
         socket.set_linger(Some(Duration::ZERO))?;
+        socket.set_tcp_quickack(false)?;
         socket.set_tcp_user_timeout(Some(fence.user_timeout).filter(|timeout| !timeout.is_zero()))?;
         // The kernel doubles the buffer that it is asked for, and overruns it by up to one piece. A low
         // `net.core.wmem_max` only makes the buffer smaller, which is safe.
@@ -56,7 +61,7 @@ impl Link {
         let bytes = fence.send_buffer_bytes.clamp(MIN_RECEIVE_BYTES, i32::MAX as u32 / 2);
         socket.set_recv_buffer_size(bytes as usize)?;
         // A buffer of fixed size no longer widens the window by itself.
-        clamp_window(&socket, bytes as libc::c_int)?;
+        set_option(&socket, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, bytes)?;
         Ok(Link(stream))
     }
 
@@ -70,6 +75,17 @@ impl Link {
             }
         }
         self.under(grant, |stream, cx| stream.poll_flush(cx)).await
+    }
+
+    /// Waits a little for the first `bytes` to come. A short transfer then costs one wake-up and not one for each
+    /// packet, and half of the acknowledgements with which a new connection otherwise begins.
+    pub async fn gather(&self, bytes: u64) -> io::Result<()> {
+        let socket = SockRef::from(self.0.tcp());
+        let wake_at = |bytes| set_option(&socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes);
+        socket.set_tcp_quickack(false)?;
+        wake_at(bytes.min(u64::from(MIN_RECEIVE_BYTES / 2)) as u32)?;
+        timeout(GATHER_PATIENCE, self.stirred()).await.unwrap_or(Ok(()))?;
+        wake_at(1)
     }
 
     /// Reads at least one byte. Cancelling loses nothing.
@@ -107,12 +123,10 @@ fn hung_up() -> io::Error {
     io::Error::new(ErrorKind::UnexpectedEof, "the other end hung up")
 }
 
-fn clamp_window(socket: &SockRef, bytes: libc::c_int) -> io::Result<()> {
+fn set_option(socket: &SockRef, level: libc::c_int, name: libc::c_int, bytes: u32) -> io::Result<()> {
     let (value, length) = ((&raw const bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
     // SAFETY: the socket is open, and the kernel only reads the one integer that `value` points to.
-    match unsafe {
-        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, value, length)
-    } {
+    match unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value, length) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }

@@ -3,6 +3,7 @@
 //! All that can be done without a slot is done before the grant or after the last byte. Only `Drained` says
 //! that the switch is clear: after bad news, bytes may still cross it until the lease ends.
 
+use crate::baton::Baton;
 use crate::disk::Disk;
 use crate::lease::{Grant, Lease};
 use crate::link::Link;
@@ -16,10 +17,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
 /// How long an end whose cargo has failed waits for the leader's abort before it hangs up.
 const HEAD_START: Duration = Duration::from_secs(1);
+
+/// How long the news of a last byte may wait for the disk, if the slot has already passed to a follower.
+const NEWS_DELAY: Duration = Duration::from_millis(5);
+
+const CUE: &[u8] = b"!";
 
 /// The runtime's timers are no finer.
 const MIN_PROGRESS_EVERY: Duration = Duration::from_millis(1);
@@ -32,6 +38,9 @@ pub(crate) enum Meeting {
 
 pub(crate) struct Transfer {
     pub id: TransferId,
+    /// The transfer that this one follows.
+    pub behind: Option<TransferId>,
+    pub baton: Baton,
     pub uplink: Uplink,
     pub fence: Fence,
     pub cargo: Arc<dyn Cargo>,
@@ -58,6 +67,9 @@ impl Transfer {
         let mut link = Link::outgoing(self.meet(meeting).await?, &self.fence)?;
         let grant = lease.granted().await?;
         let pour = async {
+            if self.behind.is_some() {
+                link.read(&grant, &mut [0]).await?;
+            }
             let mut spare = Vec::new();
             while let Some(chunk) = next {
                 let read_ahead = async {
@@ -87,21 +99,48 @@ impl Transfer {
         let item_bytes = items.iter().map(Item::bytes).fold(0, u64::saturating_add);
         let mut unpacker = Unpacker::new(self.cargo.clone(), items);
         let mut disk = Disk::new(bytes, move |chunk| unpacker.unpack(chunk));
+        let turn = self.behind.map(|ahead| self.baton.after(ahead));
         let mut link = Link::incoming(self.meet(meeting).await?, &self.fence)?;
-        self.tell(TransferNews::Ready);
+        if turn.is_none() {
+            self.tell(TransferNews::Ready);
+        }
         let grant = tokio::select! {
             biased;
             grant = lease.granted() => grant?,
             // Bytes may overtake this end's grant, and wait in the kernel. A dead connection needs no slot.
             Err(error) = link.stirred() => return Err(error.into()),
         };
-        let last = grant.cover(self.owning_up(self.drain(&mut link, &grant, &mut disk, item_bytes))).await?;
-        self.tell(TransferNews::Drained);
-        // If the session's task shares this thread, it frees the slot before anything else is done.
+        let cross = async {
+            if let Some(turn) = turn {
+                turn.await;
+                link.write(&grant, CUE).await?;
+            }
+            link.gather(bytes).await?;
+            self.drain(&mut link, &grant, &mut disk, item_bytes).await
+        };
+        let last = grant.cover(self.owning_up(cross)).await?;
+        let is_followed = self.baton.pass(self.id);
+        if !is_followed {
+            self.tell(TransferNews::Drained);
+        }
+        // If the follower's task or the session's shares this thread, the slot is refilled before anything else.
         tokio::task::yield_now().await;
         drop(link);
-        disk.submit(last)?;
-        while disk.collect().await?.is_some() {}
+        let mut keeping = pin!(async {
+            disk.submit(last)?;
+            while disk.collect().await?.is_some() {}
+            Ok::<_, Stop>(())
+        });
+        let mut kept = None;
+        if is_followed {
+            // No slot waits for this news, so it may as well go with the next.
+            kept = timeout(NEWS_DELAY, &mut keeping).await.ok();
+            self.tell(TransferNews::Drained);
+        }
+        match kept {
+            Some(kept) => kept?,
+            None => keeping.await?,
+        }
         self.tell(TransferNews::Stored);
         Ok(())
     }

@@ -25,14 +25,6 @@ async fn sender_of(security: &Security, item: &Item) -> (Node, Stream) {
     (sender, stream)
 }
 
-async fn is_silent(stream: &Stream) -> bool {
-    tokio::select! {
-        biased;
-        _ = async { stream.tcp().peek(&mut [0]).await } => false,
-        () = a_while() => true,
-    }
-}
-
 #[tokio::test]
 async fn a_sender_waits_for_its_own_grant_from_its_leader() {
     for security in plain_and_tls() {

@@ -62,7 +62,7 @@ struct Rounds;
 impl Admission for Rounds {
     /// The next round connects while this one runs, so that only its rigidity counts against it.
     fn limits(&self, slots: u32) -> Limits {
-        Limits { total: 2 * slots as usize, out_of_port: 1, into_port: 1 }
+        Limits { total: 2 * slots as usize, out_of_port: 1, into_port: 1, followers: 0 }
     }
 
     fn grants(&mut self, slots: u32, census: Census) -> usize {
@@ -78,7 +78,7 @@ struct Unslotted {
 
 impl Admission for Unslotted {
     fn limits(&self, _slots: u32) -> Limits {
-        Limits { total: usize::MAX, out_of_port: u32::MAX, into_port: self.into_port }
+        Limits { total: usize::MAX, out_of_port: u32::MAX, into_port: self.into_port, followers: 0 }
     }
 
     fn grants(&mut self, _slots: u32, census: Census) -> usize {

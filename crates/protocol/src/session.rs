@@ -8,7 +8,8 @@ use std::time::Duration;
 /// How often a node beats.
 pub const BEAT_EVERY: Duration = Duration::from_millis(500);
 
-/// The silence after which either side gives a session up. The leader answers every beat.
+/// The silence after which either side gives a session up. The leader answers a beat, unless it has just
+/// said something else.
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The first message of a session.

@@ -9,6 +9,14 @@
 //! leader ◄── Stored ── receiver      the bytes are checked and kept, and synced if they are blobs
 //! ```
 //!
+//! A *follower* takes over the slot of the transfer ahead of it, with less ado:
+//!
+//! ```text
+//! leader ── Stage, Grant ──► both ends     they connect, while the receiver's port is still busy
+//!           sender ◄── cue ── receiver     the one ahead has drained: the bytes flow
+//! leader ◄─ Drained, Stored ─ receiver
+//! ```
+//!
 //! A grant is not a token that could be forged or replayed: each end hears it from the leader itself.
 
 use crate::{BlobId, Failure, InstallmentId, JobId, Partition, Source, Time, TransferId};
@@ -92,6 +100,8 @@ pub struct Stage {
     pub ticket: u128,
     /// What moves.
     pub items: Vec<Item>,
+    /// The transfer into the same receiver whose slot this one takes over, if it is a follower.
+    pub behind: Option<TransferId>,
 }
 
 /// What keeps a transfer from outliving its grant by more than the leader allows for.

@@ -48,7 +48,9 @@ pub(crate) struct Link {
     pub role: Role,
     pub name: String,
     pub port: Port,
+    /// When the node last spoke, and when it was last sent anything but a beat.
     pub heard: Time,
+    pub told: Time,
     /// The node's clock had passed the first reading when the leader's showed the second.
     pub anchor: (Time, Time),
 }
@@ -106,7 +108,10 @@ impl Cluster {
 
     /// Sends to a node, if it has a session.
     pub fn send(&mut self, node: NodeId, message: Down) {
-        if let Some(link) = self.links.get(&node) {
+        if let Some(link) = self.links.get_mut(&node) {
+            if !matches!(message, Down::Beat) {
+                link.told = self.now;
+            }
             self.commands.push_back(Command::Send(link.session, message));
         }
     }
@@ -135,7 +140,13 @@ impl Cluster {
         })
     }
 
-    pub fn stage(&mut self, transfer: TransferId, Route { from, to, .. }: Route, items: Vec<Item>) {
+    pub fn stage(
+        &mut self,
+        transfer: TransferId,
+        Route { from, to, .. }: Route,
+        items: Vec<Item>,
+        behind: Option<TransferId>,
+    ) {
         let ticket = self.rng.random();
         // Clients do not listen, so a download is called for by its receiver.
         let receiver_calls = !self.roster.is_worker(to.node);
@@ -144,7 +155,7 @@ impl Cluster {
             let dial = (receiver_calls == (end == End::Receiver)).then(|| address.clone());
             self.send(
                 node,
-                Down::Transfer(TransferOrder::Stage(Stage { transfer, end, dial, ticket, items })),
+                Down::Transfer(TransferOrder::Stage(Stage { transfer, end, dial, ticket, items, behind })),
             );
         }
     }

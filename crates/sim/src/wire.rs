@@ -13,6 +13,8 @@ const RECEIVER: usize = 1;
 #[derive(Default)]
 pub(crate) struct Wires {
     open: FxHashMap<TransferId, Wire>,
+    /// For each node, the last transfer that drained there, and the followers that wait for their cue.
+    batons: FxHashMap<usize, (Option<TransferId>, Vec<TransferId>)>,
     /// Pairs of nodes that cannot reach each other, and until when.
     pub cuts: BTreeMap<(usize, usize), Time>,
 }
@@ -21,6 +23,8 @@ pub(crate) struct Wires {
 struct Wire {
     ends: [Option<WireEnd>; 2],
     items: Vec<Item>,
+    behind: Option<TransferId>,
+    is_cued: bool,
     sent_bytes: u64,
 }
 
@@ -33,6 +37,7 @@ struct WireEnd {
 
 impl Wires {
     pub fn drop_ends_of(&mut self, node: usize) {
+        self.batons.remove(&node);
         self.open.retain(|_, wire| {
             wire.ends.iter_mut().for_each(|end| _ = end.take_if(|end| end.node == node));
             wire.ends.iter().any(Option::is_some)
@@ -52,15 +57,20 @@ impl World {
 
     pub fn order(&mut self, node: usize, order: TransferOrder) {
         match order {
-            TransferOrder::Stage(Stage { transfer: id, end, items, .. }) => {
+            TransferOrder::Stage(Stage { transfer: id, end, items, behind, .. }) => {
                 let wire = self.wires.open.entry(id).or_default();
                 (wire.ends[usize::from(end == End::Receiver)], wire.items) =
                     (Some(WireEnd { node, lease: None }), items);
+                wire.behind = behind;
                 if let [Some(sender), Some(receiver)] = wire.ends
                     && self.can_reach(sender.node, receiver.node)
                 {
-                    self.on(receiver.node, Duration::from_micros(400), move |world| {
-                        world.say(id, RECEIVER, TransferNews::Ready)
+                    self.on(receiver.node, Duration::from_micros(400), move |world| match behind {
+                        None => world.say(id, RECEIVER, TransferNews::Ready),
+                        Some(_) => {
+                            world.wires.batons.entry(receiver.node).or_default().1.push(id);
+                            world.cue(receiver.node);
+                        }
                     });
                 }
             }
@@ -74,7 +84,9 @@ impl World {
                 let Some(WireEnd { lease, .. }) = &mut wire.ends[side] else { return };
                 let is_first = lease.is_none();
                 *lease = Some(lease.map_or(until, |ends| if ends > now { ends.max(until) } else { ends }));
-                if is_first && side == SENDER {
+                if is_first && side == RECEIVER {
+                    self.cue(node);
+                } else if is_first && (wire.behind.is_none() || wire.is_cued) {
                     self.begin(id, node);
                 }
             }
@@ -94,6 +106,27 @@ impl World {
     fn give_up(&mut self, id: TransferId, side: usize, news: TransferNews) {
         self.say(id, side, news);
         self.wires.open.entry(id).and_modify(|wire| wire.ends[side] = None);
+    }
+
+    /// A receiver cues the follower of the transfer that drained last, if it is connected and granted.
+    fn cue(&mut self, node: usize) {
+        let Wires { open, batons, .. } = &mut self.wires;
+        let Some((drained, waiting)) = batons.get_mut(&node) else { return };
+        waiting.retain(|id| open.get(id).is_some_and(|wire| wire.ends[RECEIVER].is_some()));
+        let is_due = |id: &mut TransferId| {
+            let lease = open[id].ends[RECEIVER].and_then(|end| end.lease);
+            open[id].behind == *drained && lease.is_some_and(|ends| ends > self.now)
+        };
+        let Some(id) = waiting.extract_if(.., is_due).next() else { return };
+        let Some(sender) = self.wires.end(id, SENDER).filter(|end| self.can_reach(end.node, node)) else {
+            return self.marks.note("cue went unheard");
+        };
+        self.on(sender.node, Duration::from_micros(100), move |world| {
+            world.wires.open.entry(id).and_modify(|wire| wire.is_cued = true);
+            if world.wires.end(id, SENDER).is_some_and(|end| end.lease.is_some()) {
+                world.begin(id, sender.node);
+            }
+        });
     }
 
     fn begin(&mut self, id: TransferId, sender: usize) {
@@ -168,6 +201,8 @@ impl World {
             }
             Some(_) => self.say(id, RECEIVER, TransferNews::Drained),
         }
+        self.wires.batons.entry(node).or_default().0 = Some(id);
+        self.cue(node);
         let delay = if self.mishap(0.05) { self.between(0, 1000) } else { ms(1) };
         self.on(node, delay, move |world| {
             if world.wires.end(id, RECEIVER).is_some() {

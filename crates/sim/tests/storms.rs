@@ -39,6 +39,7 @@ fn weather(storm: fn(u64) -> Marks, rare: &[&str]) {
 fn every_promise_holds_and_every_job_ends() {
     let rare = [
         "change committed unknown to its leader",
+        "cue went unheard",
         "lease ran out at a sender",
         "map found its block damaged",
         "record ran into another worker's block",

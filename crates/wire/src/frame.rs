@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout_at};
 
 /// The version of every message between nodes. Postcard does not describe itself, so any change to one of
 /// them needs a new version.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 
 /// A limit that suits a session. Its largest messages are a job's program and a worker's inventory.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;

@@ -10,6 +10,7 @@ use crate::tls::{Tls, explain};
 use crate::{Identity, Role, Stream, at};
 use rustls::pki_types::ServerName;
 use rustls::{CommonState, ServerConfig};
+use socket2::SockRef;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -92,7 +93,7 @@ impl Security {
     pub fn listen(&self, address: SocketAddr) -> io::Result<TcpListener> {
         let listen = || {
             self.check_reach(address)?;
-            let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+            let socket = socket_for(address)?;
             socket.set_reuseaddr(true)?;
             socket.bind(address)?;
             socket.listen(BACKLOG)
@@ -106,7 +107,7 @@ impl Security {
         let call = async {
             let candidates: Vec<_> = lookup_host(address).await?.collect();
             candidates.iter().try_for_each(|&candidate| self.check_reach(candidate))?;
-            let tcp = TcpStream::connect(&candidates[..]).await?;
+            let tcp = connect_to_any(&candidates).await?;
             tcp.set_nodelay(true)?;
             let Some(tls) = self.tls() else { return Ok(Stream(Transport::Plain(Socket::new(tcp)))) };
             let host = ServerName::from(tcp.peer_addr()?.ip());
@@ -168,6 +169,27 @@ impl Security {
             _ => Ok(()),
         }
     }
+}
+
+/// Every caller speaks first, so the kernel is told to let the handshake's last acknowledgement go with that.
+async fn connect_to_any(candidates: &[SocketAddr]) -> io::Result<TcpStream> {
+    let mut outcome = Err(io::Error::new(ErrorKind::InvalidInput, "the name has no address"));
+    for &address in candidates {
+        outcome = async {
+            let socket = socket_for(address)?;
+            SockRef::from(&socket).set_tcp_quickack(false)?;
+            socket.connect(address).await
+        }
+        .await;
+        if outcome.is_ok() {
+            break;
+        }
+    }
+    outcome
+}
+
+fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
 }
 
 async fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {

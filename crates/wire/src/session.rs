@@ -6,12 +6,14 @@
 use crate::{Receiver, Sender, at, now};
 use sluice_protocol::{BEAT_EVERY, Down, Fence, SESSION_TIMEOUT, Term, Up};
 use std::io::{self, ErrorKind};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, sleep};
 
 /// A leader that is this many messages behind has stopped reading.
 const MAX_QUEUED: usize = 1 << 18;
@@ -116,18 +118,20 @@ async fn speak(
     overflowed: Arc<AtomicBool>,
     free_bytes: Arc<AtomicU64>,
 ) -> io::Result<()> {
-    let mut beats = interval(BEAT_EVERY);
-    beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut beat_due = pin!(sleep(Duration::ZERO));
     let mut batch = Vec::new();
     loop {
         tokio::select! {
             biased;
-            _ = beats.tick() => {
-                batch.push(Up::Beat { clock: now(), free_bytes: free_bytes.load(Ordering::Relaxed) });
-            }
+            () = &mut beat_due => {}
             count = queue.recv_many(&mut batch, BATCH) => if count == 0 {
                 return Ok(());
             },
+        }
+        // A beat that is half due goes along, and spares the leader a read.
+        if beat_due.deadline() <= Instant::now() + BEAT_EVERY / 2 {
+            batch.push(Up::Beat { clock: now(), free_bytes: free_bytes.load(Ordering::Relaxed) });
+            beat_due.as_mut().reset(Instant::now() + BEAT_EVERY);
         }
         if overflowed.load(Ordering::SeqCst) {
             return Err(io::Error::other(format!("it is more than {MAX_QUEUED} messages behind")));

@@ -179,8 +179,14 @@ fn mutants_of_a_down_never_panic_or_balloon() {
         Item::Segment { job: JobId(1), installment: InstallmentId(2), partition: 3, bytes: 4 },
         Item::Upload { file: 0, extents: vec![0..5, 9..11], blob: BlobId(1) },
     ];
-    let stage =
-        Stage { transfer: TransferId(1), end: End::Sender, dial: Some("a:1".into()), ticket: 77, items };
+    let stage = Stage {
+        transfer: TransferId(1),
+        end: End::Sender,
+        dial: Some("a:1".into()),
+        ticket: 77,
+        items,
+        behind: None,
+    };
     let fence = Fence { send_buffer_bytes: 1, user_timeout: Duration::MAX, progress_every: Duration::ZERO };
     let kinds = fuzz(&[
         Down::Welcome { cluster: 7, term: 2, fence },

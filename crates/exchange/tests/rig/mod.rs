@@ -164,8 +164,25 @@ impl Node {
     }
 
     pub fn stage(&self, transfer: TransferId, end: End, dial: Option<&str>, items: &[Item]) {
-        let stage =
-            Stage { transfer, end, dial: dial.map(Into::into), ticket: TICKET, items: items.to_vec() };
+        self.stage_behind(None, transfer, end, dial, items);
+    }
+
+    pub fn stage_behind(
+        &self,
+        behind: Option<TransferId>,
+        transfer: TransferId,
+        end: End,
+        dial: Option<&str>,
+        items: &[Item],
+    ) {
+        let stage = Stage {
+            transfer,
+            end,
+            dial: dial.map(Into::into),
+            ticket: TICKET,
+            items: items.to_vec(),
+            behind,
+        };
         self.exchange.order(TransferOrder::Stage(stage));
     }
 
@@ -212,6 +229,14 @@ pub async fn until(condition: impl Fn() -> bool) {
 /// Time in which something that must not happen could.
 pub async fn a_while() {
     tokio::time::sleep(Duration::from_millis(100)).await;
+}
+
+pub async fn is_silent(stream: &Stream) -> bool {
+    tokio::select! {
+        biased;
+        _ = async { stream.tcp().peek(&mut [0]).await } => false,
+        () = a_while() => true,
+    }
 }
 
 /// Calls a node by hand, so that the test can be the other end.

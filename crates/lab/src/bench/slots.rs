@@ -70,7 +70,7 @@ impl Shuffle {
             table.fill(now);
             while let Some(action) = table.poll() {
                 match action {
-                    Action::Stage(id, route, _) => reports.push((id, route.to.node, TransferNews::Ready)),
+                    Action::Stage { id, route, .. } => reports.push((id, route.to.node, TransferNews::Ready)),
                     Action::Grant(id, route, _) => {
                         reports.push((id, route.to.node, TransferNews::Drained));
                         running += 1;

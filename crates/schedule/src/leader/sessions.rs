@@ -38,7 +38,8 @@ impl Leader {
         let port =
             cluster.roster.port_within(&hello.machine, most).unwrap_or_else(|| cluster.roster.port(""));
         let now = cluster.now;
-        let link = Link { session, role, name: hello.name, port, heard: now, anchor: (hello.clock, now) };
+        let link =
+            Link { session, role, name: hello.name, port, heard: now, told: now, anchor: (hello.clock, now) };
         cluster.links.insert(node, link);
         self.sessions.insert(session, node);
         let fence = cluster.table.fence();
@@ -143,10 +144,13 @@ impl Leader {
             }
             Up::Beat { clock, free_bytes } => {
                 link.beat(now, clock);
+                let is_due = now - link.told >= BEAT_EVERY / 2;
                 if is_worker {
                     cluster.roster[node].free_bytes = free_bytes;
                 }
-                cluster.send(node, Down::Beat);
+                if is_due {
+                    cluster.send(node, Down::Beat);
+                }
             }
             Up::Request(number, request) if !is_worker => self.request(Asker(node, number), request),
             Up::Borrow(borrow) if !is_worker => self.loans.borrow(cluster, node, borrow),

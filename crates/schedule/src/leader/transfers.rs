@@ -18,10 +18,10 @@ impl Leader {
             });
             match action {
                 None => return,
-                Some(Action::Stage(transfer, Route { flow: Flow::Loans(client), .. }, items)) => {
-                    Loans::tell(cluster, client, &items, Loan::Staged(transfer))
+                Some(Action::Stage { id, route: Route { flow: Flow::Loans(client), .. }, items, .. }) => {
+                    Loans::tell(cluster, client, &items, Loan::Staged(id))
                 }
-                Some(Action::Stage(transfer, route, items)) => cluster.stage(transfer, route, items),
+                Some(Action::Stage { id, route, items, behind }) => cluster.stage(id, route, items, behind),
                 Some(Action::Grant(transfer, route, until)) => cluster.grant(transfer, route, until),
                 Some(Action::Abort(transfer, route)) => {
                     for node in route.nodes() {

@@ -11,6 +11,8 @@ pub struct Limits {
     pub out_of_port: u32,
     /// Into one port.
     pub into_port: u32,
+    /// Behind one that has a slot. These do not count towards the total, or into their port.
+    pub followers: usize,
 }
 
 /// What the transfers that hold ports are doing.
@@ -22,6 +24,12 @@ pub struct Census {
     pub ready: usize,
     /// They have a slot, or may still be using one.
     pub busy: usize,
+}
+
+impl Census {
+    pub(super) fn total(self) -> usize {
+        self.connecting + self.ready + self.busy
+    }
 }
 
 /// Decides how many transfers run at once.
@@ -38,7 +46,7 @@ pub trait Admission: Send {
     }
 }
 
-/// One transfer a slot, one out of and one into each port, and a freed slot is refilled at once.
+/// One transfer at a time a slot, one out of and one into each port, and a freed slot is refilled at once.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Slotted;
 
@@ -47,7 +55,7 @@ impl Admission for Slotted {
         // A few more than the slots connect ahead, so that a hand-over is one message. Many more would tie up
         // ports that the transfers of a busy reducer need.
         let slots = slots as usize;
-        Limits { total: slots + slots / 3 + 2, out_of_port: 1, into_port: 1 }
+        Limits { total: slots + slots / 3 + 2, out_of_port: 1, into_port: 1, followers: 6 }
     }
 
     fn grants(&mut self, slots: u32, census: Census) -> usize {

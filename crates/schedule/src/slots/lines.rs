@@ -1,7 +1,7 @@
 //! Batches that wait between pairs of ports. Senders and receivers are simply served in rotation.
 
 use super::ports::PortSet;
-use super::{Batch, Port, Route};
+use super::{Batch, Endpoint, Port, Route};
 use rustc_hash::FxHashMap;
 use sluice_protocol::Item;
 use std::collections::VecDeque;
@@ -12,6 +12,8 @@ const MOST_ITEMS: usize = 1024;
 #[derive(Debug, Default)]
 pub(super) struct Lines {
     pub waiting_bytes: u64,
+    /// The same, by receiver.
+    backlogs: FxHashMap<Port, u64>,
     batches: FxHashMap<(Port, Port), VecDeque<Batch>>,
     senders: Side,
     receivers: Side,
@@ -65,21 +67,52 @@ impl Lines {
 
     /// The next batch whose ports are both free.
     pub fn take(&mut self, full_out: &PortSet, full_in: &PortSet) -> Option<Batch> {
+        let ports = self.next_pair(full_out, full_in)?;
+        (self.senders.last, self.receivers.last) = ports;
+        self.pop(ports)
+    }
+
+    /// The ports of that batch.
+    pub fn next_pair(&self, full_out: &PortSet, full_in: &PortSet) -> Option<(Port, Port)> {
         let Lines { senders, receivers, .. } = self;
         // When a thousand senders wait for a few busy receivers, only the receivers are worth looking through.
         // Otherwise the senders take turns, or one with much to send would be left until last.
-        let ports = if senders.ports.len_without(full_out) <= 8 * receivers.ports.len_without(full_in) {
-            senders.next_pair(full_out, receivers, full_in)?
+        if senders.ports.len_without(full_out) <= 8 * receivers.ports.len_without(full_in) {
+            senders.next_pair(full_out, receivers, full_in)
         } else {
-            receivers.next_pair(full_in, senders, full_out).map(|(to, from)| (from, to))?
-        };
-        (senders.last, receivers.last) = ports;
+            receivers.next_pair(full_in, senders, full_out).map(|(to, from)| (from, to))
+        }
+    }
+
+    /// The next batch for this receiver whose sender's port is free.
+    pub fn take_into(&mut self, to: Endpoint, full_out: &PortSet) -> Option<Batch> {
+        let is_next =
+            |from: &Port| self.batches[&(*from, to.port)].front().is_some_and(|it| it.route.to == to);
+        let from = self.receivers.partners.get(&to.port)?.after(self.senders.last, full_out).find(is_next)?;
+        self.senders.last = from;
+        self.pop((from, to.port))
+    }
+
+    /// Whether a batch waits to go into this port.
+    pub fn wait_for(&self, port: Port) -> bool {
+        self.receivers.ports.contains(port)
+    }
+
+    /// Whether more waits for this port than for the average receiver.
+    pub fn lags(&self, port: Port) -> bool {
+        self.backlogs
+            .get(&port)
+            .is_some_and(|bytes| *bytes > self.waiting_bytes / self.receivers.ports.len().max(1) as u64)
+    }
+
+    fn pop(&mut self, ports: (Port, Port)) -> Option<Batch> {
         let line = self.batches.get_mut(&ports)?;
         let batch = line.pop_front()?;
         if line.is_empty() {
             self.remove_line(ports);
         }
         self.waiting_bytes -= batch.bytes;
+        *self.backlogs.entry(ports.1).or_default() -= batch.bytes;
         Some(batch)
     }
 
@@ -105,9 +138,10 @@ impl Lines {
         for (ports, line) in &mut self.batches {
             line.retain_mut(|batch| {
                 edit(batch.route, &mut batch.items);
-                self.waiting_bytes -= batch.bytes;
-                batch.bytes = batch.items.iter().map(Item::bytes).sum();
-                self.waiting_bytes += batch.bytes;
+                let withdrawn_bytes = batch.bytes - batch.items.iter().map(Item::bytes).sum::<u64>();
+                batch.bytes -= withdrawn_bytes;
+                self.waiting_bytes -= withdrawn_bytes;
+                *self.backlogs.entry(ports.1).or_default() -= withdrawn_bytes;
                 !batch.items.is_empty()
             });
             emptied.extend(line.is_empty().then_some(*ports));
@@ -123,6 +157,7 @@ impl Lines {
     fn line(&mut self, route: Route, bytes: u64) -> &mut VecDeque<Batch> {
         let (from, to) = (route.from.port, route.to.port);
         self.waiting_bytes += bytes;
+        *self.backlogs.entry(to).or_default() += bytes;
         self.senders.set(from, to, true);
         self.receivers.set(to, from, true);
         self.batches.entry((from, to)).or_insert_with(|| VecDeque::with_capacity(1))

@@ -6,11 +6,14 @@
 //!                                      └ a slot ┘
 //! ```
 //!
+//! A short transfer may instead *follow* another into its receiver, and share its slot: see `convoy`.
+//!
 //! There are only two ways for a slot to become free: the receiver says that it has the last byte, or the
 //! [`Lease`] and its margin run out. Whatever else happens to a granted transfer (an error, a dead node, a
 //! cancelled job) it *cools* until then, because some kernel may still be sending.
 
 mod admission;
+mod convoy;
 mod lease;
 mod lines;
 mod ports;
@@ -107,7 +110,8 @@ pub enum Outcome {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
     /// Tell both ends to connect.
-    Stage(TransferId, Route, Vec<Item>),
+    #[allow(missing_docs, reason = "they are those of the protocol's `Stage`")]
+    Stage { id: TransferId, route: Route, items: Vec<Item>, behind: Option<TransferId> },
     /// Tell both ends that bytes may move until this time on the leader's clock.
     Grant(TransferId, Route, Time),
     /// Tell both ends to give up.

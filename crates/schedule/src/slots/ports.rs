@@ -14,6 +14,10 @@ impl PortSet {
         self.0[word] = if member { self.0[word] | bit } else { self.0[word] & !bit };
     }
 
+    pub fn contains(&self, Port(port): Port) -> bool {
+        self.0.get(port as usize / 64).is_some_and(|word| word >> (port % 64) & 1 == 1)
+    }
+
     pub fn union(mut self, other: &PortSet) -> PortSet {
         self.0.resize(self.0.len().max(other.0.len()), 0);
         self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word |= other);

@@ -63,21 +63,63 @@ impl Queue {
 
     /// The next batch whose ports are both free.
     pub fn take(&mut self, idle_slots: usize, full_out: &PortSet, full_in: &PortSet) -> Option<Batch> {
-        let floor = self.level.saturating_sub(self.credit_bytes);
-        let account = |queue: &FlowQueue| self.users[queue.user].account.max(floor);
-        self.flows.sort_by_key(|queue| (account(queue), Reverse(queue.priority), queue.served_bytes));
-        let (queue, batch) = self.flows.iter_mut().find_map(|queue| {
+        self.rank();
+        let (flow, batch) = self.flows.iter_mut().enumerate().find_map(|(at, queue)| {
             let urgent = queue.urgent.take(full_out, full_in);
             let batch =
                 urgent.or_else(|| queue.copies.take_around(&queue.urgent, idle_slots, full_out, full_in))?;
-            Some((queue, batch))
+            Some((at, batch))
         })?;
+        Some(self.charge(flow, batch))
+    }
+
+    /// Whether a flow whose turn comes before this route's could use its slot, or waits for its receiver's port.
+    /// `is_ready` tells which flows have a transfer that lacks only a slot.
+    pub fn must_yield(
+        &mut self,
+        route: Route,
+        full_out: &PortSet,
+        full_in: &PortSet,
+        is_ready: impl Fn(Flow) -> bool,
+    ) -> bool {
+        self.rank();
+        let could_go =
+            |lines: &Lines| lines.wait_for(route.to.port) || lines.next_pair(full_out, full_in).is_some();
+        let mut before = self.flows.iter().take_while(|queue| queue.flow != route.flow);
+        before.any(|queue| is_ready(queue.flow) || could_go(&queue.urgent) || could_go(&queue.copies))
+    }
+
+    /// The next batch that has this route's flow and receiver, and whose sender's port is free.
+    pub fn take_behind(&mut self, route: Route, full_out: &PortSet) -> Option<Batch> {
+        let flow = self.flows.iter().position(|queue| queue.flow == route.flow)?;
+        let batch = self.flows[flow].urgent.take_into(route.to, full_out)?;
+        Some(self.charge(flow, batch))
+    }
+
+    /// Whether this route's receiver has more to catch up on than the flow's others.
+    pub fn lags(&self, route: Route) -> bool {
+        self.flows.iter().any(|queue| queue.flow == route.flow && queue.urgent.lags(route.to.port))
+    }
+
+    fn floor(&self) -> u64 {
+        self.level.saturating_sub(self.credit_bytes)
+    }
+
+    /// Puts the flows in the order of their turns.
+    fn rank(&mut self) {
+        let floor = self.floor();
+        let account = |queue: &FlowQueue| self.users[queue.user].account.max(floor);
+        self.flows.sort_by_key(|queue| (account(queue), Reverse(queue.priority), queue.served_bytes));
+    }
+
+    fn charge(&mut self, flow: usize, batch: Batch) -> Batch {
+        let (floor, queue) = (self.floor(), &mut self.flows[flow]);
         queue.served_bytes += batch.bytes;
         let account = &mut self.users[queue.user].account;
         *account = floor.max(*account);
         self.level = self.level.max(*account);
         *account += batch.bytes;
-        Some(batch)
+        batch
     }
 
     /// Lets `edit` take items out of every waiting batch.

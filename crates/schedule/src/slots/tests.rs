@@ -10,7 +10,11 @@ struct Story {
     table: SlotTable,
     now: Time,
     granted: Vec<(TransferId, Route)>,
+    /// Of those, the followers, and the transfer that each is behind.
+    followers: Vec<(TransferId, TransferId)>,
     outcomes: Vec<Outcome>,
+    /// The size of what is wanted from now on.
+    item_bytes: u64,
 }
 
 impl Story {
@@ -25,7 +29,33 @@ impl Story {
         let mut table = SlotTable::new(Box::new(Slotted), slots, RATE, 0, Time(0));
         table.open(Flow::Job(JobId(1)), "ann", 0);
         table.open(Flow::Job(JobId(2)), "bo", 0);
-        Story { table, now: Time(0), granted: Vec::new(), outcomes: Vec::new() }
+        Story {
+            table,
+            now: Time(0),
+            granted: Vec::new(),
+            followers: Vec::new(),
+            outcomes: Vec::new(),
+            item_bytes: RATE,
+        }
+    }
+
+    /// One slot, and a backlog of transfers of 10 ms into port 100, which are granted only now.
+    fn with_a_convoy(senders: u32) -> Story {
+        let mut story = Story { item_bytes: RATE / 100, ..Story::just_elected(1) };
+        (0..senders).for_each(|sender| story.want(1, sender, 100));
+        while story.granted.is_empty() {
+            story.pass(Duration::from_millis(50));
+        }
+        story
+    }
+
+    /// Drains the granted transfers in order, from the `nth`, until one is for this receiver. Returns its place.
+    fn drain_until(&mut self, nth: usize, receiver: u32) -> usize {
+        if self.granted[nth].1.to.node == NodeId(receiver) {
+            return nth;
+        }
+        self.receiver_says(nth, TransferNews::Drained);
+        self.drain_until(nth + 1, receiver)
     }
 
     fn want(&mut self, job: u64, from: u32, to: u32) {
@@ -35,7 +65,7 @@ impl Story {
     fn want_for(&mut self, purpose: Purpose, job: u64, from: u32, to: u32) {
         let end = |node| Endpoint { node: NodeId(node), port: Port(node) };
         let route = Route { flow: Flow::Job(JobId(job)), purpose, from: end(from), to: end(to) };
-        self.table.want(route, Item::Blob { blob: BlobId(0), bytes: RATE });
+        self.table.want(route, Item::Blob { blob: BlobId(0), bytes: self.item_bytes });
         self.settle();
     }
 
@@ -44,7 +74,8 @@ impl Story {
         loop {
             self.table.fill(self.now);
             match self.table.poll() {
-                Some(Action::Stage(id, route, _)) => {
+                Some(Action::Stage { id, behind: Some(ahead), .. }) => self.followers.push((id, ahead)),
+                Some(Action::Stage { id, route, .. }) => {
                     self.table.hear(self.now, route.to.node, id, TransferNews::Ready)
                 }
                 Some(Action::Grant(id, route, _)) if !self.granted.contains(&(id, route)) => {
@@ -191,4 +222,88 @@ fn a_user_makes_up_a_few_missed_turns_and_no_more() {
     let turns: String = story.granted.iter().map(user).skip_while(|user| *user == 'a').take(10).collect();
     // Two seconds of credit, the turn that was due, and the tie.
     assert_eq!(turns, "bbbbababab");
+}
+
+#[test]
+fn short_transfers_follow_each_other_on_a_slot_that_is_free_only_after_the_last() {
+    let mut story = Story::with_a_convoy(3);
+    let ids: Vec<_> = story.granted.iter().map(|(id, _)| *id).collect();
+    assert_eq!(story.followers, [(ids[1], ids[0]), (ids[2], ids[1])]);
+    story.want(1, 50, 200);
+    // A slow disk can put the news in any order.
+    for nth in [2, 0, 1] {
+        assert_eq!(story.granted.len(), 3);
+        story.receiver_says(nth, TransferNews::Drained);
+    }
+    assert_eq!(story.granted.len(), 4);
+}
+
+#[test]
+fn nothing_follows_a_long_transfer() {
+    let mut story = Story::just_elected(1);
+    (0..3).for_each(|sender| story.want(1, sender, 100));
+    story.pass(Duration::from_secs(3));
+    assert_eq!((story.granted.len(), story.followers.len()), (1, 0));
+}
+
+#[test]
+fn a_broken_follower_may_have_been_cued_and_so_its_slot_cools() {
+    let (mut story, lease) = (Story::with_a_convoy(2), Lease::new(RATE));
+    story.want(1, 50, 200);
+    story.table.node_left(story.now, story.granted[1].1.from.node);
+    story.receiver_says(0, TransferNews::Drained);
+    story.pass(lease.length + lease.margin - Duration::from_millis(100));
+    assert_eq!(story.granted.len(), 2);
+    story.pass(Duration::from_millis(150));
+    assert_eq!(story.granted.len(), 3);
+}
+
+#[test]
+fn a_stalled_sender_is_blamed_and_its_followers_are_not() {
+    let mut story = Story::with_a_convoy(3);
+    let (stalled, mut drained, mut next) = (story.granted[0].1.from, Vec::new(), 0);
+    while !story.outcomes.contains(&Outcome::Severed) {
+        let Some(&(id, route)) = story.granted.get(next) else {
+            story.pass(Duration::from_millis(50));
+            continue;
+        };
+        let ahead = story.followers.iter().find(|(follower, _)| *follower == id).map(|(_, ahead)| *ahead);
+        assert!(route.from != stalled || ahead.is_none(), "it must show that it can connect");
+        if route.from != stalled && ahead.is_none_or(|ahead| drained.contains(&ahead)) {
+            drained.push(id);
+            story.receiver_says(next, TransferNews::Drained);
+            story.receiver_says(next, TransferNews::Stored);
+        }
+        next += 1;
+    }
+    assert_eq!(story.outcomes, [Outcome::Stored, Outcome::Stored, Outcome::Severed]);
+}
+
+#[test]
+fn a_convoy_makes_way_for_another_user_at_once_and_for_its_own_job_after_a_turn() {
+    let mut story = Story::with_a_convoy(99);
+    let queued = story.granted.len();
+    story.want(2, 300, 301);
+    assert_eq!(story.drain_until(0, 301), queued);
+
+    let mut story = Story::with_a_convoy(99);
+    (200..299).for_each(|sender| story.want(1, sender, 101));
+    assert_eq!(story.drain_until(0, 101), 50);
+}
+
+#[test]
+fn a_receiver_keeps_its_slot_until_it_has_caught_up_with_the_others() {
+    let mut story = Story::with_a_convoy(99);
+    (200..220).for_each(|sender| story.want(1, sender, 101));
+    // One of the other receiver's is staged already, and 19 wait.
+    assert_eq!(story.drain_until(0, 101), 99 - 19);
+}
+
+#[test]
+fn a_lagging_receiver_still_makes_way_for_a_user_who_finds_no_room_to_connect() {
+    let mut story = Story::with_a_convoy(99);
+    (0..9).for_each(|pair| story.want(1, 200 + pair, 210 + pair));
+    let (queued, connected) = (story.granted.len(), story.table.census().ready);
+    story.want(2, 300, 301);
+    assert_eq!(story.drain_until(0, 301), queued + connected);
 }

@@ -266,7 +266,7 @@ impl Leader {
         let ends =
             [(receiver, End::Receiver, None), (self, End::Sender, Some(receiver.inventory.address.clone()))];
         for (leader, end, dial) in ends {
-            let stage = Stage { transfer, end, dial, ticket: 9, items: items.to_vec() };
+            let stage = Stage { transfer, end, dial, ticket: 9, items: items.to_vec(), behind: None };
             leader.send(Down::Transfer(TransferOrder::Stage(stage)));
             leader.send(Down::Transfer(TransferOrder::Grant(transfer, sluice_wire::now() + PATIENCE)));
         }

@@ -1,6 +1,9 @@
 //! The life of a transfer.
 
-use super::ports::PortUse;
+mod filling;
+
+use super::convoy::{Convoy, ConvoyId};
+use super::ports::{PortSet, PortUse};
 use super::queue::Queue;
 use super::*;
 use rustc_hash::FxHashMap;
@@ -14,8 +17,6 @@ const TRIES: u32 = 3;
 const BACK_OFF: Duration = Duration::from_millis(250);
 /// A receiver that takes longer to keep what it has received has a failing disk.
 const STORE_PATIENCE: Duration = Duration::from_secs(120);
-/// For how many seconds of the whole switch a user can make up turns that were missed.
-const CREDIT_S: u64 = 2;
 
 /// Hands out slots. Tell it what happened, call [`SlotTable::fill`], then [`SlotTable::poll`] it dry.
 pub struct SlotTable {
@@ -30,10 +31,15 @@ pub struct SlotTable {
     next_id: u64,
     queue: Queue,
     transfers: FxHashMap<TransferId, Transfer>,
-    ready: VecDeque<TransferId>,
+    ready: VecDeque<(TransferId, Flow)>,
+    /// One for each busy slot.
+    convoys: FxHashMap<ConvoyId, Convoy>,
+    /// Those that may have room for a follower.
+    growing: Vec<ConvoyId>,
+    /// Senders whose last transfer broke. They must show that they can connect before they get a slot.
+    shaky: PortSet,
     cooling: Vec<Cooling>,
     connecting: usize,
-    busy: usize,
     out_of: PortUse,
     into: PortUse,
     actions: VecDeque<Action>,
@@ -50,7 +56,7 @@ struct Transfer {
 enum Phase {
     Connecting,
     Ready,
-    Granted { until: Time, received_bytes: u64, progressed: Time },
+    Granted { convoy: ConvoyId, until: Time, received_bytes: u64, progressed: Time },
     Drained,
 }
 
@@ -58,7 +64,7 @@ enum Phase {
 struct Cooling {
     route: Route,
     until: Time,
-    has_slot: bool,
+    convoy: Option<ConvoyId>,
 }
 
 impl SlotTable {
@@ -76,9 +82,11 @@ impl SlotTable {
             queue: Queue::default(),
             transfers: FxHashMap::default(),
             ready: VecDeque::new(),
+            convoys: FxHashMap::default(),
+            growing: Vec::new(),
+            shaky: PortSet::default(),
             cooling: Vec::new(),
             connecting: 0,
-            busy: 0,
             out_of: PortUse::default(),
             into: PortUse::default(),
             actions: VecDeque::new(),
@@ -153,16 +161,19 @@ impl SlotTable {
             (TransferNews::Ready, Phase::Connecting) => {
                 (transfer.phase, transfer.since) = (Phase::Ready, now);
                 self.connecting -= 1;
-                self.ready.push_back(id);
+                self.ready.push_back((id, route.flow));
             }
             (TransferNews::Progress(bytes), Phase::Granted { received_bytes, progressed, .. })
                 if bytes > *received_bytes =>
             {
                 (*received_bytes, *progressed) = (bytes, now);
             }
-            (TransferNews::Drained, Phase::Granted { .. }) => {
+            (TransferNews::Drained, &mut Phase::Granted { convoy, .. }) => {
                 (transfer.phase, transfer.since) = (Phase::Drained, now);
-                self.release(route, true);
+                self.convoy(convoy).drained(id);
+                self.shaky.set(route.from.port, false);
+                self.growing.push(convoy);
+                self.release(route, Some(convoy));
             }
             (TransferNews::Stored, Phase::Drained) => {
                 let items = self.transfers.remove(&id).map_or_else(Vec::new, |transfer| transfer.batch.items);
@@ -175,11 +186,21 @@ impl SlotTable {
     /// Renews the leases that deserve it, and deals with whatever has run out.
     pub fn tick(&mut self, now: Time) {
         for cooled in self.cooling.extract_if(.., |cooling| cooling.until <= now).collect::<Vec<_>>() {
-            self.release(cooled.route, cooled.has_slot);
+            cooled.convoy.inspect(|convoy| self.convoy(*convoy).cooled());
+            self.release(cooled.route, cooled.convoy);
         }
         let horizon = self.horizon(now);
         let mut overdue = Vec::new();
         for (&id, Transfer { batch, phase, since }) in &mut self.transfers {
+            if let Phase::Granted { convoy, progressed, .. } = phase {
+                if self.convoys[convoy].strands(id) {
+                    overdue.push((id, "the transfer ahead of it broke"));
+                    continue;
+                } else if self.convoys[convoy].front() != Some(id) {
+                    // A follower is not judged for the time that it waits.
+                    (*since, *progressed) = (now, now);
+                }
+            }
             let age = now - *since;
             match phase {
                 Phase::Connecting if age > self.lease.patience => {
@@ -189,7 +210,7 @@ impl SlotTable {
                     overdue.push((id, "the receiver's disk does not answer"))
                 }
                 Phase::Granted { until, .. } if *until <= now => overdue.push((id, "the lease ran out")),
-                Phase::Granted { until, received_bytes, progressed }
+                Phase::Granted { until, received_bytes, progressed, .. }
                     if *until - now < self.lease.length * 2 / 3 =>
                 {
                     // A slow transfer yields only if another could use its slot, and less readily each time.
@@ -210,34 +231,6 @@ impl SlotTable {
         overdue.into_iter().for_each(|(id, reason)| self.retry(now, id, reason));
     }
 
-    /// Grants every free slot, and stages the transfers that come next.
-    pub fn fill(&mut self, now: Time) {
-        let Some(until) = self.horizon(now) else { return };
-        for _ in 0..self.admission.grants(self.slots, self.census()) {
-            let Some(id) = self.ready.pop_front() else { break };
-            let transfer =
-                self.transfers.get_mut(&id).expect("a transfer leaves the ready line when it ends");
-            transfer.phase = Phase::Granted { until, received_bytes: 0, progressed: now };
-            transfer.since = now;
-            self.busy += 1;
-            self.actions.push_back(Action::Grant(id, transfer.batch.route, until));
-        }
-        let limits = self.admission.limits(self.slots);
-        self.queue.credit_bytes = self.port_rate.saturating_mul(CREDIT_S * u64::from(self.slots));
-        while self.connecting + self.ready.len() + self.busy < limits.total {
-            let Some(batch) = self.queue.take(self.idle_slots(), &self.out_of.full, &self.into.full) else {
-                break;
-            };
-            let id = TransferId(self.next_id);
-            self.next_id += 1;
-            self.connecting += 1;
-            self.out_of.hold(batch.route.from.port, limits.out_of_port);
-            self.into.hold(batch.route.to.port, limits.into_port);
-            self.actions.push_back(Action::Stage(id, batch.route, batch.items.clone()));
-            self.transfers.insert(id, Transfer { batch, phase: Phase::Connecting, since: now });
-        }
-    }
-
     /// The next thing to do.
     pub fn poll(&mut self) -> Option<Action> {
         self.actions.pop_front()
@@ -245,7 +238,7 @@ impl SlotTable {
 
     /// What the transfers are doing.
     pub fn census(&self) -> Census {
-        Census { connecting: self.connecting, ready: self.ready.len(), busy: self.busy }
+        Census { connecting: self.connecting, ready: self.ready.len(), busy: self.convoys.len() }
     }
 
     /// Whether a slot is idle with nothing on its way to it.
@@ -254,7 +247,7 @@ impl SlotTable {
     }
 
     fn idle_slots(&self) -> usize {
-        (self.slots as usize).saturating_sub(self.connecting + self.ready.len() + self.busy)
+        (self.slots as usize).saturating_sub(self.census().total())
     }
 
     /// The bytes of a flow that are not yet staged.
@@ -292,10 +285,17 @@ impl SlotTable {
         self.transfers.iter().filter(|(_, transfer)| chosen(transfer)).map(|(id, _)| *id).collect()
     }
 
-    fn release(&mut self, route: Route, has_slot: bool) {
+    fn convoy(&mut self, id: ConvoyId) -> &mut Convoy {
+        self.convoys.get_mut(&id).expect("a convoy outlasts its members")
+    }
+
+    /// Frees a transfer's ports and its slot, except what the rest of its convoy still holds.
+    fn release(&mut self, route: Route, convoy: Option<ConvoyId>) {
         self.out_of.release(route.from.port);
-        self.into.release(route.to.port);
-        self.busy -= usize::from(has_slot);
+        if convoy.is_none_or(|convoy| self.convoys[&convoy].is_over()) {
+            self.into.release(route.to.port);
+            convoy.inspect(|convoy| drop(self.convoys.remove(convoy)));
+        }
     }
 
     fn abort(&mut self, now: Time, id: TransferId) -> Batch {
@@ -303,15 +303,14 @@ impl SlotTable {
         let route = batch.route;
         match phase {
             Phase::Connecting => self.connecting -= 1,
-            Phase::Ready => self.ready.retain(|ready| *ready != id),
-            Phase::Granted { .. } | Phase::Drained => {}
+            Phase::Ready => self.ready.retain(|(ready, _)| *ready != id),
+            Phase::Granted { convoy, .. } => self.convoy(convoy).broke(id),
+            Phase::Drained => {}
         }
         self.cooling.extend(match phase {
-            Phase::Connecting | Phase::Ready => {
-                Some(Cooling { route, until: now + BACK_OFF, has_slot: false })
-            }
-            Phase::Granted { until, .. } => {
-                Some(Cooling { route, until: until + self.lease.margin, has_slot: true })
+            Phase::Connecting | Phase::Ready => Some(Cooling { route, until: now + BACK_OFF, convoy: None }),
+            Phase::Granted { convoy, until, .. } => {
+                Some(Cooling { route, until: until + self.lease.margin, convoy: Some(convoy) })
             }
             Phase::Drained => None,
         });
@@ -325,10 +324,17 @@ impl SlotTable {
     }
 
     fn retry(&mut self, now: Time, id: TransferId, reason: &str) {
+        let is_stranded = match self.transfers[&id].phase {
+            Phase::Granted { convoy, .. } => self.convoys[&convoy].strands(id),
+            _ => false,
+        };
         let mut batch = self.abort(now, id);
         tracing::info!(%id, from = batch.route.from.node.0, to = batch.route.to.node.0, reason, "transfer broke");
         // Without a quorum every lease runs out, through no fault of the ends.
-        batch.failures += u32::from(self.horizon(now).is_some());
+        if !is_stranded && self.horizon(now).is_some() {
+            batch.failures += 1;
+            self.shaky.set(batch.route.from.port, true);
+        }
         if batch.failures < TRIES {
             if let Some(lines) = self.queue.lines(batch.route) {
                 lines.put_back(batch);
