@@ -21,7 +21,7 @@ pub struct Layout {
 pub fn choose_layout(shuffle_bytes: f64, up: u32, coming: u32, switch: Switch) -> Layout {
     const MOST_PARTITIONS_EACH: f64 = 4.0;
     /// About what one core can stage and grant, where each message wakes a process on the same machine.
-    const MOST_TRANSFERS_A_SECOND: f64 = 4000.0;
+    const MOST_TRANSFERS_A_SECOND: f64 = 5500.0;
     let least_per_transfer = (switch.port_rate / 20.0).min(1e6);
     let least_per_reducer = (switch.port_rate / 4.0).min(1e6);
     let least_per_partition = (switch.port_rate * 2.0).min(4e6);
