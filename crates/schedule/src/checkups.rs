@@ -102,7 +102,7 @@ impl Checkups {
             let [from, to] = ends.map(|node| Endpoint { node, port: cluster.roster[node].port });
             let route = Route { flow: Flow::Repair, purpose: Purpose::Probe, from, to };
             let call = TransferId(cluster.fresh_id() + CALL_IDS);
-            cluster.stage(call, route, Vec::new());
+            cluster.stage(call, route, Vec::new(), None);
             self.subjects.insert(call, (worker, witness));
             calls.push((call, route));
         }
