@@ -16,20 +16,22 @@ pub(crate) struct Sampler {
     marks: Vec<Vec<u8>>,
     step_bytes: u64,
     seen_bytes: u64,
+    last: Vec<u8>,
     /// Lots and places. One more is kept than is told, to show where the bar lies.
     rows: BTreeSet<(u32, Vec<u8>)>,
 }
 
 impl Sampler {
     pub fn new() -> Self {
-        Sampler { marks: Vec::new(), step_bytes: 16, seen_bytes: 0, rows: BTreeSet::new() }
+        Sampler { marks: Vec::new(), step_bytes: 16, seen_bytes: 0, last: Vec::new(), rows: BTreeSet::new() }
     }
 
     /// A heavy group is marked many times, which is how its weight is told.
     pub fn observe(&mut self, group: &[u8], bytes: u64) {
         self.seen_bytes += bytes;
+        group[..group.len().min(LONGEST_MARK)].clone_into(&mut self.last);
         while self.marks.len() as u64 * self.step_bytes < self.seen_bytes {
-            self.marks.push(group[..group.len().min(LONGEST_MARK)].to_vec());
+            self.marks.push(self.last.clone());
             if self.marks.len() == MOST_MARKS {
                 self.marks = self.marks.drain(..).step_by(2).collect();
                 self.step_bytes *= 2;
@@ -51,7 +53,8 @@ impl Sampler {
         let bar = self.rows.iter().nth(MOST_ROWS).map_or(u32::MAX, |(lot, _)| lot.saturating_sub(1));
         let marks = self.spaced_marks();
         let rows = self.rows.into_iter().take(MOST_ROWS).map(|(lot, place)| (place, lot)).collect();
-        (marks, Outlook { rows, bar })
+        let ends = self.marks.into_iter().next().map(|first| [first, self.last]);
+        (marks, Outlook { ends, rows, bar })
     }
 
     /// One mark from each of up to 64 equal slices. Its place in them differs from run to run: if like runs all
@@ -71,7 +74,7 @@ mod tests {
     fn the_rows_told_and_their_bar_show_how_many_there_were() {
         let mut sampler = Sampler::new();
         (0..60_000u32).for_each(|row| sampler.foresee(&(row % 10_000).to_be_bytes(), (row % 20_000).into()));
-        let Outlook { rows, bar } = sampler.finish().1;
+        let Outlook { rows, bar, .. } = sampler.finish().1;
         assert!(rows.len() == MOST_ROWS && rows.iter().all(|row| row.1 <= bar));
         assert!((16_000..24_000).contains(&(MOST_ROWS as u32 * (u32::MAX / bar))));
     }

@@ -27,7 +27,7 @@ pub struct MapOutput {
     pub facts: Facts,
     /// Up to 64 groups at equal steps through the run's bytes. Empty if the cuts were given.
     pub sample: Vec<Vec<u8>>,
-    /// Where its records will make output. Empty if the cuts were given.
+    /// What else the choice of cuts needs to know. Empty if the cuts were given.
     pub outlook: Outlook,
 }
 

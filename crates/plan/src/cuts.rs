@@ -3,28 +3,21 @@
 /// A key, and how much it stands for.
 pub(crate) type Weighted<'k> = (&'k [u8], f64);
 
-/// Up to `partitions - 1` ascending cuts between the groups that [`weigh_groups`] finds.
-pub fn choose_cuts(sample: Vec<(Vec<u8>, f64)>, landmarks: &[Vec<u8>], partitions: usize) -> Vec<Vec<u8>> {
-    let groups = weigh_groups(sample, landmarks);
-    let groups = Vec::from_iter(groups.iter().map(|(group, bytes)| (&group[..], *bytes)));
-    even_cuts(&groups, partitions).into_iter().map(Vec::from).collect()
+/// Up to `partitions - 1` ascending cuts, from keys that each stand for some bytes of all the runs.
+pub fn choose_cuts(mut sample: Vec<(Vec<u8>, f64)>, partitions: usize) -> Vec<Vec<u8>> {
+    sample.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+    let keys = added_up(sample.iter().map(|(key, bytes)| (&key[..], *bytes)).collect());
+    even_cuts(&keys, partitions).into_iter().map(Vec::from).collect()
 }
 
-/// Distinct, ascending groups and their weights, from groups that each stand for some bytes.
-///
-/// A sample of sorted input comes in clumps, with stretches of keys that it has not seen at all. If the job
-/// has `landmarks`, they are therefore given as much weight as the sample: whichever of the two is right, no
-/// partition gets more than twice its due.
-pub fn weigh_groups(mut sample: Vec<(Vec<u8>, f64)>, landmarks: &[Vec<u8>]) -> Vec<(Vec<u8>, f64)> {
-    let sampled = sample.iter().map(|(_, bytes)| bytes).sum::<f64>().max(1.0);
-    sample.extend(landmarks.iter().map(|key| (key.clone(), sampled / landmarks.len() as f64)));
-    sample.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-    sample.dedup_by(|again, first| {
+/// Each of the ascending `keys` once, with the sum of its weights.
+pub(crate) fn added_up(mut keys: Vec<Weighted<'_>>) -> Vec<Weighted<'_>> {
+    keys.dedup_by(|again, first| {
         let same = again.0 == first.0;
         first.1 += if same { again.1 } else { 0.0 };
         same
     });
-    sample
+    keys
 }
 
 /// Up to `partitions - 1` of the ascending `keys`, never the first. A key that outweighs a partition gets one to
@@ -70,15 +63,8 @@ mod tests {
 
     #[test]
     fn a_hot_key_gets_a_partition_to_itself() {
-        let cuts = choose_cuts(keys(&[1.0, 1.0, 100.0, 1.0, 1.0, 1.0, 1.0]), &[], 4);
+        let cuts = choose_cuts(keys(&[1.0, 1.0, 100.0, 1.0, 1.0, 1.0, 1.0]), 4);
         assert_eq!(cuts, [[2], [3], [5]]);
-    }
-
-    #[test]
-    fn landmarks_divide_what_the_sample_has_not_seen() {
-        let landmarks: Vec<_> = (0..100).map(|key| vec![key]).collect();
-        let cuts = choose_cuts(keys(&[1.0; 10]), &landmarks, 10);
-        assert!(cuts.iter().filter(|cut| cut[0] > 10).count() >= 4, "{cuts:?}");
     }
 
     proptest! {
@@ -86,7 +72,7 @@ mod tests {
         fn no_partition_is_over_its_due_by_more_than_one_key(
             weights in prop::collection::vec(0.01..10.0f64, 0..200), partitions in 1..50usize,
         ) {
-            let cuts = choose_cuts(keys(&weights), &[], partitions);
+            let cuts = choose_cuts(keys(&weights), partitions);
             prop_assert!(cuts.len() < partitions && cuts.is_sorted_by(|a, b| a < b));
             let mut loads = vec![0.0; partitions];
             for (key, weight) in keys(&weights) {

@@ -6,7 +6,7 @@
 //! Last, each range is cut into partitions: between groups if it can be, since dividing one costs time and bytes.
 
 use crate::Layout;
-use crate::cuts::{Weighted, even_cuts};
+use crate::cuts::{Weighted, added_up, even_cuts};
 use std::collections::BTreeMap;
 
 /// Enough to tell the dense ranges among hundreds.
@@ -67,13 +67,7 @@ impl Density {
     /// The places, and how many rows each stands for.
     fn rows(&self) -> Vec<Weighted<'_>> {
         let weigh = |bar: u32| f64::from(u32::MAX) / (f64::from(bar) + 1.0);
-        let mut rows = Vec::from_iter(self.bars.iter().map(|((place, _), bar)| (&place[..], weigh(*bar))));
-        rows.dedup_by(|again, first| {
-            let same = again.0 == first.0;
-            first.1 += if same { again.1 } else { 0.0 };
-            same
-        });
-        rows
+        added_up(self.bars.iter().map(|((place, _), bar)| (&place[..], weigh(*bar))).collect())
     }
 }
 

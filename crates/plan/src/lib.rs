@@ -10,14 +10,16 @@ mod cuts;
 mod density;
 mod one_installment;
 mod reducers;
+mod sample;
 mod tiling;
 
 pub use balance::{Pool, balance};
 pub use bound::{lower_bound, map_time};
-pub use cuts::{choose_cuts, weigh_groups};
+pub use cuts::choose_cuts;
 pub use density::Density;
 pub use one_installment::{OneInstallment, one_installment};
 pub use reducers::{Layout, choose_layout};
+pub use sample::Sample;
 pub use tiling::Tiling;
 
 /// A worker, as the theory sees it.

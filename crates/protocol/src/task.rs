@@ -129,13 +129,15 @@ pub struct Mapped {
     pub reading: Duration,
     /// Up to 64 groups of keys at equal steps through the run's bytes. Empty once the job has its cuts.
     pub sample: Vec<Vec<u8>>,
-    /// Where its records will make output. Empty once the job has its cuts.
+    /// What else the choice of cuts needs to know. Empty once the job has its cuts.
     pub outlook: Outlook,
 }
 
-/// A fair sample of the rows of output that a run's records foreshadow.
+/// How far a run's keys reach, and a fair sample of the rows of output that its records foreshadow.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outlook {
+    /// Its first and its last group, unless it is empty.
+    pub ends: Option<[Vec<u8>; 2]>,
     /// Each row's place among the keys, and its *lot*: a hash that is the same at every mapper.
     pub rows: Vec<(Vec<u8>, u32)>,
     /// The rows left out are those whose lots are higher than this.

@@ -243,20 +243,13 @@ impl World {
             let sample = steps
                 .map(|step| key(keys.start + (keys.end - keys.start) * (f64::from(step) + jitter) / 16.0))
                 .collect();
+            let ends = holdings.cuts.is_none().then(|| [keys.start, keys.end].map(key));
+            let outlook = Outlook { ends, ..Outlook::default() };
             // A wrong guess spoils both ends, so a later split that is right may look wrong too.
             let seam = Seam { first: start + u64::from(misguessed), next: end + u64::from(misguessed) };
             let (run_bytes, reading) =
                 (((end - start) as f64 * workload.gamma) as u64, took.mul_f64(workload.reading));
-            let mapped = Mapped {
-                attempt,
-                split,
-                seam,
-                run_bytes,
-                took,
-                reading,
-                sample,
-                outlook: Outlook::default(),
-            };
+            let mapped = Mapped { attempt, split, seam, run_bytes, took, reading, sample, outlook };
             holdings.runs.insert(attempt, (mapped.clone(), keys));
             world.report(node, Up::Mapped(job, mapped));
         });

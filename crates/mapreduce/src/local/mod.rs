@@ -89,7 +89,7 @@ impl Crew<'_> {
             let lot = (index as f64 * 0.618_033_988_75).fract();
             (lot * due_bytes < bytes).then(|| (group.clone(), bytes.max(due_bytes)))
         });
-        Cuts(sluice_plan::choose_cuts(sample.collect(), &self.job.landmarks(), partitions))
+        Cuts(sluice_plan::choose_cuts(sample.collect(), partitions))
     }
 
     /// Seals neighbouring runs together, in batches of about equal size.

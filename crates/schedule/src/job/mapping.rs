@@ -162,9 +162,8 @@ impl Job {
         self.trace.mapped(worker, bytes);
         self.yielded.input_bytes += bytes;
         self.yielded.run_bytes = self.yielded.run_bytes.saturating_add(run_bytes);
-        let each = run_bytes as f64 / sample.len() as f64;
         if let Some(all) = &mut self.sample {
-            all.extend(sample.into_iter().map(|key| (key, each)));
+            all.add(sample, outlook.ends, run_bytes);
             self.density.add(outlook.rows, outlook.bar);
         }
         self.input.release(&split);

@@ -44,7 +44,7 @@ use mapping::Attempt;
 use sealing::Sealed;
 use shares::Shares;
 use shuffle::PartitionState;
-use sluice_plan::Density;
+use sluice_plan::{Density, Sample};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -78,7 +78,7 @@ pub(crate) struct Job {
     standing: turns::Standing,
 
     /// Groups of keys and the bytes that each stands for, until the cuts are proposed.
-    sample: Option<Vec<(Vec<u8>, f64)>>,
+    sample: Option<Sample>,
     /// Where the output will be dense, until then too.
     density: Density,
     cuts: Option<Arc<Cuts>>,
@@ -150,7 +150,7 @@ impl Job {
             attempts: BTreeMap::new(),
             threads: 0,
             standing: Default::default(),
-            sample: Some(Vec::new()),
+            sample: Some(Sample::default()),
             density: Density::default(),
             cuts: None,
             installments: BTreeMap::new(),

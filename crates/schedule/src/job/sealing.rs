@@ -10,7 +10,7 @@ use super::{Job, TRIES};
 use crate::Change;
 use crate::cluster::Cluster;
 use crate::slots::NodeId;
-use sluice_plan::{Layout, choose_layout, weigh_groups};
+use sluice_plan::{Layout, Sample, choose_layout};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -34,7 +34,7 @@ impl Job {
         if !self.is_active() {
             return;
         }
-        let Some(sampled) = self.sample.as_ref().map(Vec::len) else { return };
+        let Some(sampled) = self.sample.as_ref().map(Sample::size) else { return };
         let (load, switch) = (self.load(cluster), cluster.settings.switch());
         let elapsed_s = (cluster.now - self.started).as_secs_f64();
         let switch_is_behind = self.yielded.run_bytes as f64 > switch.capacity() * elapsed_s / 2.0;
@@ -58,7 +58,7 @@ impl Job {
         // Dense output may take any workers that the shuffle does not need to keep the slots full.
         let needed = layout.reducers.min(switch.slots.saturating_mul(2));
         let spare = workers.map_or(0, |workers| workers.saturating_sub(needed));
-        let groups = weigh_groups(self.sample.take().unwrap_or_default(), &self.spec.landmarks);
+        let groups = self.sample.take().unwrap_or_default().weigh(&self.spec.landmarks);
         let (cuts, reducers) = std::mem::take(&mut self.density).cut(&groups, layout, spare);
         let reducers = reducers.min(layout.reducers.max(workers.unwrap_or(0)));
         cluster.propose(Change::Cut { job: self.id, cuts: Arc::new(Cuts(cuts)), reducers }, None);

@@ -1,0 +1,153 @@
+//! How the bytes of the shuffle will lie among the keys, judged from the first runs.
+//!
+//! A run of sorted input spans only a stretch of the keys. Some stretches happen to be *covered* by more of the
+//! first runs than others, and some by none, and their bytes would mislead by as much. So if the job has
+//! landmarks, a key's bytes are scaled from the cover that it has to the cover that it should expect, and
+//! landmarks stand in for what is missing. How many bytes a key has *for its cover* is believed in full: that is
+//! where a hot site shows.
+
+/// How many times its mean the cover's variance can be by chance. Runs placed at random would give 1, but files tend
+/// to begin at like keys. Any more is taken to be real: all of the input may be of one contig.
+const USUAL_SCATTER: f64 = 3.0;
+
+/// What the first runs have told of their keys.
+#[derive(Debug, Default)]
+pub struct Sample {
+    points: Vec<Point>,
+}
+
+#[derive(Debug, Default)]
+struct Point {
+    group: Vec<u8>,
+    bytes: f64,
+    /// The runs that begin here, less those that end.
+    opens: f64,
+    landmarks: f64,
+}
+
+impl Sample {
+    /// Takes in the groups that lie at equal steps through a run of so many bytes, and its first and last.
+    pub fn add(&mut self, groups: Vec<Vec<u8>>, ends: Option<[Vec<u8>; 2]>, run_bytes: u64) {
+        let bytes = run_bytes as f64 / groups.len() as f64;
+        self.points.extend(groups.into_iter().map(|group| Point { group, bytes, ..Point::default() }));
+        let ends = ends.into_iter().flatten().zip([1.0, -1.0]);
+        self.points.extend(ends.map(|(group, opens)| Point { group, opens, ..Point::default() }));
+    }
+
+    /// How many groups it has taken in.
+    pub fn size(&self) -> usize {
+        self.points.len()
+    }
+
+    /// Distinct, ascending groups, and weights in proportion to the bytes that each stands for. The `landmarks`
+    /// are what the job expects to divide its records evenly.
+    pub fn weigh(self, landmarks: &[Vec<u8>]) -> Vec<(Vec<u8>, f64)> {
+        let mut points = self.points;
+        if landmarks.is_empty() {
+            points.retain(|point| point.bytes > 0.0);
+        }
+        points.extend(landmarks.iter().map(|it| Point {
+            group: it.clone(),
+            landmarks: 1.0,
+            ..Point::default()
+        }));
+        points.sort_unstable_by(|a, b| a.group.cmp(&b.group));
+        points.dedup_by(|again, first| {
+            let same = again.group == first.group;
+            if same {
+                first.bytes += again.bytes;
+                first.opens += again.opens;
+                first.landmarks += again.landmarks;
+            }
+            same
+        });
+        let sampled: f64 = points.iter().map(|point| point.bytes).sum();
+        if sampled == 0.0 {
+            return points.into_iter().map(|point| (point.group, point.landmarks)).collect();
+        }
+
+        // A run covers its two ends by half, so that the runs of one file add up to one.
+        let covers = Vec::from_iter(points.iter().scan(0.0, |open: &mut f64, point| {
+            *open += point.opens;
+            Some((*open - point.opens / 2.0).max(0.0))
+        }));
+        let sum = |of: &dyn Fn(f64) -> f64| -> f64 {
+            points.iter().zip(&covers).map(|(point, cover)| point.landmarks * of(*cover)).sum()
+        };
+        let all_cover = sum(&|cover| cover);
+        if all_cover == 0.0 {
+            return points.into_iter().map(|point| (point.group, point.bytes)).collect();
+        }
+        let mean = all_cover / landmarks.len() as f64;
+        let by_chance = (USUAL_SCATTER * all_cover / sum(&|cover| (cover - mean).powi(2))).min(1.0);
+        // The landmarks count as one more run, of the usual bytes.
+        let weigh = |(point, cover): (&Point, &f64)| {
+            let expected = cover + by_chance * (mean - cover);
+            let missing = point.landmarks * sampled / all_cover * (expected - cover).max(0.0);
+            [point.bytes * (expected + 1.0), missing].map(|bytes| bytes / (cover + 1.0))
+        };
+        let weights = Vec::from_iter(points.iter().zip(&covers).map(weigh));
+        // They may be wrong altogether, so they never outweigh what was seen.
+        let [seen, missing] = [0, 1].map(|kind| weights.iter().map(|weight| weight[kind]).sum::<f64>());
+        let trust = (seen / missing).min(1.0);
+        points
+            .into_iter()
+            .zip(weights)
+            .map(|(point, [seen, missing])| (point.group, seen + trust * missing))
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::ops::Range;
+
+    /// The share of the weight in each tenth of 200 groups, after runs that have 100 bytes for each group in them,
+    /// and 1,000 for a `hot` one.
+    fn tenths(runs: impl IntoIterator<Item = Range<u8>>, hot: Option<u8>) -> Vec<f64> {
+        let mut sample = Sample::default();
+        for run in runs {
+            let marks = |group| vec![vec![group]; if Some(group) == hot { 10 } else { 1 }];
+            let groups = Vec::from_iter(run.clone().flat_map(marks));
+            let bytes = 100 * groups.len() as u64;
+            sample.add(groups, Some([vec![run.start], vec![run.end - 1]]), bytes);
+        }
+        let groups = sample.weigh(&Vec::from_iter((0..200).map(|group| vec![group])));
+        let all: f64 = groups.iter().map(|group| group.1).sum();
+        groups.chunks(20).map(|tenth| tenth.iter().map(|group| group.1).sum::<f64>() / all).collect()
+    }
+
+    /// So many runs for each tenth.
+    fn covering(counts: [usize; 10]) -> impl Iterator<Item = Range<u8>> {
+        (0..).zip(counts).flat_map(|(tenth, count)| vec![20 * tenth..20 * tenth + 20; count])
+    }
+
+    #[test]
+    fn cover_that_is_uneven_by_chance_is_evened_out_but_a_hot_group_is_not() {
+        let shares = tenths(covering([20, 26, 14, 22, 17, 20, 24, 16, 21, 20]), Some(110));
+        assert!((0.135..0.142).contains(&shares[5]), "{shares:?}");
+        assert!(
+            shares.iter().all(|share| *share == shares[5] || (0.092..0.099).contains(share)),
+            "{shares:?}"
+        );
+    }
+
+    #[test]
+    fn landmarks_divide_what_one_sorted_file_has_not_come_to() {
+        let shares = tenths(covering([0, 0, 0, 1, 0, 0, 0, 0, 0, 0]), None);
+        assert!(shares.iter().all(|share| *share > 0.05) && shares[3] < 0.6, "{shares:?}");
+    }
+
+    #[test]
+    fn input_that_all_lies_in_one_stretch_is_believed() {
+        assert!(tenths(covering([0, 0, 0, 30, 0, 0, 0, 0, 0, 0]), None)[3] > 0.85);
+        assert!(tenths(covering([0, 0, 0, 3, 0, 0, 0, 0, 0, 0]), None)[3] > 0.49);
+        assert_eq!(tenths(vec![70..71; 30], None)[3], 1.0);
+    }
+
+    #[test]
+    fn without_a_sample_the_landmarks_decide() {
+        assert_eq!(tenths([], None), [0.1; 10]);
+    }
+}
