@@ -51,9 +51,9 @@ pub(crate) fn cut(
                 let bytes = writer.push(partition, key, value)?;
                 if let Some(sampler) = &mut sampler {
                     sampler.observe(group, bytes as u64);
-                    divider.map_or(Ok(()), |it| {
-                        it.foresee(key, value, &mut |at, row| sampler.foresee(at, row))
-                    })?;
+                    if let Some(divider) = divider.filter(|_| sampler.wants_rows) {
+                        divider.foresee(key, value, &mut |place, row| sampler.foresee(place, row))?;
+                    }
                 }
             }
         }

@@ -19,11 +19,23 @@ pub(crate) struct Sampler {
     last: Vec<u8>,
     /// Lots and places. One more is kept than is told, to show where the bar lies.
     rows: BTreeSet<(u32, Vec<u8>)>,
+    pub wants_rows: bool,
 }
 
 impl Sampler {
     pub fn new() -> Self {
-        Sampler { marks: Vec::new(), step_bytes: 16, seen_bytes: 0, last: Vec::new(), rows: BTreeSet::new() }
+        Sampler {
+            marks: Vec::new(),
+            step_bytes: 16,
+            seen_bytes: 0,
+            last: Vec::new(),
+            rows: BTreeSet::new(),
+            wants_rows: true,
+        }
+    }
+
+    pub fn without_rows() -> Self {
+        Sampler { wants_rows: false, ..Sampler::new() }
     }
 
     /// A heavy group is marked many times, which is how its weight is told.

@@ -34,6 +34,20 @@ pub struct MapOutput {
 /// Maps a split into a run: cut if the cuts are chosen, and otherwise sampled. The job's code gets half of the
 /// split's workspace, and the sort buffer the rest.
 pub fn map(job: &dyn Job, split: &Split<'_>, cuts: Option<&Cuts>) -> Result<MapOutput> {
+    map_into(job, split, cuts.unwrap_or(&UNCUT), cuts.is_none().then(Sampler::new))
+}
+
+/// For a job on one machine, which has no ports to spread its output over, and so need not foresee it.
+pub(crate) fn map_locally(job: &dyn Job, split: &Split<'_>) -> Result<MapOutput> {
+    map_into(job, split, &UNCUT, Some(Sampler::without_rows()))
+}
+
+fn map_into(
+    job: &dyn Job,
+    split: &Split<'_>,
+    cuts: &Cuts,
+    mut sampler: Option<Sampler>,
+) -> Result<MapOutput> {
     catching_panics(|| {
         let workspace = &half_of(split.workspace);
         let mut collector =
@@ -41,8 +55,7 @@ pub fn map(job: &dyn Job, split: &Split<'_>, cuts: Option<&Cuts>) -> Result<MapO
         let seam = job.map(&Split { range: split.range.clone(), workspace, ..*split }, &mut collector);
         let seam = collector.failure.take().map_or(seam, Err)?;
 
-        let (mut records, mut sampler) = (collector.sorter.finish()?, cuts.is_none().then(Sampler::new));
-        let run = cut(job, &mut *records, cuts.unwrap_or(&UNCUT), workspace, sampler.as_mut())?;
+        let run = cut(job, &mut *collector.sorter.finish()?, cuts, workspace, sampler.as_mut())?;
         let (sample, outlook) = sampler.map(Sampler::finish).unwrap_or_default();
         Ok(MapOutput { run, seam, facts: collector.facts, sample, outlook })
     })

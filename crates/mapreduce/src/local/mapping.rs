@@ -2,7 +2,8 @@
 
 use super::files::InputFile;
 use super::{Crew, retrying};
-use crate::{Failure, MapOutput, Result, Split, map};
+use crate::tasks::map_locally;
+use crate::{Failure, MapOutput, Result, Split};
 use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -92,7 +93,7 @@ impl Crew<'_> {
         let is_certain = range.start == 0 || first.is_some();
         let (name, file_bytes, workspace) = (&file.name, file.bytes, self.workspace());
         let split = Split { name, file: &file.open()?, file_bytes, range, first, workspace };
-        retrying(|| map(self.job, &split, None)).map_err(|failure| match failure {
+        retrying(|| map_locally(self.job, &split)).map_err(|failure| match failure {
             Failure::Doubt(why) if is_certain => Failure::Input(why),
             failure => failure,
         })
