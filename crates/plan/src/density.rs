@@ -11,9 +11,6 @@ use std::collections::BTreeMap;
 
 /// Enough to tell the dense ranges among hundreds.
 const MOST_ROWS: usize = 1 << 18;
-/// The output that the pieces of a dense range aim at, against the mean. Each piece costs a transfer from every
-/// mapper that has its keys, so they are made no smaller than the larger ordinary ranges.
-const PIECE: f64 = 1.25;
 
 /// The distinct rows of output that mappers have foreseen.
 ///
@@ -84,13 +81,14 @@ fn spread_over_places<'k>(groups: &[Weighted<'k>], rows: &[Weighted<'k>]) -> Vec
 }
 
 /// `cuts`, and up to `spare` more inside the ranges that have far more rows than the mean. The mean leaves out
-/// ranges without any, which the mappers may not have come to yet.
+/// ranges without any, which the mappers may not have come to yet. Each piece costs a transfer from every mapper
+/// that has its keys, so they aim at the mean and no lower.
 fn relieve<'k>(mut cuts: Vec<&'k [u8]>, rows: &[Weighted<'k>], spare: usize) -> Vec<&'k [u8]> {
     let total = |rows: &[Weighted<'_>]| rows.iter().map(|row| row.1).sum::<f64>();
     let ranges =
         Vec::from_iter(divide(rows, &cuts).filter(|rows| !rows.is_empty()).map(|rows| (rows, total(rows))));
     let pieces = |total: f64, piece: f64| ((total / piece).round() as usize).max(1);
-    let mut piece = PIECE * total(rows) / ranges.len() as f64;
+    let mut piece = total(rows) / ranges.len() as f64;
     while ranges.iter().map(|(_, total)| pieces(*total, piece) - 1).sum::<usize>() > spare {
         piece *= 1.1;
     }
@@ -151,12 +149,12 @@ mod tests {
         let mut density = ordinary(80);
         density.add(rows(42, 0..=255), u32::MAX);
         let (cuts, reducers) = density.cut(&groups(80), layout(20, 4), 10);
-        assert!(reducers == 24 && cuts.len() == 4 * 24 - 1, "{reducers}: {cuts:?}");
-        let mut made = [0; 24];
+        assert!(reducers == 26 && cuts.len() == 4 * 26 - 1, "{reducers}: {cuts:?}");
+        let mut made = [0; 26];
         for (place, _) in density.bars.keys() {
             made[cuts.partition_point(|cut| cut <= place) / 4] += 1;
         }
-        assert!(made.iter().all(|rows| *rows < 60), "the mean was 40, and the most 277: {made:?}");
+        assert!(made.iter().all(|rows| *rows < 45), "the mean was 40, and the most 277: {made:?}");
         assert_eq!(density.cut(&groups(80), layout(20, 4), 2).1, 22);
     }
 
