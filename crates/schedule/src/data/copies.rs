@@ -190,8 +190,11 @@ impl Cluster {
             let cut_off =
                 !holders.is_empty() && holders.iter().all(|holder| roster.are_severed(now, *holder, id));
             // The noise varies who shares blocks with whom, which is what lets work shift between any two.
+            let noise = self.rng.random_range(0.0..1.0);
+            // A reducer may still be receiving its segments, and a copy of output would wait for them all.
+            let is_awaited = purpose == Purpose::OutputCopy && worker.partitions > 0;
             let load =
-                *spread.get(&id).unwrap_or(&0) as f64 + (bytes + 1) as f64 * self.rng.random_range(0.0..1.0);
+                *spread.get(&id).unwrap_or(&0) as f64 + (bytes + 1) as f64 * (noise + f64::from(is_awaited));
             (cut_off, if purpose == Purpose::Upload { load / worker.speed() } else { load }, id)
         });
         let (_, _, home) = costs.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))?;
