@@ -43,6 +43,20 @@ needs no detection; wider vectors were not tried, as the target was met. Reads s
 
 Sorting short logs rather than tallying them was no faster when the limit was raised from 128 events to 512.
 
+## What was left to save
+
+The race with Spark is bound by these bytes, so we later measured each column of three samples against its entropy:
+
+| bytes a window | holes | whole reads | other ends | SNVs |
+|---|---|---|---|---|
+| coded | 1,270 | 356 | 157 | 65 |
+| order-0 entropy | 1,167 | 347 | 144 | 59 |
+| entropy given the holes' recent rate on that strand | 1,142 | | | |
+
+We had blamed the Rice codes, but more than half of the holes' loss was in the Golomb codes of counts over one, which spend a whole bit on
+"exactly two". Listing the counts over two as a further subset, and so on, took a cohort's map output from 18.32 MB to 17.85,
+2.5% less, for about the same CPU. What remains is about 4% to the order-0 entropy, and would need tables or an arithmetic coder. We left it.
+
 ## Deflating the parts
 
 Parts are copied through the switch after everything else, so their size is on the critical path. For 4.2 MB of VCF:
