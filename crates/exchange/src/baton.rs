@@ -2,7 +2,7 @@
 //!
 //! The leader counts one slot for a transfer and all that follow it. That is right because a follower is cued
 //! only after the one ahead of it has *drained*. If that one ends in any other way its bytes may still be
-//! crossing, so the baton is not passed, and the follower waits until it is aborted or its lease runs out.
+//! crossing, so the baton is not passed, and the follower is in the end skipped.
 
 use sluice_protocol::TransferId;
 use tokio::sync::watch;

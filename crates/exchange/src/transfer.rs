@@ -19,7 +19,8 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
-/// How long an end whose cargo has failed waits for the leader's abort before it hangs up.
+/// How long an end that gives up waits for the leader's abort before it hangs up, lest the other end's news of
+/// that come first.
 const HEAD_START: Duration = Duration::from_secs(1);
 
 /// How long the news of a last byte may wait for the disk, if the slot has already passed to a follower.
@@ -99,20 +100,9 @@ impl Transfer {
         let item_bytes = items.iter().map(Item::bytes).fold(0, u64::saturating_add);
         let mut unpacker = Unpacker::new(self.cargo.clone(), items);
         let mut disk = Disk::new(bytes, move |chunk| unpacker.unpack(chunk));
-        let turn = self.behind.map(|ahead| self.baton.after(ahead));
-        let mut link = Link::incoming(self.meet(meeting).await?, &self.fence)?;
-        if turn.is_none() {
-            self.tell(TransferNews::Ready);
-        }
-        let grant = tokio::select! {
-            biased;
-            grant = lease.granted() => grant?,
-            // Bytes may overtake this end's grant, and wait in the kernel. A dead connection needs no slot.
-            Err(error) = link.stirred() => return Err(error.into()),
-        };
+        let Some((mut link, grant)) = self.await_slot(meeting, lease).await? else { return Ok(()) };
         let cross = async {
-            if let Some(turn) = turn {
-                turn.await;
+            if self.behind.is_some() {
                 link.write(&grant, CUE).await?;
             }
             link.gather(bytes).await?;
@@ -143,6 +133,37 @@ impl Transfer {
         }
         self.tell(TransferNews::Stored);
         Ok(())
+    }
+
+    /// Waits until the slot is this receiver's to use. A follower is skipped if that takes too long.
+    async fn await_slot(&self, meeting: Meeting, lease: Lease) -> Result<Option<(Link, Grant)>, Stop> {
+        let turn = self.behind.map(|ahead| self.baton.after(ahead));
+        let mut waiting = pin!(async {
+            let link = Link::incoming(self.meet(meeting).await?, &self.fence)?;
+            let slot = async {
+                match turn {
+                    Some(turn) => turn.await,
+                    None => self.tell(TransferNews::Ready),
+                }
+                lease.granted().await
+            };
+            let grant = tokio::select! {
+                biased;
+                grant = slot => grant?,
+                // Bytes may overtake this end's grant, and wait in the kernel. A dead connection needs no slot.
+                Err(error) = link.stirred() => return Err(error.into()),
+            };
+            Ok(Some((link, grant)))
+        });
+        tokio::select! {
+            biased;
+            slot = &mut waiting => slot,
+            () = sleep(self.fence.skip_after()), if self.behind.is_some() => {
+                self.tell(TransferNews::Skipped);
+                sleep(HEAD_START).await;
+                Ok(None)
+            }
+        }
     }
 
     /// Reads the whole row, and returns its last chunk, which the disk has room for but has not seen.

@@ -122,3 +122,20 @@ async fn a_follower_that_is_staged_after_the_one_ahead_has_drained_starts_at_onc
     }
     assert!(receiver.has_exactly(&items));
 }
+
+#[tokio::test]
+async fn a_follower_whose_turn_is_too_long_in_coming_is_skipped_and_never_cued() {
+    let mut receiver = Node::new(&plain());
+    receiver.new_session(Fence { progress_every: Duration::from_millis(50), ..FENCE });
+    for (ahead, id) in [(None, ID), (Some(ID), FOLLOWER)] {
+        receiver.stage_behind(ahead, id, End::Receiver, None, &[blob(id.0, 1000)]);
+        receiver.grant(id, far_future());
+    }
+    let mut follower = call(&plain(), &receiver, FOLLOWER, TICKET).await;
+    assert_eq!(receiver.next().await, (FOLLOWER, Skipped));
+    let mut ahead = call(&plain(), &receiver, ID, TICKET).await;
+    say(&mut ahead, &row(&[blob(1, 1000)])).await;
+    while receiver.next().await != (ID, Stored) {}
+    receiver.exchange.order(TransferOrder::Abort(FOLLOWER));
+    assert_eq!(rest(&mut follower).await, []);
+}

@@ -115,6 +115,13 @@ pub struct Fence {
     pub progress_every: Duration,
 }
 
+impl Fence {
+    /// How long after its staging a follower is skipped, unless it has been cued.
+    pub fn skip_after(&self) -> Duration {
+        self.progress_every * 2
+    }
+}
+
 /// What the leader tells an end of a transfer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TransferOrder {
@@ -143,4 +150,6 @@ pub enum TransferNews {
     Broken(String),
     /// This end could not read or write an item.
     Failed(Failure),
+    /// The receiver has not cued this follower and never will: its turn or its connection was too long in coming.
+    Skipped,
 }

@@ -13,10 +13,16 @@ const RECEIVER: usize = 1;
 #[derive(Default)]
 pub(crate) struct Wires {
     open: FxHashMap<TransferId, Wire>,
-    /// For each node, the last transfer that drained there, and the followers that wait for their cue.
-    batons: FxHashMap<usize, (Option<TransferId>, Vec<TransferId>)>,
+    batons: FxHashMap<usize, Baton>,
     /// Pairs of nodes that cannot reach each other, and until when.
     pub cuts: BTreeMap<(usize, usize), Time>,
+}
+
+/// A receiver's followers that wait for their cue, and the transfer that last passed its slot on.
+#[derive(Default)]
+struct Baton {
+    waiting: Vec<TransferId>,
+    passed_by: Option<TransferId>,
 }
 
 #[derive(Default)]
@@ -24,6 +30,7 @@ struct Wire {
     ends: [Option<WireEnd>; 2],
     items: Vec<Item>,
     behind: Option<TransferId>,
+    is_connected: bool,
     is_cued: bool,
     sent_bytes: u64,
 }
@@ -62,14 +69,20 @@ impl World {
                 (wire.ends[usize::from(end == End::Receiver)], wire.items) =
                     (Some(WireEnd { node, lease: None }), items);
                 wire.behind = behind;
-                if let [Some(sender), Some(receiver)] = wire.ends
+                let ends = wire.ends;
+                if end == End::Receiver && behind.is_some() {
+                    self.wires.batons.entry(node).or_default().waiting.push(id);
+                    let patience = Lease::new(self.settings.port_rate).fence.skip_after();
+                    self.on(node, patience, move |world| world.skip_unless_cued(id, node));
+                }
+                if let [Some(sender), Some(receiver)] = ends
                     && self.can_reach(sender.node, receiver.node)
                 {
-                    self.on(receiver.node, Duration::from_micros(400), move |world| match behind {
-                        None => world.say(id, RECEIVER, TransferNews::Ready),
-                        Some(_) => {
-                            world.wires.batons.entry(receiver.node).or_default().1.push(id);
-                            world.cue(receiver.node);
+                    self.on(receiver.node, Duration::from_micros(400), move |world| {
+                        world.wires.open.entry(id).and_modify(|wire| wire.is_connected = true);
+                        match behind {
+                            None => world.say(id, RECEIVER, TransferNews::Ready),
+                            Some(_) => world.cue(receiver.node),
                         }
                     });
                 }
@@ -108,14 +121,22 @@ impl World {
         self.wires.open.entry(id).and_modify(|wire| wire.ends[side] = None);
     }
 
-    /// A receiver cues the follower of the transfer that drained last, if it is connected and granted.
+    fn skip_unless_cued(&mut self, id: TransferId, node: usize) {
+        let waiting = self.wires.batons.get(&node).is_some_and(|baton| baton.waiting.contains(&id));
+        if waiting && self.wires.end(id, RECEIVER).is_some() {
+            self.marks.note("follower skipped");
+            self.give_up(id, RECEIVER, TransferNews::Skipped);
+        }
+    }
+
+    /// A receiver cues the follower whose turn it is, if that is granted and connected.
     fn cue(&mut self, node: usize) {
         let Wires { open, batons, .. } = &mut self.wires;
-        let Some((drained, waiting)) = batons.get_mut(&node) else { return };
+        let Some(Baton { waiting, passed_by }) = batons.get_mut(&node) else { return };
         waiting.retain(|id| open.get(id).is_some_and(|wire| wire.ends[RECEIVER].is_some()));
         let is_due = |id: &mut TransferId| {
-            let lease = open[id].ends[RECEIVER].and_then(|end| end.lease);
-            open[id].behind == *drained && lease.is_some_and(|ends| ends > self.now)
+            let Wire { behind, is_connected, ends, .. } = &open[id];
+            behind == passed_by && *is_connected && ends[RECEIVER].and_then(|end| end.lease) > Some(self.now)
         };
         let Some(id) = waiting.extract_if(.., is_due).next() else { return };
         let Some(sender) = self.wires.end(id, SENDER).filter(|end| self.can_reach(end.node, node)) else {
@@ -201,7 +222,7 @@ impl World {
             }
             Some(_) => self.say(id, RECEIVER, TransferNews::Drained),
         }
-        self.wires.batons.entry(node).or_default().0 = Some(id);
+        self.wires.batons.entry(node).or_default().passed_by = Some(id);
         self.cue(node);
         let delay = if self.mishap(0.05) { self.between(0, 1000) } else { ms(1) };
         self.on(node, delay, move |world| {

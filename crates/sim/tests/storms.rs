@@ -40,6 +40,7 @@ fn every_promise_holds_and_every_job_ends() {
     let rare = [
         "change committed unknown to its leader",
         "cue went unheard",
+        "follower skipped",
         "lease ran out at a sender",
         "map found its block damaged",
         "record ran into another worker's block",

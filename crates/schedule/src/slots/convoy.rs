@@ -6,7 +6,8 @@
 //! the leader may be late by as much as it has queued.
 //!
 //! The leader cannot know which member is crossing, so the slot and the receiver's port are held until every
-//! one of them has drained or cooled.
+//! one of them has drained, cooled or been *skipped*. A receiver skips a follower that it could not cue in good
+//! time, so that one stalled transfer does not keep the ports of several senders idle.
 
 use super::Route;
 use sluice_protocol::TransferId;
@@ -28,7 +29,7 @@ pub(super) struct Convoy {
     members: VecDeque<(TransferId, u64)>,
     last: TransferId,
     joined_bytes: u64,
-    /// The earliest that ended badly. Those behind it are never cued.
+    /// The earliest that ended without draining. Those behind it are never cued.
     broken: Option<TransferId>,
     cooling: u32,
 }
@@ -58,11 +59,6 @@ impl Convoy {
         std::mem::replace(&mut self.last, id)
     }
 
-    /// The member whose turn it is, as far as the leader has heard.
-    pub fn front(&self) -> Option<TransferId> {
-        self.members.front().map(|(id, _)| *id)
-    }
-
     /// Whether this member waits for a cue that will never come.
     pub fn strands(&self, id: TransferId) -> bool {
         self.broken.is_some_and(|broken| broken < id)
@@ -72,10 +68,22 @@ impl Convoy {
         self.members.retain(|(member, _)| *member != id);
     }
 
+    /// Returns whether the slot had been waiting for it.
+    pub fn skipped(&mut self, id: TransferId) -> bool {
+        let had_its_turn = !self.strands(id) && self.members.front().is_some_and(|(front, _)| *front == id);
+        self.break_at(id);
+        had_its_turn
+    }
+
+    /// It may still be crossing, until it has `cooled`.
     pub fn broke(&mut self, id: TransferId) {
+        self.break_at(id);
+        self.cooling += 1;
+    }
+
+    fn break_at(&mut self, id: TransferId) {
         self.members.retain(|(member, _)| *member != id);
         self.broken = Some(self.broken.map_or(id, |earlier| earlier.min(id)));
-        self.cooling += 1;
     }
 
     pub fn cooled(&mut self) {

@@ -84,10 +84,12 @@ impl Lines {
         }
     }
 
-    /// The next batch for this receiver whose sender's port is free.
+    /// The next batch for this receiver whose sender's port is free. One that has failed before is passed over: its
+    /// ends must show that they can connect before they get a slot.
     pub fn take_into(&mut self, to: Endpoint, full_out: &PortSet) -> Option<Batch> {
-        let is_next =
-            |from: &Port| self.batches[&(*from, to.port)].front().is_some_and(|it| it.route.to == to);
+        let is_next = |from: &Port| {
+            self.batches[&(*from, to.port)].front().is_some_and(|it| it.route.to == to && it.failures == 0)
+        };
         let from = self.receivers.partners.get(&to.port)?.after(self.senders.last, full_out).find(is_next)?;
         self.senders.last = from;
         self.pop((from, to.port))

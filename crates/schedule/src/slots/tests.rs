@@ -307,3 +307,16 @@ fn a_lagging_receiver_still_makes_way_for_a_user_who_finds_no_room_to_connect() 
     story.want(2, 300, 301);
     assert_eq!(story.drain_until(0, 301), queued + connected);
 }
+
+#[test]
+fn skipped_followers_need_not_cool_and_the_one_that_missed_its_turn_follows_no_more() {
+    let mut story = Story::with_a_convoy(3);
+    story.receiver_says(0, TransferNews::Drained);
+    story.receiver_says(1, TransferNews::Skipped);
+    assert_eq!(story.granted.len(), 3);
+    story.receiver_says(2, TransferNews::Skipped);
+    story.receiver_says(3, TransferNews::Drained);
+    assert_eq!(story.granted.len(), 5);
+    let late = story.granted[3..].iter().find(|(_, route)| *route == story.granted[1].1).unwrap().0;
+    assert!(story.followers.iter().all(|(follower, _)| *follower != late));
+}

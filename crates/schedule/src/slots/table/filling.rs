@@ -46,11 +46,7 @@ impl SlotTable {
             // The shuffle ends with its slowest receiver, so one that lags keeps its slot.
             || (convoy.has_had_its_turn(self.port_rate) && !self.queue.lags(convoy.route))
             || self.queue.must_yield(convoy.route, &self.out_of.full, &self.into.full, is_ready);
-        if ends {
-            None
-        } else {
-            self.queue.take_behind(convoy.route, &self.shaky.clone().union(&self.out_of.full))
-        }
+        if ends { None } else { self.queue.take_behind(convoy.route, &self.out_of.full) }
     }
 
     fn stage(&mut self, now: Time, batch: Batch, joins: Option<ConvoyId>, limits: Limits) -> TransferId {

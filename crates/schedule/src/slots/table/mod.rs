@@ -3,7 +3,7 @@
 mod filling;
 
 use super::convoy::{Convoy, ConvoyId};
-use super::ports::{PortSet, PortUse};
+use super::ports::PortUse;
 use super::queue::Queue;
 use super::*;
 use rustc_hash::FxHashMap;
@@ -36,8 +36,6 @@ pub struct SlotTable {
     convoys: FxHashMap<ConvoyId, Convoy>,
     /// Those that may have room for a follower.
     growing: Vec<ConvoyId>,
-    /// Senders whose last transfer broke. They must show that they can connect before they get a slot.
-    shaky: PortSet,
     cooling: Vec<Cooling>,
     connecting: usize,
     out_of: PortUse,
@@ -84,7 +82,6 @@ impl SlotTable {
             ready: VecDeque::new(),
             convoys: FxHashMap::default(),
             growing: Vec::new(),
-            shaky: PortSet::default(),
             cooling: Vec::new(),
             connecting: 0,
             out_of: PortUse::default(),
@@ -171,9 +168,15 @@ impl SlotTable {
             (TransferNews::Drained, &mut Phase::Granted { convoy, .. }) => {
                 (transfer.phase, transfer.since) = (Phase::Drained, now);
                 self.convoy(convoy).drained(id);
-                self.shaky.set(route.from.port, false);
                 self.growing.push(convoy);
                 self.release(route, Some(convoy));
+            }
+            (TransferNews::Skipped, &mut Phase::Granted { convoy, .. }) => {
+                // Like one that has drained, it has nothing in the switch and need not cool.
+                transfer.phase = Phase::Drained;
+                let had_its_turn = self.convoy(convoy).skipped(id);
+                self.release(route, Some(convoy));
+                self.try_again(now, id, had_its_turn);
             }
             (TransferNews::Stored, Phase::Drained) => {
                 let items = self.transfers.remove(&id).map_or_else(Vec::new, |transfer| transfer.batch.items);
@@ -192,15 +195,6 @@ impl SlotTable {
         let horizon = self.horizon(now);
         let mut overdue = Vec::new();
         for (&id, Transfer { batch, phase, since }) in &mut self.transfers {
-            if let Phase::Granted { convoy, progressed, .. } = phase {
-                if self.convoys[convoy].strands(id) {
-                    overdue.push((id, "the transfer ahead of it broke"));
-                    continue;
-                } else if self.convoys[convoy].front() != Some(id) {
-                    // A follower is not judged for the time that it waits.
-                    (*since, *progressed) = (now, now);
-                }
-            }
             let age = now - *since;
             match phase {
                 Phase::Connecting if age > self.lease.patience => {
@@ -324,17 +318,16 @@ impl SlotTable {
     }
 
     fn retry(&mut self, now: Time, id: TransferId, reason: &str) {
-        let is_stranded = match self.transfers[&id].phase {
-            Phase::Granted { convoy, .. } => self.convoys[&convoy].strands(id),
-            _ => false,
-        };
-        let mut batch = self.abort(now, id);
-        tracing::info!(%id, from = batch.route.from.node.0, to = batch.route.to.node.0, reason, "transfer broke");
+        let Transfer { batch: Batch { route, .. }, phase, .. } = &self.transfers[&id];
+        tracing::info!(%id, from = route.from.node.0, to = route.to.node.0, reason, "transfer broke");
+        let is_stranded = matches!(phase, Phase::Granted { convoy, .. } if self.convoys[convoy].strands(id));
         // Without a quorum every lease runs out, through no fault of the ends.
-        if !is_stranded && self.horizon(now).is_some() {
-            batch.failures += 1;
-            self.shaky.set(batch.route.from.port, true);
-        }
+        self.try_again(now, id, !is_stranded && self.horizon(now).is_some());
+    }
+
+    fn try_again(&mut self, now: Time, id: TransferId, is_at_fault: bool) {
+        let mut batch = self.abort(now, id);
+        batch.failures += u32::from(is_at_fault);
         if batch.failures < TRIES {
             if let Some(lines) = self.queue.lines(batch.route) {
                 lines.put_back(batch);
