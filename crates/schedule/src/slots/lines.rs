@@ -118,20 +118,24 @@ impl Lines {
         Some(batch)
     }
 
-    /// The same, but not through a port that a batch of `others` waits for, and only if that leaves an idle
-    /// slot for each of their receivers.
-    pub fn take_around(
+    /// The next batch, but not through a port that a batch of `own` or of `others` waits for, and only if that leaves
+    /// an idle slot for each receiver of `own`.
+    pub fn take_around<'a>(
         &mut self,
-        others: &Lines,
+        own: &'a Lines,
+        others: impl Iterator<Item = &'a Lines>,
         idle_slots: usize,
         full_out: &PortSet,
         full_in: &PortSet,
     ) -> Option<Batch> {
-        let (senders, receivers) = (&others.senders.ports, &others.receivers.ports);
-        if self.batches.is_empty() || receivers.len() >= idle_slots.max(1) {
+        if self.batches.is_empty() || own.receivers.ports.len() >= idle_slots.max(1) {
             return None;
         }
-        self.take(&full_out.clone().union(senders), &full_in.clone().union(receivers))
+        let spare = |(out_of, into): (PortSet, PortSet), lines: &Lines| {
+            (out_of.union(&lines.senders.ports), into.union(&lines.receivers.ports))
+        };
+        let (out_of, into) = others.chain([own]).fold((full_out.clone(), full_in.clone()), spare);
+        self.take(&out_of, &into)
     }
 
     /// Lets `edit` take items out of every batch.

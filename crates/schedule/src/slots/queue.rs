@@ -2,7 +2,8 @@
 //!
 //! Users take turns by bytes. Within a user's share the higher priority goes first, and then the flow that has
 //! had least. Within a job, a copy of output never takes a port or a slot that anything else waits for: a copy
-//! is long, and every reducer that lacks one short segment would stand still until it ended.
+//! is long, and every reducer that lacks one short segment would stand still until it ended. Nor does it take
+//! the ports of an earlier flow that is nearly done, whose two ends might otherwise never be free at once.
 
 use super::lines::Lines;
 use super::ports::PortSet;
@@ -19,6 +20,8 @@ pub(super) struct Queue {
     /// How far below that level an account can lie. A user whose ports were busy makes up the turns that went
     /// to others, and one who was long away cannot shut them out.
     pub credit_bytes: u64,
+    /// A flow for which no more than this waits is nearly done.
+    little_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -38,6 +41,10 @@ struct FlowQueue {
 }
 
 impl Queue {
+    pub fn new(port_rate: u64) -> Queue {
+        Queue { little_bytes: port_rate / 4, ..Queue::default() }
+    }
+
     pub fn open(&mut self, flow: Flow, name: &str, priority: i32) {
         let user = self.users.iter().position(|user| user.name == name).unwrap_or_else(|| {
             self.users.push(User { name: name.to_owned(), account: 0 });
@@ -64,11 +71,13 @@ impl Queue {
     /// The next batch whose ports are both free.
     pub fn take(&mut self, idle_slots: usize, full_out: &PortSet, full_in: &PortSet) -> Option<Batch> {
         self.rank();
-        let (flow, batch) = self.flows.iter_mut().enumerate().find_map(|(at, queue)| {
+        let (flow, batch) = (0..self.flows.len()).find_map(|at| {
+            let (before, [queue, ..]) = self.flows.split_at_mut(at) else { return None };
+            let nearly_done =
+                before.iter().map(|it| &it.urgent).filter(|it| it.waiting_bytes <= self.little_bytes);
             let urgent = queue.urgent.take(full_out, full_in);
-            let batch =
-                urgent.or_else(|| queue.copies.take_around(&queue.urgent, idle_slots, full_out, full_in))?;
-            Some((at, batch))
+            let copy = || queue.copies.take_around(&queue.urgent, nearly_done, idle_slots, full_out, full_in);
+            Some((at, urgent.or_else(copy)?))
         })?;
         Some(self.charge(flow, batch))
     }

@@ -77,7 +77,7 @@ impl SlotTable {
             opens: now + earlier.length + earlier.margin,
             confirmed: None,
             next_id: first_id,
-            queue: Queue::default(),
+            queue: Queue::new(port_rate),
             transfers: FxHashMap::default(),
             ready: VecDeque::new(),
             convoys: FxHashMap::default(),
