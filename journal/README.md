@@ -11,6 +11,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [Four policies, at the baseline](policies.md): where planning pays, and where it gains nothing
 - [When to seal, how many reducers, and which transfer next](reducers-and-installments.md)
 - [A thousand workers, and what the leader can follow](a-thousand-workers.md)
+- [Hot sites, and cuts inside a window](hot-sites.md)
 - [Probing the switch](probing-the-switch.md)
 
 **Right answers**

@@ -56,3 +56,4 @@ measuring this showed nothing: it timed up to the commit, and copying 700 MB off
 
 In `bench nightly` the last 1.9 s belong to two ports. Two parts are 600 kB where the mean is 44, most likely those of the
 cohort's hot sites, where nearly every position gets a row. One key is reduced by one worker, and its copy leaves through one port.
+[Such sites are now shared among reducers](hot-sites.md).
