@@ -1,6 +1,6 @@
 # Small jobs beside a large one
 
-**Problem.** In `bench night` the small jobs' 95th percentile was up to six times their time alone, where three is the aim, and the
+**Problem.** In `bench night` the small jobs' 95th percentile was often five times their time alone, where three is the aim, and the
 large job lost up to a fifth more than the work that they added.
 
 **Where the time went.** We logged each step of each small job at the leader, on three virtual machines of 8 cores. We had suspected the
@@ -37,6 +37,24 @@ And they were cut into 16,000 splits of 96 kB, each of which reads some bytes tw
 The last step is within the noise. So is much else: the time alone is in effect the slowest of eleven jobs, and varied from 0.53 to
 1.00 s; and a tenth of the work added is half a second, by which the large job's last copies vary in any case.
 
+**On fresh seeds,** before and after in turn on one machine. *Ideal* replays the run's arrivals, sizes, starts and speeds with
+all workers on the smallest job, and with no splits, shuffle or commit.
+
+| seed | 601 | 602 | 603 | 604 | 605 | 606 | 607 | 608 | 609 |
+|---|---|---|---|---|---|---|---|---|---|
+| 95th percentile before, s | 2.35 | 6.17 | 7.14 | 4.90 | 8.19 | 5.77 | 4.25 | 7.45 | 5.14 |
+| after | 1.31 | 2.68 | 5.24 | 2.31 | 2.59 | 2.98 | 1.81 | 4.78 | 2.11 |
+| ideal | 0.59 | 2.12 | 4.69 | 1.30 | 1.77 | 2.46 | 1.19 | 4.19 | 1.62 |
+| ÷ alone, before | 4.3 | 11.7 | 8.9 | 7.9 | 12.8 | 6.8 | 4.3 | 12.2 | 5.5 |
+| after | 2.0 | 2.7 | 7.2 | 3.4 | 3.5 | 3.9 | 2.6 | 7.0 | 3.05 |
+| loss ÷ work added, before | 1.19 | 1.11 | 1.72 | 1.02 | 1.09 | 1.08 | 1.05 | 0.99 | 0.88 |
+| after | 1.02 | 1.08 | 1.05 | 1.07 | 1.09 | 1.21 | 1.03 | 0.97 | 1.31 |
+
+The times are about halved, and within 0.5 to 1.0 s of the ideal, but **the aim is met on only three nights of nine.** The large job's
+mapping ends 0.3 s sooner on average. Both of its misses were on the slowest machine, and came after the mapping: a shuffle of 2 s, and
+copies of 4 s. Alone it is scheduled as before: four simulations gave the same times to the microsecond, and `bench nightly` took 55.1, 56.3 and
+54.5 s for 54.6, 54.7 and 55.4, with the mapping over at 50.4 to 50.5 s in all six.
+
 **What failed.**
 
 - At first the large job lost as much as before. Splits cost less, but its last mapper ended 0.5 to 0.9 s after the average one, against 0.4
@@ -46,4 +64,5 @@ The last step is within the noise. So is much else: the time alone is in effect 
 
 **What is left.** A job alone has 400 workers, but in the night's first seconds there are a handful: until 3.8 s they map less than the small jobs
 bring. In a fluid model of 300 nights, with all workers on the smallest job, 4% lost to cutting, and no shuffle or commit at all,
-the 95th percentile exceeds 1.8 s, about three times the time alone, on 22%. With 0.45 s for the last split and the commit it does on 41%. Seed 33 is such a night.
+the 95th percentile exceeds 1.8 s, about three times the time alone, on 22%. With 0.45 s for the last split and the commit it does on 41%.
+The 95th percentile of 99 jobs is the fifth slowest, so a rule that gave up on exactly four would score better. It would serve no analyst, and we did not build it.
