@@ -22,7 +22,8 @@ end of the maps, and one build varied by 0.04 between runs.
 | the same with 4 samples | 1.047 | 1.035 | 113 → 90 |
 
 Pieces first aimed at 1.25 times the mean, and came out at two or three times it, since deep rows are longer. They now aim at the mean. With that,
-and with the faster kernel and hand-over that came meanwhile, seed 23 gave 1.024 and 209 kB. `thousand` was not run at its full size.
+and with the faster kernel and hand-over that came meanwhile, seed 23 gave 1.024 and 209 kB; and `thousand --size 12GB` on seed 1, which saturates such a machine,
+gave 1.247 and 256 kB, against 1.398 and 1,189. `thousand` was not run at its full size.
 
 **A wrong guess: that a mapper sees the rows.** We first had it report the alleles that pass the threshold, and nothing was cut: after 8% of the input
 the hottest window had 38 such rows against a mean of 14. One sample has about one error row there. But each has different ones, so they grow with

@@ -46,7 +46,8 @@ impl Density {
         let ranges = even_cuts(&spread_over_places(&groups, &rows), layout.reducers as usize);
         let ranges = relieve(ranges, &rows, spare as usize);
 
-        let each = (groups.len().min(layout.partitions as usize) / layout.reducers as usize).max(1);
+        let each = groups.len().min(layout.partitions as usize) as f64 / f64::from(layout.reducers);
+        let each = (each.round() as usize).max(1);
         let mut cuts = ranges.clone();
         for (index, (groups, rows)) in divide(&groups, &ranges).zip(divide(&rows, &ranges)).enumerate() {
             // The end of a group that began in an earlier range can be a partition too.
@@ -136,6 +137,12 @@ mod tests {
         let (cuts, reducers) = ordinary(9).cut(&groups(9), layout(2, 4), 10);
         assert_eq!((cuts.len(), reducers), (7, 2));
         assert!(cuts[3] == [4, 128] && cuts.iter().filter(|cut| cut.len() > 1).count() == 1, "{cuts:?}");
+    }
+
+    #[test]
+    fn nearly_two_groups_a_reducer_are_two_partitions() {
+        let (cuts, reducers) = ordinary(19).cut(&groups(19), layout(10, 2), 10);
+        assert_eq!((cuts.len(), reducers), (19, 10));
     }
 
     #[test]
