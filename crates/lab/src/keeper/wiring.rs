@@ -104,12 +104,16 @@ fn quiet_ipv6() {
     let _ = sysctl("ipv6/conf/default/disable_ipv6", "1");
 }
 
-/// Has new devices hand what they receive to any of the lab's processors. Otherwise every node's TCP would run on
-/// the one that is working the core's queue, and short transfers would measure that processor. A kernel before
-/// 6.4 cannot be asked this.
+/// Has new devices hand what they receive to any of the lab's processors, if it has many. Otherwise every node's TCP
+/// runs on the one that is working the core's queue, and short transfers come to measure that processor. Where all are
+/// busy, though, a packet would only wait for two of them. A kernel before 6.4 cannot be asked this.
 fn spread_receiving() {
+    const MANY: usize = 24;
     let Ok(allowed) = sched_getaffinity(Pid::from_raw(0)) else { return };
     let has = |cpu| allowed.is_set(cpu).unwrap_or(false);
+    if (0..CpuSet::count()).filter(|cpu| has(*cpu)).count() < MANY {
+        return;
+    }
     let word = |index: usize| (0..32).filter(|bit| has(index * 32 + bit)).map(|bit| 1u32 << bit).sum::<u32>();
     let words = (0..CpuSet::count() / 32).rev().map(word).skip_while(|word| *word == 0);
     let _ =
