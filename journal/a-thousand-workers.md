@@ -1,7 +1,7 @@
 # A thousand workers, and what the leader can follow
 
 **Problem.** `bench thousand` cuts 880 MB of shuffle into some 200,000 transfers of a few kB, and the leader stages and grants each.
-Its target is 1.20 times the bound. **It is not met.** Figures are single runs on seed 1, on an idle machine of 32 cores unless said.
+Its target is 1.20 times the bound. **It was not met** by what is told here, but later, by [convoys](convoys.md) and by [sharing out hot sites](hot-sites.md). Figures are single runs on seed 1, on an idle machine of 32 cores unless said.
 
 **The search.** In a profile (a fifth of the data, a busy machine) one closure took half of the leader's time. We took it for the
 search for free ports, which walked all 1,000 senders after every report while the few reducers were busy, and `bench slots` bore that
