@@ -185,15 +185,48 @@ fn a_worker_that_no_other_can_reach_costs_seconds_once_and_is_used_again_when_th
     assert!(first_s < 5.0 && later_s < 1.5);
 }
 
+/// Submits a job to workers of which these pairs cannot reach each other.
+fn divided(seed: u64, reducers: u32, are_cut: impl Fn(usize, usize) -> bool) -> (World, usize) {
+    let mut world = cluster(seed);
+    let pairs = (0..WORKERS).flat_map(|a| (a + 1..WORKERS).map(move |b| (a, b)));
+    world.wires.cuts.extend(pairs.filter(|(a, b)| are_cut(*a, *b)).map(|pair| (pair, Time(u64::MAX))));
+    let client = world.submit("ada", 0);
+    if let Some(Request::Submit(spec)) = world.client_mut(client).script.front_mut() {
+        spec.reducers = Some(reducers);
+    }
+    (world, client)
+}
+
+fn in_different_halves(a: usize, b: usize) -> bool {
+    (a < WORKERS / 2) != (b < WORKERS / 2)
+}
+
+/// With few reducers, the one that all can reach is busier than the others, and so is tried last.
 #[test]
 fn a_job_ends_if_all_workers_reach_only_one() {
-    for seed in 0..20 {
-        let mut world = cluster(seed);
-        let pairs = (1..WORKERS).flat_map(|a| (a + 1..WORKERS).map(move |b| (a, b)));
-        world.wires.cuts.extend(pairs.map(|pair| (pair, Time(u64::MAX))));
-        let client = world.submit("ada", 0);
-        assert!(world.run(ms(1_800_000), |world| world.client(client).is_done()), "seed {seed}");
+    for (seed, reducers) in (0..20).flat_map(|seed| [(seed, 2), (seed, 4), (seed, 8)]) {
+        let hub = divided(seed, reducers, |a, _| a != 0);
+        let bridge = divided(seed, reducers, |a, b| a != 0 && in_different_halves(a, b));
+        for (mut world, client) in [hub, bridge] {
+            let ended = world.run(ms(600_000), |world| world.client(client).is_done());
+            assert!(ended, "seed {seed}, with {reducers} reducers");
+        }
     }
+}
+
+/// No worker can be reached by all the mappers, so the job may have to wait for the network.
+#[test]
+fn a_job_ends_soon_after_two_halves_of_the_cluster_meet_again() {
+    let mut waited = 0;
+    for seed in 0..20 {
+        let (mut world, client) = divided(seed, WORKERS as u32, in_different_halves);
+        if !world.run(ms(100_000), |world| world.client(client).is_done()) {
+            waited += 1;
+            world.wires.cuts.clear();
+            assert!(world.run(ms(120_000), |world| world.client(client).is_done()), "seed {seed}");
+        }
+    }
+    assert!(waited > 0);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use super::Job;
 use crate::cluster::Cluster;
 use crate::slots::{NodeId, Outcome, Route};
 use sluice_protocol::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -31,6 +31,9 @@ pub(super) struct PartitionState {
     pub strikes: u32,
     /// A worker on which reducing it keeps failing.
     pub shuns: Option<NodeId>,
+    /// How often its segments could not get through to each worker. The roster forgets such things, and sooner
+    /// than a partition can try everyone, so it would go round the same few for ever.
+    misses: BTreeMap<NodeId, u32>,
 }
 
 /// What the leader knows of one segment.
@@ -164,6 +167,9 @@ impl Job {
             }
             Outcome::Failed(_, Failure::LostSegment(lost)) if *lost != id => {}
             Outcome::Failed(worker, _) if *worker == route.from.node => self.void(cluster, id),
+            Outcome::Severed => {
+                *self.partitions[partition as usize].misses.entry(route.to.node).or_default() += 1
+            }
             _ => {}
         }
         if let Some(at) = awaited
@@ -293,8 +299,10 @@ impl Job {
             return self.review_by(now + RETRY);
         }
         let load = |id| self.crew.get(&id).map_or(0, |hand| hand.partitions);
-        let cost =
-            |id: &NodeId| (is_cut_off(*id), state.shuns == Some(*id), load(*id), roster[*id].partitions);
+        let cost = |id: &NodeId| {
+            let trouble = (is_cut_off(*id), state.shuns == Some(*id), state.misses.get(id));
+            (trouble, load(*id), roster[*id].partitions)
+        };
         match roster.willing(now).map(|(id, _)| id).min_by_key(cost) {
             Some(best) if state.reducer.is_none() => self.place(cluster, partition, Some(best)),
             Some(best) if !is_cut_off(best) => {
