@@ -18,6 +18,8 @@ use std::ops::{Range, RangeInclusive};
 const GAP_PACKETS: u64 = 10;
 const BULK_PAYLOAD_BYTES: u32 = 1000;
 const HANDSHAKE_BYTES: u64 = 4096;
+/// The one byte with which a receiver passes a slot to a follower, bare and as a record of TLS.
+const CUE_BYTES: [u32; 2] = [1, 23];
 
 /// A connection is forgotten after this long. If it then resends something, that counts as new.
 const FORGET_AFTER_NS: u64 = 60_000_000_000;
@@ -30,6 +32,7 @@ pub struct Totals {
     pub data_wire_bytes: u64,
     pub payload_bytes: u64,
     pub left_out_bytes: u64,
+    pub cues: u64,
     pub resent_bytes: u64,
     pub other_bytes: u64,
 }
@@ -141,6 +144,7 @@ impl Count {
         if small && direction.transfer.is_none() {
             direction.small_bytes += new_bytes;
             self.totals.left_out_bytes += new_bytes;
+            self.totals.cues += u64::from(CUE_BYTES.contains(&tcp.payload_bytes));
         } else {
             let transfer = direction.transfer.get_or_insert(opening);
             transfer.last_ns = transfer.last_ns.max(now_ns);

@@ -82,8 +82,15 @@ impl Meter {
         let tap = self.complete()?;
         let (transfers, totals) = (tap.count.transfers(), tap.count.totals());
         drop(tap);
-        let Totals { packets, other_bytes, left_out_bytes, resent_bytes, .. } = totals;
-        Ok(Reading { packets, other_bytes, left_out_bytes, resent_bytes, ..timeline::summarize(&transfers) })
+        let Totals { packets, other_bytes, left_out_bytes, cues, resent_bytes, .. } = totals;
+        Ok(Reading {
+            packets,
+            other_bytes,
+            left_out_bytes,
+            cues,
+            resent_bytes,
+            ..timeline::summarize(&transfers)
+        })
     }
 
     /// Writes out the pcap file, and returns its length.

@@ -62,6 +62,8 @@ pub struct Reading {
     pub goodput_bytes_per_s: f64,
     /// New payload on the data ports that was taken for requests and handshakes.
     pub left_out_bytes: u64,
+    /// How many of those packets had the size of a cue, with which a slot passes along a convoy.
+    pub cues: u64,
     /// Payload that crossed the core more than once.
     pub resent_bytes: u64,
     /// Packets that crossed the core.

@@ -234,7 +234,7 @@ impl Options {
             "jobs": history.states().len(), "faults": hit.len(), "violations": violations.len(),
             "broken": violations[..violations.len().min(20)],
             "wall_s": history.calls.last().map(|call| call.span.end.round()),
-            "slots": self.slots, "peak_transfers": history.remains.peak_transfers,
+            "slots": self.slots, "peak_transfers": history.remains.peak_transfers, "cues": history.remains.cues,
             "faults_by_kind": tally(hit.iter().map(|blow| blow.harm)), "faults_missed": missed.len(),
             "jobs_by_end": tally(history.states().into_values()), "committed": tally(history.committed()),
             "calls": history.calls.len(),

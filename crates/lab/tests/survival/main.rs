@@ -2,6 +2,7 @@
 //!
 //! Every story checks that its fault found the job where it was meant to. No time is judged.
 
+mod convoys;
 mod data;
 mod intruders;
 mod leaders;

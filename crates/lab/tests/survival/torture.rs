@@ -11,7 +11,7 @@ fn a_short_torture_breaks_no_promise() {
     let figures: Value = serde_json::from_str(&figures).unwrap();
     assert_eq!(figures["violations"], 0);
     assert_eq!(figures["peak_transfers"], figures["slots"], "the switch was never full");
-    for mark in ["leaders_seen", "jobs_remapped", "unknown_outcomes", "refused_as_busy"] {
+    for mark in ["cues", "leaders_seen", "jobs_remapped", "unknown_outcomes", "refused_as_busy"] {
         assert!(figures[mark].as_u64() > Some(1), "the faults came to nothing: {figures}");
     }
 }
