@@ -153,6 +153,28 @@ fn a_split_that_takes_all_memory_fails_its_job_and_no_other_and_spares_most_work
     }
 }
 
+#[test]
+fn deaths_in_a_reduce_fail_a_job_unless_one_machine_could_have_had_them_all_at_once() {
+    const NEIGHBOURS: [usize; 3] = [WORKERS, WORKERS + 1, WORKERS + 2];
+    for (dead, end) in
+        [(NEIGHBOURS, JobState::Committed), ([WORKERS; 3], JobState::Failed), ([0, 1, 2], JobState::Failed)]
+    {
+        let mut world = cluster(0);
+        // No split has this byte, but the checker then lets the job fail.
+        world.workload.poison = Some((JobId(1), u64::MAX));
+        for node in NEIGHBOURS {
+            world.add(Node::worker(node, WORKERS, Worker::new(50e6, 1)));
+            world.start(node);
+        }
+        let client = world.submit("ada", 0);
+        assert!(world.run(ms(60_000), |world| world.checker.peak > 0));
+        let death = Death { split: None, how: "ran out of memory".into(), is_certain: true };
+        dead.into_iter().for_each(|node| world.report(node, Up::Died(JobId(1), death.clone())));
+        assert!(world.run(ms(600_000), |world| world.client(client).is_done()));
+        assert_eq!(world.client(client).status.as_ref().map(|it| it.state), Some(end), "{dead:?}");
+    }
+}
+
 /// The virtual seconds that a job and an upload take together.
 fn round_s(world: &mut World) -> f64 {
     let (began, name) = (world.now, format!("reads{}", world.nodes.len()));

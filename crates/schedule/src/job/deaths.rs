@@ -7,9 +7,9 @@
 use super::Job;
 use super::input::Tile;
 use crate::cluster::Cluster;
-use crate::slots::NodeId;
+use crate::slots::{NodeId, Port};
 use sluice_protocol::{Death, Split, Time};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// After so many, a range is held back, or its job fails.
@@ -25,8 +25,8 @@ pub(super) struct Deaths {
     /// What they may have died of, and what they did die of.
     suspected: Ranges,
     convicted: Ranges,
-    /// How many died of merging or reducing.
-    others: usize,
+    /// How often each worker of each machine died of merging or reducing.
+    others: BTreeMap<Port, BTreeMap<NodeId, usize>>,
     /// Splits that are claimed by no attempt, and until when.
     held: Vec<(Split, Time)>,
 }
@@ -79,8 +79,8 @@ impl Job {
         due.iter().for_each(|(split, _)| self.release(split));
     }
 
-    pub fn died(&mut self, cluster: &mut Cluster, worker: NodeId, Death { split, how, is_certain }: Death) {
-        let (deaths, worker) = (&mut self.deaths, &cluster.roster[worker].name);
+    pub fn died(&mut self, cluster: &mut Cluster, node: NodeId, Death { split, how, is_certain }: Death) {
+        let (deaths, worker) = (&mut self.deaths, &cluster.roster[node].name);
         tracing::warn!(job = %self.id, worker, how, ?split, is_certain, "a worker died in a task");
         let (times, what) = match split {
             Some(split) if !self.input.has(split.file) => return,
@@ -90,8 +90,11 @@ impl Job {
                 (times, format!("mapping {}, bytes {:?}", self.input.file(split.file).name, split.range))
             }
             None => {
-                deaths.others += usize::from(is_certain);
-                (deaths.others, "merging or reducing".into())
+                let machine = deaths.others.entry(cluster.roster[node].port).or_default();
+                *machine.entry(node).or_default() += usize::from(is_certain);
+                // Any program that takes a machine's memory may cost it all of its workers at one blow.
+                let blows = deaths.others.values().filter_map(|machine| machine.values().max()).sum();
+                (blows, "merging or reducing".into())
             }
         };
         if times >= DEATHS {
