@@ -41,3 +41,46 @@ was 46 twice, and with 10 kB 48 twice. The test now runs that last shape too, an
 options are bounded only by the size of a message; a client that lies about its progress can keep a slot. These were
 seen by reading and have no test. Nothing detected two live schedulers with one id. ([That](two-with-one-id.md) and
 [the deadly split](deadly-splits.md) have since been dealt with.)
+
+## The second review
+
+Another reader went through what came later: convoys, hot sites, overtaking, deadly splits, twins, resumed uploads, checkups and
+the pileups' code. Again no wrong answer, lost data or overrun slot was found. Two things stopped a job.
+
+**A partition that went round for ever.** Where all workers reach only one hub, the simulator's job once never ended, and a later
+change of timing hid that. On 6,000 seeds, 6 did not end. Each reducer that a partition tried took 20 s to prove unreachable, the
+roster forgets that after 60 s, and the hub came last since it had most to reduce. So the partition went round the other seven.
+It now counts its own misses, and tries those with fewest first. The seed that failed at first went round in the same way, and passes with
+this change alone.
+
+| reducers | never ended, before | after, of 6,000 | slowest, after |
+|---|---|---|---|
+| 2 | 128 of 500 | 0 | 159 s |
+| 4 | 7 of 500 | 0 | 129 s |
+| 8 | 6 of 6,000 | 0 | 120 s |
+
+A cluster that is cut in two halves is another matter: no worker can be reached by all the mappers, and P5 lets the job wait. It
+ended all the same on 198 of 200 seeds, as resting workers' input was mapped again. A story now demands that it ends once the halves
+meet, and another that it ends if one worker bridges them.
+
+**One blow that counted as three.** A program that takes a machine's memory may cost it three workers at once. If each was in a
+reduce, their job failed. Such deaths now count by the worst-hit worker of each machine.
+
+**Convoys.** No test with real processes knew whether its faults met a follower. The meter now counts cues, and `convoys` in the
+survival suite pauses, kills and cuts off senders, receivers and the leader while it sees them. Five deliberate faults:
+
+| | unit tests | storms, of 10,000 | stories in `convoys`, of 3 |
+|---|---|---|---|
+| the slot is freed when the first member drains | caught | 2,461 | 3 |
+| the slot of a convoy does not cool | caught | 20 | 0 |
+| the receiver cues without waiting | caught | | 3 |
+| the sender does not wait for its cue | caught | | 3 |
+| the baton is passed after a break | caught | | 1 |
+
+The torture test saw 609 cues in its 58 faults, and now insists on some. The storms model the exchange, and so cannot see the last three. The stories at first also asked for 200 cues in all, which a run with
+174 showed to be a guess; each fault now just waits for ten more.
+
+**Looked at, and sound.** Beats that ride along still read the clock before they leave, so leases end no later. Spark's client
+makes its own sockets and gets no followers. The tests of divided windows passed on 40 more seeds, and the pileups' code on 5,000 more
+cases. Overtaking uses a lane that the budget already had. A resumed upload is known by its files' names, lengths and times, so it can mix
+two versions only if those and the token are all the same. Only a live twin can get a scheduler stopped, and a restart mends that.

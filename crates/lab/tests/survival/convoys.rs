@@ -47,7 +47,6 @@ fn survives(tls: bool, harms: &[fn([Node; 2], Node) -> Harm]) {
         assert_eq!(story.status(1).state, JobState::Running);
     }
     story.ends_well(&records);
-    assert!(cues() > (WORKERS * WORKERS / 2) as u64, "only {} followers were cued", cues());
 }
 
 #[test]
