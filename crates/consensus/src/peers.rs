@@ -139,10 +139,14 @@ impl Peers {
         Line { peers: self.clone(), to, connection: None }
     }
 
-    /// Each member's address, and whether it has lately followed this one.
+    /// Each member's address, and whether it has lately followed this one. It is the address that the member gave:
+    /// a follower calls nobody, so it would never find out that the configured one is its leader's no longer.
     pub fn roll(&self) -> Vec<(MemberId, String, bool)> {
         let lately = |contact: &Contact| contact.took_entries.is_some_and(|at| at.elapsed() < CALL_PATIENCE);
-        self.contacts().iter().map(|(id, contact)| (*id, contact.address.clone(), lately(contact))).collect()
+        self.contacts()
+            .iter()
+            .map(|(id, contact)| (*id, contact.announced.clone(), lately(contact)))
+            .collect()
     }
 
     /// Checks that a caller means this member of this cluster.

@@ -87,6 +87,7 @@ fn a_member_is_replaced_at_a_new_address_while_the_others_run() {
         .start_with(replaced, |config, address| drop(config.members.insert(replaced, address.to_string())));
     cluster.forget_address(replaced);
     cluster.await_caught_up();
+    assert_eq!(cluster.address_named_by(other, replaced), cluster.address(replaced));
     cluster.kill(other);
     cluster.commit("after");
     assert_eq!(cluster.diary(), ["before", "after"]);

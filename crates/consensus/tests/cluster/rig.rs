@@ -149,6 +149,12 @@ impl Cluster {
         self.running[&id].address.to_string()
     }
 
+    /// Where one member would send a caller who looks for another.
+    pub fn address_named_by(&self, asked: MemberId, sought: MemberId) -> String {
+        let members = self.running[&asked].member.status().members;
+        members.into_iter().find(|member| member.id == sought).unwrap().address
+    }
+
     pub fn kill(&mut self, id: MemberId) {
         self.forget_address(id);
         self.running.remove(&id);
