@@ -135,7 +135,7 @@ impl Transfer {
         Ok(())
     }
 
-    /// Waits until the slot is this receiver's to use. A follower is skipped if that takes too long.
+    /// Waits until the slot is this receiver's to use. A follower is skipped if that takes too long, or cannot be.
     async fn await_slot(&self, meeting: Meeting, lease: Lease) -> Result<Option<(Link, Grant)>, Stop> {
         let turn = self.behind.map(|ahead| self.baton.after(ahead));
         let mut waiting = pin!(async {
@@ -155,11 +155,13 @@ impl Transfer {
             };
             Ok(Some((link, grant)))
         });
+        let Some(ahead) = self.behind else { return waiting.await };
         tokio::select! {
             biased;
             slot = &mut waiting => slot,
-            () = sleep(self.fence.skip_after()), if self.behind.is_some() => {
+            _ = timeout(self.fence.skip_after(), self.baton.stranded_by(ahead)) => {
                 self.tell(TransferNews::Skipped);
+                self.baton.skip(self.id);
                 sleep(HEAD_START).await;
                 Ok(None)
             }

@@ -139,3 +139,19 @@ async fn a_follower_whose_turn_is_too_long_in_coming_is_skipped_and_never_cued()
     receiver.exchange.order(TransferOrder::Abort(FOLLOWER));
     assert_eq!(rest(&mut follower).await, []);
 }
+
+#[tokio::test]
+async fn those_behind_a_skipped_follower_do_not_wait_out_their_own_time() {
+    let mut receiver = Node::new(&plain());
+    receiver.new_session(Fence { progress_every: Duration::from_millis(100), ..FENCE });
+    receiver.stage_behind(Some(ID), FOLLOWER, End::Receiver, None, &[blob(2, 1000)]);
+    assert_eq!(receiver.next().await, (FOLLOWER, Skipped));
+    // The time of one that is staged before them would run out before theirs.
+    let [unrelated, third, fourth] = [3, 4, 5].map(TransferId);
+    for (ahead, id) in [(ID, unrelated), (FOLLOWER, third), (third, fourth)] {
+        receiver.stage_behind(Some(ahead), id, End::Receiver, None, &[blob(id.0, 1000)]);
+    }
+    for id in [third, fourth, unrelated] {
+        assert_eq!(receiver.next().await, (id, Skipped));
+    }
+}

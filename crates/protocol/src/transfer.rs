@@ -150,6 +150,7 @@ pub enum TransferNews {
     Broken(String),
     /// This end could not read or write an item.
     Failed(Failure),
-    /// The receiver has not cued this follower and never will: its turn or its connection was too long in coming.
+    /// The receiver has not cued this follower and never will: its turn or its connection was too long in coming,
+    /// or the one ahead of it was skipped.
     Skipped,
 }

@@ -23,6 +23,8 @@ pub(crate) struct Wires {
 struct Baton {
     waiting: Vec<TransferId>,
     passed_by: Option<TransferId>,
+    /// The latest follower that it skipped.
+    skipped: Option<TransferId>,
 }
 
 #[derive(Default)]
@@ -71,8 +73,10 @@ impl World {
                 wire.behind = behind;
                 let ends = wire.ends;
                 if end == End::Receiver && behind.is_some() {
-                    self.wires.batons.entry(node).or_default().waiting.push(id);
-                    let patience = Lease::new(self.settings.port_rate).fence.skip_after();
+                    let baton = self.wires.batons.entry(node).or_default();
+                    baton.waiting.push(id);
+                    let skip_after = Lease::new(self.settings.port_rate).fence.skip_after();
+                    let patience = if behind == baton.skipped { Duration::ZERO } else { skip_after };
                     self.on(node, patience, move |world| world.skip_unless_cued(id, node));
                 }
                 if let [Some(sender), Some(receiver)] = ends
@@ -122,17 +126,25 @@ impl World {
     }
 
     fn skip_unless_cued(&mut self, id: TransferId, node: usize) {
-        let waiting = self.wires.batons.get(&node).is_some_and(|baton| baton.waiting.contains(&id));
-        if waiting && self.wires.end(id, RECEIVER).is_some() {
-            self.marks.note("follower skipped");
-            self.give_up(id, RECEIVER, TransferNews::Skipped);
+        let is_staged = self.wires.end(id, RECEIVER).is_some();
+        let Wires { open, batons, .. } = &mut self.wires;
+        let Some(baton) = batons.get_mut(&node).filter(|it| is_staged && it.waiting.contains(&id)) else {
+            return;
+        };
+        baton.skipped = baton.skipped.max(Some(id));
+        let is_next = |other: &TransferId| open.get(other).is_some_and(|wire| wire.behind == Some(id));
+        let stranded = baton.waiting.iter().copied().find(is_next);
+        self.marks.note("follower skipped");
+        self.give_up(id, RECEIVER, TransferNews::Skipped);
+        if let Some(stranded) = stranded {
+            self.skip_unless_cued(stranded, node);
         }
     }
 
     /// A receiver cues the follower whose turn it is, if that is granted and connected.
     fn cue(&mut self, node: usize) {
         let Wires { open, batons, .. } = &mut self.wires;
-        let Some(Baton { waiting, passed_by }) = batons.get_mut(&node) else { return };
+        let Some(Baton { waiting, passed_by, .. }) = batons.get_mut(&node) else { return };
         waiting.retain(|id| open.get(id).is_some_and(|wire| wire.ends[RECEIVER].is_some()));
         let is_due = |id: &mut TransferId| {
             let Wire { behind, is_connected, ends, .. } = &open[id];
