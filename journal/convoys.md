@@ -79,7 +79,7 @@ Giving the mappers the lowest priority instead of a slightly lower one kept the 
 
 - **A follower whose sender was cut off stalled its convoy** for a lease and a margin, and those behind it cooled with their senders' ports. The story of the worker that nobody can reach lost more than its five seconds. We
   first marked such senders as unfit to follow, then had the receiver step over a follower that had not connected (5.2 s). Simpler and better: a receiver *skips* any follower that it has not cued within
-  0.4 s. It vouches for that as it does for a last byte, so nothing cools (4.2 s).
+  0.4 s. It vouches for that as it does for a last byte, so nothing cools (4.2 s). [Later](separate-machines.md#a-slot-that-waited-for-nothing), those behind it were skipped with it.
 - **A transfer that had failed before led each new convoy,** and stranded the same followers three times. It now goes alone.
 - **A job's last 6 kB waited two seconds** behind other jobs' copies, which kept taking one of its two ports. That failed the story of fair shares on 5 seeds of 600, and on 1 without convoys. Copies now spare the ports of an earlier flow
   that is nearly done: none of 600.

@@ -5,6 +5,8 @@ factor of two and whose traffic passes tunnels that use their own cores. Take th
 
 ## A plain deployment
 
+This was the first try. [The second](#again-with-convoys-and-200-workers) had convoys, and twice the machines.
+
 Three schedulers and each worker had a machine of one core, with TLS and settings files as in the operator's guide, at
 commit `acb56c5`. Each worker made its own sample of 500 MB from one seed, and a second copy of its neighbour's, for
 `data adopt`. Ports were capped at 200 Mbit/s, of which plain TCP got 198.6. There were 12 slots for every 100 workers, but
@@ -44,6 +46,65 @@ workers, and 1.6 to 1.8 s with 24 of 100. We tried both ways out, one run each:
 Neither helps, so nothing was changed, and **this is not fixed.** It is a cost of short jobs: these transfers last 24 ms, and
 the customer's would last a quarter of a second, if each of 400 mappers sent once to each of 400 reducers.
 
+## Again, with convoys and 200 workers
+
+The same deployment, on other machines: `fa4a8ba`, from before [convoys](convoys.md), against `753c8db`. Both clusters ran side by side on
+the same machines, one idle while the other had a job, and took turns. Two machines could not reach some of the others and were left out,
+so "100" and "200" are 99 and 198 workers with the data of 100 and 200. Again there was no shared core and no meter, and the input was cached.
+
+| job | workers | input | bound, s | before, s | with convoys, s | ÷ bound, before | with convoys | leader's cores | leader's memory |
+|---|---|---|---|---|---|---|---|---|---|
+| `variants` | 25 | 12 GB | 5.5 | 9.8, 9.3, 9.5 | 9.5, 9.2, 9.2 | 1.67 to 1.76 | 1.69 to 1.74 | 0.06 | 21 MB |
+| `variants` | 100 | 49 GB | 5.8 | 12.8, 11.5, 11.9 | 10.5, 10.5, 10.5 | 1.94 to 2.15 | 1.81 to 1.82 | 0.07 | 27 MB |
+| `variants` | 200 | 97 GB | 5.8 | 16.1, 16.5, 17.1 | 13.1, 12.4, 13.0 | 2.71 to 2.88 | 2.14 to 2.25 | 0.07 | 42 MB |
+| `sort` | 25 | 0.6 GB | 16.4 | 20.7, 20.5, 20.2 | 20.4, 20.0, 20.3 | 1.23 to 1.26 | 1.22 to 1.24 | 0.03 | 21 MB |
+| `sort` | 100 | 2.5 GB | 16.7 | 21.1, 21.6, 21.7 | 20.4, 20.2, 20.6 | 1.26 to 1.30 | 1.21 to 1.23 | 0.04 | 27 MB |
+| `sort` | 200 | 5 GB | 16.7 | 24.8, 24.1, 26.5 | 25.2, 24.4, 23.2 | 1.44 to 1.58 | 1.39 to 1.50 | 0.05 | 42 MB |
+
+Two earlier pairs of `variants` on 200 workers took 20.3 against 18.9 s, and 16.9 against 14.5 s: the machines were at their slowest just after they had made
+their input. Each build has its own bound, and the older one's is 0.1 s higher, as it sends more. The leader's figures are its process's with convoys; before, they were
+0.02 to 0.07 cores and up to 39 MB. Its whole machine, with the tunnel and the idle clusters, was 61 to 69% busy during `variants` on 200 workers, and 79 to 82% before.
+
+Every sort was checked in full. At each size all the VCFs had the same rows and columns, and each worker checked its own column of one.
+
+### What stops scaling now
+
+Still the cost of each transfer, but it is no longer the hand-over. For these runs the leader logged every event of every transfer.
+
+| `variants`, one run each | 25 workers | 100 | 200 |
+|---|---|---|---|
+| until the first transfer | 0.16 s | 0.23 s | 0.24 s |
+| the shuffle's transfers, for each slot | 252 | 247 | 409 |
+| their mean size | 520 kB | 561 kB | 340 kB |
+| what a follower takes beyond its bytes, median | 9.9 ms | 10.1 ms | 9.4 ms |
+| the same for a convoy's first, which the leader grants | 12.7 ms | 13.8 ms | 13.4 ms |
+| from the last segment to the end | 0.8 s | 1.3 s | 1.7 s |
+
+On 200 workers that overhead adds up to 4.8 s a slot, of the 6.9 s above the bound. Connecting, with TLS, takes 8 to 9 ms, but is done ahead and costs a slot nothing.
+
+**Plain TCP needs as long here.** Between idle machines, with a round trip of 2 ms, fetching 350 kB over an open connection took 9 to 11 ms more than the bytes do. Fetching it again
+took 5 ms more, and then over a new connection to the same peer 6 to 7. The first try had measured one peer over and over, and so saw only the 5. In an all-to-all every pair is
+cold. A follower could hide that only by starting before the transfer ahead has ended, which is the one thing that slots forbid. So convoys took out what was ours,
+and **the rest is not fixed**: a job of a few seconds on this network is about twice its bound, and gets worse as its transfers get shorter.
+
+The number of reducers still only trades transfers for the tail. One run each on 100 workers:
+
+| reducers | transfers | last segment in | commit |
+|---|---|---|---|
+| 12 | 1,848 | 8.8 s | 10.9 s |
+| 24, the planner's choice | 2,968 | 9.2 s | 10.6 s |
+| 50 | 5,093 | 10.8 s | 11.5 s |
+
+### A slot that waited for nothing
+
+In one of the slow early runs 350 followers were skipped, and four receivers ended up to 3.6 s after the median. When a follower was skipped, those behind it could never be cued, yet each
+waited out its own 0.4 s, and the slot with them: 13 seconds of a slot in all. They are now skipped at once (`d94a712`).
+
+**That made no job measurably faster.** By then the machines had calmed down: a logged run skipped 12 followers, and lost no time after them. With only that change, in turn with the runs above, `variants` on
+200 workers took 12.9, 13.5 and 13.3 s and `sort` 23.3 and 23.4 s. The smaller sizes were from 0.1 s faster to 0.9 s slower, though their logged runs skipped nobody. It stays because the wait served no purpose.
+
+**A wrong guess:** that six followers were too many, since a run with two took 14.4 s soon after one with six had taken 18.5 s. Two minutes later six took 14.5 s as well.
+
 ## The lab across boxes
 
 `bench thousand --size 12GB --boxes …` on five machines of 8 cores: the switch and the meter on one, and 250 workers on each of
@@ -80,3 +141,18 @@ each had two copies or more. We had expected slow disks to unseat the leader, an
 **One thing was slow,** and has [since been fixed](unreachable-workers.md). A worker that the leader can reach but other workers cannot held up every job and upload
 for about 16 s. Each pair must fail to connect three times, at 1.5 s a try and one try at a time for a port, and three pairs must fail
 before the worker is rested. It is tried again later, which stalled the jobs for another 13 s and then 6 s within that minute.
+
+### Again, with convoys
+
+A shorter pass at `d94a712`, with the same clients, for five minutes. Ports were capped at 200 Mbit/s, and undisturbed a `variants` job took 0.7 s.
+
+| fault | for | the longest `variants` job, s |
+|---|---|---|
+| the leader cut off one way, three times: unheard once, deaf twice | 7 s each | 5.5 |
+| round trips of 80 ms, then also 2% loss | 20 s each | 12.2 |
+| one worker's packets to the other workers lost, its session intact | 40 s | 4.0 |
+| power lost on one worker, then on each scheduler in turn | 3 s each | 3.9 |
+| power lost on all eleven within a second of a commit, and again of a confirmed upload | 5 s each | 8.9 |
+
+Nothing was wrong or lost, and no command failed. All 340 jobs committed, each once, and all 370 uploads were confirmed. All 522 reads during the faults were right, and so were all 710
+outputs and uploads at the end, when each had two copies. An unsynced file was again gone or empty on every machine.
