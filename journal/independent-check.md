@@ -95,3 +95,53 @@ slots in all but one, where it was one less.
 | `wire`'s count of the kinds of message that mutants reach | Stricter than counting the starting inputs. Its floors had fallen behind the protocol, and are now all 11 and 16 kinds. |
 | Spark with 24 partitions for 200 | No assertion was weakened, but faults met fewer blocks. The 200 are back; the tests passed in four minutes, also on two cores. |
 | Spark without a quorum (read, not run) | As strict: the same deadline for the last byte, and the leader's last lease is now used. |
+
+# The check repeated, after convoys
+
+The same recorder and judge, with more loads, on a busy machine. The promises above were all judged or probed again, and these were added from the
+documents that had changed. Code was read only to explain the two findings and to break the engine on purpose.
+
+**The result.** No wrong answer, no loss and no peak above the slots, in either pass. The first found two ways to stand still; one is fixed and
+one is now a stated limit. The second was on `d94a712`, after the last fix, and found nothing new.
+
+| | promise | how |
+|---|---|---|
+| 31 | Short transfers share a slot in turn: P4, and one transfer in and out of each port, still hold | record: `sort` on 32 to 80 workers with ports of 2 to 10 Mbit/s, half of the transfers with TLS; recounted from the pcap |
+| 32 | A hot site that is shared among reducers gives samtools' counts and one machine's text | record: 48 or 64 samples, each some hundreds deep, with indels, skips and errors; four sets of options against samtools, `--sites` and `--regions` against one machine |
+| 33 | Small jobs go ahead of a large one, which still ends, and all are right | record: one client with 30 MB beside four with small jobs; probe: 0.5 to 0.8 s beside it, 0.3 s alone |
+| 34 | An upload keeps its blocks across sessions and leaders, and then survives a machine | probe: 7 changes of leader cost 4% more bytes; a client killed every 6 s, with a holder wiped, ends at its ninth try |
+| 35 | Adoption is refused while a worker is absent, unless allowed | probe: killed, paused, cut off, cut one way; at once, later, and under a new leader |
+| 36 | A task that crashes workers three times fails its job, and no other | probe: a job of our own that aborts in a map, or in a reduce, beside a good one |
+| 37 | No other death of a worker fails a job | record; probe: every worker killed seven times during one job of 60 kB |
+| 38 | A scheduler's twin exits; one that replaces a silent namesake takes over, and the old one exits | probe, with the twin at another address |
+| 39 | A worker that no other can reach costs about 3 s, once for each leader | probe: 3.9 s for the first job and 0.6 s for the next 14, and the same under a new leader; record: both ways and one way |
+
+**Not checked here,** besides most of the list above: kills for want of memory, twins on both sides of a partition, `--expect-workers` in adoption,
+and shares between different analysts.
+
+| | commit | runs | faults | calls | jobs | committed | folders compared | transfers | of 10 kB or less | violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| first pass | `fed9e2b`; 4 runs on `d94a712` | 16 | 896 | 9,819 | 462 | 377 | 761 | 125,218 | 101,017 | 1, the slow disks below |
+| `torture`, seeds 71 (twice) to 74 | `fed9e2b`, `f5440f8`, `d94a712` | 5 | 290 | 16,111 | 487 | 362 | 946 | | | 0 |
+| second pass | `d94a712` | 16 | 955 | 10,045 | 503 | 407 | 812 | 129,152 | 105,419 | 0 |
+| `torture`, seeds 71, 75, 76 | `d94a712` | 3 | 174 | 9,472 | 293 | 222 | 584 | | | 0 |
+
+In the second pass the recounted peak equalled both the meter's and the slots in every run, 111 jobs mapped something again, and 30 jobs whose
+reads all lay within 600 bases committed with several reducers. All 70 probes held. Seed 71 had once had a failed job. That record was not at hand; in three more
+runs the only jobs that failed were those whose mapper fails on purpose, so that failure is neither repeated nor explained.
+
+**It can still fail.** Nineteen lies were each caught; one was missed until the cohort's jobs, too, were compared with one machine's text. A receiver
+that cues its followers at once gave a peak of 25 in 8 slots, and `scripts/teeth/deduplication.patch` gave 11 wrong folders. One slot too many, and
+four of eight workers destroyed, were both reported.
+
+## Findings
+
+- **A scheduler that was replaced at a new address stopped the cluster for as long as it led.** Its followers call nobody, so they never tried the
+  new address, and sent workers and clients to the old one. They now name the address that it gave (`f76d3fc`).
+- **Nothing can be sent from a disk that takes over 1.5 s for 256 kB.** A sender reads its first chunk before it connects, and the leader's patience is
+  fixed. One disk of 100 kB/s was worked around. With all of them so slow, a job waits, blames the network in the log, and ends once they are faster.
+  This is **not fixed**, and is now among [the limits](../docs/limits.md#data). Three probes and one recorded run had slowed every disk, or a third of them, to 150 kB/s or less, only
+  to make maps last, and ran out of time. They now map at 400 kB/s, or lift the limit once their faults are dealt; so do the other runs that had such disks. A probe of its own keeps the slow case in view.
+- A `data put` that was killed, and repeated with its token after the file had changed, is not refused. It stores the new file, whole.
+- The probe of overtaking was rewritten twice. Its first limit of 3 s was not a promise, and was missed on those slow disks. Its second took `--split-size` for the size
+  of the splits, where it is only the largest.
