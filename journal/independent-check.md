@@ -145,3 +145,5 @@ four of eight workers destroyed, were both reported.
 - A `data put` that was killed, and repeated with its token after the file had changed, is not refused. It stores the new file, whole.
 - The probe of overtaking was rewritten twice. Its first limit of 3 s was not a promise, and was missed on those slow disks. Its second took `--split-size` for the size
   of the splits, where it is only the largest.
+- Only maps are overtaken. In the second pass's probe, one small job waited about 50 s while the large one's parts of 7.5 MB were copied from disks of 400 kB/s.
+  The limits say that a transfer is never pre-empted.
