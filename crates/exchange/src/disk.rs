@@ -5,14 +5,28 @@
 //!
 //! A transfer of one chunk borrows a thread of the runtime's pool for one call. A longer one has a thread of its
 //! own: it may wait long for its grant, and hundreds of those must not use up a pool.
+//!
+//! The leader gives up on a transfer that makes no progress, so a slow disk hands back what it has read so far.
 
 use crate::Stop;
+use std::time::{Duration, Instant};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 
 const CHUNK_BYTES: u64 = 256 << 10;
 
 /// The most chunks that are with the disk.
 const DEPTH: usize = 8;
+
+/// A chunk is read in steps of this size, and what is there goes ahead once that has taken this long.
+const STEP_BYTES: usize = 32 << 10;
+const READ_PATIENCE: Duration = Duration::from_millis(100);
+
+/// What comes back from the other thread.
+enum Back {
+    /// The first bytes of a chunk that is still away.
+    Early(Vec<u8>),
+    Done(Result<Vec<u8>, Stop>),
+}
 
 type Shift = Box<dyn FnOnce() + Send>;
 
@@ -21,7 +35,7 @@ pub(crate) struct Disk {
     shift: Option<Shift>,
     is_long: bool,
     to_disk: Sender<Vec<u8>>,
-    from_disk: Receiver<Result<Vec<u8>, Stop>>,
+    from_disk: Receiver<Back>,
     /// Bytes that have not been submitted.
     left_bytes: u64,
     /// Chunks that have been submitted and not collected.
@@ -29,22 +43,47 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    /// Does `work` on each chunk of a row of `bytes`. It is dropped on its own thread, after the last chunk, its
-    /// first error, or the end of the transfer.
-    pub fn new(bytes: u64, mut work: impl FnMut(&mut [u8]) -> Result<(), Stop> + Send + 'static) -> Disk {
+    /// A sender's, which has `read` fill each chunk of a row of `bytes`.
+    pub fn reading(bytes: u64, mut read: impl FnMut(&mut [u8]) -> Result<(), Stop> + Send + 'static) -> Disk {
+        Disk::new(bytes, move |mut chunk, back| {
+            let (mut filled, mut since) = (0, Instant::now());
+            while filled < chunk.len() {
+                if filled > 0 && since.elapsed() >= READ_PATIENCE {
+                    let early = Back::Early(chunk.drain(..filled).collect());
+                    back.blocking_send(early).map_err(|_| Stop::Broken("aborted".into()))?;
+                    (filled, since) = (0, Instant::now());
+                }
+                let end = chunk.len().min(filled + STEP_BYTES);
+                read(&mut chunk[filled..end])?;
+                filled = end;
+            }
+            Ok(chunk)
+        })
+    }
+
+    /// A receiver's, which has `write` empty each chunk.
+    pub fn writing(bytes: u64, mut write: impl FnMut(&[u8]) -> Result<(), Stop> + Send + 'static) -> Disk {
+        Disk::new(bytes, move |chunk, _| write(&chunk).map(|()| chunk))
+    }
+
+    /// `work` is dropped on its own thread, after the last chunk, its first error, or the end of the transfer.
+    fn new(
+        bytes: u64,
+        mut work: impl FnMut(Vec<u8>, &Sender<Back>) -> Result<Vec<u8>, Stop> + Send + 'static,
+    ) -> Disk {
         let (to_disk, mut chunks) = channel::<Vec<u8>>(DEPTH);
         let (done, from_disk) = channel(DEPTH);
         // An empty row is one empty chunk.
         let count = bytes.div_ceil(CHUNK_BYTES).max(1);
         let shift = move || {
             for _ in 0..count {
-                let Some(mut chunk) = chunks.blocking_recv() else { return };
+                let Some(chunk) = chunks.blocking_recv() else { return };
                 if done.is_closed() {
                     return;
                 }
-                let outcome = work(&mut chunk).map(|()| chunk);
+                let outcome = work(chunk, &done);
                 let failed = outcome.is_err();
-                if done.try_send(outcome).is_err() || failed {
+                if done.blocking_send(Back::Done(outcome)).is_err() || failed {
                     return;
                 }
             }
@@ -97,14 +136,44 @@ impl Disk {
         Ok(())
     }
 
-    /// The oldest chunk that is away, once its work is done, or `None` if none is away.
+    /// The oldest chunk that is away, once its work is done, or as much of it as has been read; or `None` if none is away.
     pub async fn collect(&mut self) -> Result<Option<Vec<u8>>, Stop> {
         if self.away == 0 {
             return Ok(None);
         }
-        let outcome =
-            self.from_disk.recv().await.ok_or_else(|| Stop::Broken("a disk call panicked".into()))?;
-        self.away -= 1;
-        outcome.map(Some)
+        match self.from_disk.recv().await.ok_or_else(|| Stop::Broken("a disk call panicked".into()))? {
+            Back::Early(bytes) => Ok(Some(bytes)),
+            Back::Done(outcome) => {
+                self.away -= 1;
+                outcome.map(Some)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn what_a_slow_disk_has_read_does_not_wait_for_the_rest_of_its_chunk() {
+        let (release, released) = std::sync::mpsc::channel();
+        let mut step = 0;
+        let mut disk = Disk::reading(3 * STEP_BYTES as u64, move |bytes| {
+            step += 1;
+            match step {
+                1 => std::thread::sleep(READ_PATIENCE),
+                _ => released.recv_timeout(Duration::from_secs(60)).expect("the first step was held back"),
+            }
+            bytes.fill(step);
+            Ok(())
+        });
+        disk.submit(disk.fit(Vec::new())).unwrap();
+        let mut row = disk.collect().await.unwrap().unwrap();
+        (0..2).for_each(|_| release.send(()).unwrap());
+        while let Some(bytes) = disk.collect().await.unwrap() {
+            row.extend(bytes);
+        }
+        assert!(row == [[1; STEP_BYTES], [2; STEP_BYTES], [3; STEP_BYTES]].concat());
     }
 }

@@ -62,7 +62,7 @@ impl Transfer {
     async fn send(&self, items: Vec<Item>, meeting: Meeting, lease: Lease) -> Result<(), Stop> {
         let bytes = packed_bytes(&items);
         let mut packer = Packer::new(self.cargo.clone(), items);
-        let mut disk = Disk::new(bytes, move |chunk| packer.pack(chunk));
+        let mut disk = Disk::reading(bytes, move |chunk| packer.pack(chunk));
         disk.submit(disk.fit(Vec::new()))?;
         let mut next = self.owning_up(disk.collect()).await?;
         let mut link = Link::outgoing(self.meet(meeting).await?, &self.fence)?;
@@ -99,7 +99,7 @@ impl Transfer {
         let bytes = packed_bytes(&items);
         let item_bytes = items.iter().map(Item::bytes).fold(0, u64::saturating_add);
         let mut unpacker = Unpacker::new(self.cargo.clone(), items);
-        let mut disk = Disk::new(bytes, move |chunk| unpacker.unpack(chunk));
+        let mut disk = Disk::writing(bytes, move |chunk| unpacker.unpack(chunk));
         let Some((mut link, grant)) = self.await_slot(meeting, lease).await? else { return Ok(()) };
         let cross = async {
             if self.behind.is_some() {
