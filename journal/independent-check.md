@@ -140,10 +140,47 @@ four of eight workers destroyed, were both reported.
   new address, and sent workers and clients to the old one. They now name the address that it gave (`f76d3fc`).
 - **Nothing can be sent from a disk that takes over 1.5 s for 256 kB.** A sender reads its first chunk before it connects, and the leader's patience is
   fixed. One disk of 100 kB/s was worked around. With all of them so slow, a job waits, blames the network in the log, and ends once they are faster.
-  This is **not fixed**, and is now among [the limits](../docs/limits.md#data). Three probes and one recorded run had slowed every disk, or a third of them, to 150 kB/s or less, only
-  to make maps last, and ran out of time. They now map at 400 kB/s, or lift the limit once their faults are dealt; so do the other runs that had such disks. A probe of its own keeps the slow case in view.
+  This was [since fixed for 256 kB](#the-slow-disks-restored) (`d9284e1`); the same holds of 32 kB, and is among [the limits](../docs/limits.md#data). Three probes and one recorded run had slowed every disk, or a third of them, to 150 kB/s or less, only
+  to make maps last, and ran out of time. They were then changed to map at 400 kB/s, or to lift the limit once their faults were dealt, as were the other runs that had such disks. A failed fault test must not be eased, so they are restored below. A probe of its own keeps the slow case in view.
 - A `data put` that was killed, and repeated with its token after the file had changed, is not refused. It stores the new file, whole.
 - The probe of overtaking was rewritten twice. Its first limit of 3 s was not a promise, and was missed on those slow disks. Its second took `--split-size` for the size
   of the splits, where it is only the largest.
 - Only maps are overtaken. In the second pass's probe, one small job waited about 50 s while the large one's parts of 7.5 MB were copied from disks of 400 kB/s.
   The limits say that a transfer is never pre-empted.
+
+# The slow disks restored
+
+On `d9284e1`, on a busy machine. **No wrong answer, no loss and no peak above the slots, but one statement of the documents is false,** and
+the check was stopped there.
+
+**A small job of another kind can wait for a large one's splits.** [Sharing](../docs/operating.md#sharing) says that a job with under a sixteenth as
+much left to map does not. A `sort` of 60 kB beside a `kmers` of eight gzipped files of 6.8 MB waited for them in three tries of three: 17 to 18 s, and 0.5 s
+alone. It did not wait if a `kmers` had run before, or if it was one itself. What is left is compared in seconds, and a kind that has not been timed is
+taken to map as fast as the calibration.
+
+**The probe of overtaking was weaker than that promise.** Its large job's splits are short, so a second's grace hides most of the wait: an engine in which no
+job goes ahead passed one try of three. (One without overtaking failed all three.) The probe that found the above has no clock: small jobs must commit
+before any split of 17 s has ended. Both broken engines fail it.
+
+**The restored tests.** The recorded runs' options were in their logs. The probes' first texts were not kept, so their rates, and the split size for overtaking, are inferred.
+
+| | disks, kB/s | result |
+|---|---|---|
+| every disk slow | 100 | commits in 31 s, and is downloaded at 55 s; at 25 kB/s, 120 and 216 s |
+| recorded run 105, hot sites | 100 | 92 faults, 28 jobs, no violation |
+| recorded run 106, one large job and small ones | 100 | **fails as before:** committed, but 12.6 of 30 MB downloaded at the limit of 270 s; not judged to its end |
+| a task that crashes workers | 150; 100 | holds; at 100 the second bystander commits, but **its download misses** the limit of 150 s |
+| every worker killed seven times | 10 | **fails:** no copy in 200 s. That is below the stated 32 kB in 1.5 s; at 25 kB/s it holds |
+| overtaking, first form | 100; 150 | **fails** both limits: small jobs took up to 44 and 4.3 s for 3, and the large one had not committed at 150 s |
+| overtaking, second form, limit not lifted | 400 | **fails:** committed at 84 s, not downloaded at 150 s |
+
+A download reads one disk at a time, so 30 MB take 300 s at 100 kB/s, and 200 s at 150: no fix to the sender could meet those limits. Given longer, the large job
+at 150 kB/s committed in 216 s. But in those longer runs a small job, at either rate, was not done in 150 s. And transfers from a slow disk that is also
+being mapped from still break without a fault: 32 times in 150 s at 100 kB/s.
+
+| until the stop | runs | faults | calls | jobs | committed | folders compared | transfers | violations |
+|---|---|---|---|---|---|---|---|---|
+| fresh seeds, of 16 begun | 11 | 622 | 6,197 | 243 | 177 | 354 | 59,934 | 0 |
+| `torture`, seed 81, of three begun | 1 | 58 | 2,798 | 70 | 45 | 119 | | 0 |
+
+The 68 checks of the probes as they stood all held.
