@@ -13,15 +13,20 @@ const SPEED: f64 = 100e6;
 const LARGE_S: f64 = 400.0;
 const SEEDS: Range<u64> = 0..10;
 
-/// Ada's large job has run for a minute, and its splits last twenty seconds.
-fn busy_cluster(seed: u64) -> (World, usize) {
+fn idle_cluster(seed: u64, speed: f64) -> World {
     let workload = Workload { gamma: 0.01, output: 0.1, merge_speedup: 8.0, ..Workload::default() };
     let mut world = World::new(seed, Settings::default(), workload);
     for index in 0..WORKERS {
-        world.add(Node::worker(index, index, Worker::new(SPEED / WORKERS as f64, 1)));
+        world.add(Node::worker(index, index, Worker::new(speed / WORKERS as f64, 1)));
         world.start(index);
     }
     world.elect();
+    world
+}
+
+/// Ada's large job has run for a minute, and its splits last twenty seconds.
+fn busy_cluster(seed: u64) -> (World, usize) {
+    let mut world = idle_cluster(seed, SPEED);
     let large = world.submit_work("ada", 0, LARGE_S);
     world.run(ms(60_000), |_| false);
     (world, large)
@@ -30,10 +35,15 @@ fn busy_cluster(seed: u64) -> (World, usize) {
 impl World {
     /// Submits a job that all the workers together would map in so long, and returns its client.
     fn submit_work(&mut self, user: &str, priority: i32, work_s: f64) -> usize {
+        self.submit_as(user, work_s, |spec| spec.priority = priority)
+    }
+
+    fn submit_as(&mut self, user: &str, work_s: f64, adjust: impl FnOnce(&mut JobSpec)) -> usize {
         let (token, bytes) = (self.nodes.len().to_string(), (work_s * SPEED) as u64);
         let location = Location::Shared(PlainFile { path: String::new(), modified_ns: 0 });
-        let spec = spec(token, vec![Input::File(DataFile { name: "f0".into(), bytes, location })]);
-        let script = [Request::Submit(JobSpec { priority, ..spec })];
+        let mut spec = spec(token, vec![Input::File(DataFile { name: "f0".into(), bytes, location })]);
+        adjust(&mut spec);
+        let script = [Request::Submit(spec)];
         let client = self.add(Node::client(user, "desk", Client::new(script)));
         self.start(client);
         self.run(ms(60_000), |world| world.client(client).status.is_some());
@@ -98,4 +108,21 @@ fn a_small_job_stays_behind_its_own_analysts_more_urgent_one() {
     let (mut world, _) = busy_cluster(0);
     let small = world.submit_work("ada", -1, 2.0);
     assert!(world.time_s(small) > LARGE_S - 60.0 - 5.0);
+}
+
+#[test]
+fn a_small_job_overtakes_a_slow_kind_of_which_no_split_has_ever_ended() {
+    for seed in SEEDS {
+        // Far below their calibration: Ada's first splits last half a minute.
+        let mut world = idle_cluster(seed, SPEED / 1000.0);
+        let small_s = |world: &mut World| {
+            let small = world.submit_as("bob", 1e-4, |spec| spec.program.kind = "another".into());
+            world.time_s(small)
+        };
+        small_s(&mut world);
+        world.submit_work("ada", 0, 1.0);
+        world.run(ms(5000), |_| false);
+        let beside_s = small_s(&mut world);
+        assert!(beside_s < 5.0, "seed {seed}: {beside_s}");
+    }
 }

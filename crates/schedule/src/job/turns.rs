@@ -61,6 +61,11 @@ impl Turns {
             job.standing.thread_speed = speed;
             job.standing.work_s =
                 job.report.input_bytes.saturating_sub(job.report.mapped_bytes) as f64 / speed;
+            // A kind that was never timed may be far slower than the calibration, and shows it only by not ending.
+            if !cluster.roster.has_timed(kind) {
+                let spent_s = f64::from(job.threads) * (cluster.now - job.started).as_secs_f64();
+                job.standing.work_s = job.standing.work_s.max(spent_s);
+            }
         }
         let most_s = running.values().map(|job| job.standing.work_s).fold(0.0, f64::max);
         let goes_ahead = |job: &Job| {
