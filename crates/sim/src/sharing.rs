@@ -115,14 +115,14 @@ fn a_small_job_overtakes_a_slow_kind_of_which_no_split_has_ever_ended() {
     for seed in SEEDS {
         // Far below their calibration: Ada's first splits last half a minute.
         let mut world = idle_cluster(seed, SPEED / 1000.0);
-        let small_s = |world: &mut World| {
-            let small = world.submit_as("bob", 1e-4, |spec| spec.program.kind = "another".into());
-            world.time_s(small)
+        let other_s = |world: &mut World, work_s| {
+            let other = world.submit_as("bob", work_s, |spec| spec.program.kind = "another".into());
+            world.time_s(other)
         };
-        small_s(&mut world);
+        other_s(&mut world, 0.1);
         world.submit_work("ada", 0, 1.0);
         world.run(ms(5000), |_| false);
-        let beside_s = small_s(&mut world);
+        let beside_s = other_s(&mut world, 1e-4);
         assert!(beside_s < 5.0, "seed {seed}: {beside_s}");
     }
 }
