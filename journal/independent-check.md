@@ -184,3 +184,29 @@ being mapped from still break without a fault: 32 times in 150 s at 100 kB/s.
 | `torture`, seed 81, of three begun | 1 | 58 | 2,798 | 70 | 45 | 119 | | 0 |
 
 The 68 checks of the probes as they stood all held.
+
+# After the fix for kinds never timed
+
+On `948a38d`, on a busy machine, with the recorder, judge and probes unchanged. **No wrong answer, no loss and no peak above the slots.
+The fix holds for the case that was found, but a larger small job still waits.**
+
+| | runs | faults | calls | jobs | committed | folders compared | transfers | violations |
+|---|---|---|---|---|---|---|---|---|
+| fresh seeds 401 to 416 | 16 | 1,040 | 9,216 | 418 | 345 | 674 | 124,429 | 0 |
+| `torture`, seeds 91 to 93 | 3 | 174 | 9,294 | 248 | 184 | 490 | | 0 |
+
+The recounted peak equalled the meter's in every run, and the slots in all but one, where it was one less. The 70 checks of the standing probes held.
+
+- **The `sort` of 60 kB no longer waits.** The probe without a clock passed three tries of three, at 2.4 to 3.6 s a job. With the same inputs `d9284e1` failed
+  three of three (16 to 18 s), and so did both broken engines. It also passed once with neither kind timed.
+- **The wait now grows with the small job.** It lasts until the large one's threads have spent sixteen times the small one's work. A `sort` of 1.2 MB mapped nothing for 10 s.
+  One of 2.4 MB, a 22nd of the large job, **waited for its first splits** in three tries of three: 16 s, against 0.7 s once `kmers` had been timed.
+  That follows from the estimate as [Sharing](../docs/operating.md#sharing) now words it.
+- **The same probe with a small `kmers` failed,** four tries of four, and three of three on `d9284e1`. Its input had to be made anew, and gives 426 kB of output. Traced once, the job was mapped in
+  0.4 s and committed at 10 s: only maps overtake, and the output is read from a disk that the large job keeps busy. With an input as large but of fewer distinct k-mers, added to test that explanation, it passed three of three.
+  For the same reason, it seems, sorts of 1.2 and 2.4 MB that were mapped in 2 s committed only at 26 and 41 s (4 and 9 s alone), and one of 300 kB missed the probe's mark in one try of two.
+
+**The slow disks still fail,** uneased: every worker killed seven times at 10 kB/s, and overtaking in its first form (small jobs took up to 99 s) and its second.
+Run 105, every disk at 100 kB/s, and the task that crashes workers, at 100 and 150, held. **Run 106 failed, and sooner than before:** at the limit of 270 s its large job had not committed,
+with 11 of 12 parts copied. The judge also reported ten blobs and a draft with one copy while that job ran, and twelve blobs left at the end, as many as it has parts. Neither was traced further.
+Every committed data set was listed with two copies, and none was lost with a worker destroyed.
