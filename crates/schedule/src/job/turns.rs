@@ -57,12 +57,13 @@ impl Turns {
         let mut speeds = BTreeMap::new();
         for job in running.values_mut() {
             let kind = &job.program.kind;
-            let speed = *speeds.entry(kind.clone()).or_insert_with(|| cluster.roster.thread_speed(kind));
+            let judge = || (cluster.roster.thread_speed(kind), cluster.roster.has_timed(kind));
+            let (speed, is_timed) = *speeds.entry(kind.clone()).or_insert_with(judge);
             job.standing.thread_speed = speed;
             job.standing.work_s =
                 job.report.input_bytes.saturating_sub(job.report.mapped_bytes) as f64 / speed;
             // A kind that was never timed may be far slower than the calibration, and shows it only by not ending.
-            if !cluster.roster.has_timed(kind) {
+            if !is_timed {
                 let spent_s = f64::from(job.threads) * (cluster.now - job.started).as_secs_f64();
                 job.standing.work_s = job.standing.work_s.max(spent_s);
             }

@@ -64,7 +64,8 @@ impl Convoy {
         self.broken.is_some_and(|broken| broken < id)
     }
 
-    pub fn drained(&mut self, id: TransferId) {
+    /// Takes a member out of the line. For one that has drained, that is all.
+    pub fn leave(&mut self, id: TransferId) {
         self.members.retain(|(member, _)| *member != id);
     }
 
@@ -82,7 +83,7 @@ impl Convoy {
     }
 
     fn break_at(&mut self, id: TransferId) {
-        self.members.retain(|(member, _)| *member != id);
+        self.leave(id);
         self.broken = Some(self.broken.map_or(id, |earlier| earlier.min(id)));
     }
 

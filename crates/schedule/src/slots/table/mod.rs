@@ -167,7 +167,7 @@ impl SlotTable {
             }
             (TransferNews::Drained, &mut Phase::Granted { convoy, .. }) => {
                 (transfer.phase, transfer.since) = (Phase::Drained, now);
-                self.convoy(convoy).drained(id);
+                self.convoy(convoy).leave(id);
                 self.growing.push(convoy);
                 self.release(route, Some(convoy));
             }
