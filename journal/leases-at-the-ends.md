@@ -49,3 +49,8 @@ receiver's reset, and no socket was left.
 **The order of bad news.** At first an end whose disk failed reset the connection and then reported. But the other
 end's `Broken` could then reach the leader first, which would retry and in the end blame the network. It now reports, and
 stays on the line, under its lease, until it is aborted.
+
+**A slow disk looked like a dead link.** A sender read 256 kB before it connected, and the leader waits 1.5 s, so [nothing could be sent](independent-check.md) from a disk
+of under 170 kB/s. More patience would have slowed the finding of real faults, and smaller chunks would have cost every fast disk a thread for more of its transfers;
+neither was built. A chunk is now read in steps of 32 kB, and what is there after 100 ms goes ahead. With every disk at 100 kB/s, a job that used to wait for ever commits in 31 s.
+That only moves the limit, to 32 kB in 1.5 s, and what the smaller reads cost at 10 Gbit/s was not measured.

@@ -66,3 +66,6 @@ copies of 4 s. Alone it is scheduled as before: four simulations gave the same t
 bring. In a fluid model of 300 nights, with all workers on the smallest job, 4% lost to cutting, and no shuffle or commit at all,
 the 95th percentile exceeds 1.8 s, about three times the time alone, on 22%. With 0.45 s for the last split and the commit it does on 41%.
 The 95th percentile of 99 jobs is the fifth slowest, so a rule that gave up on exactly four would score better. It would serve no analyst, and we did not build it.
+
+**A kind that was never timed** was taken to map as fast as the calibration, so a large job of long first splits looked small, and a 60 kB `sort` waited 17 s beside it. Such a job
+now counts for at least the thread-seconds that it has taken. [That cures the case that was found](independent-check.md), but only in part: a `sort` of 2.4 MB still waited 16 s.
