@@ -60,8 +60,11 @@ pub struct Shape {
     pub port_buffer_bytes: u64,
     /// TCP ports whose connections the meter counts as transfers.
     pub data_ports: Vec<RangeInclusive<u16>>,
-    /// TCP ports whose traffic is counted and can be cut, but is not shaped.
+    /// TCP ports whose traffic is counted and can be cut, but is never a transfer.
     pub control_ports: Vec<u16>,
+    /// Whether that traffic shares the ports and the core with the data, or has a network of its
+    /// own.
+    pub shapes_control: bool,
     /// The time between two workers' starts. The schedulers are told it, and how many workers to
     /// expect.
     pub stagger: Duration,
@@ -99,6 +102,7 @@ impl Shape {
             port_buffer_bytes: 32_000,
             data_ports: vec![DATA_PORT..=DATA_PORT],
             control_ports: vec![CONTROL_PORT, WEB_PORT],
+            shapes_control: false,
             stagger: Duration::ZERO,
             tls: true,
             engine: true,
@@ -140,6 +144,11 @@ impl Shape {
     /// What the core carries, in bytes a second.
     pub fn core_rate(&self) -> u64 {
         self.port_rate.saturating_mul(self.slots.into())
+    }
+
+    /// The TCP ports whose packets go round the shapers.
+    pub fn unshaped_ports(&self) -> &[u16] {
+        if self.shapes_control { &[] } else { &self.control_ports }
     }
 
     /// A node's hardware. Schedulers and clients have the default.

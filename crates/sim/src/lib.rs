@@ -7,8 +7,11 @@
 //! - [`run_with_faults`] runs a small cluster through random faults, and checks every promise.
 //! - [`NightlyJob`] runs a full-size job without faults, and compares its time with the lower
 //!   bound.
+//! - [`Benchmark`], [`fleet`] and [`bound`] describe such jobs, for the lab too.
 
 mod attachments;
+mod benchmarks;
+pub mod bound;
 mod check;
 mod client;
 mod consensus;
@@ -16,6 +19,7 @@ mod export;
 #[cfg(test)]
 mod fair_share;
 mod faults;
+pub mod fleet;
 mod nightly;
 mod randomized;
 mod restore;
@@ -27,6 +31,7 @@ mod transfers;
 mod worker;
 mod world;
 
+pub use benchmarks::Benchmark;
 pub use check::Marks;
 pub use nightly::{Cores, NightlyJob, NightlyResult};
 pub use randomized::{

@@ -54,11 +54,21 @@ impl Client<'_> {
 
     /// The workers that the job's trace shows to have received some of its shuffle.
     pub fn reducers(self, job: JobId) -> Result<Vec<Node>> {
+        Ok(self.traced::<Vec<Node>>(job, "/trace/matrix/reducers")?.concat())
+    }
+
+    /// How often the job's trace shows a worker to have left the cluster.
+    pub fn departures(self, job: JobId) -> Result<usize> {
+        let faults = self.traced::<serde_json::Value>(job, "/trace/faults")?;
+        Ok(faults.iter().filter(|fault| fault["what"] == "left the cluster").count())
+    }
+
+    /// A list in the job's report, which is empty if the report lacks it.
+    fn traced<T: DeserializeOwned>(self, job: JobId, pointer: &str) -> Result<Vec<T>> {
         let mut report: serde_json::Value =
             self.ask(self.lab.sluice()?.args(["report", &job.to_string()]))?;
-        let columns = report.pointer_mut("/trace/matrix/reducers").map(serde_json::Value::take);
-        let columns: Vec<Vec<Node>> = columns.map_or(Ok(Vec::new()), serde_json::from_value)?;
-        Ok(columns.concat())
+        let list = report.pointer_mut(pointer).map(serde_json::Value::take);
+        Ok(list.map_or(Ok(Vec::new()), serde_json::from_value)?)
     }
 
     /// Saves the job's report, with its trace, as a page and as JSON.

@@ -1,7 +1,7 @@
 //! The nightly job with a machine lost or sick, beside the same job undisturbed.
 //!
-//! Victims are found at the meter, or in the job's trace if the transfers are too small for the
-//! meter to see. A fault that would come after the commit fails the benchmark.
+//! Victims are found at the meter, or in the job's trace if they have gathered too little to stand
+//! out there. A fault that would come after the commit fails the benchmark.
 
 use super::nightly::Nightly;
 use super::trial::{Outcome, Trial, Watch};
@@ -14,8 +14,6 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-/// The share of the input that is mapped when `congested-loss` loses its worker.
-const LOST_AT_MAPPED: f64 = 0.8;
 /// The share of the undisturbed run's time after which two machines fall sick.
 const SICK_AFTER: f64 = 0.2;
 const SICK_LINK_DIVISOR: u64 = 10;
@@ -29,7 +27,7 @@ pub fn nightly_loss(options: &Options, scratch: &Path) -> Result<Figures> {
         None => {
             let outcome = nightly.rehearse()?;
             let output_bytes = outcome.job.status.report.output_bytes;
-            (outcome.sent_bytes().saturating_sub(output_bytes), Some(outcome.job.wall_s))
+            (outcome.sent_bytes().saturating_sub(output_bytes), Some(outcome.time_s()))
         }
     };
     let trial = nightly.prepare("timed")?;
@@ -39,18 +37,18 @@ pub fn nightly_loss(options: &Options, scratch: &Path) -> Result<Figures> {
         lose_a_reducer(&trial, watch)
     })?;
     Ok(nightly.judge(&trial, &outcome)?.with(loss).with(json!({
-        "nightly_wall_s": undisturbed_s,
-        "wall_over_nightly": undisturbed_s.map(|it| outcome.job.wall_s / it),
+        "undisturbed_s": undisturbed_s,
+        "wall_over_nightly": undisturbed_s.map(|it| outcome.time_s() / it),
     })))
 }
 
-/// A fast reducer is destroyed when most of the input is mapped.
-pub fn congested_loss(options: &Options, scratch: &Path) -> Result<Figures> {
+/// A fast reducer is destroyed when this share of the input is mapped.
+pub fn congested_loss(options: &Options, scratch: &Path, share: f64) -> Result<Figures> {
     let nightly = Nightly::new(options, scratch)?;
     let undisturbed_s = undisturbed_s(options, &nightly)?;
     let trial = nightly.prepare("timed")?;
     let (outcome, loss) = nightly.time(&trial, |watch| {
-        let is_mostly_mapped = || Ok(mapped_share(&trial, watch)? >= LOST_AT_MAPPED);
+        let is_mostly_mapped = || Ok(mapped_share(&trial, watch)? >= share);
         watch.until("most of the input was mapped", is_mostly_mapped)?;
         lose_a_reducer(&trial, watch)
     })?;
@@ -80,14 +78,14 @@ pub fn congested_sick(options: &Options, scratch: &Path) -> Result<Figures> {
 fn undisturbed_s(options: &Options, nightly: &Nightly) -> Result<f64> {
     match options.undisturbed {
         Some(time) => Ok(time.as_secs_f64()),
-        None => Ok(nightly.rehearse()?.job.wall_s),
+        None => Ok(nightly.rehearse()?.time_s()),
     }
 }
 
 fn comparison(outcome: &Outcome, undisturbed_s: f64) -> serde_json::Value {
     json!({
-        "undisturbed_wall_s": undisturbed_s,
-        "wall_over_undisturbed": outcome.job.wall_s / undisturbed_s,
+        "undisturbed_s": undisturbed_s,
+        "wall_over_undisturbed": outcome.time_s() / undisturbed_s,
     })
 }
 
@@ -104,8 +102,8 @@ fn lose_a_reducer(trial: &Trial, watch: &Watch) -> Result<serde_json::Value> {
     Ok(json!({ "lost": victim, "lost_at_s": lost_at_s, "lost_at_mapped": mapped }))
 }
 
-/// Waits until so many reducers are known, and returns the fastest. The meter cannot see transfers
-/// that are no larger than a handshake, so where it cannot tell, the job's trace is asked.
+/// Waits until so many reducers are known, and returns the fastest. Where the meter cannot tell
+/// yet, the job's trace is asked.
 fn await_reducers<const N: usize>(trial: &Trial, watch: &Watch) -> Result<[Node; N]> {
     let mut found = Vec::new();
     watch.until("its reducers were known", || {

@@ -6,12 +6,10 @@
 //! was right, no node crashed, the bound was not beaten, and the peak stayed within the slots under
 //! a policy that promises so.
 
-mod bound;
 mod client;
 mod cram;
 mod disturbed;
 mod exchange;
-mod fleet;
 mod human;
 mod kernel;
 mod night;
@@ -98,7 +96,8 @@ impl Options {
             | Name::OneCopy => nightly::plain(&self, scratch),
             Name::NightlyTight => nightly::tight(&self, scratch),
             Name::NightlyLoss => disturbed::nightly_loss(&self, scratch),
-            Name::CongestedLoss => disturbed::congested_loss(&self, scratch),
+            Name::CongestedLoss => disturbed::congested_loss(&self, scratch, 0.8),
+            Name::CongestedLossLate => disturbed::congested_loss(&self, scratch, 0.98),
             Name::CongestedSick => disturbed::congested_sick(&self, scratch),
             Name::Night => night::run(&self, scratch),
             Name::Exchange | Name::Failover => exchange::run(&self, scratch),

@@ -1,7 +1,5 @@
 //! The customer's nightly job: `variants` on mixed machines that come up one after another.
 
-use super::fleet::Fleet;
-use super::options::Name;
 use super::trial::{Outcome, Trial, Watch, sizes};
 use super::{Figures, Options, is_right};
 use crate::rivals::Policy;
@@ -10,15 +8,8 @@ use anyhow::{Context, Result, ensure};
 use rand::{SeedableRng, rngs::StdRng};
 use serde_json::json;
 use sluice_cohort::Cohort;
+use sluice_sim::{Benchmark, fleet::Fleet};
 use std::path::Path;
-
-/// `nightly` cuts its samples into files small enough for even the slowest worker to hold its due
-/// share, within a few percent.
-const FILES_PER_WORKER: u64 = 16;
-/// The share of the map time within which all workers start: 40 s of 50, as 13 minutes are of 17.
-const STARTS_WITHIN: f64 = 0.8;
-/// The share of the map time for which `nightly-tight` needs the whole switch.
-const TIGHTNESS: f64 = 0.85;
 
 /// The data and the machines, which can be tried any number of times.
 pub struct Nightly<'a> {
@@ -32,24 +23,21 @@ pub struct Nightly<'a> {
 
 impl<'a> Nightly<'a> {
     pub fn new(options: &'a Options, scratch: &'a Path) -> Result<Nightly<'a>> {
-        let is_congested = options.name.is_like_congested() || options.name == Name::Congested400;
-        let (mut shape, bytes_per_worker, samples_per_worker) = match options.name {
-            Name::Thousand => (options.shape(1000, 250_000)?, 25_000_000, 1),
-            Name::Congested400 => (options.shape(400, 75_000)?, 25_000_000, 3),
-            _ if is_congested => (options.shape(100, 625_000)?, 100_000_000, 4),
-            _ => (options.shape(400, 412_500)?, 25_000_000, 1),
-        };
+        let usual = options.name.nightly();
+        let mut shape = options.shape(usual.workers, usual.port_rate)?;
         let (workers, map_time, seed) = (shape.workers.len(), options.map_time(), options.seed);
         ensure!(!map_time.is_zero(), "mapping needs some time: raise --map-time");
-        shape.stagger = options.stagger.unwrap_or(map_time.mul_f64(STARTS_WITHIN / workers as f64));
+        let benchmark = Benchmark { workers: workers as u32, map_time, ..usual };
+        shape.stagger = options.stagger.unwrap_or(benchmark.stagger());
 
-        let bytes = options.size.unwrap_or(workers as u64 * bytes_per_worker);
-        let samples = options.samples.unwrap_or(workers * samples_per_worker);
-        let cohort_shape = if is_congested {
-            sluice_cohort::Shape::as_delivered(bytes, samples, seed)
-        } else {
-            let file_bytes = Some(bytes / workers as u64 / FILES_PER_WORKER);
-            sluice_cohort::Shape { file_bytes, ..sluice_cohort::Shape::new(bytes, samples, seed) }
+        let bytes = options.size.unwrap_or(benchmark.input_bytes());
+        let samples = options.samples.unwrap_or(benchmark.samples() as usize);
+        let cohort_shape = match benchmark.files_per_worker {
+            None => sluice_cohort::Shape::as_delivered(bytes, samples, seed),
+            Some(files) => sluice_cohort::Shape {
+                file_bytes: Some(bytes / workers as u64 / u64::from(files)),
+                ..sluice_cohort::Shape::new(bytes, samples, seed)
+            },
         };
         let cohort = options.cohort(scratch, cohort_shape)?;
         let is_sorted = options.variation.of(cohort_shape).is_sorted();
@@ -60,7 +48,8 @@ impl<'a> Nightly<'a> {
         for (worker, speed) in shape.workers.iter_mut().zip(fleet.speeds) {
             worker.read_rate = Some(speed as u64);
         }
-        Ok(Nightly { options, scratch, cohort, is_sorted, shape, order: fleet.order })
+        let order = fleet.order.into_iter().map(Node::Worker).collect();
+        Ok(Nightly { options, scratch, cohort, is_sorted, shape, order })
     }
 
     /// A lab that holds the input, with every worker stopped.
@@ -98,8 +87,7 @@ impl<'a> Nightly<'a> {
 
     /// An undisturbed run, to learn from.
     pub fn rehearse(&self) -> Result<Outcome> {
-        let mut trial = self.prepare("rehearsal")?;
-        trial.times_delivery = false;
+        let trial = self.prepare("rehearsal")?;
         let (outcome, ()) = self.time(&trial, |_| Ok(()))?;
         self.judge(&trial, &outcome)?.require(self.options).context("in the rehearsal")?;
         Ok(outcome)
@@ -132,7 +120,8 @@ pub fn tight(options: &Options, scratch: &Path) -> Result<Figures> {
             Nightly::new(&planned, scratch)?.rehearse()?.sent_bytes()
         }
     };
-    let slot_s = f64::from(nightly.shape.slots) * TIGHTNESS * options.map_time().as_secs_f64();
+    let slot_s =
+        f64::from(nightly.shape.slots) * Benchmark::TIGHTNESS * options.map_time().as_secs_f64();
     nightly.shape.port_rate = nightly.shape.port_rate.min((sends as f64 / slot_s) as u64);
     nightly.figures()
 }

@@ -8,6 +8,7 @@ use clap::ValueEnum;
 use serde::Serialize;
 use sluice_cohort::Cohort;
 use sluice_protocol::units::{parse_bytes, parse_duration, parse_rate, show_bytes};
+use sluice_sim::Benchmark;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -33,6 +34,8 @@ pub enum Name {
     Congested400,
     /// The same as `congested`, but a fast reducer is lost when 80% is mapped.
     CongestedLoss,
+    /// The same, when 98% is mapped.
+    CongestedLossLate,
     /// The same as `congested`, but one fast reducer gets a slow link and another slow syncs.
     CongestedSick,
     /// The same as `congested`, with one copy of each file and equal bytes on each worker.
@@ -65,9 +68,18 @@ pub enum Name {
 }
 
 impl Name {
-    /// Whether it is `congested`, or that with a fault or another layout of the input.
-    pub fn is_like_congested(self) -> bool {
-        matches!(self, Name::Congested | Name::CongestedLoss | Name::CongestedSick | Name::OneCopy)
+    /// The cluster and the input of a benchmark that runs the nightly job.
+    pub fn nightly(self) -> Benchmark {
+        match self {
+            Name::Congested
+            | Name::CongestedLoss
+            | Name::CongestedLossLate
+            | Name::CongestedSick => Benchmark::CONGESTED,
+            Name::Congested400 => Benchmark::CONGESTED_400,
+            Name::OneCopy => Benchmark::ONE_COPY,
+            Name::Thousand => Benchmark::THOUSAND,
+            _ => Benchmark::NIGHTLY,
+        }
     }
 }
 
@@ -109,6 +121,12 @@ pub struct Options {
     /// The depth of the switch's queues.
     #[arg(long, default_value = "shallow")]
     pub(super) buffers: Buffers,
+    /// Have the workers take slots for what they read from shared storage and write to it.
+    #[arg(long)]
+    pub(super) storage_behind_switch: bool,
+    /// Have the messages to and from the schedulers share the switch with the data.
+    #[arg(long)]
+    pub(super) control_through_switch: bool,
     /// Encrypt control and data [default].
     #[arg(long, conflicts_with = "plaintext")]
     pub(super) tls: bool,
@@ -194,8 +212,8 @@ pub struct Options {
     /// rehearsal.
     #[arg(long, help_heading = "Shape", value_parser = parse_bytes, value_name = "SIZE")]
     pub(super) sends: Option<u64>,
-    /// The undisturbed job's time, from an earlier run: spares `congested-loss` and
-    /// `congested-sick` their rehearsal.
+    /// The undisturbed job's `delivered_s`, from an earlier run: spares the variations of `congested` their
+    /// rehearsal.
     #[arg(long, help_heading = "Shape", value_parser = parse_duration, value_name = "TIME")]
     pub(super) undisturbed: Option<Duration>,
     /// The largest split [default: the planner's choice, but for `--policy dynamic` a block].
@@ -217,9 +235,12 @@ impl Options {
     /// every 100.
     pub(super) fn shape(&self, workers: u32, port_rate: u64) -> Result<Shape> {
         let workers = self.workers.unwrap_or(workers);
-        let slots = self.slots.unwrap_or((workers * 12).div_ceil(100));
+        let slots = self.slots.unwrap_or(Benchmark::slots_for(workers));
         let mut shape = Shape::new(workers as usize, slots, self.port_rate.unwrap_or(port_rate));
-        shape.tls = !self.plaintext;
+        (shape.tls, shape.shapes_control) = (!self.plaintext, self.control_through_switch);
+        if self.storage_behind_switch {
+            shape.worker_flags.push("--storage-behind-switch".into());
+        }
         shape.sluice = self.sluice.as_ref().map(std::path::absolute).transpose()?;
         (shape.boxes, shape.trunk_port) = (self.boxes.clone(), self.trunk_port);
         if self.buffers == Buffers::Deep {
@@ -235,12 +256,10 @@ impl Options {
 
     /// The time that read speeds are set for.
     pub(super) fn map_time(&self) -> Duration {
-        let usual_s = match self.name {
-            Name::Skew => 4,
-            name if name.is_like_congested() => 25,
-            _ => 50,
-        };
-        self.map_time.unwrap_or(Duration::from_secs(usual_s))
+        self.map_time.unwrap_or(match self.name {
+            Name::Skew => Duration::from_secs(4),
+            name => name.nightly().map_time,
+        })
     }
 
     /// The job's `--strategy`.

@@ -1,9 +1,7 @@
 //! One timed job in one fresh lab, and the figures that every benchmark behind the switch gives.
 
-use super::bound::{self, HeldFile};
 use super::client::{Client, Committed};
-use super::options::Name;
-use super::{Figures, Options, fleet, is_right};
+use super::{Figures, Options, is_right};
 use crate::meter::mbit_s;
 use crate::rivals::Policy;
 use crate::{Calibration, Lab, Node, Reading, Shape, Transfer, Usage};
@@ -12,6 +10,8 @@ use rand::{SeedableRng, rngs::StdRng};
 use serde_json::json;
 use sluice_plan::{Load, Mapper, Switch};
 use sluice_protocol::JobId;
+use sluice_sim::bound::{self, HeldFile};
+use sluice_sim::fleet;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -38,6 +38,8 @@ pub struct Trial<'a> {
     /// Names the trial's folder of logs.
     name: &'a str,
     calibration: Calibration,
+    /// How long the adoption took, before the clock started.
+    adopt_s: f64,
     files: Vec<HeldFile>,
     folder: TempDir,
     limits_lifted: AtomicBool,
@@ -104,10 +106,7 @@ impl<'a> Trial<'a> {
             calibration.require()?;
         }
         let rng = &mut StdRng::seed_from_u64(options.seed);
-        let holders = match options.name {
-            Name::OneCopy => fleet::holders(&sizes, &vec![1.0; speeds.len()], 1, rng),
-            _ => fleet::holders(&sizes, &speeds, 2, rng),
-        };
+        let holders = fleet::holders(&sizes, &speeds, options.name.nightly().copies, rng);
         for (file, holders) in files.iter().zip(&holders) {
             for &holder in holders {
                 let folder = lab.input_dir(Node::Worker(holder)).join(INPUT);
@@ -119,13 +118,14 @@ impl<'a> Trial<'a> {
         }
         lab.deliver_input()?;
         let held = |(bytes, holders)| HeldFile { bytes, holders };
-        let trial = Trial {
+        let mut trial = Trial {
             lab,
             options,
             times_delivery: !options.skip_delivery,
             yields_alike: true,
             name,
             calibration,
+            adopt_s: 0.0,
             files: sizes.into_iter().zip(holders).map(held).collect(),
             folder,
             limits_lifted: AtomicBool::new(false),
@@ -133,7 +133,9 @@ impl<'a> Trial<'a> {
         trial.lab.start_schedulers()?;
         trial.lab.shape().worker_nodes().try_for_each(|worker| trial.lab.start_node(worker))?;
         trial.lab.await_workers(speeds.len())?;
+        let began = Instant::now();
         trial.client().adopt(INPUT, INPUT)?;
+        trial.adopt_s = began.elapsed().as_secs_f64();
         Ok(trial)
     }
 
@@ -300,8 +302,8 @@ impl<'a> Trial<'a> {
         let switch = Switch { slots: shape.slots, port_rate: shape.port_rate as f64 };
         let load = outcome.load(self.input_bytes());
         let map_bound_s = bound::local_map_time(mappers, &self.files);
-        let mapping_s = match self.options.name {
-            Name::OneCopy => bound::remote_map_time(mappers, &self.files, load, switch),
+        let mapping_s = match self.options.name.nightly().copies {
+            1 => bound::remote_map_time(mappers, &self.files, load, switch),
             _ => map_bound_s,
         };
         let bound_s = mapping_s.max(bound::crossing_time(mappers, load, switch, self.yields_alike));
@@ -314,12 +316,15 @@ impl<'a> Trial<'a> {
             "buffers": self.options.buffers, "workers": shape.workers.len(), "slots": shape.slots,
             "port_mbit_s": mbit_s(shape.port_rate as f64), "input_bytes": self.input_bytes(),
             "files": self.files.len(), "stagger_s": shape.stagger.as_secs_f64(),
+            "storage_behind_switch": self.options.storage_behind_switch,
+            "control_through_switch": shape.shapes_control,
             "switch_calibrated": self.calibration.require().is_ok(),
         });
         let times = json!({
             "wall_s": job.wall_s, "bound_s": bound_s, "wall_over_bound": job.wall_s / bound_s,
             "map_bound_s": map_bound_s, "wall_over_map_bound": job.wall_s / map_bound_s,
-            "delivered_s": outcome.delivered_s, "cpu_s": outcome.cpu_s,
+            "delivered_s": outcome.delivered_s, "cpu_s": outcome.cpu_s, "adopt_s": self.adopt_s,
+            "delivered_over_map_bound": outcome.delivered_s.map(|it| it / map_bound_s),
             "network_bound_s": (load.shuffle_bytes + load.output_bytes) / switch.capacity(),
             "mapped_s": report.mapped_s, "shuffled_s": report.shuffled_s,
         });
@@ -338,6 +343,7 @@ impl<'a> Trial<'a> {
             "reducers": report.reducers, "output_bytes": report.output_bytes,
             "partitions": report.partitions, "installments": report.map_outputs,
             "remapped_bytes": report.remapped_bytes, "crashes": crashes.len(),
+            "workers_dropped": self.client().departures(job.status.job)?,
             "leader_cpu_s": leader.cpu_s, "leader_cores": leader.cpu_s / job.wall_s,
             "leader_peak_bytes": leader.peak_resident_bytes,
         });
@@ -386,6 +392,11 @@ impl Outcome {
         let status = &self.job.status;
         let end_unix_s = status.submitted_unix_ms as f64 / 1e3 + status.report.shuffled_s?;
         Some(load.shuffle_bytes / (end_unix_s - self.reading.first_unix_s))
+    }
+
+    /// The time by which runs are compared: until the delivery, if that was timed.
+    pub fn time_s(&self) -> f64 {
+        self.delivered_s.unwrap_or(self.job.wall_s)
     }
 
     /// What the job sent to make and copy its output, in however many exchanges.

@@ -76,6 +76,9 @@ pub struct Up {
     /// The TCP ports that bypass the shapers [default: 7400,7402]
     #[arg(long, help_heading = "Switch", value_name = "LIST", value_delimiter = ',')]
     control_ports: Option<Vec<u16>>,
+    /// Send their packets through the shapers after all
+    #[arg(long, help_heading = "Switch")]
+    control_through_switch: bool,
     /// This box and then the others, which run `sluice-lab join` and take the workers (needs root)
     #[arg(long, help_heading = "Switch", value_name = "HOSTS", value_delimiter = ',')]
     #[arg(value_parser = super::resolve)]
@@ -199,6 +202,7 @@ impl Up {
             port_buffer_bytes: self.port_buffer.unwrap_or(usual.port_buffer_bytes),
             data_ports: self.data_ports.clone().unwrap_or(usual.data_ports),
             control_ports: self.control_ports.clone().unwrap_or(usual.control_ports),
+            shapes_control: self.control_through_switch,
             stagger: self.stagger,
             tls: !self.plaintext,
             engine: !self.no_engine,

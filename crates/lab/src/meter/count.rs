@@ -1,15 +1,13 @@
 //! From packets to transfers. No I/O and no clock.
 //!
-//! A *burst* is new payload in one direction of one TCP connection on a data port, with no gap
-//! longer than ten full packets take at the port's rate. Payload is *new* if those sequence numbers
-//! have not left the core before, so resending what the core dropped counts, and resending what it
-//! passed does not.
-//!
-//! A burst becomes a *transfer* with its first packet of 1,000 bytes of payload or more, or with
-//! the packet that takes its smaller ones past 4 KiB, and is one until its last packet. What came
-//! before is left out as a request or a handshake, and reported.
+//! A *transfer* is a burst of new payload in one direction of one TCP connection on a data port,
+//! with no gap longer than ten full packets take at the port's rate. Payload is *new* if those
+//! sequence numbers have not left the core before, so resending what the core dropped counts, and
+//! resending what it passed does not. [Requests and handshakes](super::requests) are left out, and
+//! their bytes are reported.
 
 use super::packet::{Packet, Tcp};
+use super::requests::{self, Dialogue, Payload};
 use super::{FULL_PACKET_BYTES, Transfer};
 use crate::Node;
 use rustc_hash::FxHashMap;
@@ -17,13 +15,10 @@ use std::net::SocketAddrV4;
 use std::ops::{Range, RangeInclusive};
 
 const GAP_PACKETS: u64 = 10;
-const BULK_PAYLOAD_BYTES: u32 = 1000;
-const HANDSHAKE_BYTES: u64 = 4096;
-/// The size of a clear-to-send, on a kept connection and together with the end of a handshake.
-const CLEAR_TO_SEND_BYTES: [u32; 2] = [19, 67];
 
-/// A connection is forgotten after this long. If it then resends something, that counts as new.
-const FORGET_AFTER_NS: u64 = 60_000_000_000;
+/// A connection is forgotten after this long, which is longer than the engine keeps an idle one. If
+/// it then resends something, that counts as new.
+const FORGET_AFTER_NS: u64 = 300_000_000_000;
 
 /// Running sums since the last reset.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,20 +36,34 @@ pub struct Totals {
 pub struct Count {
     data_ports: Vec<RangeInclusive<u16>>,
     gap_ns: u64,
-    directions: FxHashMap<(SocketAddrV4, SocketAddrV4), Direction>,
+    /// By their ends, in ascending order.
+    connections: FxHashMap<[SocketAddrV4; 2], Connection>,
     ended: Vec<Transfer>,
     totals: Totals,
     swept_ns: u64,
 }
 
-/// One direction of one connection.
+#[derive(Default)]
+struct Connection {
+    /// From its lower end, and from its higher one.
+    directions: [Option<Direction>; 2],
+    dialogue: Dialogue,
+    /// When it last had a packet.
+    last_ns: u64,
+}
+
+impl Connection {
+    fn transfers(&self) -> impl Iterator<Item = Transfer> + use<> {
+        self.directions.each_ref().map(|it| it.as_ref()?.transfer).into_iter().flatten()
+    }
+}
+
 struct Direction {
     seen: Seen,
-    /// When it last carried something new.
+    /// When its latest burst last carried something, and how much in all.
     last_ns: u64,
-    /// What has been left out of its latest burst.
-    small_bytes: u64,
-    /// Its latest burst, if that is a transfer.
+    burst_bytes: u64,
+    /// That burst, if it is a transfer.
     transfer: Option<Transfer>,
 }
 
@@ -90,8 +99,8 @@ impl Seen {
 impl Count {
     pub fn new(data_ports: Vec<RangeInclusive<u16>>, port_rate: u64) -> Count {
         let gap_ns = GAP_PACKETS * FULL_PACKET_BYTES * 1_000_000_000 / port_rate;
-        let (directions, totals) = Default::default();
-        Count { data_ports, gap_ns, directions, ended: Vec::new(), totals, swept_ns: 0 }
+        let (connections, totals) = Default::default();
+        Count { data_ports, gap_ns, connections, ended: Vec::new(), totals, swept_ns: 0 }
     }
 
     pub fn see(&mut self, packet: &Packet) {
@@ -115,23 +124,27 @@ impl Count {
         }
         if packet.at_ns > self.swept_ns + FORGET_AFTER_NS {
             self.swept_ns = packet.at_ns;
-            let idle =
-                self.directions.extract_if(|_, idle| idle.last_ns + FORGET_AFTER_NS < packet.at_ns);
-            self.ended.extend(idle.filter_map(|(_, direction)| direction.transfer));
+            let idle = self
+                .connections
+                .extract_if(|_, idle| idle.last_ns + FORGET_AFTER_NS < packet.at_ns);
+            self.ended.extend(idle.flat_map(|(_, connection)| connection.transfers()));
         }
     }
 
     /// `opening` is the transfer that this packet would begin.
     fn follow(&mut self, tcp: &Tcp, opening: Transfer) {
         let (now_ns, first) = (opening.first_ns, tcp.sequence.wrapping_add(tcp.syn.into()));
-        let fresh = || {
-            let seen = Seen { first, end: first.into(), holes: Vec::new() };
-            Direction { seen, last_ns: now_ns, small_bytes: 0, transfer: None }
-        };
-        let direction = self.directions.entry((tcp.from, tcp.to)).or_insert_with(fresh);
-        if tcp.syn && direction.seen.first != first {
-            self.ended.extend(std::mem::replace(direction, fresh()).transfer);
+        let (ends, way) = ([tcp.from.min(tcp.to), tcp.from.max(tcp.to)], tcp.from > tcp.to);
+        let connection = self.connections.entry(ends).or_default();
+        let earlier = connection.directions[usize::from(way)].as_ref();
+        if tcp.syn && earlier.is_some_and(|it| it.seen.first != first) {
+            self.ended.extend(std::mem::take(connection).transfers());
         }
+        connection.last_ns = now_ns;
+        let direction = connection.directions[usize::from(way)].get_or_insert_with(|| {
+            let seen = Seen { first, end: first.into(), holes: Vec::new() };
+            Direction { seen, last_ns: now_ns, burst_bytes: 0, transfer: None }
+        });
         if tcp.payload_bytes == 0 {
             return;
         }
@@ -142,20 +155,22 @@ impl Count {
         }
         if now_ns > direction.last_ns + self.gap_ns {
             self.ended.extend(direction.transfer.take());
-            direction.small_bytes = 0;
+            direction.burst_bytes = 0;
         }
-        direction.last_ns = now_ns;
-        let small = tcp.payload_bytes < BULK_PAYLOAD_BYTES
-            && direction.small_bytes + new_bytes <= HANDSHAKE_BYTES;
-        if small && direction.transfer.is_none() {
-            direction.small_bytes += new_bytes;
-            self.totals.left_out_bytes += new_bytes;
-            self.totals.hand_offs += u64::from(CLEAR_TO_SEND_BYTES.contains(&tcp.payload_bytes));
-        } else {
+        (direction.last_ns, direction.burst_bytes) = (now_ns, direction.burst_bytes + new_bytes);
+        let payload = match direction.transfer {
+            _ if Dialogue::is_between(ends) => connection.dialogue.hear(tcp.to, new_bytes),
+            Some(_) => Payload::Data,
+            None => requests::by_size(tcp.payload_bytes.into(), direction.burst_bytes),
+        };
+        if payload == Payload::Data {
             let transfer = direction.transfer.get_or_insert(opening);
             transfer.last_ns = transfer.last_ns.max(now_ns);
             transfer.bytes += new_bytes;
             self.totals.payload_bytes += new_bytes;
+        } else {
+            self.totals.left_out_bytes += new_bytes;
+            self.totals.hand_offs += u64::from(payload == Payload::ClearToSend);
         }
     }
 
@@ -165,14 +180,15 @@ impl Count {
 
     /// Every transfer so far, in no order.
     pub fn transfers(&self) -> Vec<Transfer> {
-        let latest = self.directions.values().filter_map(|direction| direction.transfer);
+        let latest = self.connections.values().flat_map(Connection::transfers);
         self.ended.iter().copied().chain(latest).collect()
     }
 
     /// Forgets the transfers and the sums, but not which bytes have passed.
     pub fn reset(&mut self) {
         (self.ended, self.totals) = Default::default();
-        self.directions.values_mut().for_each(|direction| direction.transfer = None);
+        let directions = self.connections.values_mut().flat_map(|it| &mut it.directions);
+        directions.flatten().for_each(|direction| direction.transfer = None);
     }
 }
 
@@ -180,15 +196,19 @@ impl Count {
 mod tests {
     use super::*;
 
-    /// Counts packets of (milliseconds, sequence number, payload), where a payload of 0 is a SYN
-    /// and ten full packets take 10 ms. Returns each transfer's first and last millisecond and its
-    /// bytes.
-    fn count(packets: &[(u64, u32, u32)]) -> (Vec<(u64, u64, u64)>, Totals) {
-        let mut count = Count::new(vec![7401..=7401], FULL_PACKET_BYTES * 1000);
-        let [from, to] = [(0, 40000), (1, 7401)]
+    /// Each transfer's first and last millisecond and its bytes, and the sums.
+    type Counted = (Vec<(u64, u64, u64)>, Totals);
+
+    /// Counts packets of (milliseconds, sequence number, payload) on one connection to `port`. A
+    /// payload of 0 is a SYN, a negative one comes from the callee, and ten full packets take 10 ms.
+    fn count_on(port: u16, packets: &[(u64, u32, i32)]) -> Counted {
+        let mut count = Count::new(vec![port..=port], FULL_PACKET_BYTES * 1000);
+        let [caller, callee] = [(0, 40000), (1, port)]
             .map(|(n, port)| SocketAddrV4::new(Node::Worker(n).address(), port));
-        for &(at_ms, sequence, payload_bytes) in packets {
-            let tcp = Some(Tcp { from, to, sequence, syn: payload_bytes == 0, payload_bytes });
+        for &(at_ms, sequence, bytes) in packets {
+            let (from, to) = if bytes < 0 { (callee, caller) } else { (caller, callee) };
+            let payload_bytes = bytes.unsigned_abs();
+            let tcp = Some(Tcp { from, to, sequence, syn: bytes == 0, payload_bytes });
             count.see(&Packet {
                 at_ns: at_ms * 1_000_000,
                 wire_bytes: payload_bytes + 66,
@@ -202,6 +222,23 @@ mod tests {
         (count.transfers().into_iter().map(brief).collect(), count.totals())
     }
 
+    fn count(packets: &[(u64, u32, i32)]) -> Counted {
+        count_on(crate::DATA_PORT, packets)
+    }
+
+    /// Counts packets of these payloads, which follow each other without a loss, 20 ms apart.
+    fn count_dialogue(payloads: &[i32]) -> (Vec<u64>, Totals) {
+        let mut sent = [0, 0];
+        let packet = |(step, &bytes): (u64, &i32)| {
+            let sent = &mut sent[usize::from(bytes < 0)];
+            *sent += bytes.unsigned_abs();
+            (20 * step, *sent - bytes.unsigned_abs(), bytes)
+        };
+        let (mut transfers, totals) = count(&Vec::from_iter((0..).zip(payloads).map(packet)));
+        transfers.sort_unstable();
+        (transfers.iter().map(|it| it.2).collect(), totals)
+    }
+
     #[test]
     fn a_gap_of_more_than_ten_packets_ends_a_transfer() {
         let (transfers, _) =
@@ -210,15 +247,31 @@ mod tests {
     }
 
     #[test]
-    fn a_handshake_is_left_out_and_reported() {
-        let (transfers, totals) = count(&[(0, 0, 0), (1, 1, 300), (2, 301, 999), (3, 1300, 1448)]);
-        assert_eq!((transfers, totals.left_out_bytes), (vec![(3, 3, 1448)], 1299));
+    fn signals_are_left_out_and_no_transfer_is_even_if_it_has_the_size_of_one() {
+        let (transfers, totals) =
+            count_dialogue(&[60, -48, 60, -20, 26, -19, 26, -20, 26, 20, -20, 26, -19, 19, -20]);
+        assert_eq!(transfers, [60, 26, 20, 19]);
+        assert_eq!((totals.left_out_bytes, totals.hand_offs), (304, 2));
+        assert_eq!(count_dialogue(&[60, -67, 500, -20]).0, [500]);
+        assert_eq!(count_dialogue(&[60, -48, -48, 20]).0, [48], "a download");
     }
 
     #[test]
-    fn small_packets_do_not_hide_a_transfer() {
+    fn a_stream_cannot_hide_in_packets_of_the_size_of_signals() {
+        for bytes in [1, 19, 20, 26, 48, 60, 67, -19, -20, -48, -67] {
+            let (_, totals) = count_dialogue(&[[60].as_slice(), &[bytes; 100]].concat());
+            assert!(totals.left_out_bytes <= 60 + 67, "{bytes}: {totals:?}");
+        }
+    }
+
+    #[test]
+    fn on_the_port_of_another_system_only_a_few_small_packets_are_left_out() {
+        let (transfers, totals) =
+            count_on(9000, &[(0, 0, 0), (1, 1, 300), (2, 301, 999), (3, 1300, 1448)]);
+        assert_eq!((transfers, totals.left_out_bytes), (vec![(3, 3, 1448)], 1299));
+
         let packets: Vec<_> = (0..100).map(|n| (u64::from(n), n * 100, 100)).collect();
-        let (transfers, totals) = count(&packets);
+        let (transfers, totals) = count_on(9000, &packets);
         assert_eq!((transfers, totals.left_out_bytes), (vec![(40, 99, 6000)], 4000));
     }
 

@@ -8,6 +8,7 @@ mod count;
 mod packet;
 mod pcap;
 mod reading;
+mod requests;
 mod ring;
 mod timeline;
 

@@ -62,7 +62,7 @@ pub struct Reading {
     pub goodput_bytes_per_s: f64,
     /// New payload on the data ports that was taken for requests and handshakes.
     pub left_out_bytes: u64,
-    /// How many of those packets had the size of a clear-to-send, with which a slot passes along a
+    /// How many of those packets were a clear-to-send, with which a slot passes along a
     /// transfer chain.
     #[serde(rename = "cues")]
     pub hand_offs: u64,

@@ -2,8 +2,8 @@
 //!
 //! A packet is routed, meets the partition bounds, and is diverted through the core just before its
 //! way out. So what is cut never loads the core or reaches the meter. Control packets are counted
-//! and not diverted: the core is one serial queue, and their number does not scale down with the
-//! port rate.
+//! and, unless the lab is told to shape them, not diverted: the core is one serial queue, and their
+//! number does not scale down with the port rate.
 
 use super::netns::{ip, nft, nft_counters, tc};
 use super::shaper;
@@ -48,7 +48,7 @@ impl Switch {
             .map(|device| format!("qdisc add dev {device} egress_block 1 clsact\n"))
             .collect();
         script.extend(
-            shaper::matches(&shape.control_ports)
+            shaper::matches(shape.unshaped_ports())
                 .map(|port| format!("{filter} {port} flowid 1:1\n")),
         );
         script += &format!("{filter} match u32 0 0 action mirred egress redirect dev {CORE}\n");

@@ -109,7 +109,12 @@ fn build_node(shape: &Shape, node: Node) -> Result<Netns> {
 }
 
 fn shaper_for(shape: &Shape, node: Node, device: &str) -> String {
-    shaper::install(device, shape.port_rate_of(node), shape.port_buffer_bytes, &shape.control_ports)
+    shaper::install(
+        device,
+        shape.port_rate_of(node),
+        shape.port_buffer_bytes,
+        shape.unshaped_ports(),
+    )
 }
 
 /// Keeps new devices from announcing themselves. A kernel without IPv6 has nothing to set.

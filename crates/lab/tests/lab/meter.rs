@@ -31,10 +31,10 @@ fn one_stream_too_many_is_seen() {
 }
 
 #[test]
-fn an_overlap_of_two_packets_is_seen() {
+fn a_transfer_of_ten_bytes_is_seen() {
     let Some((rig, _streams)) = busy() else { return };
     let _listener = rig.listen(Worker(7), "7401");
-    said(rig.peer(Worker(6), "send worker-7 7401 2896"));
+    said(rig.peer(Worker(6), "send worker-7 7401 10"));
     let before = rig.carried_bytes().unwrap();
     eventually(|| rig.carried_bytes().unwrap() > before + 30_000);
     assert_eq!(rig.meter().unwrap().peak_transfers, SLOTS as u32 + 1);
@@ -58,11 +58,8 @@ fn every_byte_is_put_down_to_something() {
         said(rig.peer(Worker(0), &format!("send worker-1 {port} {bytes}")));
     }
     let reading = rig.meter().unwrap();
-    assert_eq!(
-        (reading.peak_transfers, reading.payload_bytes + reading.left_out_bytes),
-        (1, 290_200)
-    );
-    assert!(reading.left_out_bytes >= 600 && reading.transfers >= 2, "{reading:?}");
+    assert_eq!((reading.peak_transfers, reading.payload_bytes), (1, 290_200));
+    assert!(reading.left_out_bytes == 0 && reading.transfers >= 3, "{reading:?}");
     assert!((50_000..70_000).contains(&reading.control_bytes), "{reading:?}");
     assert!((70_000..100_000).contains(&reading.other_bytes), "{reading:?}");
 

@@ -1,4 +1,4 @@
-//! The times that no engine can beat in a given lab.
+//! The times that no engine can beat on a given cluster.
 //!
 //! Nothing here assumes how the engine works. In particular it may finish some keys, and copy their
 //! output, while others are still being mapped.
@@ -11,7 +11,9 @@ const SWEEPS: usize = 500;
 /// An input file, and the workers whose disks hold it.
 #[derive(Clone)]
 pub struct HeldFile {
+    /// Its size.
     pub bytes: u64,
+    /// Their places among the mappers.
     pub holders: Vec<usize>,
 }
 

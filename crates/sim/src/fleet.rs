@@ -1,7 +1,6 @@
 //! The customer's machines: how fast each is, when it starts, and which files it holds. The engine
 //! is told none of this.
 
-use crate::Node;
 use rand::{Rng, rngs::StdRng, seq::SliceRandom};
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ pub struct Fleet {
     /// Bytes a second, by worker.
     pub speeds: Vec<f64>,
     /// The order in which they start.
-    pub order: Vec<Node>,
+    pub order: Vec<usize>,
 }
 
 impl Fleet {
@@ -34,17 +33,15 @@ impl Fleet {
         let working_s = |place: u32| map_time.saturating_sub(stagger * place).as_secs_f64();
         let read: f64 =
             (0..).zip(&order).map(|(place, &worker)| relative[worker] * working_s(place)).sum();
-        Fleet {
-            speeds: relative.iter().map(|speed| speed * bytes as f64 / read).collect(),
-            order: order.into_iter().map(Node::Worker).collect(),
-        }
+        Fleet { speeds: relative.iter().map(|speed| speed * bytes as f64 / read).collect(), order }
     }
 }
 
 /// Chooses different workers for the `copies` of each file, so that each worker holds bytes in
-/// proportion to its weight. Who shares a file with whom is random, and owes nothing to when they
-/// start.
-pub fn holders(sizes: &[u64], weights: &[f64], copies: usize, rng: &mut StdRng) -> Vec<Vec<usize>> {
+/// proportion to its speed, or equally many if there is one copy. Who shares a file with whom is
+/// random, and owes nothing to when they start.
+pub fn holders(sizes: &[u64], speeds: &[f64], copies: usize, rng: &mut StdRng) -> Vec<Vec<usize>> {
+    let weights = if copies == 1 { &vec![1.0; speeds.len()] } else { speeds };
     let (mut holders, mut held) = (vec![Vec::new(); sizes.len()], vec![0.0; weights.len()]);
     let mut files: Vec<usize> = (0..sizes.len()).collect();
     for _ in 0..copies {
@@ -80,8 +77,7 @@ mod tests {
         let sizes: Vec<u64> = (0..2000).map(|_| rng.random_range(1000..2000)).collect();
         let bytes = sizes.iter().sum();
         let Fleet { speeds, order } = Fleet::new(40, stagger, bytes, Duration::from_secs(50), rng);
-        let start_s =
-            |worker| order.iter().position(|&it| it == Node::Worker(worker)).unwrap() as f64;
+        let start_s = |worker| order.iter().position(|&it| it == worker).unwrap() as f64;
         let mappers: Vec<_> =
             (0..40).map(|it| Mapper { start_s: start_s(it), speed: speeds[it] }).collect();
         assert!((map_time(&mappers, bytes as f64) - 50.0).abs() < 1e-6);

@@ -1,0 +1,90 @@
+//! Which packets on a data port are requests or handshakes, and so belong to no transfer. The
+//! packets alone decide: their sizes, and their places in the connection.
+
+use crate::DATA_PORT;
+use std::net::SocketAddrV4;
+
+// The signals of `sluice_exchange`, as TCP payload.
+const KNOCK_BYTES: u64 = 60;
+const ANSWER_BYTES: u64 = 48;
+const CALL_BYTES: u64 = 26;
+const CLEAR_TO_SEND_BYTES: u64 = 19;
+const RECEIPT_BYTES: u64 = 20;
+
+/// On another system's port, no request has this many bytes in a packet...
+const FOREIGN_PACKET_BYTES: u64 = 1000;
+/// ...and the requests before one transfer have no more than this in all.
+const FOREIGN_BURST_BYTES: u64 = 4096;
+
+/// What a packet's new payload is.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Payload {
+    Data,
+    Request,
+    /// The request with which a slot passes along a transfer chain.
+    ClearToSend,
+}
+
+/// How far a connection on Sluice's data port has come in its dialogue.
+///
+/// ```text
+/// knock ─► answer ─► [clear-to-send] ─► items ─► receipt ─► call ─► [clear-to-send] ─► items ...
+/// ```
+///
+/// A packet is a request only if it has the size of the signal that is due, and comes from the end
+/// that sends that signal. Anything else is data, however small it is.
+#[derive(Clone, Copy, Default)]
+pub enum Dialogue {
+    #[default]
+    Opened,
+    /// A transfer has been named, and the callee may reply with so many more bytes.
+    Called {
+        reply_bytes: u64,
+    },
+    Sending {
+        by_caller: bool,
+    },
+    Idle,
+}
+
+impl Dialogue {
+    /// Whether a connection between these ends has this dialogue.
+    pub fn is_between(ends: [SocketAddrV4; 2]) -> bool {
+        ends.iter().any(|end| end.port() == DATA_PORT)
+    }
+
+    pub fn hear(&mut self, to: SocketAddrV4, bytes: u64) -> Payload {
+        const BOTH_BYTES: u64 = ANSWER_BYTES + CLEAR_TO_SEND_BYTES;
+        let from_caller = to.port() == DATA_PORT;
+        let payload;
+        (*self, payload) = match (*self, from_caller, bytes) {
+            (Self::Opened, true, KNOCK_BYTES) => {
+                (Self::Called { reply_bytes: BOTH_BYTES }, Payload::Request)
+            }
+            (Self::Idle, true, CALL_BYTES) => {
+                (Self::Called { reply_bytes: CLEAR_TO_SEND_BYTES }, Payload::Request)
+            }
+            (
+                Self::Called { reply_bytes },
+                false,
+                ANSWER_BYTES | CLEAR_TO_SEND_BYTES | BOTH_BYTES,
+            ) if bytes <= reply_bytes => {
+                let kind =
+                    if bytes == ANSWER_BYTES { Payload::Request } else { Payload::ClearToSend };
+                (Self::Called { reply_bytes: reply_bytes - bytes }, kind)
+            }
+            (Self::Sending { by_caller }, _, RECEIPT_BYTES) if by_caller != from_caller => {
+                (Self::Idle, Payload::Request)
+            }
+            _ => (Self::Sending { by_caller: from_caller }, Payload::Data),
+        };
+        payload
+    }
+}
+
+/// Judges a packet on the port of another system, such as Spark, whose dialogue the meter does not
+/// know. `burst_bytes` is what its burst has carried, this packet included.
+pub fn by_size(packet_bytes: u64, burst_bytes: u64) -> Payload {
+    let is_small = packet_bytes < FOREIGN_PACKET_BYTES && burst_bytes <= FOREIGN_BURST_BYTES;
+    if is_small { Payload::Request } else { Payload::Data }
+}
