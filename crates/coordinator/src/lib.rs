@@ -9,39 +9,21 @@
 //! | module | decides |
 //! |---|---|
 //! | `leader` | which event concerns whom, and what a request is answered |
-//! | [`network`] | which transfer goes next, and when its slot is free again |
 //! | `job` | who maps what, when it is flushed, who reduces it, and when it may commit |
-//! | `data` | where blobs lie, and uploads, downloads and repairs |
-//! | `attachments` | when a job's attachments go to the workers, and when they are deleted |
-//! | `broadcast` | who forwards the same items to whom |
-//! | `access`, `audit` | who may do what, and the record of who did |
-//! | `limits`, `quota` | how large one request may be, and how much one analyst may ask for |
-//! | `loans` | how other engines borrow slots |
-//! | `reachability` | which workers the others cannot reach |
-//! | `health` | which workers have a port or a disk far slower than the others |
-//! | `probe` | how many transfers the switch really carries |
-//! | `workers` | which workers are up, how fast they are, and which to avoid |
+//! | `data` | how data sets are uploaded, adopted, downloaded, exported and repaired |
+//! | `transfers` | how attachments and other broadcasts travel, and how slots are lent |
+//! | `cluster` | which workers are up, fast and healthy, where blobs lie, and each analyst's quota |
+//! | `meta` | what is replicated, who may do what, and how large a request may be |
+//! | [`network`] | which transfer goes next, and when its slot is free again |
 
-mod access;
-mod attachments;
-mod audit;
-mod backup;
-mod broadcast;
 mod cluster;
 mod data;
-mod health;
 mod job;
 mod leader;
-mod limits;
-mod loans;
 mod meta;
 pub mod network;
-mod on_demand;
-mod probe;
-mod quota;
-mod reachability;
 mod settings;
-mod workers;
+mod transfers;
 
 pub use data::PendingUpload;
 pub use leader::{Command, Event, Leader, LeaderInit, SessionId};

@@ -1,4 +1,4 @@
-//! Data at rest: where each blob lies, and the requests that add and read data sets.
+//! Data at rest: the requests that add and read data sets, and the repair of lost copies.
 
 mod adoption;
 mod download;
@@ -6,7 +6,6 @@ mod export;
 mod operation;
 mod pending_uploads;
 mod repair;
-mod replicas;
 mod upload;
 
 pub(crate) use adoption::Adoption;
@@ -16,5 +15,4 @@ pub(crate) use operation::{NewDataset, Operation, OperationResult, Success};
 pub use pending_uploads::PendingUpload;
 pub(crate) use pending_uploads::PendingUploads;
 pub(crate) use repair::Repair;
-pub(crate) use replicas::Replicas;
 pub(crate) use upload::Upload;

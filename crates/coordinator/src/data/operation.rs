@@ -2,10 +2,10 @@
 //! client's session.
 
 use super::{Adoption, Download, RunningExport, Upload};
-use crate::Change;
 use crate::cluster::{Cluster, RequestId};
+use crate::meta::Change;
 use crate::network::{Outcome, Route};
-use crate::probe::Probe;
+use crate::transfers::switch_probe::Probe;
 use sluice_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,8 +1,8 @@
 //! Uploads that have begun and not ended. The metadata names their blobs, so a client that comes
 //! back, to this leader or to another, sends only the blocks that no worker has.
 
-use crate::Change;
 use crate::cluster::Cluster;
+use crate::meta::Change;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{BlobId, ContentHash, Time};
 use std::collections::BTreeMap;

@@ -1,8 +1,8 @@
 //! Re-replication: every blob of a data set is brought back to the number of copies that was asked
 //! for. The new copies use slots like any other transfer.
 
-use crate::Change;
 use crate::cluster::Cluster;
+use crate::meta::Change;
 use crate::network::Flow;
 use sluice_protocol::{BlobId, FromLeader, Purpose, Time};
 use std::time::Duration;

@@ -50,8 +50,8 @@ pub(crate) use queue::Jobs;
 
 use crate::cluster::{Cluster, selectivity_key};
 use crate::meta::JobRecord;
+use crate::meta::{Change, Ending};
 use crate::network::{NodeId, Outcome, Route};
-use crate::{Change, Ending};
 
 use context::{Conclusion, Context, JobCore, Phase};
 use map::MapStage;

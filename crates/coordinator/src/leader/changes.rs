@@ -2,9 +2,9 @@
 //! for it.
 
 use super::Leader;
-use crate::access::output_entry;
+use crate::meta::access::output_entry;
+use crate::meta::{Change, MetaState};
 use crate::meta::{Origin, output_name};
-use crate::{Change, MetaState};
 use sluice_protocol::{Action, AuditEntry, Resource, Setting};
 
 impl Leader {

@@ -3,10 +3,10 @@
 
 use super::Leader;
 use crate::cluster::RequestId;
+use crate::cluster::quota::cost_of_items;
 use crate::data::{Operation, OperationResult, Success};
 use crate::meta::blocks;
 use crate::network::{NodeId, Outcome, Route};
-use crate::quota::cost_of_items;
 use sluice_protocol::{Dataset, Exported, Failure, Item, Refusal, Reply};
 
 impl Leader {

@@ -1,15 +1,15 @@
 //! Handling clients' requests.
 
-use crate::access::{Caller, authorize};
+use crate::cluster::quota::{Footprint, cost_of_audit, cost_of_items, cost_of_request};
 use crate::cluster::{Cluster, RequestId};
 use crate::data::{Adoption, Download, NewDataset, Operation, RunningExport, Upload};
 use crate::job::forecast;
-use crate::limits::{check_job, check_name, check_request, size_of};
+use crate::meta::access::{Caller, authorize};
+use crate::meta::limits::{check_job, check_name, check_request, size_of};
 use crate::meta::{Entry, Origin, identity, output_name};
 use crate::network::{Flow, NodeId};
-use crate::on_demand;
-use crate::probe::Probe;
-use crate::quota::{Footprint, cost_of_audit, cost_of_items, cost_of_request};
+use crate::transfers::on_demand;
+use crate::transfers::switch_probe::Probe;
 use crate::{Change, Ending, Leader, MetaState};
 use sluice_protocol::*;
 use std::sync::Arc;

@@ -5,13 +5,13 @@
 //! begins.
 
 use super::{Command, Leader, SessionId};
-use crate::Change;
+use crate::cluster::workers::WorkerInfo;
 use crate::cluster::{RequestId, SessionState};
 use crate::data::Operation;
 use crate::job::TaskEvent;
-use crate::limits::check_name;
+use crate::meta::Change;
+use crate::meta::limits::check_name;
 use crate::network::NodeId;
-use crate::workers::WorkerInfo;
 use sluice_protocol::*;
 use std::time::Duration;
 

@@ -2,10 +2,10 @@
 //! transfer's outcome goes to whoever asked for it.
 
 use super::Leader;
+use crate::cluster::workers::Reach;
 use crate::cluster::{Cluster, RequestId};
-use crate::loans::Loans;
 use crate::network::{Action, Flow, NodeId, Outcome, Route};
-use crate::workers::Reach;
+use crate::transfers::loans::Loans;
 use sluice_protocol::*;
 
 impl Leader {

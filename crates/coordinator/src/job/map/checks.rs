@@ -6,7 +6,7 @@
 
 use super::coverage::InputCoverage;
 use super::locality::{Holders, InputLocality};
-use crate::data::Replicas;
+use crate::cluster::replicas::Replicas;
 use crate::job::policy::tuning::FILES_PER_CHECK;
 use crate::network::NodeId;
 use sluice_protocol::InputCheck;

@@ -1,9 +1,9 @@
 //! Which workers can read each byte of a job's input without a transfer.
 
 use super::coverage::non_empty;
-use crate::data::Replicas;
+use crate::cluster::replicas::Replicas;
+use crate::cluster::workers::WorkerRegistry;
 use crate::network::NodeId;
-use crate::workers::WorkerRegistry;
 use sluice_protocol::{Block, DataFile, Location, Source};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

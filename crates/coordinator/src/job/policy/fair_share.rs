@@ -13,9 +13,9 @@
 use super::tuning::*;
 use super::{MapView, assignment};
 use crate::cluster::Cluster;
+use crate::cluster::workers::WorkerInfo;
 use crate::job::context::{JobCore, Rank};
 use crate::network::NodeId;
-use crate::workers::WorkerInfo;
 use sluice_protocol::{JobId, Precedence, Split, Time};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

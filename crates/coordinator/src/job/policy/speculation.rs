@@ -6,12 +6,12 @@
 use super::tuning::*;
 use super::{MapView, split_size};
 use crate::cluster::Cluster;
+use crate::cluster::workers::WorkerInfo;
 use crate::job::context::JobCore;
 use crate::job::map::attempts::{Attempt, AttemptState};
 use crate::job::map::locality::Holders;
 use crate::job::map::shares::weight;
 use crate::network::NodeId;
-use crate::workers::WorkerInfo;
 use sluice_protocol::{AttemptId, Strategy, Time};
 use std::collections::BTreeMap;
 

@@ -5,8 +5,8 @@
 //! other can, so a wrong verdict costs some time and nothing else.
 
 use crate::cluster::Cluster;
+use crate::cluster::workers::WorkerInfo;
 use crate::network::NodeId;
-use crate::workers::WorkerInfo;
 use sluice_protocol::Symptom;
 use std::time::Duration;
 

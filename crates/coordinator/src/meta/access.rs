@@ -15,7 +15,7 @@
 
 use crate::cluster::Cluster;
 use crate::meta::output_name;
-use crate::{Change, MetaState};
+use crate::meta::{Change, MetaState};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};

@@ -2,7 +2,7 @@
 //!
 //! A job is checked before it enters the log, because from then on every leader has to run it.
 
-use crate::MetaState;
+use crate::meta::MetaState;
 use serde::Serialize;
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{DEFAULT_COPIES, MAX_COPIES};

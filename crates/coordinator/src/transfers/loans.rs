@@ -6,7 +6,7 @@
 //! lease has run out. So a dead borrower's slot comes back, and never too early.
 
 use crate::cluster::Cluster;
-use crate::limits::MAX_NAME_BYTES;
+use crate::meta::limits::MAX_NAME_BYTES;
 use crate::network::{Endpoint, Flow, NodeId, Outcome, Route};
 use rustc_hash::FxHashMap;
 use sluice_protocol::{Borrow, FromLeader, Item, Loan, MAX_OPEN_LOANS, Purpose, StorageAccess};

@@ -1,12 +1,19 @@
 //! What all of the leader's work shares: the nodes, the blobs, the slots, and the way out for
 //! commands.
 
-use crate::access::Caller;
-use crate::data::{PendingUploads, Replicas};
-use crate::limits::{MAX_MACHINES, shorten, size_of};
+pub(crate) mod health;
+pub(crate) mod quota;
+pub(crate) mod reachability;
+pub(crate) mod replicas;
+pub(crate) mod workers;
+
+use crate::cluster::quota::{Quotas, cost_of_bytes};
+use crate::cluster::replicas::Replicas;
+use crate::cluster::workers::WorkerRegistry;
+use crate::data::PendingUploads;
+use crate::meta::access::Caller;
+use crate::meta::limits::{MAX_MACHINES, shorten, size_of};
 use crate::network::{Endpoint, Flow, NodeId, Port, Route, SlotTable};
-use crate::quota::{Quotas, cost_of_bytes};
-use crate::workers::WorkerRegistry;
 use crate::{Change, Command, Ending, MetaState, SessionId, Settings};
 use rand::{Rng, rngs::StdRng};
 use rustc_hash::FxHashMap;
@@ -27,7 +34,7 @@ pub(crate) struct Cluster {
     pub workers: WorkerRegistry,
     pub sessions: FxHashMap<NodeId, SessionState>,
     pub replicas: Replicas,
-    pub demands: crate::on_demand::Demands,
+    pub demands: crate::transfers::on_demand::Demands,
     pub uploads: PendingUploads,
     pub table: SlotTable,
     pub quotas: Quotas,

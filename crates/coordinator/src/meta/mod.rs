@@ -4,9 +4,14 @@
 //! leaders is settled here, once. A job ends by its first [`Change::End`], and a commit publishes
 //! the whole output in that same step.
 
+pub(crate) mod access;
+mod audit;
+pub(crate) mod backup;
+pub(crate) mod limits;
+
 use crate::PendingUpload;
-use crate::access::{AccessLists, output_entry};
-use crate::audit::AuditLog;
+use crate::meta::access::{AccessLists, output_entry};
+use crate::meta::audit::AuditLog;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};

@@ -9,9 +9,9 @@
 //!
 //! Operators are exempt. No quota limits a user's share of the workers or of the switch.
 
-use crate::MetaState;
-use crate::limits::{plan_size, size_of};
+use crate::meta::MetaState;
 use crate::meta::Origin;
+use crate::meta::limits::{plan_size, size_of};
 use rustc_hash::FxHashMap;
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{DataFile, Input, JobSpec, Location, Refusal, Request, Time};

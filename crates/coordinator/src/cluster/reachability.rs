@@ -7,8 +7,8 @@
 //! the worker gets no more work, and is probed again until a call succeeds.
 
 use crate::cluster::Cluster;
+use crate::cluster::workers::Reach;
 use crate::network::{Endpoint, Flow, NodeId, Route};
-use crate::workers::Reach;
 use rand::Rng;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, VecDeque};

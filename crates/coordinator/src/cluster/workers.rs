@@ -44,7 +44,7 @@ pub(crate) struct WorkerInfo {
     pub free_bytes: u64,
     /// How long it last said that its syncs take, and when it said so.
     pub slow_sync: Option<(Duration, Time)>,
-    /// Why it is taken to be sick, if it is. See [`crate::health`].
+    /// Why it is taken to be sick, if it is. See [`crate::cluster::health`].
     pub symptom: Option<Symptom>,
     /// The revision of its code for each kind of job.
     revisions: BTreeMap<String, u32>,

@@ -3,19 +3,19 @@
 //!
 //! The client uploads each as a hidden data set of one block, so it is on two machines and is
 //! repaired like any other, and only its name enters the log. While the job runs, the blob is
-//! [broadcast](crate::broadcast) to the workers, and a worker is given no task until
+//! [broadcast](crate::transfers::broadcast) to the workers, and a worker is given no task until
 //! [`Cluster::has_attachments`]. When the job ends, repair deletes the surplus copies. The data set
 //! is removed once neither a job nor a job's output refers to it.
 //!
 //! Nothing here needs recovery. Workers list their blobs when they join, so a new leader finds the
 //! copies that an earlier one made.
 
-use crate::broadcast::Broadcast;
 use crate::cluster::Cluster;
 use crate::job::Jobs;
 use crate::meta::output_name;
+use crate::meta::{Change, MetaState};
 use crate::network::{Flow, NodeId, Outcome, Route};
-use crate::{Change, MetaState};
+use crate::transfers::broadcast::Broadcast;
 use sluice_protocol::*;
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -9,9 +9,9 @@
 //! an operator purges it or a newer catalog is restored.
 
 use crate::cluster::Cluster;
+use crate::cluster::workers::WorkerRegistry;
 use crate::meta::blocks;
 use crate::network::{Flow, NodeId};
-use crate::workers::WorkerRegistry;
 use rand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_protocol::{

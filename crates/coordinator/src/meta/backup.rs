@@ -5,7 +5,7 @@
 //! change that was confirmed before the request. [`Change::Restore`](crate::Change::Restore) starts
 //! new schedulers from one.
 
-use crate::MetaState;
+use crate::meta::MetaState;
 use sluice_protocol::encoding::{Versions, encode_versioned};
 use sluice_protocol::{BackupPiece, ContentHash, Refusal};
 use std::io::{self, ErrorKind};

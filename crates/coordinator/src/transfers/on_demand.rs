@@ -3,17 +3,17 @@
 //! Such a file is large, and most workers usually have it, so nothing is sent in advance. A task
 //! that cannot find the file fails with [`Failure::LacksFile`], and its worker is given no more of
 //! that job's tasks for now. If the cluster has no copy either, the job's status asks its client to
-//! upload one. The copy is then [broadcast](crate::broadcast) to the waiting workers, and each is
+//! upload one. The copy is then [broadcast](crate::transfers::broadcast) to the waiting workers, and each is
 //! told once it holds all the blocks.
 //!
 //! Nothing here needs recovery. Under a new leader, a worker that still lacks the file fails
 //! another task.
 
-use crate::MetaState;
-use crate::attachments::Delivery;
 use crate::cluster::Cluster;
 use crate::job::Jobs;
+use crate::meta::MetaState;
 use crate::network::{Flow, NodeId, Outcome, Route};
+use crate::transfers::attachments::Delivery;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 

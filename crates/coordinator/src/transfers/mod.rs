@@ -1,0 +1,8 @@
+//! Transfers that are not a job's shuffle or a blob's copy: broadcasts, the attachments that they
+//! carry, slots that other engines borrow, and the measurement of the switch.
+
+pub(crate) mod attachments;
+pub(crate) mod broadcast;
+pub(crate) mod loans;
+pub(crate) mod on_demand;
+pub(crate) mod switch_probe;
