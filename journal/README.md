@@ -43,6 +43,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [CRAM at the speed of samtools](cram-speed.md)
 - [Finding a bad input early](checking-input.md)
 - [Options for the next tool](options-for-the-next-tool.md): genotypes, overlapping mates and low coverage
+- [Genotypes that expect the aligner's bias](genotypes.md)
 - [Sixteen cores on one machine](one-machine.md)
 - [Segments and merges](segments-and-merges.md), and [a worker's memory](worker-memory.md)
 - [Confining the programs of a `stream` job](confining-stream-programs.md)

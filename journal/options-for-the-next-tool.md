@@ -29,18 +29,13 @@ record. With the option, we decode a slice's records twice, first for their posi
 
 ## Genotypes
 
-The reducer has counts but no qualities, so the model is binomial with one error rate. We fixed that
-rate at 1% before the first measurement and did not tune it. There is no prior, so adding a sample
-never changes another's call. The arithmetic is in integers, because `log10` may differ in its last
-bit between machines, and the file must not.
+The reducer has counts but no qualities, so the first model was binomial with one error rate of 1%.
+[It was wrong about indels](genotypes.md), and has been replaced. There is no prior, so adding a sample
+never changes another's call.
 
 A row has one allele. If only reads for the reference counted against it, a sample with two different
 alleles would be `1/1` in both rows. So everything in the depth that is not the allele counts against it.
-
-On 40 generated samples near 30×, 32,960 of 33,007 non-reference SNV genotypes were right (99.86%),
-against 99.95% for `bcftools mpileup` and `call`, which see the qualities. We do better on indels
-(97.6% against 94.7%), but the generator puts every indel in the same place in every read, which
-flatters a caller that does not realign. With `PL` and `INFO/QS`, `bcftools call -m` reads our file.
+With `PL` and `INFO/QS`, `bcftools call -m` reads our file.
 
 ## A threshold over the cohort
 

@@ -1,51 +1,93 @@
-//! Calls a diploid genotype from one sample's counts for one allele.
+//! Calls a genotype from one sample's counts for one allele, by the model of `docs/counting.md`.
 //!
-//! Each entry of the depth either shows the allele or does not, independently of the others. It
-//! shows it with probability 1%, 50% or 99% if the sample has no, one or two copies. The call is
-//! the most likely number of copies. The arithmetic is in integers, so every machine agrees.
+//! A read that carries an indel near its end is aligned without it, and so counts against it. How
+//! many reads are lost that way depends on the indel's length, which we know, and on the repeats
+//! around it and the length of the reads, which we do not. So the chance that a read shows the
+//! allele has a beta distribution for each genotype, and the counts a beta-binomial one.
+//!
+//! `libm` computes in software, so every machine agrees to the last bit.
 
 use super::Counts;
-
-/// Costs are in millionths of a point on the Phred scale, which is −10 log₁₀ of a probability.
-const POINT: u64 = 1_000_000;
-/// The costs of the probabilities 1%, 50% and 99%.
-const UNLIKELY: u64 = 20_000_000;
-const EVEN: u64 = 3_010_300;
-const LIKELY: u64 = 43_648;
+use crate::pileup::Change;
+use std::f64::consts::LN_10;
+use std::sync::OnceLock;
 
 /// `PL` and `GQ` stop where they do in the output of `bcftools mpileup` and of GATK.
-const MAX_LIKELIHOOD: u64 = 255;
-const MAX_QUALITY: u64 = 99;
+const MAX_LIKELIHOOD: f64 = 255.0;
+const MAX_QUALITY: u8 = 99;
+
+/// An allele's loss is how many reads carry it without showing it, for each one that shows it. It
+/// is counted in this many parts of one.
+const LOSS_UNITS: f64 = 200.0;
+const MAX_LOSS: usize = 160;
+/// Likelihoods at lower depths are computed only once.
+const TABLE_DEPTHS: u64 = 128;
 
 #[derive(Debug, PartialEq)]
 pub struct Genotype {
     /// How many copies of the allele the sample has. Unknown if it has no depth.
     pub copies: Option<usize>,
     /// `GQ`: how much less likely the second best genotype is, on the Phred scale.
-    pub quality: u64,
+    pub quality: u8,
     /// `PL`: the same for no, one and two copies.
-    pub likelihoods: [u64; 3],
+    pub likelihoods: [u8; 3],
 }
 
-impl Genotype {
-    pub fn call(counts: &Counts) -> Genotype {
+/// The parameters α and β of a beta distribution.
+type Beta = (f64, f64);
+
+/// The model for the samples of one row.
+#[derive(Clone, Copy)]
+pub struct Caller {
+    distributions: [Beta; 3],
+    /// The costs at each depth, for each number of reads with the allele.
+    table: &'static [[f64; 3]],
+}
+
+impl Caller {
+    pub fn of(change: &Change) -> Caller {
+        static TABLES: [OnceLock<Vec<[f64; 3]>>; MAX_LOSS + 1] = [const { OnceLock::new() }; _];
+        let (errors, units) = match change {
+            Change::Snv(_) => ((0.3, 30.0), 2),
+            Change::Deletion(length) => ((0.1, 10.0), 8 + 3 * *length as usize),
+            Change::Insertion(letters) => ((0.1, 10.0), 8 + 8 * letters.len()),
+        };
+        let units = units.min(MAX_LOSS);
+        let loss = units as f64 / LOSS_UNITS;
+        let distributions = [errors, (6.0 / loss, 6.0 / loss + 12.0), (3.0 / loss, 3.0)];
+        let table = TABLES[units].get_or_init(|| {
+            let at_depth = |depth| (0..=depth).map(move |with| costs(distributions, with, depth));
+            (0..TABLE_DEPTHS).flat_map(at_depth).collect()
+        });
+        Caller { distributions, table }
+    }
+
+    pub fn call(self, counts: &Counts) -> Genotype {
         // Reads for other alleles count against this one, so a sample with two alternative alleles
         // has one copy in the row of each.
-        let with = counts.allele_reads();
-        let without = counts.site.depth.saturating_sub(with);
-        let costs = [(UNLIKELY, LIKELY), (EVEN, EVEN), (LIKELY, UNLIKELY)].map(|(shows, lacks)| {
-            with.saturating_mul(shows).saturating_add(without.saturating_mul(lacks))
-        });
+        let depth = counts.site.depth;
+        let with = counts.allele_reads().min(depth);
+        let costs = match depth {
+            ..TABLE_DEPTHS => self.table[(depth * (depth + 1) / 2 + with) as usize],
+            _ => costs(self.distributions, with, depth),
+        };
         let mut ranking = [0, 1, 2];
-        ranking.sort_by_key(|copies| costs[*copies]);
+        ranking.sort_by(|a, b| costs[*a].total_cmp(&costs[*b]));
         let [best, second, _] = ranking;
-        let likelihoods = costs.map(|cost| {
-            ((cost - costs[best]).saturating_add(POINT / 2) / POINT).min(MAX_LIKELIHOOD)
-        });
+        let likelihoods = costs.map(|cost| (cost - costs[best] + 0.5).min(MAX_LIKELIHOOD) as u8);
         Genotype {
-            copies: (counts.site.depth > 0).then_some(best),
+            copies: (depth > 0).then_some(best),
             quality: likelihoods[second].min(MAX_QUALITY),
             likelihoods,
         }
     }
+}
+
+/// −10 log₁₀ of the likelihoods of no, one and two copies.
+fn costs(distributions: [Beta; 3], with: u64, depth: u64) -> [f64; 3] {
+    let ln_beta = |a: f64, b: f64| libm::lgamma(a) + libm::lgamma(b) - libm::lgamma(a + b);
+    let (with, without) = (with as f64, (depth - with) as f64);
+    distributions.map(|(alpha, beta)| {
+        (ln_beta(alpha, beta) - ln_beta(alpha + with, beta + without)) * (10.0 / LN_10)
+    })
 }

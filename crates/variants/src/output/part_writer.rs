@@ -1,6 +1,7 @@
 //! Writes a partition's rows as BGZF blocks of VCF text. The first partition's begin with the
 //! header.
 
+use super::genotype::Caller;
 use super::vcf::{self, Counts};
 use crate::pileup::{Allele, Change};
 use crate::reference::Reference;
@@ -64,7 +65,8 @@ impl<'a> PartWriter<'a> {
             self.out.text.extend(&more);
             self.out.drain().map_err(unwritable)?;
         }
-        vcf::end_row(&after, counts, *genotypes, &mut self.out.text);
+        let caller = genotypes.then(|| Caller::of(&allele.change));
+        vcf::end_row(&after, counts, caller, &mut self.out.text);
         self.out.drain().map_err(unwritable)
     }
 

@@ -1,6 +1,6 @@
 //! The text of the VCF. Nothing in it depends on when, where or how the job ran.
 
-use super::genotype::Genotype;
+use super::genotype::{Caller, Genotype};
 use crate::options::Prepared;
 use crate::pileup::{Site, Strands};
 use crate::reference::{Contig, Reference};
@@ -123,7 +123,7 @@ pub fn begin_row(contig: &str, position: u64, text: &mut Vec<u8>) {
 }
 
 /// Appends all that follows `REF`.
-pub fn end_row(allele: &[u8], samples: &[Counts], genotypes: bool, text: &mut Vec<u8>) {
+pub fn end_row(allele: &[u8], samples: &[Counts], caller: Option<Caller>, text: &mut Vec<u8>) {
     for field in [b"\t", allele, b"\t.\t.\tNS"] {
         text.extend(field);
     }
@@ -136,10 +136,10 @@ pub fn end_row(allele: &[u8], samples: &[Counts], genotypes: bool, text: &mut Ve
         text.extend(key.as_bytes());
         number(if key.is_empty() { b',' } else { b'=' }, sum, text);
     }
-    if genotypes {
+    if let Some(caller) = caller {
         allele_shares(samples, text);
         text.extend(b"\tGT:DP:AD:ADF:ADR:GQ:PL");
-        samples.iter().for_each(|counts| column_with_genotype(counts, text));
+        samples.iter().for_each(|counts| column_with_genotype(caller, counts, text));
     } else {
         text.extend(b"\tDP:AD:ADF:ADR");
         samples.iter().for_each(|counts| numbers(b"\t:,:,:,", counts.numbers(), text));
@@ -159,11 +159,11 @@ fn allele_shares(samples: &[Counts], text: &mut Vec<u8>) {
     text.extend(format!(";QS={without},{with}").as_bytes());
 }
 
-fn column_with_genotype(counts: &Counts, text: &mut Vec<u8>) {
-    let Genotype { copies, quality, likelihoods: [none, one, two] } = Genotype::call(counts);
+fn column_with_genotype(caller: Caller, counts: &Counts, text: &mut Vec<u8>) {
+    let Genotype { copies, quality, likelihoods: [none, one, two] } = caller.call(counts);
     text.extend(copies.map_or(b"\t./.", |copies| [b"\t0/0", b"\t0/1", b"\t1/1"][copies]));
     numbers(b"::,:,:,", counts.numbers(), text);
-    numbers(b"::,,", [quality, none, one, two], text);
+    numbers(b"::,,", [quality, none, one, two].map(u64::from), text);
 }
 
 /// Appends each value after its separator.

@@ -1,11 +1,14 @@
 //! `--genotypes`: the model, its agreement with the truth, and the tools that read the result.
 
 use crate::awkward::Awkward;
-use crate::bench::{Bench, assert_same_lines, available, bench};
+use crate::bench::{Bench, assert_same_lines, available, bench, sam_lines};
 use sluice_cohort::{Cohort, Shape};
 use std::collections::{BTreeMap, BTreeSet};
 
 const SGKIT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/sgkit");
+const SIMULATOR: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/simulate_reads.py");
+/// Real genomes, from Debian's package ragout-examples.
+const GENOMES: &str = "/usr/share/doc/ragout/examples";
 
 /// Generates a cohort near 30×, and leaves our genotypes in `out`.
 fn call_cohort(bench: &Bench, shape: Shape) {
@@ -27,26 +30,52 @@ fn our_copies(bench: &Bench) -> String {
 fn genotypes_follow_the_written_model_and_change_no_count() {
     let bench = bench!();
     bench.bam("s.bam", &Awkward::new(&bench, 94).sam(3000));
+    let deep = ["0 {} 9 1M2D1M AC II", "0 {} 9 2M AC II", "16 {} 9 1M1I1M ACC III"].repeat(90);
+    let contig = bench.shell("samtools view s.bam | awk '$3 != \"*\" { c = $3 } END { printf c }'");
+    bench.write(
+        "deep.sam",
+        bench.shell("samtools view -H s.bam") + &sam_lines(&deep).replace("{}", &contig),
+    );
     let [plain, called] = ["--min-alt-reads 2", "--min-alt-reads 2 --genotypes"].map(|options| {
-        bench.run(options, &["s.bam"]).unwrap();
+        bench.run(options, &["s.bam", "deep.sam"]).unwrap();
         bench.shell("bcftools query -f '%POS %ALT %DP[ %DP %AD %ADF %ADR]\n' out/variants.vcf.gz")
     });
     assert_same_lines(called.lines(), plain.lines());
 
-    let cells = bench.shell("bcftools query -f '[%DP %AD{1} %GT %GQ %PL\n]' out/variants.vcf.gz");
+    let cells =
+        bench.shell("bcftools query -f '[%REF %ALT %DP %AD{1} %GT %GQ %PL\n]' out/variants.vcf.gz");
+    let mut depths = BTreeSet::new();
     for cell in BTreeSet::from_iter(cells.lines()) {
-        let mut numbers = cell.split(' ').map(|number| number.parse::<f64>().unwrap());
-        let (depth, reads) = (numbers.next().unwrap(), numbers.next().unwrap());
-        let costs = [0.01f64, 0.5, 0.99].map(|chance| {
-            -10.0 * (reads * chance.log10() + (depth - reads) * (1.0 - chance).log10())
-        });
+        let fields = Vec::from_iter(cell.split(' '));
+        let [depth, reads] = [2, 3].map(|field| fields[field].parse::<u32>().unwrap());
+        let costs = written_costs(fields[1].len() as f64 - fields[0].len() as f64, depth, reads);
         let mut ranking = [0, 1, 2];
         ranking.sort_by(|a, b| costs[*a].total_cmp(&costs[*b]));
         let scaled = costs.map(|cost| ((cost - costs[ranking[0]]).round() as u32).min(255));
-        let genotype = if depth == 0.0 { "./." } else { ["0/0", "0/1", "1/1"][ranking[0]] };
+        let genotype = if depth == 0 { "./." } else { ["0/0", "0/1", "1/1"][ranking[0]] };
         let (quality, [none, one, two]) = (scaled[ranking[1]].min(99), scaled);
-        assert_eq!(cell, format!("{depth} {reads} {genotype} {quality} {none},{one},{two}"));
+        assert_eq!(fields[4..].join(" "), format!("{genotype} {quality} {none},{one},{two}"));
+        depths.insert(depth);
     }
+    // The engine looks low depths up in a table, and computes the others.
+    assert!(depths.first() < Some(&100) && depths.last() > Some(&200), "{depths:?}");
+}
+
+/// The model of docs/counting.md, for an allele that is `longer` than the reference. It draws the
+/// reads one by one from Pólya's urn, which is the beta-binomial distribution.
+fn written_costs(longer: f64, depth: u32, reads: u32) -> [f64; 3] {
+    let x =
+        if longer == 0.0 { 0.01 } else { (0.04 + (0.04 * longer).max(-0.015 * longer)).min(0.8) };
+    let errors = if longer == 0.0 { [0.3, 30.0] } else { [0.1, 10.0] };
+    [errors, [6.0 / x, 6.0 / x + 12.0], [3.0 / x, 3.0]].map(|mut urn| {
+        let draw = |read| {
+            let side = usize::from(read >= reads);
+            let chance = urn[side] / (urn[0] + urn[1]);
+            urn[side] += 1.0;
+            -10.0 * chance.log10()
+        };
+        (0..depth).map(draw).sum()
+    })
 }
 
 #[test]
@@ -74,74 +103,115 @@ for row in sgkit.load_dataset("out.vcz").call_genotype.values:
     }
 }
 
-/// The copies of each allele that a sample carries, by the contig, `POS`, `REF`, `ALT` and sample.
-type Carriers = BTreeMap<Vec<String>, usize>;
+/// The copies of each allele that a sample carries and the call's `GQ`, by `POS`, `REF`, `ALT` and
+/// sample.
+type Carriers = BTreeMap<Vec<String>, (usize, u32)>;
 
 /// The carriers in the VCF that `command` prints, with one allele a row and indels shifted left.
 fn carriers(bench: &Bench, command: &str) -> Carriers {
     let lines = bench.shell(&format!(
         "{command} | bcftools norm -m -any -f ref.fa -Ou |
-         bcftools query -i 'GT=\"alt\"' -f '[%CHROM %POS %REF %ALT %SAMPLE %GT\n]'"
+         bcftools query -u -i 'GT=\"alt\"' -f '[%POS %REF %ALT %SAMPLE %GT %GQ\n]'"
     ));
-    let carrier = |line: &str| {
-        let (key, genotype) = line.rsplit_once(' ').unwrap();
-        (key.to_uppercase().split(' ').map(String::from).collect(), genotype.matches('1').count())
-    };
-    lines.lines().map(carrier).collect()
+    let mut carriers = Carriers::new();
+    for line in lines.lines() {
+        let mut key = Vec::from_iter(line.split(' ').map(str::to_uppercase));
+        let quality = key.pop().unwrap().parse().unwrap_or(0);
+        let copies = key.pop().unwrap().matches('1').count();
+        carriers.insert(key, (copies, quality));
+    }
+    carriers
 }
 
-fn true_carriers(bench: &Bench) -> Carriers {
-    carriers(
-        bench,
-        r#"{ bcftools view -h out/variants.vcf.gz | tee header
-             awk -v OFS='\t' 'NR == FNR { columns = split($0, names); next }
-                 { $0 = $1 OFS $2 "\t.\t" $3 OFS $4 "\t.\t.\t.\tGT" cells($5, $6); print }
-                 function cells(sample, copies, i, text) {
-                     for (i = 10; i <= columns; i++)
-                         text = text OFS (names[i] != sample ? "0/0" : copies == 1 ? "0/1" : "1/1")
-                     return text
-                 }' header <(sort -k1,1 -k2,2n cohort/genotypes.tsv); }"#,
-    )
+/// How one caller did on one kind of allele, in percent.
+#[derive(Debug)]
+struct Score {
+    /// Of the genotypes that either side says are not `0/0`, those that are right.
+    right: f64,
+    /// Of the true `1/1`, those called `0/1`.
+    homozygous_as_heterozygous: f64,
+    /// Of the calls other than `0/0` with a `GQ` of 20 or more, those that are wrong.
+    wrong_though_sure: f64,
 }
 
-/// Of the genotypes that either side says are not `0/0`, the share on which they agree: for SNVs
-/// and for indels.
-fn agreement(caller: &str, called: &Carriers, truth: &Carriers) -> [f64; 2] {
+/// Scores and prints the calls of SNVs, and those of indels.
+fn score(caller: &str, called: &Carriers, truth: &Carriers) -> [Score; 2] {
     [("SNVs", true), ("indels", false)].map(|(kind, is_snv)| {
         let keys = called.keys().chain(truth.keys());
-        let keys = BTreeSet::from_iter(keys.filter(|key| (key[2].len() == key[3].len()) == is_snv));
-        let equal = keys.iter().filter(|key| called.get(**key) == truth.get(**key)).count();
-        let share = equal as f64 / keys.len() as f64;
-        println!("{caller}, {kind}: {equal} of {}, {:.2}%", keys.len(), 100.0 * share);
-        share
+        let keys = BTreeSet::from_iter(keys.filter(|key| (key[1].len() == key[2].len()) == is_snv));
+        let in_both = |key| [called, truth].map(|it| it.get(key).copied().unwrap_or_default());
+        let cells = Vec::from_iter(keys.into_iter().map(in_both));
+        let percent = |outcome: fn(usize, u32, usize) -> Option<bool>| {
+            let outcomes = cells.iter().filter_map(|[call, real]| outcome(call.0, call.1, real.0));
+            100.0 * outcomes.clone().filter(|it| *it).count() as f64 / outcomes.count() as f64
+        };
+        let score = Score {
+            right: percent(|call, _, real| Some(call == real)),
+            homozygous_as_heterozygous: percent(|call, _, real| (real == 2).then_some(call == 1)),
+            wrong_though_sure: percent(|call, quality, real| {
+                (quality >= 20).then_some(call != real)
+            }),
+        };
+        println!("{caller}, {} {kind}: {score:.2?}", cells.len());
+        score
     })
 }
 
-/// Returns the agreement of our own calls, and of `bcftools call` on our likelihoods.
-fn compare_callers(bench: &Bench, shape: Shape) -> [[f64; 2]; 2] {
-    call_cohort(bench, shape);
-    let truth = true_carriers(bench);
-    let judge = |caller, command| agreement(caller, &carriers(bench, command), &truth);
-    judge(
-        "bcftools mpileup and call",
-        "bcftools mpileup -d 100000 -f ref.fa -Ou cohort/*.bam | bcftools call -mv -Ou",
-    );
-    [
-        judge("--genotypes", "cat out/variants.vcf.gz"),
-        judge("bcftools call on our output", "bcftools call -mv -Ou out/variants.vcf.gz"),
-    ]
+/// Simulates four samples of a real genome, and aligns their reads with bwa. Returns the scores of
+/// our calls, of `bcftools call` on our likelihoods, and of bcftools on the reads.
+fn compare_callers(
+    genome: &str,
+    [bases, depth, read_length, seed]: [u32; 4],
+) -> Option<[[Score; 2]; 3]> {
+    let bench = Bench::new().filter(|_| available(&format!("ls {GENOMES}")))?;
+    bench.shell(&format!(
+        "gzip -dc {GENOMES}/{genome}.fasta.gz |
+             python3 '{SIMULATOR}' {bases} 4 {depth} {read_length} {seed}
+         bwa index ref.fa
+         for s in s0 s1 s2 s3; do
+             bwa mem -p -R \"@RG\\tID:$s\\tSM:$s\" ref.fa $s.fq | samtools sort -o $s.bam
+         done"
+    ));
+    bench.run("--genotypes", &["s0.bam", "s1.bam", "s2.bam", "s3.bam"]).unwrap();
+    let truth = carriers(&bench, "cat truth.vcf");
+    let callers = [
+        ("--genotypes", "cat out/variants.vcf.gz"),
+        ("bcftools call on our output", "bcftools call -mv -Ou out/variants.vcf.gz"),
+        ("bcftools", "bcftools mpileup -f ref.fa -Ou s?.bam | bcftools call -mv -f GQ -Ou"),
+    ];
+    Some(callers.map(|(caller, command)| {
+        let title = format!("{genome} at {depth}x, {read_length} bases, {caller}");
+        score(&title, &carriers(&bench, command), &truth)
+    }))
 }
 
 #[test]
-fn our_calls_and_those_of_bcftools_on_our_output_agree_with_the_truth() {
-    let bench = bench!();
-    for [snvs, indels] in compare_callers(&bench, Shape::new(30 << 20, 10, 96)) {
-        assert!(snvs >= 0.995 && indels >= 0.9, "SNVs {snvs}, indels {indels}");
+fn calls_on_reads_aligned_by_bwa_agree_with_the_truth_and_their_quality_is_honest() {
+    let scores = compare_callers("V.Cholerae/references/O395", [150_000, 30, 150, 96]);
+    let Some([ours, recalled, bcftools]) = scores else { return };
+    for [snvs, indels] in [&ours, &recalled] {
+        assert!(snvs.right >= 98.0 && indels.right >= 96.0, "{snvs:?}, {indels:?}");
+        assert!(indels.right >= bcftools[1].right - 2.0, "{indels:?}, {bcftools:?}");
+        assert!(indels.homozygous_as_heterozygous <= 4.0, "{indels:?}");
     }
+    assert!(ours.iter().all(|score| score.wrong_though_sure <= 1.0), "{ours:?}");
 }
 
 #[test]
 #[ignore = "prints the figures of docs/counting.md, and takes minutes"]
-fn agreement_on_a_larger_cohort() {
-    compare_callers(&bench!(), Shape::new(400 << 20, 40, 1));
+fn agreement_at_several_depths_and_read_lengths() {
+    let cases = [
+        ("V.Cholerae/references/O395", 30, 150),
+        ("S.Aureus/references/N315", 30, 150),
+        ("H.Pylori/references/G27", 30, 150),
+        ("S.Aureus/references/N315", 10, 150),
+        ("S.Aureus/references/N315", 60, 150),
+        ("S.Aureus/references/N315", 30, 100),
+        ("S.Aureus/references/N315", 30, 250),
+    ];
+    std::thread::scope(|threads| {
+        for (seed, (genome, depth, read_length)) in (2..).zip(cases) {
+            threads.spawn(move || compare_callers(genome, [600_000, depth, read_length, seed]));
+        }
+    });
 }
