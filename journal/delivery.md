@@ -21,8 +21,8 @@ function. The old way of delivering is therefore not a second path, only the las
 
 **Permissions.** Workers do not run as the analyst. Letting them create files would have made the
 output theirs, and let any analyst write wherever they can. Instead the client creates the files,
-under a secret name, and a worker writes only to a file that is open to everyone. On S3 the id of a
-multipart upload plays the same part.
+under a secret name, and a worker writes only to a file that is open to everyone. On S3 a ticket,
+which the client puts into the bucket under a secret name, plays the same part.
 
 **The index.** We first meant each part to carry its piece of the index as a footer. But a holder
 reads the part anyway to copy it, and can index it in the same pass. So parts are unchanged. A
@@ -68,6 +68,17 @@ A piece of 1,000 positions and two samples of the 111 MB took 0.24 s, and was 41
   written everything twice. Second tries now wait until half of the tasks are done.
 - Two fault tests killed a worker during the download of an output, or counted its bytes at the
   switch. There is no such download by default now, so they ask for it with `--download`.
+
+- We took the id of a multipart upload for a secret, and let one share stand for reading and writing.
+  But S3 lists the ids to anyone who may list the bucket. An independent check used one to have a
+  worker replace a fragment of another analyst's delivery, which then ended with `_SUCCESS`. A right
+  to write closes that only against readers, and hashes on the fragments would still let another
+  writer spoil a delivery. So each upload also has a key that never reaches S3, and a ticket.
+  The same review found that `data adopt` would list a staging folder on a worker that runs as root.
+- The context of a step comes back by way of the client, and we trusted it. One that named a sample
+  a million times made each line a million times longer. The client also chose the format, and so
+  could have `variants` parse a file that she had uploaded. The leader now checks the kind of job,
+  and the format checks its context against the part.
 
 ## Not known
 

@@ -32,6 +32,7 @@ impl Client {
         };
         let mut output = self.open_output(dataset, program, registry, staging.host()).await?;
         output.through_client |= destination.through_client;
+        output.destination = Some(destination.path().to_string_lossy().into_owned());
         self.deliver(output, staging).await
     }
 
@@ -96,7 +97,8 @@ impl Client {
         let by_name = registry.output_format(&program.kind, &format.name())?;
         let through_client =
             (by_name.layout(), by_name.is_verbatim()) != (format.layout(), format.is_verbatim());
-        Ok(Output { dataset, kind: program.kind, format: format.into(), scratch, through_client })
+        let (kind, format) = (program.kind, format.into());
+        Ok(Output { dataset, kind, format, destination: None, scratch, through_client })
     }
 
     /// Downloads what is selected of each part, and returns the files that hold any of it.
@@ -115,7 +117,9 @@ impl Client {
         if *selection == Selection::default() {
             self.download(&output.dataset, &paths).await?;
         } else {
-            let plan = self.context(&output, ExportStep::PlanSelection(selection.clone())).await?;
+            let mut selection = selection.clone();
+            output.format.prepare_selection(&mut selection)?;
+            let plan = self.context(&output, ExportStep::PlanSelection(selection)).await?;
             self.export(&output, plan, parts.map(|it| (it, ExportStep::Select)).collect()).await?;
             paths.retain(|path| !matches!(path.try_exists(), Ok(false)));
         }
@@ -148,7 +152,7 @@ impl Client {
         let results = self.export(&output, header, steps.collect()).await?;
         let mut pieces = Vec::new();
         // For each chunk of an upload that several parts share: one of them, and the fragments.
-        let mut shared_chunks = BTreeMap::<_, (u32, Vec<u64>)>::new();
+        let mut shared_chunks = BTreeMap::<_, (u32, Vec<_>)>::new();
         for ((part, place), result) in (0..).zip(&places).zip(results) {
             let Written { bytes, index, chunks, fragments } = written(result)?;
             let trailer = if place.ends_file { layout.trailer().len() as u64 } else { 0 };
@@ -159,9 +163,9 @@ impl Client {
             pieces.push((place.offset, index));
             staging.record(&place.name, bytes, chunks);
             let Target::Upload(upload) = &targets[&place.name] else { continue };
-            for offset in fragments {
-                let chunk = (&place.name, offset / upload.chunk_bytes);
-                shared_chunks.entry(chunk).or_insert((part, Vec::new())).1.push(offset);
+            for fragment in fragments {
+                let chunk = (&place.name, fragment.offset / upload.chunk_bytes);
+                shared_chunks.entry(chunk).or_insert((part, Vec::new())).1.push(fragment);
             }
         }
 

@@ -16,8 +16,8 @@ use rayon::prelude::*;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use sluice_mapreduce::Host;
-use sluice_protocol::{Secret, Target};
-use sluice_storage::{Object, STAGING_PREFIX, is_s3};
+use sluice_protocol::{STAGING_PREFIX, Secret, Target};
+use sluice_storage::{Object, is_s3};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
@@ -161,8 +161,14 @@ impl StagingFolder {
     /// Makes empty files for the workers to fill, given their names and about their lengths.
     pub(crate) fn create(&mut self, files: Vec<(String, u64)>) -> Result<BTreeMap<String, Target>> {
         if let Some(s3) = &mut self.s3 {
-            let uploads = s3.begin(files)?.into_iter();
-            return Ok(uploads.map(|(name, upload)| (name, Target::Upload(upload))).collect());
+            let uploads = s3.begin(files)?;
+            if !self.destination.through_client {
+                uploads.par_iter().try_for_each(|(_, it)| sluice_storage::open_to_workers(it))?;
+            }
+            return Ok(uploads
+                .into_iter()
+                .map(|(name, upload)| (name, Target::Upload(upload)))
+                .collect());
         }
         let mut targets = BTreeMap::new();
         for (name, _) in files {

@@ -24,6 +24,8 @@ pub(crate) struct Output {
     pub dataset: Dataset,
     pub kind: String,
     pub format: Arc<dyn OutputFormat>,
+    /// Where it is being delivered, if the workers are to write it.
+    pub destination: Option<String>,
     /// A folder for temporary files.
     pub scratch: PathBuf,
     /// Whether every part is downloaded, without asking its holders to do the work.
@@ -58,12 +60,13 @@ impl Client {
             prefixes: None,
         };
         let setup = Arc::new(setup);
-        let mut results =
-            if !output.through_client && setup.context.len() <= Export::MAX_CONTEXT_BYTES {
-                self.export_on_workers(output, &setup, &tasks).await?
-            } else {
-                BTreeMap::new()
-            };
+        let is_too_large = setup.context.len() > Export::MAX_CONTEXT_BYTES
+            || tasks.chunks(Export::MAX_TASKS).any(|it| !Export::has_room_for(it));
+        let mut results = if !output.through_client && !is_too_large {
+            self.export_on_workers(output, &setup, &tasks).await?
+        } else {
+            BTreeMap::new()
+        };
 
         let mut failures = results.values().filter_map(|result| result.as_ref().err());
         if let Some(mistake) = failures.clone().find(|it| matches!(it, Failure::Input(_))) {
@@ -123,7 +126,8 @@ impl Client {
                 let state = results.state();
                 let left = batch.iter().filter(|task| !state.ended.contains_key(&task.id));
                 let (dataset, setup) = (output.dataset.name.clone(), setup.clone());
-                Request::Export(Export { dataset, setup, tasks: left.cloned().collect() })
+                let (destination, tasks) = (output.destination.clone(), left.cloned().collect());
+                Request::Export(Export { dataset, destination, setup, tasks })
             };
             let downloads = batch.iter().any(|task| task.step == ExportStep::Select);
             let items = downloads.then(|| Arc::new(results.clone()) as Arc<dyn ItemStore>);

@@ -15,16 +15,20 @@ const MAX_OBJECTS: usize = 500_000;
 const INDEX_EXTENSIONS: [&str; 6] = ["bai", "crai", "csi", "fai", "gzi", "tbi"];
 const STEP_BYTES: u64 = 32 << 20;
 
-/// The objects that some URLs name. One that ends in a slash stands for all objects below it, less
-/// indexes and those whose names begin with `.` or `_`.
+/// The objects that some URLs name. One that ends in a slash, or names no object, stands for all
+/// objects below it, less indexes and those whose names begin with `.` or `_`.
 fn list(urls: &[&Path]) -> Result<Vec<ObjectInfo>> {
     use rayon::prelude::*;
     let find = |url: &&Path| {
         let url = text(url)?;
         let object = Object::parse(url)?;
-        if !url.ends_with('/') {
-            return Ok(vec![object.info()?]);
+        let may_be_object = !url.ends_with('/') && !object.is_bucket();
+        let named = if may_be_object { object.find()? } else { None };
+        // Consoles, and some servers, show a folder as an empty object.
+        if let Some(named) = named.clone().filter(|it| it.bytes > 0) {
+            return Ok(vec![named]);
         }
+        let prefix = format!("{}/", url.trim_end_matches('/'));
         let mut found = object.list(MAX_OBJECTS + 1)?;
         if found.len() > MAX_OBJECTS {
             return Err(Error::Local(format!("{url} has over {MAX_OBJECTS} objects; name fewer")));
@@ -32,13 +36,13 @@ fn list(urls: &[&Path]) -> Result<Vec<ObjectInfo>> {
         let listed = Vec::from_iter(found.iter().map(|it| PathBuf::from(&it.url)));
         let folders: HashSet<_> = listed.iter().flat_map(|it| it.ancestors().skip(1)).collect();
         found.retain(|it| {
-            // Consoles make an empty object for each folder.
             let is_folder = it.bytes == 0 && folders.contains(Path::new(&it.url));
-            !is_folder && it.url.strip_prefix(url).is_some_and(is_data)
+            !is_folder && it.url.strip_prefix(&prefix).is_some_and(is_data)
         });
-        match found.is_empty() {
-            true => Err(Error::Local(format!("{url} has no objects; check the prefix"))),
-            false => Ok(found),
+        match named {
+            _ if !found.is_empty() => Ok(found),
+            Some(empty) => Ok(vec![empty]),
+            None => Err(Error::Local(format!("{url} was not found, and has no objects below it"))),
         }
     };
     let found = urls.par_iter().map(find).collect::<Result<Vec<_>>>()?.concat();

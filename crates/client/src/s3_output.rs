@@ -6,8 +6,8 @@
 
 use crate::error::{Error, Result};
 use rayon::prelude::*;
-use sluice_protocol::{MultipartUpload, Secret};
-use sluice_storage::{Object, STAGING_PREFIX};
+use sluice_protocol::{MultipartUpload, STAGING_PREFIX, Secret};
+use sluice_storage::Object;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -16,10 +16,9 @@ const SUCCESS: &str = "_SUCCESS";
 const CLAIM: &str = "_PUBLISHING";
 /// A command that may overwrite takes a claim that lasts this long for that of a dead one.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
-/// S3 wants chunks of at least 5 MiB, and at most 10,000 of them. A file that is converted on its
-/// way may turn out longer than expected, so half of that number is held in reserve.
-const MIN_CHUNK_BYTES: u64 = 5 << 20;
-const EXPECTED_CHUNKS: u64 = 5_000;
+/// A file that is converted on its way may turn out longer than expected, so half of the chunks
+/// that S3 allows are held in reserve.
+const EXPECTED_CHUNKS: u64 = MultipartUpload::MAX_CHUNKS / 2;
 /// A prefix with more objects than this is no earlier output, and is not overwritten.
 const MAX_OBJECTS: usize = 200_000;
 
@@ -72,8 +71,11 @@ impl S3Output {
             let described = MultipartUpload {
                 url: upload.object.url(),
                 id: upload.id.clone(),
-                chunk_bytes: MIN_CHUNK_BYTES.max(bytes.div_ceil(EXPECTED_CHUNKS)),
+                chunk_bytes: bytes
+                    .div_ceil(EXPECTED_CHUNKS)
+                    .clamp(MultipartUpload::MIN_CHUNK_BYTES, MultipartUpload::MAX_CHUNK_BYTES),
                 scratch: self.scratch.url(),
+                key: Secret(crate::new_token()),
             };
             self.uploads.insert(name.clone(), upload);
             (name, described)

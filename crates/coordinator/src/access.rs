@@ -68,8 +68,11 @@ impl AccessLists {
             Resource::Folder(path) if !path.starts_with('/') && !path.starts_with("s3://") => {
                 "give an absolute path".into()
             }
-            Resource::Folder(_)
-                if !self.0.contains_key(resource) && self.folders().count() >= MAX_FOLDERS =>
+            Resource::Destination(url) if !url.starts_with("s3://") => {
+                "only prefixes on S3 are shared for writing".into()
+            }
+            Resource::Folder(_) | Resource::Destination(_)
+                if !self.0.contains_key(resource) && self.places().count() >= MAX_FOLDERS =>
             {
                 format!("{MAX_FOLDERS} folders are shared already; unshare one")
             }
@@ -79,9 +82,10 @@ impl AccessLists {
         Err(Refusal::invalid(format!("cannot share {resource}: {problem}")))
     }
 
-    fn folders(&self) -> impl Iterator<Item = (&Resource, &String)> {
-        self.0.range(Resource::Folder(String::new())..).map_while(|(resource, _)| match resource {
-            Resource::Folder(path) => Some((resource, path)),
+    /// The folders and prefixes that are shared, for reading or for writing.
+    fn places(&self) -> impl Iterator<Item = (&Resource, &String)> {
+        self.0.range(Resource::Folder(String::new())..).filter_map(|(resource, _)| match resource {
+            Resource::Folder(path) | Resource::Destination(path) => Some((resource, path)),
             _ => None,
         })
     }
@@ -176,7 +180,17 @@ impl Caller {
 
     /// The folders in which workers may open files for this caller. `None` is all of their roots.
     pub fn folders(&self, meta: &MetaState) -> Option<Vec<String>> {
-        let shared = meta.access.folders().filter(|it| meta.access.includes(it.0, &self.user));
+        self.places(meta, |it| matches!(it, Resource::Folder(_)))
+    }
+
+    /// The prefixes on S3 to which workers may write for this caller. `None` is all of their roots.
+    pub fn destinations(&self, meta: &MetaState) -> Option<Vec<String>> {
+        self.places(meta, |it| matches!(it, Resource::Destination(_)))
+    }
+
+    fn places(&self, meta: &MetaState, is_wanted: fn(&Resource) -> bool) -> Option<Vec<String>> {
+        let wanted = meta.access.places().filter(|it| is_wanted(it.0));
+        let shared = wanted.filter(|it| meta.access.includes(it.0, &self.user));
         (!self.is_operator).then(|| shared.map(|(_, path)| path.clone()).collect())
     }
 }
@@ -186,7 +200,7 @@ impl MetaState {
         match resource {
             Resource::Dataset(name) => self.datasets.get(name).map(|entry| &entry.owner),
             Resource::Job(job) => self.jobs.get(job).map(|record| &record.spec.user),
-            Resource::Folder(_) | Resource::Group(_) => None,
+            Resource::Folder(_) | Resource::Group(_) | Resource::Destination(_) => None,
         }
     }
 
@@ -264,7 +278,9 @@ fn uses(cluster: &Cluster, request: &Request) -> Result<Vec<Use>, Refusal> {
             datasets.map(|name| of(Action::Read, Resource::in_catalog(&name), "download")).collect()
         }
         Request::Export(export) => {
-            vec![of(Action::Read, Resource::in_catalog(&export.dataset), "export")]
+            let delivery = export.destination.as_ref().map(|it| format!("delivery to {it}"));
+            let detail = delivery.as_deref().unwrap_or("export");
+            vec![of(Action::Read, Resource::in_catalog(&export.dataset), detail)]
         }
         Request::Remove(name) => vec![of(Action::Remove, Resource::in_catalog(name), "")],
         Request::Share(sharing) => vec![of_sharing(Action::Share, sharing)],
@@ -365,9 +381,7 @@ pub(crate) fn authorize(
         }
     }
     if let Request::Export(export) = request {
-        let mut prefixes = caller.folders(meta);
-        prefixes.iter_mut().for_each(|all| all.retain(|it| it.starts_with("s3://")));
-        std::sync::Arc::make_mut(&mut export.setup).prefixes = prefixes;
+        std::sync::Arc::make_mut(&mut export.setup).prefixes = caller.destinations(meta);
     }
     let recorded = uses.iter().filter(|it| !matches!(it.action, Action::Inspect | Action::List));
     audit.extend(recorded.map(|it| entry(cluster, caller, it, true)));

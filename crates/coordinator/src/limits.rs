@@ -7,8 +7,10 @@ use serde::Serialize;
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{DEFAULT_COPIES, MAX_COPIES};
 use sluice_protocol::{
-    DataFile, Export, Input, JobSpec, Location, Principal, Program, Refusal, Request, Sharing,
+    DataFile, Export, ExportStep, Input, JobSpec, Location, Principal, Program, Refusal, Request,
+    Sharing,
 };
+use std::collections::BTreeSet;
 
 /// The longest name of a user, a worker, a machine, a token or a kind of job. These are kept for a
 /// long time, and repeated in many replies.
@@ -21,7 +23,6 @@ const MAX_MESSAGE_BYTES: usize = 8 << 10;
 pub(crate) const MAX_MACHINES: usize = 1 << 14;
 /// A client that uploads a block holds a slot until all of it is sent.
 const MAX_BLOCK_BYTES: u64 = 1 << 30;
-const MAX_EXPORT_TASKS_BYTES: u64 = 8 << 20;
 const MAX_ATTACHMENTS: usize = 8;
 const MAX_STAGES: u32 = 8;
 const MAX_WAVES: u32 = 64;
@@ -89,14 +90,21 @@ fn check_sharing(Sharing { resource, with }: &Sharing) -> Result<(), Refusal> {
     })
 }
 
-fn check_export(Export { setup, tasks, .. }: &Export) -> Result<(), Refusal> {
+fn check_export(Export { destination, setup, tasks, .. }: &Export) -> Result<(), Refusal> {
     check_name("a job's kind", &setup.kind)?;
     check_name("a format's name", &setup.format)?;
-    if tasks.len() > Export::MAX_TASKS
-        || setup.context.len() > Export::MAX_CONTEXT_BYTES
-        || size_of(tasks) > MAX_EXPORT_TASKS_BYTES
-    {
+    if !Export::has_room_for(tasks) || setup.context.len() > Export::MAX_CONTEXT_BYTES {
         return Err(Refusal::too_large("this export is too large; ask for less at a time"));
+    }
+    destination.as_deref().map(check_path).transpose()?;
+    if !tasks.iter().all(|task| task.step.keeps_to(destination.as_deref())) {
+        return Err(Refusal::invalid("an export may write only to the destination that it names"));
+    }
+    // So one request costs the workers no more time and space than its output does.
+    let mut readers = tasks.iter().filter(|task| !matches!(task.step, ExportStep::Gather { .. }));
+    let mut parts = BTreeSet::new();
+    if !readers.all(|task| parts.insert(task.part)) {
+        return Err(Refusal::invalid("an export may read each part only once"));
     }
     Ok(())
 }

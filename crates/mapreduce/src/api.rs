@@ -123,6 +123,9 @@ impl Host {
             Err(Failure::Fatal(format!(
                 "{shown} is one of the worker's own files, which no job may read"
             )))
+        } else if self.shared.is_some() && sluice_protocol::staged_in(&real).is_some() {
+            // Whoever learned the names in there could write to the files.
+            Err(Failure::Fatal(format!("{shown} is output that has not been published yet")))
         } else {
             Ok(real)
         }

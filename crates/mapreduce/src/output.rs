@@ -71,6 +71,9 @@ impl Layout {
 /// Turns parts into files. Every method must give the same bytes whenever it is called with the
 /// same arguments, because two workers may write one part to one place at the same time.
 ///
+/// A header or a plan comes back by way of the client, which may have forged it. It must not make a
+/// method take more memory than the part warrants.
+///
 /// An error may wrap a [`Failure`]. Pass those of the part and of `out` on unchanged.
 pub trait OutputFormat: Send + Sync {
     /// A short text from which [`JobFactory::output_format`](crate::JobFactory::output_format)
@@ -107,6 +110,11 @@ pub trait OutputFormat: Send + Sync {
 
     /// Writes the index of a [`Layout::Joined`], given each part's offset and piece, in order.
     fn write_index(&self, _pieces: Vec<(u64, Vec<u8>)>, _out: &mut dyn Write) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Runs at the client, and reads into a selection any files that it names.
+    fn prepare_selection(&self, _: &mut Selection) -> Result<()> {
         Ok(())
     }
 

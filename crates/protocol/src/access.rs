@@ -30,10 +30,13 @@ pub enum Resource {
     Dataset(String),
     /// A job's status, report and trace, and its output.
     Job(JobId),
-    /// The files below this absolute path or S3 URL, on every worker whose roots include them.
+    /// Reading the files below this absolute path or S3 URL, on every worker whose roots include
+    /// them.
     Folder(String),
     /// Membership of a group.
     Group(String),
+    /// Having the workers deliver output below this S3 URL. It gives no right to read there.
+    Destination(String),
 }
 
 impl Resource {
@@ -161,6 +164,7 @@ impl fmt::Display for Resource {
             Resource::Job(job) => write!(out, "job-{job}"),
             Resource::Folder(path) => write!(out, "{path}"),
             Resource::Group(name) => write!(out, "group:{name}"),
+            Resource::Destination(url) => write!(out, "write:{url}"),
         }
     }
 }

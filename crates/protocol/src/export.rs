@@ -8,13 +8,29 @@
 use crate::{BlobId, ContentHash};
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use std::path::{Component, Path};
 use std::sync::Arc;
+
+/// How the name of a folder or prefix for unpublished output begins.
+pub const STAGING_PREFIX: &str = ".sluice-";
+
+/// The folder or prefix that holds the staging folder in which `path` lies, if it lies in one.
+pub fn staged_in(path: &Path) -> Option<&Path> {
+    let is_staging = |step: &&Path| {
+        let name = step.file_name().unwrap_or_default();
+        name.as_encoded_bytes().starts_with(STAGING_PREFIX.as_bytes())
+    };
+    path.ancestors().find(is_staging)?.parent()
+}
 
 /// Some tasks on one job's output.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Export {
     /// The output's name in the catalog.
     pub dataset: String,
+    /// The folder or prefix where the client will publish what the tasks write, if they write. The
+    /// audit log records it.
+    pub destination: Option<String>,
     /// What all of the tasks need.
     pub setup: Arc<ExportSetup>,
     /// The tasks, which may run in any order.
@@ -26,6 +42,13 @@ impl Export {
     pub const MAX_TASKS: usize = 2048;
     /// The longest [`ExportSetup::context`], which goes to every holder on the control port.
     pub const MAX_CONTEXT_BYTES: usize = 1 << 20;
+    const MAX_TASKS_BYTES: usize = 8 << 20;
+
+    /// Whether one request can hold these tasks.
+    pub fn has_room_for(tasks: &[ExportTask]) -> bool {
+        let bytes = postcard::serialize_with_flavor(tasks, postcard::ser_flavors::Size::default());
+        tasks.len() <= Export::MAX_TASKS && bytes.is_ok_and(|it| it <= Export::MAX_TASKS_BYTES)
+    }
 }
 
 /// How to read the parts.
@@ -37,8 +60,8 @@ pub struct ExportSetup {
     pub format: String,
     /// What an earlier task learned from the first part, such as the names of the columns.
     pub context: Vec<u8>,
-    /// The prefixes on S3 that are shared with the user, which the leader fills in. Workers write
-    /// under no others. `None` is all of their roots.
+    /// The prefixes on S3 that are shared with the user for writing, which the leader fills in.
+    /// Workers write under no others. `None` is all of their roots.
     pub prefixes: Option<Vec<String>>,
 }
 
@@ -65,8 +88,27 @@ pub enum ExportStep {
     Select,
     /// Write the part at `offset` of the `target`, and the format's trailer too if it `ends_file`.
     Write { target: Target, offset: u64, ends_file: bool },
-    /// Join the [fragments](Written::fragments) at these offsets into one chunk of the `upload`.
-    Gather { upload: MultipartUpload, fragments: Vec<u64> },
+    /// Join these `fragments` into one chunk of the `upload`.
+    Gather { upload: MultipartUpload, fragments: Vec<Fragment> },
+}
+
+impl ExportStep {
+    /// Whether all that it writes is staged for publication at `destination`.
+    pub fn keeps_to(&self, destination: Option<&str>) -> bool {
+        let is_plain = |path: &Path| path.components().all(|step| step != Component::ParentDir);
+        let destination = destination.map(Path::new).filter(|it| is_plain(it));
+        match self {
+            ExportStep::Write { target: Target::File(Secret(file)), .. } => {
+                let beside = staged_in(file.as_ref()).filter(|_| is_plain(file.as_ref()));
+                destination.zip(beside).is_some_and(|(it, beside)| it.starts_with(beside))
+            }
+            ExportStep::Write { target: Target::Upload(upload), .. }
+            | ExportStep::Gather { upload, .. } => {
+                destination.is_some_and(|it| upload.prefix() == Some(it))
+            }
+            ExportStep::ReadHeader | ExportStep::PlanSelection(_) | ExportStep::Select => true,
+        }
+    }
 }
 
 /// A piece of an output, in the user's words. An empty list means all.
@@ -98,6 +140,37 @@ pub struct MultipartUpload {
     pub chunk_bytes: u64,
     /// The hidden prefix under which fragments wait to be gathered.
     pub scratch: String,
+    /// What the names under `scratch` are derived from. Whoever can list the bucket can learn the
+    /// other fields, but not this one.
+    pub key: Secret,
+}
+
+impl MultipartUpload {
+    /// S3 wants chunks of at least this length.
+    pub const MIN_CHUNK_BYTES: u64 = 5 << 20;
+    /// A chunk is held in memory.
+    pub const MAX_CHUNK_BYTES: u64 = 256 << 20;
+    /// S3 takes no more chunks than this.
+    pub const MAX_CHUNKS: u64 = 10_000;
+
+    /// The output's prefix, which must hold both the object and, directly, `scratch`.
+    pub fn prefix(&self) -> Option<&Path> {
+        let scratch = Path::new(&self.scratch);
+        staged_in(scratch)
+            .filter(|it| Some(*it) == scratch.parent() && Path::new(&self.url).starts_with(it))
+    }
+}
+
+/// Bytes of an upload that share a chunk with another part's, and are an object of their own until
+/// they are gathered.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fragment {
+    /// Where they belong in the file.
+    pub offset: u64,
+    /// Their length.
+    pub bytes: u64,
+    /// Their hash, as they left the worker.
+    pub hash: ContentHash,
 }
 
 /// Text that gives access to something, and so is never printed.
@@ -145,9 +218,8 @@ pub struct Written {
     pub index: Vec<u8>,
     /// The chunks of an upload that it wrote whole: their numbers from 0, and their ETags.
     pub chunks: Vec<(u32, String)>,
-    /// The offsets of the bytes that share a chunk with another part. Each such fragment is an
-    /// object of its own for now.
-    pub fragments: Vec<u64>,
+    /// What it wrote of the other chunks.
+    pub fragments: Vec<Fragment>,
 }
 
 /// The direction of a worker's access to shared storage.

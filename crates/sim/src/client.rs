@@ -154,8 +154,8 @@ impl World {
                     }
                 }
             }
-            (_, Reply::Dataset(dataset, _)) if client.delivery.uses_workers => {
-                let export = self.begin_export(node, &dataset);
+            (_, Reply::Dataset(dataset, Some(program))) if client.delivery.uses_workers => {
+                let export = self.begin_export(node, &dataset, &program);
                 self.client_mut(node).script.push_front(export);
             }
             (Some(Request::Export(_)), _) => {

@@ -23,18 +23,20 @@ pub(crate) struct Delivery {
 
 impl World {
     /// The request for all parts of an output. The storage is named after the client.
-    pub fn begin_export(&mut self, node: usize, dataset: &Dataset) -> Request {
+    pub fn begin_export(&mut self, node: usize, dataset: &Dataset, program: &Program) -> Request {
         let selects = self.rng.random();
         let parts = BTreeMap::from_iter((0..).zip(crate::check::blobs(&dataset.files)));
         let task = |&id: &u32| {
-            let target = Target::File(Secret(node.to_string()));
+            let target = Target::File(Secret(format!("/{STAGING_PREFIX}{node}")));
             let write = ExportStep::Write { target, offset: id.into(), ends_file: true };
             ExportTask { id, part: id, step: if selects { ExportStep::Select } else { write } }
         };
         let tasks = parts.keys().map(task).collect();
         self.client_mut(node).delivery =
             Delivery { uses_workers: true, parts, ..Delivery::default() };
-        Request::Export(Export { dataset: dataset.name.clone(), setup: Default::default(), tasks })
+        let setup = ExportSetup { kind: program.kind.clone(), ..ExportSetup::default() }.into();
+        let destination = Some(format!("/{node}"));
+        Request::Export(Export { dataset: dataset.name.clone(), destination, setup, tasks })
     }
 
     /// Leaves out of a repeated request the tasks that have ended.
@@ -101,7 +103,8 @@ impl World {
                     Err(Failure::LostBlob(order.blob))
                 }
                 _ if world.rng.random_bool(0.2) => Err(Failure::Fatal("not mounted".into())),
-                ExportStep::Write { target: Target::File(Secret(client)), offset, .. } => {
+                ExportStep::Write { target: Target::File(Secret(path)), offset, .. } => {
+                    let client = &path[1 + STAGING_PREFIX.len()..];
                     let client = world.client_mut(client.parse().expect("it names a client"));
                     client.delivery.on_storage.insert(offset as u32);
                     Ok(Exported::Written(Written::default()))

@@ -10,8 +10,8 @@ use std::convert::Infallible;
 
 #[derive(clap::Args)]
 pub struct SharingArgs {
-    /// data:NAME or job-N; for operators also a /folder on the workers, or group:NAME to set who
-    /// is in it
+    /// data:NAME or job-N; for operators also a /folder or s3://PREFIX to read, write:s3://PREFIX
+    /// to deliver to, or group:NAME to set who is in it
     #[arg(value_parser = resource)]
     what: Resource,
     /// Users, or group:NAME. Every analyst is in group:everyone
@@ -22,6 +22,8 @@ pub struct SharingArgs {
 fn resource(text: &str) -> Result<Resource, Infallible> {
     Ok(if let Some(group) = text.strip_prefix("group:") {
         Resource::Group(group.into())
+    } else if let Some(url) = text.strip_prefix("write:") {
+        Resource::Destination(url.trim_end_matches('/').into())
     } else if let Some(prefix) = text.strip_prefix("s3://") {
         Resource::Folder(format!("s3://{}", prefix.trim_end_matches('/')))
     } else if text.starts_with('/') {

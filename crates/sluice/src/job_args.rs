@@ -87,8 +87,9 @@ impl OutputArgs {
 
 #[derive(Args)]
 pub struct PieceArgs {
-    /// Only the rows whose POS lies in these regions, such as chr7:55000000-55300000,chrM
-    #[arg(long)]
+    /// Only the rows whose POS lies in these regions, such as chr7:55000000-55300000,chrM, or in
+    /// those of a BED file
+    #[arg(long, value_name = "REGIONS|BED")]
     pub regions: Vec<String>,
     /// Only the columns of these samples, in this order, with commas
     #[arg(long, value_delimiter = ',')]

@@ -10,7 +10,7 @@ mod sink;
 mod step;
 
 pub use s3::{Object, ObjectInfo, is_s3};
-pub use sink::{STAGING_PREFIX, upload};
+pub use sink::{open_to_workers, upload};
 pub use step::{failure_of, run_step};
 
 use sluice_mapreduce::{Host, Result};

@@ -2,12 +2,11 @@
 
 use crate::aws_settings;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3;
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path as Key;
 use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use sluice_mapreduce::{Failure, Host, Result};
-use sluice_protocol::{ContentHash, Secret};
+use sluice_protocol::{ContentHash, Secret, StorageAccess};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
@@ -18,7 +17,12 @@ const SCHEME: &str = "s3://";
 /// Each bucket has its own pool of connections, which is kept between requests.
 const MAX_CACHED_BUCKETS: usize = 64;
 
-static BUCKETS: Mutex<BTreeMap<String, Arc<AmazonS3>>> = Mutex::new(BTreeMap::new());
+/// S3, or in tests a stand-in.
+trait Bucket: ObjectStore + MultipartStore {}
+
+impl<T: ObjectStore + MultipartStore> Bucket for T {}
+
+static BUCKETS: Mutex<BTreeMap<String, Arc<dyn Bucket>>> = Mutex::new(BTreeMap::new());
 
 /// S3 has threads of its own, so that its TLS never delays a worker's heartbeats. They start with
 /// the first request.
@@ -36,7 +40,7 @@ pub fn is_s3(name: impl AsRef<Path>) -> bool {
 /// The name of an object, or a prefix of names.
 #[derive(Clone)]
 pub struct Object {
-    store: Arc<AmazonS3>,
+    store: Arc<dyn Bucket>,
     bucket: String,
     key: Key,
 }
@@ -84,13 +88,14 @@ impl Object {
     }
 
     /// As [`Object::parse`], but a worker refuses an object that is outside its roots, or that is
-    /// not shared with the user.
-    pub fn admit(url: &str, host: Option<&Host>) -> Result<Object> {
+    /// not shared with the user. `host` must have the user's prefixes for this kind of `access`.
+    pub fn admit(url: &str, host: Option<&Host>, access: StorageAccess) -> Result<Object> {
         let is_under = |root: &std::path::PathBuf| is_s3(root) && Path::new(url).starts_with(root);
         if host.is_some_and(|host| !host.is_shared(Path::new(url))) {
+            let right = if access == StorageAccess::Write { "write:" } else { "" };
             return Err(Failure::Fatal(format!(
                 "{url} is not shared with you; an operator can run \
-                 `sluice share s3://BUCKET/PREFIX USER`"
+                 `sluice share {right}s3://BUCKET/PREFIX USER`"
             )));
         }
         if host.is_some_and(|host| !host.roots.iter().any(is_under)) {
@@ -120,6 +125,15 @@ impl Object {
     pub fn info(&self) -> Result<ObjectInfo> {
         let found = self.call(async |Object { store, key, .. }| store.head(&key).await)?;
         Ok(self.describe(found))
+    }
+
+    /// Looks at the object, if there is one of this name.
+    pub fn find(&self) -> Result<Option<ObjectInfo>> {
+        let found = self.call(async |Object { store, key, .. }| match store.head(&key).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            found => found.map(Some),
+        })?;
+        Ok(found.map(|it| self.describe(it)))
     }
 
     /// Up to `limit` of the objects below this prefix.
@@ -240,6 +254,12 @@ fn without_secrets(error: &str) -> String {
     Vec::from_iter(words.filter_map(|word| word.split('?').next())).join(" ")
 }
 
+/// Makes a bucket that lies in this process's memory.
+#[cfg(test)]
+pub(crate) fn bucket_in_memory(name: &str) {
+    BUCKETS.lock().unwrap().insert(name.into(), Arc::new(object_store::memory::InMemory::new()));
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -257,12 +277,13 @@ mod tests {
     #[test]
     fn a_worker_keeps_to_its_roots() {
         let host = Host { roots: vec!["/".into(), "s3://b/open".into()], ..Host::default() };
+        let admit = |url, host| Object::admit(url, host, StorageAccess::Read);
         for url in ["s3://b/opened/x", "s3://b/open/../shut", "s3://c/open/x", "s3://b"] {
-            assert!(Object::admit(url, Some(&host)).is_err(), "{url}");
+            assert!(admit(url, Some(&host)).is_err(), "{url}");
         }
-        assert!(Object::admit("s3://b/open/x", Some(&host)).is_ok());
+        assert!(admit("s3://b/open/x", Some(&host)).is_ok());
         let analyst = host.confined_to(&Some(vec!["/".into(), "s3://b/open/ann".into()]));
-        assert!(Object::admit("s3://b/open/x", Some(&analyst)).is_err());
-        assert!(Object::admit("s3://b/open/ann/x", Some(&analyst)).is_ok());
+        assert!(admit("s3://b/open/x", Some(&analyst)).is_err());
+        assert!(admit("s3://b/open/ann/x", Some(&analyst)).is_ok());
     }
 }

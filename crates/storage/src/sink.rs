@@ -3,23 +3,24 @@
 //! On S3 the file is a multipart upload, cut into chunks of one length. A chunk that lies wholly
 //! within the range is uploaded at once. The range's ragged ends become small objects, called
 //! fragments, which [`gather`] later joins into the chunks that are left.
+//!
+//! A worker has more rights than the user for whom it writes. So it writes only where she has shown
+//! that she could write herself, and only for whoever knows her secret: to a file that she has made
+//! under a secret name, or to an upload for which she has put a *ticket* into the bucket.
 
 use crate::{Object, Writer};
 use sluice_mapreduce::{Failure, Host, Result};
-use sluice_protocol::{ContentHash, MultipartUpload, StorageAccess, Target, Written};
+use sluice_protocol::{
+    ContentHash, Fragment, MultipartUpload, StorageAccess, Target, Written, staged_in,
+};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
-/// How the name of a folder or prefix for unpublished output begins.
-pub const STAGING_PREFIX: &str = ".sluice-";
-
 /// Every write to a file waits until it is durable, so the writes are large.
 const FILE_CHUNK_BYTES: u64 = 4 << 20;
-/// A chunk is held in memory. With 10,000 of these, an upload reaches S3's limit for an object.
-const MAX_CHUNK_BYTES: u64 = 1 << 29;
 
 pub struct Sink<'a> {
     writer: Writer<'a>,
@@ -68,13 +69,15 @@ impl<'a> Sink<'a> {
             match place {
                 Place::File(file) => file.write_all_at(buffer, *offset).map_err(unwritable)?,
                 Place::Upload(object, upload) if ends_chunk && *offset % *chunk_bytes == 0 => {
-                    let number = (*offset / *chunk_bytes) as u32;
+                    let number = chunk_at(upload, *offset)?;
                     let etag = object.write_chunk(&upload.id, number, std::mem::take(buffer))?;
                     written.chunks.push((number, etag));
                 }
                 Place::Upload(_, upload) => {
-                    fragment(*writer, upload, *offset)?.write(std::mem::take(buffer))?;
-                    written.fragments.push(*offset);
+                    let fragment =
+                        Fragment { offset: *offset, bytes, hash: ContentHash::of(buffer) };
+                    object_of(upload, &fragment)?.write(std::mem::take(buffer))?;
+                    written.fragments.push(fragment);
                 }
             }
             Ok(())
@@ -109,58 +112,94 @@ pub fn upload(mut content: impl Read, target: &Target) -> Result<Written> {
     sink.finish(true)
 }
 
-/// Joins the fragments at these offsets, which must follow each other, into one chunk.
-pub fn gather(writer: Writer<'_>, upload: &MultipartUpload, offsets: &[u64]) -> Result<Written> {
+/// Joins fragments that follow each other into one chunk, and checks each against its hash.
+pub fn gather(
+    writer: Writer<'_>,
+    upload: &MultipartUpload,
+    fragments: &[Fragment],
+) -> Result<Written> {
     let (object, chunk_bytes) = (admit(writer, upload)?, upload.chunk_bytes);
-    let number = offsets.first().map_or(0, |first| first / chunk_bytes);
+    let refuse = |why| Err(Failure::Fatal(format!("the fragments of {} {why}", upload.url)));
+    let number = chunk_at(upload, fragments.first().map_or(0, |first| first.offset))?;
     let mut chunk = Vec::new();
-    for &offset in offsets {
-        let room = chunk_bytes.saturating_sub(chunk.len() as u64);
-        if room == 0 || offset != number * chunk_bytes + chunk.len() as u64 {
-            return Err(Failure::Fatal(format!("the fragments of {} do not join up", upload.url)));
+    for fragment in fragments {
+        let start = chunk.len();
+        if fragment.offset != u64::from(number) * chunk_bytes + start as u64
+            || !(1..=chunk_bytes - start as u64).contains(&fragment.bytes)
+        {
+            return refuse("do not join up");
         }
-        let fragment = fragment(writer, upload, offset)?;
-        writer.gate.pass(StorageAccess::Read, chunk_bytes / offsets.len() as u64, &mut || {
-            fragment.read(Some(0..room), None).map(|bytes| chunk.extend(bytes))
+        let source = object_of(upload, fragment)?;
+        writer.gate.pass(StorageAccess::Read, fragment.bytes, &mut || {
+            source.read(Some(0..fragment.bytes), None).map(|bytes| chunk.extend(bytes))
         })?;
+        if ContentHash::of(&chunk[start..]) != fragment.hash {
+            return refuse("were changed after they were written; deliver the output again");
+        }
     }
     let mut chunks = Vec::new();
     writer.gate.pass(StorageAccess::Write, chunk.len() as u64, &mut || {
-        let etag = object.write_chunk(&upload.id, number as u32, std::mem::take(&mut chunk));
-        etag.map(|etag| chunks.push((number as u32, etag)))
+        let etag = object.write_chunk(&upload.id, number, std::mem::take(&mut chunk));
+        etag.map(|etag| chunks.push((number, etag)))
     })?;
     Ok(Written { chunks, ..Written::default() })
 }
 
+/// Lets workers write to an upload, for whoever knows its key. A client calls this with its user's
+/// own credentials.
+pub fn open_to_workers(upload: &MultipartUpload) -> Result<()> {
+    ticket(upload)?.write(Vec::new())
+}
+
 fn admit(writer: Writer<'_>, upload: &MultipartUpload) -> Result<Object> {
-    let is_hidden = upload.scratch.rsplit('/').next().is_some_and(is_staging_name);
-    if !is_hidden || !(1..=MAX_CHUNK_BYTES).contains(&upload.chunk_bytes) {
-        return Err(Failure::Fatal(format!("{}: this upload is not Sluice's", upload.url)));
+    let refuse = |why| Err(Failure::Fatal(format!("{}: this upload {why}", upload.url)));
+    let lengths = MultipartUpload::MIN_CHUNK_BYTES..=MultipartUpload::MAX_CHUNK_BYTES;
+    if upload.prefix().is_none() || !lengths.contains(&upload.chunk_bytes) {
+        return refuse("is not Sluice's");
     }
-    Object::admit(&upload.url, writer.host)
+    let object = Object::admit(&upload.url, writer.host, StorageAccess::Write)?;
+    Object::admit(&upload.scratch, writer.host, StorageAccess::Write)?;
+    if writer.host.is_some() && ticket(upload)?.find()?.is_none() {
+        return refuse("was not opened to the workers");
+    }
+    Ok(object)
 }
 
-/// A fragment's name depends on the upload's id, so nobody can gather another upload's fragments.
-fn fragment(writer: Writer<'_>, upload: &MultipartUpload, offset: u64) -> Result<Object> {
-    let name = ContentHash::of(format!("{offset} {}", upload.id.0).as_bytes());
-    Object::admit(&format!("{}/{name}", upload.scratch), writer.host)
+/// The number of the chunk that holds this byte.
+fn chunk_at(upload: &MultipartUpload, offset: u64) -> Result<u32> {
+    match offset / upload.chunk_bytes {
+        number @ ..MultipartUpload::MAX_CHUNKS => Ok(number as u32),
+        _ => Err(Failure::Fatal(format!("{} would have too many chunks for S3", upload.url))),
+    }
 }
 
-fn is_staging_name(name: &str) -> bool {
-    name.starts_with(STAGING_PREFIX)
+fn ticket(upload: &MultipartUpload) -> Result<Object> {
+    scratch_object(upload, "ticket")
+}
+
+fn object_of(upload: &MultipartUpload, fragment: &Fragment) -> Result<Object> {
+    scratch_object(upload, &fragment.offset.to_string())
+}
+
+/// Only whoever has the upload's key can name these objects, and so have a worker use them.
+fn scratch_object(upload: &MultipartUpload, purpose: &str) -> Result<Object> {
+    let MultipartUpload { url, id, scratch, key, .. } = upload;
+    let fields = [&key.0, url, &id.0, purpose].map(|field| ContentHash::of(field.as_bytes()).0);
+    Object::parse(&format!("{scratch}/{}", ContentHash::of(fields.as_flattened())))
 }
 
 /// Opens a file that a client has made for us.
 ///
-/// A worker may have more rights than the user who asks. So it never creates a file, and it writes
-/// only to one that lies in a staging folder and that anyone who knew its path could write to. The
-/// path is a secret, and stays out of the errors.
+/// A worker never creates a file, and it writes only to one that lies in a staging folder and that
+/// anyone who knew its path could write to. The path is a secret, and stays out of the errors.
 fn open_staged(path: &Path, host: Option<&Host>) -> Result<File> {
-    let is_staged = |real: &Path| real.iter().filter_map(|step| step.to_str()).any(is_staging_name);
     let admit = |path: &Path| {
         let Some(host) = host else { return Ok(path.to_owned()) };
         let why = "the folder is not mounted on this worker, not open to it, or not under a --root";
-        host.admit(path).ok().filter(|real| is_staged(real)).ok_or(Failure::Fatal(why.into()))
+        host.admit(path)
+            .ok()
+            .filter(|real| staged_in(real).is_some())
+            .ok_or(Failure::Fatal(why.into()))
     };
     // Without O_DSYNC, an NFS client may widen a write to whole pages, over its neighbour's bytes.
     let flags = libc::O_DSYNC | libc::O_NONBLOCK;
@@ -184,7 +223,76 @@ fn unwritable(error: io::Error) -> Failure {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use sluice_protocol::Secret;
     use std::os::unix::fs::{PermissionsExt, symlink};
+
+    /// An upload that Ada has begun in a new bucket, and a worker that may write anywhere there.
+    fn begun(bucket: &str) -> (MultipartUpload, Host) {
+        crate::s3::bucket_in_memory(bucket);
+        let url = format!("s3://{bucket}/out/file");
+        let upload = MultipartUpload {
+            id: Object::parse(&url).unwrap().begin_upload().unwrap(),
+            url,
+            chunk_bytes: MultipartUpload::MIN_CHUNK_BYTES,
+            scratch: format!("s3://{bucket}/out/.sluice-x"),
+            key: Secret("Ada's".into()),
+        };
+        open_to_workers(&upload).unwrap();
+        (upload, Host { roots: vec![format!("s3://{bucket}").into()], ..Host::default() })
+    }
+
+    fn on(host: &Host) -> Writer<'_> {
+        Writer { host: Some(host), ..Writer::CLIENT }
+    }
+
+    fn write(host: &Host, upload: &MultipartUpload, offset: u64, text: &str) -> Result<Written> {
+        let target = Target::Upload(upload.clone());
+        let mut sink = Sink::open(on(host), &target, offset)?;
+        sink.write_all(text.as_bytes()).unwrap();
+        sink.finish(false)
+    }
+
+    #[test]
+    fn what_a_listing_shows_of_an_upload_lets_nobody_write_to_it() {
+        let (of_ada, host) = begun("listed");
+        let fragments = write(&host, &of_ada, 0, "hers").unwrap().fragments;
+        let of_bob = MultipartUpload { key: Secret("a guess".into()), ..of_ada.clone() };
+        assert!(write(&host, &of_bob, 0, "mine").is_err());
+        assert!(gather(on(&host), &of_bob, &fragments).is_err());
+        // Bob can put a ticket under a prefix of his own.
+        let of_bob = MultipartUpload { scratch: "s3://listed/bob/.sluice-y".into(), ..of_bob };
+        open_to_workers(&of_bob).unwrap();
+        assert!(write(&host, &of_bob, 0, "mine").is_err());
+
+        let (_, etag) = gather(on(&host), &of_ada, &fragments).unwrap().chunks.remove(0);
+        let file = Object::parse(&of_ada.url).unwrap();
+        file.complete_upload(&of_ada.id, vec![etag]).unwrap();
+        assert_eq!(file.read(None, None).unwrap(), b"hers");
+    }
+
+    #[test]
+    fn a_fragment_that_has_changed_is_not_gathered() {
+        let (upload, host) = begun("changed");
+        let fragments = write(&host, &upload, 0, "hers").unwrap().fragments;
+        for forged in ["mine", "her"] {
+            object_of(&upload, &fragments[0]).unwrap().write(forged.into()).unwrap();
+            let failure = gather(on(&host), &upload, &fragments).unwrap_err();
+            assert!(failure.to_string().contains("were changed"), "{failure}");
+        }
+    }
+
+    #[test]
+    fn chunks_are_neither_tiny_nor_huge_nor_too_many() {
+        let (upload, host) = begun("bounded");
+        for chunk_bytes in [1, 1 << 29] {
+            assert!(
+                write(&host, &MultipartUpload { chunk_bytes, ..upload.clone() }, 0, "").is_err()
+            );
+        }
+        // This chunk's number would wrap around to 0.
+        let far = write(&host, &upload, upload.chunk_bytes << 32, "far").unwrap().fragments;
+        assert!(gather(on(&host), &upload, &far).is_err());
+    }
 
     #[test]
     fn a_worker_writes_only_to_files_that_were_staged_for_it() {

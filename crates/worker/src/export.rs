@@ -7,8 +7,10 @@ use crate::cancel::CancelToken;
 use crate::lock;
 use crate::worker::Worker;
 use sluice_mapreduce::{PartBytes, ReadAt, Result, catching_panics};
-use sluice_protocol::{BlobId, ExportOrder, ExportStep, Exported, Failure, Target, ToLeader};
-use sluice_storage::{Writer, run_step};
+use sluice_protocol::{
+    BlobId, ExportOrder, ExportStep, Exported, Failure, StorageAccess, Target, ToLeader,
+};
+use sluice_storage::{Gate, Writer, run_step};
 use sluice_store::{Blob, BlobWriter, Store};
 use sluice_wire::Uplink;
 use std::collections::BTreeMap;
@@ -20,19 +22,38 @@ pub struct Exports {
     /// The tries that are waiting or running, by their numbers.
     tokens: Arc<Mutex<BTreeMap<u64, CancelToken>>>,
     threads: Arc<Semaphore>,
+    thread_count: u64,
+    /// The memory that comes with one thread. A step that needs more keeps other threads idle.
+    bytes_per_thread: u64,
 }
 
 impl Exports {
-    pub fn new(threads: usize) -> Exports {
-        Exports { tokens: Arc::default(), threads: Arc::new(Semaphore::new(threads)) }
+    pub fn new(threads: usize, memory_bytes: u64) -> Exports {
+        Exports {
+            tokens: Arc::default(),
+            threads: Arc::new(Semaphore::new(threads)),
+            thread_count: threads as u64,
+            bytes_per_thread: (memory_bytes / 2 / threads as u64).max(1),
+        }
+    }
+
+    /// How many threads' worth of memory a step takes. The client chooses the length of a chunk.
+    fn weight(&self, step: &ExportStep) -> u32 {
+        let bytes = match step {
+            ExportStep::Write { target: Target::Upload(upload), .. }
+            | ExportStep::Gather { upload, .. } => upload.chunk_bytes,
+            _ => 0,
+        };
+        bytes.div_ceil(self.bytes_per_thread).clamp(1, self.thread_count) as u32
     }
 
     /// Runs a step, and reports in the session that ordered it.
     pub fn start(&self, worker: Arc<Worker>, order: ExportOrder, uplink: Uplink) {
         let (number, tokens, threads) = (order.number, self.tokens.clone(), self.threads.clone());
         let token = lock(&tokens).entry(number).or_default().clone();
+        let weight = self.weight(&order.step);
         tokio::spawn(async move {
-            let permit = threads.acquire_owned().await;
+            let permit = threads.acquire_many_owned(weight).await;
             let (sender, ended) = tokio::sync::oneshot::channel();
             let runner = worker.clone();
             let spawned = std::thread::Builder::new().name("export".into()).spawn(move || {
@@ -71,12 +92,27 @@ fn run(worker: &Worker, order: &ExportOrder, token: &CancelToken) -> Result<Expo
     // A staged file shows by its own permissions that the user may write it.
     let is_file = matches!(step, ExportStep::Write { target: Target::File(_), .. });
     let host = worker.host.confined_to(if is_file { &None } else { &setup.prefixes });
-    let writer = Writer { host: Some(&host), gate: &*worker.storage_slots };
+    let writer = Writer { host: Some(&host), gate: &UntilCancelled(&*worker.storage_slots, token) };
     let mut selected = LazyBlob { store: &worker.store, id: BlobId(*number), writer: None };
     let exported = run_step(writer, &*format, &setup.context, step, part, &mut selected)?;
     let Some(blob) = selected.writer else { return Ok(exported) };
     let (bytes, hash) = blob.commit()?;
     Ok(Exported::Selected(Some((selected.id, bytes, hash))))
+}
+
+/// A gate that closes when its try is stopped.
+struct UntilCancelled<'a>(&'a dyn Gate, &'a CancelToken);
+
+impl Gate for UntilCancelled<'_> {
+    fn pass(
+        &self,
+        direction: StorageAccess,
+        bytes: u64,
+        access: &mut dyn FnMut() -> Result<()>,
+    ) -> Result<()> {
+        self.1.check()?;
+        self.0.pass(direction, bytes, access)
+    }
 }
 
 struct BlobReader<'a> {

@@ -153,6 +153,7 @@ impl Node {
                 Arc::new(WorkerItemStore(worker.clone())),
                 Some(listener),
             )),
+            exports: Exports::new(budget.threads, config.memory),
             config,
             name,
             machine,
@@ -161,7 +162,6 @@ impl Node {
             worker,
             deaths,
             listings: JoinSet::new(),
-            exports: Exports::new(budget.threads),
         })
     }
 

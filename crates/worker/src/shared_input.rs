@@ -34,7 +34,7 @@ impl SharedInput {
         bytes: u64,
     ) -> Result<SharedInput> {
         let origin = if is_s3(&listed.path) {
-            let object = Object::admit(&listed.path, Some(host))?;
+            let object = Object::admit(&listed.path, Some(host), StorageAccess::Read)?;
             let found = object.info()?;
             if (found.bytes, found.version()) != (bytes, listed.changed_ns) {
                 return Err(changed(&object));

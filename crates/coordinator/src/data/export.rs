@@ -6,6 +6,7 @@
 
 use super::operation::{ClientReachability, OperationResult, Success};
 use crate::cluster::{Cluster, RequestId};
+use crate::meta::Origin;
 use crate::network::{NodeId, Outcome};
 use rustc_hash::FxHashMap;
 use sluice_protocol::*;
@@ -55,8 +56,13 @@ struct Try {
 
 impl RunningExport {
     pub fn new(cluster: &Cluster, export: Export) -> Result<RunningExport, Refusal> {
-        let Export { dataset, setup, tasks } = export;
-        let files = &cluster.meta.entry(&dataset)?.dataset.files;
+        let Export { dataset, setup, tasks, .. } = export;
+        let entry = cluster.meta.entry(&dataset)?;
+        // A format may trust its own job's parts, so it is never given bytes that a user chose.
+        if !matches!(&entry.origin, Origin::Job { program, .. } if program.kind == setup.kind) {
+            return Err(Refusal::invalid(format!("no {} job made {dataset}", setup.kind)));
+        }
+        let files = &entry.dataset.files;
         let task = |ExportTask { id, part, step }| {
             let location = files.get(part as usize).map(|file| &file.location);
             let Some(Location::Blocks(blocks)) = location else { return None };
@@ -73,6 +79,12 @@ impl RunningExport {
             durations: Vec::new(),
             reachability: ClientReachability::default(),
         })
+    }
+
+    /// Whether it was given a prefix to write to that is not among these.
+    pub fn has_lost_a_prefix(&self, now: &Option<Vec<String>>) -> bool {
+        let both = self.setup.prefixes.as_ref().zip(now.as_ref());
+        both.is_some_and(|(then, now)| then.iter().any(|prefix| !now.contains(prefix)))
     }
 
     /// Whether this try is one of ours, and was given to this worker.

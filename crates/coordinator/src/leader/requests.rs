@@ -21,6 +21,8 @@ const MAX_WAITING: usize = 256;
 const MAX_WAITING_PER_USER: usize = 2048;
 /// Of those, the uploads, downloads and adoptions. Each costs the leader work at every tick.
 const MAX_OPERATIONS_PER_USER: usize = 256;
+/// Of those, the exports. Each has its tries, with a copy of its context, waiting on the workers.
+const MAX_EXPORTS_PER_USER: usize = 16;
 /// The list of jobs leaves out the oldest ended ones, if it would be longer than this.
 const MAX_LISTING_BYTES: u64 = 16 << 20;
 
@@ -204,7 +206,10 @@ impl Leader {
         let waiting = proposers.chain(self.operations.keys().copied()).chain(watchers);
         let of_user: Vec<_> = waiting.filter(|it| self.is_of_user(*it, &state.name)).collect();
         let of_session = of_user.iter().filter(|other| other.0 == request_id.0).count();
+        let exports =
+            self.operations_of(&state.name).filter(|it| matches!(it, Operation::Export(_)));
         let is_over_user_limit = match request {
+            Request::Export(_) if exports.count() >= MAX_EXPORTS_PER_USER => true,
             Request::Put { .. }
             | Request::Fetch(_)
             | Request::Export(_)

@@ -32,6 +32,10 @@ impl Leader {
     fn check_operation(&self, request_id: RequestId, operation: &Operation) -> Result<(), Refusal> {
         let (meta, caller) = (&self.cluster.meta, self.cluster.sessions[&request_id.0].caller());
         match operation {
+            Operation::Export(export) if export.has_lost_a_prefix(&caller.destinations(meta)) => {
+                let reason = format!("the prefixes that {} may write have changed", caller.user);
+                Err(Refusal::unavailable(reason, Duration::from_millis(100)))
+            }
             Operation::Export(export) => {
                 caller.check(meta, Action::Read, &Resource::in_catalog(&export.dataset))
             }

@@ -300,3 +300,71 @@ fn knowing_the_hash_of_anothers_reference_lets_nobody_read_or_replace_it() {
     };
     assert_eq!(spec.program.on_demand[0].dataset, OnDemand::dataset_of("bob", hash));
 }
+
+/// An export of job 1's only part.
+fn export(destination: Option<&str>, steps: Vec<ExportStep>) -> Export {
+    Export {
+        dataset: "job-1".into(),
+        destination: destination.map(String::from),
+        setup: Arc::new(ExportSetup { kind: "sort".into(), ..ExportSetup::default() }),
+        tasks: (0..).zip(steps).map(|(id, step)| ExportTask { id, part: 0, step }).collect(),
+    }
+}
+
+fn delivery(destination: Option<&str>, file: &str) -> Request {
+    let target = Target::File(Secret(file.into()));
+    Request::Export(export(
+        destination,
+        vec![ExportStep::Write { target, offset: 0, ends_file: true }],
+    ))
+}
+
+#[test]
+fn workers_write_only_under_prefixes_that_are_shared_for_writing() {
+    let mut scenario = scenario();
+    let writable = sharing(Resource::Destination("s3://b/write".into()), "ada");
+    assert_eq!(scenario.code(ADA, Request::Share(writable.clone())), Some(Forbidden));
+    scenario.ok(OPERATOR, Request::Share(writable.clone()));
+    scenario.ok(OPERATOR, Request::Share(sharing(Resource::Folder("s3://b/read".into()), "ada")));
+    let request = ToLeader::Request(99, Request::Export(export(None, vec![ExportStep::Select])));
+    let orders = scenario.happen(Event::Received(ADA, request));
+    let [Command::Send(WORKER, FromLeader::Export(order))] = &orders[..] else {
+        panic!("{orders:?}")
+    };
+    assert_eq!(order.setup.prefixes, Some(vec!["s3://b/write".into()]));
+
+    let unshare = ToLeader::Request(99, Request::Unshare(writable));
+    let commands = [Event::Received(OPERATOR, unshare), Event::Tick].map(|it| scenario.happen(it));
+    let is_stop = |it: &Command| matches!(it, Command::Send(WORKER, FromLeader::StopExport(_)));
+    assert!(commands.iter().flatten().any(is_stop), "{commands:?}");
+}
+
+#[test]
+fn the_audit_log_says_where_a_delivery_went_and_keeps_its_secret() {
+    let mut scenario = scenario();
+    let file = "/data/.sluice-x/secret/output/part";
+    for claim in [None, Some("/elsewhere/out"), Some("/data/../elsewhere")] {
+        assert_eq!(scenario.code(ADA, delivery(claim, file)), Some(Invalid));
+    }
+    let climbing = delivery(Some("/data/out"), "/data/.sluice-x/../../elsewhere/part");
+    assert_eq!(scenario.code(ADA, climbing), Some(Invalid));
+    assert_eq!(scenario.code(ADA, delivery(Some("/data/out"), file)), None);
+    let Reply::Audit(report) = scenario.ok(ADA, Request::Audit { last: 1 }) else { unreachable!() };
+    assert_eq!(report.entries[0].detail, "delivery to /data/out");
+}
+
+#[test]
+fn an_export_reads_only_its_own_jobs_parts_each_once_and_few_run_together() {
+    let mut scenario = scenario();
+    let select = || export(None, vec![ExportStep::Select]);
+    let as_variants = Arc::new(ExportSetup { kind: "variants".into(), ..ExportSetup::default() });
+    for forged in [
+        Export { dataset: "genome".into(), ..select() },
+        Export { setup: as_variants, ..select() },
+        export(None, vec![ExportStep::Select; 2]),
+    ] {
+        assert_eq!(scenario.code(ADA, Request::Export(forged)), Some(Invalid));
+    }
+    let codes = [(); 17].map(|()| scenario.code(ADA, Request::Export(select())));
+    assert_eq!(codes[15..], [None, Some(RefusalCode::Overloaded)]);
+}

@@ -129,7 +129,12 @@ fn a_piece_is_what_bcftools_cuts_from_the_whole_and_little_else_moves() {
     let by_index = format!("bcftools view -r {regions} piece/variants.vcf.gz");
     assert_eq!(rows(&format!("{fetch} -o piece >&2; {by_index}")), expected);
 
+    let bed = format!("track\n{last} 4999 5500\n{first}\t999\t2000\tname\n{first} 7 7\n");
+    fs::write(sandbox.path("regions.bed"), bed).unwrap();
+    assert_eq!(rows("sluice fetch 1 --regions regions.bed --samples S003,S001"), expected);
+
     let moved = sandbox.moved(Purpose::Download);
+    sandbox.fails("fetch 1 --regions /dev/null -o none", "has no regions");
     sandbox.fails("fetch 1 --regions chrNone:1-5 -o none", "chrNone");
     sandbox.fails("fetch 1 --samples S001,nobody -o none", "`nobody` is not a sample");
     assert_eq!((sandbox.moved(Purpose::Download), hidden_names(&sandbox)), (moved, vec![]));

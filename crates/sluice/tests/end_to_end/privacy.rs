@@ -42,6 +42,11 @@ fn no_path_link_or_option_leads_to_a_folder_that_is_not_shared() {
         sandbox.fails(&format!("{EVE} data adopt loot {}", path(folder)), NOT_SHARED);
     }
 
+    // Another's delivery into her folder is safe only while its path is a secret.
+    sandbox.shell("mkdir -p eve/.sluice-x/secret; echo > eve/.sluice-x/secret/part");
+    sandbox
+        .fails(&format!("{EVE} data adopt loot {}", path("eve/.sluice-x")), "not been published");
+
     // Her adopted file is replaced by a link to one that looks the same from outside.
     fs::remove_file(sandbox.path("eve/text")).unwrap();
     symlink(sandbox.path("ada/text"), sandbox.path("eve/text")).unwrap();

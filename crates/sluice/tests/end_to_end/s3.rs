@@ -109,7 +109,7 @@ fn a_job_reads_and_writes_s3_and_tells_no_secrets() {
     s3(&sandbox, "cd cohort; for f in *.sam; do s3 /in/$f -T $f; done; s3 /ref.fa -T reference.fa");
     sandbox.up("--threads 2");
 
-    let run = format!("run variants --reference s3://lab/ref.fa {dense} --reducers 2 s3://lab/in/");
+    let run = format!("run variants --reference s3://lab/ref.fa {dense} --reducers 2 s3://lab/in");
     sandbox.ok(&format!("{run} -o s3://lab/out"));
     let whole = ["out/_SUCCESS", "out/variants.vcf.gz", "out/variants.vcf.gz.csi"];
     assert_eq!(
@@ -123,10 +123,25 @@ fn a_job_reads_and_writes_s3_and_tells_no_secrets() {
     };
     compare("out");
 
+    // For an analyst who may only read a prefix, the workers write nothing there.
+    let ada = "sluice --credential cluster/credentials/client-ada.pem";
+    sandbox.ok("credentials issue cluster/credentials --user ada");
+    sandbox.shell("sluice share job-1 ada; sluice share s3://lab/ada ada");
+    let said = sandbox.shell(&format!("{ada} fetch 1 -o s3://lab/ada/first 2>&1"));
+    assert!(said.contains("sluice share write:s3://"), "{said}");
+    let downloaded = sandbox.moved(Purpose::Download);
+    sandbox
+        .shell(&format!("sluice share write:s3://lab/ada ada; {ada} fetch 1 -o s3://lab/ada/next"));
+    compare("ada/next");
+    assert!(downloaded > 0 && sandbox.moved(Purpose::Download) == downloaded);
+    assert!(sandbox.shell("sluice audit").contains("delivery to s3://lab/ada/next"));
+
     sandbox.fails("fetch 1 -o s3://lab/out", "--overwrite");
     sandbox.fails("fetch 1 -o s3://lab --overwrite", "whole bucket");
-    sandbox.fails(&format!("{run} -o s3://lab/in --overwrite"), "holds s3://lab/in/");
-    sandbox.fails(&format!("{run} s3://lab/in/a.sam"), "given twice");
+    sandbox.fails(&format!("{run} -o s3://lab/in --overwrite"), "holds s3://lab/in");
+    for again in ["in/a.sam", "in/"] {
+        sandbox.fails(&format!("{run} s3://lab/{again}"), "given twice");
+    }
     sandbox.fails(&format!("{run} s3://lab/none.bam"), "s3://lab/none.bam was not found");
     sandbox.fails(&format!("{run} s3://lab/ref.fa -o s3://lab/failed"), "ref.fa");
     assert_eq!(keys(&sandbox, "failed"), [""; 0]);

@@ -5,6 +5,7 @@ use super::lines::Header;
 use super::{parquet, select};
 use crate::bgzf::{self, END_MARKER};
 use crate::options::Format;
+use crate::selection::inline_bed_files;
 use sluice_mapreduce::{Layout, OutputFormat, PartBytes, Selection};
 use std::io::{self, Read, Write};
 
@@ -67,6 +68,11 @@ impl OutputFormat for Format {
         csi::write(&chunks, out)
     }
 
+    fn prepare_selection(&self, selection: &mut Selection) -> sluice_mapreduce::Result<()> {
+        selection.regions = inline_bed_files(&selection.regions)?;
+        Ok(())
+    }
+
     fn plan_selection(&self, first: PartBytes<'_>, selection: &Selection) -> io::Result<Vec<u8>> {
         let plan = select::Plan::new(&Header::read(first)?, selection).map_err(io::Error::other)?;
         postcard::to_stdvec(&plan).map_err(io::Error::other)
@@ -92,5 +98,28 @@ impl<R: Read, W: Write> Read for Tee<R, W> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let bytes = self.from.read(buffer)?;
         self.to.write_all(&buffer[..bytes]).map(|()| bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The contexts are what a client that does not run our code might send.
+    #[test]
+    fn a_forged_context_cannot_multiply_a_part() {
+        let mut file = Vec::new();
+        let mut writer = bgzf::Writer::new(&mut file);
+        writer.text.extend(b"c\t1\t.\tA\tC\t.\t.\t.\tDP:ADF:ADR\t1:1,0:0,0\n");
+        writer.finish().unwrap();
+        let part = PartBytes { file: &file, bytes: file.len() as u64 };
+        let no_regions: [u8; 0] = [];
+        for (times, is_sound) in [(1, true), (1_000_000, false)] {
+            let plan = postcard::to_stdvec(&(&no_regions[..], vec![0usize; times])).unwrap();
+            assert_eq!(Format::Vcf.select(part, &plan, &mut io::sink()).is_ok(), is_sound);
+            let header = postcard::to_stdvec(&(vec![""; times], false)).unwrap();
+            let failure = Format::Parquet.write_part(part, &header, &mut io::sink()).err();
+            assert_eq!(failure.is_some_and(|it| it.to_string().contains("samples")), !is_sound);
+        }
     }
 }

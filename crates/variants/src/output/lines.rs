@@ -164,6 +164,11 @@ pub struct Row<'l> {
 }
 
 impl<'l> Row<'l> {
+    /// How many samples it has.
+    pub fn columns(&self) -> usize {
+        memchr::memchr_iter(b'\t', self.samples).count() + usize::from(!self.samples.is_empty())
+    }
+
     /// `None` for a line of the header.
     pub fn parse(line: &'l [u8]) -> io::Result<Option<Row<'l>>> {
         if line.starts_with(b"#") {

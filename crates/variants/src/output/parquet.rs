@@ -10,7 +10,7 @@ use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::parser::parse_message_type;
-use sluice_mapreduce::PartBytes;
+use sluice_mapreduce::{Failure, PartBytes};
 use std::io::{self, Write};
 
 const ALLELE_COLUMNS: &str = "
@@ -40,6 +40,8 @@ const LIKELIHOODS: [Number; 4] = [
 
 /// A row group is held in memory, at about 100 bytes a row.
 const GROUP_ROWS: usize = 128 << 10;
+/// Each row repeats its allele and its sample's name, and those can be long.
+const GROUP_TEXT_BYTES: usize = 32 << 20;
 
 pub fn write(
     part: PartBytes<'_>,
@@ -66,10 +68,21 @@ pub fn write(
         genotypes: has_genotypes.then(Vec::new),
     };
     let mut lines = LineReader::at(part, 0)?;
+    let (names_bytes, mut text_bytes) =
+        (group.samples.iter().map(ByteArray::len).sum::<usize>(), 0);
     while let Some((_, line)) = lines.next()? {
-        Row::parse(line)?.into_iter().for_each(|row| group.add(&row));
-        if group.alleles.len() * group.samples.len() >= GROUP_ROWS {
+        let Some(row) = Row::parse(line)? else { continue };
+        // The names come by way of the client.
+        if row.columns() != group.samples.len() {
+            return Err(io::Error::other(Failure::Input("these are not the job's samples".into())));
+        }
+        group.add(&row);
+        let allele_bytes = row.contig.len() + row.reference.len() + row.allele.len();
+        text_bytes += names_bytes + allele_bytes * group.samples.len().max(1);
+        if group.alleles.len() * group.samples.len() >= GROUP_ROWS || text_bytes >= GROUP_TEXT_BYTES
+        {
             group.write(file.next_row_group()?)?;
+            text_bytes = 0;
         }
     }
     if !group.alleles.is_empty() {

@@ -9,7 +9,7 @@ use crate::selection::parse_regions;
 use libdeflater::Decompressor;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, PartBytes, Result, Selection};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, Read, Write};
 use std::ops::Range;
 
@@ -70,7 +70,8 @@ impl Plan {
             text.extend_from_slice(line);
         } else {
             let columns = Vec::from_iter(line.split(|byte| *byte == b'\t'));
-            let kept = (0..FIXED_COLUMNS).chain(self.samples.iter().map(|it| FIXED_COLUMNS + it));
+            let kept = (0..FIXED_COLUMNS)
+                .chain(self.samples.iter().map(|it| it.saturating_add(FIXED_COLUMNS)));
             text.extend(Vec::from_iter(kept.flat_map(|it| columns.get(it).copied())).join(&b'\t'));
         }
         text.push(b'\n');
@@ -88,6 +89,10 @@ struct Mark {
 
 /// Writes the header, if the part has it, and the selected rows, as BGZF blocks.
 pub fn select(part: PartBytes<'_>, plan: &Plan, out: &mut dyn Write) -> io::Result<()> {
+    // The plan comes from the client. A column that it names many times would multiply each line.
+    if HashSet::<_>::from_iter(&plan.samples).len() < plan.samples.len() {
+        return Err(io::Error::other(Failure::Input("a sample is selected twice".into())));
+    }
     let mut out = bgzf::Writer::new(out);
     let [start, end] =
         [0, virtual_offset(part.bytes, 0)].map(|offset| Mark { offset, place: None });

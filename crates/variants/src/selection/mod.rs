@@ -7,7 +7,7 @@ mod sample_sheet;
 mod sites;
 
 pub use region_strings::parse_regions;
-pub use regions::{Region, Regions};
+pub use regions::{Region, Regions, inline_bed_files};
 pub use sample_sheet::SampleSheet;
 pub use sites::Sites;
 

@@ -38,8 +38,7 @@ impl Regions {
     pub fn from_arguments(arguments: &[PathBuf], reference: &Reference) -> Result<Regions> {
         let mut regions = Vec::new();
         for argument in arguments {
-            // The file may be a pipe, and an output folder is often named after a contig.
-            if argument.exists() && !argument.is_dir() {
+            if is_bed_file(argument) {
                 regions.extend(Regions::read_bed(argument, reference)?);
                 continue;
             }
@@ -61,16 +60,7 @@ impl Regions {
 
     fn read_bed(path: &Path, reference: &Reference) -> Result<Vec<Region>> {
         let mut regions = Vec::new();
-        for_each_line(path, |line| {
-            let mut fields = line.split_whitespace();
-            let name = fields.next().unwrap_or_default();
-            if name == "track" || name == "browser" {
-                return Ok(());
-            }
-            let mut number = || fields.next()?.parse::<u32>().ok();
-            let bounds = number().zip(number()).filter(|(start, end)| start <= end);
-            let (start, end) =
-                bounds.ok_or("this is not a region; BED has a contig, a start and an end")?;
+        for_each_bed_region(path, |name, start, end| {
             let contig =
                 reference.contig_id(name.as_bytes()).ok_or_else(|| unknown_contig(name))?;
             regions.push(Region { contig, start, end });
@@ -122,4 +112,47 @@ impl Regions {
         let mut last = None;
         touched.filter(move |window| last.replace(*window) != Some(*window))
     }
+}
+
+/// The values of `--regions`, with each BED file replaced by its regions as samtools writes them.
+pub fn inline_bed_files(arguments: &[String]) -> Result<Vec<String>> {
+    let mut regions = Vec::new();
+    for argument in arguments {
+        if !is_bed_file(argument.as_ref()) {
+            regions.push(argument.clone());
+            continue;
+        }
+        for_each_bed_region(argument.as_ref(), |name, start, end| {
+            regions.extend((start < end).then(|| format!("{{{name}}}:{}-{end}", start + 1)));
+            Ok(())
+        })?;
+    }
+    match arguments.first().filter(|_| regions.is_empty()) {
+        Some(file) => Err(Failure::Input(format!("--regions {file}: this file has no regions"))),
+        None => Ok(regions),
+    }
+}
+
+/// The file may be a pipe, and an output folder is often named after a contig.
+fn is_bed_file(argument: &Path) -> bool {
+    argument.exists() && !argument.is_dir()
+}
+
+/// Calls `visit` with the contig, the start and the end on each line of a BED file.
+fn for_each_bed_region(
+    path: &Path,
+    mut visit: impl FnMut(&str, u32, u32) -> std::result::Result<(), String>,
+) -> Result<()> {
+    for_each_line(path, |line| {
+        let mut fields = line.split_whitespace();
+        let name = fields.next().unwrap_or_default();
+        if name == "track" || name == "browser" {
+            return Ok(());
+        }
+        let mut number = || fields.next()?.parse::<u32>().ok();
+        let bounds = number().zip(number()).filter(|(start, end)| start <= end);
+        let (start, end) =
+            bounds.ok_or("this is not a region; BED has a contig, a start and an end")?;
+        visit(name, start, end)
+    })
 }
