@@ -41,6 +41,12 @@ impl Program {
         }
     }
 
+    /// The data sets of its attachments and of its on-demand files.
+    pub fn attached_datasets(&self) -> impl Iterator<Item = &str> {
+        let on_demand = self.on_demand.iter().map(|file| file.dataset.as_str());
+        self.attachments.iter().map(|attachment| attachment.dataset.as_str()).chain(on_demand)
+    }
+
     /// The attachment of this name.
     pub fn attachment(&self, name: &str) -> Option<&Attachment> {
         self.attachments.iter().find(|attachment| attachment.name == name)

@@ -2,6 +2,7 @@
 //! commands.
 
 pub(crate) mod health;
+mod missing_files;
 pub(crate) mod quota;
 pub(crate) mod reachability;
 pub(crate) mod replicas;
@@ -34,7 +35,7 @@ pub(crate) struct Cluster {
     pub workers: WorkerRegistry,
     pub sessions: FxHashMap<NodeId, SessionState>,
     pub replicas: Replicas,
-    pub demands: crate::transfers::on_demand::Demands,
+    pub missing_files: missing_files::MissingFiles,
     pub uploads: PendingUploads,
     pub table: SlotTable,
     pub quotas: Quotas,

@@ -32,15 +32,13 @@ impl Leader {
             }
             _ => {}
         }
-        let cluster = &mut self.cluster;
-        self.jobs.applied(cluster, change);
+        self.jobs.applied(&mut self.cluster, change);
         if let Change::Submit { .. } | Change::End { .. } = change {
-            self.attachments.follow_jobs(cluster);
-            self.attachments.deliver(cluster, &mut self.jobs);
+            self.deliver_attachments();
         }
         if let Some(request_id) = request_id {
             if let Change::Add { .. } = change {
-                cluster.replicas.release(request_id.flow());
+                self.cluster.replicas.release(request_id.flow());
             }
             let reply = verdict.and_then(|()| self.answer_to(change));
             self.cluster.reply(request_id, reply);

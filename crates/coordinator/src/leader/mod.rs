@@ -153,16 +153,14 @@ impl Leader {
             selectivity: BTreeMap::new(),
             rng: StdRng::from_seed(seed),
             next_id: first_id,
-            demands: Default::default(),
+            missing_files: Default::default(),
             commands: VecDeque::new(),
             proposed: VecDeque::new(),
             unaudited: Vec::new(),
         };
-        let mut attachments = Attachments::default();
-        attachments.follow_jobs(&mut cluster);
         Leader {
             term,
-            attachments,
+            attachments: Attachments::default(),
             jobs: Jobs::inherit(&mut cluster),
             cluster,
             operations: BTreeMap::new(),
@@ -227,8 +225,7 @@ impl Leader {
         self.cluster.table.tick(now);
         self.avoid_unreachable_workers();
         self.jobs.tick(&mut self.cluster);
-        self.attachments.deliver(&mut self.cluster, &mut self.jobs);
-        self.cluster.meet_demands(&mut self.jobs);
+        self.deliver_attachments();
         self.advance_operations();
         self.wake_watchers();
         if self.cluster.is_settled() {

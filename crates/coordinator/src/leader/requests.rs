@@ -5,10 +5,10 @@ use crate::cluster::{Cluster, RequestId};
 use crate::data::{Adoption, Download, NewDataset, Operation, RunningExport, Upload};
 use crate::job::forecast;
 use crate::meta::access::{Caller, authorize};
+use crate::meta::attachments;
 use crate::meta::limits::{check_job, check_name, check_request, size_of};
 use crate::meta::{Entry, Origin, identity, output_name};
 use crate::network::{Flow, NodeId};
-use crate::transfers::on_demand;
 use crate::transfers::switch_probe::Probe;
 use crate::{Change, Ending, Leader, MetaState};
 use sluice_protocol::*;
@@ -109,7 +109,7 @@ impl Leader {
                 Reply::Dataset(Dataset::clone(dataset), program)
             }
             Request::Put { name, token, files, block_bytes, copies } => {
-                on_demand::check_name(&name, &user, &files)?;
+                attachments::check_name(&name, &user, &files)?;
                 if let Some(earlier) = meta.added_by(&name, &token)? {
                     let files = identity(files.iter().map(|file| (&file.name, file.hash)));
                     let is_repeat = files == earlier.identity && copies == earlier.dataset.copies;

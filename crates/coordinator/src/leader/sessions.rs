@@ -204,7 +204,7 @@ impl Leader {
                 if let Failure::LacksFile(hash, why) = &failure {
                     let worker = &cluster.workers[node].name;
                     tracing::info!(%job, worker, why, "a file is lacking");
-                    cluster.demand(job, node, *hash);
+                    cluster.note_missing(job, node, *hash);
                 }
                 self.handle_worker_failure(node, &failure);
                 self.jobs.task_ended(

@@ -60,6 +60,16 @@ impl Leader {
         }
     }
 
+    pub(super) fn deliver_attachments(&mut self) {
+        let Leader { cluster, jobs, attachments, .. } = self;
+        if cluster.end_waits_for_files() {
+            jobs.reconsider();
+        }
+        for (job, reason) in attachments.deliver(cluster, |job| jobs.is_mapping(job)) {
+            jobs.with(cluster, job, |job, cluster| job.stall(cluster, reason));
+        }
+    }
+
     fn moved(&mut self, route: Route, items: &[Item], outcome: &Outcome) {
         let (from, to) = (route.from.node, route.to.node);
         let is_worker = |node| self.cluster.workers.is_worker(node);

@@ -5,6 +5,7 @@
 //! the whole output in that same step.
 
 pub(crate) mod access;
+pub(crate) mod attachments;
 mod audit;
 pub(crate) mod backup;
 pub(crate) mod limits;

@@ -4,5 +4,4 @@
 pub(crate) mod attachments;
 pub(crate) mod broadcast;
 pub(crate) mod loans;
-pub(crate) mod on_demand;
 pub(crate) mod switch_probe;
