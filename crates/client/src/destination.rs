@@ -15,7 +15,7 @@ use crate::s3_output::S3Output;
 use rayon::prelude::*;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
-use sluice_mapreduce::Host;
+use sluice_mapreduce::{Host, remove_tree};
 use sluice_protocol::{Secret, Target};
 use sluice_storage::{Object, STAGING_PREFIX, is_s3};
 use std::collections::{BTreeMap, BTreeSet};
@@ -298,7 +298,7 @@ impl Drop for StagingFolder {
         // not know.
         let hidden = self.root.with_extension("gone");
         let doomed = if fs::rename(&self.root, &hidden).is_ok() { &hidden } else { &self.root };
-        let _ = fs::remove_dir_all(doomed).or_else(|_| fs::remove_dir_all(doomed));
+        let _ = remove_tree(doomed).or_else(|_| remove_tree(doomed));
     }
 }
 

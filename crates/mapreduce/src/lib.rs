@@ -31,6 +31,7 @@ mod segment;
 mod sorter;
 mod stages;
 mod tasks;
+mod temp_folder;
 pub mod typed;
 mod workspace;
 
@@ -47,4 +48,5 @@ pub use sluice_protocol::{
 };
 pub use stages::{Append, StageInput, Staged, stage_finish, stage_map, stage_reduce};
 pub use tasks::{MapResult, catching_panics, flush, map, merge_ahead, reduce};
+pub use temp_folder::{TempFolder, remove_tree};
 pub use workspace::{MemoryLoan, MemoryPool, Workspace};

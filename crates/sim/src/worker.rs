@@ -102,7 +102,7 @@ impl Disk for ModelDisk {
     type Output = Vec<Segment>;
     type Segment = Segment;
 
-    fn new_context(&self, _: JobId, _: u64, _: Arc<Program>) -> Self::Context {
+    fn new_context(&self, _: JobId, _: Arc<Program>) -> Self::Context {
         RefCell::default()
     }
 

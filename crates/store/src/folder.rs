@@ -22,7 +22,7 @@ pub(crate) struct Folder {
 }
 
 impl Folder {
-    /// Creates what is missing, takes the lock, and empties the scratch folder.
+    /// Creates what is missing, and takes the lock.
     pub fn claim(path: &Path) -> io::Result<Folder> {
         fs::create_dir_all(path)?;
         let path = path.canonicalize()?;
@@ -36,9 +36,6 @@ impl Folder {
         })?;
         check_format(&path)?;
         let (blobs, scratch) = (path.join("blobs"), path.join("scratch"));
-        if scratch.exists() {
-            fs::remove_dir_all(&scratch)?;
-        }
         for folder in [&blobs, &scratch] {
             fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         }

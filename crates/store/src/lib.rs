@@ -7,7 +7,7 @@
 //! DIR/blobs/<id>        a blob, in the format of [`checked`]
 //! DIR/blobs/tmp-*       a blob being written; removed at the next start
 //! DIR/mismatched/       intact blobs whose hash is not the catalog's, kept for an operator
-//! DIR/scratch/          never synced; emptied at every start
+//! DIR/scratch/          never synced; the worker empties it after every start
 //! ```
 //!
 //! A blob is listed only once it would survive a loss of power. Every read is verified, and a blob

@@ -31,7 +31,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Store {
-    /// Takes the folder for this process, and clears away what an earlier one left unfinished.
+    /// Takes the folder for this process, and clears away the blobs that an earlier one left
+    /// unfinished.
     pub fn open(path: &Path) -> io::Result<Store> {
         let folder = Folder::claim(path)?;
         let mut index = BTreeSet::new();

@@ -178,7 +178,6 @@ fn a_crash_leaves_whole_blobs_and_nothing_else() {
     disk.put(ID, b"kept");
     let mut writer = BlobWriter::create(&disk.store, BlobId(8), None).unwrap();
     writer.append(&content(600_000)).unwrap();
-    fs::write(disk.store.scratch().join("run"), b"half").unwrap();
     // A copy of the folder as it is now is what a killed process would leave.
     let folder = TempDir::new().unwrap();
     let copy = std::process::Command::new("cp")
@@ -190,7 +189,6 @@ fn a_crash_leaves_whole_blobs_and_nothing_else() {
     assert_eq!((disk.files(), after.files(), after.store.blobs()), (2, 1, vec![ID]));
     after.hash.set(disk.hash.get());
     assert_eq!(after.get(ID).unwrap(), b"kept");
-    assert_eq!(fs::read_dir(after.store.scratch()).unwrap().count(), 0);
     drop(writer);
     assert_eq!(disk.files(), 1);
 }

@@ -8,13 +8,13 @@ use crate::attachments::with_options;
 use crate::inbox::Inbox;
 use crate::lock;
 use crate::remote_ranges::RemoteRanges;
-use sluice_mapreduce::{Failure, Host, Job, Registry, Result, disk};
+use sluice_mapreduce::{Failure, Host, Job, Registry, Result, disk, remove_tree};
 use sluice_protocol::Program;
 use sluice_store::Store;
-use std::fs;
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::{fs, io};
+use tokio::task::spawn_blocking;
 
 pub struct JobContext {
     pub inbox: Inbox,
@@ -74,10 +74,21 @@ impl JobContext {
 impl Drop for JobContext {
     fn drop(&mut self) {
         lock(&self.code).take();
-        if let Err(error) = fs::remove_dir_all(&self.folder)
-            && error.kind() != ErrorKind::NotFound
-        {
-            tracing::warn!(folder = %self.folder.display(), %error, "cannot remove a job's files");
-        }
+        remove_scratch(&self.folder);
+    }
+}
+
+/// Starts to remove what an earlier process left in the scratch folder. The worker does not wait
+/// for that, since a job may have left any number of files.
+pub fn remove_leftovers(store: &Store) -> io::Result<()> {
+    let entries = store.scratch().read_dir()?;
+    let paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    spawn_blocking(move || paths.iter().for_each(|path| remove_scratch(path)));
+    Ok(())
+}
+
+fn remove_scratch(path: &Path) {
+    if let Err(error) = remove_tree(path) {
+        tracing::warn!(path = %path.display(), %error, "cannot remove a job's files");
     }
 }

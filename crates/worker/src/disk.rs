@@ -28,8 +28,10 @@ impl Disk for Store {
     type Output = Run;
     type Segment = SegmentLocation;
 
-    fn new_context(&self, job: JobId, serial: u64, program: Arc<Program>) -> Arc<JobContext> {
-        Arc::new(JobContext::new(program, self.scratch().join(format!("job-{job}.{serial}"))))
+    fn new_context(&self, job: JobId, program: Arc<Program>) -> Arc<JobContext> {
+        // An earlier folder of this job, of this process or the last, may not be gone yet.
+        let name = format!("job-{job}.{:016x}", rand::random::<u64>());
+        Arc::new(JobContext::new(program, self.scratch().join(name)))
     }
 
     fn segment(output: &Run, partition: Partition) -> Option<SegmentLocation> {

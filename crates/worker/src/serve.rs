@@ -2,6 +2,7 @@
 //! ever.
 
 use crate::budget::{Budget, tune_allocator};
+use crate::context::remove_leftovers;
 use crate::crash_attribution::{TaskMarkers, watch_for_crashes};
 use crate::export::Exports;
 use crate::item_store::WorkerItemStore;
@@ -111,6 +112,7 @@ impl Node {
         let budget = Budget::new(config.memory, config.threads.map_or(cores, usize::from))?;
         let security = config.security.load()?;
         let store = Store::open(&config.dir)
+            .and_then(|store| remove_leftovers(&store).map(|()| store))
             .with_context(|| format!("cannot use {}", config.dir.display()))?;
         security.keep_revocations_in(&config.dir)?;
         let listener = security.listen(config.listen(&security))?;

@@ -4,14 +4,13 @@
 use super::sandbox::{Mounts, SHIPPED, Sandbox};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
-use sluice_mapreduce::{Failure, Result, Workspace, disk, unwritable};
+use sluice_mapreduce::{Failure, Result, TempFolder, Workspace, disk, unwritable};
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::{Duration, Instant};
-use tempfile::TempDir;
 
 const CHUNK_BYTES: usize = 64 << 10;
 /// How much of the end of standard error goes into a failure.
@@ -19,7 +18,7 @@ const STDERR_TAIL_BYTES: usize = 2 << 10;
 
 /// What all of a job's commands share.
 pub struct Launcher {
-    pub shipped: TempDir,
+    pub shipped: TempFolder,
     pub secrets: Vec<PathBuf>,
     pub timeout: Duration,
 }
@@ -33,8 +32,7 @@ impl Launcher {
         variable: (&str, &str),
         workspace: &Workspace,
     ) -> Result<Script> {
-        let folder = TempDir::with_prefix_in("script-", &workspace.folder)
-            .map_err(disk(&workspace.folder))?;
+        let folder = TempFolder::create("script-", &workspace.folder)?;
         let (home, shipped) = (folder.path(), self.shipped.path());
         for file in shipped.read_dir().map_err(disk(shipped))? {
             file.and_then(|file| {
@@ -61,7 +59,7 @@ pub struct Script {
     sandbox: Sandbox,
     timeout: Duration,
     stderr_tail: Vec<u8>,
-    _folder: TempDir,
+    _folder: TempFolder,
 }
 
 impl Script {

@@ -2,13 +2,12 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Failure, Result, disk};
+use sluice_mapreduce::{Failure, Result, TempFolder, disk};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use tempfile::TempDir;
 
 /// Every worker holds the options in memory, outside its budget.
 const MAX_BYTES: u64 = 8 << 20;
@@ -45,9 +44,8 @@ impl Shipped {
 
     /// Writes the files, all executable, to a new folder within `parent`. It does not trust their
     /// names.
-    pub fn unpack(&self, parent: &Path) -> Result<TempDir> {
-        fs::create_dir_all(parent).map_err(disk(parent))?;
-        let folder = TempDir::with_prefix_in("shipped-", parent).map_err(disk(parent))?;
+    pub fn unpack(&self, parent: &Path) -> Result<TempFolder> {
+        let folder = TempFolder::create("shipped-", parent)?;
         for (name, contents) in &self.0 {
             let invalid = || Failure::Fatal(format!("the shipped file {name:?} is not valid"));
             if Path::new(name).file_name().is_none_or(|last| last != name.as_str()) {

@@ -185,7 +185,7 @@ impl LocalCluster {
         if let Some(node) = self.nodes.iter().find(|node| node.is_alive()) {
             bail!("{} does not stop; is it another user's?", node.name);
         }
-        fs::remove_dir_all(&self.dir)
+        sluice_mapreduce::remove_tree(&self.dir)
             .with_context(|| format!("cannot delete {}", self.dir.display()))
     }
 

@@ -9,6 +9,7 @@ mod documents;
 mod http_api;
 mod inputs;
 mod integrity;
+mod isolation;
 mod job_kinds;
 mod lost_schedulers;
 mod output_folder;

@@ -10,6 +10,7 @@ use sluice_cohort::{Cohort, Shape};
 use sluice_protocol::{ClusterStatus, JobStatus, Purpose};
 use std::fs::{self, File};
 use std::io::Read;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -25,6 +26,8 @@ pub struct Sandbox {
     folder: TempDir,
     program: PathBuf,
     environment: Vec<(&'static str, String)>,
+    /// The user and group that commands run as, if not the test's own.
+    user: Option<u32>,
 }
 
 impl Sandbox {
@@ -33,7 +36,21 @@ impl Sandbox {
     }
 
     pub fn of(program: PathBuf) -> Sandbox {
-        Sandbox { folder: tempfile::tempdir().unwrap(), program, environment: Vec::new() }
+        let folder = tempfile::tempdir().unwrap();
+        Sandbox { folder, program, environment: Vec::new(), user: None }
+    }
+
+    /// A sandbox whose commands are bound by the modes of files, even if the test runs as root.
+    pub fn unprivileged() -> Sandbox {
+        const NOBODY: u32 = 65534;
+        let mut sandbox = Sandbox::new();
+        if rustix::process::geteuid().is_root() {
+            // The build may lie where that user cannot go.
+            let copy = sandbox.path("sluice");
+            sandbox.shell(&format!("cp '{}' . && chown {NOBODY} .", sandbox.program.display()));
+            (sandbox.program, sandbox.user) = (copy, Some(NOBODY));
+        }
+        sandbox
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -59,6 +76,9 @@ impl Sandbox {
         let mut command = Command::new(program);
         command.current_dir(&self.folder).envs(self.environment.clone());
         command.env("SLUICE_CLUSTER", cluster).env_remove("SLUICE_CREDENTIAL");
+        if let Some(user) = self.user {
+            command.uid(user).gid(user).env("HOME", self.folder.path());
+        }
         command
     }
 

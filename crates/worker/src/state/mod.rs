@@ -46,8 +46,8 @@ pub trait Disk {
     type Segment: Clone + PartialEq;
 
     /// The context for a job that is being opened. A job may be opened again while its old context
-    /// is still being dropped, so `serial` differs in every call.
-    fn new_context(&self, job: JobId, serial: u64, program: Arc<Program>) -> Self::Context;
+    /// is still being dropped.
+    fn new_context(&self, job: JobId, program: Arc<Program>) -> Self::Context;
 
     /// The segment that `output` has for a partition, if it has one.
     fn segment(output: &Self::Output, partition: Partition) -> Option<Self::Segment>;
@@ -97,7 +97,7 @@ pub struct WorkerState<D: Disk> {
     effects: VecDeque<Effect<D>>,
     /// How many inventories have been taken, which identifies the session.
     session: u64,
-    /// The last number that was given to a task or to a job's context.
+    /// The last number that was given to a task.
     serial: u64,
 }
 
@@ -223,10 +223,7 @@ impl<D: Disk> WorkerState<D> {
     }
 
     fn open(&mut self, job: JobId, program: Arc<Program>, disk: &D) {
-        self.jobs.entry(job).or_insert_with(|| {
-            self.serial += 1;
-            OpenJob::new(disk.new_context(job, self.serial, program))
-        });
+        self.jobs.entry(job).or_insert_with(|| OpenJob::new(disk.new_context(job, program)));
     }
 
     fn set_plan(&mut self, id: JobId, plan: Arc<JobPlan>) -> Result<(), PlanChanged> {

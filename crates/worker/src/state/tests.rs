@@ -16,7 +16,7 @@ impl Disk for TestDisk {
     type Output = &'static str;
     type Segment = &'static str;
 
-    fn new_context(&self, _: JobId, _: u64, _: Arc<Program>) {}
+    fn new_context(&self, _: JobId, _: Arc<Program>) {}
 
     fn segment(output: &&'static str, _: Partition) -> Option<&'static str> {
         Some(output)
