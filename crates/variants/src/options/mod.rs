@@ -79,6 +79,7 @@ pub struct Prepared {
 impl JobFactory for Variants {
     const NAME: &'static str = "variants";
     const ABOUT: &'static str = "Count the reads that support each allele in each sample";
+    const REVISION: u32 = 2;
     const EXTENSIONS: &'static [&'static str] = &["bam", "cram", "sam"];
 
     fn prepare(&mut self) -> Result<()> {

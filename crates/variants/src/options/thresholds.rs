@@ -38,7 +38,7 @@ impl Thresholds {
 
     /// Whether so many reads are enough of a sample's depth.
     pub fn passes_fraction(&self, reads: u64, depth: u64) -> bool {
-        reads as f64 >= self.min_alt_fraction * depth as f64
+        is_at_least(self.min_alt_fraction, reads, depth)
     }
 
     /// Whether an allele with enough reads can still fail, because of the depth.
@@ -55,7 +55,7 @@ impl Thresholds {
         let passes_together = |min_reads| {
             let reads: u64 = samples.iter().map(Counts::allele_reads).sum();
             let depth: u64 = samples.iter().map(|counts| counts.site.depth).sum();
-            reads >= min_reads && reads as f64 >= self.min_cohort_alt_fraction * depth as f64
+            reads >= min_reads && is_at_least(self.min_cohort_alt_fraction, reads, depth)
         };
         samples.iter().any(passes_alone) || self.min_cohort_alt_reads.is_some_and(passes_together)
     }
@@ -77,6 +77,12 @@ impl fmt::Display for Thresholds {
         }
         Ok(())
     }
+}
+
+/// Whether `reads` are at least this fraction of `depth`. A quotient that equals the fraction is
+/// rounded just as the fraction was. A product is not: 0.28 times 25 comes out above 7.
+fn is_at_least(fraction: f64, reads: u64, depth: u64) -> bool {
+    reads as f64 / depth.max(1) as f64 >= fraction
 }
 
 fn parse_fraction(text: &str) -> Result<f64, &'static str> {

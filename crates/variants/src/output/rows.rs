@@ -28,7 +28,6 @@ pub fn reduce(
         options,
         batch: RowBatch::new(partition.workspace.memory_bytes / 4),
         pileup: Pileup::default(),
-        whole: Pileup::default(),
     };
     let mut pileup = Pileup::default();
     for_each_window(options, reference, partition, records, |window, records| {
@@ -76,13 +75,13 @@ pub fn for_each_window(
     }
 }
 
-/// Decides which alleles of a window get a row.
+/// Finds the alleles of a window that may get a row. It may keep too many, since
+/// [`PartWriter::write_row`] has the last word, but never too few.
 struct RowFinder<'a> {
     options: &'a Variants,
     batch: RowBatch,
+    /// Only a buffer. Nothing that one record says may be used for the next.
     pileup: Pileup,
-    /// The last sample's whole pileup, if depths are needed.
-    whole: Pileup,
 }
 
 impl RowFinder<'_> {
@@ -100,17 +99,18 @@ impl RowFinder<'_> {
         let window = window.get()?;
         let rows = candidates.map(|(allele, reads)| (Row::new(allele, &window.letters), reads));
         let mut new: Vec<_> = rows.filter(|(row, _)| self.batch.lacks(row)).collect();
-        let needs_depth = thresholds.min_alt_fraction > 0.0;
-        if needs_depth {
-            if long_indel.is_none() {
-                self.whole.decode(value).ok_or_else(undecodable)?;
-            }
+        // The record of a long indel does not have the depth.
+        let checks_depth = thresholds.min_alt_fraction > 0.0 && long_indel.is_none();
+        if checks_depth {
+            self.pileup.decode(value).ok_or_else(undecodable)?;
             new.sort_unstable();
         }
-        let mut site = self.whole.sites();
+        let mut site = self.pileup.sites();
         for (row, reads) in new {
-            let depth = if needs_depth { site(row.allele.offset).depth } else { 0 };
-            if reads >= thresholds.min_reads() && thresholds.passes_fraction(reads, depth) {
+            if reads >= thresholds.min_reads()
+                && (!checks_depth
+                    || thresholds.passes_fraction(reads, site(row.allele.offset).depth))
+            {
                 self.batch.add(row);
             } else if thresholds.min_cohort_alt_reads.is_some() {
                 self.batch.add_reads(row, reads);

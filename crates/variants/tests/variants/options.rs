@@ -93,3 +93,27 @@ fn the_header_depends_on_what_files_hold_and_not_on_where_they_lie() {
     assert_eq!(changed(SMALL_REFERENCE, "one 0 8", sites), "##sluice_regions");
     assert_eq!(changed(SMALL_REFERENCE, regions, "one\t1\t.\tA\tG"), "##sluice_sites");
 }
+
+#[test]
+fn a_long_indel_is_not_measured_against_the_depth_of_another_sample() {
+    let bench = bench!();
+    bench.write("ref.fa", ">c\nAAAAAAAAAA\n");
+    let sam = |read, times| "@SQ\tSN:c\tLN:10\n".to_owned() + &sam_lines(&vec![read; times]);
+    bench.write("a.sam", sam("0 c 1 4M AAAC *", 30));
+    bench.write("b.sam", sam("0 c 1 2M4I2M AAGGGGAA *", 3));
+    let rows = bench.run("--min-alt-fraction 0.2", &["a.sam", "b.sam"]).unwrap().rows();
+    assert_eq!(rows[0], "c 2 A AGGGG 30:30,0:30,0:0,0 3:0,3:0,3:0,0");
+}
+
+#[test]
+fn reads_that_are_exactly_the_fraction_are_enough() {
+    let bench = bench!();
+    let reads = [vec!["0 one 1 1M C *"; 7], vec!["0 one 1 1M A *"; 18]].concat();
+    bench.write("s.sam", SMALL_HEADER.to_owned() + &sam_lines(&reads));
+    let cohort = "--min-alt-reads 99 --min-cohort-alt-reads 1 --min-cohort-alt-fraction";
+    for option in ["--min-alt-fraction", cohort] {
+        let rows =
+            |fraction| bench.run(&format!("{option} {fraction}"), &["s.sam"]).unwrap().rows();
+        assert_eq!([rows("0.28").len(), rows("0.2800001").len()], [1, 0]);
+    }
+}
