@@ -30,6 +30,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [Knowing what was read: tokens, hashes and rollbacks](identity-of-data.md)
 - [What a worker keeps on disk](store.md), and [resuming an upload](resuming-uploads.md)
 - [The torture test](torture.md), [fuzzing](fuzzing.md), [a review](review.md) and [the independent check](independent-check.md)
+- [A plain model of the counting rules](plain-model.md), and the wrong answer that called for it
 - [Faults in a staged job](faults-in-stages.md)
 - [Telling a slow disk from a dead link](slow-disks.md)
 - [Machines that are slow and not dead](sick-machines.md)

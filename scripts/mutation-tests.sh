@@ -1,7 +1,7 @@
 #!/bin/bash
 # Checks that the tests can fail. It breaks a copy of HEAD with each patch in scripts/mutations, and
-# demands that the torture test finds a violation, or the simulator where the patch says so. It also
-# says how many of the simulator's seeds fail.
+# demands that the torture test finds a violation, or else the simulator or the model of the counting
+# rules where the patch says so. It also says how many of the simulator's seeds fail.
 #
 #   scripts/mutation-tests.sh [NAME...]      the names of the patches; all by default
 set -eu
@@ -14,13 +14,19 @@ trap 'wait; rm -rf "$scratch"' EXIT
 git archive HEAD | tar -x -C "$scratch"
 cd "$scratch"
 
+is_for() { grep -q "The $1 must notice" "$patches/$name.patch"; }
+
 for name in "${names[@]}"; do
     git apply "$patches/$name.patch"
-    cargo build --quiet --release --bin sluice --bin sluice-lab
     mkdir "$name"
-    cp target/release/sluice target/release/sluice-lab "$name"
-    "$name/sluice-lab" torture --seed "${SEED:-1}" --timeout 40s --json >"$name/figures" 2>"$name/said" &
-    env -u SEED SEEDS=1000 cargo test --quiet --release -p sluice-sim --test randomized every_promise >"$name/simulator" 2>&1 || true
+    if is_for model; then
+        env -u SEED cargo test --quiet --release -p sluice --test model >"$name/model" 2>&1 || true
+    else
+        cargo build --quiet --release --bin sluice --bin sluice-lab
+        cp target/release/sluice target/release/sluice-lab "$name"
+        "$name/sluice-lab" torture --seed "${SEED:-1}" --timeout 40s --json >"$name/figures" 2>"$name/said" &
+        env -u SEED SEEDS=1000 cargo test --quiet --release -p sluice-sim --test randomized every_promise >"$name/simulator" 2>&1 || true
+    fi
     git apply --reverse "$patches/$name.patch"
 done
 wait
@@ -28,9 +34,13 @@ wait
 missed=0
 for name in "${names[@]}"; do
     echo "== $name"
+    if is_for model; then
+        grep -m1 -A1 '^engine:' "$name/model" || missed=1
+        continue
+    fi
     echo "simulator: $(grep -o -m1 '[0-9]* seeds failed' "$name/simulator" || grep -m1 'test result' "$name/simulator")"
     echo "torture: $(grep -o '"violations":[0-9]*' "$name/figures")"
-    if grep -q 'The simulator must notice' "$patches/$name.patch"; then
+    if is_for simulator; then
         grep -m1 -E '^assertion.*P[1-6]:' "$name/simulator" || missed=1
     else
         grep -E '^P[1-6]' "$name/said" | sort -u -k1,1 | grep . || missed=1

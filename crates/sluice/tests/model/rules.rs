@@ -1,0 +1,373 @@
+//! `docs/counting.md` as a program: the table that `variants` must write for some SAM files.
+//!
+//! This is the specification, so it is plain and slow on purpose. It looks at one entry of one read
+//! at a time, holds everything in memory, and uses nothing but the standard library. Positions
+//! count from 1, as in SAM and VCF. The input must be valid.
+
+use crate::sam::{Read, SamFile};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+const PAIRED_AND_PROPER: u16 = 0x3;
+const UNMAPPED: u16 = 0x4;
+const MATE_UNMAPPED: u16 = 0x8;
+const REVERSE: u16 = 0x10;
+const FIRST_OF_PAIR: u16 = 0x40;
+const SECOND_OF_PAIR: u16 = 0x80;
+const SECONDARY_OR_SUPPLEMENTARY: u16 = 0x900;
+
+/// The options that bear on the table, under their names on the command line.
+#[derive(Debug)]
+pub struct Options {
+    pub pooled: bool,
+    pub sample_sheet: Vec<SheetLine>,
+    pub exclude_flags: u16,
+    pub min_mapq: u8,
+    pub min_baseq: u8,
+    pub count_mates_once: bool,
+    pub exclude_spliced: bool,
+    /// `--min-alt-reads` and `--min-alt-fraction`.
+    pub sample_threshold: Threshold,
+    /// `--min-cohort-alt-reads` and `--min-cohort-alt-fraction`.
+    pub cohort_threshold: Option<Threshold>,
+    pub regions: Option<Vec<Region>>,
+    pub sites: BTreeSet<Allele>,
+    pub only_sites: bool,
+}
+
+#[derive(Debug)]
+pub struct SheetLine {
+    pub sample: String,
+    pub file: Option<String>,
+    pub read_group: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Threshold {
+    pub reads: u64,
+    pub percent_of_depth: u64,
+}
+
+#[derive(Debug)]
+pub struct Region {
+    pub contig: usize,
+    pub positions: RangeInclusive<usize>,
+}
+
+pub struct Contig {
+    pub name: String,
+    pub letters: Vec<char>,
+}
+
+/// A position on a contig, which is given by its place in the reference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Site {
+    pub contig: usize,
+    pub position: usize,
+}
+
+/// An allele as VCF spells it. Alleles are ordered as the rows are.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Allele {
+    pub site: Site,
+    pub reference: String,
+    pub alternative: String,
+}
+
+/// Reads on the forward and on the reverse strand.
+pub type Strands = [u64; 2];
+
+/// What a row says of one sample.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Cell {
+    pub depth: u64,
+    pub reference: Strands,
+    pub allele: Strands,
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Table {
+    pub samples: Vec<String>,
+    /// Each has a cell for each sample.
+    pub rows: Vec<(Allele, Vec<Cell>)>,
+}
+
+/// The table, and the counters of the job's report that are not zero.
+pub fn count(
+    reference: &[Contig],
+    files: &[SamFile],
+    options: &Options,
+) -> (Table, BTreeMap<String, u64>) {
+    let mut samples = BTreeMap::<String, Pileup>::new();
+    let mut counters = BTreeMap::new();
+    for file in files {
+        for sample in declared_samples(file, options) {
+            samples.entry(sample).or_default();
+        }
+        for read in &file.reads {
+            let contig = reference.iter().position(|contig| contig.name == read.contig);
+            if !is_reported(read, contig, options) {
+                continue;
+            }
+            let counter = match placed_on(contig, read, reference, options) {
+                Ok(contig) => {
+                    let sample = sample_of(file, read.group.as_deref(), options);
+                    samples.entry(sample).or_default().add(read, contig, reference, options);
+                    "reads_counted"
+                }
+                Err(dropped) => dropped,
+            };
+            *counters.entry(counter.to_owned()).or_default() += 1;
+        }
+    }
+
+    let seen = samples.values().flat_map(|pileup| pileup.alleles.keys());
+    let alleles = BTreeSet::from_iter(seen.chain(&options.sites));
+    let rows = alleles
+        .into_iter()
+        .map(|allele| (allele.clone(), Vec::from_iter(samples.values().map(|it| it.cell(allele)))))
+        .filter(|(allele, cells)| gets_a_row(allele, cells, options))
+        .collect();
+    (Table { samples: samples.into_keys().collect(), rows }, counters)
+}
+
+// Whose read is it?
+
+fn sample_of(file: &SamFile, group: Option<&str>, options: &Options) -> String {
+    if options.pooled {
+        return "pooled".into();
+    }
+    // A group that the header does not list is the same as none.
+    let listed = file.groups.iter().find(|listed| Some(&listed.id[..]) == group);
+    let (name, group) = (Some(&file.name[..]), listed.map(|listed| &listed.id[..]));
+    let in_sheet = |file, group| {
+        let matches =
+            |line: &&SheetLine| line.file.as_deref() == file && line.read_group.as_deref() == group;
+        options.sample_sheet.iter().find(matches).map(|line| line.sample.clone())
+    };
+    let (stem, _extension) = file.name.rsplit_once('.').unwrap();
+    in_sheet(name, group)
+        .or_else(|| in_sheet(None, group))
+        .or_else(|| in_sheet(name, None))
+        .or_else(|| listed?.sample.clone())
+        .unwrap_or(stem.into())
+}
+
+/// The samples that get a column even if they have no reads.
+fn declared_samples(file: &SamFile, options: &Options) -> Vec<String> {
+    if file.groups.is_empty() {
+        return vec![sample_of(file, None, options)];
+    }
+    file.groups.iter().map(|group| sample_of(file, Some(&group.id), options)).collect()
+}
+
+// Which reads count?
+
+/// Reads that lie outside the regions, or away from the only sites, are not even reported.
+fn is_reported(read: &Read, contig: Option<usize>, options: &Options) -> bool {
+    if options.regions.is_none() && !options.only_sites {
+        return true;
+    }
+    let Some(contig) = contig.filter(|_| read.flags & UNMAPPED == 0) else { return false };
+    let is_wanted = |site: Site| {
+        is_in_regions(site, options)
+            && (!options.only_sites || options.sites.iter().any(|allele| allele.site == site))
+    };
+    entries(read).iter().any(|entry| is_wanted(Site { contig, position: entry.position }))
+}
+
+fn is_in_regions(site: Site, options: &Options) -> bool {
+    let holds = |it: &Region| it.contig == site.contig && it.positions.contains(&site.position);
+    options.regions.as_ref().is_none_or(|regions| regions.iter().any(holds))
+}
+
+/// The contig on which a read counts, or else the counter that says why it does not.
+fn placed_on(
+    contig: Option<usize>,
+    read: &Read,
+    reference: &[Contig],
+    options: &Options,
+) -> Result<usize, &'static str> {
+    let is_mapped = read.flags & UNMAPPED == 0 && read.position > 0 && !read.cigar.is_empty();
+    let contig = contig.filter(|_| is_mapped).ok_or("reads_dropped_unmapped")?;
+    if read.flags & options.exclude_flags != 0 {
+        Err("reads_dropped_by_flags")
+    } else if read.mapq < options.min_mapq {
+        Err("reads_dropped_by_mapq")
+    } else if read.position > reference[contig].letters.len() {
+        Err("reads_dropped_past_contig_end")
+    } else {
+        Ok(contig)
+    }
+}
+
+/// Whether `--count-mates-once` leaves this position of a read to its mate.
+fn is_left_to_mate(read: &Read, position: usize) -> bool {
+    let Some(mate) = read.mate_position_on_same_contig else { return false };
+    let is_second = read.flags & SECOND_OF_PAIR != 0 && read.flags & FIRST_OF_PAIR == 0;
+    read.flags & PAIRED_AND_PROPER == PAIRED_AND_PROPER
+        && read.flags & (SECONDARY_OR_SUPPLEMENTARY | MATE_UNMAPPED) == 0
+        && (read.position < mate || read.position == mate && is_second)
+        && position >= mate
+}
+
+// What does a read show?
+
+/// What a read has at one position.
+struct Entry {
+    position: usize,
+    quality: u8,
+    kind: Kind,
+}
+
+enum Kind {
+    /// A letter of the read, and the indel that directly follows it, if one does.
+    Base(char, Option<Indel>),
+    Deleted,
+    Skipped,
+}
+
+enum Indel {
+    Insertion(Vec<char>),
+    Deletion(usize),
+}
+
+/// The CIGAR without padding and empty operations, and with equal neighbours joined.
+fn tidy_cigar(read: &Read) -> Vec<(usize, char)> {
+    let mut tidy: Vec<(usize, char)> = Vec::new();
+    for &(length, operation) in &read.cigar {
+        let operation = if operation == '=' || operation == 'X' { 'M' } else { operation };
+        match tidy.last_mut() {
+            _ if length == 0 || operation == 'P' => {}
+            Some((sum, last)) if *last == operation => *sum += length,
+            _ => tidy.push((length, operation)),
+        }
+    }
+    tidy
+}
+
+fn entries(read: &Read) -> Vec<Entry> {
+    // A read without `SEQ` lacks all of its bases, and any read lacks the one after its last.
+    let letter = |index: usize| read.bases.get(index).map_or('N', char::to_ascii_uppercase);
+    let quality = |index: usize| match read.bases.get(index) {
+        Some(_) => read.qualities.get(index).copied().unwrap_or(255),
+        None => 0,
+    };
+    let (cigar, mut entries) = (tidy_cigar(read), Vec::new());
+    let (mut position, mut index) = (read.position, 0);
+    for (step, &(length, operation)) in cigar.iter().enumerate() {
+        for remaining in (0..length).rev() {
+            let indel = match cigar.get(step + 1).filter(|_| remaining == 0) {
+                Some(&(length, 'I')) => {
+                    Some(Indel::Insertion((index + 1..=index + length).map(letter).collect()))
+                }
+                Some(&(length, 'D')) => Some(Indel::Deletion(length)),
+                _ => None,
+            };
+            let kind = match operation {
+                'M' => Some(Kind::Base(letter(index), indel)),
+                'D' => Some(Kind::Deleted),
+                'N' => Some(Kind::Skipped),
+                _ => None,
+            };
+            if let Some(kind) = kind {
+                // For a gap, `index` is that of the base after it.
+                entries.push(Entry { position, quality: quality(index), kind });
+                position += 1;
+            }
+            if "MIS".contains(operation) {
+                index += 1;
+            }
+        }
+    }
+    entries
+}
+
+// What does a base support?
+
+/// What all reads of one sample show.
+#[derive(Default)]
+struct Pileup {
+    depth: BTreeMap<Site, u64>,
+    reference: BTreeMap<Site, Strands>,
+    alleles: BTreeMap<Allele, Strands>,
+}
+
+impl Pileup {
+    fn add(&mut self, read: &Read, contig: usize, reference: &[Contig], options: &Options) {
+        let strand = usize::from(read.flags & REVERSE != 0);
+        for Entry { position, quality, kind } in entries(read) {
+            if quality < options.min_baseq
+                || options.exclude_spliced && matches!(kind, Kind::Skipped)
+                || options.count_mates_once && is_left_to_mate(read, position)
+            {
+                continue;
+            }
+            let site = Site { contig, position };
+            *self.depth.entry(site).or_default() += 1;
+
+            let Kind::Base(base, indel) = kind else { continue };
+            let expected = reference[contig].letter_at(position);
+            let mut support = |reference: &[char], alternative: &[char]| {
+                let [reference, alternative] = [reference, alternative].map(spell);
+                let allele = Allele { site, reference, alternative };
+                self.alleles.entry(allele).or_default()[strand] += 1;
+            };
+            if "ACGT".contains(base) && base != expected {
+                support(&[expected], &[base]);
+            }
+            match indel {
+                Some(Indel::Insertion(letters)) => {
+                    support(&[expected], &[vec![expected], letters].concat());
+                }
+                Some(Indel::Deletion(length)) => {
+                    let span = position..=position + length;
+                    let letters = Vec::from_iter(span.map(|at| reference[contig].letter_at(at)));
+                    support(&letters, &[expected]);
+                }
+                None if base == expected || base == '=' => {
+                    self.reference.entry(site).or_default()[strand] += 1;
+                }
+                None => {}
+            }
+        }
+    }
+
+    fn cell(&self, allele: &Allele) -> Cell {
+        Cell {
+            depth: self.depth.get(&allele.site).copied().unwrap_or_default(),
+            reference: self.reference.get(&allele.site).copied().unwrap_or_default(),
+            allele: self.alleles.get(allele).copied().unwrap_or_default(),
+        }
+    }
+}
+
+impl Contig {
+    /// Past its end, a contig is all `N`.
+    pub fn letter_at(&self, position: usize) -> char {
+        self.letters.get(position - 1).map_or('N', char::to_ascii_uppercase)
+    }
+}
+
+/// Letters as `REF` and `ALT` have them.
+pub fn spell(letters: &[char]) -> String {
+    letters.iter().map(|letter| if "ACGT".contains(*letter) { *letter } else { 'N' }).collect()
+}
+
+// Which alleles get a row?
+
+fn gets_a_row(allele: &Allele, cells: &[Cell], options: &Options) -> bool {
+    let in_one_sample = cells.iter().any(|cell| options.sample_threshold.is_met_by(&[*cell]));
+    let in_the_cohort = options.cohort_threshold.is_some_and(|it| it.is_met_by(cells));
+    let is_found = !options.only_sites && (in_one_sample || in_the_cohort);
+    is_in_regions(allele.site, options) && (is_found || options.sites.contains(allele))
+}
+
+impl Threshold {
+    /// Whether these samples together have enough reads for the allele. No read is never enough.
+    fn is_met_by(self, cells: &[Cell]) -> bool {
+        let reads: u64 = cells.iter().flat_map(|cell| cell.allele).sum();
+        let depth: u64 = cells.iter().map(|cell| cell.depth).sum();
+        reads > 0 && reads >= self.reads && 100 * reads >= self.percent_of_depth * depth
+    }
+}
