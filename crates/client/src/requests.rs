@@ -50,7 +50,9 @@ impl Client {
     /// What the planner would do with a job now.
     pub async fn plan(&mut self, spec: &JobSpec) -> Result<Forecast> {
         // The planner does not look at the options.
-        let spec = JobSpec { program: Program::new(&spec.program.kind, ""), ..spec.clone() };
+        let Program { kind, revision, .. } = &spec.program;
+        let program = Program { revision: *revision, ..Program::new(kind, "") };
+        let spec = JobSpec { program, ..spec.clone() };
         let reply = self.call(Request::Plan(spec), Deadline::SinceStart).await?;
         expect!(reply, Reply::Forecast(plan) => plan)
     }
