@@ -61,3 +61,15 @@ bcftools stays ahead, most at low depth, where every read that it recovers by re
 
 The old model computed in integers, so that all machines would write the same file. The new one takes `lgamma` from the
 `libm` crate, which does not call the system's library. It looks depths under 128 up in a table.
+
+## Ploidy
+
+We take the tables and files of `bcftools call`, and a test compares every sample's ploidy with that of bcftools at the edges of
+the pseudoautosomal regions. We had expected to compare a sample's own ploidy too, but bcftools 1.16 ignored it under `--ploidy 1`
+and `--ploidy 2`, and took a 0 for a sex. We follow its manual there. The table names contigs, so writing a row needs no reference.
+
+## A smaller table
+
+`--terse` ends a cell after its depth if every entry supports the reference. VCF lets trailing fields be dropped, so readers need
+nothing new. On 400 generated samples with mostly rare alleles, the text is 3.6 times smaller and the file 2.1 times (1,509,417 bytes to
+731,907); with genotypes, 3.2 and 2.1 times. Keeping `GQ` in such cells would have meant a `.` for each field before it, or another order of the fields.

@@ -112,6 +112,23 @@ print(table.to_csv(index=False, header=False), end='')";
 }
 
 #[test]
+fn in_parquet_a_haploid_sample_has_no_likelihood_of_a_heterozygote() {
+    if !has_tool(&format!("{PYTHON} -c 'import duckdb'")) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    committed(&sandbox, "--genotypes --ploidy 1 --format parquet -o out");
+    let script = "
+import duckdb
+table = duckdb.read_parquet('out/variants.parquet')
+for row in table.select('genotype, pl_het, pl_hom_ref, pl_hom_alt').fetchall():
+    print('{} {} {},{}'.format(*row))";
+    fs::write(sandbox.path("read.py"), script).unwrap();
+    let expected = sandbox.shell("sluice fetch 1 | bcftools query -f '[%GT None %PL\\n]'");
+    assert!(sandbox.shell(&format!("{PYTHON} read.py")) == expected);
+}
+
+#[test]
 fn a_piece_is_what_bcftools_cuts_from_the_whole_and_little_else_moves() {
     let sandbox = Sandbox::new();
     committed(&sandbox, "--min-alt-reads 1 -o all");

@@ -8,8 +8,9 @@ pub use thresholds::Thresholds;
 
 use crate::input::IndexChunks;
 use crate::job::Counting;
+use crate::output::Style;
 use crate::reference::Reference;
-use crate::selection::{Compressed, Regions, SampleSheet, Sites};
+use crate::selection::{Compressed, Ploidy, PloidyPreset, Regions, SampleSheet, Sites};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Cache, ContentHash, Failure, Host, Job, JobFactory, OutputFormat, Result};
 use std::path::PathBuf;
@@ -45,9 +46,26 @@ pub struct Variants {
     #[arg(long, requires = "sites")]
     pub(crate) only_sites: bool,
 
-    /// Also call a diploid genotype from each sample's counts: GT, GQ and PL
+    /// Also call a genotype from each sample's counts: GT, GQ and PL
     #[arg(long)]
     pub(crate) genotypes: bool,
+
+    /// Where samples are not diploid, by a table of `bcftools call`
+    #[arg(long, value_name = "NAME", requires = "genotypes")]
+    ploidy: Option<PloidyPreset>,
+
+    /// The same from a file, with lines of CHROM FROM TO SEX PLOIDY
+    #[arg(long, value_name = "FILE", requires = "genotypes", conflicts_with = "ploidy")]
+    ploidy_file: Option<PathBuf>,
+
+    /// Lines of a sample and its sex (M or F) or its ploidy (0, 1 or 2), or a PED file. Other
+    /// samples are F
+    #[arg(long, value_name = "FILE", requires = "genotypes")]
+    sexes: Option<PathBuf>,
+
+    /// Where all of a sample's reads support the reference, write only its depth and any genotype
+    #[arg(long)]
+    pub(crate) terse: bool,
 
     /// What to write
     #[arg(long, default_value = "vcf")]
@@ -74,6 +92,21 @@ pub struct Prepared {
     pub regions: Option<Regions>,
     pub sites: Sites,
     pub index_chunks: IndexChunks,
+    pub style: Style,
+}
+
+impl Variants {
+    fn read_style(&self, reference: &Reference) -> Result<Style> {
+        if self.terse && matches!(self.format, Format::Parquet) {
+            return Err(Failure::Input("--terse is for VCF; leave it or --format out".into()));
+        }
+        let mut ploidy = match &self.ploidy_file {
+            Some(path) => Ploidy::read(path, reference)?,
+            None => self.ploidy.map(Ploidy::of_preset).unwrap_or_default(),
+        };
+        self.sexes.iter().try_for_each(|path| ploidy.read_sexes(path))?;
+        Ok(Style { genotypes: self.genotypes.then_some(ploidy), terse: self.terse })
+    }
 }
 
 impl JobFactory for Variants {
@@ -84,8 +117,9 @@ impl JobFactory for Variants {
     fn prepare(&mut self) -> Result<()> {
         self.reference = std::path::absolute(&self.reference)
             .map_err(|error| Failure::Input(format!("--reference: {error}; name a FASTA file")))?;
-        let prepared = &mut self.prepared.0;
         let reference = Reference::of_fasta(&self.reference, Cache::of_user().as_ref())?;
+        self.prepared.0.style = self.read_style(&reference)?;
+        let prepared = &mut self.prepared.0;
         prepared.reference = reference.hash();
         prepared.sheet = self.sample_sheet.as_deref().map(SampleSheet::read).transpose()?;
         if !self.regions.is_empty() {

@@ -25,12 +25,12 @@ const TABLE_DEPTHS: u64 = 128;
 
 #[derive(Debug, PartialEq)]
 pub struct Genotype {
-    /// How many copies of the allele the sample has. Unknown if it has no depth.
-    pub copies: Option<usize>,
+    /// `GT`.
+    pub name: &'static str,
     /// `GQ`: how much less likely the second best genotype is, on the Phred scale.
-    pub quality: u8,
-    /// `PL`: the same for no, one and two copies.
-    pub likelihoods: [u8; 3],
+    pub quality: Option<u8>,
+    /// `PL`: the same for `0/0`, `0/1` and `1/1`. A haploid sample has only the first and the last.
+    pub likelihoods: [Option<u8>; 3],
 }
 
 /// The parameters α and β of a beta distribution.
@@ -62,22 +62,32 @@ impl Caller {
         Caller { distributions, table }
     }
 
-    pub fn call(self, counts: &Counts) -> Genotype {
+    pub fn call(self, counts: &Counts, ploidy: u8) -> Genotype {
+        let (names, unknown) = match ploidy {
+            0 => return Genotype { name: ".", quality: None, likelihoods: [None; 3] },
+            1 => (["0", "", "1"], "."),
+            _ => (["0/0", "0/1", "1/1"], "./."),
+        };
         // Reads for other alleles count against this one, so a sample with two alternative alleles
         // has one copy in the row of each.
         let depth = counts.site.depth;
         let with = counts.allele_reads().min(depth);
-        let costs = match depth {
+        let mut costs = match depth {
             ..TABLE_DEPTHS => self.table[(depth * (depth + 1) / 2 + with) as usize],
             _ => costs(self.distributions, with, depth),
         };
+        if ploidy == 1 {
+            costs[1] = f64::INFINITY;
+        }
         let mut ranking = [0, 1, 2];
         ranking.sort_by(|a, b| costs[*a].total_cmp(&costs[*b]));
         let [best, second, _] = ranking;
-        let likelihoods = costs.map(|cost| (cost - costs[best] + 0.5).min(MAX_LIKELIHOOD) as u8);
+        let likelihoods = costs.map(|cost| {
+            cost.is_finite().then(|| (cost - costs[best] + 0.5).min(MAX_LIKELIHOOD) as u8)
+        });
         Genotype {
-            copies: (depth > 0).then_some(best),
-            quality: likelihoods[second].min(MAX_QUALITY),
+            name: if depth > 0 { names[best] } else { unknown },
+            quality: likelihoods[second].min(Some(MAX_QUALITY)),
             likelihoods,
         }
     }

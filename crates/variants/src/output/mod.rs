@@ -1,6 +1,7 @@
 //! From pileups to the files that the analyst gets. A part is BGZF blocks of VCF text, so the parts
 //! in a row, with an end marker, are the whole file.
 
+mod cells;
 mod csi;
 mod format;
 mod genotype;
@@ -14,6 +15,7 @@ mod select;
 mod spill_buffer;
 mod vcf;
 
+pub use cells::Style;
 pub use grid::Grid;
 pub use part_writer::PartWriter;
 pub use row_batch::{Row, RowBatch};

@@ -98,8 +98,11 @@ impl RowGroup {
             fields.clear();
             fields.extend(sample.split(|byte| *byte == b':'));
             let field = |place: Option<usize>| fields.get(place?).copied();
-            for (((.., index), column), place) in self.numbers.iter_mut().zip(&places) {
-                let value = field(*place).and_then(|it| it.split(|byte| *byte == b',').nth(*index));
+            let is_haploid = field(genotype_place).is_some_and(|it| it.len() == 1);
+            for (((_, key, index), column), place) in self.numbers.iter_mut().zip(&places) {
+                // A haploid sample's `PL` has no value for the heterozygote.
+                let index = if is_haploid && *key == b"PL" { [0, 2, 1][*index] } else { *index };
+                let value = field(*place).and_then(|it| it.split(|byte| *byte == b',').nth(index));
                 column.push(value.and_then(number));
             }
             if let Some(genotypes) = &mut self.genotypes {

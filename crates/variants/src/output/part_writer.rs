@@ -1,7 +1,7 @@
 //! Writes a partition's rows as BGZF blocks of VCF text. The first partition's begin with the
 //! header.
 
-use super::genotype::Caller;
+use super::cells::Cells;
 use super::vcf::{self, Counts};
 use crate::pileup::{Allele, Change};
 use crate::reference::Reference;
@@ -14,6 +14,7 @@ pub struct PartWriter<'a> {
     options: &'a Variants,
     reference: &'a Reference,
     samples: Vec<&'a str>,
+    cells: Cells<'a>,
     out: bgzf::Writer<&'a mut dyn Write>,
 }
 
@@ -29,7 +30,8 @@ impl<'a> PartWriter<'a> {
         if partition.index == 0 {
             vcf::header(options, reference, &samples, &mut out).map_err(unwritable)?;
         }
-        Ok(PartWriter { options, reference, samples, out })
+        let cells = Cells::new(&options.prepared.0.style, &samples);
+        Ok(PartWriter { options, reference, samples, cells, out })
     }
 
     /// A sample's index among the columns.
@@ -65,8 +67,8 @@ impl<'a> PartWriter<'a> {
             self.out.text.extend(&more);
             self.out.drain().map_err(unwritable)?;
         }
-        let caller = genotypes.then(|| Caller::of(&allele.change));
-        vcf::end_row(&after, counts, caller, &mut self.out.text);
+        vcf::continue_row(&after, counts, *genotypes, &mut self.out.text);
+        self.cells.write((contig, position), &allele.change, counts, &mut self.out.text);
         self.out.drain().map_err(unwritable)
     }
 

@@ -1,10 +1,9 @@
 //! The text of the VCF. Nothing in it depends on when, where or how the job ran.
 
-use super::genotype::{Caller, Genotype};
 use crate::options::Prepared;
 use crate::pileup::{Site, Strands};
 use crate::reference::{Contig, Reference};
-use crate::selection::checksum;
+use crate::selection::{Ploidy, checksum};
 use crate::{Variants, bgzf};
 use std::io::{self, Write};
 
@@ -50,8 +49,13 @@ impl Counts {
         self.allele[0] + self.allele[1]
     }
 
+    /// Whether every entry of the depth supports the reference.
+    pub fn is_all_reference(&self) -> bool {
+        self.site.reference[0] + self.site.reference[1] == self.site.depth
+    }
+
     /// The values of `DP`, `AD`, `ADF` and `ADR`.
-    fn numbers(&self) -> [u64; 7] {
+    pub fn numbers(&self) -> [u64; 7] {
         let Counts { site: Site { depth, reference }, allele } = *self;
         [
             depth,
@@ -94,12 +98,16 @@ pub fn header(
 /// The lines that say what the rows were made from. Files appear as checksums of what they say,
 /// since their paths differ from one cluster to the next.
 fn provenance(options: &Variants, text: &mut Vec<u8>) -> io::Result<()> {
-    let Variants { pileup, thresholds, only_sites, genotypes, prepared, .. } = options;
-    let Prepared { reference, regions, sites, .. } = &prepared.0;
+    let Variants { pileup, thresholds, only_sites, genotypes, terse, prepared, .. } = options;
+    let Prepared { reference, regions, sites, style, .. } = &prepared.0;
     writeln!(text, "##reference=checksum:{reference}")?;
     let only_sites = if *only_sites { " --only-sites" } else { "" };
     let genotypes = if *genotypes { " --genotypes" } else { "" };
-    writeln!(text, "##sluice_options={pileup} {thresholds}{only_sites}{genotypes}")?;
+    let terse = if *terse { " --terse" } else { "" };
+    writeln!(text, "##sluice_options={pileup} {thresholds}{only_sites}{genotypes}{terse}")?;
+    if let Some(ploidy) = style.genotypes.as_ref().filter(|it| **it != Ploidy::default()) {
+        writeln!(text, "##sluice_ploidy=checksum:{:016x}", checksum(ploidy))?;
+    }
     if let Some(regions) = regions {
         writeln!(
             text,
@@ -122,8 +130,8 @@ pub fn begin_row(contig: &str, position: u64, text: &mut Vec<u8>) {
     text.extend(b"\t.\t");
 }
 
-/// Appends all that follows `REF`.
-pub fn end_row(allele: &[u8], samples: &[Counts], caller: Option<Caller>, text: &mut Vec<u8>) {
+/// Appends the columns from `ALT` to `INFO`.
+pub fn continue_row(allele: &[u8], samples: &[Counts], genotypes: bool, text: &mut Vec<u8>) {
     for field in [b"\t", allele, b"\t.\t.\tNS"] {
         text.extend(field);
     }
@@ -136,15 +144,9 @@ pub fn end_row(allele: &[u8], samples: &[Counts], caller: Option<Caller>, text: 
         text.extend(key.as_bytes());
         number(if key.is_empty() { b',' } else { b'=' }, sum, text);
     }
-    if let Some(caller) = caller {
+    if genotypes {
         allele_shares(samples, text);
-        text.extend(b"\tGT:DP:AD:ADF:ADR:GQ:PL");
-        samples.iter().for_each(|counts| column_with_genotype(caller, counts, text));
-    } else {
-        text.extend(b"\tDP:AD:ADF:ADR");
-        samples.iter().for_each(|counts| numbers(b"\t:,:,:,", counts.numbers(), text));
     }
-    text.push(b'\n');
 }
 
 /// Appends `QS`, from which `bcftools call` estimates the allele's frequency.
@@ -159,22 +161,15 @@ fn allele_shares(samples: &[Counts], text: &mut Vec<u8>) {
     text.extend(format!(";QS={without},{with}").as_bytes());
 }
 
-fn column_with_genotype(caller: Caller, counts: &Counts, text: &mut Vec<u8>) {
-    let Genotype { copies, quality, likelihoods: [none, one, two] } = caller.call(counts);
-    text.extend(copies.map_or(b"\t./.", |copies| [b"\t0/0", b"\t0/1", b"\t1/1"][copies]));
-    numbers(b"::,:,:,", counts.numbers(), text);
-    numbers(b"::,,", [quality, none, one, two].map(u64::from), text);
-}
-
 /// Appends each value after its separator.
 #[inline]
-fn numbers<const N: usize>(leads: &[u8; N], values: [u64; N], text: &mut Vec<u8>) {
+pub fn numbers<const N: usize>(leads: &[u8; N], values: [u64; N], text: &mut Vec<u8>) {
     leads.iter().zip(values).for_each(|(lead, value)| number(*lead, value, text));
 }
 
 /// Appends `lead` and then `value` in decimal.
 #[inline]
-fn number(lead: u8, value: u64, text: &mut Vec<u8>) {
+pub fn number(lead: u8, value: u64, text: &mut Vec<u8>) {
     if value < 100 {
         // Counts hover around ten, so a branch on their width would be mispredicted.
         let (tens, ones, short) = (b'0' + value as u8 / 10, b'0' + value as u8 % 10, value < 10);

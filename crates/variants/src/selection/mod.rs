@@ -1,11 +1,13 @@
-//! The sample sheet, regions and sites of a job. The client parses these files into the job's
-//! options, so workers need no access to them.
+//! The sample sheet, regions, sites and ploidy of a job. The client parses these files into the
+//! job's options, so workers need no access to them.
 
+mod ploidy;
 mod region_strings;
 mod regions;
 mod sample_sheet;
 mod sites;
 
+pub use ploidy::{Ploidy, PloidyPreset};
 pub use region_strings::parse_regions;
 pub use regions::{Region, Regions};
 pub use sample_sheet::SampleSheet;

@@ -1,7 +1,7 @@
 //! `--genotypes`: the model, its agreement with the truth, and the tools that read the result.
 
 use crate::awkward::Awkward;
-use crate::bench::{Bench, assert_same_lines, available, bench, sam_lines};
+use crate::bench::{Bench, assert_mentions, assert_same_lines, available, bench, sam_lines};
 use sluice_cohort::{Cohort, Shape};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,11 +11,11 @@ const SIMULATOR: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/simulate_rea
 const GENOMES: &str = "/usr/share/doc/ragout/examples";
 
 /// Generates a cohort near 30×, and leaves our genotypes in `out`.
-fn call_cohort(bench: &Bench, shape: Shape) {
+fn call_cohort(bench: &Bench, shape: Shape, options: &str) {
     let cohort = Cohort::generate(&bench.path("cohort"), shape).unwrap();
     bench.shell("cp cohort/reference.fa ref.fa");
     let files = Vec::from_iter(cohort.files.iter().map(|file| file.to_str().unwrap()));
-    bench.run("--genotypes", &files).unwrap();
+    bench.run(options, &files).unwrap();
 }
 
 /// One line for each row, with each sample's number of copies, or `NA`.
@@ -81,8 +81,108 @@ fn written_costs(longer: f64, depth: u32, reads: u32) -> [f64; 3] {
 #[test]
 fn plink2_and_sgkit_read_every_genotype() {
     let bench = bench!();
-    call_cohort(&bench, Shape { exome: true, ..Shape::new(3 << 20, 8, 95) });
-    let expected = our_copies(&bench);
+    call_cohort(&bench, Shape { exome: true, ..Shape::new(3 << 20, 8, 95) }, "--genotypes");
+    assert_tools_read_genotypes(&bench);
+}
+
+#[test]
+fn terse_cells_lose_only_what_their_depth_implies_and_are_still_read() {
+    let bench = bench!();
+    call_cohort(&bench, Shape { exome: true, ..Shape::new(3 << 20, 8, 97) }, "--genotypes --terse");
+    assert_tools_read_genotypes(&bench);
+
+    let files = bench.shell("ls cohort/*.bam");
+    for (options, more) in [("", ""), ("--genotypes", "%GT")] {
+        let [whole, terse] = ["", "--terse"].map(|terse| {
+            bench.run(&format!("{options} {terse}"), &Vec::from_iter(files.lines())).unwrap();
+            let format = format!("[%DP %AD %ADF %POS %INFO/AD {more}\\n]");
+            bench.shell(&format!("bcftools query -f \"{format}\" out/variants.vcf.gz"))
+        });
+        let expected = whole.lines().map(|cell| {
+            let mut fields = Vec::from_iter(cell.split(' '));
+            if fields[1] == format!("{},0", fields[0]) {
+                fields[1..3].fill(".");
+            }
+            fields.join(" ")
+        });
+        assert_ne!(whole, terse);
+        assert_same_lines(terse.lines().map(String::from), expected);
+    }
+    assert_mentions(&bench.refusal("--terse --format parquet", &[]), &["--terse", "VCF"]);
+}
+
+/// Writes samples `a` to `d`. At each of the places they have 7 reads with a `C` and 3 with an `A`.
+fn mostly_alternative(bench: &Bench, places: &[(&str, u32)]) -> [&'static str; 4] {
+    let lengths = BTreeMap::from_iter(places.iter().copied());
+    let (mut fasta, mut sam) = (String::new(), String::new());
+    for (contig, length) in lengths {
+        fasta += &format!(">{contig}\n{}\n", "A".repeat(length as usize));
+        sam += &format!("@SQ\tSN:{contig}\tLN:{length}\n");
+    }
+    for (contig, position) in places {
+        for base in "CCCCCCCAAA".chars() {
+            sam += &sam_lines(&[&format!("0 {contig} {position} 1M {base} I")]);
+        }
+    }
+    bench.write("ref.fa", fasta);
+    ["a.sam", "b.sam", "c.sam", "d.sam"].map(|name| (bench.write(name, &sam), name).1)
+}
+
+#[test]
+fn ploidy_is_that_of_bcftools_call_with_the_same_files() {
+    let bench = bench!();
+    let x = [9_999, 10_000, 60_000, 60_001, 2_699_520, 2_699_521, 2_781_479, 2_781_480];
+    let others = [("chr1", 5), ("chrY", 5), ("chrM", 5), ("X", 5)];
+    let files = mostly_alternative(&bench, &[&x.map(|at| ("chrX", at))[..], &others].concat());
+    bench.write("sexes", "a M\nb F\nc F\nd M\n");
+    bench.write("family.ped", "f a 0 0 1 0\nf b 0 0 2 0\nf c 0 0 1 0\nf d 0 0 2 0\n");
+    bench
+        .write("table", "chrX 10000 60000 M 1\nchrY 1 5 F 0\nchrY 1 5 M 1\n* * * M 2\n* * * F 2\n");
+    bench.run("--genotypes", &files).unwrap();
+    bench.shell("mv out diploid");
+    let presets = ["GRCh37", "GRCh38", "X", "Y", "1", "2"].map(|name| format!("--ploidy {name}"));
+    for ploidy in presets.iter().map(String::as_str).chain(["--ploidy-file @table"]) {
+        for sexes in ["sexes", "family.ped"] {
+            bench.run(&format!("--genotypes {ploidy} --sexes @{sexes}"), &files).unwrap();
+            let shapes = "bcftools query -f '%CHROM %POS[ %GT]\n' | sed -E 's,[01]/[01],2,g; s/ [01]\\b/ 1/g'";
+            let ours = bench.shell(&format!("< out/variants.vcf.gz {shapes}"));
+            let theirs = bench.shell(&format!(
+                "bcftools call -m {} -S {sexes} diploid/variants.vcf.gz | {shapes}",
+                ploidy.replace('@', "")
+            ));
+            assert_eq!(ours, theirs, "{ploidy} {sexes}");
+        }
+    }
+}
+
+#[test]
+fn a_haploid_sample_has_the_likelihoods_of_the_two_homozygotes() {
+    let bench = bench!();
+    let files = mostly_alternative(&bench, &[("chrY", 5)]);
+    bench.write("sexes", "a M\nc 2\nelsewhere M\n");
+    let output = bench.run("--genotypes --ploidy GRCh38 --sexes @sexes", &files[..3]).unwrap();
+    assert!(output.vcf.contains("##sluice_ploidy=checksum:"));
+    let [none, one, two] = written_costs(0.0, 10, 7);
+    let [haploid, none, two] = [none - two, none - one, two - one].map(f64::round);
+    assert_eq!(
+        bench.shell("bcftools query -f '[%GT %AD %GQ %PL\n]' out/variants.vcf.gz"),
+        format!("1 3,7 {haploid} {haploid},0\n. 3,7 . .\n0/1 3,7 {two} {none},0,{two}\n")
+    );
+
+    for (option, text, words) in [
+        ("--sexes", "a male", ["line 1", "F M"]),
+        ("--sexes", "a M\na F", ["line 2", "was M"]),
+        ("--ploidy-file", "chrY 1 5 M 3", ["line 1", "0, 1 or 2"]),
+        ("--ploidy-file", "chrY 1 M 1", ["line 1", "a last position"]),
+        ("--ploidy-file", "Y 1 5 M 1", ["bad", "no contig Y"]),
+    ] {
+        bench.write("bad", text);
+        assert_mentions(&bench.refusal(&format!("--genotypes {option} @bad"), &files), &words);
+    }
+}
+
+fn assert_tools_read_genotypes(bench: &Bench) {
+    let expected = our_copies(bench);
     if available("command -v plink2") {
         // plink2 counts the copies of REF.
         let found = bench.shell(

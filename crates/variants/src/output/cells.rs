@@ -1,0 +1,81 @@
+//! The samples' columns of a row of the VCF.
+
+use super::genotype::{Caller, Genotype};
+use super::vcf::{Counts, number, numbers};
+use crate::pileup::Change;
+use crate::selection::Ploidy;
+use serde::{Deserialize, Serialize};
+
+/// The options that decide how counts are written, and change no row and no count.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Style {
+    /// The samples' ploidy, if genotypes are called.
+    pub genotypes: Option<Ploidy>,
+    /// Whether a cell in which every read supports the reference ends after its depth.
+    pub terse: bool,
+}
+
+/// Writes the cells of some samples in one style.
+pub struct Cells<'a> {
+    style: &'a Style,
+    /// The sexes that occur, and each sample's index among them.
+    sexes: Vec<&'a str>,
+    sex_of_sample: Vec<usize>,
+}
+
+impl<'a> Cells<'a> {
+    pub fn new(style: &'a Style, samples: &[&str]) -> Cells<'a> {
+        let each = style.genotypes.iter().flat_map(|it| samples.iter().map(|name| it.sex_of(name)));
+        let mut sexes = Vec::from_iter(each.clone());
+        sexes.sort_unstable();
+        sexes.dedup();
+        let sex_of_sample = each.map(|sex| sexes.partition_point(|other| *other < sex)).collect();
+        Cells { style, sexes, sex_of_sample }
+    }
+
+    /// Appends `FORMAT` and all that follows it. `position` counts from 1.
+    pub fn write(
+        &self,
+        (contig, position): (&str, u64),
+        change: &Change,
+        samples: &[Counts],
+        text: &mut Vec<u8>,
+    ) {
+        let is_brief = |counts: &Counts| self.style.terse && counts.is_all_reference();
+        let Some(ploidy) = &self.style.genotypes else {
+            text.extend(b"\tDP:AD:ADF:ADR");
+            for counts in samples {
+                match is_brief(counts) {
+                    true => number(b'\t', counts.site.depth, text),
+                    false => numbers(b"\t:,:,:,", counts.numbers(), text),
+                }
+            }
+            return text.push(b'\n');
+        };
+        text.extend(b"\tGT:DP:AD:ADF:ADR:GQ:PL");
+        let caller = Caller::of(change);
+        let ploidies =
+            Vec::from_iter(self.sexes.iter().map(|sex| ploidy.at(contig, position, sex)));
+        for (counts, sex) in samples.iter().zip(&self.sex_of_sample) {
+            let genotype = caller.call(counts, ploidies[*sex]);
+            text.push(b'\t');
+            text.extend(genotype.name.as_bytes());
+            if is_brief(counts) {
+                number(b':', counts.site.depth, text);
+            } else {
+                numbers(b"::,:,:,", counts.numbers(), text);
+                write_confidence(&genotype, text);
+            }
+        }
+        text.push(b'\n');
+    }
+}
+
+/// Appends `GQ` and `PL`.
+fn write_confidence(genotype: &Genotype, text: &mut Vec<u8>) {
+    let Some(quality) = genotype.quality else { return text.extend(b":.:.") };
+    number(b':', quality.into(), text);
+    for (lead, likelihood) in b":,,".iter().zip(genotype.likelihoods.iter().flatten()) {
+        number(*lead, (*likelihood).into(), text);
+    }
+}
