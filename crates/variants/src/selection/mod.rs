@@ -9,7 +9,7 @@ mod sites;
 
 pub use ploidy::{Ploidy, PloidyPreset};
 pub use region_strings::parse_regions;
-pub use regions::{Region, Regions};
+pub use regions::{Region, Regions, inline_bed_files};
 pub use sample_sheet::SampleSheet;
 pub use sites::Sites;
 
