@@ -40,6 +40,7 @@ pub(crate) struct Checker {
     /// Every map output that was ever flushed, and what every part was made from.
     pub map_outputs: FxHashMap<MapOutputId, MapOutput>,
     pub parts: FxHashMap<BlobId, ReduceTask>,
+    pub part_bytes: BTreeMap<BlobId, u64>,
     /// The content of each map output's runs, and everything that a stage task has made.
     pub contents: FxHashMap<MapOutputId, Vec<Content>>,
     pub stage_outputs: FxHashMap<MapOutputId, StageOutput>,

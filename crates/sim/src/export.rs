@@ -1,10 +1,12 @@
 //! Exports: a client that has its output written by the holders, or selects from it, and the
 //! workers that do so. Storage is modelled as the set of tasks whose bytes are on it.
 
+use crate::worker::Lanes;
 use crate::world::World;
 use rand::Rng;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// How a client gets its output.
 #[derive(Clone, Default)]
@@ -24,7 +26,7 @@ pub(crate) struct Delivery {
 impl World {
     /// The request for all parts of an output. The storage is named after the client.
     pub fn begin_export(&mut self, node: usize, dataset: &Dataset, program: &Program) -> Request {
-        let selects = self.rng.random();
+        let selects = self.workload.delivery_work.is_none() && self.rng.random();
         let parts = BTreeMap::from_iter((0..).zip(crate::check::blobs(&dataset.files)));
         let task = |&id: &u32| {
             let target = Target::File(Secret(format!("/{STAGING_PREFIX}{node}")));
@@ -91,18 +93,32 @@ impl World {
         Request::Fetch(client.wanted.iter().copied().collect())
     }
 
-    /// A worker runs a step, which is now and then slow, or refused by the storage.
+    /// How long a worker takes to read a part and to deliver it.
+    fn delivery_time(&mut self, node: usize, part: BlobId, work: f64) -> Duration {
+        let bytes = self.checker.part_bytes[&part] as f64;
+        let reading = Duration::from_secs_f64(bytes / self.worker(node).speed);
+        self.queue_task(node, Lanes::Threads, bytes * work).max(reading)
+    }
+
+    /// A worker runs a step. Unless the workload says what that costs, it is now and then slow, or
+    /// refused by the storage.
     pub fn run_export_step(&mut self, node: usize, order: ExportOrder) {
         let session = self.nodes[node].session;
+        let work = self.workload.delivery_work;
         let longest_ms = if self.rng.random_bool(0.1) { 8000 } else { 300 };
-        let took = self.between(1, longest_ms);
+        let took = match work {
+            Some(work) => self.delivery_time(node, order.blob, work),
+            None => self.between(1, longest_ms),
+        };
         self.on(node, took, move |world| {
             let selected = BlobId(order.number);
             let result = match order.step {
                 _ if !world.worker(node).disk.blobs.contains(&order.blob) => {
                     Err(Failure::LostBlob(order.blob))
                 }
-                _ if world.rng.random_bool(0.2) => Err(Failure::Fatal("not mounted".into())),
+                _ if work.is_none() && world.rng.random_bool(0.2) => {
+                    Err(Failure::Fatal("not mounted".into()))
+                }
                 ExportStep::Write { target: Target::File(Secret(path)), offset, .. } => {
                     let client = &path[1 + STAGING_PREFIX.len()..];
                     let client = world.client_mut(client.parse().expect("it names a client"));

@@ -25,9 +25,7 @@ impl Fleet {
         map_time: Duration,
         rng: &mut StdRng,
     ) -> Fleet {
-        let relative =
-            |worker: usize| CLASSES[worker % 3] * rng.random_range(1.0 - NOISE..1.0 + NOISE);
-        let relative: Vec<f64> = (0..workers).map(relative).collect();
+        let relative = relative_speeds(workers, rng);
         let mut order: Vec<usize> = (0..workers).collect();
         order.shuffle(rng);
         let working_s = |place: u32| map_time.saturating_sub(stagger * place).as_secs_f64();
@@ -35,6 +33,13 @@ impl Fleet {
             (0..).zip(&order).map(|(place, &worker)| relative[worker] * working_s(place)).sum();
         Fleet { speeds: relative.iter().map(|speed| speed * bytes as f64 / read).collect(), order }
     }
+}
+
+/// The speeds of so many workers, in proportion to each other. Their mean is about 1.
+pub fn relative_speeds(workers: usize, rng: &mut StdRng) -> Vec<f64> {
+    let mean = CLASSES.iter().sum::<f64>() / CLASSES.len() as f64;
+    let speed = |class: &f64| class / mean * rng.random_range(1.0 - NOISE..1.0 + NOISE);
+    CLASSES.iter().cycle().take(workers).map(speed).collect()
 }
 
 /// Chooses different workers for the `copies` of each file, so that each worker holds bytes in

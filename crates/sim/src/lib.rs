@@ -23,6 +23,7 @@ pub mod fleet;
 mod nightly;
 mod randomized;
 mod restore;
+mod rows;
 #[cfg(test)]
 mod scenarios;
 mod sickness;

@@ -6,7 +6,8 @@
 //! broadcast that the whole input gives.
 
 use crate::check::Checker;
-use crate::worker::{ModelDisk, TaskResult, add_up, key};
+use crate::rows::Rows;
+use crate::worker::{Lanes, ModelDisk, TaskResult, add_up, key};
 use crate::world::World;
 use sluice_protocol::*;
 use sluice_worker::state::{MappedRun, Product, TaskKey};
@@ -45,6 +46,8 @@ pub struct Speedups {
 /// The input that one thread of the real `variants` job maps in a second. This and its other speeds
 /// are measured in `journal/sites-first.md`.
 pub(crate) const MAP_SPEED: f64 = 180e6;
+/// Unsorted reads take it this many times as long.
+pub(crate) const UNSORTED_SLOWDOWN: f64 = 3.7;
 /// The map output that it reduces in a second, in a plan of one stage.
 pub(crate) const REDUCE_SPEED: f64 = 48e6;
 
@@ -62,9 +65,7 @@ impl Speedups {
 }
 
 /// What every segment has besides its records.
-const HEADER_BYTES: u64 = 20;
-/// The rows that stand for all in the mappers' samples.
-const SAMPLED_ROWS: u32 = 256;
+pub(crate) const HEADER_BYTES: u64 = 20;
 
 impl StagedWork {
     /// What the job tells the planner, if it makes so many bytes of map output and of output for
@@ -77,13 +78,6 @@ impl StagedWork {
             shuffle_bytes_per_cell: self.last_part * map_bytes_per_cell,
             output_bytes_per_cell,
         }
-    }
-
-    /// A mapper's sample of the rows among these keys.
-    pub(crate) fn sample_rows(&self, keys: &Range<f64>, sample: &mut SkewSample) {
-        let places = (0..SAMPLED_ROWS).map(|row| (f64::from(row) + 0.5) / f64::from(SAMPLED_ROWS));
-        sample.rows = places.filter(|place| keys.contains(place)).map(|it| (key(it), 0)).collect();
-        sample.threshold = (f64::from(u32::MAX) * f64::from(SAMPLED_ROWS) / self.rows) as u32;
     }
 }
 
@@ -175,7 +169,7 @@ impl World {
             StageStep::Map(_) => work.speedups.early_map,
             StageStep::Reduce(_) => work.speedups.early_reduce,
         };
-        let delay = self.queue_reduce(node, bytes as f64 / speedup);
+        let delay = self.queue_task(node, Lanes::AllCores, bytes as f64 / speedup);
         self.on(node, delay, move |world| {
             world.finish(node, key, |world| world.run_stage_task(node, key.job, &plan, work, task));
         });
@@ -200,20 +194,23 @@ impl World {
             }
             let ((bytes, totals), keys) = (add_up(&inputs), keys_of(&plan.bounds, partition));
             read += totals;
+            let span = keys.start as f64 / 2f64.powi(32)..keys.end as f64 / 2f64.powi(32);
+            let density = Rows(work.rows).density(&span);
+            let bytes = bytes.saturating_sub(HEADER_BYTES * inputs.len() as u64);
             let (bytes, checksum) = match task.step {
                 StageStep::Map(_) => {
                     let content = self.checker.content(&task.inputs, &keys);
                     let broadcast =
                         self.checker.broadcast_checksum(task.broadcast(partition), partition);
                     let part = if task.stage + 1 == work.stages {
-                        work.last_part
+                        work.last_part * density
                     } else {
                         work.early_part
                     };
                     (bytes as f64 * part, staged(content, broadcast))
                 }
                 StageStep::Reduce(_) => {
-                    let rows = work.rows * (keys.end - keys.start) as f64 / f64::from(u32::MAX);
+                    let rows = work.rows * density * (span.end - span.start);
                     (rows * work.broadcast_bytes_per_row, totals.checksum)
                 }
             };

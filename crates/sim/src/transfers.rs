@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 use sluice_coordinator::network::LeaseTerms;
 use sluice_protocol::*;
 use sluice_worker::state::SegmentId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 const SENDER: usize = 0;
@@ -18,11 +18,16 @@ pub struct Overheads {
     pub round_trip: Duration,
     /// What a transfer takes of its ports besides its items.
     pub transfer_bytes: u64,
+    /// What a new connection takes besides its two round trips.
+    pub handshake: Duration,
+    /// What it takes the leader to receive or to send one message. It does one at a time.
+    pub leader_message: Duration,
 }
 
 impl Default for Overheads {
     fn default() -> Overheads {
-        Overheads { round_trip: Duration::from_micros(200), transfer_bytes: 0 }
+        let (round_trip, free) = (Duration::from_micros(200), Duration::ZERO);
+        Overheads { round_trip, transfer_bytes: 0, handshake: free, leader_message: free }
     }
 }
 
@@ -32,6 +37,8 @@ pub(crate) struct Transfers {
     open: FxHashMap<TransferId, Transfer>,
     /// By node, and by the end that it is.
     hand_offs: FxHashMap<(usize, usize), HandOff>,
+    /// For a sender and a receiver, when each connection that they have kept may be used again.
+    kept: FxHashMap<(usize, usize), VecDeque<Time>>,
     /// Pairs of nodes that cannot reach each other, and until when.
     pub blocked_pairs: BTreeMap<(usize, usize), Time>,
 }
@@ -78,6 +85,7 @@ impl Transfer {
 
 impl Transfers {
     pub fn drop_ends_of(&mut self, node: usize) {
+        self.kept.retain(|(from, to), _| ![*from, *to].contains(&node));
         self.hand_offs.retain(|(of, _), _| *of != node);
         self.open.retain(|_, transfer| {
             transfer.ends.iter_mut().for_each(|end| _ = end.take_if(|end| end.node == node));
@@ -101,6 +109,15 @@ impl World {
         pair.max(self.nodes[a].cut_until).max(self.nodes[b].cut_until) <= self.now
     }
 
+    /// How long a sender takes to call its receiver, on a kept connection if one has rested.
+    fn connecting_time(&mut self, sender: usize, receiver: usize) -> Duration {
+        let kept = self.transfers.kept.get_mut(&(sender, receiver));
+        match kept.and_then(|kept| kept.pop_front_if(|rested| *rested <= self.now)) {
+            Some(_) => self.one_way(),
+            None => 4 * self.one_way() + self.transfers.overheads.handshake,
+        }
+    }
+
     pub fn obey_transfer_order(&mut self, node: usize, order: TransferOrder) {
         match order {
             TransferOrder::Prepare(Prepare { transfer: id, end, items, behind, .. }) => {
@@ -122,7 +139,8 @@ impl World {
                 if let [Some(sender), Some(receiver)] = ends
                     && self.can_reach(sender.node, receiver.node)
                 {
-                    self.on(receiver.node, 4 * self.one_way(), move |world| {
+                    let connecting = self.connecting_time(sender.node, receiver.node);
+                    self.on(receiver.node, connecting, move |world| {
                         world
                             .transfers
                             .open
@@ -336,6 +354,8 @@ impl World {
         if let Some(sender) = self.transfers.end(id, SENDER).map(|end| end.node)
             && self.can_reach(sender, node)
         {
+            let rest = LeaseTerms::new(self.settings.port_rate).socket_limits.reuse_delay;
+            self.transfers.kept.entry((sender, node)).or_default().push_back(self.now + rest);
             // The receipt.
             self.on(sender, self.one_way(), move |world| world.pass_slot(id, (sender, SENDER)));
         }

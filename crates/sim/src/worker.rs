@@ -5,8 +5,9 @@
 //! fractions of the key space. No two attempts at a split yield the same records, so the job is as
 //! far from deterministic as a job can be.
 
+use crate::rows::Rows;
 use crate::sickness::Health;
-use crate::stages::{Content, StagedWork};
+use crate::stages::{Content, HEADER_BYTES, StagedWork, UNSORTED_SLOWDOWN};
 use crate::world::{World, ms};
 use rand::Rng;
 use sluice_protocol::*;
@@ -53,10 +54,13 @@ pub(crate) struct Workload {
     pub unsorted_every: u32,
     /// A file that claims to ascend, and descends.
     pub lying_file: Option<u32>,
+    /// The work of delivering a byte of a part, as the bytes that a core would map instead. Without
+    /// this, the steps of a delivery take random times, and some fail.
+    pub delivery_work: Option<f64>,
 }
 
 impl Workload {
-    fn is_sorted(&self, file: u32) -> bool {
+    pub fn is_sorted(&self, file: u32) -> bool {
         self.files_per_sample > 0 && (file + 1).checked_rem(self.unsorted_every) != Some(0)
     }
 }
@@ -71,6 +75,8 @@ pub(crate) struct Worker {
     /// The input that one core could map in a second if it never waited for the disk. Without this,
     /// a core is taken to be as fast as a map.
     pub core_speed: Option<f64>,
+    /// The cores that it has beyond one for each thread.
+    pub spare_cores: u32,
     pub state: WorkerState<ModelDisk>,
     pub disk: ModelDisk,
     pub full_until: Time,
@@ -81,10 +87,18 @@ pub(crate) struct Worker {
     pub corrupt: BTreeSet<SegmentId>,
     /// The maps that can be preempted, and how long each has yet to pause for those that did.
     pauses: BTreeMap<AttemptId, Duration>,
-    /// When each thread is done with the reduces and stage tasks that it has.
-    reduces_end: Vec<Time>,
+    /// When each core is done with the tasks that it has, other than maps.
+    tasks_end: Vec<Time>,
     /// The time that those have taken from the maps, and that no map has been charged yet.
     displaced: Duration,
+}
+
+/// The cores that a kind of task may use.
+#[derive(Clone, Copy)]
+pub(crate) enum Lanes {
+    /// One for each of the worker's threads.
+    Threads,
+    AllCores,
 }
 
 /// What outlives a worker's process.
@@ -139,7 +153,7 @@ impl Worker {
         self.state = WorkerState::default();
         self.corrupt.clear();
         self.pauses.clear();
-        self.reduces_end.clear();
+        self.tasks_end.clear();
         self.displaced = Duration::ZERO;
     }
 
@@ -151,7 +165,15 @@ impl Worker {
         self.core_speed.unwrap_or(self.thread_speed())
     }
 
-    /// The part of a map's time that goes in waiting for the disk.
+    /// How many times as long as usual a byte of this file takes it. Unsorted reads cost more, which
+    /// shows once the core is slower than the disk.
+    pub fn slowdown(&self, workload: &Workload, file: u32) -> f64 {
+        let is_costly = workload.files_per_sample > 0 && !workload.is_sorted(file);
+        let core_speed = self.core_speed.filter(|_| is_costly);
+        core_speed.map_or(1.0, |it| (UNSORTED_SLOWDOWN * self.thread_speed() / it).max(1.0))
+    }
+
+    /// The part of a map's time that usually goes in waiting for the disk.
     fn reading(&self, workload: &Workload) -> f64 {
         self.core_speed.map_or(workload.reading, |it| (1.0 - self.thread_speed() / it).max(0.0))
     }
@@ -333,7 +355,9 @@ impl World {
     fn start_map(&mut self, node: usize, key: TaskKey, task: MapTask) {
         let (workload, now, noise) = (self.workload, self.now, self.rng.random_range(0.95..1.05));
         let (worker, Range { start, end }) = (self.worker(node), task.split.range.clone());
-        let thread_speed = worker.thread_speed() / if worker.slow_until > now { 20.0 } else { 1.0 };
+        let slowdown = if worker.slow_until > now { 20.0 } else { 1.0 };
+        let thread_speed =
+            worker.thread_speed() / slowdown / worker.slowdown(&workload, task.split.file);
         let took = Duration::from_secs_f64(
             ((end - start) as f64 + workload.overhead_bytes) / thread_speed * noise,
         );
@@ -399,7 +423,9 @@ impl World {
         let ends = needs_sample.then(|| [keys.start, keys.end].map(key));
         let mut skew_sample = SkewSample { ends, records: 1, groups: 1, ..SkewSample::default() };
         if let Some(staged) = workload.staged.filter(|_| needs_sample) {
-            staged.sample_rows(&keys, &mut skew_sample);
+            let depth =
+                if is_sorted { 1.0 } else { (end - start) as f64 / file_bytes.max(1) as f64 };
+            Rows(staged.rows).sample(split.file, &keys, depth, &mut skew_sample);
         }
         // A wrong guess spoils both ends, so a later split that is right may look wrong too.
         let boundaries = RecordBoundaries {
@@ -500,24 +526,27 @@ impl World {
         Ok(Product::MapOutput(output, file))
     }
 
-    /// Gives a reduce or a stage task to the thread that is free first, and returns when it will
-    /// end. It is as much work for a core as mapping so many bytes.
+    /// Gives a task to the core that is free first, and returns when it will end. It is as much
+    /// work as mapping so many bytes.
     ///
-    /// The first such task runs beside the maps, and takes from them what their waits for the disk
-    /// do not leave free. Each further one takes a map's place, as in the real thread pool.
-    pub fn queue_reduce(&mut self, node: usize, bytes: f64) -> Duration {
+    /// Such tasks have the spare cores, and what the maps' waits for the disk leave free. Beyond
+    /// that they take the maps' time, as in the real thread pool.
+    pub fn queue_task(&mut self, node: usize, lanes: Lanes, bytes: f64) -> Duration {
         let (now, workload, worker) = (self.now, self.workload, self.worker(node));
         let took = ms(1) + Duration::from_secs_f64(bytes / worker.core_speed());
-        let idle_cores = f64::from(worker.threads) * worker.reading(&workload);
-        let ends = &mut worker.reduces_end;
-        ends.resize(worker.threads as usize, now);
-        ends.sort();
-        let start = ends[0].max(now);
-        let is_alone = ends.iter().all(|end| *end <= start);
-        ends[0] = start + took;
+        let (threads, cores) = (worker.threads, worker.threads + worker.spare_cores);
+        let idle_cores =
+            f64::from(worker.spare_cores) + f64::from(threads) * worker.reading(&workload);
+        let ends = &mut worker.tasks_end;
+        ends.resize(cores as usize, now);
+        let allowed = 0..if let Lanes::Threads = lanes { threads } else { cores } as usize;
+        // Of the cores that are free, the spare ones are taken first.
+        let core = allowed.rev().min_by_key(|core| ends[*core].max(now)).expect("it has a thread");
+        let start = ends[core].max(now);
+        ends[core] = start + took;
+        let busy_cores = ends.iter().filter(|end| **end > start).count() as f64;
         if worker.state.jobs().any(|(_, job)| !job.busy_attempts().is_empty()) {
-            worker.displaced +=
-                took.mul_f64(if is_alone { (1.0 - idle_cores).max(0.0) } else { 1.0 });
+            worker.displaced += took.mul_f64((busy_cores - idle_cores).clamp(0.0, 1.0));
         }
         start + took - now
     }
@@ -539,7 +568,7 @@ impl World {
             Some(staged) => self.output_bytes(key.job, bytes) / staged.speedups.output,
             None => bytes as f64 / self.workload.merge_speedup,
         };
-        let delay = self.queue_reduce(node, work) + self.sync_delay(node);
+        let delay = self.queue_task(node, Lanes::Threads, work) + self.sync_delay(node);
         self.on(node, delay, move |world| {
             world.finish(node, key, |world| world.reduce(node, key.job, task));
         });
@@ -557,6 +586,7 @@ impl World {
         self.checker.parts.insert(blob, task);
         self.store(node, blob);
         let bytes = self.output_bytes(job, bytes) as u64;
+        self.checker.part_bytes.insert(blob, bytes);
         Ok(Product::Part(Part {
             partition,
             blob,
@@ -622,7 +652,6 @@ fn segment_sizes(
     bounds: &PartitionBounds,
     hot_share: f64,
 ) -> impl Iterator<Item = (Partition, u64)> + use<> {
-    const HEADER_BYTES: u64 = 20;
     let edge = |index: Partition| bounds.0.get(index as usize).map(|bound| fraction(bound));
     let mut sizes = vec![None; bounds.partitions() as usize];
     for MappedRun { mapped, run: keys, .. } in runs {

@@ -38,6 +38,8 @@ pub(crate) struct World {
     pub sessions: Vec<Session>,
     pub quorum: Quorum,
     pub transfers: Transfers,
+    /// When the leader will have dealt with the messages that it has received or is sending.
+    leader_free: Time,
     pub checker: Checker,
     pub marks: Marks,
 }
@@ -115,6 +117,7 @@ impl World {
             sessions: Vec::new(),
             quorum: Quorum::new(),
             transfers: Transfers::default(),
+            leader_free: Time(0),
             checker: Checker::default(),
             marks: Marks::default(),
         }
@@ -291,9 +294,16 @@ impl World {
         }
     }
 
+    /// Charges the leader for one message, and returns when it is done with that.
+    fn occupy_leader(&mut self) -> Time {
+        self.leader_free = self.leader_free.max(self.now) + self.transfers.overheads.leader_message;
+        self.leader_free
+    }
+
     fn arrival(&mut self, session: usize, direction: usize) -> Time {
         let late = if self.minor_fault(0.002) { self.between(0, 2500) } else { Duration::ZERO };
-        let leaves = self.now.max(self.nodes[self.sessions[session].node].cut_until);
+        let ready = if direction == FROM_LEADER { self.occupy_leader() } else { self.now };
+        let leaves = ready.max(self.nodes[self.sessions[session].node].cut_until);
         let on_the_way = self.one_way().mul_f64(self.rng.random_range(0.8..1.6));
         let due = &mut self.sessions[session].due[direction];
         *due = (*due).max(leaves + late + on_the_way);
@@ -305,6 +315,7 @@ impl World {
         let (time, term) = (self.arrival(session, TO_LEADER), self.sessions[session].term);
         self.at_leader(term, time, move |world| {
             if let Some(event) = world.sessions[session].to_leader.pop_front() {
+                world.occupy_leader();
                 world.tell_leader(session, event);
             }
         });

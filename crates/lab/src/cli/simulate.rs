@@ -10,8 +10,9 @@ use std::time::UNIX_EPOCH;
 /// Run the nightly job in virtual time, with the real planner and slot table
 #[derive(Debug, clap::Args)]
 pub struct Simulate {
-    /// customer, customer-10g, customer-fast or thousand; or lab-congested, lab-congested-400,
-    /// lab-nightly, lab-tight or lab-thousand, to compare with `bench`
+    /// customer, customer-10g, customer-fast or thousand; machines-64 or machines-192; or, to
+    /// compare with `bench`, lab-congested, lab-congested-400, lab-one-copy, lab-nightly, lab-tight
+    /// or lab-thousand
     name: String,
     /// Draws the speeds, the order of starts and the places of the blocks
     #[arg(long, default_value_t = 1)]
@@ -57,12 +58,12 @@ impl Simulate {
         if self.json {
             println!("{}", serde_json::to_string(&timing)?);
         } else {
-            let NightlyResult { wall_s, bound_s, map_bound_s, peak_transfers, report, .. } = timing;
+            let NightlyResult { wall_s, delivered_s, map_bound_s, peak_transfers, report, .. } =
+                timing;
             println!(
-                "{wall_s:.1} s: {:.3} times the map time of {map_bound_s:.1} s, and {:.3} times \
-                 the bound of {bound_s:.1} s",
-                wall_s / map_bound_s,
-                wall_s / bound_s,
+                "committed after {wall_s:.1} s and delivered after {delivered_s:.1} s, which is {:.3} \
+                 times the map time of {map_bound_s:.1} s",
+                delivered_s / map_bound_s,
             );
             println!(
                 "mapped at {:.1} s, shuffled at {:.1} s; stages {}, waves {}, reducers {}, map \

@@ -1,0 +1,266 @@
+//! The nightly job at any size, without faults.
+
+mod named;
+
+use crate::bound::{self, HeldFile};
+use crate::client::{Client, spec};
+use crate::fleet;
+use crate::sickness::Sickness;
+use crate::stages::StagedWork;
+use crate::transfers::Overheads;
+use crate::worker::{Worker, Workload, key};
+use crate::world::{Node, World, ms};
+use rand::Rng;
+use rand::seq::SliceRandom;
+use serde::Serialize;
+use sluice_coordinator::Settings;
+use sluice_plan::{Load, Mapper, Switch};
+use sluice_protocol::*;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A cluster, and one job for it.
+#[derive(Clone, Debug)]
+pub struct NightlyJob {
+    /// Workers. They start in random order.
+    pub workers: u32,
+    /// Splits that each maps at once.
+    pub threads: u32,
+    /// The time between two starts.
+    pub stagger: Duration,
+    /// The input bytes that an average worker maps in a second.
+    pub mean_speed: f64,
+    /// The processors.
+    pub cores: Cores,
+    /// How many times faster than it maps input a core reduces a byte, in a plan of one stage.
+    pub merge_speedup: f64,
+    /// The switch.
+    pub switch: Switch,
+    /// What the network costs besides the payload.
+    pub overheads: Overheads,
+    /// The job's sizes.
+    pub load: Load,
+    /// The input is in files of about this size.
+    pub file_bytes: u64,
+    /// This share of them is divided into two to four lanes, which are files in their own right.
+    pub laned_share: f64,
+    /// A larger file lies in blocks of this size, each with holders of its own.
+    pub block_bytes: u64,
+    /// How many workers hold each file or block.
+    pub copies: usize,
+    /// Each file is sorted, and so many of them make up one sample's genome. With 0, the input is
+    /// unsorted.
+    pub files_per_sample: u32,
+    /// How the input is shared out.
+    pub strategy: Strategy,
+    /// The first worker maps this many times slower than its share of the input would suggest.
+    pub straggling: f64,
+    /// Machines that become slow while it runs.
+    pub sickness: Option<Sickness>,
+    /// The part of the map output that has one and the same key.
+    pub hot_share: f64,
+    /// What the job does in a plan of several stages, if it can have one.
+    pub staged: Option<StagedWork>,
+    /// The work of delivering a byte of a part, as the bytes that a core would map instead.
+    pub delivery_work: f64,
+    /// One file in so many is not sorted. With 0, none is.
+    pub unsorted_every: u32,
+    /// The job tells the planner that a cell costs this many times the bytes that it does.
+    pub overstated: f64,
+    /// The stages and the waves, where they are not left to the planner.
+    pub forced_plan: (Option<u32>, Option<u32>),
+}
+
+/// How much input a core could map in a second, if it never waited for its disk.
+#[derive(Clone, Copy, Debug)]
+pub enum Cores {
+    /// So much on every worker, with a core to spare. Their disks have [mixed speeds](fleet), as in
+    /// the lab.
+    Alike(f64),
+    /// So much on an average worker. The workers have mixed speeds, and a core for each thread.
+    Mixed(f64),
+    /// As much as a thread maps. The workers are within 5% of each other, and have a core to spare.
+    Limiting,
+}
+
+/// How a [`NightlyJob`] went.
+#[derive(Clone, Debug, Serialize)]
+pub struct NightlyResult {
+    /// From submission to commit.
+    pub wall_s: f64,
+    /// From submission until the output is whole on shared storage.
+    pub delivered_s: f64,
+    /// The lower bound, by the true speeds and starts.
+    pub bound_s: f64,
+    /// The time that mapping alone needs, if each block is mapped by a worker that holds it.
+    pub map_bound_s: f64,
+    /// The most transfers that ran at once.
+    pub peak_transfers: usize,
+    /// What the leader says of the job.
+    pub report: JobReport,
+    /// The time that `plan` then predicts for the same job, with all workers up from the start.
+    pub predicted_again_s: Option<f64>,
+    /// What it saw of it.
+    #[serde(skip)]
+    pub trace: Option<Arc<JobTrace>>,
+}
+
+impl NightlyJob {
+    /// Runs it. Every promise is checked as in a randomized run.
+    pub fn run(&self, seed: u64) -> NightlyResult {
+        let NightlyJob { load, switch, stagger, .. } = *self;
+        let settings = Settings {
+            slots: switch.slots,
+            port_rate: switch.port_rate as u64,
+            expect_workers: self.workers,
+            stagger,
+            ..Settings::default()
+        };
+        let workload = Workload {
+            poison: None,
+            selectivity: load.selectivity(),
+            output: load.output_bytes / load.shuffle_bytes,
+            files_per_sample: self.files_per_sample,
+            merge_speedup: self.merge_speedup,
+            reading: 0.0,
+            overhead_bytes: 15e3,
+            hot_share: self.hot_share,
+            staged: self.staged,
+            unsorted_every: self.unsorted_every,
+            lying_file: None,
+            delivery_work: Some(self.delivery_work),
+        };
+        let mut world = World::new(seed, settings, workload);
+        world.transfers.overheads = self.overheads;
+        world.checks_invariants = self.workers <= 10;
+        let mut speeds = self.add_workers(&mut world);
+        let files = self.place_input(&mut world, &speeds);
+        speeds[0] /= self.straggling;
+        world.worker(0).speed = speeds[0];
+        world.elect();
+        world.run(ms(10_000), |_| false);
+
+        let bound_hints = (0..4096).map(|step| key(f64::from(step) / 4096.0)).collect();
+        let spec = JobSpec {
+            bound_hints,
+            staged: self.staged.map(|work| {
+                let samples = load.input_bytes
+                    / self.file_bytes as f64
+                    / f64::from(self.files_per_sample.max(1));
+                let cells = work.rows * samples / self.overstated;
+                work.cost(load.shuffle_bytes / cells, load.output_bytes / cells)
+            }),
+            strategy: self.strategy,
+            stages: self.forced_plan.0,
+            waves: self.forced_plan.1,
+            ..spec("nightly".into(), vec![Input::Dataset("input".into())])
+        };
+        let script = [Request::Submit(spec.clone()), Request::Trace(JobId(1)), Request::Plan(spec)];
+        let mut analyst = Client::new(script);
+        (analyst.fetches, analyst.delivery.uses_workers) = (true, true);
+        let client = world.add(Node::client("analyst", "client", analyst));
+        let submitted = world.now;
+        world.start(client);
+        if let Some(sickness) = self.sickness {
+            world.after(sickness.after, move |world| world.fall_sick(sickness));
+        }
+        (0..speeds.len()).for_each(|index| {
+            world.after(ms(10) + stagger * index as u32, move |world| world.start(index))
+        });
+        let mut seconds_until = |is_over: fn(&Client) -> bool| {
+            let ended = world.run(ms(100_000_000), |world| is_over(world.client(client)));
+            assert!(ended, "a job without faults ends");
+            (world.now - submitted).as_secs_f64()
+        };
+        let wall_s = seconds_until(|it| it.status.as_ref().is_some_and(|it| it.state.is_final()));
+        let delivered_s = seconds_until(|it| matches!(it.script.front(), Some(Request::Trace(_))));
+        seconds_until(Client::is_done);
+        let Client { status, trace, forecast, .. } = std::mem::take(world.client_mut(client));
+        let report = status.expect("the job has ended").report;
+
+        let mapper =
+            |(index, speed): (u32, f64)| Mapper { start_s: (stagger * index).as_secs_f64(), speed };
+        let crossed = |purpose| report.bytes.get(&purpose).map_or(0.0, |bytes| *bytes as f64);
+        let load = Load {
+            input_bytes: report.input_bytes as f64,
+            shuffle_bytes: crossed(Purpose::Shuffle),
+            output_bytes: crossed(Purpose::OutputCopy),
+        };
+        let mappers = Vec::from_iter((0..).zip(speeds).map(mapper));
+        let yields_alike = self.unsorted_every == 0;
+        let bound_s = bound::remote_map_time(&mappers, &files, load, switch)
+            .max(bound::crossing_time(&mappers, load, switch, yields_alike));
+        NightlyResult {
+            wall_s,
+            delivered_s,
+            bound_s,
+            map_bound_s: bound::local_map_time(&mappers, &files),
+            peak_transfers: world.checker.peak,
+            report,
+            predicted_again_s: forecast.map(|it| it.predicted_s),
+            trace,
+        }
+    }
+
+    /// Adds the workers in the order of their starts, and returns their speeds.
+    fn add_workers(&self, world: &mut World) -> Vec<f64> {
+        let rng = &mut world.rng;
+        let mut relative = match self.cores {
+            Cores::Limiting => (0..self.workers).map(|_| rng.random_range(0.95..1.05)).collect(),
+            _ => fleet::relative_speeds(self.workers as usize, rng),
+        };
+        relative.shuffle(rng);
+        for (index, relative) in relative.iter().enumerate() {
+            let mut worker = Worker::new(relative * self.mean_speed, self.threads);
+            (worker.core_speed, worker.spare_cores) = match self.cores {
+                Cores::Alike(core_speed) => (Some(core_speed), 1),
+                Cores::Mixed(mean) => (Some(relative * mean), 0),
+                Cores::Limiting => (Some(worker.speed / f64::from(self.threads)), 1),
+            };
+            world.add(Node::worker(index, index, worker));
+        }
+        relative.iter().map(|relative| relative * self.mean_speed).collect()
+    }
+
+    fn file_sizes(&self, rng: &mut impl Rng) -> Vec<u64> {
+        let lanes = |_| {
+            let bytes = (self.file_bytes as f64 * rng.random_range(0.7..1.3)) as u64;
+            let lanes = if rng.random_bool(self.laned_share) { rng.random_range(2..=4) } else { 1 };
+            vec![bytes / lanes; lanes as usize]
+        };
+        (0..(self.load.input_bytes / self.file_bytes as f64) as u64).flat_map(lanes).collect()
+    }
+
+    /// Lays the input on the workers' disks as the lab does. Returns its blocks, each with the bytes
+    /// of sorted input that would take as long to map.
+    fn place_input(&self, world: &mut World, speeds: &[f64]) -> Vec<HeldFile> {
+        let sizes = self.file_sizes(&mut world.rng);
+        let ranges = |bytes: u64| block_ranges(bytes, self.block_bytes.min(bytes));
+        let blocks =
+            Vec::from_iter(sizes.iter().flat_map(|it| ranges(*it)).map(|it| it.end - it.start));
+        let mut holders = fleet::holders(&blocks, speeds, self.copies, &mut world.rng).into_iter();
+        let (mut files, mut held, workload) = (Vec::new(), Vec::new(), world.workload);
+        for (file, &bytes) in (0..).zip(&sizes) {
+            let block = |(range, holders): (Range<u64>, Vec<usize>)| {
+                let blob = BlobId(held.len() as u64);
+                holders.iter().for_each(|holder| world.store(*holder, blob));
+                let slowdowns =
+                    holders.iter().map(|it| world.worker(*it).slowdown(&workload, file));
+                let work = (range.end - range.start) as f64 * slowdowns.fold(f64::MAX, f64::min);
+                let names = holders.iter().map(|holder| format!("w{holder}")).collect();
+                held.push(HeldFile { bytes: work as u64, holders });
+                Block { blob, hash: ContentHash::default(), range, holders: names }
+            };
+            let location = Location::Blocks(ranges(bytes).zip(&mut holders).map(block).collect());
+            files.push(DataFile { name: format!("f{file}"), bytes, hash: None, location });
+        }
+        world.checker.input = sizes;
+        world.add_public(Arc::new(Dataset {
+            name: "input".into(),
+            files,
+            copies: self.copies as _,
+        }));
+        held
+    }
+}

@@ -1,0 +1,162 @@
+//! The clusters and jobs that `sluice-lab simulate` knows by name. `journal/simulator.md` says where
+//! their numbers come from, and how well they match real runs.
+
+use super::{Cores, NightlyJob};
+use crate::stages::{MAP_SPEED, REDUCE_SPEED, Speedups, StagedWork};
+use crate::world::ms;
+use crate::{Benchmark, Overheads};
+use sluice_plan::{Load, Switch};
+use sluice_protocol::Strategy;
+use std::time::Duration;
+
+/// The map output for each byte of the synthetic cohorts.
+const SELECTIVITY: f64 = 0.0385;
+/// Such a cohort has so many rows for each byte of one sample, times the root of its samples.
+const ROWS_PER_BYTE: f64 = 3.88e-5;
+/// What a file answers for one row.
+const ANSWER_BYTES: f64 = 1.05;
+/// What a part holds for one row of one sample.
+const CELL_BYTES: f64 = 3.2;
+/// A third of the samples are in lanes, of which they have three on average.
+const LANED_SHARE: f64 = 1.0 / 3.0;
+/// The share of a full packet that is payload.
+const PAYLOAD_SHARE: f64 = 0.956;
+
+/// Processes on one host.
+const LAB: Overheads = Overheads {
+    round_trip: Duration::from_micros(600),
+    transfer_bytes: 84,
+    handshake: Duration::from_micros(500),
+    leader_message: Duration::from_micros(30),
+};
+
+impl NightlyJob {
+    /// The cluster and job of this name: `customer`, `customer-10g`, `customer-fast` or `thousand`
+    /// at full size, `machines-64` or `machines-192`, or `lab-` and the name of a benchmark.
+    pub fn named(name: &str) -> Option<NightlyJob> {
+        let customer = Self::customer(400);
+        let nightly = Self::in_lab(Benchmark::NIGHTLY);
+        let with_ports = |job: NightlyJob, port_rate| NightlyJob {
+            switch: Switch { port_rate, ..job.switch },
+            ..job
+        };
+        Some(match name {
+            "customer" => customer,
+            "customer-10g" => with_ports(customer, 1250e6),
+            // Mapping takes seven tenths of these machines' cores.
+            "customer-fast" => NightlyJob { mean_speed: 1e9, threads: 8, ..customer },
+            "thousand" => Self::customer(1000),
+            "machines-64" => Self::on_separate_machines(64),
+            "machines-192" => Self::on_separate_machines(192),
+            "lab-nightly" => nightly,
+            "lab-tight" => {
+                let Load { shuffle_bytes, output_bytes, .. } = nightly.load;
+                let busy_s = Benchmark::TIGHTNESS * Benchmark::NIGHTLY.map_time.as_secs_f64();
+                let slot_s = f64::from(nightly.switch.slots) * busy_s;
+                with_ports(nightly, (shuffle_bytes + output_bytes) / slot_s * PAYLOAD_SHARE)
+            }
+            "lab-thousand" => Self::in_lab(Benchmark::THOUSAND),
+            "lab-congested" => Self::in_lab(Benchmark::CONGESTED),
+            "lab-congested-400" => Self::in_lab(Benchmark::CONGESTED_400),
+            "lab-one-copy" => Self::in_lab(Benchmark::ONE_COPY),
+            _ => return None,
+        })
+    }
+
+    /// A cohort as it is delivered, on workers that are all up, alike, and bound by their one thread.
+    fn on_cohort(workers: u32, samples: u32, input_bytes: f64, selectivity: f64) -> NightlyJob {
+        let (samples, map_output_bytes) = (f64::from(samples), input_bytes * selectivity);
+        let sample_bytes = input_bytes / samples;
+        let rows = ROWS_PER_BYTE * sample_bytes * samples.sqrt();
+        let files = samples * (1.0 + 2.0 * LANED_SHARE);
+        NightlyJob {
+            workers,
+            threads: 1,
+            stagger: Duration::ZERO,
+            mean_speed: MAP_SPEED,
+            cores: Cores::Limiting,
+            merge_speedup: REDUCE_SPEED / MAP_SPEED,
+            switch: Switch { slots: Benchmark::slots_for(workers), port_rate: 125e6 },
+            overheads: Overheads { round_trip: ms(1), transfer_bytes: 400, ..LAB },
+            load: Load {
+                input_bytes,
+                shuffle_bytes: map_output_bytes,
+                output_bytes: CELL_BYTES * rows * samples,
+            },
+            file_bytes: sample_bytes as u64,
+            laned_share: LANED_SHARE,
+            block_bytes: u64::MAX,
+            copies: 2,
+            files_per_sample: 1,
+            strategy: Strategy::Installments,
+            straggling: 1.0,
+            sickness: None,
+            hot_share: 0.0,
+            staged: Some(StagedWork {
+                stages: 2,
+                early_part: 0.035,
+                last_part: ANSWER_BYTES * rows * files / map_output_bytes,
+                rows,
+                broadcast_bytes_per_row: 1.6,
+                speedups: Speedups::MEASURED,
+            }),
+            delivery_work: 0.3,
+            unsorted_every: 20,
+            overstated: 1.0,
+            forced_plan: (None, None),
+        }
+    }
+
+    /// Three genomes of 50 GB for each worker, of which a twelfth has to be regrouped. The workers
+    /// start within 800 s.
+    fn customer(workers: u32) -> NightlyJob {
+        NightlyJob {
+            threads: 2,
+            stagger: ms(800_000) / workers,
+            mean_speed: 163e6,
+            cores: Cores::Mixed(MAP_SPEED),
+            ..Self::on_cohort(workers, 3 * workers, f64::from(workers) * 150e9, 1.0 / 12.0)
+        }
+    }
+
+    /// Virtual machines of two cores, with three samples of 1 GB each and ports of 160 Mbit/s.
+    fn on_separate_machines(workers: u32) -> NightlyJob {
+        let job = Self::on_cohort(workers, 3 * workers, f64::from(workers) * 3.09e9, SELECTIVITY);
+        NightlyJob {
+            switch: Switch { slots: workers / 8, port_rate: 20e6 },
+            overheads: Overheads { round_trip: ms(3), ..job.overheads },
+            ..job
+        }
+    }
+
+    fn in_lab(benchmark: Benchmark) -> NightlyJob {
+        let Benchmark { workers, port_rate, copies, .. } = benchmark;
+        let input_bytes = benchmark.input_bytes() as f64;
+        let working_s = benchmark.map_time.as_secs_f64() * (1.0 - Benchmark::STARTS_WITHIN / 2.0);
+        let job = Self::on_cohort(workers, benchmark.samples(), input_bytes, SELECTIVITY);
+        let job = NightlyJob {
+            stagger: benchmark.stagger(),
+            mean_speed: benchmark.bytes_per_worker as f64 / working_s,
+            cores: Cores::Alike(MAP_SPEED),
+            switch: Switch { port_rate: port_rate as f64 * PAYLOAD_SHARE, ..job.switch },
+            overheads: LAB,
+            copies,
+            ..job
+        };
+        let Some(files) = benchmark.files_per_worker else { return job };
+        // This cohort's population has not grown, and it is modelled in one stage.
+        NightlyJob {
+            load: Load {
+                input_bytes,
+                shuffle_bytes: input_bytes * 0.0345,
+                output_bytes: input_bytes * 0.002,
+            },
+            file_bytes: benchmark.bytes_per_worker / u64::from(files),
+            laned_share: 0.0,
+            files_per_sample: files / benchmark.samples_per_worker,
+            staged: None,
+            unsorted_every: 0,
+            ..job
+        }
+    }
+}
