@@ -217,6 +217,33 @@ fn a_job_outlives_a_disk_that_is_full_for_good() {
     }
 }
 
+/// A job that makes no progress is gone over every ten seconds, and a first quarantine lasts five.
+/// Neither may be what gets it going again.
+#[test]
+fn a_job_does_not_idle_after_a_disk_fills_or_map_outputs_rot() {
+    let mut idled = Vec::new();
+    for (is_full, is_staged, seed) in (0..800).map(|it| (it % 2 == 0, it / 2 % 2, it / 4)) {
+        let mut world = CLUSTERS[is_staged as usize](seed);
+        world.run(ms(3000), |_| false);
+        let (client, node) = (world.submit("ada", 0), seed as usize % WORKERS);
+        let delay = world.between(0, 2000);
+        world.after(delay, move |world| match is_full {
+            true => world.worker(node).full_until = Time(u64::MAX),
+            false => (0..200).for_each(|_| world.corrupt_segment(node)),
+        });
+        let (mut idle, mut longest) = (0, 0);
+        while !world.run(ms(100), |world| world.client(client).is_done()) {
+            idle = if world.transfers.is_idle() { idle + 100 } else { 0 };
+            longest = longest.max(idle);
+            assert!(world.now < Time(0) + ms(600_000), "seed {seed} never ends");
+        }
+        if longest > 1000 {
+            idled.push((is_full, is_staged, seed, longest));
+        }
+    }
+    assert_eq!(idled, []);
+}
+
 #[test]
 fn a_job_outlives_a_worker_that_corrupts_every_segment() {
     for (seed, mut world) in both_plans(24) {

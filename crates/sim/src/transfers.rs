@@ -77,6 +77,11 @@ impl Transfer {
 }
 
 impl Transfers {
+    #[cfg(test)]
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
     pub fn drop_ends_of(&mut self, node: usize) {
         self.hand_offs.retain(|(of, _), _| *of != node);
         self.open.retain(|_, transfer| {

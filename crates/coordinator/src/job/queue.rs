@@ -38,6 +38,8 @@ pub(crate) struct Jobs {
     served: Vec<String>,
     /// Jobs up to this one were submitted to earlier leaders.
     last_inherited: Option<JobId>,
+    /// The workers that were up at the last tick, and could not be given work.
+    avoided: Vec<NodeId>,
     debts: Debts,
     ended: Archive,
 }
@@ -249,6 +251,13 @@ impl Jobs {
 
     pub fn tick(&mut self, cluster: &mut Cluster) {
         self.start_queued(cluster);
+        // A quarantine can begin in any job, and ends without an event.
+        let avoided = cluster.workers.iter().filter(|(_, it)| it.up && !it.is_healthy(cluster.now));
+        let avoided = Vec::from_iter(avoided.map(|(id, _)| id));
+        if avoided != self.avoided {
+            self.avoided = avoided;
+            self.reconsider();
+        }
         self.running.values_mut().for_each(|job| job.tick(cluster));
 
         let views = views(&self.running, cluster);

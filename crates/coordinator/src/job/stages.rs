@@ -139,6 +139,9 @@ impl Stages {
                 if let Some(maps) = maps {
                     let mut reducers = reduce.busy_reducers(cx.cluster, wave);
                     maps.set_broadcast(cx, wave, broadcast);
+                    if is_closed && maps.is_held_up(cx.cluster, wave) {
+                        cx.reconcile_in(Duration::ZERO);
+                    }
                     maps.spread(cx, wave, &reducers);
                     maps.start(cx, wave, |cx, worker, bytes| {
                         is_closed
@@ -214,6 +217,11 @@ impl Stages {
     }
 
     pub fn task_ended(&mut self, cx: &mut Context, worker: NodeId, event: TaskEvent) {
+        // Only a faulty worker reports of a job that it was not told of. Nothing would notice if it
+        // left again, so it must not come to hold anything.
+        if !cx.job.workers.contains_key(&worker) {
+            return;
+        }
         if !matches!(event, TaskEvent::Checked(_) | TaskEvent::Failed(..)) {
             cx.set_seems_hung(worker, false);
         }

@@ -17,8 +17,8 @@ pub const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A worker whose connection merely broke is back within this time, and its map outputs need not be
 /// made again.
 pub const RECONNECT_GRACE: Duration = Duration::from_millis(300);
-/// How often a job that makes no progress is reconciled. Some causes of a stall, such as a
-/// quarantine, end without an event.
+/// How often a job that makes no progress is reconciled. This finds tasks that have timed out,
+/// which send no event.
 pub const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A task that has run for less than this is never taken to hang.
 pub const MIN_TASK_TIMEOUT: Duration = Duration::from_secs(120);

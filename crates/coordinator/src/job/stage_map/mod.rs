@@ -291,6 +291,12 @@ impl StageMaps {
         }
     }
 
+    /// Whether a wave has its broadcast, and waits for a worker that is up but gets no work.
+    pub fn is_held_up(&self, cluster: &Cluster, wave: Wave) -> bool {
+        let mut workers = self.table.pending(wave).keys().map(|id| &cluster.workers[*id]);
+        self.digest(wave).is_some() && workers.any(|it| it.up && !it.is_healthy(cluster.now))
+    }
+
     /// The sources that have yet to be mapped, and that are gone or on a worker that holds their
     /// wave up.
     pub fn lost_sources(&self, cluster: &Cluster, closed_waves: u32) -> Vec<MapOutputId> {
