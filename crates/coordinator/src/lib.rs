@@ -25,6 +25,7 @@ pub mod network;
 mod settings;
 mod transfers;
 
+pub use cluster::Effort;
 pub use data::PendingUpload;
 pub use leader::{Command, Event, Leader, LeaderInit, SessionId};
 pub use meta::{Change, Ending, MetaState};

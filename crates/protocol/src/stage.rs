@@ -101,6 +101,16 @@ pub enum StageStep {
     Reduce(Partition),
 }
 
+impl StageStep {
+    /// The wave that it belongs to.
+    pub fn wave(self, plan: &JobPlan) -> Wave {
+        match self {
+            StageStep::Map(wave) => wave,
+            StageStep::Reduce(partition) => plan.wave_of(partition),
+        }
+    }
+}
+
 /// A task of a plan in several stages, other than the last stage's reduce.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StageTask {

@@ -3,16 +3,43 @@
 
 use crate::world::{World, ms};
 use rand::Rng;
-use sluice_coordinator::{Change, Command, Event, Leader, LeaderInit, MetaState, Slotted};
+use sluice_coordinator::{Change, Command, Effort, Event, Leader, LeaderInit, MetaState, Slotted};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, VecDeque};
 
 pub(crate) struct Quorum {
     pub meta: MetaState,
+    pub work: LeaderWork,
     term: Term,
     /// Whether the leader of that term can reach a quorum.
     intact: bool,
     leaders: BTreeMap<Term, LeaderProcess>,
+}
+
+/// The leaders' work, as [`Effort`] counts it.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
+pub struct LeaderWork {
+    /// The ticks.
+    pub ticks: u64,
+    /// The steps that they took.
+    pub tick_steps: u64,
+    /// All other events.
+    pub events: u64,
+    /// The steps that those took.
+    pub event_steps: u64,
+    /// How often all unmapped input was listed.
+    pub listings: u64,
+}
+
+impl LeaderWork {
+    fn add(&mut self, is_tick: bool, before: Effort, after: Effort) {
+        self.listings += after.listings - before.listings;
+        let (count, sum) = match is_tick {
+            true => (&mut self.ticks, &mut self.tick_steps),
+            false => (&mut self.events, &mut self.event_steps),
+        };
+        (*count, *sum) = (*count + 1, *sum + after.steps - before.steps);
+    }
 }
 
 struct LeaderProcess {
@@ -35,7 +62,13 @@ impl Quorum {
     pub fn new() -> Quorum {
         let mut meta = MetaState::default();
         meta.apply(&Change::Found(1));
-        Quorum { meta, term: 0, intact: false, leaders: BTreeMap::new() }
+        Quorum {
+            meta,
+            work: LeaderWork::default(),
+            term: 0,
+            intact: false,
+            leaders: BTreeMap::new(),
+        }
     }
 
     /// The term of the leader who takes new sessions, if one does.
@@ -163,7 +196,9 @@ impl World {
         ) {
             tracing::debug!("{} term {term} <- {event:?}", self.now.0);
         }
+        let (before, is_tick) = (process.leader.effort(), matches!(event, Event::Tick));
         process.leader.handle(self.now, event);
+        self.quorum.work.add(is_tick, before, process.leader.effort());
         if self.checks_invariants {
             process.leader.check_invariants();
         }

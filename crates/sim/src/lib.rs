@@ -28,6 +28,7 @@ mod worker;
 mod world;
 
 pub use check::Marks;
+pub use consensus::LeaderWork;
 pub use nightly::{Cores, NightlyJob, NightlyResult};
 pub use randomized::{
     run_with_attachments, run_with_corruption, run_with_edge_cases, run_with_exports,

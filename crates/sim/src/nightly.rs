@@ -1,6 +1,7 @@
 //! The nightly job at any size, without faults.
 
 use crate::client::{Client, spec};
+use crate::consensus::LeaderWork;
 use crate::sickness::Sickness;
 use crate::stages::{MAP_SPEED, REDUCE_SPEED, Speedups, StagedWork};
 use crate::transfers::Overheads;
@@ -83,6 +84,8 @@ pub struct NightlyResult {
     pub map_bound_s: f64,
     /// The most transfers that ran at once.
     pub peak_transfers: usize,
+    /// The work that it took of the leader.
+    pub leader_work: LeaderWork,
     /// What the leader says of the job.
     pub report: JobReport,
     /// The time that `plan` then predicts for the same job, with all workers up from the start.
@@ -304,6 +307,7 @@ impl NightlyJob {
             bound_s,
             map_bound_s: holders_map_time(&mappers, &by_first_holder, 0.0),
             peak_transfers: world.checker.peak,
+            leader_work: world.quorum.work,
             report,
             predicted_again_s: forecast.map(|it| it.predicted_s),
             trace,

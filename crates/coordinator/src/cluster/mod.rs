@@ -42,12 +42,23 @@ pub(crate) struct Cluster {
     pub selectivity: BTreeMap<(Option<String>, String), Selectivity>,
     pub rng: StdRng,
     pub next_id: u64,
+    pub effort: Effort,
     pub commands: VecDeque<Command>,
     /// Changes proposed and not yet applied, in order, and who waits for each.
     pub proposed: VecDeque<(Change, Option<RequestId>)>,
     /// Entries for the audit log about the request that is being handled. They are proposed before
     /// anything that it causes, and dropped if it proves to be invalid.
     pub unaudited: Vec<AuditEntry>,
+}
+
+/// How much a leader has had to do. This measures its work without a clock.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Effort {
+    /// The pieces of input, partitions, segments and workers that it has gone over, in the loops
+    /// whose length grows with a job.
+    pub steps: u64,
+    /// How often it has listed all unmapped input of a job.
+    pub listings: u64,
 }
 
 /// The user, if an analyst, and the kind of job. What an analyst's job shows applies only to her

@@ -5,7 +5,7 @@
 
 use super::commit::{self, Verdict};
 use super::context::{Conclusion, Context};
-use super::map::MapStage;
+use super::map::{MapEvent, MapStage};
 use super::policy::tuning::{RECONNECT_GRACE, WAVE_CHECKS_PER_JOB};
 use super::reduce::{ReduceStage, WaveInput};
 use super::stage_map::StageMaps;
@@ -13,6 +13,7 @@ use super::{TaskEvent, policy, progress};
 use crate::cluster::Cluster;
 use crate::network::{NodeId, Outcome, Route};
 use sluice_protocol::*;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,10 +23,11 @@ pub(super) struct Stages {
     pub list: Vec<Stage>,
     /// Copies of parts that have arrived.
     copies: u64,
-    /// Whether something has happened that may let a wave take its next step.
-    waves_may_move: bool,
-    /// How many waves were closed when they were last advanced.
+    /// The waves to which something has happened that may let them take their next step.
+    changed_waves: BTreeSet<Wave>,
+    /// How many waves were closed when they were last advanced, and the digest of the labels then.
     closed_waves: u32,
+    labels_digest: u64,
     /// When to go over all waves next. Until then the open ones are left alone.
     check_waves_at: Time,
 }
@@ -43,8 +45,9 @@ impl Stages {
             map,
             list: Vec::new(),
             copies: 0,
-            waves_may_move: false,
+            changed_waves: BTreeSet::new(),
             closed_waves: 0,
+            labels_digest: 0,
             check_waves_at: Time(0),
         }
     }
@@ -79,7 +82,7 @@ impl Stages {
     /// Tells each stage of what the others have changed, until nothing more changes, and commits if
     /// the job is done.
     pub fn propagate(&mut self, cx: &mut Context) {
-        while self.pass_changes_on(cx) || std::mem::take(&mut self.waves_may_move) {
+        while self.pass_changes_on(cx) || !self.changed_waves.is_empty() {
             while self.pass_changes_on(cx) {}
             self.advance_waves(cx);
         }
@@ -96,6 +99,7 @@ impl Stages {
     fn pass_changes_on(&mut self, cx: &mut Context) -> bool {
         let events = self.map.take_events();
         let mut has_changed = !events.is_empty();
+        events.iter().for_each(|event| self.changed_waves.extend(waves_of(cx, event)));
         for index in 0..self.list.len() {
             let Stage { maps, reduce } = &mut self.list[index];
             let damaged = reduce.take_damaged();
@@ -108,29 +112,42 @@ impl Stages {
             events.iter().for_each(|event| maps.sources_changed(cx, event));
             damaged.into_iter().for_each(|id| maps.invalidate(cx, id));
             let changes = maps.take_changes();
-            changes.outputs.iter().for_each(|event| reduce.input_changed(cx, event));
+            for event in &changes.outputs {
+                reduce.input_changed(cx, event);
+                self.changed_waves.extend(waves_of(cx, event));
+            }
             has_changed |= !changes.outputs.is_empty() || !changes.lost_sources.is_empty();
             changes.lost_sources.into_iter().for_each(|id| self.map.invalidate(id));
             for id in changes.lost_broadcasts {
-                has_changed |= self.list[..index].iter_mut().any(|it| it.reduce.discard(cx, id));
+                if self.list[..index].iter_mut().any(|it| it.reduce.discard(cx, id)) {
+                    self.changed_waves.extend(0..cx.job.waves());
+                }
             }
         }
         has_changed
     }
 
-    /// Takes each wave as far through the stages as it can go.
+    /// Takes each wave that has changed as far through the stages as it can go.
     fn advance_waves(&mut self, cx: &mut Context) {
+        let mut waves = std::mem::take(&mut self.changed_waves);
         let Some(plan) = cx.job.plan.clone() else { return };
         let (map, closed_waves) = (&self.map, self.map.closed_waves(&plan));
         let mapped_s = cx.job.trace.mapped_s.unwrap_or(cx.elapsed_s());
         cx.job.trace.mapped_s = map.is_complete().then_some(mapped_s);
-        let mut waves = std::mem::replace(&mut self.closed_waves, closed_waves).max(closed_waves);
+        let were_closed = std::mem::replace(&mut self.closed_waves, closed_waves);
+        waves.retain(|wave| *wave < closed_waves);
+        waves.extend(were_closed.min(closed_waves)..were_closed.max(closed_waves));
+        if std::mem::replace(&mut self.labels_digest, map.labels().digest()) != self.labels_digest {
+            waves.extend(0..closed_waves);
+        }
         if cx.now() >= self.check_waves_at {
             let interval_s = map.view(cx.job, cx.cluster).map_span_s() / WAVE_CHECKS_PER_JOB;
-            (waves, self.check_waves_at) =
-                (plan.waves, cx.now() + Duration::from_secs_f64(interval_s.min(1.0)));
+            self.check_waves_at = cx.now() + Duration::from_secs_f64(interval_s.min(1.0));
+            waves.extend(0..plan.waves);
         }
-        for wave in 0..waves {
+        for wave in waves {
+            cx.cluster.effort.steps +=
+                (plan.partitions_of(wave).len() + cx.job.workers.len()) as u64;
             let is_closed = wave < closed_waves;
             // The first stage needs no broadcast, and so need not wait for the wave to close.
             let mut broadcast = Some(Vec::new());
@@ -177,7 +194,9 @@ impl Stages {
             self.map.propose_plan_if_due(cx);
             self.map.flush_what_is_due(cx);
         }
-        self.waves_may_move |= now >= self.check_waves_at;
+        if now >= self.check_waves_at {
+            self.changed_waves.extend(0..cx.job.waves());
+        }
     }
 
     /// Goes over every task, and sets right whatever a fault has upset.
@@ -187,7 +206,7 @@ impl Stages {
         self.reduces_mut().for_each(|reduce| reduce.evict(cx));
         // Invalidating a map output makes parts stale, whose partitions may then lack segments of
         // other lost mappers.
-        self.waves_may_move = true;
+        self.changed_waves.extend(0..cx.job.waves());
         self.propagate(cx);
         while self.give_up_what_is_lost(cx) {
             self.propagate(cx);
@@ -195,6 +214,8 @@ impl Stages {
         let is_mapping = !self.map.view(cx.job, cx.cluster).input.is_verified();
         // The last stage has the most reducers, and the others choose theirs among them.
         self.reduces_mut().rev().for_each(|reduce| reduce.reconcile(cx, is_mapping));
+        // New reducers need the broadcasts.
+        self.changed_waves.extend(0..cx.job.waves());
         cx.cluster.table.withdraw(cx.job.flow(), |route, item| match *item {
             Item::Segment { map_output, partition, .. } if route.purpose == Purpose::Shuffle => {
                 self.reduces()
@@ -240,6 +261,7 @@ impl Stages {
     fn stage_done(&mut self, cx: &mut Context, worker: NodeId, output: StageOutput) {
         let (id, index) = (output.id, output.stage as usize);
         let Some(Stage { maps: Some(maps), reduce }) = self.list.get_mut(index) else { return };
+        self.changed_waves.extend(cx.job.plan.as_ref().map(|plan| output.step.wave(plan)));
         match output.step {
             StageStep::Map(wave) => maps.mapped(cx, worker, wave, output),
             StageStep::Reduce(partition) => {
@@ -248,7 +270,6 @@ impl Stages {
         }
         self.pass_changes_on(cx);
         self.reduces_mut().for_each(|reduce| reduce.forget_unmatched(id));
-        self.waves_may_move = true;
     }
 
     fn task_failed(&mut self, cx: &mut Context, worker: NodeId, task: TaskId, failure: Failure) {
@@ -279,7 +300,12 @@ impl Stages {
             Outcome::Gone => {}
         }
         if route.purpose == Purpose::Broadcast {
-            self.waves_may_move |= *outcome == Outcome::Stored;
+            if let (Outcome::Stored, Some(plan)) = (outcome, &cx.job.plan) {
+                self.changed_waves.extend(items.iter().filter_map(|item| match item {
+                    Item::Segment { partition, .. } => Some(plan.wave_of(*partition)),
+                    _ => None,
+                }));
+            }
             return self.maps_mut().for_each(|maps| maps.broadcast_moved(route, items, outcome));
         }
         for item in items {
@@ -365,7 +391,7 @@ impl Stages {
             self.map.mapped(cx, worker, mapped);
         }
         holdings.busy.into_iter().for_each(|(id, split)| self.map.resume(cx, worker, id, split));
-        self.waves_may_move = true;
+        self.changed_waves.extend(0..cx.job.waves());
     }
 
     /// Whether the last stage's broadcast for a wave is known.
@@ -398,6 +424,16 @@ impl Stages {
             assert_eq!((sources, reduce.check()), (map_outputs, outputs));
             assert!(self.map.is_complete() || !reduce.is_input_complete());
         }
+    }
+}
+
+/// The waves that a change to the map outputs may concern.
+fn waves_of(cx: &Context, event: &MapEvent) -> Vec<Wave> {
+    match (event, &cx.job.plan) {
+        (MapEvent::Added { segments, .. }, Some(plan)) => {
+            segments.iter().map(|segment| plan.wave_of(segment.partition)).collect()
+        }
+        _ => (0..cx.job.waves()).collect(),
     }
 }
 

@@ -19,7 +19,7 @@ use crate::cluster::quota::Quotas;
 use crate::cluster::reachability::ReachabilityProbes;
 use crate::cluster::replicas::Replicas;
 use crate::cluster::workers::WorkerRegistry;
-use crate::cluster::{Cluster, RequestId};
+use crate::cluster::{Cluster, Effort, RequestId};
 use crate::data::{Operation, PendingUploads, Repair};
 use crate::job::Jobs;
 use crate::meta::backup::Backups;
@@ -153,6 +153,7 @@ impl Leader {
             selectivity: BTreeMap::new(),
             rng: StdRng::from_seed(seed),
             next_id: first_id,
+            effort: Effort::default(),
             demands: Default::default(),
             commands: VecDeque::new(),
             proposed: VecDeque::new(),
@@ -210,6 +211,11 @@ impl Leader {
     /// If one is broken.
     pub fn check_invariants(&self) {
         self.jobs.check(&self.cluster);
+    }
+
+    /// How much it has had to do so far.
+    pub fn effort(&self) -> Effort {
+        self.cluster.effort
     }
 
     /// The leader's cluster, for tests of the parts that work on it.

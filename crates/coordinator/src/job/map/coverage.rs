@@ -114,11 +114,13 @@ impl InputCoverage {
         self.claim(split, Claim::Mapped(boundaries));
     }
 
-    /// Frees a split, so that it is mapped again.
-    pub fn release(&mut self, split: &Split) {
-        if let Some(Claim::Mapped(_)) = self.remove_claim(split) {
+    /// Frees a split, so that it is mapped again, and says whether it was claimed.
+    pub fn release(&mut self, split: &Split) -> bool {
+        let claim = self.remove_claim(split);
+        if let Some(Claim::Mapped(_)) = claim {
             self.remapped_bytes += split.bytes();
         }
+        claim.is_some()
     }
 
     fn remove_claim(&mut self, split: &Split) -> Option<Claim> {

@@ -4,7 +4,7 @@ use super::coverage::non_empty;
 use crate::cluster::replicas::Replicas;
 use crate::cluster::workers::WorkerRegistry;
 use crate::network::NodeId;
-use sluice_protocol::{Block, DataFile, Location, Source};
+use sluice_protocol::{Block, DataFile, Location, Source, Split};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -30,6 +30,11 @@ pub(in crate::job) enum Holders {
 }
 
 impl Holders {
+    fn only(mut holders: Vec<NodeId>) -> Holders {
+        holders.sort_unstable();
+        Holders::Only(holders)
+    }
+
     pub fn contains(&self, worker: NodeId) -> bool {
         match self {
             Holders::Everyone => true,
@@ -100,23 +105,38 @@ impl InputLocality {
         range: &Range<u64>,
     ) -> Vec<(Range<u64>, Holders)> {
         let file = &self.files[file as usize];
-        let only = |mut holders: Vec<NodeId>| {
-            holders.sort_unstable();
-            Holders::Only(holders)
-        };
         match &file.data.location {
             Location::Shared(_) => vec![(range.clone(), Holders::Everyone)],
             Location::Adopted(_) => {
                 let good = file.adopters.iter().filter(|worker| !file.bad_copies.contains(worker));
-                vec![(range.clone(), only(good.copied().collect()))]
+                vec![(range.clone(), Holders::only(good.copied().collect()))]
             }
             Location::Blocks(blocks) => overlapping(blocks, range)
                 .map(|block| {
                     let within = block.range.start.max(range.start)..block.range.end.min(range.end);
-                    (within, only(replicas.holders(block.blob).to_vec()))
+                    (within, Holders::only(replicas.holders(block.blob).to_vec()))
                 })
                 .collect(),
         }
+    }
+
+    /// The same for a range that the mapper of a split needs. A block is stored with the file's
+    /// header and the bytes that follow it, so the holders of the split can usually send those too.
+    pub fn holders_for(
+        &self,
+        replicas: &Replicas,
+        split: &Split,
+        need: &Range<u64>,
+    ) -> Vec<(Range<u64>, Holders)> {
+        let file = self.file(split.file);
+        let covers = |extent: &Range<u64>| extent.start <= need.start && need.end <= extent.end;
+        if let Location::Blocks(blocks) = &file.location
+            && let Some(block) = overlapping(blocks, &split.range)
+                .find(|block| block.extents(file.bytes).iter().any(covers))
+        {
+            return vec![(need.clone(), Holders::only(replicas.holders(block.blob).to_vec()))];
+        }
+        self.holders(replicas, split.file, need)
     }
 
     /// What a worker has of these ranges of a file.

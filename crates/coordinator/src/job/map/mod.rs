@@ -36,7 +36,7 @@ use poison::PoisonDetector;
 use policy::partitioning::KeySample;
 use policy::speculation::Help;
 use rand::seq::SliceRandom;
-use shares::Shares;
+use shares::{Piece, Shares};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -189,11 +189,14 @@ impl MapStage {
     }
 
     pub fn replan_if_due(&mut self, cx: &mut Context) {
-        if !self.shares.is_listed_at(cx.cluster.replicas.version) {
-            self.list_unclaimed(cx.cluster);
-        } else if !self.shares.is_plan_due(cx.now()) {
+        self.put_back_released(cx.cluster);
+        if self.shares.is_current() && !self.shares.is_plan_due(cx.now()) {
             return;
         }
+        if !self.shares.is_listed_at(cx.cluster.replicas.version) {
+            self.list_unclaimed(cx.cluster);
+        }
+        cx.cluster.effort.steps += self.shares.piece_count() as u64;
         let view = self.view(cx.job, cx.cluster);
         let mappers = policy::assignment::expected_mappers(&view);
         let quotas = policy::baselines::quotas(&view, &mappers);
@@ -210,22 +213,39 @@ impl MapStage {
         }
     }
 
-    fn list_unclaimed(&mut self, cluster: &mut Cluster) {
+    /// What is free of some input, in pieces that each have the same holders throughout.
+    fn free_pieces(&self, cluster: &Cluster, within: &Split) -> Vec<(Split, Holders)> {
         let max_bytes =
             (self.input.bytes() / PIECES_PER_JOB).clamp(MIN_PIECE_BYTES, MAX_SPLIT_BYTES);
-        let mut pieces = Vec::new();
-        for file in self.input.unfinished_files() {
-            let whole = 0..self.locality.file(file).bytes;
-            for (range, holders) in self.locality.holders(&cluster.replicas, file, &whole) {
-                let ranges = self.strata.divide(file, range).into_iter();
-                let free = ranges.flat_map(|range| self.input.free_pieces(file, range, max_bytes));
-                pieces.extend(free.map(|piece| (piece, holders.clone())));
+        let (file, mut pieces) = (within.file, Vec::new());
+        for (range, holders) in self.locality.holders(&cluster.replicas, file, &within.range) {
+            let ranges = self.strata.divide(file, range).into_iter();
+            let free = ranges.flat_map(|range| self.input.free_pieces(file, range, max_bytes));
+            pieces.extend(free.map(|piece| (piece, holders.clone())));
+        }
+        pieces
+    }
+
+    /// Returns the splits that were given up to their groups, so that a failure does not cost a
+    /// listing of all input.
+    fn put_back_released(&mut self, cluster: &Cluster) {
+        for split in self.shares.take_released() {
+            for (piece, holders) in self.free_pieces(cluster, &split) {
+                let position = self.order.position(&piece);
+                self.shares.add(Piece { split: piece, position }, holders);
             }
         }
+    }
+
+    fn list_unclaimed(&mut self, cluster: &mut Cluster) {
+        let whole = |file| Split { file, range: 0..self.locality.file(file).bytes };
+        let files = self.input.unfinished_files().map(whole);
+        let mut pieces = Vec::from_iter(files.flat_map(|file| self.free_pieces(cluster, &file)));
         // In random order, what is mapped first is a fair sample of the keys. The last pieces are
         // mapped first, so the probes go there.
         pieces.shuffle(&mut cluster.rng);
         pieces.sort_by_key(|(piece, _)| self.strata.probe_bytes(piece).is_some());
+        cluster.effort.listings += 1;
         self.shares.list(pieces, cluster.replicas.version);
     }
 
@@ -347,8 +367,9 @@ impl MapStage {
 
     /// Adds to the ranges that an attempt is given, and starts it when they are all on its worker.
     fn supply(&mut self, cx: &mut Context, id: AttemptId, needs: Vec<Range<u64>>) {
-        let (worker, file) = (self.attempts[id].worker, self.attempts[id].split.file);
-        let holders = |need| self.locality.holders(&cx.cluster.replicas, file, need);
+        let (worker, split) = (self.attempts[id].worker, self.attempts[id].split.clone());
+        let file = split.file;
+        let holders = |need| self.locality.holders_for(&cx.cluster.replicas, &split, need);
         let mut fetching = Vec::new();
         for (range, holders) in Vec::from_iter(needs.iter().flat_map(holders)) {
             let Holders::Only(holders) = holders else { continue };
@@ -360,7 +381,7 @@ impl MapStage {
                 return self.stall_for(cx, file);
             };
             cx.enlist(from);
-            let ranges = std::slice::from_ref(&range);
+            let ranges = &[range.clone(), split.range.clone()];
             let item = Item::RemoteRange {
                 job: cx.job.id,
                 file,
@@ -512,6 +533,7 @@ impl MapStage {
                 self.bad_input(cx, split.file, worker, &reason);
             }
             Failure::Indivisible if split.range != (0..file_bytes) => {
+                self.shares.invalidate();
                 for split in self.input.make_indivisible(split.file) {
                     self.revoke(cx, &split);
                 }
@@ -736,9 +758,10 @@ impl MapStage {
 
     fn release(&mut self, split: &Split) {
         self.poison.end_hold(split);
-        self.input.release(split);
         self.order.release(split);
-        self.shares.invalidate();
+        if self.input.release(split) {
+            self.shares.release(split);
+        }
     }
 
     /// Enters an attempt in the table. This and [`MapStage::remove`] keep its worker's count of

@@ -11,6 +11,7 @@ use crate::network::NodeId;
 use rustc_hash::FxHashMap;
 use sluice_plan::{Mapper, Pool, balance};
 use sluice_protocol::{Split, Time};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 #[derive(Default)]
@@ -18,14 +19,17 @@ pub(in crate::job) struct Shares {
     groups: Vec<LocalityGroup>,
     /// The allotment of each group, at the same index.
     pools: Vec<Pool>,
+    by_holders: FxHashMap<Holders, usize>,
     /// The groups that each worker holds, and the one that all do.
     held: FxHashMap<NodeId, Vec<usize>>,
     shared: Option<usize>,
     pieces: usize,
+    /// Splits that were given up, and have yet to be put back, by their files and starts.
+    released: BTreeMap<(u32, u64), Split>,
     /// The input that each worker held when it was first listed.
     first_held_bytes: FxHashMap<NodeId, f64>,
     /// The version of the replicas at which the groups were listed. It is unset when input has been
-    /// claimed or released behind their back.
+    /// claimed behind their back.
     listed_at: Option<u64>,
     schedule: Schedule,
     replan_at: Time,
@@ -112,7 +116,11 @@ impl Shares {
         self.pieces > 0
     }
 
-    /// Whether the groups list exactly the unclaimed input.
+    pub fn piece_count(&self) -> usize {
+        self.pieces
+    }
+
+    /// Whether all that the groups list is unclaimed.
     pub fn is_current(&self) -> bool {
         self.listed_at.is_some()
     }
@@ -138,16 +146,12 @@ impl Shares {
     /// Starts afresh from the unclaimed input.
     pub fn list(&mut self, pieces: Vec<(Split, Holders)>, replicas_version: u64) {
         *self = Shares {
-            pieces: pieces.len(),
             listed_at: Some(replicas_version),
             first_held_bytes: std::mem::take(&mut self.first_held_bytes),
             ..Shares::default()
         };
-        let mut by_holders = FxHashMap::default();
-        for (piece, holders) in pieces {
-            let group = *by_holders.entry(holders).or_insert_with_key(|it| self.add_group(it));
-            self.pools[group].bytes += weight(&piece);
-            self.groups[group].pieces.push(Piece { split: piece, position: 0.0 });
+        for (split, holders) in pieces {
+            self.add(Piece { split, position: 0.0 }, holders);
         }
         for (worker, held) in &self.held {
             let held_bytes = || held.iter().map(|group| self.pools[*group].bytes).sum();
@@ -155,20 +159,44 @@ impl Shares {
         }
     }
 
-    fn add_group(&mut self, holders: &Holders) -> usize {
-        let group = self.groups.len();
-        let mut pool = Pool { bytes: 0.0, shares: Vec::new() };
-        match holders {
-            Holders::Everyone => self.shared = Some(group),
-            Holders::Only(workers) => {
-                for worker in workers {
-                    pool.shares.push((worker.0 as usize, 0.0));
-                    self.held.entry(*worker).or_default().push(group);
-                }
+    /// Notes that a split is unclaimed again.
+    pub fn release(&mut self, split: &Split) {
+        if self.is_current() {
+            self.released.insert((split.file, split.range.start), split.clone());
+        }
+    }
+
+    /// The splits that are to be [added](Shares::add) again, as far as they are still unclaimed.
+    pub fn take_released(&mut self) -> impl Iterator<Item = Split> + use<> {
+        std::mem::take(&mut self.released).into_values()
+    }
+
+    /// Adds a piece to its group. The next plan allots it.
+    pub fn add(&mut self, piece: Piece, holders: Holders) {
+        let group = self.by_holders.get(&holders).copied();
+        let group = group.unwrap_or_else(|| self.add_group(holders));
+        let LocalityGroup { holders, pieces } = &mut self.groups[group];
+        if let (Holders::Only(workers), true) = (holders, pieces.is_empty()) {
+            for worker in workers {
+                let held = self.held.entry(*worker).or_default();
+                held.binary_search(&group).err().inspect(|at| held.insert(*at, group));
             }
         }
-        self.groups.push(LocalityGroup { holders: holders.clone(), pieces: Vec::new() });
-        self.pools.push(pool);
+        self.pools[group].bytes += weight(&piece.split);
+        pieces.insert(pieces.partition_point(|other| other.position >= piece.position), piece);
+        self.pieces += 1;
+        self.replan_soon();
+    }
+
+    fn add_group(&mut self, holders: Holders) -> usize {
+        let (group, mut shares) = (self.groups.len(), Vec::new());
+        match &holders {
+            Holders::Everyone => self.shared = Some(group),
+            Holders::Only(workers) => shares.extend(workers.iter().map(|it| (it.0 as usize, 0.0))),
+        }
+        self.by_holders.insert(holders.clone(), group);
+        self.groups.push(LocalityGroup { holders, pieces: Vec::new() });
+        self.pools.push(Pool { bytes: 0.0, shares });
         group
     }
 

@@ -549,6 +549,7 @@ impl ReduceStage {
             self.place(cx, partition, Some(worker));
         }
         for partition in self.partitions.ids() {
+            cx.cluster.effort.steps += 1 + self.partitions[partition].segments.len() as u64;
             if !self.is_reduced(cx.cluster, partition) {
                 self.find_reducer(cx, partition, is_mapping);
                 for at in 0..self.partitions[partition].segments.len() {
