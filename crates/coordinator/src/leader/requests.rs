@@ -5,10 +5,10 @@ use crate::cluster::{Cluster, RequestId};
 use crate::data::{Adoption, Download, NewDataset, Operation, RunningExport, Upload};
 use crate::job::forecast;
 use crate::meta::access::{Caller, authorize};
+use crate::meta::attachments;
 use crate::meta::limits::{check_job, check_name, check_request, size_of};
 use crate::meta::{Entry, Origin, identity, output_name};
 use crate::network::{Flow, NodeId};
-use crate::transfers::on_demand;
 use crate::transfers::switch_probe::Probe;
 use crate::{Change, Ending, Leader, MetaState};
 use sluice_protocol::*;
@@ -21,6 +21,8 @@ const MAX_WAITING: usize = 256;
 const MAX_WAITING_PER_USER: usize = 2048;
 /// Of those, the uploads, downloads and adoptions. Each costs the leader work at every tick.
 const MAX_OPERATIONS_PER_USER: usize = 256;
+/// Of those, the exports. Each has its tries, with a copy of its context, waiting on the workers.
+const MAX_EXPORTS_PER_USER: usize = 16;
 /// The list of jobs leaves out the oldest ended ones, if it would be longer than this.
 const MAX_LISTING_BYTES: u64 = 16 << 20;
 
@@ -109,7 +111,7 @@ impl Leader {
                 Reply::Dataset(Dataset::clone(dataset), program)
             }
             Request::Put { name, token, files, block_bytes, copies } => {
-                on_demand::check_name(&name, &user, &files)?;
+                attachments::check_name(&name, &user, &files)?;
                 if let Some(earlier) = meta.added_by(&name, &token)? {
                     let files = identity(files.iter().map(|file| (&file.name, file.hash)));
                     let is_repeat = files == earlier.identity && copies == earlier.dataset.copies;
@@ -204,7 +206,10 @@ impl Leader {
         let waiting = proposers.chain(self.operations.keys().copied()).chain(watchers);
         let of_user: Vec<_> = waiting.filter(|it| self.is_of_user(*it, &state.name)).collect();
         let of_session = of_user.iter().filter(|other| other.0 == request_id.0).count();
+        let exports =
+            self.operations_of(&state.name).filter(|it| matches!(it, Operation::Export(_)));
         let is_over_user_limit = match request {
+            Request::Export(_) if exports.count() >= MAX_EXPORTS_PER_USER => true,
             Request::Put { .. }
             | Request::Fetch(_)
             | Request::Export(_)
