@@ -47,3 +47,16 @@ averaged 0.935 against that build's 0.915, so about 0.01 has been lost since to 
 retransmissions and 80 reorderings. The likely cause is the lab's switch, which lets packets under 128 bytes go first, so that a
 transfer's short last packet overtakes the others: 67 of some 1,600 connections went into recovery, and one in twenty ends in such a
 packet. Nothing was changed.
+
+**Two loops that the simulated leader hid.** The simulated leader costs no virtual time, so two loops that would have stalled a real one
+showed only as the simulator's own processor time: 840 s for `simulate customer-fast`, and 108 s for `customer`.
+
+- *All input was listed again at nearly every tick.* A stolen split needs its file's header. That was asked of the holders of the file's first
+  block, and if those had not started, the attempt was given up. Any attempt that was given up had all input listed again, which takes 150 ms at
+  this size. Every block is stored with the header and the bytes that follow it, so these now come from the split's own holder. A split that is
+  given up goes back into its group. When copies of the input move, it is listed again with the next plan, and no longer at the next tick.
+- *Every report revisited all closed waves.* The leader now keeps the set of waves that have changed.
+
+One run of each then took 55 s and 76 s of processor time, on a busy machine. The leader counts the steps of its long loops, and
+`sim/tests/leader_work.rs` bounds them. Without the first repair its job lists the input 643 times, and without the second an event costs 84
+steps instead of 9.
