@@ -84,6 +84,11 @@ impl Transfer {
 }
 
 impl Transfers {
+    #[cfg(test)]
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
     pub fn drop_ends_of(&mut self, node: usize) {
         self.kept.retain(|(from, to), _| ![*from, *to].contains(&node));
         self.hand_offs.retain(|(of, _), _| *of != node);

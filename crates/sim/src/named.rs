@@ -1,10 +1,9 @@
 //! The clusters and jobs that `sluice-lab simulate` knows by name. `journal/simulator.md` says where
 //! their numbers come from, and how well they match real runs.
 
-use super::{Cores, NightlyJob};
 use crate::stages::{MAP_SPEED, REDUCE_SPEED, Speedups, StagedWork};
 use crate::world::ms;
-use crate::{Benchmark, Overheads};
+use crate::{Benchmark, Cores, NightlyJob, Overheads};
 use sluice_plan::{Load, Switch};
 use sluice_protocol::Strategy;
 use std::time::Duration;

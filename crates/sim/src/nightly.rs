@@ -1,9 +1,8 @@
 //! The nightly job at any size, without faults.
 
-mod named;
-
 use crate::bound::{self, HeldFile};
 use crate::client::{Client, spec};
+use crate::consensus::LeaderWork;
 use crate::fleet;
 use crate::sickness::Sickness;
 use crate::stages::StagedWork;
@@ -97,6 +96,8 @@ pub struct NightlyResult {
     pub map_bound_s: f64,
     /// The most transfers that ran at once.
     pub peak_transfers: usize,
+    /// The work that it took of the leader.
+    pub leader_work: LeaderWork,
     /// What the leader says of the job.
     pub report: JobReport,
     /// The time that `plan` then predicts for the same job, with all workers up from the start.
@@ -197,6 +198,7 @@ impl NightlyJob {
             bound_s,
             map_bound_s: bound::local_map_time(&mappers, &files),
             peak_transfers: world.checker.peak,
+            leader_work: world.quorum.work,
             report,
             predicted_again_s: forecast.map(|it| it.predicted_s),
             trace,
