@@ -15,7 +15,6 @@ use serde::Serialize;
 use sluice_coordinator::Settings;
 use sluice_plan::{Load, Mapper, Switch};
 use sluice_protocol::*;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,7 +43,7 @@ pub struct NightlyJob {
     pub file_bytes: u64,
     /// This share of them is divided into two to four lanes, which are files in their own right.
     pub laned_share: f64,
-    /// A larger file lies in blocks of this size, each with holders of its own.
+    /// Files are adopted whole, but a larger one lies in blocks of this size.
     pub block_bytes: u64,
     /// How many workers hold each file or block.
     pub copies: usize,
@@ -244,17 +243,25 @@ impl NightlyJob {
         let mut holders = fleet::holders(&blocks, speeds, self.copies, &mut world.rng).into_iter();
         let (mut files, mut held, workload) = (Vec::new(), Vec::new(), world.workload);
         for (file, &bytes) in (0..).zip(&sizes) {
-            let block = |(range, holders): (Range<u64>, Vec<usize>)| {
-                let blob = BlobId(held.len() as u64);
-                holders.iter().for_each(|holder| world.store(*holder, blob));
+            let (mut blocks, mut adopters) = (Vec::new(), Vec::new());
+            for (range, holders) in ranges(bytes).zip(&mut holders) {
+                let (blob, hash) = (BlobId(held.len() as u64), ContentHash::default());
                 let slowdowns =
                     holders.iter().map(|it| world.worker(*it).slowdown(&workload, file));
                 let work = (range.end - range.start) as f64 * slowdowns.fold(f64::MAX, f64::min);
-                let names = holders.iter().map(|holder| format!("w{holder}")).collect();
+                let names = holders.iter().map(|holder| format!("w{holder}"));
+                if bytes <= self.block_bytes {
+                    adopters.extend(names.map(|name| (name, PlainFile::default())));
+                } else {
+                    holders.iter().for_each(|holder| world.store(*holder, blob));
+                    blocks.push(Block { blob, hash, range, holders: names.collect() });
+                }
                 held.push(HeldFile { bytes: work as u64, holders });
-                Block { blob, hash: ContentHash::default(), range, holders: names }
+            }
+            let location = match blocks.is_empty() {
+                true => Location::Adopted(adopters),
+                false => Location::Blocks(blocks),
             };
-            let location = Location::Blocks(ranges(bytes).zip(&mut holders).map(block).collect());
             files.push(DataFile { name: format!("f{file}"), bytes, hash: None, location });
         }
         world.checker.input = sizes;

@@ -1,0 +1,50 @@
+# A simulator that can be believed
+
+**The problem.** At `ddf294e` the simulator gave 1.52 times the map time Tm for `congested-400`, where the lab gave
+1.67 to 1.79. It could not show at all why 192 separate machines took 1.7 to 1.8 times Tm. We were about to tune the
+layout of waves and reducers in it, and would have tuned for a cluster that does not exist.
+
+## What it left out
+
+| | before | now |
+|---|---|---|
+| The input | even blocks of 256 MB, spread over all workers | whole files, a third of the samples in lanes, laid out by the lab's own code |
+| Unsorted files | as fast as any | 3.7 times the CPU, which shows where the core is the limit. Tm counts that too. |
+| Rows | spread evenly, and all seen in the first sample | four hot sites, and rare rows that few files show |
+| Connections | two round trips for each transfer | kept, if one has rested; else two round trips and 0.5 ms |
+| The leader | free | 30 µs for each message in or out, one at a time |
+| The end | the commit | the delivery, by the leader's real code for exports |
+
+The sizes of all cohorts now follow from one formula. The rows grow with the size of a sample and with the root of
+their number: it gives 19,400 rows for `congested` and 11,200 for `congested-400`, to which it was fitted, and 959,000
+for the separate machines, which had 919,303. The old scenario for `congested-400` had the output of `congested`, which
+is a third less than its own.
+
+The leader's cost is that of the lab: 21.9 CPU seconds for about 700,000 messages. **One number was fitted to the times
+below,** a round trip of 3 ms between the separate machines. With 2 ms the means are 0.07 lower.
+
+## How close it is
+
+All figures are for the engine of `ddf294e`. The simulator's are for seeds 1 to 3.
+
+| ÷ Tm | real | simulated |
+|---|---|---|
+| `nightly`, to the commit | 1.04 | 1.04 |
+| `congested`, delivered | 1.17 to 1.21 | 1.19, 1.26, 1.20 |
+| `congested-400`, delivered | 1.78 and 1.83 | 1.91, 1.96, 1.81 |
+| 64 separate machines | 1.27 to 1.40 | 1.35, 1.35, 1.52 |
+| 192 separate machines | 1.7 to 1.8 | 1.70, 1.70, 1.84 |
+
+The means are within 6% of the middle of the real ranges, and one seed of the 64 machines is 14% above it. The course of a
+run matches too. This is seed 1 of `congested-400`:
+
+| | real | simulated |
+|---|---|---|
+| waves, and reducers of the two stages | 2, 32, 64 | 2, 32, 64 |
+| transfers | 73,722 | 74,005 |
+| MB of shuffle, broadcast and copies | 39.0, 6.6, 38.8 | 38.9, 8.1, 44.5 |
+| the first wave is mapped, broadcast, reduced and copied, in seconds | 46, 46, 57, 62 | 46, 46, 60, 64 |
+| the second | 51, 57, 70, 87 | 51, 60, 76, 93 |
+
+The simulator still has no packets, so it knows nothing of drops, and no page cache. It takes storage to be as fast as
+the workers can write.
