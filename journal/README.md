@@ -21,6 +21,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 **Right answers**
 - [Each record once, and the storms that test it](exactly-once.md)
 - [A job as stages](stages.md), and the heuristics that it did not need
+- [The leader in layers](layers.md), and what went on the way
 - [One worker state machine for the cluster and the simulator](worker-state.md)
 - [Schedulers whose disks forget](rolled-back-disks.md)
 - [How long a change of leader takes](failover.md), and [finding the leader](finding-the-leader.md)
@@ -87,7 +88,8 @@ Older entries use names that the code has since given up for the field's own.
 | a connection's rest | reuse delay |
 | rescue; backing up a split | work stealing; speculation |
 | overtaking, giving way | preemption |
-| checkup; resting a worker; severed | reachability probe; quarantine; unreachable |
+| probe (of the keys; of a disk) | pilot split; sync timer |
+| checkup or reachability probe; resting a worker; severed | reachability check; quarantine; unreachable |
 | errand | long-running operation |
 | beat; patience | heartbeat; timeout |
 | door; desk; office | listener; driver; leadership |

@@ -6,15 +6,18 @@
 //! catalog. All else is in the [`Leader`]'s memory, and is rebuilt in each term from what the
 //! workers say they hold.
 //!
+//! The modules are layers. Each uses only those below it, which `tests/layers.rs` checks.
+//!
 //! | module | decides |
 //! |---|---|
 //! | `leader` | which event concerns whom, and what a request is answered |
 //! | `job` | who maps what, when it is flushed, who reduces it, and when it may commit |
-//! | `data` | how data sets are uploaded, adopted, downloaded, exported and repaired |
+//! | `data` | how data sets are uploaded, adopted, downloaded and exported |
 //! | `transfers` | how attachments and other broadcasts travel, and how slots are lent |
 //! | `cluster` | which workers are up, fast and healthy, where blobs lie, and each analyst's quota |
 //! | `meta` | what is replicated, who may do what, and how large a request may be |
 //! | [`network`] | which transfer goes next, and when its slot is free again |
+//! | `settings`, `tuning` | nothing: they are the operator's numbers and ours |
 
 mod cluster;
 mod data;
@@ -24,10 +27,10 @@ mod meta;
 pub mod network;
 mod settings;
 mod transfers;
+mod tuning;
 
-pub use cluster::Effort;
-pub use data::PendingUpload;
-pub use leader::{Command, Event, Leader, LeaderInit, SessionId};
-pub use meta::{Change, Ending, MetaState};
+pub use cluster::{Command, Effort, LeaderInit, SessionId};
+pub use leader::{Event, Leader};
+pub use meta::{Change, Ending, MetaState, PendingUpload};
 pub use network::{Admission, Slotted};
 pub use settings::Settings;

@@ -36,17 +36,17 @@ impl World {
         };
         self.worker(slow_port).health.port_slowdown = Some(sickness.port_slowdown);
         self.worker(slow_sync).health.sync = sickness.sync;
-        // The worker's next probe begins within two seconds.
+        // The worker's next timed sync begins within two seconds.
         self.report_syncs(slow_sync, self.now + ms(2000));
     }
 
-    fn report_syncs(&mut self, node: usize, probe_began: Time) {
+    fn report_syncs(&mut self, node: usize, sync_began: Time) {
         self.on(node, ms(1000), move |world| {
-            let took = (world.now - probe_began).min(world.worker(node).health.sync);
+            let took = (world.now - sync_began).min(world.worker(node).health.sync);
             if took >= ms(1000) {
                 world.report(node, ToLeader::SlowSync(took));
             }
-            world.report_syncs(node, probe_began);
+            world.report_syncs(node, sync_began);
         });
     }
 

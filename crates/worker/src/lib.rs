@@ -34,7 +34,7 @@ mod shared_input;
 mod speed;
 pub mod state;
 mod storage_slots;
-mod sync_probe;
+mod sync_timer;
 mod tasks;
 mod worker;
 

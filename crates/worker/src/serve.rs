@@ -8,7 +8,7 @@ use crate::export::Exports;
 use crate::item_store::WorkerItemStore;
 use crate::list::Listing;
 use crate::storage_slots::StorageSlots;
-use crate::sync_probe::{self, SyncProbe};
+use crate::sync_timer::{self, SyncTimer};
 use crate::worker::Worker;
 use crate::{Config, speed};
 use anyhow::Context;
@@ -99,7 +99,7 @@ struct Node {
     /// The listings that were ordered in this session.
     listings: JoinSet<()>,
     exports: Exports,
-    sync_probe: SyncProbe,
+    sync_timer: SyncTimer,
 }
 
 impl Node {
@@ -160,7 +160,7 @@ impl Node {
             name,
             machine,
             listening,
-            sync_probe: SyncProbe::new(worker.store.scratch()),
+            sync_timer: SyncTimer::new(worker.store.scratch()),
             worker,
             deaths,
             listings: JoinSet::new(),
@@ -239,22 +239,22 @@ impl Node {
         measure.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut renew = interval(session.socket_limits.progress_every);
         renew.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut probe = interval(sync_probe::TICK);
-        probe.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut sync_tick = interval(sync_timer::TICK);
+        sync_tick.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let storage_slots = self.worker.storage_slots.clone();
         loop {
             tokio::select! {
                 _ = renew.tick(), if storage_slots.is_behind_switch() => storage_slots.renew(),
                 order = session.recv() => self.obey(order?, &session)?,
                 _ = measure.tick() => session.set_free_bytes(self.worker.store.free_bytes()),
-                _ = probe.tick() => self.probe_disk(&session),
+                _ = sync_tick.tick() => self.time_syncs(&session),
             }
         }
     }
 
-    fn probe_disk(&mut self, session: &Session) {
+    fn time_syncs(&mut self, session: &Session) {
         let has_jobs = self.worker.update(|state| state.jobs().next().is_some());
-        if let Some(took) = self.sync_probe.tick(has_jobs) {
+        if let Some(took) = self.sync_timer.tick(has_jobs) {
             session.uplink().send(ToLeader::SlowSync(took));
         }
     }

@@ -1,28 +1,190 @@
-//! Which workers are sick: up and within reach, but with a port or a disk far slower than the rest.
+//! What is wrong with each worker, and what it may therefore be used for.
 //!
-//! The slot table times the ports, and each worker times its own disk's syncs. A verdict only ever
-//! changes who is preferred. A sick worker still serves what it holds, and still takes whatever no
-//! other can, so a wrong verdict costs some time and nothing else.
+//! | finding | made by | consequence |
+//! |---|---|---|
+//! | It cannot call others, or be called. | a [reachability](super::reachability) check | It gets no work until a check succeeds. |
+//! | It is *cut off* from another worker. | transfers that keep failing | The two are kept apart. |
+//! | It is *quarantined*. | a failing disk, a task that hangs, or being cut off from several | It gets no work for a while. |
+//! | It is *sick*: its port or its disk is far slower than the rest. | the slot table, and the worker's own reports | Others are preferred. |
+//!
+//! A sick worker still serves what it holds, and still takes whatever no other can, so a wrong
+//! verdict of that kind costs some time and nothing else.
 
-use crate::cluster::Cluster;
-use crate::cluster::workers::WorkerInfo;
-use crate::network::NodeId;
-use sluice_protocol::Symptom;
+use super::Cluster;
+use super::workers::{WorkerInfo, WorkerRegistry};
+use crate::network::{NodeId, Outcome, Route};
+use crate::tuning::*;
+use sluice_protocol::{Failure, Symptom, Time};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// A disk is slow if a sync takes this long, and this many times as long as on the median worker.
-/// Disks that stall together have all reported it by then.
-const SLOW_SYNC: Duration = Duration::from_secs(4);
-const SLOW_SYNC_FACTOR: u32 = 4;
-/// A worker repeats its report every second for as long as it is true.
-const REPORT_LASTS: Duration = Duration::from_secs(3);
+/// All findings about one worker.
+#[derive(Default)]
+pub(super) struct WorkerHealth {
+    /// What the last reachability check found, unless that was full reach.
+    limited_reach: Option<Reach>,
+    /// The workers that it is cut off from, and until when.
+    cut_off: BTreeMap<NodeId, Time>,
+    quarantined_until: Time,
+    /// How many quarantines have followed each other closely.
+    quarantines: u32,
+    /// How long it last said that its syncs take, and when it said so.
+    slow_sync: Option<(Duration, Time)>,
+    symptom: Option<Symptom>,
+}
+
+/// What a worker's last reachability check found. Between workers it is the sender who calls.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Reach {
+    pub calls: bool,
+    pub is_called: bool,
+}
+
+impl Reach {
+    pub const FULL: Reach = Reach { calls: true, is_called: true };
+}
+
+impl WorkerHealth {
+    /// The worker has joined, and may have been mended.
+    pub fn start_afresh(&mut self) {
+        (self.quarantined_until, self.limited_reach) = (Time(0), None);
+    }
+
+    /// The worker has left.
+    pub fn forget_symptom(&mut self) {
+        (self.slow_sync, self.symptom) = (None, None);
+    }
+}
+
+impl WorkerInfo {
+    /// Whether it can be given work at all.
+    pub fn can_work(&self, now: Time) -> bool {
+        self.up && self.has_full_reach() && now >= self.health.quarantined_until
+    }
+
+    /// Whether it should be given work that another could do.
+    pub fn is_schedulable(&self, now: Time) -> bool {
+        self.can_work(now) && !self.draining
+    }
+
+    /// Whether it can send what it holds to other workers.
+    pub fn can_send(&self) -> bool {
+        self.up && self.health.limited_reach.is_none_or(|reach| reach.calls)
+    }
+
+    /// Whether others are preferred to it.
+    pub fn is_sick(&self) -> bool {
+        self.symptom().is_some()
+    }
+
+    pub fn symptom(&self) -> Option<Symptom> {
+        self.health.symptom
+    }
+
+    /// The bytes a second that its port carries, if that is slow.
+    pub fn slow_port_rate(&self) -> Option<u64> {
+        if let Symptom::SlowPort { rate } = self.symptom()? { Some(rate) } else { None }
+    }
+
+    pub(super) fn has_full_reach(&self) -> bool {
+        self.health.limited_reach.is_none()
+    }
+
+    /// Returns whether its reach has changed.
+    pub(super) fn set_reach(&mut self, reach: Reach) -> bool {
+        let limited = (reach != Reach::FULL).then_some(reach);
+        let has_changed = std::mem::replace(&mut self.health.limited_reach, limited) != limited;
+        if has_changed {
+            tracing::warn!(worker = self.name, ?reach, "its reach of other workers has changed");
+        }
+        has_changed
+    }
+}
+
+impl WorkerRegistry {
+    pub fn cut_off_from(&self, now: Time, id: NodeId) -> impl Iterator<Item = NodeId> {
+        let others = self[id].health.cut_off.iter();
+        others.filter(move |(_, until)| **until > now).map(|(other, _)| *other)
+    }
+
+    pub fn are_cut_off(&self, now: Time, a: NodeId, b: NodeId) -> bool {
+        self[a].health.cut_off.get(&b).is_some_and(|until| *until > now)
+    }
+
+    /// Whether what this worker holds is out of reach: it cannot send, or is quarantined for being
+    /// cut off.
+    pub fn is_out_of_reach(&self, now: Time, id: NodeId) -> bool {
+        !self[id].can_send()
+            || (now < self[id].health.quarantined_until && self.cut_off_from(now, id).count() >= 2)
+    }
+}
 
 impl Cluster {
+    /// Gives a worker no new work for a while.
+    pub fn quarantine(&mut self, worker: NodeId, why: &str) {
+        let (now, WorkerInfo { name, health, .. }) = (self.now, &mut self.workers[worker]);
+        if now < health.quarantined_until {
+            return;
+        }
+        let earlier =
+            if now - health.quarantined_until < CUT_OFF_FOR { health.quarantines } else { 0 };
+        let span = FIRST_QUARANTINE * (1 << earlier.min(5));
+        tracing::warn!(worker = name, why, ?span, "giving a worker no new work");
+        (health.quarantined_until, health.quarantines) = (now + span, earlier + 1);
+    }
+
+    /// Takes in a worker's failure. Returns whether the worker, or a copy on it, can no longer be
+    /// counted on.
+    pub fn note_failure(&mut self, worker: NodeId, failure: &Failure) -> bool {
+        match failure {
+            Failure::Disk(why) => self.quarantine(worker, why),
+            Failure::LostBlob(blob) => {
+                tracing::warn!(worker = self.workers[worker].name, %blob, "a copy is lost");
+                self.replicas.remove(*blob, worker);
+                self.repair.review_soon(self.now);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// The same for the outcome of a transfer.
+    pub(super) fn note_outcome(&mut self, route: Route, outcome: &Outcome) -> bool {
+        let (from, to, workers) = (route.from.node, route.to.node, &self.workers);
+        // Transfers time out on a slow port too. Its reachability check tells if it is dead.
+        let is_witness = |end| workers.is_worker(end) && workers[end].slow_port_rate().is_none();
+        match outcome {
+            Outcome::Unreachable if from != to && is_witness(from) && is_witness(to) => {
+                self.note_cut_off(from, to);
+                self.note_cut_off(to, from);
+                true
+            }
+            Outcome::Failed(end, why) if workers.is_worker(*end) => self.note_failure(*end, why),
+            _ => false,
+        }
+    }
+
+    /// A worker that is cut off from several others is the likely cause.
+    fn note_cut_off(&mut self, worker: NodeId, other: NodeId) {
+        let others = self.workers.iter().filter(|(_, it)| it.up).count().saturating_sub(1);
+        let cut_off = &mut self.workers[worker].health.cut_off;
+        cut_off.retain(|_, until| *until > self.now);
+        cut_off.insert(other, self.now + CUT_OFF_FOR);
+        if cut_off.len() >= others.clamp(2, 3) {
+            self.quarantine(worker, "other workers cannot reach it");
+        }
+    }
+
+    pub(super) fn note_slow_sync(&mut self, worker: NodeId, took: Duration) {
+        self.workers[worker].health.slow_sync = Some((took, self.now));
+    }
+
     /// Brings every worker's symptom up to date. Returns those that have fallen sick or recovered.
     pub fn review_health(&mut self) -> Vec<NodeId> {
         let now = self.now;
         let sync_time = |(id, worker): (NodeId, &WorkerInfo)| {
-            let report = worker.slow_sync.filter(|(_, said)| now - *said < REPORT_LASTS);
+            let report =
+                worker.health.slow_sync.filter(|(_, said)| now - *said < SYNC_REPORT_LASTS);
             worker.up.then_some((report.map_or(Duration::ZERO, |(took, _)| took), id))
         };
         let mut syncs = Vec::from_iter(self.workers.iter().filter_map(sync_time));
@@ -37,14 +199,14 @@ impl Cluster {
                 None => (took >= SLOW_SYNC.max(usual.saturating_mul(SLOW_SYNC_FACTOR)))
                     .then_some(Symptom::SlowSync { seconds: took.as_secs() }),
             };
-            if symptom.is_some() != worker.symptom.is_some() {
+            if symptom.is_some() != worker.health.symptom.is_some() {
                 match symptom {
                     Some(symptom) => tracing::warn!(worker = worker.name, %symptom, "it is sick"),
                     None => tracing::info!(worker = worker.name, "it is no longer taken for sick"),
                 }
                 changed.push(id);
             }
-            worker.symptom = symptom;
+            worker.health.symptom = symptom;
         }
         changed
     }

@@ -9,28 +9,15 @@
 //!
 //! Operators are exempt. No quota limits a user's share of the workers or of the switch.
 
-use crate::meta::MetaState;
-use crate::meta::Origin;
-use crate::meta::limits::{plan_size, size_of};
+use super::Cluster;
+use crate::meta::limits::{MAX_MACHINES, plan_size, size_of};
+use crate::meta::{Change, MetaState, Origin};
+use crate::network::{NodeId, Port};
+use crate::tuning::*;
 use rustc_hash::FxHashMap;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{DataFile, Input, JobSpec, Location, Refusal, Request, Time};
+use sluice_protocol::{DataFile, Input, JobSpec, Location, Refusal, Request, Role, Time};
 use std::time::Duration;
-
-/// One user gets one part in this many of the leader's time.
-const TIME_SHARE: u32 = 10;
-/// How much work a user who has been idle may cause at once.
-const BURST: Duration = Duration::from_millis(200);
-
-/// Estimates of the leader's work. `journal/hostile-analysts.md` has the measurements.
-const PER_REQUEST: Duration = Duration::from_micros(20);
-const PER_BYTE: Duration = Duration::from_nanos(5);
-/// For each split, block or file that has to be planned or looked up.
-const PER_ITEM: Duration = Duration::from_nanos(250);
-/// For an entry in the log.
-const PER_CHANGE: Duration = Duration::from_micros(200);
-/// An adoption makes every worker list a folder.
-const PER_ADOPTION: Duration = Duration::from_millis(20);
 
 const MAX_METADATA_BYTES: u64 = 256 << 20;
 /// Each job and data set counts for at least this, which keeps the listings short.
@@ -43,7 +30,7 @@ const MAX_NEW_MACHINES: usize = 2048;
 
 /// What each analyst has used in this term.
 #[derive(Default)]
-pub(crate) struct Quotas(FxHashMap<String, Usage>);
+pub(super) struct Quotas(FxHashMap<String, Usage>);
 
 #[derive(Default)]
 struct Usage {
@@ -79,26 +66,70 @@ impl Quotas {
     }
 }
 
+impl Cluster {
+    /// Refuses an analyst who has used up her share of the leader's time.
+    pub fn check_time(&self, client: NodeId) -> Result<(), Refusal> {
+        let analyst = self.sessions.get(&client).filter(|state| state.role == Role::Client);
+        analyst.map_or(Ok(()), |state| self.quotas.check_time(self.now, &state.name))
+    }
+
+    /// Refuses an analyst who already owns too much metadata, counting jobs that are on their way
+    /// into the log.
+    pub fn check_footprint(&mut self, client: NodeId) -> Result<(), Refusal> {
+        let Cluster { sessions, meta, proposed, .. } = &*self;
+        let state = &sessions[&client];
+        if state.role != Role::Client {
+            return Ok(());
+        }
+        let mut footprint = Footprint::of(meta, &state.name);
+        for (change, _) in proposed {
+            if let Change::Submit { spec, .. } = change
+                && spec.user == state.name
+            {
+                footprint.add_job(meta, spec);
+            }
+        }
+        let verdict = footprint.check(&state.name);
+        self.charge(client, cost_of_items(footprint.files));
+        verdict
+    }
+
+    /// Charges work to the quota of a session's user, if that is an analyst.
+    pub fn charge(&mut self, node: NodeId, work: Duration) {
+        if let Some(state) = self.sessions.get(&node).filter(|state| state.role == Role::Client) {
+            self.quotas.charge(self.now, &state.name, work);
+        }
+    }
+
+    /// The port of a machine that a client has named, unless too many new ones have been named.
+    pub fn port_named_by(&mut self, user: &str, machine: &str) -> Option<Port> {
+        self.workers.port_within(machine, 0).or_else(|| {
+            let limit = if self.quotas.take_new_machine(user) { MAX_MACHINES } else { 0 };
+            self.workers.port_within(machine, limit)
+        })
+    }
+}
+
 /// The work of reading or writing a message of this size.
 pub(crate) fn cost_of_bytes(bytes: u64) -> Duration {
-    PER_REQUEST + times(PER_BYTE, bytes)
+    COST_PER_REQUEST + times(COST_PER_BYTE, bytes)
 }
 
 /// The work of going through this many splits, blocks or files.
 pub(crate) fn cost_of_items(count: u64) -> Duration {
-    times(PER_ITEM, count)
+    times(COST_PER_ITEM, count)
 }
 
 /// The work of adding this many entries to the audit log.
 pub(crate) fn cost_of_audit(entries: usize) -> Duration {
-    times(PER_CHANGE, entries as u64)
+    times(COST_PER_CHANGE, entries as u64)
 }
 
 /// The work that a request causes, apart from its items and its reply.
 pub(crate) fn cost_of_request(request: &Request) -> Duration {
     let fixed = match request {
-        Request::Adopt { .. } => PER_ADOPTION,
-        Request::Submit(_) | Request::Put { .. } | Request::Remove(_) => PER_CHANGE,
+        Request::Adopt { .. } => COST_PER_ADOPTION,
+        Request::Submit(_) | Request::Put { .. } | Request::Remove(_) => COST_PER_CHANGE,
         _ => Duration::ZERO,
     };
     fixed + cost_of_bytes(size_of(request))
@@ -110,7 +141,7 @@ fn times(each: Duration, count: u64) -> Duration {
 
 /// The metadata that one user owns.
 #[derive(Default)]
-pub(crate) struct Footprint {
+struct Footprint {
     bytes: u64,
     /// The part of it that will go by itself, when jobs end.
     job_bytes: u64,

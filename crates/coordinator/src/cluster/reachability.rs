@@ -1,32 +1,26 @@
-//! Reachability probes find the workers that the leader can reach and other workers cannot, without
+//! Reachability checks find the workers that the leader can reach and other workers cannot, without
 //! making jobs wait for the answer.
 //!
 //! When a transfer between two workers breaks, each is told to call a few other workers, its
 //! *witnesses*, and to be called by them. The calls are transfers that are prepared and never
 //! granted: they carry nothing, and hold no port and no slot. If every call in one direction fails,
-//! the worker gets no more work, and is probed again until a call succeeds.
+//! the worker gets no more work, and is checked again until a call succeeds.
 
 use crate::cluster::Cluster;
-use crate::cluster::workers::Reach;
-use crate::network::{Endpoint, Flow, NodeId, Route};
+use crate::cluster::health::Reach;
+use crate::network::NodeId;
+use crate::tuning::*;
 use rand::Rng;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
-const WITNESSES: usize = 3;
-/// With only one witness, a failed call could be the fault of either end.
-const MIN_WITNESSES: usize = 2;
-/// Long enough for a lost first packet to be sent again.
-const TIMEOUT: Duration = Duration::from_millis(1500);
-const MAX_AT_ONCE: usize = 32;
 /// Keeps the ids of calls apart from those that the slot table gives within a term.
 const CALL_IDS: u64 = 1 << 39;
 
 #[derive(Default)]
-pub(crate) struct ReachabilityProbes {
+pub(super) struct ReachabilityChecks {
     waiting: VecDeque<NodeId>,
-    under_way: BTreeMap<NodeId, ReachabilityProbe>,
+    under_way: BTreeMap<NodeId, Check>,
     /// Whom each call is about, and its witness.
     subjects: BTreeMap<TransferId, (NodeId, NodeId)>,
     /// The witness that each worker last reached, which is always asked again. Otherwise a worker
@@ -35,14 +29,14 @@ pub(crate) struct ReachabilityProbes {
     last_reached: BTreeMap<NodeId, NodeId>,
 }
 
-struct ReachabilityProbe {
+struct Check {
     began: Time,
     witnesses: Vec<NodeId>,
-    calls: Vec<(TransferId, Route)>,
+    calls: Vec<(TransferId, [NodeId; 2])>,
     proven: Reach,
 }
 
-impl ReachabilityProbes {
+impl ReachabilityChecks {
     pub fn suspect(&mut self, worker: NodeId) {
         if !self.under_way.contains_key(&worker) && !self.waiting.contains(&worker) {
             self.waiting.push_front(worker);
@@ -53,58 +47,66 @@ impl ReachabilityProbes {
     pub fn connected(&mut self, node: NodeId, call: TransferId) {
         let Some((subject, witness)) = self.subjects.get(&call) else { return };
         self.last_reached.insert(*subject, *witness);
-        let Some(ReachabilityProbe { proven, .. }) = self.under_way.get_mut(subject) else {
+        let Some(Check { proven, .. }) = self.under_way.get_mut(subject) else {
             return;
         };
         *(if node == *subject { &mut proven.is_called } else { &mut proven.calls }) = true;
     }
+}
 
-    /// Ends and begins probes. Returns the workers whose reach has changed.
-    pub fn tick(&mut self, cluster: &mut Cluster) -> Vec<NodeId> {
-        let now = cluster.now;
-        let is_over = |_: &NodeId, it: &mut ReachabilityProbe| {
-            it.proven == Reach::FULL || now - it.began > TIMEOUT
-        };
+impl Cluster {
+    /// Handles the slot table's timeouts, and ends and begins checks. Returns the workers whose reach has changed.
+    pub fn check_transfers(&mut self) -> Vec<NodeId> {
+        let now = self.now;
+        self.table.tick(now);
+        let is_over =
+            |_: &NodeId, it: &mut Check| it.proven == Reach::FULL || now - it.began > REACH_TIMEOUT;
         let mut changed = Vec::new();
-        for (worker, probe) in self.under_way.extract_if(.., is_over).collect::<Vec<_>>() {
-            for (call, route) in &probe.calls {
-                self.subjects.remove(call);
-                route.nodes().for_each(|end| {
-                    cluster.send(end, FromLeader::Transfer(TransferOrder::Abort(*call)))
+        for (worker, check) in
+            self.reachability.under_way.extract_if(.., is_over).collect::<Vec<_>>()
+        {
+            for (call, ends) in &check.calls {
+                self.reachability.subjects.remove(call);
+                ends.iter().for_each(|&end| {
+                    self.send(end, FromLeader::Transfer(TransferOrder::Abort(*call)))
                 });
             }
-            let finding = probe.finding(cluster, worker);
-            if let Some(reach) = finding.filter(|reach| *reach != cluster.workers[worker].reach) {
-                tracing::warn!(
-                    worker = cluster.workers[worker].name,
-                    ?reach,
-                    "its reach of other workers has changed"
-                );
-                cluster.workers[worker].reach = reach;
+            let finding = check.finding(self, worker);
+            if finding.is_some_and(|reach| self.workers[worker].set_reach(reach)) {
                 changed.push(worker);
             }
             if finding != Some(Reach::FULL) {
-                self.waiting.push_back(worker);
+                self.reachability.waiting.push_back(worker);
             }
         }
-        while self.under_way.len() < MAX_AT_ONCE
-            && let Some(worker) = self.waiting.pop_front()
+        while self.reachability.under_way.len() < MAX_REACH_CHECKS
+            && let Some(worker) = self.reachability.waiting.pop_front()
         {
-            if cluster.workers[worker].up {
-                self.begin(cluster, worker);
+            if self.workers[worker].up {
+                self.begin_check(worker);
             }
         }
         changed
     }
 
-    fn begin(&mut self, cluster: &mut Cluster, worker: NodeId) {
-        let Cluster { workers, rng, .. } = cluster;
+    /// Gives up the transfers of a worker that a check has found unreachable, because each try would
+    /// hold the port of a healthy one. Returns whether it is such a worker.
+    pub fn withdraw_if_unreachable(&mut self, worker: NodeId) -> bool {
+        let is_unreachable = !self.workers[worker].has_full_reach();
+        if is_unreachable {
+            self.table.node_left(self.now, worker);
+        }
+        is_unreachable
+    }
+
+    fn begin_check(&mut self, worker: NodeId) {
+        let Cluster { workers, rng, .. } = self;
         let others =
             workers.iter().filter(|(_, other)| other.up && other.port != workers[worker].port);
-        let last_reached = self.last_reached.get(&worker).copied();
+        let last_reached = self.reachability.last_reached.get(&worker).copied();
         let mut others: Vec<_> = others
             .map(|(id, other)| {
-                (Some(id) != last_reached, other.reach != Reach::FULL, rng.random::<u32>(), id)
+                (Some(id) != last_reached, !other.has_full_reach(), rng.random::<u32>(), id)
             })
             .collect();
         others.sort_unstable();
@@ -113,20 +115,20 @@ impl ReachabilityProbes {
         for (witness, ends) in
             witnesses.iter().flat_map(|&it| [(it, [worker, it]), (it, [it, worker])])
         {
-            let [from, to] = ends.map(|node| Endpoint { node, port: cluster.workers[node].port });
-            let route = Route { flow: Flow::Repair, purpose: Purpose::Probe, from, to };
-            let call = TransferId(cluster.fresh_id() + CALL_IDS);
-            cluster.prepare_transfer(call, route, Vec::new(), None);
-            self.subjects.insert(call, (worker, witness));
-            calls.push((call, route));
+            let call = TransferId(self.fresh_id() + CALL_IDS);
+            // The call has to show that a new connection can be made.
+            self.prepare(call, ends, Vec::new(), None, false);
+            self.reachability.subjects.insert(call, (worker, witness));
+            calls.push((call, ends));
         }
         let proven = Reach { calls: false, is_called: false };
-        self.under_way
-            .insert(worker, ReachabilityProbe { began: cluster.now, witnesses, calls, proven });
+        self.reachability
+            .under_way
+            .insert(worker, Check { began: self.now, witnesses, calls, proven });
     }
 }
 
-impl ReachabilityProbe {
+impl Check {
     /// The result, or `None` if the workers that took part may have been paused, dying or between
     /// sessions.
     fn finding(&self, cluster: &Cluster, worker: NodeId) -> Option<Reach> {

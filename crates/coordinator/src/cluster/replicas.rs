@@ -4,12 +4,13 @@
 //! is down, the leader keeps the last known list, and uses it only to plan for the worker's return.
 //!
 //! A blob that nothing owns is deleted only if it is known to be garbage. One that dates from
-//! before the latest [`Change::ColdStart`](crate::Change::ColdStart) may belong to a data set that
+//! before the latest [`Change::ColdStart`](crate::meta::Change::ColdStart) may belong to a data set that
 //! a rolled-back catalog has forgotten. It is *set aside*: it stays on its workers, unused, until
 //! an operator purges it or a newer catalog is restored.
 
 use crate::cluster::Cluster;
 use crate::cluster::workers::WorkerRegistry;
+use crate::meta::access::DatasetNames;
 use crate::meta::blocks;
 use crate::network::{Flow, NodeId};
 use rand::Rng;
@@ -27,10 +28,10 @@ pub(crate) struct Replicas {
     /// Blobs that had no owner when they were last looked at.
     unowned: BTreeSet<BlobId>,
     /// Blobs of data sets whose holders are no longer those in the metadata.
-    pub moved: BTreeSet<BlobId>,
+    pub(super) moved: BTreeSet<BlobId>,
     /// Blobs that unfinished jobs want on every worker. None of their copies is surplus, and the
     /// metadata is not told of each.
-    pub pinned: FxHashSet<BlobId>,
+    pub(super) pinned: FxHashSet<BlobId>,
     /// Grows whenever a blob of a data set gains or loses a holder.
     pub version: u64,
     /// The bytes that each flow has placed on each worker, which are used to balance them.
@@ -92,7 +93,7 @@ impl Replicas {
     }
 
     /// The data sets that these blobs belong to. Each must belong to one.
-    pub fn datasets_of(&self, blobs: &[BlobId]) -> Result<BTreeSet<Arc<str>>, Refusal> {
+    pub fn datasets_of(&self, blobs: &[BlobId]) -> Result<DatasetNames, Refusal> {
         let mut names = BTreeSet::new();
         for id in blobs {
             let name = self.blobs.get(id).and_then(|blob| blob.dataset.clone());
@@ -135,16 +136,6 @@ impl Replicas {
 
     pub fn is_copying(&self, blob: BlobId) -> bool {
         self.blobs.get(&blob).is_some_and(|blob| blob.copying.is_some())
-    }
-
-    /// Keeps a blob for a flow, unless a data set has it.
-    pub fn keep(&mut self, id: BlobId, bytes: u64, hash: ContentHash, flow: Flow) {
-        let blob = self.blobs.entry(id).or_default();
-        if blob.owner.is_none() {
-            (blob.bytes, blob.hash, blob.owner) = (bytes, hash, Some(Owner::Flow(flow)));
-            blob.is_part = matches!(flow, Flow::Job(_));
-            blob.copies = self.copies_by_flow.get(&flow).copied().unwrap_or(DEFAULT_COPIES);
-        }
     }
 
     /// Releases the blobs that a flow owns and that no data set has taken over.
@@ -249,6 +240,22 @@ impl Replicas {
 }
 
 impl Cluster {
+    /// Keeps a blob for a flow, unless a data set has it.
+    pub fn keep_blob(&mut self, id: BlobId, bytes: u64, hash: ContentHash, flow: Flow) {
+        let blob = self.replicas.blobs.entry(id).or_default();
+        if blob.owner.is_none() {
+            (blob.bytes, blob.hash, blob.owner) = (bytes, hash, Some(Owner::Flow(flow)));
+            blob.is_part = matches!(flow, Flow::Job(_));
+            blob.copies =
+                self.replicas.copies_by_flow.get(&flow).copied().unwrap_or(DEFAULT_COPIES);
+        }
+    }
+
+    /// Sets which blobs running jobs want on many workers.
+    pub fn pin(&mut self, blobs: impl Iterator<Item = BlobId>) {
+        self.replicas.pinned = blobs.collect();
+    }
+
     /// Chooses a worker for a new replica of `bytes`, on a machine that none of the `holders` is
     /// on. Uploads are spread in proportion to speed, because they will be mapped where they are
     /// stored. Everything else is spread evenly. A sick worker is chosen only if no other can be.

@@ -1,20 +1,14 @@
-//! The workers: which are up, how fast they are, which to avoid, and how many more to expect.
+//! The workers: which are up, how fast they are, and how many more to expect.
 
-use crate::Settings;
+use super::Cluster;
+use super::health::WorkerHealth;
 use crate::network::{NodeId, Port};
+use crate::tuning::*;
 use rustc_hash::FxHashMap;
-use sluice_protocol::{Inventory, Program, Symptom, Time};
+use sluice_protocol::{Inventory, Program, Time};
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
-
-/// How long two workers that could not reach each other are kept apart.
-const CUT_OFF_FOR: Duration = Duration::from_secs(60);
-/// A worker's first quarantine. Each further one is twice as long, up to 32 times this.
-const FIRST_QUARANTINE: Duration = Duration::from_secs(5);
-/// Speeds outlast a job only if some worker has lately mapped this much, or for this long.
-const MIN_PROOF_BYTES: f64 = 1e6;
-const MIN_PROOF_S: f64 = 1.0;
 
 #[derive(Default)]
 pub(crate) struct WorkerRegistry {
@@ -35,36 +29,33 @@ pub(crate) struct WorkerInfo {
     /// When it last came or went.
     pub since: Option<Time>,
     pub draining: bool,
-    pub reach: Reach,
+    pub(super) health: WorkerHealth,
     pub threads: u32,
     /// Threads that have a split, and one more while a split preempts another.
     pub mapping: u32,
     /// Partitions of all jobs that are placed here.
     pub partitions: u32,
     pub free_bytes: u64,
-    /// How long it last said that its syncs take, and when it said so.
-    pub slow_sync: Option<(Duration, Time)>,
-    /// Why it is taken to be sick, if it is. See [`crate::cluster::health`].
-    pub symptom: Option<Symptom>,
     /// The revision of its code for each kind of job.
     revisions: BTreeMap<String, u32>,
     calibration: f64,
     /// By kind of job.
     throughputs: BTreeMap<String, Throughput>,
-    cut_off: BTreeMap<NodeId, Time>,
-    quarantined_until: Time,
-    quarantines: u32,
 }
 
-/// What a worker's last reachability probe found. Between workers it is the sender who calls.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Reach {
-    pub calls: bool,
-    pub is_called: bool,
+/// What a job has on a worker.
+#[derive(Clone, Copy)]
+pub(crate) struct Usage {
+    pub threads: u32,
+    pub partitions: u32,
 }
 
-impl Reach {
-    pub const FULL: Reach = Reach { calls: true, is_called: true };
+impl Usage {
+    pub const PARTITION: Usage = Usage { threads: 0, partitions: 1 };
+
+    pub fn threads(threads: u32) -> Usage {
+        Usage { threads, partitions: 0 }
+    }
 }
 
 /// Sums over a worker's splits, in which older ones count for less.
@@ -76,32 +67,10 @@ struct Throughput {
 }
 
 impl WorkerInfo {
-    /// Whether it can be given work at all.
-    pub fn is_healthy(&self, now: Time) -> bool {
-        self.up && self.reach == Reach::FULL && now >= self.quarantined_until
-    }
-
-    /// Whether it should be given work that another could do.
-    pub fn is_schedulable(&self, now: Time) -> bool {
-        self.is_healthy(now) && !self.draining
-    }
-
     /// Whether its code counts as the program's does. A worker that lacks the kind of job
     /// altogether is not ruled out: its first task fails the job, and says why.
     pub fn can_run(&self, program: &Program) -> bool {
         self.revisions.get(&program.kind).is_none_or(|revision| *revision == program.revision)
-    }
-
-    pub fn is_sick(&self) -> bool {
-        self.symptom.is_some()
-    }
-
-    /// The bytes a second that its port carries, if that is slow.
-    pub fn slow_port_rate(&self) -> Option<u64> {
-        match self.symptom? {
-            Symptom::SlowPort { rate } => Some(rate),
-            Symptom::SlowSync { .. } => None,
-        }
     }
 
     pub fn has_idle_thread(&self) -> bool {
@@ -136,32 +105,6 @@ impl WorkerInfo {
             .get(kind)
             .is_none_or(|throughput| throughput.reading_s > throughput.thread_s / 2.0)
     }
-
-    pub fn measure(&mut self, kind: &str, bytes: u64, took: Duration, reading: Duration) {
-        // The time of a tiny split is all overhead.
-        if bytes < 16 << 10 {
-            return;
-        }
-        // About four splits of each thread are remembered.
-        let keep = 1.0 - 0.25 / f64::from(self.threads);
-        let took_s = took.as_secs_f64().max(1e-6);
-        let throughput = self.throughputs.entry(kind.to_owned()).or_default();
-        throughput.bytes = throughput.bytes * keep + bytes as f64;
-        throughput.thread_s = throughput.thread_s * keep + took_s;
-        throughput.reading_s = throughput.reading_s * keep + reading.as_secs_f64();
-    }
-
-    /// Gives it no new work for a while.
-    pub fn quarantine(&mut self, now: Time, why: &str) {
-        if now < self.quarantined_until {
-            return;
-        }
-        self.quarantines =
-            if now - self.quarantined_until < CUT_OFF_FOR { self.quarantines } else { 0 };
-        let span = FIRST_QUARANTINE * (1 << self.quarantines.min(5));
-        tracing::warn!(worker = self.name, why, ?span, "giving a worker no new work");
-        (self.quarantined_until, self.quarantines) = (now + span, self.quarantines + 1);
-    }
 }
 
 impl WorkerRegistry {
@@ -181,19 +124,14 @@ impl WorkerRegistry {
             up: false,
             since: None,
             draining: false,
-            reach: Reach::FULL,
+            health: WorkerHealth::default(),
             threads: 1,
             mapping: 0,
             partitions: 0,
             free_bytes: 0,
-            slow_sync: None,
-            symptom: None,
             revisions: BTreeMap::new(),
             calibration: 0.0,
             throughputs: BTreeMap::new(),
-            cut_off: BTreeMap::new(),
-            quarantined_until: Time(0),
-            quarantines: 0,
         });
         id
     }
@@ -224,13 +162,13 @@ impl WorkerRegistry {
         // It may have come back as other hardware, or mended.
         worker.throughputs.clear();
         worker.revisions.clone_from(&inventory.revisions);
-        (worker.quarantined_until, worker.reach) = (Time(0), Reach::FULL);
+        worker.health.start_afresh();
         self.last_join = now;
     }
 
     pub fn leave(&mut self, now: Time, id: NodeId) {
         (self[id].up, self[id].since) = (false, Some(now));
-        (self[id].slow_sync, self[id].symptom) = (None, None);
+        self[id].health.forget_symptom();
     }
 
     pub fn is_worker(&self, node: NodeId) -> bool {
@@ -275,15 +213,6 @@ impl WorkerRegistry {
         self.workers.iter().any(|worker| worker.measured_speed(kind).is_some())
     }
 
-    /// Forgets the speeds at a kind of job if they rest on so little work that they mostly measure
-    /// the cost of starting. They would make a large job seem to need a hundred times as long.
-    pub fn forget_weak_speeds(&mut self, kind: &str) {
-        let is_weak = |it: &Throughput| it.bytes < MIN_PROOF_BYTES && it.thread_s < MIN_PROOF_S;
-        if self.workers.iter().filter_map(|it| it.throughputs.get(kind)).all(is_weak) {
-            self.workers.iter_mut().for_each(|it| _ = it.throughputs.remove(kind));
-        }
-    }
-
     /// Every worker's speed at a kind of job. One that has done none is judged by its calibration,
     /// scaled as the others' calibrations turned out; one that was never seen is taken to be
     /// average.
@@ -313,54 +242,76 @@ impl WorkerRegistry {
         (self.speeds(kind).iter().sum::<f64>() / threads).max(1.0)
     }
 
-    pub fn expect_from(&mut self, now: Time) {
-        self.wanted_since = now;
-    }
-
     /// Whether this worker has not been up since work began, and so may be one of those expected.
     pub fn is_yet_to_come(&self, worker: &WorkerInfo) -> bool {
         !worker.up && worker.since.is_none_or(|since| since <= self.wanted_since)
     }
+}
+
+impl Cluster {
+    /// The worker of this name, which may never have been seen.
+    pub fn worker_named(&mut self, name: &str) -> NodeId {
+        self.workers.named(name)
+    }
+
+    /// The cluster goes from idle to busy, so its workers are expected from now on.
+    pub fn expect_workers(&mut self) {
+        self.workers.wanted_since = self.now;
+    }
 
     /// How many more workers to expect. None, once the next is well overdue.
-    pub fn coming(&self, now: Time, settings: &Settings) -> u32 {
+    pub fn coming(&self) -> u32 {
+        let Cluster { workers, settings, now, .. } = self;
         let timeout = (settings.stagger * 5).max(Duration::from_secs(3));
-        if now - self.last_join.max(self.wanted_since) > timeout {
+        if *now - workers.last_join.max(workers.wanted_since) > timeout {
             return 0;
         }
-        let came = self.workers.iter().filter(|worker| !self.is_yet_to_come(worker)).count();
+        let came = workers.iter().filter(|(_, worker)| !workers.is_yet_to_come(worker)).count();
         settings.expect_workers.saturating_sub(came as u32)
     }
 
-    /// Notes that two workers cannot reach each other. One that is cut off from several is the
-    /// likely cause.
-    pub fn note_cut_off(&mut self, now: Time, a: NodeId, b: NodeId) {
-        let others = self.workers.iter().filter(|worker| worker.up).count().saturating_sub(1);
-        for (one, other) in [(a, b), (b, a)] {
-            let worker = &mut self[one];
-            worker.cut_off.retain(|_, until| *until > now);
-            worker.cut_off.insert(other, now + CUT_OFF_FOR);
-            if worker.cut_off.len() >= others.clamp(2, 3) {
-                worker.quarantine(now, "other workers cannot reach it");
-            }
+    /// Counts threads and partitions that a job has taken on a worker.
+    pub fn occupy(&mut self, worker: NodeId, usage: Usage) {
+        self.workers[worker].mapping += usage.threads;
+        self.workers[worker].partitions += usage.partitions;
+    }
+
+    /// Counts those that it has given back.
+    pub fn vacate(&mut self, worker: NodeId, usage: Usage) {
+        self.workers[worker].mapping -= usage.threads;
+        self.workers[worker].partitions -= usage.partitions;
+    }
+
+    /// Notes how long a worker took over a split, and how much of that it waited for the input.
+    pub fn time_split(
+        &mut self,
+        worker: NodeId,
+        kind: &str,
+        bytes: u64,
+        took: Duration,
+        reading: Duration,
+    ) {
+        // The time of a tiny split is all overhead.
+        if bytes < 16 << 10 {
+            return;
         }
+        let worker = &mut self.workers[worker];
+        // About four splits of each thread are remembered.
+        let keep = 1.0 - 0.25 / f64::from(worker.threads);
+        let took_s = took.as_secs_f64().max(1e-6);
+        let throughput = worker.throughputs.entry(kind.to_owned()).or_default();
+        throughput.bytes = throughput.bytes * keep + bytes as f64;
+        throughput.thread_s = throughput.thread_s * keep + took_s;
+        throughput.reading_s = throughput.reading_s * keep + reading.as_secs_f64();
     }
 
-    pub fn cut_off_from(&self, now: Time, id: NodeId) -> impl Iterator<Item = NodeId> {
-        self[id].cut_off.iter().filter(move |(_, until)| **until > now).map(|(other, _)| *other)
-    }
-
-    pub fn are_cut_off(&self, now: Time, a: NodeId, b: NodeId) -> bool {
-        self[a].cut_off.get(&b).is_some_and(|until| *until > now)
-    }
-
-    /// Whether what this worker holds is out of reach: it is down, can call nobody, or is
-    /// quarantined for being cut off.
-    pub fn is_out_of_reach(&self, now: Time, id: NodeId) -> bool {
-        let worker = &self[id];
-        !worker.up
-            || !worker.reach.calls
-            || (now < worker.quarantined_until && self.cut_off_from(now, id).count() >= 2)
+    /// Forgets the speeds at a kind of job if they rest on so little work that they mostly measure
+    /// the cost of starting. They would make a large job seem to need a hundred times as long.
+    pub fn forget_weak_speeds(&mut self, kind: &str) {
+        let is_weak = |it: &Throughput| it.bytes < MIN_PROOF_BYTES && it.thread_s < MIN_PROOF_S;
+        if self.workers.workers.iter().filter_map(|it| it.throughputs.get(kind)).all(is_weak) {
+            self.workers.workers.iter_mut().for_each(|it| _ = it.throughputs.remove(kind));
+        }
     }
 }
 

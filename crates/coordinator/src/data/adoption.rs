@@ -7,13 +7,12 @@ use super::operation::{NewDataset, OperationResult, Success};
 use crate::cluster::{Cluster, RequestId};
 use crate::meta::Entry;
 use crate::network::NodeId;
+use crate::tuning::*;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 /// A refusal names at most this many absent workers.
 const MAX_NAMED: usize = 10;
-const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 /// Every worker lists a folder, and the lists are joined by file name.
 pub(crate) struct Adoption {
@@ -78,7 +77,7 @@ impl Adoption {
                     self.found.entry(file.name.clone()).or_default().push((worker, file.clone()));
                 }
             }
-            Err(error) => self.error = Some(format!("{}: {error}", cluster.workers[worker].name)),
+            Err(error) => self.error = Some(format!("{}: {error}", cluster.workers()[worker].name)),
         }
     }
 
@@ -89,10 +88,10 @@ impl Adoption {
     }
 
     fn report_progress(&mut self, cluster: &mut Cluster, RequestId(client, number): RequestId) {
-        if self.progress.is_empty() || cluster.now - self.reported < REPORT_EVERY {
+        if self.progress.is_empty() || cluster.now() - self.reported < REPORT_HASHING_EVERY {
             return;
         }
-        self.reported = cluster.now;
+        self.reported = cluster.now();
         let mut sum = HashProgress::default();
         for worker in self.progress.values() {
             sum.bytes = sum.bytes.saturating_add(worker.bytes);
@@ -107,7 +106,7 @@ impl Adoption {
         request_id: RequestId,
     ) -> Option<OperationResult> {
         self.report_progress(cluster, request_id);
-        let earlier = match cluster.meta.added_by(&self.dataset.name, &self.dataset.token) {
+        let earlier = match cluster.meta().added_by(&self.dataset.name, &self.dataset.token) {
             Ok(earlier) => earlier.cloned(),
             Err(refusal) => return Some(Err(refusal)),
         };
@@ -124,9 +123,13 @@ impl Adoption {
                 return Some(Err(Refusal::unavailable(reason, SESSION_TIMEOUT)));
             }
             let number = *self.number.insert(cluster.fresh_id());
-            self.awaited =
-                cluster.workers.iter().filter(|(_, w)| w.up).map(|(id, w)| (id, w.since)).collect();
-            self.folders = cluster.sessions[&request_id.0].caller().folders(&cluster.meta);
+            self.awaited = cluster
+                .workers()
+                .iter()
+                .filter(|(_, w)| w.up)
+                .map(|(id, w)| (id, w.since))
+                .collect();
+            self.folders = cluster.caller(request_id).folders(cluster.meta());
             for worker in self.awaited.keys() {
                 let (folder, folders) = (self.folder.clone(), self.folders.clone());
                 cluster.send(*worker, FromLeader::List(number, folder, self.options, folders));
@@ -134,15 +137,15 @@ impl Adoption {
         }
         if earlier.is_some() {
             // The first request has taken effect, so a repeat does without workers that leave.
-            self.awaited.retain(|id, since| cluster.workers[*id].since == *since);
+            self.awaited.retain(|id, since| cluster.workers()[*id].since == *since);
         } else if self.is_repeat {
             return Some(Err(Refusal::conflict("the data set was removed meanwhile")));
         }
         if let Some((worker, _)) =
-            self.awaited.iter().find(|(id, since)| cluster.workers[**id].since != **since)
+            self.awaited.iter().find(|(id, since)| cluster.workers()[**id].since != **since)
         {
             let reason =
-                format!("{} left before it had listed its files", cluster.workers[*worker].name);
+                format!("{} left before it had listed its files", cluster.workers()[*worker].name);
             return Some(Err(Refusal::unavailable(reason, SESSION_TIMEOUT)));
         }
         if self.number.is_none() || !self.awaited.is_empty() {
@@ -159,7 +162,7 @@ impl Adoption {
     /// Checks that the workers that answered found the files of the `earlier` request, and no more.
     fn check_repeat(&self, cluster: &Cluster, earlier: &Entry) -> Result<(), Refusal> {
         let has_answered =
-            |name: &str| cluster.workers.find(name).is_some_and(|id| self.answered.contains(&id));
+            |name: &str| cluster.workers().find(name).is_some_and(|id| self.answered.contains(&id));
         let is_as_adopted = |file: &DataFile| {
             let Location::Adopted(copies) = &file.location else { return false };
             let Some(found) = self.found.get(&file.name) else {
@@ -196,7 +199,7 @@ impl Adoption {
         if self.found.is_empty() {
             return Err(format!("no worker has any files in {}", self.folder));
         }
-        let worker = |id: &NodeId| cluster.workers[*id].name.clone();
+        let worker = |id: &NodeId| cluster.workers()[*id].name.clone();
         let mut files = Vec::new();
         for (name, replicas) in &self.found {
             let (first_holder, first) = &replicas[0];
@@ -222,7 +225,8 @@ impl Adoption {
 
 /// Says which workers are not up, of those that have ever joined or are expected. A drained one is
 /// retired.
-fn absent(Cluster { workers, meta, settings, .. }: &Cluster) -> Option<String> {
+fn absent(cluster: &Cluster) -> Option<String> {
+    let (workers, meta, settings) = (cluster.workers(), cluster.meta(), cluster.settings());
     let mut names: BTreeSet<_> =
         meta.workers.iter().chain(workers.iter().map(|(_, it)| &it.name)).collect();
     let unseen = (settings.expect_workers as usize).saturating_sub(names.len());

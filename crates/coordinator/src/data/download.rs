@@ -18,13 +18,13 @@ impl Download {
     pub fn new(cluster: &Cluster, mut wanted: Vec<BlobId>) -> Result<Download, Refusal> {
         wanted.sort_unstable();
         wanted.dedup();
-        let datasets = cluster.replicas.datasets_of(&wanted)?;
+        let datasets = cluster.replicas().datasets_of(&wanted)?;
         Ok(Download {
             sources: datasets.iter().map(|name| Resource::in_catalog(name)).collect(),
             wanted,
             under_way: 0,
             reachability: ClientReachability::default(),
-            last_progress: cluster.now,
+            last_progress: cluster.now(),
         })
     }
 
@@ -41,12 +41,12 @@ impl Download {
         request_id: RequestId,
     ) -> Option<OperationResult> {
         for blob in std::mem::take(&mut self.wanted) {
-            let Some(item) = cluster.replicas.catalog_item(blob) else {
+            let Some(item) = cluster.replicas().catalog_item(blob) else {
                 return Some(Err(Refusal::not_found(
                     "the data set was removed while it was being fetched",
                 )));
             };
-            let holders = cluster.replicas.holders(blob).to_vec();
+            let holders = cluster.replicas().holders(blob).to_vec();
             match cluster.choose_sender(&holders, request_id.0) {
                 Some(from) => {
                     cluster.want(request_id.flow(), Purpose::Download, from, request_id.0, item);
@@ -56,15 +56,15 @@ impl Download {
             }
         }
         if self.under_way > 0 {
-            self.last_progress = cluster.now;
+            self.last_progress = cluster.now();
             return None;
         }
         let Some(blob) = self.wanted.first() else { return Some(Ok(Success::Reply(Reply::Done))) };
-        let timeout = cluster.settings.input_timeout;
-        if cluster.now - self.last_progress <= timeout {
+        let timeout = cluster.settings().input_timeout;
+        if cluster.now() - self.last_progress <= timeout {
             return None;
         }
-        let holders = cluster.replicas.holder_names(*blob, &cluster.workers);
+        let holders = cluster.replicas().holder_names(*blob, cluster.workers());
         let reason = format!("no worker that is up holds blob {blob}; start one of {holders:?}");
         Some(Err(Refusal::unavailable(reason, timeout)))
     }

@@ -8,21 +8,12 @@ use super::operation::{ClientReachability, OperationResult, Success};
 use crate::cluster::{Cluster, RequestId};
 use crate::meta::Origin;
 use crate::network::{NodeId, Outcome};
+use crate::tuning::*;
 use rustc_hash::FxHashMap;
 use sluice_protocol::*;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-
-/// Once half of the tasks are done, a try is slow if it has taken this long, and [`SLOW_FACTOR`]
-/// times as long as the median.
-const MIN_SLOW: Duration = Duration::from_secs(1);
-const SLOW_FACTOR: u32 = 3;
-/// Until then nothing says how long a task should take, and second tries would double the load on
-/// the storage. So a try gets this long, and the time that its part takes at [`MIN_BYTES_PER_S`].
-const FIRST_SLOW: Duration = Duration::from_secs(30);
-/// A try has hung if it outlasts the input timeout by the time that its part takes at this rate.
-const MIN_BYTES_PER_S: u64 = 1 << 20;
 
 pub(crate) struct RunningExport {
     pub dataset: String,
@@ -57,7 +48,7 @@ struct Try {
 impl RunningExport {
     pub fn new(cluster: &Cluster, export: Export) -> Result<RunningExport, Refusal> {
         let Export { dataset, setup, tasks, .. } = export;
-        let entry = cluster.meta.entry(&dataset)?;
+        let entry = cluster.meta().entry(&dataset)?;
         // A format may trust its own job's parts, so it is never given bytes that a user chose.
         if !matches!(&entry.origin, Origin::Job { program, .. } if program.kind == setup.kind) {
             return Err(Refusal::invalid(format!("no {} job made {dataset}", setup.kind)));
@@ -107,10 +98,10 @@ impl RunningExport {
         let mut selected = None;
         match &result {
             Ok(exported) => {
-                let took = cluster.now - began;
+                let took = cluster.now() - began;
                 self.durations.insert(self.durations.partition_point(|it| *it < took), took);
                 if let &Exported::Selected(Some((blob, bytes, hash))) = exported {
-                    cluster.replicas.keep(blob, bytes, hash, request_id.flow());
+                    cluster.keep_blob(blob, bytes, hash, request_id.flow());
                     task.sending = Some((worker, blob));
                     selected = Some(Item::Blob { blob, bytes, hash });
                 }
@@ -158,9 +149,9 @@ impl RunningExport {
         cluster: &mut Cluster,
         request_id: RequestId,
     ) -> Option<OperationResult> {
-        let now = cluster.now;
+        let now = cluster.now();
         self.tries.retain(|_, it| {
-            cluster.workers[it.worker].up && cluster.workers[it.worker].since == it.session
+            cluster.workers()[it.worker].up && cluster.workers()[it.worker].since == it.session
         });
         let (mut load, mut running) = (FxHashMap::default(), FxHashMap::default());
         for it in self.tries.values() {
@@ -172,7 +163,7 @@ impl RunningExport {
         places.sort_by_key(|place| running.contains_key(place));
         for place in places {
             let (task, tries) = (&self.tasks[&place], running.remove(&place).unwrap_or_default());
-            let Some(Item::Blob { blob, bytes, hash }) = cluster.replicas.catalog_item(task.blob)
+            let Some(Item::Blob { blob, bytes, hash }) = cluster.replicas().catalog_item(task.blob)
             else {
                 return Some(Err(Refusal::not_found("the output was removed while it was read")));
             };
@@ -180,19 +171,18 @@ impl RunningExport {
             if task.sending.is_some() || tries.iter().any(|(_, age)| *age < slow) {
                 continue;
             }
-            let workers = &cluster.workers;
+            let workers = cluster.workers();
             let is_untried = |holder: &NodeId| {
                 workers[*holder].up
                     && !tries.iter().any(|(worker, _)| worker == holder)
                     && !task.failures.iter().any(|(worker, _)| worker == holder)
             };
-            let untried = cluster.replicas.holders(blob).iter().copied().filter(is_untried);
+            let untried = cluster.replicas().holders(blob).iter().copied().filter(is_untried);
             let load_of = |worker: &NodeId| load.get(worker).copied().unwrap_or(0);
             let idle = untried.clone().filter(|it| load_of(it) < workers[*it].threads);
             let hung =
-                cluster.settings.input_timeout + Duration::from_secs(bytes / MIN_BYTES_PER_S);
-            if let Some(worker) = idle.min_by_key(|it| (!workers[*it].is_healthy(now), load_of(it)))
-            {
+                cluster.settings().input_timeout + Duration::from_secs(bytes / MIN_EXPORT_RATE);
+            if let Some(worker) = idle.min_by_key(|it| (!workers[*it].can_work(now), load_of(it))) {
                 *load.entry(worker).or_insert(0) += 1;
                 let (session, number) = (workers[worker].since, cluster.fresh_id());
                 let (setup, step) = (self.setup.clone(), task.step.clone());
@@ -222,8 +212,8 @@ impl RunningExport {
 /// the tasks that are done.
 fn slow_after(durations: &[Duration], tasks_left: usize, bytes: u64) -> Duration {
     match durations.get(durations.len() / 2).filter(|_| durations.len() >= tasks_left) {
-        Some(median) => MIN_SLOW.max(*median * SLOW_FACTOR),
-        None => FIRST_SLOW + Duration::from_secs(bytes / MIN_BYTES_PER_S),
+        Some(median) => MIN_SLOW_EXPORT.max(*median * SLOW_EXPORT_FACTOR),
+        None => FIRST_SLOW_EXPORT + Duration::from_secs(bytes / MIN_EXPORT_RATE),
     }
 }
 

@@ -6,13 +6,9 @@ use crate::cluster::{Cluster, RequestId};
 use crate::meta::Change;
 use crate::network::{Outcome, Route};
 use crate::transfers::switch_probe::Probe;
+use crate::tuning::*;
 use sluice_protocol::*;
 use std::sync::Arc;
-use std::time::Duration;
-
-/// How long all of a client's transfers may keep failing. This outlasts a restart of a switch or a
-/// firewall.
-const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) enum Operation {
     Upload(Upload),
@@ -111,11 +107,11 @@ impl ClientReachability {
         match outcome {
             Outcome::Stored => self.0 = None,
             Outcome::Unreachable
-                if cluster.now - *self.0.get_or_insert(cluster.now) > UNREACHABLE_TIMEOUT =>
+                if cluster.now() - *self.0.get_or_insert(cluster.now()) > UNREACHABLE_TIMEOUT =>
             {
                 let end =
-                    if cluster.workers.is_worker(route.to.node) { route.to } else { route.from };
-                let worker = &cluster.workers[end.node];
+                    if cluster.workers().is_worker(route.to.node) { route.to } else { route.from };
+                let worker = &cluster.workers()[end.node];
                 let reason = format!(
                     "this client cannot reach the workers, such as {} at {}; check firewalls and \
                      --advertise",

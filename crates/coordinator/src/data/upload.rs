@@ -1,17 +1,13 @@
 //! Uploads. A data set is proposed only when all of its blocks have all their copies at once.
 
-use super::PendingUpload;
 use super::operation::{ClientReachability, NewDataset, OperationResult};
 use crate::cluster::{Cluster, RequestId};
-use crate::meta::hash_of;
+use crate::meta::{PendingUpload, hash_of};
+use crate::tuning::*;
 use sluice_protocol::*;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// How many blocks of one upload are in flight at once.
-const WINDOW: usize = 16;
-/// How long an upload waits for enough machines with free space.
-const SPACE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The most blocks that all uploads together may have, which bounds the leader's memory.
 const MAX_BLOCKS_UNDER_WAY: u64 = 4 * MAX_DATASET_BLOCKS;
 
@@ -62,15 +58,7 @@ impl Upload {
         }
         let request =
             hash_of(&(&dataset.name, &dataset.token, &files, block_bytes, dataset.copies));
-        let begun = cluster.uploads.find(&dataset.owner, request).cloned();
-        let is_resumed = begun.is_some();
-        let pending = begun.unwrap_or_else(|| {
-            let first = BlobId(cluster.fresh_ids(count));
-            let pending =
-                PendingUpload { owner: dataset.owner.clone(), request, first, blocks: count };
-            cluster.begin_upload(pending.clone());
-            pending
-        });
+        let (pending, is_resumed) = cluster.begin_upload(&dataset.owner, request, count);
         let mut blocks = Vec::new();
         for (index, file) in (0..).zip(&files) {
             for (range, &hash) in block_ranges(file.bytes, block_bytes).zip(&file.block_hashes) {
@@ -87,7 +75,7 @@ impl Upload {
             under_replicated: BTreeSet::new(),
             sending: BTreeSet::new(),
             reachability: ClientReachability::default(),
-            last_progress: cluster.now,
+            last_progress: cluster.now(),
         })
     }
 
@@ -100,29 +88,25 @@ impl Upload {
         self.sending.remove(&blob);
     }
 
-    /// Forgets the copies in progress, which are withdrawn, so that a resumed upload does not wait.
-    pub fn stop(self, cluster: &mut Cluster) {
-        self.pending.blobs().for_each(|blob| cluster.replicas.forget_copy(blob));
-    }
-
     pub(super) fn advance(
         &mut self,
         cluster: &mut Cluster,
         request_id: RequestId,
     ) -> Option<OperationResult> {
-        cluster.uploads.mark_active(self.pending.first, cluster.now);
+        cluster.continue_upload(self.pending.first);
         if self.is_resumed && !cluster.is_settled() {
             return None;
         }
         let is_safe = |cluster: &Cluster, index: usize| {
-            cluster.replicas.has_copies(
+            cluster.replicas().has_copies(
                 self.blocks[index].1.blob,
                 self.dataset.copies,
-                &cluster.workers,
+                cluster.workers(),
             )
         };
-        let window =
-            |blocks: &BTreeSet<usize>| blocks.iter().take(WINDOW).copied().collect::<Vec<_>>();
+        let window = |blocks: &BTreeSet<usize>| {
+            blocks.iter().take(UPLOAD_WINDOW).copied().collect::<Vec<_>>()
+        };
         for index in
             window(&self.under_replicated).into_iter().filter(|index| is_safe(cluster, *index))
         {
@@ -138,10 +122,10 @@ impl Upload {
         }
         for index in window(&self.under_replicated) {
             if self.push(cluster, request_id, index) {
-                self.last_progress = cluster.now;
+                self.last_progress = cluster.now();
             }
         }
-        if cluster.now - self.last_progress <= SPACE_TIMEOUT {
+        if cluster.now() - self.last_progress <= SPACE_TIMEOUT {
             return None;
         }
         let reason = format!(
@@ -155,7 +139,7 @@ impl Upload {
     fn push(&mut self, cluster: &mut Cluster, request_id: RequestId, index: usize) -> bool {
         let (file, block) = &self.blocks[index];
         if self.sending.contains(&block.blob)
-            || cluster.replicas.has_copies(block.blob, self.dataset.copies, &cluster.workers)
+            || cluster.replicas().has_copies(block.blob, self.dataset.copies, cluster.workers())
         {
             return true;
         }
@@ -165,9 +149,9 @@ impl Upload {
             blob: block.blob,
             hash: block.hash,
         };
-        cluster.replicas.keep(block.blob, item.bytes(), block.hash, request_id.flow());
-        let holders = cluster.replicas.holders(block.blob);
-        if holders.iter().any(|holder| !cluster.workers.is_out_of_reach(cluster.now, *holder)) {
+        cluster.keep_blob(block.blob, item.bytes(), block.hash, request_id.flow());
+        let holders = cluster.replicas().holders(block.blob);
+        if holders.iter().any(|holder| !cluster.workers().is_out_of_reach(cluster.now(), *holder)) {
             return cluster.copy(block.blob, request_id.flow(), Purpose::Upload);
         }
         let Some(target) =
@@ -182,7 +166,7 @@ impl Upload {
     fn listing(&self, cluster: &Cluster) -> Vec<DataFile> {
         let mut blocks_by_file = vec![Vec::new(); self.files.len()];
         for (file, block) in &self.blocks {
-            let holders = cluster.replicas.holder_names(block.blob, &cluster.workers);
+            let holders = cluster.replicas().holder_names(block.blob, cluster.workers());
             blocks_by_file[*file as usize].push(Block { holders, ..block.clone() });
         }
         let files = self.files.iter().zip(blocks_by_file);

@@ -51,7 +51,7 @@ impl VerifiedOutput {
     /// The files of the job's output, as the catalog lists them.
     pub fn into_files(self, cluster: &Cluster) -> Vec<DataFile> {
         let file = |Part { partition, blob, bytes, hash, .. }| {
-            let holders = cluster.replicas.holder_names(blob, &cluster.workers);
+            let holders = cluster.replicas().holder_names(blob, cluster.workers());
             let location = Location::Blocks(vec![Block { blob, hash, range: 0..bytes, holders }]);
             DataFile { name: format!("part-{partition:05}"), bytes, hash: Some(hash), location }
         };

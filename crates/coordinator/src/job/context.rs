@@ -2,10 +2,10 @@
 
 use super::commit::VerifiedOutput;
 use super::policy::speculation;
-use super::policy::tuning::{MAX_TRIES, MIN_TASK_TIMEOUT};
 use super::trace::Trace;
 use crate::cluster::Cluster;
 use crate::network::{Flow, NodeId};
+use crate::tuning::{MAX_TRIES, MIN_TASK_TIMEOUT};
 use sluice_protocol::*;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -133,7 +133,7 @@ pub(super) struct Context<'a> {
 
 impl Context<'_> {
     pub fn now(&self) -> Time {
-        self.cluster.now
+        self.cluster.now()
     }
 
     pub fn elapsed_s(&self) -> f64 {
@@ -141,7 +141,7 @@ impl Context<'_> {
     }
 
     pub fn reconcile_in(&mut self, delay: Duration) {
-        self.job.reconcile_by(self.cluster.now + delay);
+        self.job.reconcile_by(self.cluster.now() + delay);
     }
 
     /// Whether a reduce or a stage task that began at this time should be tried elsewhere.
@@ -151,9 +151,9 @@ impl Context<'_> {
     pub fn has_timed_out(&self, worker: NodeId, began: Time) -> bool {
         let (job, cluster) = (&*self.job, &*self.cluster);
         let seems_hung = |id: NodeId| job.workers.get(&id).is_some_and(|it| it.seems_hung);
-        let mut others = cluster.workers.schedulable_for(cluster.now, &job.program);
+        let mut others = cluster.workers().schedulable_for(cluster.now(), &job.program);
         speculation::has_timed_out(job, cluster, began)
-            || (cluster.now - began > MIN_TASK_TIMEOUT
+            || (cluster.now() - began > MIN_TASK_TIMEOUT
                 && seems_hung(worker)
                 && others.any(|(id, _)| !seems_hung(id)))
     }
@@ -165,13 +165,13 @@ impl Context<'_> {
     /// A segment that this worker made was found damaged. If that keeps happening, others get its
     /// work, as long as enough of them remain.
     pub fn blame_for_damage(&mut self, maker: NodeId) {
-        let (now, workers) = (self.cluster.now, &mut self.cluster.workers);
+        let (now, workers) = (self.cluster.now(), self.cluster.workers());
         let Some(worker) = self.job.workers.get_mut(&maker) else { return };
         worker.damaged_segments += 1;
         if worker.damaged_segments >= MAX_TRIES
             && workers.schedulable_for(now, &self.job.program).nth(2).is_some()
         {
-            workers[maker].quarantine(now, "its segments keep turning out damaged");
+            self.cluster.quarantine(maker, "its segments keep turning out damaged");
         }
     }
 
@@ -184,7 +184,7 @@ impl Context<'_> {
                 cluster.send(worker, FromLeader::Plan(job.id, plan.clone()));
             }
             JobWorker {
-                joined: cluster.now,
+                joined: cluster.now(),
                 last_flush: None,
                 wave: 0,
                 is_reducer: false,
@@ -201,7 +201,7 @@ impl Context<'_> {
 
     /// Notes what holds the job up, and fails the job if it has been stalled for too long.
     pub fn stall(&mut self, reason: String) {
-        let (now, timeout) = (self.now(), self.cluster.settings.input_timeout);
+        let (now, timeout) = (self.now(), self.cluster.settings().input_timeout);
         let since = self.job.stall.as_ref().map_or(now, |(_, since)| *since);
         if now - since > timeout {
             self.job.fail(format!("gave up after {timeout:?} of {reason}"));
@@ -212,6 +212,6 @@ impl Context<'_> {
     /// Adds a fault to the job's history.
     pub fn trace_fault(&mut self, worker: NodeId, what: impl std::fmt::Display) {
         let at_s = self.elapsed_s();
-        self.job.trace.fault(at_s, &self.cluster.workers[worker].name, what);
+        self.job.trace.fault(at_s, &self.cluster.workers()[worker].name, what);
     }
 }

@@ -25,14 +25,14 @@ pub(super) fn diagnose(
     load: Load,
     remaining_s: f64,
 ) -> Option<Diagnosis> {
-    let switch = cluster.settings.switch();
+    let switch = cluster.settings().switch();
     let bound_s = Some(lower_bound(mappers, load, switch)).filter(|bound_s| bound_s.is_finite())?;
     let wider = Switch { slots: switch.slots.saturating_mul(2), ..switch };
     let twice_the_slots_saves_s = bound_s - lower_bound(mappers, load, wider);
     let twice_the_workers_saves_s = bound_s - lower_bound(&mappers.repeat(2), load, switch);
 
     let since_s = job.core.queued_for.as_secs_f64();
-    let whole_s = job.core.elapsed_s(cluster.now) - since_s + remaining_s;
+    let whole_s = job.core.elapsed_s(cluster.now()) - since_s + remaining_s;
     let queued_s = (!job.core.is_inherited).then_some(since_s);
     let mapping_s = map_time(mappers, load.input_bytes);
     let crossing_s = (load.shuffle_bytes + load.output_bytes) / switch.capacity();
@@ -70,7 +70,7 @@ fn slow_port(
 ) -> Option<(f64, Limit)> {
     let ports = job.core.trace.slow_port_s.iter();
     let (&worker, &busy_s) = ports.max_by(|a, b| a.1.total_cmp(b.1))?;
-    let limit = Limit::SlowPort { worker: cluster.workers[worker].name.clone(), busy_s };
+    let limit = Limit::SlowPort { worker: cluster.workers()[worker].name.clone(), busy_s };
     (busy_s >= whole_s / 2.0).then_some((whole_s - bound_s, limit))
 }
 
@@ -85,16 +85,16 @@ fn mean_busy_slots(job: &RunningJob) -> f64 {
 /// been.
 fn straggler(job: &RunningJob, cluster: &Cluster) -> Option<(f64, Limit)> {
     let mut last = job.core.trace.last_maps();
-    last.resize(cluster.workers.len(), None);
+    last.resize(cluster.workers().len(), None);
     // The oldest attempt under way is the one that stays.
     for (_, attempt) in job.view(cluster).attempts.iter().rev() {
         if let Some(since) = attempt.mapping_since() {
-            let span = job.core.elapsed_s(since)..job.core.elapsed_s(cluster.now);
+            let span = job.core.elapsed_s(since)..job.core.elapsed_s(cluster.now());
             last[attempt.worker.0 as usize] = Some(span);
         }
     }
     let mut last: Vec<(NodeId, Range<f64>)> = cluster
-        .workers
+        .workers()
         .ids()
         .zip(last)
         .filter_map(|(worker, span)| Some((worker, span?)))
@@ -104,7 +104,7 @@ fn straggler(job: &RunningJob, cluster: &Cluster) -> Option<(f64, Limit)> {
     let ((worker, span), others) = last.split_first()?;
     let (_, usual) = others.get((others.len() / 10).max(1)).or(others.last())?;
     let alone_s = span.end - due_s(job, cluster).map_or(usual.end, |due_s| due_s.min(usual.end));
-    Some((alone_s, Limit::Straggler { worker: cluster.workers[*worker].name.clone(), alone_s }))
+    Some((alone_s, Limit::Straggler { worker: cluster.workers()[*worker].name.clone(), alone_s }))
 }
 
 /// When the maps would have ended, had the last tenth of the input gone as fast as the rest.
@@ -130,7 +130,7 @@ fn due_s(job: &RunningJob, cluster: &Cluster) -> Option<f64> {
 /// A partition far larger than the rest, and how long the job ran on after other reducers were
 /// done.
 fn hot_key(job: &RunningJob, cluster: &Cluster) -> Option<(f64, Limit)> {
-    let (histories, now_s) = (&job.core.trace.partitions, job.core.elapsed_s(cluster.now));
+    let (histories, now_s) = (&job.core.trace.partitions, job.core.elapsed_s(cluster.now()));
     let partitions = job.stages.last()?.partitions();
     if !job.stages.map.is_complete() || partitions.len() < 2 {
         return None;

@@ -48,15 +48,16 @@ mod trace;
 pub(crate) use progress::forecast;
 pub(crate) use queue::Jobs;
 
-use crate::cluster::{Cluster, selectivity_key};
+use crate::cluster::Cluster;
+use crate::cluster::workers::Usage;
 use crate::meta::JobRecord;
 use crate::meta::{Change, Ending};
 use crate::network::{NodeId, Outcome, Route};
 
+use crate::tuning::*;
 use context::{Conclusion, Context, JobCore, Phase};
 use map::MapStage;
 use policy::MapView;
-use policy::tuning::*;
 use sluice_protocol::*;
 use stages::Stages;
 use std::collections::BTreeMap;
@@ -88,14 +89,14 @@ impl RunningJob {
         record: &JobRecord,
         is_inherited: bool,
     ) -> Result<RunningJob, Refusal> {
-        let files = Vec::from_iter(cluster.meta.files(&record.spec)?.into_iter().cloned());
+        let files = Vec::from_iter(cluster.meta().files(&record.spec)?.into_iter().cloned());
         let queued_ms = cluster.unix_ms().saturating_sub(record.submitted_unix_ms);
         let core = JobCore {
             id,
             spec: record.spec.clone(),
             program: Arc::new(record.spec.program.clone()),
             phase: if is_inherited { Phase::Recovering } else { Phase::Running },
-            started: cluster.now,
+            started: cluster.now(),
             queued_for: Duration::from_millis(queued_ms),
             is_inherited,
             plan: None,
@@ -106,7 +107,7 @@ impl RunningJob {
             trace: Default::default(),
         };
         let strata = policy::partitioning::strata(cluster, &record.spec, &files);
-        let map = MapStage::new(files, strata, &mut cluster.workers);
+        let map = MapStage::new(files, strata, cluster);
         Ok(RunningJob {
             core,
             stages: Stages::new(map),
@@ -160,9 +161,7 @@ impl RunningJob {
                 true => self.view(cluster).measured.selectivity().unwrap_or(0.0),
                 false => self.stages.shuffle_bytes() as f64 / input_bytes as f64,
             };
-            cluster
-                .selectivity
-                .insert(selectivity_key(&self.core.spec), Selectivity { shuffle, output });
+            cluster.note_selectivity(&self.core.spec, Selectivity { shuffle, output });
         }
     }
 
@@ -177,9 +176,9 @@ impl RunningJob {
         if done > self.high_water {
             (self.high_water, self.core.stall) = (done, None);
         } else {
-            self.core.reconcile_by(cluster.now + STALL_CHECK_INTERVAL);
+            self.core.reconcile_by(cluster.now() + STALL_CHECK_INTERVAL);
         }
-        let (workers, now, program) = (&cluster.workers, cluster.now, &self.core.program);
+        let (workers, now, program) = (cluster.workers(), cluster.now(), &self.core.program);
         if workers.schedulable_for(now, program).next().is_none()
             && workers.schedulable(now).next().is_some()
         {
@@ -196,14 +195,14 @@ impl RunningJob {
 
     /// Takes the plan from the metadata, if it is there.
     fn take_plan(&mut self, cluster: &mut Cluster) {
-        let committed = cluster.meta.jobs[&self.core.id].plan.clone();
+        let committed = cluster.meta().jobs[&self.core.id].plan.clone();
         let Some(plan) = committed.filter(|_| self.core.plan.is_none()) else { return };
         self.stages.set_plan(&plan);
         for &worker in self.core.workers.keys() {
             cluster.send(worker, FromLeader::Plan(self.core.id, plan.clone()));
         }
         self.core.plan = Some(plan);
-        self.core.reconcile_by(cluster.now);
+        self.core.reconcile_by(cluster.now());
         self.tick(cluster);
     }
 
@@ -231,13 +230,11 @@ impl RunningJob {
     fn close(self, cluster: &mut Cluster) {
         for &worker in self.core.workers.keys() {
             let (threads, partitions) = self.usage(cluster, worker);
-            cluster.workers[worker].mapping -= threads;
-            cluster.workers[worker].partitions -= partitions;
+            cluster.vacate(worker, Usage { threads, partitions });
             cluster.send(worker, FromLeader::Close(self.core.id));
         }
-        cluster.workers.forget_weak_speeds(self.core.kind());
-        cluster.table.close(cluster.now, self.core.flow());
-        cluster.replicas.release(self.core.flow());
+        cluster.forget_weak_speeds(self.core.kind());
+        cluster.close_flow(self.core.flow());
     }
 
     /// The threads and the partitions that the job has on a worker.

@@ -4,11 +4,11 @@
 
 use super::context::Context;
 use super::policy::MapView;
-use super::policy::tuning::{OUTPUT_SPEED_RATIO, STAGE_MAP_SPEED_RATIO};
 use super::{RunningJob, diagnosis};
 use crate::cluster::Cluster;
 use crate::meta::JobRecord;
 use crate::network::{NodeId, Route};
+use crate::tuning::{OUTPUT_SPEED_RATIO, STAGE_MAP_SPEED_RATIO};
 use sluice_plan::{
     Load, Mapper, StagedLoad, choose_staged_layout, lower_bound, map_time, one_installment,
 };
@@ -22,15 +22,16 @@ const MAX_SICK_WORKERS: usize = 8;
 
 /// What holds a job up, if anything plain does.
 pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String> {
-    let schedulable = cluster.workers.schedulable(cluster.now).map(|(id, _)| id);
-    match (&job.core.stall, cluster.workers.machines(schedulable)) {
+    let schedulable = cluster.workers().schedulable(cluster.now()).map(|(id, _)| id);
+    match (&job.core.stall, cluster.workers().machines(schedulable)) {
         (Some((reason, _)), _) => Some(reason.clone()),
         (_, 0) => Some("waiting for a worker".into()),
         (_, 1) if job.stages.map.is_complete() => {
             Some("waiting for a second machine, to hold a copy of the output".into())
         }
         (_, 2)
-            if job.stages.map.is_complete() && cluster.meta.jobs[&job.core.id].spec.copies > 2 =>
+            if job.stages.map.is_complete()
+                && cluster.meta().jobs[&job.core.id].spec.copies > 2 =>
         {
             Some("waiting for a third machine, to hold a copy of the output".into())
         }
@@ -46,17 +47,17 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
     let output_bytes = parts.iter().map(|part| part.bytes).fold(0, u64::saturating_add);
     let (flushed_bytes, delivered_bytes) = (stages.shuffle_bytes(), stages.delivered_bytes());
 
-    let (mut load, switch) = (view.load(), cluster.settings.switch());
+    let (mut load, switch) = (view.load(), cluster.settings().switch());
     load.shuffle_bytes = shuffle_by_complete_waves(job).unwrap_or(load.shuffle_bytes);
     if !parts.is_empty() {
         load.output_bytes = output_bytes as f64 * f64::from(partitions) / parts.len() as f64;
     }
     let copied = Vec::from_iter((0..partitions).filter_map(|it| last?.durable_part(cluster, it)));
     let copied_bytes: f64 = copied.iter().map(|part| part.bytes as f64).sum();
-    let (waves, elapsed_s) = (waves(job, cluster), job.core.elapsed_s(cluster.now));
+    let (waves, elapsed_s) = (waves(job, cluster), job.core.elapsed_s(cluster.now()));
     let sent = |purpose| trace.bytes.get(&purpose).map_or(0.0, |bytes| *bytes as f64);
     let mapping_s =
-        if stages.map.is_complete() { 0.0 } else { view.shares.schedule().left_s(cluster.now) };
+        if stages.map.is_complete() { 0.0 } else { view.shares.schedule().left_s(cluster.now()) };
     let shuffling_s = (load.shuffle_bytes - delivered_bytes as f64).max(0.0) / switch.capacity();
     let copying_s = (load.output_bytes - copied_bytes).max(0.0) / switch.capacity();
     let is_measured = view.measured.input_bytes > 0;
@@ -139,15 +140,15 @@ fn last_wave_s(waves: &[WaveReport], all_crossing_s: f64, now_s: f64) -> f64 {
 
 /// The first few of the job's workers that are sick.
 fn sick_workers(job: &RunningJob, cluster: &Cluster) -> Vec<SickWorker> {
-    let workers = job.core.workers.keys().map(|id| &cluster.workers[*id]);
-    let sick = workers.filter_map(|it| Some((it.symptom?, it))).take(MAX_SICK_WORKERS);
+    let workers = job.core.workers.keys().map(|id| &cluster.workers()[*id]);
+    let sick = workers.filter_map(|it| Some((it.symptom()?, it))).take(MAX_SICK_WORKERS);
     sick.map(|(symptom, it)| SickWorker { worker: it.name.clone(), symptom }).collect()
 }
 
 /// When each wave passed each step. A step that the trace has no time for was passed just now.
 fn waves(job: &RunningJob, cluster: &Cluster) -> Vec<WaveReport> {
     let (Some(plan), Some(last)) = (&job.core.plan, job.stages.last()) else { return Vec::new() };
-    let now_s = job.core.elapsed_s(cluster.now);
+    let now_s = job.core.elapsed_s(cluster.now());
     let report = |wave: Wave| {
         let known = job.core.trace.waves.get(wave as usize).copied().unwrap_or_default();
         let all = |test: &dyn Fn(Partition) -> bool| plan.partitions_of(wave).all(test);
@@ -175,7 +176,7 @@ fn waves(job: &RunningJob, cluster: &Cluster) -> Vec<WaveReport> {
 /// Every worker that came or is expected, with starts that count from the job's.
 fn mappers_so_far(view: &MapView) -> Vec<Mapper> {
     let (workers, schedule, started) =
-        (&view.cluster.workers, view.shares.schedule(), view.job.started);
+        (view.cluster.workers(), view.shares.schedule(), view.job.started);
     let mapper = |(index, planned): (usize, &Mapper)| {
         let worker = (index < workers.len()).then(|| &workers[NodeId(index as u32)]);
         match worker.filter(|worker| worker.up) {
@@ -196,9 +197,9 @@ fn mappers_so_far(view: &MapView) -> Vec<Mapper> {
 /// Adds a completed transfer to the trace, as if it had run at the full rate of a port.
 pub(super) fn record_transfer(cx: &mut Context, route: Route, items: &[Item]) {
     let (bytes, now_s) = (items.iter().map(Item::bytes).sum::<u64>(), cx.elapsed_s());
-    let began_s = now_s - bytes as f64 / cx.cluster.settings.port_rate as f64;
-    for end in route.nodes().filter(|end| cx.cluster.workers.is_worker(*end)) {
-        if let Some(rate) = cx.cluster.workers[end].slow_port_rate() {
+    let began_s = now_s - bytes as f64 / cx.cluster.settings().port_rate as f64;
+    for end in route.nodes().filter(|end| cx.cluster.workers().is_worker(*end)) {
+        if let Some(rate) = cx.cluster.workers()[end].slow_port_rate() {
             *cx.job.trace.slow_port_s.entry(end).or_default() += bytes as f64 / rate.max(1) as f64;
         }
     }
@@ -207,9 +208,9 @@ pub(super) fn record_transfer(cx: &mut Context, route: Route, items: &[Item]) {
 
 /// Adds the job's progress to its trace, unless that was done a short while ago.
 pub(super) fn record_progress(job: &mut RunningJob, cluster: &Cluster) {
-    let now_s = job.core.elapsed_s(cluster.now);
+    let now_s = job.core.elapsed_s(cluster.now());
     job.core.trace.waves = waves(job, cluster);
-    if !job.core.trace.tick(now_s, cluster.table.counts().busy) {
+    if !job.core.trace.tick(now_s, cluster.table().counts().busy) {
         return;
     }
     let (sample, view) = (progress_sample(job, cluster), job.view(cluster));
@@ -228,7 +229,7 @@ pub(super) fn record_progress(job: &mut RunningJob, cluster: &Cluster) {
 fn progress_sample(job: &RunningJob, cluster: &Cluster) -> ProgressSample {
     let JobReport { elapsed_s, mapped_bytes, delivered_bytes, copied, remaining_s, .. } =
         report(job, cluster);
-    let busy_slots = job.core.trace.busy_slots().unwrap_or(cluster.table.counts().busy as f64);
+    let busy_slots = job.core.trace.busy_slots().unwrap_or(cluster.table().counts().busy as f64);
     ProgressSample {
         at_s: elapsed_s,
         mapped_bytes,
@@ -254,7 +255,7 @@ fn first_plan(view: &MapView, commit_s: f64) -> (FirstPlan, Vec<u64>) {
     let stretch = view.input.bytes().saturating_sub(done) as f64 / all_by(schedule.end_s).max(1.0);
     let steps = (0..=PLAN_STEPS).map(|it| schedule.end_s * f64::from(it) / f64::from(PLAN_STEPS));
     let mapped = steps.map(|at_s| (made_s + at_s, done + (all_by(at_s) * stretch) as u64));
-    let workers = 0..schedule.mappers.len().min(view.cluster.workers.len());
+    let workers = 0..schedule.mappers.len().min(view.cluster.workers().len());
     let shares = workers.map(|index| (share_by(index, schedule.end_s) * stretch) as u64);
     (FirstPlan { commit_s, mapped: mapped.collect() }, shares.collect())
 }
@@ -276,7 +277,8 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
     let mut job = RunningJob::new(cluster, JobId(0), &record, false)?;
     job.stages.map.replan_if_due(&mut Context { job: &mut job.core, cluster });
     let view = job.view(cluster);
-    let (load, switch, schedule) = (view.load(), cluster.settings.switch(), view.shares.schedule());
+    let (load, switch, schedule) =
+        (view.load(), cluster.settings().switch(), view.shares.schedule());
     let bound_s = lower_bound(&schedule.mappers, load, switch);
     let no_plan =
         |what: &str| Refusal::conflict(format!("there is no plan yet: the job would be {what}"));
@@ -294,8 +296,8 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
         Strategy::Equal => load.shuffle_bytes / switch.capacity(),
     };
     let share = |(index, (mapper, end_s)): (usize, (&Mapper, &f64))| Share {
-        worker: match index.checked_sub(cluster.workers.len()) {
-            None => cluster.workers[NodeId(index as u32)].name.clone(),
+        worker: match index.checked_sub(cluster.workers().len()) {
+            None => cluster.workers()[NodeId(index as u32)].name.clone(),
             Some(nth) => format!("(expected {})", nth + 1),
         },
         start_s: mapper.start_s,
@@ -313,7 +315,7 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
         staged: staged.map(|(staged, _)| staged),
         input_bytes: view.input.bytes(),
         selectivity: load.selectivity(),
-        measured: cluster.workers.has_timed(job.core.kind()),
+        measured: cluster.workers().has_timed(job.core.kind()),
         shares: mappers.filter(|(_, (mapper, _))| mapper.start_s.is_finite()).map(share).collect(),
         predicted_s: staged.map_or(one_stage_s, |(_, end_s)| end_s),
         bound_s,
@@ -345,7 +347,7 @@ fn staged_forecast(view: &MapView, load: Load) -> Option<(StagedForecast, f64)> 
         stage_map_s: load.shuffle_bytes / (speed * STAGE_MAP_SPEED_RATIO),
         reduce_s: load.output_bytes / (speed * OUTPUT_SPEED_RATIO),
     };
-    let switch = view.cluster.settings.switch();
+    let switch = view.cluster.settings().switch();
     let layout = choose_staged_layout(staged, switch, spec.waves, spec.reducers);
     let shuffle_bytes = (staged.early_bytes + staged.last_bytes) as u64;
     Some((StagedForecast { stages: cost.stages, waves: layout.waves, shuffle_bytes }, layout.end_s))

@@ -46,7 +46,7 @@ pub(crate) struct Jobs {
 
 impl Jobs {
     pub fn inherit(cluster: &mut Cluster) -> Jobs {
-        let unfinished = cluster.meta.jobs.iter().filter(|(_, record)| record.end.is_none());
+        let unfinished = cluster.meta().jobs.iter().filter(|(_, record)| record.end.is_none());
         let queued: BTreeSet<_> = unfinished.map(|(job, _)| *job).collect();
         let mut jobs = Jobs { last_inherited: queued.last().copied(), queued, ..Jobs::default() };
         jobs.start_queued(cluster);
@@ -55,13 +55,13 @@ impl Jobs {
 
     /// Refuses a job for which there is no room, in the queue or on the disks.
     pub fn admit(&self, cluster: &Cluster, spec: &JobSpec) -> Result<(), Refusal> {
-        let settings = &cluster.settings;
-        let submitting = cluster.proposed.iter().filter_map(|(change, _)| match change {
+        let settings = cluster.settings();
+        let submitting = cluster.proposed().filter_map(|change| match change {
             Change::Submit { spec, .. } => Some(&spec.user),
             _ => None,
         });
         let unfinished = self.running.keys().chain(&self.queued);
-        let owners = unfinished.map(|job| &cluster.meta.jobs[job].spec.user).chain(submitting);
+        let owners = unfinished.map(|job| &cluster.meta().jobs[job].spec.user).chain(submitting);
         let own = owners.clone().filter(|user| **user == spec.user).count();
         if !has_place(own, owners.count(), settings.max_running + settings.max_queued) {
             let soonest = self
@@ -75,10 +75,11 @@ impl Jobs {
         // Map output lies at its mapper and at its reducer until the commit, and the output lies
         // twice too.
         let input_bytes =
-            cluster.meta.files(spec)?.iter().map(|file| file.bytes as f64).sum::<f64>();
+            cluster.meta().files(spec)?.iter().map(|file| file.bytes as f64).sum::<f64>();
         let Selectivity { shuffle, output } = cluster.selectivity_of(spec);
         let needed = (input_bytes * 2.0 * (shuffle + output)) as u64;
-        let rooms = cluster.workers.schedulable(cluster.now).map(|(_, worker)| worker.free_bytes);
+        let rooms =
+            cluster.workers().schedulable(cluster.now()).map(|(_, worker)| worker.free_bytes);
         let all_have_come = cluster.is_settled() && cluster.coming() == 0;
         if let Some(free) = rooms.reduce(u64::saturating_add)
             && needed > free
@@ -96,15 +97,17 @@ impl Jobs {
     pub fn applied(&mut self, cluster: &mut Cluster, change: &Change) {
         match change {
             Change::Submit { spec, .. } => {
-                let job =
-                    cluster.meta.job_of(spec).filter(|job| cluster.meta.jobs[job].end.is_none());
+                let job = cluster
+                    .meta()
+                    .job_of(spec)
+                    .filter(|job| cluster.meta().jobs[job].end.is_none());
                 self.queued.extend(job.filter(|job| !self.running.contains_key(job)));
             }
             Change::Plan { job, .. } => return self.with(cluster, *job, RunningJob::take_plan),
             Change::End { job, .. } => {
                 self.queued.remove(job);
                 if let Some(job) = self.running.remove(job) {
-                    let end = cluster.meta.jobs[&job.core.id].end.as_ref();
+                    let end = cluster.meta().jobs[&job.core.id].end.as_ref();
                     let (state, reason) = end.map(|it| (it.0, it.1.as_deref())).unzip();
                     let (state, reason) = (state.map(tracing::field::debug), reason.flatten());
                     job.span.in_scope(|| tracing::info!(state, reason, "job ended"));
@@ -120,7 +123,7 @@ impl Jobs {
     /// Fills the running places. Each goes to the user who has the fewest, and among those to the
     /// one who has waited longest.
     fn start_queued(&mut self, cluster: &mut Cluster) {
-        let places = cluster.settings.max_running;
+        let places = cluster.settings().max_running;
         // If a new leader has to choose, it first hears from the workers which jobs were running.
         let has_inherited =
             self.queued.first().is_some_and(|job| Some(*job) <= self.last_inherited);
@@ -131,10 +134,10 @@ impl Jobs {
         while !self.queued.is_empty() && self.running.len() < with_reserve(places) {
             let mut running_by_user = BTreeMap::<&str, usize>::new();
             for job in self.running.keys() {
-                *running_by_user.entry(&cluster.meta.jobs[job].spec.user).or_default() += 1;
+                *running_by_user.entry(&cluster.meta().jobs[job].spec.user).or_default() += 1;
             }
             let turn = |job: &JobId| {
-                let JobRecord { spec, plan, .. } = &cluster.meta.jobs[job];
+                let JobRecord { spec, plan, .. } = &cluster.meta().jobs[job];
                 let own = running_by_user.get(&*spec.user).copied().unwrap_or(0);
                 has_place(own, self.running.len(), places).then(|| {
                     let last_served = self.served.iter().position(|user| *user == spec.user);
@@ -151,9 +154,9 @@ impl Jobs {
             return;
         }
         if self.running.is_empty() {
-            cluster.workers.expect_from(cluster.now);
+            cluster.expect_workers();
         }
-        let record = cluster.meta.jobs[&id].clone();
+        let record = cluster.meta().jobs[&id].clone();
         let mut job = RunningJob::new(cluster, id, &record, Some(id) <= self.last_inherited)
             .expect("the metadata keeps the inputs of an unfinished job");
         job.span.in_scope(|| {
@@ -161,8 +164,7 @@ impl Jobs {
         });
         self.served.retain(|user| *user != record.spec.user);
         self.served.push(record.spec.user.clone());
-        cluster.replicas.set_copies(job.core.flow(), record.spec.copies);
-        cluster.table.open(job.core.flow(), &record.spec.user, record.spec.priority);
+        cluster.open_flow_of(id, &record.spec);
         job.take_plan(cluster);
         self.running.insert(id, job);
     }
@@ -204,7 +206,7 @@ impl Jobs {
     ) {
         // After a rollback of the schedulers, a worker may hold segments that were cut by a plan
         // which the log has lost.
-        let plan_of = |job| Some(cluster.meta.jobs.get(&job)?.plan.as_ref()?.digest());
+        let plan_of = |job| Some(cluster.meta().jobs.get(&job)?.plan.as_ref()?.digest());
         let is_foreign = |it: &mut JobHoldings| it.plan.is_some() && it.plan != plan_of(it.job);
         for foreign in Vec::from_iter(holdings.extract_if(.., is_foreign)) {
             cluster.send(worker, FromLeader::Close(foreign.job));
@@ -213,7 +215,7 @@ impl Jobs {
             job.handle(cluster, |stages, cx| stages.worker_joined(cx, worker));
         }
         for holdings in holdings {
-            if self.running.len() < with_reserve(cluster.settings.max_running) {
+            if self.running.len() < with_reserve(cluster.settings().max_running) {
                 self.start(cluster, holdings.job);
             }
             match self.running.get_mut(&holdings.job) {
@@ -243,7 +245,7 @@ impl Jobs {
     /// A worker has fallen sick or recovered.
     pub fn health_changed(&mut self, cluster: &mut Cluster, worker: NodeId) {
         self.reconsider();
-        let Some(symptom) = cluster.workers[worker].symptom else { return };
+        let Some(symptom) = cluster.workers()[worker].symptom() else { return };
         for job in self.running.values_mut() {
             job.handle(cluster, |_, cx| cx.trace_fault(worker, symptom));
         }
@@ -252,7 +254,8 @@ impl Jobs {
     pub fn tick(&mut self, cluster: &mut Cluster) {
         self.start_queued(cluster);
         // A quarantine can begin in any job, and ends without an event.
-        let avoided = cluster.workers.iter().filter(|(_, it)| it.up && !it.is_healthy(cluster.now));
+        let avoided =
+            cluster.workers().iter().filter(|(_, it)| it.up && !it.can_work(cluster.now()));
         let avoided = Vec::from_iter(avoided.map(|(id, _)| id));
         if avoided != self.avoided {
             self.avoided = avoided;
@@ -264,10 +267,10 @@ impl Jobs {
         self.debts.update(cluster, &views);
         let ranks = fair_share::rank(&views, &self.debts);
         let hungry = Vec::from_iter(ranks.iter().zip(&views).filter(|it| it.1.shares.has_input()));
-        let mut workers = Vec::from_iter(cluster.workers.ids().filter(|_| !hungry.is_empty()));
+        let mut workers = Vec::from_iter(cluster.workers().ids().filter(|_| !hungry.is_empty()));
         // An expedited job can have any worker, and may need only some.
         if hungry.iter().any(|(rank, _)| rank.is_expedited) {
-            workers.sort_by_cached_key(|id| Reverse(cluster.workers[*id].speed() as u64));
+            workers.sort_by_cached_key(|id| Reverse(cluster.workers()[*id].speed() as u64));
         }
         self.running.values_mut().zip(ranks).for_each(|(job, rank)| job.core.rank = rank);
         workers.into_iter().for_each(|worker| self.dispatch(cluster, worker));
@@ -294,7 +297,7 @@ impl Jobs {
     /// jobs'.
     pub fn check(&self, cluster: &Cluster) {
         self.running.values().for_each(|job| job.stages.check());
-        for (id, worker) in cluster.workers.iter() {
+        for (id, worker) in cluster.workers().iter() {
             let usage = self.running.values().map(|job| job.usage(cluster, id));
             let sums = usage.fold((0, 0), |sums, usage| (sums.0 + usage.0, sums.1 + usage.1));
             assert_eq!((worker.mapping, worker.partitions), sums, "{} is miscounted", worker.name);

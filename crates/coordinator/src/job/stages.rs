@@ -6,12 +6,12 @@
 use super::commit::{self, Verdict};
 use super::context::{Conclusion, Context};
 use super::map::{MapEvent, MapStage};
-use super::policy::tuning::{RECONNECT_GRACE, WAVE_CHECKS_PER_JOB};
 use super::reduce::{ReduceStage, WaveInput};
 use super::stage_map::StageMaps;
 use super::{TaskEvent, policy, progress};
 use crate::cluster::Cluster;
 use crate::network::{NodeId, Outcome, Route};
+use crate::tuning::{RECONNECT_GRACE, WAVE_CHECKS_PER_JOB};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -146,8 +146,7 @@ impl Stages {
             waves.extend(0..plan.waves);
         }
         for wave in waves {
-            cx.cluster.effort.steps +=
-                (plan.partitions_of(wave).len() + cx.job.workers.len()) as u64;
+            cx.cluster.count_steps((plan.partitions_of(wave).len() + cx.job.workers.len()) as u64);
             let is_closed = wave < closed_waves;
             // The first stage needs no broadcast, and so need not wait for the wave to close.
             let mut broadcast = Some(Vec::new());
@@ -216,7 +215,7 @@ impl Stages {
         self.reduces_mut().rev().for_each(|reduce| reduce.reconcile(cx, is_mapping));
         // New reducers need the broadcasts.
         self.changed_waves.extend(0..cx.job.waves());
-        cx.cluster.table.withdraw(cx.job.flow(), |route, item| match *item {
+        cx.cluster.withdraw(cx.job.flow(), |route, item| match *item {
             Item::Segment { map_output, partition, .. } if route.purpose == Purpose::Shuffle => {
                 self.reduces()
                     .any(|it| it.partitions()[partition].awaits(map_output, route.to.node))
@@ -273,7 +272,7 @@ impl Stages {
     }
 
     fn task_failed(&mut self, cx: &mut Context, worker: NodeId, task: TaskId, failure: Failure) {
-        let name = &cx.cluster.workers[worker].name;
+        let name = &cx.cluster.workers()[worker].name;
         tracing::info!(worker = name, ?task, %failure, "a task failed");
         note_failure(cx, worker, &failure);
         match task {
@@ -294,7 +293,7 @@ impl Stages {
             }
             Outcome::Failed(worker, failure) => note_failure(cx, *worker, failure),
             Outcome::Unreachable => {
-                let what = format!("cannot reach {}", cx.cluster.workers[route.to.node].name);
+                let what = format!("cannot reach {}", cx.cluster.workers()[route.to.node].name);
                 cx.trace_fault(route.from.node, what);
             }
             Outcome::Gone => {}
@@ -338,7 +337,7 @@ impl Stages {
     /// has reported.
     pub fn expects_returns(&self, cluster: &Cluster) -> bool {
         let some_are_missing = self.reduces().any(ReduceStage::has_unmatched_segments)
-            || !cluster.workers.iter().any(|(_, worker)| worker.up);
+            || !cluster.workers().iter().any(|(_, worker)| worker.up);
         !cluster.is_settled() || (some_are_missing && cluster.awaits_returns())
     }
 
@@ -444,7 +443,7 @@ fn note_failure(cx: &mut Context, worker: NodeId, failure: &Failure) {
         Failure::NotLocal(_) | Failure::Indivisible | Failure::UncertainBoundary(_) => return,
         Failure::Fatal(reason) => cx.job.fail(reason.clone()),
         Failure::Disk(reason) => {
-            let name = &cx.cluster.workers[worker].name;
+            let name = &cx.cluster.workers()[worker].name;
             cx.stall(format!("waiting for room on the workers' disks ({name}: {reason})"));
         }
         _ => {}

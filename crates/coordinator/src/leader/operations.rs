@@ -17,7 +17,7 @@ impl Leader {
         operation: Operation,
     ) -> Result<Option<Reply>, Refusal> {
         self.cluster.charge(request_id.0, cost_of_items(operation.blocks()));
-        self.cluster.table.open(request_id.flow(), user, 0);
+        self.cluster.open_flow(request_id.flow(), user);
         self.operations.insert(request_id, operation);
         self.cluster.propose_audit(Some(request_id));
         self.advance_operation(request_id);
@@ -79,11 +79,8 @@ impl Leader {
     /// The data set is added, or cannot be. That goes for every client that was sending the same
     /// blocks.
     pub(super) fn end_uploads_of(&mut self, dataset: &Dataset, verdict: &Result<(), Refusal>) {
-        let first = blocks(dataset)
-            .next()
-            .and_then(|(_, block)| self.cluster.uploads.containing(block.blob));
-        let Some(first) = first else { return };
-        self.cluster.end_upload(first);
+        let blob = blocks(dataset).next().map(|(_, block)| block.blob);
+        let Some(first) = blob.and_then(|blob| self.cluster.end_upload(blob)) else { return };
         let is_of_it = |operation: &Operation| match operation {
             Operation::Upload(upload) => upload.pending.first == first,
             _ => false,
@@ -103,7 +100,7 @@ impl Leader {
 
     pub(super) fn advance_operation(&mut self, request_id: RequestId) {
         // No byte leaves before the audit log has the request.
-        if self.cluster.proposed.iter().any(|(_, waiting)| *waiting == Some(request_id)) {
+        if self.cluster.proposers().any(|waiting| waiting == request_id) {
             return;
         }
         let Some(operation) = self.operations.get_mut(&request_id) else { return };
@@ -115,18 +112,16 @@ impl Leader {
     pub(super) fn finish_operation(&mut self, request_id: RequestId, finish: OperationResult) {
         let cluster = &mut self.cluster;
         match self.operations.remove(&request_id) {
-            Some(Operation::Upload(upload)) => upload.stop(cluster),
+            Some(Operation::Upload(upload)) => cluster.suspend_upload(&upload.pending),
             Some(Operation::Export(export)) => export.stop(cluster),
             _ => {}
         }
-        cluster.table.close(cluster.now, request_id.flow());
         let reply = match finish {
-            // Its blobs are kept until the change is applied, even if the client leaves.
-            Ok(Success::Change(change)) => return cluster.propose(change, Some(request_id)),
+            Ok(Success::Change(change)) => return cluster.commit_flow(request_id, change),
             Ok(Success::Reply(reply)) => Ok(reply),
             Err(refusal) => Err(refusal),
         };
-        cluster.replicas.release(request_id.flow());
+        cluster.close_flow(request_id.flow());
         cluster.reply(request_id, reply);
     }
 }

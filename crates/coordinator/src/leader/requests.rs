@@ -1,16 +1,16 @@
 //! Handling clients' requests.
 
-use crate::cluster::quota::{Footprint, cost_of_audit, cost_of_items, cost_of_request};
-use crate::cluster::{Cluster, RequestId};
+use super::Leader;
+use crate::cluster::RequestId;
+use crate::cluster::quota::{cost_of_items, cost_of_request};
 use crate::data::{Adoption, Download, NewDataset, Operation, RunningExport, Upload};
 use crate::job::forecast;
-use crate::meta::access::{Caller, authorize};
+use crate::meta::access::Caller;
 use crate::meta::attachments;
 use crate::meta::limits::{check_job, check_name, check_request, size_of};
-use crate::meta::{Entry, Origin, identity, output_name};
+use crate::meta::{Change, Ending, Entry, MetaState, Origin, identity, output_name};
 use crate::network::{Flow, NodeId};
 use crate::transfers::switch_probe::Probe;
-use crate::{Change, Ending, Leader, MetaState};
 use sluice_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,31 +28,18 @@ const MAX_LISTING_BYTES: u64 = 16 << 20;
 
 impl Leader {
     pub(super) fn request(&mut self, request_id: RequestId, mut request: Request) {
-        let caller = self.cluster.sessions[&request_id.0].caller();
+        let caller = self.cluster.caller(request_id);
         let reply = self
             .admit(request_id, &request)
-            .and_then(|()| self.authorize(request_id, &caller, &mut request))
+            .and_then(|()| self.cluster.authorize(request_id, &mut request))
             .and_then(|()| self.try_request(request_id, &caller, request));
         if reply.is_err() {
-            self.cluster.unaudited.retain(|entry| !entry.allowed);
+            self.cluster.discard_audit();
         }
         self.cluster.propose_audit(None);
         if let Some(reply) = reply.transpose() {
             self.cluster.reply(request_id, reply);
         }
-    }
-
-    fn authorize(
-        &mut self,
-        request_id: RequestId,
-        caller: &Caller,
-        request: &mut Request,
-    ) -> Result<(), Refusal> {
-        let mut entries = Vec::new();
-        let verdict = authorize(&self.cluster, caller, request, &mut entries);
-        self.cluster.charge(request_id.0, cost_of_audit(entries.len()));
-        self.cluster.unaudited = entries;
-        verdict
     }
 
     /// Carries out a request that is allowed. Returns the reply, or `None` if it will be sent
@@ -64,7 +51,7 @@ impl Leader {
         request: Request,
     ) -> Result<Option<Reply>, Refusal> {
         let user = caller.user.clone();
-        let meta = &self.cluster.meta;
+        let meta = self.cluster.meta();
         Ok(Some(match request {
             Request::Submit(spec) => return self.submit(request_id, spec),
             Request::Plan(spec) => {
@@ -74,7 +61,7 @@ impl Leader {
             }
             Request::Status { job, timeout } => {
                 self.status(job)?;
-                self.watchers.push((request_id, job, self.cluster.now + timeout));
+                self.watchers.push((request_id, job, self.cluster.now() + timeout));
                 self.wake_watchers();
                 return Ok(None);
             }
@@ -118,7 +105,7 @@ impl Leader {
                     return is_repeat.then_some(Some(Reply::Done)).ok_or(earlier.token_conflict());
                 }
                 let dataset = NewDataset { copies, ..new_dataset(name, &user, token)? };
-                self.check_footprint(request_id.0)?;
+                self.cluster.check_footprint(request_id.0)?;
                 // The user's own blocks count twice, so that one user cannot use up the allowance.
                 let all = self.operations.values().chain(self.operations_of(&user));
                 let under_way = all.map(Operation::blocks).sum();
@@ -127,7 +114,7 @@ impl Leader {
                 return self.start_operation(request_id, &user, Operation::Upload(upload));
             }
             Request::Adopt { name, token, folder, options } => {
-                self.check_footprint(request_id.0)?;
+                self.cluster.check_footprint(request_id.0)?;
                 let adoption = Adoption::new(new_dataset(name, &user, token)?, folder, options);
                 return self.start_operation(request_id, &user, Operation::Adoption(adoption));
             }
@@ -164,7 +151,8 @@ impl Leader {
                 );
             }
             Request::Configure(Setting::Drain(name, _))
-                if self.cluster.workers.find(&name).is_none() && !meta.workers.contains(&name) =>
+                if self.cluster.workers().find(&name).is_none()
+                    && !meta.workers.contains(&name) =>
             {
                 return Err(Refusal::not_found(format!(
                     "there is no worker {name}; `sluice nodes` lists them"
@@ -178,18 +166,17 @@ impl Leader {
 
     /// Applies the limits that hold for every kind of request, and charges for this one.
     fn admit(&mut self, request_id: RequestId, request: &Request) -> Result<(), Refusal> {
-        let state = &self.cluster.sessions[&request_id.0];
-        if state.role == Role::Client {
-            self.cluster.quotas.check_time(self.cluster.now, &state.name)?;
-        }
+        self.cluster.check_time(request_id.0)?;
         let items = match request {
             Request::Fetch(blobs) => blobs.len(),
             // Each task is ordered and reported, and takes a copy of the context along.
             Request::Export(it) => it.tasks.len() * (4 + it.setup.context.len() / 4096),
             // Both go through the copies of every blob, at a fraction of the cost of planning it.
-            Request::Cluster | Request::Datasets => self.cluster.replicas.len() / 4,
-            Request::Jobs | Request::Sharings | Request::Dataset(_) => self.cluster.meta.jobs.len(),
-            Request::Audit { .. } => self.cluster.meta.audit.len() as usize,
+            Request::Cluster | Request::Datasets => self.cluster.replicas().len() / 4,
+            Request::Jobs | Request::Sharings | Request::Dataset(_) => {
+                self.cluster.meta().jobs.len()
+            }
+            Request::Audit { .. } => self.cluster.meta().audit.len() as usize,
             _ => 0,
         };
         self.cluster.charge(request_id.0, cost_of_request(request) + cost_of_items(items as u64));
@@ -200,29 +187,26 @@ impl Leader {
     /// Bounds what a session and its user have waiting, and keeps a session's request numbers
     /// distinct.
     fn check_backlog(&self, request_id: RequestId, request: &Request) -> Result<(), Refusal> {
-        let state = &self.cluster.sessions[&request_id.0];
-        let proposers = self.cluster.proposed.iter().filter_map(|(_, request_id)| *request_id);
+        let Caller { user, is_operator } = self.cluster.caller(request_id);
+        let proposers = self.cluster.proposers();
         let watchers = self.watchers.iter().map(|(request_id, ..)| *request_id);
         let waiting = proposers.chain(self.operations.keys().copied()).chain(watchers);
-        let of_user: Vec<_> = waiting.filter(|it| self.is_of_user(*it, &state.name)).collect();
+        let of_user: Vec<_> = waiting.filter(|it| self.is_of_user(*it, &user)).collect();
         let of_session = of_user.iter().filter(|other| other.0 == request_id.0).count();
-        let exports =
-            self.operations_of(&state.name).filter(|it| matches!(it, Operation::Export(_)));
+        let exports = self.operations_of(&user).filter(|it| matches!(it, Operation::Export(_)));
         let is_over_user_limit = match request {
             Request::Export(_) if exports.count() >= MAX_EXPORTS_PER_USER => true,
             Request::Put { .. }
             | Request::Fetch(_)
             | Request::Export(_)
-            | Request::Adopt { .. } => {
-                self.operations_of(&state.name).count() >= MAX_OPERATIONS_PER_USER
-            }
+            | Request::Adopt { .. } => self.operations_of(&user).count() >= MAX_OPERATIONS_PER_USER,
             Request::Status { .. } => of_user.len() >= MAX_WAITING_PER_USER,
             _ => false,
         };
         let reason = if of_session >= MAX_WAITING || of_user.contains(&request_id) {
             "this session has too many requests waiting, or one of the same number".into()
-        } else if is_over_user_limit && state.role == Role::Client {
-            format!("{} has too many requests waiting; let some of them end", state.name)
+        } else if is_over_user_limit && !is_operator {
+            format!("{user} has too many requests waiting; let some of them end")
         } else {
             return Ok(());
         };
@@ -230,39 +214,18 @@ impl Leader {
     }
 
     fn is_of_user(&self, request_id: RequestId, user: &str) -> bool {
-        self.cluster.sessions.get(&request_id.0).is_some_and(|state| state.name == user)
+        self.cluster.session(request_id.0).is_some_and(|state| state.name == user)
     }
 
     fn operations_of(&self, user: &str) -> impl Iterator<Item = &Operation> {
         self.operations.iter().filter(|(id, _)| self.is_of_user(**id, user)).map(|(_, it)| it)
     }
 
-    /// Refuses an analyst who already owns too much metadata, counting jobs that are on their way
-    /// into the log.
-    fn check_footprint(&mut self, client: NodeId) -> Result<(), Refusal> {
-        let Cluster { sessions, meta, proposed, .. } = &self.cluster;
-        let state = &sessions[&client];
-        if state.role != Role::Client {
-            return Ok(());
-        }
-        let mut footprint = Footprint::of(meta, &state.name);
-        for (change, _) in proposed {
-            if let Change::Submit { spec, .. } = change
-                && spec.user == state.name
-            {
-                footprint.add_job(meta, spec);
-            }
-        }
-        let verdict = footprint.check(&state.name);
-        self.cluster.charge(client, cost_of_items(footprint.files));
-        verdict
-    }
-
     fn submit(&mut self, request_id: RequestId, spec: JobSpec) -> Result<Option<Reply>, Refusal> {
-        if let Some(job) = self.cluster.meta.repeated_job(&spec)? {
+        if let Some(job) = self.cluster.meta().repeated_job(&spec)? {
             return Ok(Some(Reply::Job(Box::new(self.status(job)?))));
         }
-        let plan_size = check_job(&self.cluster.meta, &spec)?;
+        let plan_size = check_job(self.cluster.meta(), &spec)?;
         self.cluster.charge(request_id.0, cost_of_items(plan_size));
         // A repeat must not be refused for want of the place that its own first try is about to
         // take.
@@ -270,8 +233,8 @@ impl Leader {
             Change::Submit { spec: other, .. } => **other == spec,
             _ => false,
         };
-        if !self.cluster.proposed.iter().any(|(change, _)| is_first_try(change)) {
-            self.check_footprint(request_id.0)?;
+        if !self.cluster.proposed().any(is_first_try) {
+            self.cluster.check_footprint(request_id.0)?;
             self.jobs.admit(&self.cluster, &spec)?;
         }
         self.change(
@@ -281,7 +244,7 @@ impl Leader {
     }
 
     fn change(&mut self, request_id: RequestId, change: Change) -> Result<Option<Reply>, Refusal> {
-        self.cluster.meta.check(&change)?;
+        self.cluster.meta().check(&change)?;
         self.cluster.propose(change, Some(request_id));
         Ok(None)
     }
@@ -289,7 +252,7 @@ impl Leader {
     /// The reply to the request that proposed a change, now that it is made.
     pub(super) fn answer_to(&self, change: &Change) -> Result<Reply, Refusal> {
         let job = match change {
-            Change::Submit { spec, .. } => self.cluster.meta.job_of(spec),
+            Change::Submit { spec, .. } => self.cluster.meta().job_of(spec),
             Change::End { job, .. } => Some(*job),
             _ => None,
         };
@@ -299,12 +262,13 @@ impl Leader {
     pub(super) fn wake_watchers(&mut self) {
         let cluster = &self.cluster;
         let has_ended =
-            |job: &JobId| cluster.meta.jobs.get(job).is_none_or(|record| record.end.is_some());
-        let due =
-            self.watchers.extract_if(.., |(_, job, until)| *until <= cluster.now || has_ended(job));
+            |job: &JobId| cluster.meta().jobs.get(job).is_none_or(|record| record.end.is_some());
+        let due = self
+            .watchers
+            .extract_if(.., |(_, job, until)| *until <= cluster.now() || has_ended(job));
         for (request_id, job, _) in due.collect::<Vec<_>>() {
-            let caller = self.cluster.sessions[&request_id.0].caller();
-            let verdict = caller.check(&self.cluster.meta, Action::Inspect, &Resource::Job(job));
+            let caller = self.cluster.caller(request_id);
+            let verdict = caller.check(self.cluster.meta(), Action::Inspect, &Resource::Job(job));
             let reply = verdict.and_then(|()| self.status(job)).map(|it| Reply::Job(Box::new(it)));
             self.cluster.reply(request_id, reply);
         }
@@ -312,7 +276,7 @@ impl Leader {
 
     /// Every job that has not ended, and as many of the others as fit, oldest first.
     fn list_jobs(&self, caller: &Caller) -> Vec<JobStatus> {
-        let (meta, mut jobs, mut bytes) = (&self.cluster.meta, Vec::new(), 0);
+        let (meta, mut jobs, mut bytes) = (self.cluster.meta(), Vec::new(), 0);
         for (job, record) in meta.jobs.iter().rev() {
             if (record.end.is_none() || bytes < MAX_LISTING_BYTES)
                 && caller.may(meta, Action::Inspect, &Resource::Job(*job))
@@ -325,13 +289,13 @@ impl Leader {
     }
 
     pub(super) fn status(&self, job: JobId) -> Result<JobStatus, Refusal> {
-        let meta = &self.cluster.meta;
+        let meta = self.cluster.meta();
         let record = meta.jobs.get(&job).ok_or_else(|| MetaState::no_job(job))?;
         let (state, message, report) =
             record.end.clone().unwrap_or_else(|| self.jobs.progress(&self.cluster, job, record));
         let slow_disk = || {
-            let Cluster { table, workers, now, .. } = &self.cluster;
-            let node = table.slow_disk(*now, Flow::Job(job))?;
+            let (workers, now) = (self.cluster.workers(), self.cluster.now());
+            let node = self.cluster.table().slow_disk(now, Flow::Job(job))?;
             let name = workers.is_worker(node).then(|| &workers[node].name)?;
             Some(format!("a transfer is waiting for the disk of {name}"))
         };
@@ -353,7 +317,7 @@ impl Leader {
     }
 
     fn summary(&self, Entry { dataset, owner, .. }: &Entry) -> DatasetSummary {
-        let (workers, replicas) = (&self.cluster.workers, &self.cluster.replicas);
+        let (workers, replicas) = (self.cluster.workers(), self.cluster.replicas());
         let machines = |holders: &mut dyn Iterator<Item = _>| {
             workers.machines(holders.filter(|id| workers[*id].up))
         };
@@ -379,7 +343,8 @@ impl Leader {
     /// Whether neither work nor data would go with this worker. Adopted files are never copied, so
     /// the last holder of one is needed until its data set is removed.
     fn is_drained(&self, worker: NodeId) -> bool {
-        let Cluster { workers, replicas, meta, .. } = &self.cluster;
+        let cluster = &self.cluster;
+        let (workers, replicas, meta) = (cluster.workers(), cluster.replicas(), cluster.meta());
         let stays = |name: &str| {
             workers.find(name).is_some_and(|id| workers[id].up && !workers[id].draining)
         };
@@ -395,7 +360,7 @@ impl Leader {
 
     fn cluster_status(&self) -> ClusterStatus {
         let cluster = &self.cluster;
-        let workers = cluster.workers.iter().map(|(id, worker)| WorkerStatus {
+        let workers = cluster.workers().iter().map(|(id, worker)| WorkerStatus {
             name: worker.name.clone(),
             machine: worker.machine.clone(),
             address: worker.address.clone(),
@@ -405,22 +370,22 @@ impl Leader {
             threads: worker.threads,
             mapping: worker.mapping,
             speed: worker.speed(),
-            stored_bytes: cluster.replicas.held_by(id).map(|(_, bytes)| bytes).sum(),
+            stored_bytes: cluster.replicas().held_by(id).map(|(_, bytes)| bytes).sum(),
             set_aside_blobs: cluster.set_aside(id).count() as u64,
             free_bytes: worker.free_bytes,
-            symptom: worker.symptom,
+            symptom: worker.symptom(),
         });
         let mut workers: Vec<_> = workers.collect();
         workers.sort_by(|a, b| a.name.cmp(&b.name));
         ClusterStatus {
-            term: self.term,
-            slots: cluster.settings.slots,
-            port_rate: cluster.settings.port_rate,
-            busy_slots: cluster.table.counts().busy as u32,
-            waiting_transfers: cluster.table.waiting_pairs() as u64,
+            term: cluster.term(),
+            slots: cluster.settings().slots,
+            port_rate: cluster.settings().port_rate,
+            busy_slots: cluster.table().counts().busy as u32,
+            waiting_transfers: cluster.table().waiting_pairs() as u64,
             transfers: self.transfers,
             bytes: self.transferred_bytes.clone(),
-            slot_times: Box::new(cluster.table.times().clone()),
+            slot_times: Box::new(cluster.table().times().clone()),
             workers,
             schedulers: Vec::new(),
         }

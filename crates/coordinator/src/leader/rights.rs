@@ -9,7 +9,7 @@ use std::time::Duration;
 
 impl Leader {
     pub(super) fn stop_work_without_rights(&mut self) {
-        let meta = &self.cluster.meta;
+        let meta = self.cluster.meta();
         let unfinished = meta.jobs.iter().filter(|(_, record)| record.end.is_none());
         let withdrawn = unfinished.filter_map(|(job, record)| {
             let input = meta.withdrawn_input(&record.spec)?;
@@ -30,7 +30,7 @@ impl Leader {
     }
 
     fn check_operation(&self, request_id: RequestId, operation: &Operation) -> Result<(), Refusal> {
-        let (meta, caller) = (&self.cluster.meta, self.cluster.sessions[&request_id.0].caller());
+        let (meta, caller) = (self.cluster.meta(), self.cluster.caller(request_id));
         match operation {
             Operation::Export(export) if export.has_lost_a_prefix(&caller.destinations(meta)) => {
                 let reason = format!("the prefixes that {} may write have changed", caller.user);

@@ -13,13 +13,13 @@
 //! judge paths, but sends the user's [folders](Caller::folders) with each job and adoption, and the
 //! worker opens nothing outside them.
 
-use crate::cluster::Cluster;
 use crate::meta::output_name;
 use crate::meta::{Change, MetaState};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Users and groups that one job, data set or folder is shared with, and members of one group.
@@ -219,6 +219,18 @@ impl MetaState {
     }
 }
 
+/// What a request is judged by.
+pub(crate) struct Facts<'a> {
+    pub meta: &'a MetaState,
+    /// The changes that will take effect before any of the request's own.
+    pub proposed: Vec<&'a Change>,
+    /// The names of the data sets that some blobs belong to.
+    pub datasets_of: &'a dyn Fn(&[BlobId]) -> Result<DatasetNames, Refusal>,
+    pub unix_ms: u64,
+}
+
+pub(crate) type DatasetNames = BTreeSet<Arc<str>>;
+
 /// One thing that a request does.
 struct Use {
     action: Action,
@@ -234,7 +246,7 @@ enum Object {
 }
 
 /// All that a request does which needs a right or belongs in the audit log.
-fn uses(cluster: &Cluster, request: &Request) -> Result<Vec<Use>, Refusal> {
+fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
     let of = |action, resource, detail: &str| Use {
         action,
         object: Object::Resource(resource),
@@ -256,7 +268,7 @@ fn uses(cluster: &Cluster, request: &Request) -> Result<Vec<Use>, Refusal> {
             let files = shared_files_of(spec);
             let files = files.map(|(path, count)| of_files(path, format!("{count} files, {by}")));
             // A repeat may name a data set that has been removed. Any other job is refused for it.
-            let datasets = datasets_of(spec).filter(|it| cluster.meta.owner(it).is_some());
+            let datasets = datasets_of(spec).filter(|it| facts.meta.owner(it).is_some());
             let datasets = BTreeSet::from_iter(datasets).into_iter();
             datasets.map(|dataset| of(Action::Read, dataset, &by)).chain(files).collect()
         }
@@ -274,7 +286,7 @@ fn uses(cluster: &Cluster, request: &Request) -> Result<Vec<Use>, Refusal> {
             of_files(folder, "adoption".into()),
         ],
         Request::Fetch(blobs) => {
-            let datasets = cluster.replicas.datasets_of(blobs)?.into_iter();
+            let datasets = (facts.datasets_of)(blobs)?.into_iter();
             datasets.map(|name| of(Action::Read, Resource::in_catalog(&name), "download")).collect()
         }
         Request::Export(export) => {
@@ -331,20 +343,20 @@ fn shared_files_of(spec: &JobSpec) -> Option<(&str, usize)> {
 /// Decides whether a request is allowed, and confines a job to its user's rights. It adds to
 /// `audit` what the request will do, or else what was refused.
 pub(crate) fn authorize(
-    cluster: &Cluster,
+    facts: &Facts,
     caller: &Caller,
     request: &mut Request,
     audit: &mut Vec<AuditEntry>,
 ) -> Result<(), Refusal> {
-    let meta = &cluster.meta;
-    let uses = uses(cluster, request)?;
+    let meta = facts.meta;
+    let uses = uses(facts, request)?;
     for it in &uses {
         let verdict = match &it.object {
             Object::Resource(resource) => caller.check(meta, it.action, resource).and_then(|()| {
                 if caller.is_operator || it.action == Action::Write {
                     return Ok(());
                 }
-                check_settled(cluster, resource, meta.owner(resource).as_slice())
+                check_settled(facts, resource, meta.owner(resource).as_slice())
             }),
             Object::Cluster if !caller.is_operator => {
                 Err(Refusal::forbidden("only an operator may do that"))
@@ -353,7 +365,7 @@ pub(crate) fn authorize(
         };
         if let Err(refusal) = verdict {
             let is_denied = refusal.code == RefusalCode::Forbidden;
-            audit.extend(is_denied.then(|| entry(cluster, caller, it, false)));
+            audit.extend(is_denied.then(|| entry(facts, caller, it, false)));
             return Err(refusal);
         }
     }
@@ -373,35 +385,27 @@ pub(crate) fn authorize(
                 let reason = "an attachment belongs to another user; submit with a new token";
                 return Err(Refusal::forbidden(reason));
             }
-            check_settled(
-                cluster,
-                &Resource::Dataset(dataset.clone()),
-                &[&spec.user, &caller.user],
-            )?;
+            check_settled(facts, &Resource::Dataset(dataset.clone()), &[&spec.user, &caller.user])?;
         }
     }
     if let Request::Export(export) = request {
-        std::sync::Arc::make_mut(&mut export.setup).prefixes = caller.destinations(meta);
+        Arc::make_mut(&mut export.setup).prefixes = caller.destinations(meta);
     }
     let recorded = uses.iter().filter(|it| !matches!(it.action, Action::Inspect | Action::List));
-    audit.extend(recorded.map(|it| entry(cluster, caller, it, true)));
+    audit.extend(recorded.map(|it| entry(facts, caller, it, true)));
     Ok(())
 }
 
 /// A request is judged now, but takes effect after the changes that are already proposed. It must
 /// wait if one of those gives the name that it uses to a new owner.
-fn check_settled(
-    cluster: &Cluster,
-    resource: &Resource,
-    owners: &[&String],
-) -> Result<(), Refusal> {
+fn check_settled(facts: &Facts, resource: &Resource, owners: &[&String]) -> Result<(), Refusal> {
     let changes_hands = |change: &Change| match (change, resource) {
         (Change::Add { dataset, owner, .. }, Resource::Dataset(name)) => {
             dataset.name == *name && !owners.contains(&owner)
         }
         _ => false,
     };
-    match cluster.proposed.iter().any(|(change, _)| changes_hands(change)) {
+    match facts.proposed.iter().copied().any(changes_hands) {
         true => Err(Refusal::unavailable(
             format!("another user is adding {resource}"),
             Duration::from_millis(100),
@@ -410,18 +414,18 @@ fn check_settled(
     }
 }
 
-fn entry(cluster: &Cluster, caller: &Caller, it: &Use, allowed: bool) -> AuditEntry {
+fn entry(facts: &Facts, caller: &Caller, it: &Use, allowed: bool) -> AuditEntry {
     let short = |text: &str| text[..text.floor_char_boundary(MAX_AUDIT_TEXT_BYTES)].to_owned();
     let (object, owner) = match &it.object {
         Object::Resource(resource) => {
             let writer = (it.action == Action::Write).then_some(&caller.user);
-            (resource.to_string(), cluster.meta.owner(resource).or(writer).cloned())
+            (resource.to_string(), facts.meta.owner(resource).or(writer).cloned())
         }
         Object::Files(path) => (path.clone(), None),
         Object::Cluster => ("cluster".into(), None),
     };
     AuditEntry {
-        unix_ms: cluster.unix_ms(),
+        unix_ms: facts.unix_ms,
         user: caller.user.clone(),
         as_operator: caller.is_operator,
         action: it.action,

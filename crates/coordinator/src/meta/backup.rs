@@ -58,7 +58,7 @@ impl MetaState {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Change;
+    use crate::meta::Change;
 
     #[test]
     fn the_pieces_are_of_one_moment_and_damage_is_noticed() {

@@ -10,7 +10,6 @@ mod audit;
 pub(crate) mod backup;
 pub(crate) mod limits;
 
-use crate::PendingUpload;
 use crate::meta::access::{AccessLists, output_entry};
 use crate::meta::audit::AuditLog;
 use rand::Rng;
@@ -92,6 +91,22 @@ pub(crate) struct Entry {
 pub(crate) enum Origin {
     Client { token: String },
     Job { program: Program, committed_unix_ms: u64 },
+}
+
+/// What the metadata records of an unfinished upload. Its blobs have consecutive ids.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PendingUpload {
+    pub(crate) owner: String,
+    /// A hash of the request, which includes the hash of every block.
+    pub(crate) request: ContentHash,
+    pub(crate) first: BlobId,
+    pub(crate) blocks: u64,
+}
+
+impl PendingUpload {
+    pub(crate) fn blobs(&self) -> impl Iterator<Item = BlobId> + use<> {
+        (self.first.0..self.first.0 + self.blocks).map(BlobId)
+    }
 }
 
 /// One entry of the replicated log.

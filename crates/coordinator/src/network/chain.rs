@@ -18,20 +18,9 @@
 //! not keep the ports of several other nodes idle.
 
 use super::{NodeId, Route};
+use crate::tuning::*;
 use sluice_protocol::{Behind, End, Time, TransferId};
 use std::collections::VecDeque;
-
-/// The most transfers that are chained at a sender. Each reserves a receiver's port, for which
-/// other senders may soon be waiting, and two are enough to hide the leader.
-const MAX_CHAINED_AT_SENDER: usize = 2;
-
-/// Transfers are added to a chain while it has less than this queued, which covers a short stall of
-/// the leader. Longer transfers gain little from a fast hand-off, and a chained transfer reserves
-/// its sender's port while it waits.
-const QUEUED_MS: u64 = 150;
-/// After this long a chain gives up its slot, for other receivers and for transfers that cannot be
-/// chained.
-const TURN_MS: u64 = 500;
 
 /// A chain is identified by its first transfer.
 pub(super) type ChainId = TransferId;
@@ -77,11 +66,11 @@ impl TransferChain {
         self.broken.is_none()
             && self.shared.is_none_or(|shared| shared == at)
             && self.members.len() <= max_chained
-            && lasts_ms(queued_bytes, port_rate) < QUEUED_MS
+            && lasts_ms(queued_bytes, port_rate) < CHAIN_QUEUED_MS
     }
 
     pub fn has_had_its_turn(&self, port_rate: u64) -> bool {
-        lasts_ms(self.joined_bytes, port_rate) >= TURN_MS
+        lasts_ms(self.joined_bytes, port_rate) >= CHAIN_TURN_MS
     }
 
     /// Adds a chained transfer, and returns its place.

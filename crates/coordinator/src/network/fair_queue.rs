@@ -13,14 +13,9 @@
 use super::output_queues::OutputQueues;
 use super::topology::PortSet;
 use super::{Batch, Flow, Route};
+use crate::tuning::*;
 use sluice_protocol::{End, Item, Purpose, Time};
 use std::cmp::Reverse;
-use std::time::Duration;
-
-/// A flow is starved if its batches have waited this long and none has been taken.
-const STARVED_AFTER: Duration = Duration::from_secs(2);
-/// How long its ports stay reserved once it is served again.
-const RESERVED_FOR: Duration = Duration::from_secs(5);
 
 /// A user's place in [`FairQueue::users`].
 pub(super) type UserId = usize;

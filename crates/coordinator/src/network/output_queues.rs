@@ -3,12 +3,10 @@
 
 use super::topology::PortSet;
 use super::{Batch, Port, Route};
+use crate::tuning::*;
 use rustc_hash::FxHashMap;
 use sluice_protocol::{End, Item, MAX_BLOBS_PER_TRANSFER};
 use std::collections::VecDeque;
-
-/// More items would make the order that prepares them a large message.
-const MAX_ITEMS: usize = 1024;
 
 #[derive(Debug, Default)]
 pub(super) struct OutputQueues {
@@ -54,7 +52,7 @@ impl OutputQueues {
     pub fn push(&mut self, route: Route, item: Item, max_bytes: u64) {
         let bytes = item.bytes();
         let is_blob = matches!(item, Item::Blob { .. } | Item::Upload { .. });
-        let max_items = if is_blob { MAX_BLOBS_PER_TRANSFER } else { MAX_ITEMS };
+        let max_items = if is_blob { MAX_BLOBS_PER_TRANSFER } else { MAX_ITEMS_PER_TRANSFER };
         let queue = self.queue(route, bytes);
         match queue.back_mut() {
             Some(last)

@@ -6,28 +6,10 @@
 //! are late, for a while, and with several peers.
 
 use super::{Port, Route};
+use crate::tuning::*;
 use rustc_hash::FxHashMap;
 use sluice_protocol::{End, Time};
 use std::time::Duration;
-
-/// A port is slow if its transfers take this many times as long as is usual.
-const SLOW_FACTOR: f64 = 3.0;
-/// A port is judged each time that its transfers have taken this long together.
-const WINDOW_S: f64 = 0.25;
-/// It must be slow in this many windows in a row, and with this many peers.
-const MIN_WINDOWS: u32 = 3;
-const MIN_PEERS: usize = 3;
-/// How long a verdict stands without new evidence. After that the port is given work again.
-const VERDICT_LASTS: Duration = Duration::from_secs(60);
-/// The usual pace is the median over this many groups of ports, which one port cannot move.
-const GROUPS: usize = 16;
-const MIN_GROUPS: usize = 2;
-/// A group's pace is a moving average in which each transfer has this weight.
-const NEW_WEIGHT: f64 = 0.125;
-/// A pace that is older than this says nothing about the present.
-const PACE_LASTS: Duration = Duration::from_secs(20);
-/// Latency matters little to transfers that need this long, so they are all of one size class.
-const LONG_TRANSFER_MS: u64 = 50;
 
 pub(super) struct PortSpeeds {
     port_rate: u64,
@@ -41,7 +23,7 @@ pub(super) struct PortSpeeds {
 #[derive(Default)]
 struct Direction {
     /// By size class and group: the seconds that a byte takes, and when one last did.
-    paces: FxHashMap<u32, [Option<(f64, Time)>; GROUPS]>,
+    paces: FxHashMap<u32, [Option<(f64, Time)>; PACE_GROUPS]>,
     gauges: FxHashMap<Port, Gauge>,
 }
 
@@ -107,38 +89,38 @@ impl Direction {
         let groups = self.paces.entry(class).or_default();
         let fresh =
             |it: Option<(f64, Time)>| it.filter(|it| now - it.1 < PACE_LASTS).map(|it| it.0);
-        let own = port.0 as usize % GROUPS;
+        let own = port.0 as usize % PACE_GROUPS;
         let earlier = fresh(groups[own].take()).unwrap_or(pace);
         let mut others = Vec::from_iter(groups.iter().copied().filter_map(fresh));
-        groups[own] = Some((earlier + NEW_WEIGHT * (pace - earlier), now));
+        groups[own] = Some((earlier + NEW_PACE_WEIGHT * (pace - earlier), now));
         others.sort_unstable_by(f64::total_cmp);
-        (others.len() >= MIN_GROUPS).then(|| others[others.len() / 2])
+        (others.len() >= MIN_PACE_GROUPS).then(|| others[others.len() / 2])
     }
 }
 
 impl Gauge {
     /// Adds a transfer. Returns the port's rate if this shows the port to be slow.
     fn add(&mut self, peer: Port, bytes: u64, took_s: f64, usual_s: f64) -> Option<u64> {
-        let (window, is_late) = (&mut self.window, took_s > SLOW_FACTOR * usual_s);
+        let (window, is_late) = (&mut self.window, took_s > SLOW_PORT_FACTOR * usual_s);
         window.bytes = window.bytes.saturating_add(bytes);
         window.took_s += took_s;
         window.usual_s += usual_s;
         window.transfers += 1;
         window.late_transfers += u32::from(is_late);
-        if is_late && self.peers.len() < MIN_PEERS && !self.peers.contains(&peer) {
+        if is_late && self.peers.len() < MIN_SLOW_PEERS && !self.peers.contains(&peer) {
             self.peers.push(peer);
         }
-        if window.took_s < WINDOW_S {
+        if window.took_s < PORT_WINDOW_S {
             return None;
         }
         let Window { bytes, took_s, usual_s, transfers, late_transfers } = std::mem::take(window);
         // One long stall among prompt transfers is a busy process, and not a slow port.
-        if took_s <= SLOW_FACTOR * usual_s || 2 * late_transfers <= transfers {
+        if took_s <= SLOW_PORT_FACTOR * usual_s || 2 * late_transfers <= transfers {
             *self = Gauge::default();
             return None;
         }
         self.slow_windows = self.slow_windows.saturating_add(1);
-        let is_proven = self.slow_windows >= MIN_WINDOWS && self.peers.len() >= MIN_PEERS;
+        let is_proven = self.slow_windows >= MIN_SLOW_WINDOWS && self.peers.len() >= MIN_SLOW_PEERS;
         is_proven.then_some((bytes as f64 / took_s) as u64)
     }
 }

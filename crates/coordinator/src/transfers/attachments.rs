@@ -16,12 +16,9 @@ use super::broadcast::Broadcast;
 use crate::cluster::Cluster;
 use crate::meta::Change;
 use crate::network::{Flow, NodeId, Outcome, Route};
+use crate::tuning::*;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
-
-/// How long an attachment that nothing refers to is kept. Its client is probably about to submit.
-const UNUSED_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The attachments of all jobs, by the names of their data sets.
 #[derive(Default)]
@@ -52,11 +49,11 @@ impl Attachments {
         cluster: &mut Cluster,
         is_mapping: impl Fn(JobId) -> bool,
     ) -> Vec<(JobId, String)> {
-        self.deliveries.retain(|_, delivery| cluster.table.is_open(Flow::Job(delivery.job)));
+        self.deliveries.retain(|_, delivery| cluster.table().is_open(Flow::Job(delivery.job)));
         let mut stalls = Vec::new();
         for (dataset, (jobs, workers)) in demands(cluster, is_mapping) {
-            let Some((bytes, blocks)) = cluster.meta.attached(&dataset) else {
-                let name = workers.first().map_or("", |id| &cluster.workers[*id].name);
+            let Some((bytes, blocks)) = cluster.meta().attached(&dataset) else {
+                let name = workers.first().map_or("", |id| &cluster.workers()[*id].name);
                 let reason = |job| {
                     format!(
                         "waiting for the upload of a file that {name} lacks; `sluice wait {job}` \
@@ -68,7 +65,7 @@ impl Attachments {
             };
             let new = || Delivery::new(jobs[0], bytes, blocks);
             let delivery = self.deliveries.entry(dataset).or_insert_with(new);
-            for id in cluster.workers.ids() {
+            for id in cluster.workers().ids() {
                 delivery.broadcast.set_wants(id, workers.contains(&id));
             }
             delivery.advance(cluster);
@@ -77,8 +74,7 @@ impl Attachments {
                 stalls.extend(jobs.into_iter().map(|job| (job, reason.into())));
             }
         }
-        cluster.replicas.pinned =
-            self.deliveries.values().flat_map(|it| it.blobs.clone()).collect();
+        cluster.pin(self.deliveries.values().flat_map(|it| it.blobs.iter().copied()));
         stalls
     }
 
@@ -98,9 +94,9 @@ impl Attachments {
     /// Proposes to remove the attachments that have been unused for long enough.
     pub fn expire(&mut self, cluster: &mut Cluster) {
         let earlier = std::mem::take(&mut self.unused);
-        for name in cluster.meta.unused_attachments() {
-            let since = earlier.get(&name).copied().unwrap_or(cluster.now);
-            if cluster.now - since > UNUSED_TIMEOUT {
+        for name in cluster.meta().unused_attachments() {
+            let since = earlier.get(&name).copied().unwrap_or(cluster.now());
+            if cluster.now() - since > UNUSED_ATTACHMENT_TIMEOUT {
                 cluster.propose(Change::Remove(name), None);
             } else {
                 self.unused.insert(name, since);
@@ -117,15 +113,16 @@ fn demands(cluster: &Cluster, is_mapping: impl Fn(JobId) -> bool) -> BTreeMap<St
         demand.0.push(job);
         demand.1.extend(workers);
     };
-    for (&job, record) in &cluster.meta.jobs {
-        if record.end.is_some() || !cluster.table.is_open(Flow::Job(job)) {
+    for (&job, record) in &cluster.meta().jobs {
+        if record.end.is_some() || !cluster.table().is_open(Flow::Job(job)) {
             continue;
         }
         for Attachment { dataset, .. } in &record.spec.program.attachments {
             // Any worker may be asked to map. After that, further copies would only take slots from
             // the job's own transfers, unless they go to reducers.
             let is_mapping = is_mapping(job);
-            let workers = cluster.workers.iter().filter(|(_, it)| is_mapping || it.partitions > 0);
+            let workers =
+                cluster.workers().iter().filter(|(_, it)| is_mapping || it.partitions > 0);
             want(dataset, job, &mut workers.map(|(id, _)| id));
         }
     }
@@ -152,13 +149,13 @@ impl Delivery {
     }
 
     fn advance(&mut self, cluster: &mut Cluster) {
-        for (id, worker) in cluster.workers.iter() {
+        for (id, worker) in cluster.workers().iter() {
             if !worker.up {
                 self.broadcast.worker_left(id);
                 continue;
             }
             for (item, blob) in self.blobs.iter().enumerate() {
-                self.broadcast.set_holds(id, item, cluster.replicas.is_held_by(*blob, id));
+                self.broadcast.set_holds(id, item, cluster.replicas().is_held_by(*blob, id));
             }
         }
         self.broadcast.advance(cluster, Flow::Job(self.job));

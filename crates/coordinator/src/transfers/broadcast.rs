@@ -113,11 +113,10 @@ impl Broadcast {
     /// Asks the slot table for every transfer that can begin now, with [`Purpose::Broadcast`]. The
     /// flow must be open.
     pub fn advance(&mut self, cluster: &mut Cluster, flow: Flow) {
-        let (workers, now) = (&cluster.workers, cluster.now);
+        let (workers, now) = (cluster.workers(), cluster.now());
         let can_send = |from, to| {
-            workers[to].is_healthy(now)
-                && workers[from].up
-                && workers[from].reach.calls
+            workers[to].can_work(now)
+                && workers[from].can_send()
                 && !workers.are_cut_off(now, from, to)
         };
         // A worker with a slow port forwards only what no other could.

@@ -7,7 +7,7 @@
 
 use crate::cluster::Cluster;
 use crate::meta::limits::MAX_NAME_BYTES;
-use crate::network::{Endpoint, Flow, NodeId, Outcome, Route};
+use crate::network::{Flow, NodeId, Outcome};
 use rustc_hash::FxHashMap;
 use sluice_protocol::{Borrow, FromLeader, Item, Loan, MAX_OPEN_LOANS, Purpose, StorageAccess};
 
@@ -36,11 +36,11 @@ impl Loans {
         client: NodeId,
         Borrow { number, from, bytes }: Borrow,
     ) {
-        let (flow, state) = (Flow::Loans(client), &cluster.sessions[&client]);
-        let to = Endpoint { node: client, port: state.port };
+        let Some(state) = cluster.session(client) else { return };
+        let (user, to) = (state.name.clone(), state.port);
         let borrower = self.borrowers.entry(client).or_insert_with(|| {
-            cluster.table.open(flow, &state.name, 0);
-            Borrower { user: state.name.clone(), open: 0 }
+            cluster.open_flow(Flow::Loans(client), &user);
+            Borrower { user, open: 0 }
         });
         let open_by_user = self.open_by_user.entry(borrower.user.clone()).or_default();
         let port = if borrower.open >= MAX_OPEN_LOANS || *open_by_user >= MAX_OPEN_LOANS_PER_USER {
@@ -58,9 +58,8 @@ impl Loans {
             Ok(port) => {
                 borrower.open += 1;
                 *open_by_user += 1;
-                let route =
-                    Route { flow, purpose: Purpose::Loan, from: Endpoint { port, ..to }, to };
-                cluster.table.want(route, Item::Foreign { number, bytes: bytes.max(1) });
+                let item = Item::Foreign { number, bytes: bytes.max(1) };
+                cluster.lend(client, Purpose::Loan, [port, to], item);
             }
             Err(why) => cluster.send(client, FromLeader::Loan(number, Loan::Denied(why))),
         }
@@ -75,26 +74,16 @@ impl Loans {
         access: StorageAccess,
         bytes: u64,
     ) {
-        let flow = Flow::Loans(worker);
         let borrower = self.borrowers.entry(worker).or_insert_with(|| {
-            cluster.table.open(flow, STORAGE_USER, 0);
+            cluster.open_flow(Flow::Loans(worker), STORAGE_USER);
             Borrower { user: STORAGE_USER.into(), open: 0 }
         });
         borrower.open += 1;
         *self.open_by_user.entry(STORAGE_USER.into()).or_default() += 1;
-        let storage = format!("{STORAGE_USER} of {}", cluster.workers[worker].machine);
-        let [own, storage] = [cluster.sessions[&worker].port, cluster.workers.port(&storage)]
-            .map(|port| Endpoint { node: worker, port });
-        let (from, to) =
-            if access == StorageAccess::Read { (storage, own) } else { (own, storage) };
-        let route = Route { flow, purpose: Purpose::Storage, from, to };
-        cluster.table.want(route, Item::Foreign { number, bytes: bytes.clamp(1, MAX_BYTES) });
-    }
-
-    pub fn tell(cluster: &mut Cluster, client: NodeId, items: &[Item], event: Loan) {
-        if let [Item::Foreign { number, .. }] = items {
-            cluster.send(client, FromLeader::Loan(*number, event));
-        }
+        let (own, storage) = (cluster.workers()[worker].port, cluster.storage_port(worker));
+        let ports = if access == StorageAccess::Read { [storage, own] } else { [own, storage] };
+        let item = Item::Foreign { number, bytes: bytes.clamp(1, MAX_BYTES) };
+        cluster.lend(worker, Purpose::Storage, ports, item);
     }
 
     pub fn ended(
@@ -109,19 +98,15 @@ impl Loans {
             self.open_by_user.entry(borrower.user.clone()).and_modify(|open| *open -= items.len());
         }
         if *outcome != Outcome::Stored {
-            Loans::tell(
-                cluster,
-                client,
-                items,
-                Loan::Denied("the transfer broke or was preempted each time".into()),
-            );
+            let why = "the transfer broke or was preempted each time";
+            cluster.tell_borrower(client, items, Loan::Denied(why.into()));
         }
     }
 
     pub fn borrower_left(&mut self, cluster: &mut Cluster, client: NodeId) {
         if let Some(borrower) = self.borrowers.remove(&client) {
             self.open_by_user.entry(borrower.user).and_modify(|open| *open -= borrower.open);
-            cluster.table.close(cluster.now, Flow::Loans(client));
+            cluster.close_flow(Flow::Loans(client));
         }
     }
 }

@@ -1,5 +1,5 @@
 //! Transfers that are not a job's shuffle or a blob's copy: broadcasts, the attachments that they
-//! carry, slots that other engines borrow, and the measurement of the switch.
+//! carry, slots that other engines borrow, and the probe of the switch.
 
 pub(crate) mod attachments;
 pub(crate) mod broadcast;

@@ -7,20 +7,10 @@
 
 use crate::cluster::{Cluster, RequestId};
 use crate::network::{NodeId, Outcome};
+use crate::tuning::*;
 use sluice_protocol::*;
 use std::collections::BTreeMap;
 use std::time::Duration;
-
-/// How long a transfer lasts at the full rate.
-const STEP: Duration = Duration::from_secs(4);
-/// TCP is still finding its pace, and queues are filling.
-const WARM_UP: Duration = Duration::from_millis(400);
-/// A step in which all transfers ran side by side for less is repeated, with more bytes.
-const MIN_WINDOW: Duration = Duration::from_secs(2);
-const MAX_REPEATS: u32 = 8;
-/// Transfers that get less than this share of a port each have surely filled the switch. More would
-/// only lose packets.
-const FULL: f64 = 0.8;
 
 pub(crate) struct Probe {
     /// One worker of each machine.
@@ -37,8 +27,8 @@ pub(crate) struct Probe {
 impl Probe {
     pub fn new(cluster: &Cluster) -> Result<Probe, Refusal> {
         let by_port: BTreeMap<_, _> = cluster
-            .workers
-            .schedulable(cluster.now)
+            .workers()
+            .schedulable(cluster.now())
             .map(|(id, worker)| (worker.port, id))
             .collect();
         if by_port.len() < 2 {
@@ -51,9 +41,9 @@ impl Probe {
             });
         }
         Ok(Probe {
-            max_transfers: cluster.settings.slots.min(by_port.len() as u32),
+            max_transfers: cluster.settings().slots.min(by_port.len() as u32),
             workers: by_port.into_values().collect(),
-            transfer_bytes: cluster.settings.port_rate.saturating_mul(STEP.as_secs()),
+            transfer_bytes: cluster.settings().port_rate.saturating_mul(PROBE_STEP.as_secs()),
             repeats: 0,
             traces: BTreeMap::new(),
             under_way: 0,
@@ -75,12 +65,12 @@ impl Probe {
         cluster: &mut Cluster,
         request_id: RequestId,
     ) -> Result<Option<ProbeResult>, Refusal> {
-        if cluster.meta.jobs.values().any(|job| job.end.is_none())
-            || cluster.table.serves_other_than(request_id.flow())
+        if cluster.meta().jobs.values().any(|job| job.end.is_none())
+            || cluster.table().serves_other_than(request_id.flow())
         {
             return Err(disturbed("there are jobs or transfers under way"));
         }
-        for (sender, time, bytes) in cluster.table.progress(request_id.flow()) {
+        for (sender, time, bytes) in cluster.table().progress(request_id.flow()) {
             self.traces.entry(sender).or_default().note(time, bytes);
         }
         if self.under_way > 0 {
@@ -95,7 +85,7 @@ impl Probe {
                 let findings = self.findings(cluster);
                 let share =
                     last.rate as f64 / findings.port_rate as f64 / f64::from(last.transfers);
-                if share < FULL || last.transfers == self.max_transfers {
+                if share < FULL_SWITCH_SHARE || last.transfers == self.max_transfers {
                     return Ok(Some(findings));
                 }
                 self.max_transfers.min(last.transfers * 2)
@@ -111,7 +101,7 @@ impl Probe {
         request_id: RequestId,
         transfers: usize,
     ) -> Result<(), Refusal> {
-        if self.workers.iter().any(|worker| !cluster.workers[*worker].up) {
+        if self.workers.iter().any(|worker| !cluster.workers()[*worker].up) {
             return Err(disturbed("a worker was lost"));
         }
         let receivers = self.workers.iter().cycle().skip(self.workers.len() / 2);
@@ -135,7 +125,7 @@ impl Probe {
             Some(rate) => {
                 self.steps.push(ProbeStep { transfers: traces.len() as u32, rate: rate as u64 })
             }
-            None if self.repeats == MAX_REPEATS => {
+            None if self.repeats == MAX_PROBE_REPEATS => {
                 return Err(Refusal::failed(
                     "the transfers end too soon to be measured; is --port-rate too low?",
                 ));
@@ -158,8 +148,8 @@ impl Probe {
             port_rate,
             slots: carried,
             filled,
-            configured_slots: cluster.settings.slots,
-            configured_port_rate: cluster.settings.port_rate,
+            configured_slots: cluster.settings().slots,
+            configured_port_rate: cluster.settings().port_rate,
         }
     }
 }
@@ -203,9 +193,9 @@ impl Trace {
 fn joint_rate(traces: &[Trace]) -> Option<f64> {
     let spans = traces
         .iter()
-        .map(|trace| Some((trace.points.first()?.0 + WARM_UP, trace.points.last()?.0)));
+        .map(|trace| Some((trace.points.first()?.0 + PROBE_WARM_UP, trace.points.last()?.0)));
     let (from, to) = spans.reduce(|a, b| Some((a?.0.max(b?.0), a?.1.min(b?.1))))??;
-    if to < from + MIN_WINDOW {
+    if to < from + MIN_PROBE_WINDOW {
         return None;
     }
     let gains = traces.iter().map(|trace| Some(trace.bytes_at(to)? - trace.bytes_at(from)?));

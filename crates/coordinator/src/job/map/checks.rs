@@ -7,8 +7,8 @@
 use super::coverage::InputCoverage;
 use super::locality::{Holders, InputLocality};
 use crate::cluster::replicas::Replicas;
-use crate::job::policy::tuning::FILES_PER_CHECK;
 use crate::network::NodeId;
+use crate::tuning::FILES_PER_CHECK;
 use sluice_protocol::InputCheck;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -1,8 +1,8 @@
 //! Which workers can read each byte of a job's input without a transfer.
 
 use super::coverage::non_empty;
+use crate::cluster::Cluster;
 use crate::cluster::replicas::Replicas;
-use crate::cluster::workers::WorkerRegistry;
 use crate::network::NodeId;
 use sluice_protocol::{Block, DataFile, Location, Source, Split};
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,11 +44,11 @@ impl Holders {
 }
 
 impl InputLocality {
-    pub fn new(files: Vec<DataFile>, workers: &mut WorkerRegistry) -> InputLocality {
+    pub fn new(files: Vec<DataFile>, cluster: &mut Cluster) -> InputLocality {
         let file = |data: DataFile| File {
             adopters: match &data.location {
                 Location::Adopted(copies) => {
-                    copies.iter().map(|(name, _)| workers.named(name)).collect()
+                    copies.iter().map(|(name, _)| cluster.worker_named(name)).collect()
                 }
                 _ => Vec::new(),
             },

@@ -21,12 +21,12 @@ pub(super) mod shares;
 pub(super) mod strata;
 
 use super::context::{Context, JobCore};
-use super::policy::tuning::*;
 use super::policy::{self, MapView, Measured};
 use crate::cluster::Cluster;
-use crate::cluster::workers::WorkerRegistry;
+use crate::cluster::workers::Usage;
 use crate::meta::Change;
 use crate::network::{NodeId, Outcome, Route};
+use crate::tuning::*;
 use attempts::{Attempt, AttemptState, AttemptTable};
 use checks::InputChecks;
 use coverage::{Claim, InputCoverage};
@@ -35,7 +35,6 @@ use order::InputOrder;
 use poison::PoisonDetector;
 use policy::partitioning::KeySample;
 use policy::speculation::Help;
-use rand::seq::SliceRandom;
 use shares::{Piece, Shares};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -124,13 +123,13 @@ pub(super) enum MapEvent {
 }
 
 impl MapStage {
-    pub fn new(files: Vec<DataFile>, strata: Strata, workers: &mut WorkerRegistry) -> MapStage {
+    pub fn new(files: Vec<DataFile>, strata: Strata, cluster: &mut Cluster) -> MapStage {
         MapStage {
             input: InputCoverage::new(files.iter().map(|file| file.bytes)),
             order: InputOrder::new(files.iter().map(|file| file.bytes)),
             labels: Labels::default(),
             checks: InputChecks::new(files.len()),
-            locality: InputLocality::new(files, workers),
+            locality: InputLocality::new(files, cluster),
             shares: Shares::default(),
             attempts: AttemptTable::default(),
             outputs: BTreeMap::new(),
@@ -193,10 +192,10 @@ impl MapStage {
         if self.shares.is_current() && !self.shares.is_plan_due(cx.now()) {
             return;
         }
-        if !self.shares.is_listed_at(cx.cluster.replicas.version) {
+        if !self.shares.is_listed_at(cx.cluster.replicas().version) {
             self.list_unclaimed(cx.cluster);
         }
-        cx.cluster.effort.steps += self.shares.piece_count() as u64;
+        cx.cluster.count_steps(self.shares.piece_count() as u64);
         let view = self.view(cx.job, cx.cluster);
         let mappers = policy::assignment::expected_mappers(&view);
         let quotas = policy::baselines::quotas(&view, &mappers);
@@ -218,7 +217,7 @@ impl MapStage {
         let max_bytes =
             (self.input.bytes() / PIECES_PER_JOB).clamp(MIN_PIECE_BYTES, MAX_SPLIT_BYTES);
         let (file, mut pieces) = (within.file, Vec::new());
-        for (range, holders) in self.locality.holders(&cluster.replicas, file, &within.range) {
+        for (range, holders) in self.locality.holders(cluster.replicas(), file, &within.range) {
             let ranges = self.strata.divide(file, range).into_iter();
             let free = ranges.flat_map(|range| self.input.free_pieces(file, range, max_bytes));
             pieces.extend(free.map(|piece| (piece, holders.clone())));
@@ -242,11 +241,11 @@ impl MapStage {
         let files = self.input.unfinished_files().map(whole);
         let mut pieces = Vec::from_iter(files.flat_map(|file| self.free_pieces(cluster, &file)));
         // In random order, what is mapped first is a fair sample of the keys. The last pieces are
-        // mapped first, so the probes go there.
-        pieces.shuffle(&mut cluster.rng);
-        pieces.sort_by_key(|(piece, _)| self.strata.probe_bytes(piece).is_some());
-        cluster.effort.listings += 1;
-        self.shares.list(pieces, cluster.replicas.version);
+        // mapped first, so the pilots go there.
+        cluster.shuffle(&mut pieces);
+        pieces.sort_by_key(|(piece, _)| self.strata.pilot_bytes(piece).is_some());
+        cluster.count_listing();
+        self.shares.list(pieces, cluster.replicas().version);
     }
 
     fn stall_for(&self, cx: &mut Context, file: u32) {
@@ -266,7 +265,7 @@ impl MapStage {
     pub fn set_plan(&mut self, plan: &Arc<JobPlan>) {
         self.sample = None;
         if !std::mem::take(&mut self.strata).is_empty() {
-            // The input need no longer be divided for probes that were not taken.
+            // The input need no longer be divided for pilots that were not taken.
             self.shares.invalidate();
         }
         if plan.waves > 1 {
@@ -287,7 +286,8 @@ impl MapStage {
 
     fn start_check(&mut self, cx: &mut Context, worker: NodeId) {
         if cx.job.is_running() && cx.cluster.has_attachments(worker, &cx.job.program) {
-            let files = self.checks.take(worker, &self.input, &self.locality, &cx.cluster.replicas);
+            let files =
+                self.checks.take(worker, &self.input, &self.locality, cx.cluster.replicas());
             if !files.is_empty() {
                 cx.cluster.send(worker, FromLeader::Check(cx.job.id, files));
             }
@@ -350,7 +350,7 @@ impl MapStage {
         let bytes = policy::split_size::fitted(&self.view(cx.job, cx.cluster), group, bytes);
         let file_bytes = |split: &Split| self.locality.file(split.file).bytes;
         let (split, position) = self.shares.take(group, worker, bytes, file_bytes);
-        if self.strata.probe_bytes(&split).is_some() && bytes == split.bytes() {
+        if self.strata.pilot_bytes(&split).is_some() && bytes == split.bytes() {
             self.shares.postpone_next(group);
         }
         let wave = cx.job.wave_at(position);
@@ -369,7 +369,7 @@ impl MapStage {
     fn supply(&mut self, cx: &mut Context, id: AttemptId, needs: Vec<Range<u64>>) {
         let (worker, split) = (self.attempts[id].worker, self.attempts[id].split.clone());
         let file = split.file;
-        let holders = |need| self.locality.holders_for(&cx.cluster.replicas, &split, need);
+        let holders = |need| self.locality.holders_for(cx.cluster.replicas(), &split, need);
         let mut fetching = Vec::new();
         for (range, holders) in Vec::from_iter(needs.iter().flat_map(holders)) {
             let Holders::Only(holders) = holders else { continue };
@@ -386,7 +386,7 @@ impl MapStage {
                 job: cx.job.id,
                 file,
                 file_bytes: self.locality.file(file).bytes,
-                source: self.locality.source(&cx.cluster.replicas, file, ranges, from),
+                source: self.locality.source(cx.cluster.replicas(), file, ranges, from),
                 range: range.clone(),
             };
             cx.transfer(Purpose::RemoteRead, from, worker, item);
@@ -411,11 +411,13 @@ impl MapStage {
             split: split.clone(),
             name: file.name.clone(),
             file_bytes: file.bytes,
-            source: self.locality.source(&cx.cluster.replicas, split.file, needs, *worker),
+            source: self.locality.source(cx.cluster.replicas(), split.file, needs, *worker),
             first: self.input.known_start(split),
             precedence: match self.poison.suspects(split) {
                 true => Precedence::Alone,
-                false => policy::fair_share::precedence(cx.job.rank, &cx.cluster.workers[*worker]),
+                false => {
+                    policy::fair_share::precedence(cx.job.rank, &cx.cluster.workers()[*worker])
+                }
             },
         };
         cx.cluster.send(*worker, FromLeader::Map(cx.job.id, task));
@@ -464,7 +466,8 @@ impl MapStage {
         self.insert(cx, id, Attempt { state, needs: Vec::new(), ..attempt });
 
         if policy::fair_share::is_fair_measurement(&self.view(cx.job, cx.cluster), worker, split) {
-            cx.cluster.workers[worker].measure(
+            cx.cluster.time_split(
+                worker,
                 cx.job.kind(),
                 split.bytes(),
                 mapped.took,
@@ -557,13 +560,13 @@ impl MapStage {
         }
         if cx
             .cluster
-            .workers
+            .workers()
             .schedulable_for(cx.now(), &cx.job.program)
             .all(|(other, _)| other == worker)
         {
             cx.stall(format!("waiting for a second worker, since the only one says: {reason}"));
         }
-        let worker = &cx.cluster.workers[worker].name;
+        let worker = &cx.cluster.workers()[worker].name;
         tracing::warn!(worker, reason, "trying another copy");
         self.shares.invalidate();
     }
@@ -589,7 +592,7 @@ impl MapStage {
             let attempt = self.remove(cx, id);
             self.insert(cx, id, Attempt { state: AttemptState::Flushing(output), ..attempt });
         }
-        cx.job.workers.entry(worker).and_modify(|it| it.last_flush = Some(cx.cluster.now));
+        cx.job.workers.entry(worker).and_modify(|it| it.last_flush = Some(cx.cluster.now()));
         cx.cluster.send(worker, FromLeader::Flush(cx.job.id, output, attempts));
     }
 
@@ -659,12 +662,11 @@ impl MapStage {
     /// Gives up flushes that seem to hang, and attempts on workers that can reach no other.
     pub fn reconcile(&mut self, cx: &mut Context) {
         for id in policy::speculation::timed_out_flushes(&self.view(cx.job, cx.cluster)) {
-            let now = cx.now();
-            cx.cluster.workers[self.attempts[id].worker].quarantine(now, "a flush has timed out");
+            cx.cluster.quarantine(self.attempts[id].worker, "a flush has timed out");
             cx.set_seems_hung(self.attempts[id].worker, true);
             self.abandon(cx, id);
         }
-        for id in self.attempts.ids_where(|it| !cx.cluster.workers[it.worker].reach.calls) {
+        for id in self.attempts.ids_where(|it| !cx.cluster.workers()[it.worker].can_send()) {
             self.abandon(cx, id);
         }
     }
@@ -703,7 +705,7 @@ impl MapStage {
 
     /// A restarted worker says what its last process died of.
     pub fn died(&mut self, cx: &mut Context, id: NodeId, death: Death) {
-        let (Death { split, how, is_certain }, worker) = (&death, &cx.cluster.workers[id]);
+        let (Death { split, how, is_certain }, worker) = (&death, &cx.cluster.workers()[id]);
         tracing::warn!(worker = worker.name, how, ?split, is_certain, "a worker died in a task");
         let what = match split {
             Some(split) if !self.input.has_file(split.file) => return,
@@ -768,20 +770,19 @@ impl MapStage {
     /// busy threads, which spans all jobs.
     fn insert(&mut self, cx: &mut Context, id: AttemptId, attempt: Attempt) {
         cx.enlist(attempt.worker);
-        cx.cluster.workers[attempt.worker].mapping += u32::from(attempt.holds_thread());
+        cx.cluster.occupy(attempt.worker, Usage::threads(u32::from(attempt.holds_thread())));
         self.attempts.insert(id, attempt);
     }
 
     fn remove(&mut self, cx: &mut Context, id: AttemptId) -> Attempt {
         let attempt = self.attempts.remove(id);
-        let worker = &mut cx.cluster.workers[attempt.worker];
-        worker.mapping -= u32::from(attempt.holds_thread());
+        cx.cluster.vacate(attempt.worker, Usage::threads(u32::from(attempt.holds_thread())));
         if let Some(since) = attempt.mapping_since() {
-            let span = cx.job.elapsed_s(since)..cx.job.elapsed_s(cx.cluster.now);
+            let span = cx.job.elapsed_s(since)..cx.job.elapsed_s(cx.cluster.now());
             cx.job.trace.attempt_ended(
                 attempt.worker,
                 span,
-                cx.cluster.workers[attempt.worker].threads,
+                cx.cluster.workers()[attempt.worker].threads,
             );
         }
         attempt

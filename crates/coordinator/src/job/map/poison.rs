@@ -5,8 +5,8 @@
 //! which spares the other workers. A job fails only on the word of restarted workers, which know
 //! whether a task crashed them or took their memory.
 
-use crate::job::policy::tuning::{MAX_DEATHS, POISON_BACKOFF};
 use crate::network::{NodeId, Port};
+use crate::tuning::{MAX_DEATHS, POISON_BACKOFF};
 use sluice_protocol::{Death, Split, Time};
 use std::collections::{BTreeMap, VecDeque};
 

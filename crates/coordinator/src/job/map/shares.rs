@@ -6,8 +6,8 @@
 //! go.
 
 use super::locality::Holders;
-use crate::job::policy::tuning::*;
 use crate::network::NodeId;
+use crate::tuning::*;
 use rustc_hash::FxHashMap;
 use sluice_plan::{Mapper, Pool, balance};
 use sluice_protocol::{Split, Time};

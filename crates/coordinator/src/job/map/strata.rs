@@ -2,26 +2,26 @@
 //!
 //! Keys often follow the place in the input, as in a sorted text, so the splits that happen to be
 //! mapped first say little about the rest. The input is therefore divided into equal *strata*, and
-//! until the plan is chosen the workers first map a small *probe* in each. A probe is
-//! an ordinary split whose output is used like any other. In the key sample it stands for its whole
+//! until the plan is chosen the workers first map a small *pilot* split in each. A pilot is an
+//! ordinary split whose output is used like any other. In the key sample it stands for its whole
 //! stratum.
 
-use crate::job::policy::tuning::*;
+use crate::tuning::*;
 use sluice_protocol::Split;
 use std::f64::consts::SQRT_2;
 use std::ops::Range;
 
-/// The default has no strata, and so no probes.
+/// The default has no strata, and so no pilots.
 #[derive(Default)]
 pub(in crate::job) struct Strata {
-    files: Vec<Option<Probes>>,
-    /// How many more probes the sample should have.
-    missing_probes: u64,
+    files: Vec<Option<Pilots>>,
+    /// How many more pilots the sample should have.
+    missing_pilots: u64,
 }
 
-/// A file's probes begin at `first`, and every `step` bytes after it.
+/// A file's pilots begin at `first`, and every `step` bytes after it.
 #[derive(Clone, Copy)]
-struct Probes {
+struct Pilots {
     first: u64,
     step: u64,
 }
@@ -37,16 +37,16 @@ impl Strata {
             if bytes >= usual {
                 step = bytes.div_ceil(count);
             } else {
-                // Small files share a stratum, whose probe is in the one that completes it.
+                // Small files share a stratum, whose pilot is in the one that completes it.
                 small_bytes += bytes;
                 (count, small_bytes) = (small_bytes / usual, small_bytes % usual);
             }
-            // Files that are each sorted have like keys at like places, so each is probed at other
+            // Files that are each sorted have like keys at like places, so each is sampled at other
             // places. The multiples of an irrational number leave no wide gap between them.
             let room = step.min(bytes).saturating_sub(MIN_SPLIT_BYTES) as f64;
             let first = ((index as f64 * SQRT_2).fract() * room) as u64;
-            strata.files.push((count > 0).then_some(Probes { first, step }));
-            strata.missing_probes += count;
+            strata.files.push((count > 0).then_some(Pilots { first, step }));
+            strata.missing_pilots += count;
         }
         strata
     }
@@ -56,30 +56,30 @@ impl Strata {
     }
 
     /// Whether the sample has yet to reach all of the input.
-    pub fn lacks_probes(&self) -> bool {
-        self.missing_probes > 0
+    pub fn lacks_pilots(&self) -> bool {
+        self.missing_pilots > 0
     }
 
-    /// The length of the stratum whose probe begins where this split does, if there is one.
-    fn probed_by(&self, split: &Split) -> Option<u64> {
-        let Probes { first, step } = (*self.files.get(split.file as usize)?)?;
+    /// The length of the stratum whose pilot begins where this split does, if there is one.
+    fn sampled_by(&self, split: &Split) -> Option<u64> {
+        let Pilots { first, step } = (*self.files.get(split.file as usize)?)?;
         (split.range.start % step == first).then_some(step)
     }
 
-    /// How much of a piece to map as a probe, if it begins with one.
-    pub fn probe_bytes(&self, piece: &Split) -> Option<u64> {
+    /// How much of a piece to map as a pilot, if it begins with one.
+    pub fn pilot_bytes(&self, piece: &Split) -> Option<u64> {
         let part = |bytes| (bytes as f64 * SAMPLED_PART_WHEN_BEHIND).ceil() as u64;
-        self.probed_by(piece).map(|bytes| part(bytes).max(MIN_PROBE_BYTES))
+        self.sampled_by(piece).map(|bytes| part(bytes).max(MIN_PILOT_BYTES))
     }
 
-    /// Divides a range of a file wherever a probe begins.
+    /// Divides a range of a file wherever a pilot begins.
     pub fn divide(&self, file: u32, range: Range<u64>) -> Vec<Range<u64>> {
         let (mut rest, mut ranges) = (range, Vec::new());
-        if let Some(&Some(Probes { first, step })) = self.files.get(file as usize) {
-            let mut probe = first + (rest.start + 1).saturating_sub(first).next_multiple_of(step);
-            while probe < rest.end {
-                ranges.push(rest.start..probe);
-                (rest.start, probe) = (probe, probe.saturating_add(step));
+        if let Some(&Some(Pilots { first, step })) = self.files.get(file as usize) {
+            let mut pilot = first + (rest.start + 1).saturating_sub(first).next_multiple_of(step);
+            while pilot < rest.end {
+                ranges.push(rest.start..pilot);
+                (rest.start, pilot) = (pilot, pilot.saturating_add(step));
             }
         }
         ranges.push(rest);
@@ -88,8 +88,8 @@ impl Strata {
 
     /// Notes that a split is mapped, and returns how many times its output counts in the sample.
     pub fn mapped(&mut self, split: &Split) -> f64 {
-        let Some(bytes) = self.probed_by(split) else { return 1.0 };
-        self.missing_probes = self.missing_probes.saturating_sub(1);
+        let Some(bytes) = self.sampled_by(split) else { return 1.0 };
+        self.missing_pilots = self.missing_pilots.saturating_sub(1);
         (bytes as f64 / split.bytes().max(1) as f64).max(1.0)
     }
 }
@@ -101,29 +101,29 @@ mod tests {
     const STRATUM: u64 = MIN_STRATUM_BYTES;
 
     #[test]
-    fn each_stratum_has_a_probe_that_stands_for_it() {
+    fn each_stratum_has_a_pilot_that_stands_for_it() {
         let mut strata = Strata::new(&[2 * STRATUM], 8);
         assert_eq!(strata.divide(0, 5..2 * STRATUM), [5..STRATUM, STRATUM..2 * STRATUM]);
         let split = |start| Split { file: 0, range: start..start + STRATUM / 8 };
-        assert_eq!(strata.probe_bytes(&split(STRATUM)), Some(MIN_PROBE_BYTES));
-        assert_eq!(strata.probe_bytes(&split(5)), None);
+        assert_eq!(strata.pilot_bytes(&split(STRATUM)), Some(MIN_PILOT_BYTES));
+        assert_eq!(strata.pilot_bytes(&split(5)), None);
 
         assert_eq!([0, 5].map(|start| strata.mapped(&split(start))), [8.0, 1.0]);
-        assert!(strata.lacks_probes());
+        assert!(strata.lacks_pilots());
         strata.mapped(&split(STRATUM));
-        assert!(!strata.lacks_probes());
+        assert!(!strata.lacks_pilots());
     }
 
     #[test]
-    fn few_of_many_small_files_are_probed() {
+    fn few_of_many_small_files_are_sampled() {
         let strata = Strata::new(&[1000; 3200], 2);
         let weights =
-            (0..3200).filter_map(|file| strata.probed_by(&Split { file, range: 0..1000 }));
+            (0..3200).filter_map(|file| strata.sampled_by(&Split { file, range: 0..1000 }));
         assert_eq!(Vec::from_iter(weights), [100_000; 32]);
     }
 
     #[test]
-    fn files_of_one_stratum_are_probed_at_different_places() {
+    fn files_of_one_stratum_are_sampled_at_different_places() {
         let bytes = 100 * STRATUM;
         let strata = Strata::new(&[bytes; 32], 2);
         let place = |file| strata.divide(file, 0..bytes).last().unwrap().start;

@@ -1,17 +1,17 @@
 //! How fast and how soon each worker can map, and which input it takes next.
 
 use super::MapView;
-use super::tuning::{MAX_GUESSED_SPEED_RATIO, MIN_URGENT_PART, UNKNOWN_SPEED};
 use crate::job::map::locality::Holders;
 use crate::job::map::shares::{Piece, weight};
 use crate::network::NodeId;
+use crate::tuning::{MAX_GUESSED_SPEED_RATIO, MIN_URGENT_PART, UNKNOWN_SPEED};
 use sluice_plan::Mapper;
 use sluice_protocol::Strategy;
 use std::cmp::Reverse;
 
 /// The locality group that a worker should map from next, which is the one that the plan leaves
 /// most wholly to it. What it shares more evenly is kept for last, when it can absorb the errors of
-/// the estimates. Probes of the keys come before all else.
+/// the estimates. Pilot splits come before all else.
 pub(in crate::job) fn next_group(view: &MapView, worker: NodeId) -> Option<usize> {
     let shares = view.shares;
     if !shares.is_current() {
@@ -25,8 +25,8 @@ pub(in crate::job) fn next_group(view: &MapView, worker: NodeId) -> Option<usize
     }
     let is_backed_up = is_backed_up(view, worker);
     let groups = groups.filter(|group| !(is_backed_up && has_other_mapper(view, *group)));
-    let is_probe = |piece: &Piece| view.strata.probe_bytes(&piece.split).is_some();
-    let has_probe = |group: &usize| shares.next_piece(*group).is_some_and(is_probe);
+    let is_pilot = |piece: &Piece| view.strata.pilot_bytes(&piece.split).is_some();
+    let has_pilot = |group: &usize| shares.next_piece(*group).is_some_and(is_pilot);
     let parts = groups.map(|group| (group, shares.part(group, worker)));
     // With waves, the lowest keys come first, as far as the worker has a real share in them.
     let urgency = |&(group, part): &(usize, f64)| {
@@ -34,14 +34,14 @@ pub(in crate::job) fn next_group(view: &MapView, worker: NodeId) -> Option<usize
             shares.next_piece(group).filter(|_| view.job.waves() > 1 && part >= MIN_URGENT_PART)?;
         Some(Reverse(view.job.wave_at(piece.position)))
     };
-    let ranked = parts.map(|it| ((has_probe(&it.0), urgency(&it)), it));
+    let ranked = parts.map(|it| ((has_pilot(&it.0), urgency(&it)), it));
     let (_, (group, part)) = ranked.max_by(|a, b| a.0.cmp(&b.0).then(a.1.1.total_cmp(&b.1.1)))?;
     (part > 0.0 || view.job.spec.strategy == Strategy::Installments).then_some(group)
 }
 
 /// Whether a worker's port is slow, and cannot carry its map output as fast as it makes it.
 fn is_backed_up(view: &MapView, id: NodeId) -> bool {
-    let worker = &view.cluster.workers[id];
+    let worker = &view.cluster.workers()[id];
     let (Some(rate), Strategy::Installments) = (worker.slow_port_rate(), view.job.spec.strategy)
     else {
         return false;
@@ -52,7 +52,7 @@ fn is_backed_up(view: &MapView, id: NodeId) -> bool {
 
 /// Whether a worker whose port is not slow can map a group.
 fn has_other_mapper(view: &MapView, group: usize) -> bool {
-    let workers = &view.cluster.workers;
+    let workers = view.cluster.workers();
     let is_fit = |id: NodeId| {
         let worker = &workers[id];
         worker.is_schedulable(view.now())
@@ -70,7 +70,7 @@ fn has_other_mapper(view: &MapView, group: usize) -> bool {
 /// The workers come first, by their ids, and then those that are expected but not yet known by
 /// name. One that will not map at all starts at infinity.
 pub(in crate::job) fn expected_mappers(view: &MapView) -> Vec<Mapper> {
-    let (workers, now) = (&view.cluster.workers, view.now());
+    let (workers, now) = (view.cluster.workers(), view.now());
     let speeds = workers.speeds(view.job.kind());
     let mut mappers =
         Vec::from_iter(speeds.iter().map(|&speed| Mapper { start_s: f64::INFINITY, speed }));
@@ -98,11 +98,11 @@ pub(in crate::job) fn expected_mappers(view: &MapView) -> Vec<Mapper> {
 
 /// Fills in the workers that have yet to come.
 fn add_newcomers(view: &MapView, mappers: &mut Vec<Mapper>) {
-    let (workers, coming) = (&view.cluster.workers, view.cluster.coming() as usize);
+    let (workers, coming) = (view.cluster.workers(), view.cluster.coming() as usize);
     if coming == 0 {
         return;
     }
-    let stagger_s = view.cluster.settings.stagger.as_secs_f64();
+    let stagger_s = view.cluster.settings().stagger.as_secs_f64();
     let known = Vec::from_iter(
         workers
             .schedulable_for(view.now(), &view.job.program)

@@ -28,7 +28,7 @@ pub(in crate::job) fn quotas(view: &MapView, mappers: &[Mapper]) -> Option<Vec<M
                 Mapper { start_s, ..*mapper }
             };
             let mappers = Vec::from_iter(mappers.iter().enumerate().map(from_the_start));
-            one_installment(&mappers, view.load(), view.cluster.settings.switch()).shares
+            one_installment(&mappers, view.load(), view.cluster.settings().switch()).shares
         }
     };
     let quota_per_byte = quotas.iter().sum::<f64>().max(1.0) / view.input.bytes().max(1) as f64;

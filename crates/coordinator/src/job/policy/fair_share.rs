@@ -10,12 +10,12 @@
 //! turns. It counts towards the size of the analyst's next job, so a stream of small jobs cannot
 //! get more than a fair share for long.
 
-use super::tuning::*;
 use super::{MapView, assignment};
 use crate::cluster::Cluster;
 use crate::cluster::workers::WorkerInfo;
 use crate::job::context::{JobCore, Rank};
 use crate::network::NodeId;
+use crate::tuning::*;
 use sluice_protocol::{JobId, Precedence, Split, Time};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,9 +32,9 @@ impl Debts {
     /// other analysts got meanwhile.
     pub fn update(&mut self, cluster: &Cluster, jobs: &[MapView]) {
         let span_s =
-            (cluster.now - std::mem::replace(&mut self.updated, cluster.now)).as_secs_f64();
+            (cluster.now() - std::mem::replace(&mut self.updated, cluster.now())).as_secs_f64();
         // A preempted split holds its thread, but gets nothing from it.
-        let preempted = cluster.workers.iter().filter(|(_, it)| it.mapping > it.threads).count();
+        let preempted = cluster.workers().iter().filter(|(_, it)| it.mapping > it.threads).count();
         let (mut others, mut others_s) = (BTreeSet::new(), -(preempted as f64) * span_s);
         for MapView { job, attempts, .. } in jobs.iter().filter(|it| it.attempts.running() > 0) {
             let used_s = f64::from(attempts.running()) * span_s;
@@ -59,7 +59,7 @@ impl Debts {
 pub(in crate::job) fn rank(jobs: &[MapView], debts: &Debts) -> Vec<Rank> {
     let mut speeds = BTreeMap::new();
     let mut ranks = Vec::from_iter(jobs.iter().map(|view| {
-        let (workers, kind) = (&view.cluster.workers, view.job.kind());
+        let (workers, kind) = (view.cluster.workers(), view.job.kind());
         let judge = || (workers.thread_speed(kind), workers.has_timed(kind));
         let (thread_speed, is_timed) = *speeds.entry(kind).or_insert_with(judge);
         let left_s =
@@ -86,16 +86,16 @@ pub(in crate::job) fn rank(jobs: &[MapView], debts: &Debts) -> Vec<Rank> {
 
 /// Whether a worker can take a split, on an idle thread or by preemption.
 pub(in crate::job) fn has_room(cluster: &Cluster, id: NodeId) -> bool {
-    let worker = &cluster.workers[id];
-    worker.is_schedulable(cluster.now) && worker.mapping <= worker.threads
+    let worker = &cluster.workers()[id];
+    worker.is_schedulable(cluster.now()) && worker.mapping <= worker.threads
 }
 
 /// The job that a worker which has room should be given a split of now, if any.
 pub(in crate::job) fn next_job(cluster: &Cluster, jobs: &[MapView], id: NodeId) -> Option<JobId> {
-    let worker = &cluster.workers[id];
+    let worker = &cluster.workers()[id];
     let offers = |it: &&MapView| {
         it.job.is_running()
-            && cluster.workers[id].can_run(&it.job.program)
+            && cluster.workers()[id].can_run(&it.job.program)
             && assignment::next_group(it, id).is_some()
             && cluster.has_attachments(id, &it.job.program)
     };
@@ -141,6 +141,6 @@ pub(in crate::job) fn is_slow_for(job: &JobCore, worker: &WorkerInfo) -> bool {
 /// shared the disk with the last read of the one that it preempted, and if the speed rests on
 /// longer splits, that would only mislead their job's plan.
 pub(in crate::job) fn is_fair_measurement(view: &MapView, worker: NodeId, split: &Split) -> bool {
-    let proven_bytes = view.cluster.workers[worker].proven_bytes(view.job.kind());
+    let proven_bytes = view.cluster.workers()[worker].proven_bytes(view.job.kind());
     !view.job.rank.is_expedited || MAX_SPLIT_GROWTH * split.bytes() as f64 > proven_bytes
 }

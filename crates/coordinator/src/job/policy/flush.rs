@@ -6,9 +6,9 @@
 //! start and shrink again towards the end, unless the switch is the limit, when they are short
 //! throughout.
 
-use super::tuning::*;
 use super::{MapView, assignment};
 use crate::network::NodeId;
+use crate::tuning::*;
 use sluice_protocol::{Strategy, Wave};
 
 /// Whether a worker has no reason to hold its runs back, because it has gone on to a later wave or
@@ -31,7 +31,7 @@ pub(in crate::job) fn is_stage_map_due(
     let (Some(plan), Some(cost)) = (&view.job.plan, view.job.spec.staged) else { return true };
     let transfer_bytes = bytes as f64 * cost.shuffle_part / f64::from(plan.reducers[0]);
     let useful_bytes =
-        USEFUL_TRANSFER_BYTES.max(USEFUL_TRANSFER_S * view.cluster.settings.port_rate as f64);
+        USEFUL_TRANSFER_BYTES.max(USEFUL_TRANSFER_S * view.cluster.settings().port_rate as f64);
     let is_worth_a_task = || {
         let all_bytes = view.input.bytes() as f64 * view.measured.selectivity().unwrap_or(0.0);
         bytes as f64 * MAX_EARLY_SENDS
@@ -41,12 +41,12 @@ pub(in crate::job) fn is_stage_map_due(
         || view.attempts.running_on(worker) == 0
         || (transfer_bytes >= useful_bytes
             && is_worth_a_task()
-            && view.cluster.table.has_idle_slot())
+            && view.cluster.table().has_idle_slot())
 }
 
 fn is_done(view: &MapView, worker: NodeId) -> bool {
     let has_more = || {
-        view.cluster.workers[worker].is_schedulable(view.now())
+        view.cluster.workers()[worker].is_schedulable(view.now())
             && (!view.shares.is_current() || assignment::next_group(view, worker).is_some())
     };
     view.attempts.running_on(worker) == 0
@@ -78,13 +78,13 @@ fn to_feed_the_switch(view: &MapView, mut workers: Vec<NodeId>) -> Vec<NodeId> {
     let shortest_s = view.map_span_s() / MAX_FLUSHES_PER_WORKER;
     // If a slot idles, whatever is queued is waiting for busy ports, and segments for other ports
     // would help.
-    let queued = if cluster.table.has_idle_slot() {
+    let queued = if cluster.table().has_idle_slot() {
         0
     } else {
-        cluster.table.waiting_bytes(view.job.flow())
+        cluster.table().waiting_bytes(view.job.flow())
     };
     let mut wanted =
-        cluster.settings.switch().capacity() * shortest_s.max(MIN_QUEUED_S) - queued as f64;
+        cluster.settings().switch().capacity() * shortest_s.max(MIN_QUEUED_S) - queued as f64;
     let (left_s, is_tight) = (view.shares.schedule().left_s(now), view.is_switch_tight());
 
     let last_flush = |worker: &NodeId| {

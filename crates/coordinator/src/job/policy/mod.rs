@@ -12,7 +12,7 @@
 //! | [`baselines`] | the simpler strategies that Sluice is compared with |
 //!
 //! A wrong decision here costs time, never a right answer. The numbers that the decisions depend on
-//! are all in [`tuning`].
+//! are all in [`crate::tuning`].
 
 pub mod assignment;
 pub mod baselines;
@@ -24,7 +24,6 @@ pub mod speculation;
 pub mod split_size;
 #[cfg(test)]
 mod tests;
-pub mod tuning;
 
 use super::context::JobCore;
 use super::map::attempts::AttemptTable;
@@ -88,7 +87,7 @@ impl Measured {
 
 impl MapView<'_> {
     pub fn now(&self) -> Time {
-        self.cluster.now
+        self.cluster.now()
     }
 
     /// Seconds since this leader took the job up.
@@ -123,19 +122,19 @@ impl MapView<'_> {
         let working = schedule.mappers.iter().filter(|mapper| mapper.start_s < schedule.end_s);
         let output_rate =
             self.load().selectivity() * working.map(|mapper| mapper.speed).sum::<f64>();
-        output_rate > tuning::TIGHT_SWITCH_LOAD * self.cluster.settings.switch().capacity()
+        output_rate > crate::tuning::TIGHT_SWITCH_LOAD * self.cluster.settings().switch().capacity()
     }
 
     /// Whether a worker can read all of a split without a transfer.
     pub fn is_local(&self, split: &Split, worker: NodeId) -> bool {
-        let ranges = self.locality.holders(&self.cluster.replicas, split.file, &split.range);
+        let ranges = self.locality.holders(self.cluster.replicas(), split.file, &split.range);
         ranges.iter().all(|(_, holders)| holders.contains(worker))
     }
 
     /// A file of which some unclaimed input is on no worker that is up or expected.
     pub fn unavailable_file(&self) -> Option<u32> {
         let is_unavailable = |holders: &Holders| match holders {
-            Holders::Only(holders) => !holders.iter().any(|it| self.cluster.workers[*it].up),
+            Holders::Only(holders) => !holders.iter().any(|it| self.cluster.workers()[*it].up),
             Holders::Everyone => false,
         };
         let groups = self.shares.groups().iter().filter(|group| is_unavailable(&group.holders));

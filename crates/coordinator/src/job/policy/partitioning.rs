@@ -4,9 +4,9 @@
 //! that it rests on. So it is chosen early only if the switch has no time to spare.
 
 use super::MapView;
-use super::tuning::*;
 use crate::cluster::Cluster;
 use crate::job::map::strata::Strata;
+use crate::tuning::*;
 use sluice_plan::{
     Density, Layout, Load, Sample, StagedLayout, StagedLoad, choose_layout, choose_staged_layout,
     lower_bound,
@@ -54,14 +54,14 @@ pub(in crate::job) fn strata(cluster: &Cluster, spec: &JobSpec, files: &[DataFil
     if is_guided || spec.strategy != Strategy::Installments {
         return Strata::default();
     }
-    let workers = cluster.workers.schedulable(cluster.now).count() as u32 + cluster.coming();
+    let workers = cluster.workers().schedulable(cluster.now()).count() as u32 + cluster.coming();
     Strata::new(&Vec::from_iter(files.iter().map(|file| file.bytes)), workers)
 }
 
 pub(in crate::job) fn is_due(view: &MapView, sample: &KeySample) -> bool {
-    let could_have_crossed = view.cluster.settings.switch().capacity() * view.running_s();
+    let could_have_crossed = view.cluster.settings().switch().capacity() * view.running_s();
     let is_behind = view.measured.run_bytes as f64 > could_have_crossed / 2.0;
-    let can_hurry = is_behind && !view.strata.lacks_probes();
+    let can_hurry = is_behind && !view.strata.lacks_pilots();
     let enough =
         view.input.bytes() as f64 * if can_hurry { SAMPLED_PART_WHEN_BEHIND } else { SAMPLED_PART };
     view.input.mapped_bytes() as f64 > enough
@@ -71,7 +71,7 @@ pub(in crate::job) fn is_due(view: &MapView, sample: &KeySample) -> bool {
 
 /// The plan with which the job is predicted to end soonest, within what its user has fixed.
 pub(in crate::job) fn choose(view: &MapView, sample: KeySample) -> JobPlan {
-    let (spec, switch) = (&view.job.spec, view.cluster.settings.switch());
+    let (spec, switch) = (&view.job.spec, view.cluster.settings().switch());
     let (layout, workers) = one_stage_layout(view);
     let may_be_staged = spec.stages.map_or(spec.strategy == Strategy::Installments, |it| it > 1);
     if let Some(cost) = spec.staged.filter(|cost| may_be_staged && cost.stages > 1) {
@@ -97,18 +97,18 @@ fn one_stage_layout(view: &MapView) -> (Layout, u32) {
     if let Some(reducers) = view.job.spec.reducers {
         return (Layout { reducers, partitions: reducers }, 0);
     }
-    let up = cluster.workers.schedulable_for(cluster.now, &view.job.program).count() as u32;
+    let up = cluster.workers().schedulable_for(cluster.now(), &view.job.program).count() as u32;
     // A switch with time to spare can catch up on what waited for a reducer that came a little
     // late.
     let wait_s = if view.is_switch_tight() { 0.0 } else { view.shares.schedule().end_s / 2.0 };
-    let soon = ((wait_s / cluster.settings.stagger.as_secs_f64()) as u32).min(cluster.coming());
+    let soon = ((wait_s / cluster.settings().stagger.as_secs_f64()) as u32).min(cluster.coming());
     let (load, later) = (view.load(), cluster.coming() - soon);
-    (choose_layout(load.shuffle_bytes, up + soon, later, cluster.settings.switch()), up + soon)
+    (choose_layout(load.shuffle_bytes, up + soon, later, cluster.settings().switch()), up + soon)
 }
 
 /// When a plan of one stage would commit, in seconds from now.
 fn one_stage_end_s(view: &MapView, layout: Layout, staged: &StagedLoad) -> f64 {
-    let (switch, load) = (view.cluster.settings.switch(), view.load());
+    let (switch, load) = (view.cluster.settings().switch(), view.load());
     let unmapped = Load {
         input_bytes: (load.input_bytes - view.input.mapped_bytes() as f64).max(1.0),
         output_bytes: 0.0,
@@ -130,7 +130,10 @@ fn staged_load(view: &MapView, sample: &KeySample, cost: StagedCost) -> StagedLo
     let output_bytes = cells * cost.output_bytes_per_cell;
 
     let up = Vec::from_iter(
-        cluster.workers.schedulable_for(cluster.now, &view.job.program).map(|(_, it)| it.threads),
+        cluster
+            .workers()
+            .schedulable_for(cluster.now(), &view.job.program)
+            .map(|(_, it)| it.threads),
     );
     let workers = (up.len() as u32 + cluster.coming()).max(1);
     let threads = (f64::from(up.iter().sum::<u32>()) / up.len() as f64).max(1.0);
@@ -140,7 +143,7 @@ fn staged_load(view: &MapView, sample: &KeySample, cost: StagedCost) -> StagedLo
     let working = schedule.mappers.iter().filter(|mapper| mapper.start_s < schedule.end_s);
     StagedLoad {
         map_end_s: schedule.left_s(view.now()),
-        last_start_s: cluster.settings.stagger.as_secs_f64() * f64::from(cluster.coming()),
+        last_start_s: cluster.settings().stagger.as_secs_f64() * f64::from(cluster.coming()),
         is_ordered: 2 * sample.ordered_bytes > view.measured.input_bytes,
         mappers: (working.count() as u32).max(view.job.workers.len() as u32),
         workers,
@@ -164,7 +167,7 @@ fn staged_plan(
     let is_fixed = view.job.spec.reducers.is_some();
     // A reducer with several partitions in a wave uses its threads, copies one part while it makes
     // the next, and frees its port between two copies. But each costs every mapper a segment.
-    let copy_s = load.output_bytes / view.cluster.settings.port_rate as f64;
+    let copy_s = load.output_bytes / view.cluster.settings().port_rate as f64;
     let by_time = load.reduce_s.max(copy_s) / MIN_PART_S;
     let by_size = load.last_bytes / f64::from(load.mappers) / MIN_SEGMENT_BYTES;
     let useful = (by_time.min(by_size) / f64::from(ranges)) as u32;

@@ -1,12 +1,12 @@
 //! Which worker reduces each partition.
 
 use super::fair_share::is_slow_for;
-use super::tuning::*;
 use crate::cluster::Cluster;
 use crate::job::context::JobCore;
 use crate::job::reduce::map_outputs::MapOutputTracker;
 use crate::job::reduce::partitions::{PartitionTable, SegmentEntry, SegmentState};
 use crate::network::NodeId;
+use crate::tuning::*;
 use sluice_protocol::{JobPlan, Partition};
 use std::collections::BTreeMap;
 
@@ -31,19 +31,19 @@ pub(in crate::job) fn first_placement(view: &ReduceView) -> Vec<(Partition, Node
     if unplaced.is_empty() || vacancies == 0 {
         return Vec::new();
     }
-    let speeds = cluster.workers.speeds(job.kind());
+    let speeds = cluster.workers().speeds(job.kind());
     let speed = |id: NodeId| speeds[id.0 as usize];
-    let free = cluster.workers.schedulable_for(cluster.now, &job.program).map(|(id, _)| id);
+    let free = cluster.workers().schedulable_for(cluster.now(), &job.program).map(|(id, _)| id);
     let mut free = Vec::from_iter(free.filter(|id| partitions.placed_on(*id) == 0));
     // Those with least to reduce for other jobs come first, and of those the fastest. But a small
     // job's part would be long in leaving a slow worker that is busy mapping.
     let burden = |id: NodeId| {
-        let worker = &cluster.workers[id];
+        let worker = &cluster.workers()[id];
         // The stages of a job share their reducers, and so their connections.
         let is_reducer = job.workers.get(&id).is_some_and(|it| it.is_reducer);
         (!is_reducer, job.rank.is_expedited && is_slow_for(job, worker), worker.partitions)
     };
-    let burden = |id: NodeId| (cluster.workers[id].is_sick(), burden(id));
+    let burden = |id: NodeId| (cluster.workers()[id].is_sick(), burden(id));
     free.sort_by(|a, b| burden(*a).cmp(&burden(*b)).then(speed(*b).total_cmp(&speed(*a))));
     free.truncate(vacancies);
     if view.plan.is_staged() {
@@ -54,7 +54,7 @@ pub(in crate::job) fn first_placement(view: &ReduceView) -> Vec<(Partition, Node
         (vacancies - free.len()) as f64 * speeds.iter().sum::<f64>() / speeds.len() as f64;
     let mut speed_left = to_come + free.iter().map(|id| speed(*id)).sum::<f64>();
     // With few reducers, a port that has more than its part is still receiving after the maps.
-    let slots = cluster.settings.slots;
+    let slots = cluster.settings().slots;
     let has_spare_ports = reducers >= slots.saturating_mul(SPARE_REDUCERS_PER_SLOT);
     let ports = if has_spare_ports { REDUCERS_PER_SLOT * slots } else { reducers };
     let most = partitions.len().div_ceil(ports) as usize;
@@ -105,7 +105,7 @@ pub(in crate::job) fn replacement(
     is_mapping: bool,
 ) -> Placement {
     let (entry, workers, now) =
-        (&view.partitions[partition], &view.cluster.workers, view.cluster.now);
+        (&view.partitions[partition], view.cluster.workers(), view.cluster.now());
     let cannot_get = |id: NodeId, needed: fn(&SegmentEntry) -> bool| {
         let needed = || entry.segments.iter().filter(|segment| needed(segment));
         let holds_one =
@@ -138,10 +138,10 @@ pub(in crate::job) fn replacement(
 /// Whether a partition's reducer is sick, and another could be sent all of its segments. Mapping
 /// input again would usually cost more than waiting does.
 fn should_leave_sick_reducer(view: &ReduceView, partition: Partition) -> bool {
-    let (entry, workers) = (&view.partitions[partition], &view.cluster.workers);
+    let (entry, workers) = (&view.partitions[partition], view.cluster.workers());
     let can_be_sent = |segment: &SegmentEntry| {
         let holder = view.outputs.holder(segment.map_output);
-        holder.is_some_and(|it| !workers.is_out_of_reach(view.cluster.now, it))
+        holder.is_some_and(|it| !workers.is_out_of_reach(view.cluster.now(), it))
     };
     entry.reducer.is_some_and(|it| workers[it].is_sick()) && entry.segments.iter().all(can_be_sent)
 }

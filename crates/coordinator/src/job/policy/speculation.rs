@@ -3,7 +3,6 @@
 //! An idle worker may *steal* input that it does not hold, by a remote read, or *race* a straggler
 //! with a speculative attempt at the same split.
 
-use super::tuning::*;
 use super::{MapView, split_size};
 use crate::cluster::Cluster;
 use crate::cluster::workers::WorkerInfo;
@@ -12,6 +11,7 @@ use crate::job::map::attempts::{Attempt, AttemptState};
 use crate::job::map::locality::Holders;
 use crate::job::map::shares::weight;
 use crate::network::NodeId;
+use crate::tuning::*;
 use sluice_protocol::{AttemptId, Strategy, Time};
 use std::collections::BTreeMap;
 
@@ -35,7 +35,7 @@ pub(in crate::job) fn plan(view: &MapView) -> Vec<Help> {
     if !view.job.is_running() || !view.shares.is_current() || !has_work {
         return Vec::new();
     }
-    let workers = &view.cluster.workers;
+    let workers = view.cluster.workers();
     let speeds = workers.speeds(view.job.kind());
     let thread_speed = |id: NodeId| speeds[id.0 as usize] / f64::from(workers[id].threads);
     let helpers = helpers(view).filter(|id| workers[*id].has_idle_thread());
@@ -62,9 +62,9 @@ pub(in crate::job) fn plan(view: &MapView) -> Vec<Help> {
 
 /// The workers that may be asked to help.
 fn helpers(view: &MapView) -> impl Iterator<Item = NodeId> {
-    let (workers, now) = (&view.cluster.workers, view.now());
+    let (workers, now) = (view.cluster.workers(), view.now());
     let can_map = |id: &NodeId| {
-        workers[*id].is_healthy(now)
+        workers[*id].can_work(now)
             && workers[*id].can_run(&view.job.program)
             && !view.locality.is_excluded(*id)
             && view.cluster.has_attachments(*id, &view.job.program)
@@ -88,11 +88,11 @@ fn steal(view: &MapView, idle: &mut Vec<Idle>) -> Vec<Help> {
     let (cluster, mut help) = (view.cluster, Vec::new());
     // A holder's port carries one transfer at a time, so each reader waits for those before it.
     let mut readers: BTreeMap<NodeId, usize> = BTreeMap::new();
-    let mut free_slots = cluster.settings.slots as usize;
+    let mut free_slots = cluster.settings().slots as usize;
     for (_, Attempt { split, state, .. }) in view.attempts.iter() {
         if let AttemptState::Fetching(_) = state {
             free_slots = free_slots.saturating_sub(1);
-            let mut ranges = view.locality.holders(&cluster.replicas, split.file, &split.range);
+            let mut ranges = view.locality.holders(cluster.replicas(), split.file, &split.range);
             if let Some((_, Holders::Only(holders))) = ranges.pop() {
                 holders.into_iter().for_each(|holder| *readers.entry(holder).or_default() += 1);
             }
@@ -106,14 +106,14 @@ fn steal(view: &MapView, idle: &mut Vec<Idle>) -> Vec<Help> {
         if ahead > holders.len() {
             continue;
         }
-        let workers = &cluster.workers;
+        let workers = cluster.workers();
         let serves =
-            |holder, to| workers[holder].up && !workers.are_cut_off(cluster.now, holder, to);
+            |holder, to| workers[holder].up && !workers.are_cut_off(cluster.now(), holder, to);
         let is_served = |it: &Idle| holders.iter().any(|holder| serves(*holder, it.worker));
         let Some(at) = idle.iter().position(is_served) else { continue };
         let Idle { worker: helper, thread_speed } = idle[at];
         let seconds_per_byte =
-            (1 + ahead) as f64 / cluster.settings.port_rate as f64 + 1.0 / thread_speed;
+            (1 + ahead) as f64 / cluster.settings().port_rate as f64 + 1.0 / thread_speed;
         let affordable = worth_s(left_s) / seconds_per_byte;
         let bytes = split_size::for_thread(view, helper);
         // The margins cost the same whatever the size, so half a split is the least that is worth
@@ -138,7 +138,7 @@ fn worth_s(left_s: f64) -> f64 {
 fn groups_worth_moving<'a>(view: &MapView<'a>) -> Vec<(usize, &'a [NodeId], f64)> {
     let (cluster, schedule) = (view.cluster, view.shares.schedule());
     let may_choose =
-        view.job.spec.strategy == Strategy::Installments && cluster.table.has_idle_slot();
+        view.job.spec.strategy == Strategy::Installments && cluster.table().has_idle_slot();
     let can_spare = |holder: &WorkerInfo| {
         may_choose && !holder.is_bound_by_disk(view.job.kind()) && holder.slow_port_rate().is_none()
     };
@@ -149,8 +149,8 @@ fn groups_worth_moving<'a>(view: &MapView<'a>) -> Vec<(usize, &'a [NodeId], f64)
             continue;
         };
         let left_s =
-            schedule.until(cluster.now, holders.iter().map(end_s).fold(f64::INFINITY, f64::min));
-        let mut up = holders.iter().map(|holder| &cluster.workers[*holder]).filter(|it| it.up);
+            schedule.until(cluster.now(), holders.iter().map(end_s).fold(f64::INFINITY, f64::min));
+        let mut up = holders.iter().map(|holder| &cluster.workers()[*holder]).filter(|it| it.up);
         if up.any(|holder| left_s.is_infinite() || can_spare(holder)) {
             behind.push((index, &holders[..], left_s));
         }
@@ -180,11 +180,11 @@ fn racer(view: &MapView, attempt: &Attempt, thread_speed: f64, idle: &[Idle]) ->
     if holder.is_some() || !may_hang {
         return holder;
     }
-    let moving_s = bytes / view.cluster.settings.port_rate as f64;
+    let moving_s = bytes / view.cluster.settings().port_rate as f64;
     // An untimed worker's speed is guessed from the others', and so perhaps from the straggler's
     // alone.
     let is_untimed =
-        |it: &Idle| view.cluster.workers[it.worker].measured_speed(view.job.kind()).is_none();
+        |it: &Idle| view.cluster.workers()[it.worker].measured_speed(view.job.kind()).is_none();
     idle.iter().position(|it| {
         (it.worker != attempt.worker && pays(it, moving_s)) || (holds(it) && is_untimed(it))
     })
@@ -197,8 +197,8 @@ fn racer(view: &MapView, attempt: &Attempt, thread_speed: f64, idle: &[Idle]) ->
 /// never without end.
 pub(in crate::job) fn has_timed_out(job: &JobCore, cluster: &Cluster, began: Time) -> bool {
     let timeout = MIN_TASK_TIMEOUT.max((began - job.started) * TASK_TIMEOUT_FACTOR);
-    cluster.now - began > timeout
-        && cluster.workers.schedulable_for(cluster.now, &job.program).nth(1).is_some()
+    cluster.now() - began > timeout
+        && cluster.workers().schedulable_for(cluster.now(), &job.program).nth(1).is_some()
 }
 
 /// The attempts whose flush has timed out.

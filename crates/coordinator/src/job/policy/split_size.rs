@@ -4,14 +4,14 @@
 //! shrink as the end nears.
 
 use super::MapView;
-use super::tuning::*;
 use crate::job::map::shares::Piece;
 use crate::network::NodeId;
+use crate::tuning::*;
 use sluice_protocol::Strategy;
 
 /// How much a thread of this worker should take on now.
 pub(in crate::job) fn for_thread(view: &MapView, id: NodeId) -> u64 {
-    let (schedule, worker) = (view.shares.schedule(), &view.cluster.workers[id]);
+    let (schedule, worker) = (view.shares.schedule(), &view.cluster.workers()[id]);
     let (kind, is_expedited) = (view.job.kind(), view.job.rank.is_expedited);
     let bytes = match worker.measured_speed(kind) {
         // The first split measures the worker, so it is a small part of even a slow one's share.
@@ -50,7 +50,7 @@ pub(in crate::job) fn from_share(view: &MapView, group: usize, worker: NodeId) -
 pub(in crate::job) fn fitted(view: &MapView, group: usize, bytes: u64) -> u64 {
     let Some(piece) = view.shares.next_piece(group) else { return bytes };
     let bytes = bytes.min(limit_of_wave(view, piece));
-    let bytes = bytes.min(view.strata.probe_bytes(&piece.split).unwrap_or(u64::MAX));
+    let bytes = bytes.min(view.strata.pilot_bytes(&piece.split).unwrap_or(u64::MAX));
     let most = (bytes + bytes / 3).min(users_limit(view));
     if piece.split.bytes() > most && view.input.is_divisible(&piece.split) {
         bytes

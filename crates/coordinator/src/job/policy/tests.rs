@@ -2,11 +2,13 @@
 
 use super::placement::{Placement, ReduceView};
 use super::*;
+use crate::cluster::{LeaderInit, SessionId};
 use crate::job::context::{Context, Phase};
 use crate::job::map::attempts::{Attempt, AttemptState};
 use crate::job::reduce::map_outputs::MapOutputTracker;
 use crate::job::reduce::partitions::PartitionTable;
-use crate::{Leader, LeaderInit, Settings, Slotted};
+use crate::network::Slotted;
+use crate::settings::Settings;
 use sluice_protocol::*;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,7 +38,7 @@ impl Fixture {
         let location = Location::Shared(PlainFile::default());
         let file = DataFile { name: "input".into(), bytes: input_bytes, hash: None, location };
         let mut fixture = Fixture {
-            locality: InputLocality::new(vec![file], &mut cluster.workers),
+            locality: InputLocality::new(vec![file], &mut cluster),
             input: InputCoverage::new([input_bytes].into_iter()),
             order: InputOrder::new([input_bytes].into_iter()),
             shares: Shares::default(),
@@ -52,7 +54,7 @@ impl Fixture {
     }
 
     fn add_worker(&mut self, speed: u64) {
-        let name = format!("w{}", self.cluster.workers.len());
+        let name = format!("w{}", self.cluster.workers().len());
         let inventory = Inventory {
             address: name.clone(),
             threads: 1,
@@ -62,8 +64,10 @@ impl Fixture {
             jobs: Vec::new(),
             revisions: BTreeMap::new(),
         };
-        let id = self.cluster.workers.named(&name);
-        self.cluster.workers.join(Time(0), id, &name, &inventory);
+        let (machine, worker) = (name.clone(), Some(inventory));
+        let hello = Hello { name, machine, cluster: None, clock: Time(0), worker };
+        let id = self.cluster.identify(&hello);
+        self.cluster.open_session(id, SessionId(id.0.into()), &hello, Role::Worker);
         Context { job: &mut self.job, cluster: &mut self.cluster }.enlist(id);
     }
 
@@ -76,24 +80,24 @@ impl Fixture {
     /// Sets the clock, and plans the shares of the input that is still unclaimed then.
     fn plan_at(&mut self, now_s: u64, unclaimed_bytes: u64) {
         let elapsed = Duration::from_secs(now_s);
-        self.cluster.now = Time(0) + elapsed;
+        self.cluster.advance_to(Time(0) + elapsed);
         let piece = (Split { file: 0, range: 0..unclaimed_bytes }, Holders::Everyone);
         self.shares.list(Vec::from_iter((unclaimed_bytes > 0).then_some(piece)), 0);
         let mappers = assignment::expected_mappers(&self.view());
         self.shares.allot(&mappers, 0..mappers.len());
-        self.shares.reschedule(self.cluster.now, elapsed, mappers, |_| false);
+        self.shares.reschedule(self.cluster.now(), elapsed, mappers, |_| false);
     }
 
     /// Has a worker's speed measured at 1 MB a second, over so many seconds.
     fn time(&mut self, worker: NodeId, seconds: u64) {
         let took = Duration::from_secs(seconds);
-        self.cluster.workers[worker].measure(KIND, seconds * MB, took, Duration::ZERO);
+        self.cluster.time_split(worker, KIND, seconds * MB, took, Duration::ZERO);
     }
 
     /// Gives every worker an unflushed run of this size, and the job its plan.
     fn add_runs(&mut self, run_bytes: u64) {
         self.job.plan = Some(Arc::new(plan(1, 1)));
-        for worker in self.cluster.workers.ids() {
+        for worker in self.cluster.workers().ids() {
             let attempt = Attempt::new(worker, Split { file: 0, range: 0..MB });
             let attempt = Attempt { state: AttemptState::Mapped(run_bytes), ..attempt };
             self.attempts.insert(AttemptId(worker.0.into()), attempt);
@@ -121,7 +125,7 @@ impl Fixture {
 }
 
 fn idle_cluster() -> Cluster {
-    let leader = Leader::new(LeaderInit {
+    Cluster::new(LeaderInit {
         term: 1,
         meta: Default::default(),
         settings: Settings { slots: 1, port_rate: 2 * MB, ..Settings::default() },
@@ -129,8 +133,7 @@ fn idle_cluster() -> Cluster {
         seed: [0; 32],
         now: Time(0),
         unix_ms: 0,
-    });
-    leader.into_cluster()
+    })
 }
 
 fn running_job() -> JobCore {

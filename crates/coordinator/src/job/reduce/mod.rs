@@ -17,9 +17,10 @@ pub(super) mod partitions;
 use super::context::{Context, JobCore};
 use super::map::{Labels, MapEvent};
 use super::policy::placement::{self, Placement, ReduceView};
-use super::policy::tuning::{MAX_LOST_SEGMENTS, MAX_TRIES, RETRY_DELAY};
 use crate::cluster::Cluster;
+use crate::cluster::workers::Usage;
 use crate::network::{NodeId, Outcome, Route};
+use crate::tuning::{MAX_LOST_SEGMENTS, MAX_TRIES, RETRY_DELAY};
 use map_outputs::MapOutputTracker;
 use partitions::{PartitionEntry, PartitionTable, RunningReduce, SegmentState};
 use sluice_protocol::*;
@@ -323,8 +324,8 @@ impl ReduceStage {
     /// reach.
     pub fn current_part(&self, cluster: &Cluster, partition: Partition) -> Option<Part> {
         let is_in_reach = |part: &Part| {
-            let mut holders = cluster.replicas.holders(part.blob).iter();
-            holders.any(|holder| !cluster.workers.is_out_of_reach(cluster.now, *holder))
+            let mut holders = cluster.replicas().holders(part.blob).iter();
+            holders.any(|holder| !cluster.workers().is_out_of_reach(cluster.now(), *holder))
         };
         let parts = self.partitions[partition].parts.iter().copied();
         let current =
@@ -431,7 +432,7 @@ impl ReduceStage {
         let now_s = cx.elapsed_s();
         cx.job.trace.reduced(part.partition, entry.reducer, now_s);
         self.partitions.add_part(part);
-        cx.cluster.replicas.keep(part.blob, part.bytes, part.hash, cx.job.flow());
+        cx.cluster.keep_blob(part.blob, part.bytes, part.hash, cx.job.flow());
         self.advance(cx, part.partition);
     }
 
@@ -491,12 +492,12 @@ impl ReduceStage {
     /// Moves a partition, and keeps the workers' counts of partitions, which span all jobs.
     fn place(&mut self, cx: &mut Context, partition: Partition, reducer: Option<NodeId>) {
         if let Some(earlier) = self.partitions.place(partition, reducer) {
-            cx.cluster.workers[earlier].partitions -= 1;
+            cx.cluster.vacate(earlier, Usage::PARTITION);
         }
         if let Some(reducer) = reducer {
             cx.enlist(reducer);
             cx.job.workers.entry(reducer).and_modify(|it| it.is_reducer = true);
-            cx.cluster.workers[reducer].partitions += 1;
+            cx.cluster.occupy(reducer, Usage::PARTITION);
         }
     }
 
@@ -514,7 +515,7 @@ impl ReduceStage {
                 cx.set_seems_hung(reducer, true);
                 tracing::warn!(partition, "a reduce has timed out, and is tried elsewhere too");
                 self.move_away(cx, partition);
-            } else if !cx.cluster.workers[reducer].is_healthy(cx.now()) {
+            } else if !cx.cluster.workers()[reducer].can_work(cx.now()) {
                 self.place(cx, partition, None);
             }
         }
@@ -524,7 +525,7 @@ impl ReduceStage {
     /// says whether there were any.
     pub fn give_up_lost_outputs(&mut self, cluster: &Cluster) -> bool {
         let is_lost = |holder: Option<NodeId>| {
-            holder.is_none_or(|it| cluster.workers.is_out_of_reach(cluster.now, it))
+            holder.is_none_or(|it| cluster.workers().is_out_of_reach(cluster.now(), it))
         };
         let is_needed = |id, partition: Partition| {
             self.partitions[partition]
@@ -549,7 +550,7 @@ impl ReduceStage {
             self.place(cx, partition, Some(worker));
         }
         for partition in self.partitions.ids() {
-            cx.cluster.effort.steps += 1 + self.partitions[partition].segments.len() as u64;
+            cx.cluster.count_steps(1 + self.partitions[partition].segments.len() as u64);
             if !self.is_reduced(cx.cluster, partition) {
                 self.find_reducer(cx, partition, is_mapping);
                 for at in 0..self.partitions[partition].segments.len() {
@@ -620,5 +621,5 @@ impl ReduceStage {
 }
 
 fn is_durable(cluster: &Cluster, part: &Part) -> bool {
-    cluster.replicas.is_safe(part.blob, &cluster.workers)
+    cluster.replicas().is_safe(part.blob, cluster.workers())
 }

@@ -11,11 +11,11 @@ pub(super) mod sources;
 
 use super::context::Context;
 use super::map::MapEvent;
-use super::policy::tuning::MAX_TRIES;
 use super::reduce::BroadcastPart;
 use crate::cluster::Cluster;
 use crate::network::{NodeId, Outcome, Route};
 use crate::transfers::broadcast::Broadcast;
+use crate::tuning::MAX_TRIES;
 use sluice_protocol::*;
 use sources::{SourceTable, StageMapTask};
 use std::sync::Arc;
@@ -138,7 +138,7 @@ impl StageMaps {
         for &worker in self.table.pending(wave).keys().chain(reducers) {
             if !spread.has_all(worker) && cx.job.workers.contains_key(&worker) {
                 spread.set_wants(worker, true);
-                is_needed |= cx.cluster.workers[worker].is_healthy(now);
+                is_needed |= cx.cluster.workers()[worker].can_work(now);
             }
         }
         if !is_needed || !cx.job.is_running() {
@@ -151,7 +151,7 @@ impl StageMaps {
             cx.job.workers.keys().for_each(|worker| spread.set_wants(*worker, true));
             spread.advance(cx.cluster, cx.job.flow());
         }
-        let lost = spread.unavailable(|holder| !cx.cluster.workers.is_out_of_reach(now, holder));
+        let lost = spread.unavailable(|holder| !cx.cluster.workers().is_out_of_reach(now, holder));
         self.changes.lost_broadcasts.extend(lost.map(|index| parts[index].id));
     }
 
@@ -181,7 +181,7 @@ impl StageMaps {
         for (&worker, sources) in self.table.pending(wave) {
             let can_start = self.has_broadcast(wave, worker)
                 && is_due(cx, worker, self.table.pending_bytes(wave, worker))
-                && cx.cluster.workers[worker].is_healthy(cx.now())
+                && cx.cluster.workers()[worker].can_work(cx.now())
                 && cx.cluster.has_attachments(worker, &cx.job.program)
                 && sources.iter().all(|source| self.table.is_held(*source));
             if can_start {
@@ -284,8 +284,8 @@ impl StageMaps {
         };
         for id in self.table.tasks_where(has_timed_out) {
             let Some(worker) = self.table.task(id).map(|task| task.worker) else { continue };
-            let (now, why) = (cx.now(), "a stage's map has timed out");
-            cx.cluster.workers[worker].quarantine(now, why);
+            let why = "a stage's map has timed out";
+            cx.cluster.quarantine(worker, why);
             cx.set_seems_hung(worker, true);
             self.failed(cx, id, &Failure::Retryable(why.into()));
         }
@@ -293,8 +293,8 @@ impl StageMaps {
 
     /// Whether a wave has its broadcast, and waits for a worker that is up but gets no work.
     pub fn is_held_up(&self, cluster: &Cluster, wave: Wave) -> bool {
-        let mut workers = self.table.pending(wave).keys().map(|id| &cluster.workers[*id]);
-        self.digest(wave).is_some() && workers.any(|it| it.up && !it.is_healthy(cluster.now))
+        let mut workers = self.table.pending(wave).keys().map(|id| &cluster.workers()[*id]);
+        self.digest(wave).is_some() && workers.any(|it| it.up && !it.can_work(cluster.now()))
     }
 
     /// The sources that have yet to be mapped, and that are gone or on a worker that holds their
@@ -304,8 +304,8 @@ impl StageMaps {
         for wave in 0..self.plan.waves {
             for (&worker, sources) in self.table.pending(wave) {
                 let is_awaited = wave < closed_waves && self.digest(wave).is_some();
-                let is_in_the_way = cluster.workers.is_out_of_reach(cluster.now, worker)
-                    || (is_awaited && !cluster.workers[worker].is_healthy(cluster.now));
+                let is_in_the_way = cluster.workers().is_out_of_reach(cluster.now(), worker)
+                    || (is_awaited && !cluster.workers()[worker].can_work(cluster.now()));
                 lost.extend(sources.iter().filter(|it| is_in_the_way || !self.table.is_held(**it)));
             }
         }

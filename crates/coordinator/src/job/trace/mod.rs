@@ -178,7 +178,7 @@ impl Trace {
         for (_, attempt) in view.attempts.iter() {
             if let Some(since) = attempt.mapping_since() {
                 let (track, worker) =
-                    (entry(&mut tracks, attempt.worker.0), &view.cluster.workers[attempt.worker]);
+                    (entry(&mut tracks, attempt.worker.0), &view.cluster.workers()[attempt.worker]);
                 track.map.add(view.job.elapsed_s(since)..now_s, 1.0 / f64::from(worker.threads));
                 track.took_part = true;
             }
@@ -205,7 +205,7 @@ impl Trace {
         now: ProgressSample,
     ) -> JobTrace {
         let (cluster, now_s) = (view.cluster, now.at_s);
-        let name = |worker: &NodeId| cluster.workers[*worker].name.clone();
+        let name = |worker: &NodeId| cluster.workers()[*worker].name.clone();
         // Any activity at all shows as a 1.
         let digits = |series: Series| {
             series
@@ -222,14 +222,14 @@ impl Trace {
             receive: digits(track.receive),
             reduce: digits(track.reduce),
         };
-        let tracks = cluster.workers.ids().zip(self.tracks_now(view, partitions));
+        let tracks = cluster.workers().ids().zip(self.tracks_now(view, partitions));
         let names = |line: &[NodeId]| line.iter().map(name).collect();
         let [shuffle, remote_reads, copies] =
             self.carried.clone().map(|series| series.means(now_s));
         JobTrace {
             since_s: view.job.queued_for.as_secs_f64(),
             inherited: view.job.is_inherited,
-            slots: cluster.settings.slots,
+            slots: cluster.settings().slots,
             bucket_s: bucket_s(now_s),
             plan: self.plan.clone(),
             progress: self.progress.iter().cloned().chain([now]).collect(),

@@ -1,9 +1,7 @@
 //! What the table does about transfers with a client at one end, whose reports cannot be trusted.
 
 use super::*;
-
-/// How long a loan may keep a slot or a port that another user needs.
-const LOAN_TURN: Duration = Duration::from_secs(5);
+use crate::tuning::*;
 
 impl SlotTable {
     /// A worker has sent all of a download. The client may or may not have said so already.

@@ -2,9 +2,7 @@
 //! batches that wait, and the ports that are left go to chained transfers.
 
 use super::*;
-
-/// For how many seconds of the whole switch a user can make up turns that were missed.
-const MAX_CREDIT_S: u64 = 2;
+use crate::tuning::*;
 
 impl SlotTable {
     /// Grants every free slot, and prepares the transfers that come next.

@@ -9,17 +9,11 @@ use super::fair_queue::{FairQueue, UserId};
 use super::port_speeds::PortSpeeds;
 use super::topology::PortUse;
 use super::*;
+use crate::tuning::*;
 use rustc_hash::FxHashMap;
 use sluice_protocol::{SocketLimits, TransferEvent};
 use std::collections::VecDeque;
 use std::time::Duration;
-
-/// After this many failures in a row, the owner is told to find another way.
-const MAX_TRIES: u32 = 3;
-/// A pair that could not even connect is left alone for this long.
-const BACK_OFF: Duration = Duration::from_millis(250);
-/// A disk that holds a transfer still for longer than this is failing, and not merely slow.
-const DISK_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Hands out slots. Tell it what happened, call [`SlotTable::fill`], and then call
 /// [`SlotTable::poll`] until it returns nothing.
@@ -438,9 +432,13 @@ impl SlotTable {
             Phase::Drained => {}
         }
         self.grace_periods.extend(match phase {
-            Phase::Connecting | Phase::Ready => {
-                Some(GracePeriod { transfer: id, user, route, until: now + BACK_OFF, chain: None })
-            }
+            Phase::Connecting | Phase::Ready => Some(GracePeriod {
+                transfer: id,
+                user,
+                route,
+                until: now + CONNECT_BACKOFF,
+                chain: None,
+            }),
             Phase::Granted { chain, until, .. } => Some(GracePeriod {
                 transfer: id,
                 user,
@@ -476,7 +474,7 @@ impl SlotTable {
         let slow_disk = self.transfers[&id].slow_disk(now, &self.lease);
         let mut batch = self.abort(now, id);
         batch.failures += u32::from(is_at_fault);
-        if batch.failures < MAX_TRIES {
+        if batch.failures < MAX_TRANSFER_TRIES {
             if let Some(queues) = self.queue.queues(batch.route) {
                 queues.put_back(batch);
             }

@@ -1,7 +1,8 @@
-//! Every number that a job's scheduling decisions depend on, with the reason for it.
+//! Every number that the leader's decisions depend on, with the reason for it.
 //!
-//! None of these affects a job's answer, only its time. `journal/stages.md` records what happened
-//! when the heuristics were switched off, one at a time.
+//! None of these affects an answer, only when it comes. `journal/stages.md` records what happened
+//! when a job's heuristics were switched off, one at a time. Two kinds of number are elsewhere: the
+//! terms of a lease, on which a promise rests, and the limits on what a client may ask for.
 
 use std::time::Duration;
 
@@ -87,13 +88,13 @@ pub const EFFICIENT_SPLIT_S: f64 = 0.35;
 pub const SAMPLED_PART: f64 = 0.08;
 /// ...or this part, if the map output already needs half of the switch.
 pub const SAMPLED_PART_WHEN_BEHIND: f64 = 0.02;
-/// Sorted input can be divided only where it was probed, so a reducer's load may be off by one
+/// Sorted input can be divided only where it was sampled, so a reducer's load may be off by one
 /// stratum. More strata than this would force smaller splits than a worker otherwise has
 /// (`journal/uneven-keys.md`).
 pub const STRATA_PER_WORKER: u64 = 16;
-/// A probe has at least this many bytes, which is enough for some hundreds of keys.
-pub const MIN_PROBE_BYTES: u64 = 32 << 10;
-/// A stratum has at least this many, so that all probes together fit in [`SAMPLED_PART`].
+/// A pilot split has at least this many bytes, which is enough for some hundreds of keys.
+pub const MIN_PILOT_BYTES: u64 = 32 << 10;
+/// A stratum has at least this many, so that all pilots together fit in [`SAMPLED_PART`].
 pub const MIN_STRATUM_BYTES: u64 = 512 << 10;
 /// So many sampled keys are enough for any number of partitions.
 pub const MAX_SAMPLED_KEYS: usize = 1 << 20;
@@ -185,3 +186,147 @@ pub const FILES_PER_CHECK: usize = 32;
 pub const SMALL_JOB_RATIO: f64 = 16.0;
 /// A small job would end up waiting for a thread that has less than this part of the average speed.
 pub const SLOW_THREAD: f64 = 0.6;
+
+// The slot table (`journal/slot-table.md`, `journal/convoys.md`).
+
+/// After this many failures in a row, the owner is told to find another way.
+pub const MAX_TRANSFER_TRIES: u32 = 3;
+/// A pair that could not even connect is left alone for this long.
+pub const CONNECT_BACKOFF: Duration = Duration::from_millis(250);
+/// A disk that holds a transfer still for longer than this is failing, and not merely slow.
+pub const DISK_TIMEOUT: Duration = Duration::from_secs(120);
+/// More items would make the order that prepares them a large message.
+pub const MAX_ITEMS_PER_TRANSFER: usize = 1024;
+/// The most transfers that are chained at a sender. Each reserves a receiver's port, for which
+/// other senders may soon be waiting, and two are enough to hide the leader.
+pub const MAX_CHAINED_AT_SENDER: usize = 2;
+/// Transfers are added to a chain while it has less than this queued, which covers a short stall of
+/// the leader. Longer transfers gain little from a fast hand-off, and a chained transfer reserves
+/// its sender's port while it waits.
+pub const CHAIN_QUEUED_MS: u64 = 150;
+/// After this long a chain gives up its slot, for other receivers and for transfers that cannot be
+/// chained.
+pub const CHAIN_TURN_MS: u64 = 500;
+/// For how many seconds of the whole switch a user can make up turns that were missed.
+pub const MAX_CREDIT_S: u64 = 2;
+/// A flow is starved if its batches have waited this long and none has been taken.
+pub const STARVED_AFTER: Duration = Duration::from_secs(2);
+/// How long its ports stay reserved once it is served again.
+pub const RESERVED_FOR: Duration = Duration::from_secs(5);
+/// How long a loan may keep a slot or a port that another user needs.
+pub const LOAN_TURN: Duration = Duration::from_secs(5);
+
+// Slow ports and disks (`journal/sick-machines.md`).
+
+/// A port is slow if its transfers take this many times as long as is usual.
+pub const SLOW_PORT_FACTOR: f64 = 3.0;
+/// A port is judged each time that its transfers have taken this long together.
+pub const PORT_WINDOW_S: f64 = 0.25;
+/// It must be slow in this many windows in a row, and with this many peers.
+pub const MIN_SLOW_WINDOWS: u32 = 3;
+pub const MIN_SLOW_PEERS: usize = 3;
+/// How long a verdict stands without new evidence. After that the port is given work again.
+pub const VERDICT_LASTS: Duration = Duration::from_secs(60);
+/// The usual pace is the median over this many groups of ports, which one port cannot move.
+pub const PACE_GROUPS: usize = 16;
+pub const MIN_PACE_GROUPS: usize = 2;
+/// A group's pace is a moving average in which each transfer has this weight.
+pub const NEW_PACE_WEIGHT: f64 = 0.125;
+/// A pace that is older than this says nothing about the present.
+pub const PACE_LASTS: Duration = Duration::from_secs(20);
+/// Latency matters little to transfers that need this long, so they are all of one size class.
+pub const LONG_TRANSFER_MS: u64 = 50;
+/// A disk is slow if a sync takes this long, and this many times as long as on the median worker.
+/// Disks that stall together have all reported it by then.
+pub const SLOW_SYNC: Duration = Duration::from_secs(4);
+pub const SLOW_SYNC_FACTOR: u32 = 4;
+/// A worker repeats its report every second for as long as it is true.
+pub const SYNC_REPORT_LASTS: Duration = Duration::from_secs(3);
+
+// Workers that others cannot reach (`journal/unreachable-workers.md`).
+
+/// How long two workers that could not reach each other are kept apart.
+pub const CUT_OFF_FOR: Duration = Duration::from_secs(60);
+/// A worker's first quarantine. Each further one is twice as long, up to 32 times this.
+pub const FIRST_QUARANTINE: Duration = Duration::from_secs(5);
+/// How many other workers a suspect calls, and is called by.
+pub const WITNESSES: usize = 3;
+/// With only one witness, a failed call could be the fault of either end.
+pub const MIN_WITNESSES: usize = 2;
+/// A check lasts long enough for a lost first packet to be sent again.
+pub const REACH_TIMEOUT: Duration = Duration::from_millis(1500);
+/// So many workers are checked at a time.
+pub const MAX_REACH_CHECKS: usize = 32;
+
+// A new leader and its workers (`journal/failover.md`).
+
+/// How long after an election the workers are given to come and say what they hold.
+pub const SETTLE: Duration = Duration::from_secs(2);
+/// If the last leader was only paused, its workers return late and all at once. That wave is taken
+/// to be over when none has come for this long.
+pub const QUIET_PERIOD: Duration = Duration::from_millis(750);
+/// Speeds outlast a job only if some worker has lately mapped this much, or for this long.
+pub const MIN_PROOF_BYTES: f64 = 1e6;
+pub const MIN_PROOF_S: f64 = 1.0;
+
+// Uploads, exports and repair (`journal/resuming-uploads.md`, `journal/delivery.md`).
+
+/// How many blocks of one upload are in flight at once.
+pub const UPLOAD_WINDOW: usize = 16;
+/// How long an upload waits for enough machines with free space.
+pub const SPACE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long an upload is kept without a client. By default a client retries for the same time.
+pub const ABANDON_AFTER: Duration = Duration::from_secs(30);
+/// How long all of a client's transfers may keep failing. This outlasts a restart of a switch or a
+/// firewall.
+pub const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How often a client is told how far its adoption has come.
+pub const REPORT_HASHING_EVERY: Duration = Duration::from_secs(1);
+/// Once half of an export's tasks are done, a try is slow if it has taken this long, and this many
+/// times as long as the median.
+pub const MIN_SLOW_EXPORT: Duration = Duration::from_secs(1);
+pub const SLOW_EXPORT_FACTOR: u32 = 3;
+/// Until then nothing says how long a task should take, and second tries would double the load on
+/// the storage. So a try gets this long, and the time that its part takes at [`MIN_EXPORT_RATE`].
+pub const FIRST_SLOW_EXPORT: Duration = Duration::from_secs(30);
+/// A try has hung if it outlasts the input timeout by the time that its part takes at this rate, in
+/// bytes a second.
+pub const MIN_EXPORT_RATE: u64 = 1 << 20;
+/// The blobs of a worker that returns within this time are not copied.
+pub const REPAIR_GRACE: Duration = Duration::from_secs(5);
+/// A holder that returns after a repair leaves one replica too many, which is kept as a spare.
+/// Any further ones are deleted.
+pub const SPARE_COPIES: usize = 1;
+/// How often changes of holders are written to the log.
+pub const RECORD_HOLDERS_EVERY: Duration = Duration::from_secs(1);
+/// How long an attachment that nothing refers to is kept. Its client is probably about to submit.
+pub const UNUSED_ATTACHMENT_TIMEOUT: Duration = Duration::from_secs(30);
+
+// Probing the switch (`journal/probing-the-switch.md`).
+
+/// How long a transfer lasts at the full rate.
+pub const PROBE_STEP: Duration = Duration::from_secs(4);
+/// TCP is still finding its pace, and queues are filling.
+pub const PROBE_WARM_UP: Duration = Duration::from_millis(400);
+/// A step in which all transfers ran side by side for less is repeated, with more bytes.
+pub const MIN_PROBE_WINDOW: Duration = Duration::from_secs(2);
+pub const MAX_PROBE_REPEATS: u32 = 8;
+/// Transfers that get less than this share of a port each have surely filled the switch. More would
+/// only lose packets.
+pub const FULL_SWITCH_SHARE: f64 = 0.8;
+
+// Analysts' shares of the leader's time (`journal/hostile-analysts.md` has the measurements).
+
+/// One user gets one part in this many of the leader's time.
+pub const TIME_SHARE: u32 = 10;
+/// How much work a user who has been idle may cause at once.
+pub const BURST: Duration = Duration::from_millis(200);
+/// Estimates of the leader's work, for a request and for each of its bytes.
+pub const COST_PER_REQUEST: Duration = Duration::from_micros(20);
+pub const COST_PER_BYTE: Duration = Duration::from_nanos(5);
+/// For each split, block or file that has to be planned or looked up.
+pub const COST_PER_ITEM: Duration = Duration::from_nanos(250);
+/// For an entry in the log.
+pub const COST_PER_CHANGE: Duration = Duration::from_micros(200);
+/// An adoption makes every worker list a folder.
+pub const COST_PER_ADOPTION: Duration = Duration::from_millis(20);

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-/// How often [`SyncProbe::tick`] is to be called. A sync begins on every second tick at most.
+/// How often [`SyncTimer::tick`] is to be called. A sync begins on every second tick at most.
 pub(crate) const TICK: Duration = Duration::from_secs(1);
 
-pub(crate) struct SyncProbe {
+pub(crate) struct SyncTimer {
     /// One byte that is overwritten in place, so that a sync need not wait for the file system's
     /// journal. It is absent if the disk had no room for it.
     file: Option<Arc<File>>,
@@ -22,10 +22,10 @@ pub(crate) struct SyncProbe {
     last_ticks: u32,
 }
 
-impl SyncProbe {
-    pub fn new(folder: &Path) -> SyncProbe {
+impl SyncTimer {
+    pub fn new(folder: &Path) -> SyncTimer {
         let file = tempfile::tempfile_in(folder).ok().map(Arc::new);
-        SyncProbe { file, running: None, ticks: 0, last_ticks: 0 }
+        SyncTimer { file, running: None, ticks: 0, last_ticks: 0 }
     }
 
     /// Returns how long syncs take at least, if that is a tick or more.
@@ -48,6 +48,6 @@ impl SyncProbe {
     fn begin(&self) -> Option<JoinHandle<()>> {
         let file = self.file.clone()?;
         let sync = move || _ = file.write_all_at(&[0], 0).and_then(|()| file.sync_data());
-        std::thread::Builder::new().name("sync-probe".into()).spawn(sync).ok()
+        std::thread::Builder::new().name("sync-timer".into()).spawn(sync).ok()
     }
 }

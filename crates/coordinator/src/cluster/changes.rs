@@ -1,0 +1,142 @@
+//! The leader's end of the replicated log: the changes that it has proposed, the audit entries that
+//! must come before them, and what each does to the cluster once it is committed.
+
+use super::quota::cost_of_audit;
+use super::{Cluster, Command, RequestId};
+use crate::meta::access::{Facts, authorize, output_entry};
+use crate::meta::limits::shorten;
+use crate::meta::{Change, Ending, MetaState, Origin, output_name};
+use sluice_protocol::{Action, AuditEntry, Refusal, Request, Resource, Setting};
+
+impl Cluster {
+    /// Decides whether a request is allowed, and prepares its entries for the audit log.
+    pub fn authorize(&mut self, id: RequestId, request: &mut Request) -> Result<(), Refusal> {
+        let facts = Facts {
+            meta: &self.meta,
+            proposed: self.proposed().collect(),
+            datasets_of: &|blobs| self.replicas.datasets_of(blobs),
+            unix_ms: self.unix_ms(),
+        };
+        let mut entries = Vec::new();
+        let verdict = authorize(&facts, &self.caller(id), request, &mut entries);
+        self.charge(id.0, cost_of_audit(entries.len()));
+        self.unaudited = entries;
+        verdict
+    }
+
+    /// The request has proved invalid, so the audit log gets only what it was denied.
+    pub fn discard_audit(&mut self) {
+        self.unaudited.retain(|entry| !entry.allowed);
+    }
+
+    pub fn propose(&mut self, mut change: Change, request_id: Option<RequestId>) {
+        self.propose_audit(None);
+        if let Change::End { ending: Ending::Failed(reason), .. } = &mut change {
+            shorten(reason);
+        }
+        self.commands.push_back(Command::Propose(change.clone()));
+        self.proposed.push_back((change, request_id));
+    }
+
+    /// Proposes the entries that wait for the audit log. A request that is named does not go on
+    /// until they are committed.
+    pub fn propose_audit(&mut self, request_id: Option<RequestId>) {
+        if !self.unaudited.is_empty() {
+            let entries = std::mem::take(&mut self.unaudited);
+            self.propose(Change::Audit(entries), request_id);
+        }
+    }
+
+    /// The changes that are proposed and not yet applied, in order.
+    pub fn proposed(&self) -> impl Iterator<Item = &Change> + Clone {
+        self.proposed.iter().map(|(change, _)| change)
+    }
+
+    /// The requests that wait for those.
+    pub fn proposers(&self) -> impl Iterator<Item = RequestId> {
+        self.proposed.iter().filter_map(|(_, request_id)| *request_id)
+    }
+
+    /// Makes a committed change. Returns the request that waits for it, and why the metadata refused
+    /// it, if it did.
+    pub fn apply(&mut self, change: &Change) -> (Option<RequestId>, Result<(), Refusal>) {
+        // Matched by order, since a change that holds a NaN does not equal itself.
+        let request_id = self.proposed.pop_front().and_then(|(_, request_id)| request_id);
+        let verdict = self.meta.check(change);
+        self.apply_to_meta(change);
+        match change {
+            Change::Configure(setting) => self.configure(setting),
+            Change::Add { .. } if let Some(id) = request_id => self.replicas.release(id.flow()),
+            Change::EndUpload(first) => self.upload_ended(*first),
+            Change::Revoke(_) if let Some(message) = self.meta.revocations_for_workers() => {
+                self.workers.ids().for_each(|worker| self.send(worker, message.clone()));
+            }
+            Change::Audit(entries) => entries.iter().for_each(log),
+            _ => {}
+        }
+        (request_id, verdict)
+    }
+
+    /// Changes the metadata, and keeps the list of copies in step with its catalog.
+    fn apply_to_meta(&mut self, change: &Change) {
+        let touched = match change {
+            Change::Add { dataset, .. } => dataset.name.clone(),
+            Change::End { job, .. } => output_name(*job),
+            Change::Remove(name) => name.clone(),
+            _ => return self.meta.apply(change),
+        };
+        let dataset =
+            |meta: &MetaState| meta.datasets.get(&touched).map(|entry| entry.dataset.clone());
+        let before = dataset(&self.meta);
+        self.meta.apply(change);
+        match (before, dataset(&self.meta)) {
+            (None, Some(added)) => {
+                self.replicas.add_dataset(&added, &mut self.workers);
+                self.repair.review_soon(self.now);
+            }
+            (Some(removed), None) => self.replicas.remove_dataset(&removed),
+            _ => {}
+        }
+    }
+
+    fn configure(&mut self, setting: &Setting) {
+        self.settings.slots = self.meta.slots.unwrap_or(self.settings.slots);
+        self.table.set_slots(self.settings.slots);
+        if let Setting::Drain(name, draining) = setting {
+            let worker = self.workers.named(name);
+            self.workers[worker].draining = *draining;
+            self.repair.review_soon(self.now);
+        }
+    }
+
+    /// Proposes to remove the outputs that have been kept for long enough.
+    pub fn expire_outputs(&mut self) {
+        let Some(keep) = self.meta.keep_outputs.unwrap_or(self.settings.keep_outputs) else {
+            return;
+        };
+        let oldest_unix_ms =
+            self.unix_ms().saturating_sub(keep.as_millis().try_into().unwrap_or(u64::MAX));
+        let mut removals = Vec::new();
+        for (name, entry) in &self.meta.datasets {
+            if let Origin::Job { committed_unix_ms, .. } = entry.origin
+                && committed_unix_ms < oldest_unix_ms
+                && let Resource::Job(job) = Resource::in_catalog(name)
+            {
+                let entry = output_entry(job, &entry.owner, Action::Remove, self.unix_ms());
+                removals.push((Change::Remove(name.clone()), entry));
+            }
+        }
+        for (removal, entry) in removals {
+            let is_proposed = self.proposed().any(|other| *other == removal);
+            if !is_proposed && self.meta.check(&removal).is_ok() {
+                self.unaudited.push(entry);
+                self.propose(removal, None);
+            }
+        }
+    }
+}
+
+/// The audit log is bounded, so each entry also goes to the process's log, which can be kept.
+fn log(AuditEntry { user, as_operator, action, object, detail, allowed, .. }: &AuditEntry) {
+    tracing::info!(target: "audit", user, as_operator, ?action, object, detail, allowed);
+}

@@ -1,0 +1,167 @@
+//! The way to the slot table. Its orders go to the nodes, and what became of each transfer is noted
+//! here before it goes to whoever asked for it.
+
+use super::{Cluster, RequestId};
+use crate::meta::Change;
+use crate::network::{Action, Endpoint, Flow, NodeId, Outcome, Port, Route};
+use rand::Rng;
+use sluice_protocol::*;
+
+/// What became of some items.
+pub(crate) struct Moved {
+    pub route: Route,
+    pub items: Vec<Item>,
+    pub outcome: Outcome,
+    /// Whether it showed that a worker or a copy can no longer be counted on.
+    pub is_setback: bool,
+}
+
+impl Cluster {
+    /// Starts a flow that draws on this user's share of the switch.
+    pub fn open_flow(&mut self, flow: Flow, user: &str) {
+        self.table.open(flow, user, 0);
+    }
+
+    /// Starts a job's flow, with the priority and the number of copies that the job asked for.
+    pub fn open_flow_of(&mut self, job: JobId, spec: &JobSpec) {
+        self.replicas.set_copies(Flow::Job(job), spec.copies);
+        self.table.open(Flow::Job(job), &spec.user, spec.priority);
+    }
+
+    /// Ends a flow's transfers, and gives up those of its blobs that no data set has taken over.
+    pub fn close_flow(&mut self, flow: Flow) {
+        self.table.close(self.now, flow);
+        self.replicas.release(flow);
+    }
+
+    /// Ends a request's transfers, and proposes the change that they were for. Its blobs are kept
+    /// until that is applied, even if the client leaves.
+    pub fn commit_flow(&mut self, request_id: RequestId, change: Change) {
+        self.table.close(self.now, request_id.flow());
+        self.propose(change, Some(request_id));
+    }
+
+    /// Asks for an item to be moved between two nodes that have sessions.
+    pub fn want(&mut self, flow: Flow, purpose: Purpose, from: NodeId, to: NodeId, item: Item) {
+        let end = |node| Endpoint { node, port: self.sessions[&node].port };
+        self.table.want(Route { flow, purpose, from: end(from), to: end(to) }, item);
+    }
+
+    /// Asks for a slot between two ports, for bytes that the borrower moves by its own means.
+    pub fn lend(&mut self, borrower: NodeId, purpose: Purpose, ports: [Port; 2], item: Item) {
+        let [from, to] = ports.map(|port| Endpoint { node: borrower, port });
+        self.table.want(Route { flow: Flow::Loans(borrower), purpose, from, to }, item);
+    }
+
+    /// Tells a borrower how its loan stands.
+    pub fn tell_borrower(&mut self, borrower: NodeId, items: &[Item], event: Loan) {
+        if let [Item::Foreign { number, .. }] = items {
+            self.send(borrower, FromLeader::Loan(*number, event));
+        }
+    }
+
+    /// The port through which shared storage serves a worker's machine.
+    pub fn storage_port(&mut self, worker: NodeId) -> Port {
+        self.workers.port(&format!("shared storage of {}", self.workers[worker].machine))
+    }
+
+    /// Withdraws the flow's waiting items that are no longer `wanted`.
+    pub fn withdraw(&mut self, flow: Flow, wanted: impl FnMut(&Route, &Item) -> bool) {
+        self.table.withdraw(flow, wanted);
+    }
+
+    /// Of these holders, one that is up to send to `to`; one that can reach it, if possible.
+    pub fn choose_sender(&mut self, holders: &[NodeId], to: NodeId) -> Option<NodeId> {
+        let (workers, now) = (&self.workers, self.now);
+        let up = holders.iter().copied().filter(|holder| workers[*holder].up);
+        up.min_by_key(|&from| {
+            (
+                workers.are_cut_off(now, from, to),
+                !workers[from].can_work(now),
+                workers[from].slow_port_rate().is_some(),
+                self.rng.random::<u32>(),
+            )
+        })
+    }
+
+    /// Carries out the actions of the table, and lets it fill its slots, until it has an outcome to
+    /// report or nothing left to do.
+    pub fn next_moved(&mut self) -> Option<Moved> {
+        loop {
+            let action = self.table.poll().or_else(|| {
+                self.table.fill(self.now);
+                self.table.poll()
+            });
+            match action? {
+                Action::Prepare {
+                    id, route: Route { flow: Flow::Loans(node), .. }, items, ..
+                } => self.tell_borrower(node, &items, Loan::Prepared(id)),
+                Action::Prepare { id, route, items, behind } => {
+                    let may_reuse = route.purpose != Purpose::Probe;
+                    self.prepare(id, [route.from.node, route.to.node], items, behind, may_reuse)
+                }
+                Action::Grant(id, route, until) => self.grant(id, route, until),
+                Action::Abort(id, route) => self.abort(id, route),
+                Action::Report(route, items, outcome) => {
+                    let is_setback = self.note_outcome(route, &outcome);
+                    self.note_copies(route, &items, &outcome);
+                    return Some(Moved { route, items, outcome, is_setback });
+                }
+            }
+        }
+    }
+
+    /// Tells both ends to connect. Two workers `may_reuse` a connection that they have kept.
+    pub(super) fn prepare(
+        &mut self,
+        transfer: TransferId,
+        [from, to]: [NodeId; 2],
+        items: Vec<Item>,
+        behind: Option<Behind>,
+        may_reuse: bool,
+    ) {
+        let ticket = Ticket(self.rng.random());
+        let peer = |node| self.sessions.get(&node)?.peer.filter(|_| may_reuse);
+        let (sender, receiver) = peer(from).zip(peer(to)).unzip();
+        // Clients do not listen, so a download is called for by its receiver.
+        let receiver_calls = !self.workers.is_worker(to);
+        let address = self.workers[if receiver_calls { from } else { to }].address.clone();
+        for (node, end, peer, items) in
+            [(to, End::Receiver, sender, items.clone()), (from, End::Sender, receiver, items)]
+        {
+            let dial = (receiver_calls == (end == End::Receiver)).then(|| address.clone());
+            let prepare = Prepare { transfer, end, dial, ticket, peer, items, behind };
+            self.send(node, FromLeader::Transfer(TransferOrder::Prepare(prepare)));
+        }
+    }
+
+    fn grant(&mut self, transfer: TransferId, route: Route, until: Time) {
+        for node in route.nodes() {
+            if let Some(until) = self.sessions.get(&node).map(|state| state.clock_by(until)) {
+                self.send(node, FromLeader::Transfer(TransferOrder::Grant(transfer, until)));
+            }
+        }
+    }
+
+    fn abort(&mut self, transfer: TransferId, route: Route) {
+        for node in route.nodes() {
+            self.send(node, FromLeader::Transfer(TransferOrder::Abort(transfer)));
+        }
+        if route.nodes().all(|node| self.workers.is_worker(node) && self.workers[node].up) {
+            route.nodes().for_each(|worker| self.reachability.suspect(worker));
+        }
+    }
+
+    /// Notes what became of the blobs that were on their way to a worker.
+    fn note_copies(&mut self, route: Route, items: &[Item], outcome: &Outcome) {
+        let to = route.to.node;
+        for item in items.iter().filter(|_| self.workers.is_worker(to)) {
+            if let Item::Blob { blob, .. } | Item::Upload { blob, .. } = item {
+                self.replicas.copy_ended(*blob, to);
+                if *outcome == Outcome::Stored {
+                    self.replicas.add(*blob, to);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! Sessions: who may open one, what is known of each, and how its node is sent anything.
+
+use super::quota::cost_of_bytes;
+use super::workers::WorkerInfo;
+use super::{Cluster, Command};
+use crate::meta::Change;
+use crate::meta::access::Caller;
+use crate::meta::limits::{check_name, shorten, size_of};
+use crate::network::{Flow, NodeId, Port};
+use crate::tuning::*;
+use sluice_protocol::*;
+
+/// The server's id for a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SessionId(pub u64);
+
+/// A request that has yet to be answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RequestId(pub NodeId, pub u64);
+
+impl RequestId {
+    pub fn flow(self) -> Flow {
+        Flow::Request(self.0, self.1)
+    }
+}
+
+/// A node's session.
+pub(crate) struct SessionState {
+    pub session: SessionId,
+    /// What other workers know this session by. A client has none.
+    pub peer: Option<PeerId>,
+    pub role: Role,
+    pub name: String,
+    pub port: Port,
+    /// When the node last spoke, and when it was last sent anything but a heartbeat.
+    pub last_heard: Time,
+    last_sent: Time,
+    /// The node's clock had passed the first reading when the leader's showed the second.
+    anchor: (Time, Time),
+}
+
+impl SessionState {
+    /// A reading that the node's clock will have passed when the leader's shows `time`, even if it
+    /// runs slow by one part in a thousand.
+    pub(super) fn clock_by(&self, time: Time) -> Time {
+        self.anchor.0 + (time - self.anchor.1).mul_f64(0.999)
+    }
+
+    /// Takes a new anchor, unless the heartbeat was delayed on its way and the old anchor is
+    /// better.
+    fn heartbeat(&mut self, now: Time, clock: Time) {
+        if clock > self.clock_by(now) {
+            self.anchor = (clock, now);
+        }
+    }
+}
+
+impl Cluster {
+    /// Why this node may not open a session, if it may not.
+    pub fn check_hello(&self, hello: &Hello, role: Role) -> Result<(), String> {
+        if hello.cluster.is_some_and(|theirs| theirs != self.meta.cluster().unwrap_or_default()) {
+            return Err(
+                "this folder belongs to another cluster; check the addresses, or use an empty one. \
+                 If the schedulers have lost their disks, keep it, and start them with --restore"
+                    .into(),
+            );
+        }
+        for name in [&hello.name, &hello.machine] {
+            check_name("a name", name).map_err(|refusal| refusal.reason)?;
+        }
+        match (role, &hello.worker) {
+            (Role::Client | Role::Operator, None) => Ok(()),
+            (Role::Worker, Some(inventory)) => {
+                // Two workers of one name would replace each other for ever. A worker that has only
+                // moved gets in when its old session ends.
+                let is_another = |other: &WorkerInfo| {
+                    other.machine != hello.machine || other.address != inventory.address
+                };
+                match self.workers.find(&hello.name).map(|id| &self.workers[id]) {
+                    Some(other) if other.up && is_another(other) => Err(format!(
+                        "a worker {} is up on {}; give this one another name",
+                        other.name, other.machine
+                    )),
+                    _ => Ok(()),
+                }
+            }
+            _ => {
+                Err(format!("a credential for the role {role:?} cannot open this kind of session"))
+            }
+        }
+    }
+
+    /// The id of the node that says hello. A worker always has the same, and a client a new one.
+    pub fn identify(&mut self, hello: &Hello) -> NodeId {
+        if hello.worker.is_some() {
+            return self.workers.named(&hello.name);
+        }
+        self.next_client = self.next_client.wrapping_add(1).max(NodeId::FIRST_CLIENT.0);
+        NodeId(self.next_client)
+    }
+
+    /// Welcomes a node that has no other session.
+    pub fn open_session(&mut self, node: NodeId, session: SessionId, hello: &Hello, role: Role) {
+        let port = if hello.worker.is_some() {
+            self.workers.port(&hello.machine)
+        } else {
+            // A user who names too many machines gets one port for all further ones.
+            let named = self.port_named_by(&hello.name, &hello.machine);
+            named.unwrap_or_else(|| self.workers.port(&format!("other machines of {}", hello.name)))
+        };
+        let state = SessionState {
+            session,
+            peer: hello.worker.is_some().then(|| PeerId(self.fresh_id())),
+            role,
+            name: hello.name.clone(),
+            port,
+            last_heard: self.now,
+            last_sent: self.now,
+            anchor: (hello.clock, self.now),
+        };
+        self.sessions.insert(node, state);
+        self.nodes_by_session.insert(session, node);
+        let (cluster, socket_limits) =
+            (self.meta.cluster().unwrap_or_default(), self.table.socket_limits());
+        let (term, epoch) = (self.term, self.meta.id_offset);
+        self.send(node, FromLeader::Welcome { cluster, term, socket_limits, epoch });
+        if let Some(inventory) = &hello.worker {
+            self.worker_joined(node, &hello.machine, inventory);
+        }
+    }
+
+    fn worker_joined(&mut self, node: NodeId, machine: &str, inventory: &Inventory) {
+        self.workers.join(self.now, node, machine, inventory);
+        let name = &self.workers[node].name;
+        tracing::info!(worker = name, node = node.0, "worker joined");
+        if !self.meta.workers.contains(name) {
+            self.propose(Change::RegisterWorker(name.clone()), None);
+        }
+        if let Some(message) = self.meta.revocations_for_workers() {
+            self.send(node, message);
+        }
+        self.replicas.set_inventory(node, &inventory.blobs);
+        self.repair.review_soon(self.now);
+        if !inventory.jobs.is_empty() && !self.is_settled() && self.awaits_returns() {
+            self.settles = self.settles.max(self.now + QUIET_PERIOD);
+        }
+    }
+
+    /// Has the server close a connection, after giving the reason if there is one.
+    pub fn hang_up(&mut self, session: SessionId, reason: Option<String>) {
+        self.commands.extend(reason.map(|it| Command::Send(session, FromLeader::Goodbye(it))));
+        self.commands.push_back(Command::Close(session));
+    }
+
+    /// Forgets a session. Returns its node, if it was open.
+    pub fn end_session(&mut self, session: SessionId) -> Option<NodeId> {
+        let node = self.nodes_by_session.remove(&session)?;
+        self.sessions.remove(&node);
+        self.table.node_left(self.now, node);
+        if self.workers.is_worker(node) {
+            tracing::warn!(worker = self.workers[node].name, "worker left");
+            self.workers.leave(self.now, node);
+            self.repair.review_soon(self.now);
+        }
+        Some(node)
+    }
+
+    pub fn session(&self, node: NodeId) -> Option<&SessionState> {
+        self.sessions.get(&node)
+    }
+
+    /// Who has made a request. Requests end with their sessions.
+    pub fn caller(&self, RequestId(node, _): RequestId) -> Caller {
+        let state = &self.sessions[&node];
+        Caller { user: state.name.clone(), is_operator: state.role == Role::Operator }
+    }
+
+    pub fn silent_sessions(&self) -> Vec<SessionId> {
+        let silent = self.sessions.values().filter(|it| self.now - it.last_heard > SESSION_TIMEOUT);
+        silent.map(|state| state.session).collect()
+    }
+
+    /// Takes in what a message says about its node, its transfers and its blobs. Returns the
+    /// message, with its node, if it also concerns others.
+    pub fn receive(&mut self, session: SessionId, message: ToLeader) -> Option<(NodeId, ToLeader)> {
+        let node = *self.nodes_by_session.get(&session)?;
+        let (now, is_worker) = (self.now, self.workers.is_worker(node));
+        let state = self.sessions.get_mut(&node)?;
+        state.last_heard = now;
+        match message {
+            // A client could keep a slot for as long as it liked with this excuse.
+            ToLeader::Transfer(_, TransferEvent::WaitingForDisk) if !is_worker => {}
+            ToLeader::Transfer(transfer, event) => {
+                if event == TransferEvent::Ready && is_worker {
+                    self.reachability.connected(node, transfer);
+                }
+                self.table.handle_event(now, node, transfer, event)
+            }
+            ToLeader::Heartbeat { clock, free_bytes } => {
+                state.heartbeat(now, clock);
+                if now - state.last_sent >= HEARTBEAT_INTERVAL / 2 {
+                    self.send(node, FromLeader::Heartbeat);
+                }
+                if is_worker {
+                    self.workers[node].free_bytes = free_bytes;
+                }
+            }
+            ToLeader::SlowSync(took) if is_worker => self.note_slow_sync(node, took),
+            ToLeader::Kept(blob) if is_worker => self.replicas.add_unconfirmed(blob, node),
+            ToLeader::Reduced(_, ref part) if is_worker => {
+                self.replicas.add(part.blob, node);
+                return Some((node, message));
+            }
+            _ => return Some((node, message)),
+        }
+        None
+    }
+
+    /// Sends to a node, if it has a session.
+    pub fn send(&mut self, node: NodeId, message: FromLeader) {
+        if let Some(state) = self.sessions.get_mut(&node) {
+            if !matches!(message, FromLeader::Heartbeat) {
+                state.last_sent = self.now;
+            }
+            self.commands.push_back(Command::Send(state.session, message));
+        }
+    }
+
+    pub fn reply(&mut self, RequestId(node, number): RequestId, mut reply: Result<Reply, Refusal>) {
+        match &mut reply {
+            Ok(reply) => self.charge(node, cost_of_bytes(size_of(reply))),
+            Err(refusal) => shorten(&mut refusal.reason),
+        }
+        self.send(node, FromLeader::Reply(number, reply));
+    }
+}

@@ -1,0 +1,61 @@
+# The leader in layers
+
+**The problem.** The coordinator had doubled to 15,000 lines, and 22 of its files imported each other
+in a circle. Every field of `Cluster` was public, and was changed from 135 places. So each place had to
+know what else to change. For example, five places in three files had to remember to ask for a repair
+when a copy or a worker went.
+
+## What changed
+
+The folders are now [layers](../ARCHITECTURE.md#the-leaders-layers), and `tests/layers.rs` fails if
+one names a higher one. It also refuses an `impl Cluster` outside `cluster/`. That was how the circle
+had hidden: the jobs called a method of `Cluster` that the attachments defined, and the attachments
+called the jobs.
+
+| the circle went through | now |
+|---|---|
+| attachments, which stalled jobs | They return the stalls, and the leader passes them on. |
+| the demands for files, which `Cluster` held | It holds only the fact that a worker lacks a file. |
+| `authorize`, which took the whole cluster | It takes the four facts that it judges by. |
+| pending uploads, repair and replicas in `data/` | They are in `cluster/`, with the tables that they change. |
+
+**`Cluster`'s fields are private.** We considered a method for each question that the layers above
+ask. The policies alone ask dozens, and each would have been one line that passes the question on. So
+five tables can be read through shared references, and every change is an operation with a name, such
+as `end_session`, `close_flow` or `note_failure`. The operations took over the code in `leader/` that
+kept the tables in step, and the leader is left with dispatching.
+
+**The tuning numbers** are constants in `tuning.rs`. A struct would let a sweep vary them without a
+build, but it would have to be passed to the slot table and to every policy, and nothing needs that
+yet. The terms of a lease stay beside the argument that depends on them, and the limits on requests
+stay beside their checks.
+
+**"Probe" meant four things.** It now means only `sluice probe`. The others are a reachability check,
+a pilot split and the sync timer.
+
+## What went
+
+- **`on_demand.rs`.** Attachments and on-demand files each had their own table of broadcasts, their
+  own pins and their own stalls. Now a file has one delivery, and the two kinds differ only in who
+  wants it. An on-demand file also moves on as soon as a hop ends, where it used to wait for a tick.
+- **Findings about a worker in three files.** They are now one `WorkerHealth`, which only `health.rs`
+  can change. `is_healthy` was true of a sick worker, so it is now `can_work`.
+
+## What stayed
+
+- **`Attachment` and `OnDemand` are still two types in the protocol.** One is a single block that is
+  uploaded before the submission and read into memory. The other is named by its hash, has many
+  blocks, may never be uploaded, and ends in the worker's cache. One type would have had two halves
+  with only a name in common.
+- **Whether a worker seems hung** is still noted for each job. A task that hangs may be its job's
+  fault, and must not count against the worker in other jobs for longer than its quarantine.
+
+## How we know that nothing else changed
+
+The simulator keeps a hash of every command and its time. It was the same before and after the
+layering for 1,500 seeds of each of the eight kinds of run. The single delivery was a commit of its
+own, because it changes the commands of jobs with attachments.
+
+**A wrong guess.** We expected these changes to save about 400 lines. The single delivery saved a few
+dozen, and the layering added about 400: the operations, the read-only views, the test, and
+the headers of new files.
