@@ -8,22 +8,31 @@ rows. Each remedy is an option, and none may make the answer depend on the plan.
 
 ## Overlapping mates
 
-samtools holds a read until its mate arrives, and compares the two. We considered four designs, and
-built only the last.
+samtools holds a read until its mate arrives, and compares the two. We considered these designs, and
+built the last two.
 
 | design | why not |
 |---|---|
 | Pair the mates within a split | The answer would depend on the splits and on the file's order. |
 | Shuffle overlapping pairs by name | It matches samtools, but for short fragments it sends nearly every read through the switch. |
-| Cut the overlap in the middle | Each mate keeps its better half, but the later mate must know where the earlier one ends. Only the optional `MC` tag says so. |
-| **Stop the earlier mate where the later one begins** | Needs only `FLAG` and `PNEXT` of the read itself. |
+| Choose a mate by a hash of the name, or cut the overlap in its middle | The later mate must know where the earlier one ends. Only the optional `MC` tag says so. |
+| Stop the earlier mate where the later one begins | Needs only `FLAG` and `PNEXT`, and was our first rule. But the later mate is nearly always the reverse, so it biased the strands. |
+| **Cut the pair in the middle of its template** | Needs `TLEN` too, which both mates have. Each keeps its better half. |
 
-The price is that a base is lost where the later mate's is poor or filtered. On one generated sample
-with 420-base fragments and realistic qualities, the depths at 3,847 positions summed to 143,240 with
-both mates, 141,275 with our rule and 141,382 in samtools. With error-free reads of 230-base
-fragments, `DP` and `AD` equal samtools' in every row.
+We had thought that a cut in the middle needs `MC`. It does only if it must never lose a base: with mates of one length, the template's
+middle is the overlap's middle. We measured both rules on 150-base reads of 230-base fragments, aligned by bwa, at 1,064 alleles:
 
-CRAM does not store `PNEXT` when both mates are in one slice; it stores the distance to the mate's
+| | reads for the allele that are reverse | summed depth | with 30% of the reads trimmed by up to half | summed depth |
+|---|---|---|---|---|
+| both mates count | 50.1% | 38,046 | 49.9% | 35,173 |
+| the first rule | 63.4% | 29,088 | 60.3% | 28,389 |
+| **the template's middle** | 49.9% | 29,088 | 49.5% | 28,208 |
+| samtools | | 29,092 | | 28,424 |
+
+So the price is 0.8% of the depth of heavily trimmed reads, where the first rule lost 0.1%. An intron would move the middle far from
+both reads, so templates of over 600 bases keep the first rule. With error-free reads, `DP` and `AD` equal samtools' in every row.
+
+CRAM does not store `PNEXT` or `TLEN` when both mates are in one slice; it stores the distance to the mate's
 record. With the option, we decode a slice's records twice, first for their positions alone. On
 45 MB of CRAM that took 2.31 CPU seconds against 1.92.
 

@@ -135,6 +135,8 @@ struct Library<'a> {
 /// A line of a SAM file.
 struct Line {
     start: Site,
+    /// Its last position.
+    end: usize,
     suits_cram: bool,
     text: String,
 }
@@ -249,13 +251,13 @@ impl<'a> Library<'a> {
         let (contig, position) = (&self.genome.contigs[start.contig].name, start.position);
         let (mapq, tag) = (pick(rng, &[0, 19, 20, 60, 60, 60, 255]), pick(rng, &self.tags));
         let text = format!(
-            "r{name}\t{flags}\t{contig}\t{position}\t{mapq}\t{cigar}\t{mate}\t0\t{sequence}{tag}\n"
+            "r{name}\t{flags}\t{contig}\t{position}\t{mapq}\t{cigar}\t{mate}\t{sequence}{tag}\n"
         );
         // From CRAM, samtools 1.16 often cannot read back a read that passes its contig's end, and
         // it takes any read with a reversed mate for paired.
         let suits_cram =
             end < self.genome.contigs[start.contig].letters.len() && flags & 0x21 != 0x20;
-        Line { start, suits_cram, text }
+        Line { start, end, suits_cram, text }
     }
 
     /// A single read, or two mates that are likely to overlap.
@@ -263,17 +265,24 @@ impl<'a> Library<'a> {
         let mut start = self.genome.near_a_spot(rng, self.read_length / 2);
         start.position = start.position.saturating_sub(self.read_length / 2).max(1);
         if rng.random() {
-            return vec![self.read(name, start, pick(rng, &[0, 0x10]), "*\t0", rng)];
+            return vec![self.read(name, start, pick(rng, &[0, 0x10]), "*\t0\t0", rng)];
         }
         let apart = pick(rng, &[0, 1, 2]) * rng.random_range(0..=self.read_length / 2);
         let later = Site { position: start.position + apart, ..start };
         let contig = if rng.random_bool(0.9) { "=" } else { &self.genome.contigs[0].name };
-        let mate = |site: Site| format!("{contig}\t{}", site.position);
+        let mate = |site: Site| format!("{contig}\t{}\tTLEN", site.position);
         let [first, second] = pick(rng, &[[99, 147], [163, 83]]);
-        vec![
+        let mut mates = vec![
             self.read(name, start, first, &mate(later), rng),
             self.read(name, later, second, &mate(start), rng),
-        ]
+        ];
+        // CRAM leaves out the true length, and stores any other.
+        let length = mates[0].end.max(mates[1].end) + 1 - start.position;
+        let length = pick(rng, &[length, length, length, length, 0, 600, 601]);
+        for (mate, sign) in mates.iter_mut().zip(["", "-"]) {
+            mate.text = mate.text.replace("TLEN", &format!("{sign}{length}"));
+        }
+        mates
     }
 }
 

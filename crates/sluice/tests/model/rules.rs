@@ -204,11 +204,16 @@ fn placed_on(
 /// Whether `--count-mates-once` leaves this position of a read to its mate.
 fn is_left_to_mate(read: &Read, position: usize) -> bool {
     let Some(mate) = read.mate_position_on_same_contig else { return false };
-    let is_second = read.flags & SECOND_OF_PAIR != 0 && read.flags & FIRST_OF_PAIR == 0;
-    read.flags & PAIRED_AND_PROPER == PAIRED_AND_PROPER
-        && read.flags & (SECONDARY_OR_SUPPLEMENTARY | MATE_UNMAPPED) == 0
-        && (read.position < mate || read.position == mate && is_second)
-        && position >= mate
+    let is_proper = read.flags & PAIRED_AND_PROPER == PAIRED_AND_PROPER
+        && read.flags & (SECONDARY_OR_SUPPLEMENTARY | MATE_UNMAPPED) == 0;
+    let is_only = |flag| read.flags & (FIRST_OF_PAIR | SECOND_OF_PAIR) == flag;
+    let is_earlier = read.position < mate || read.position == mate && is_only(SECOND_OF_PAIR);
+    let is_later = read.position > mate || read.position == mate && is_only(FIRST_OF_PAIR);
+    let mut cut = read.position.max(mate);
+    if read.template_length <= 600 {
+        cut = cut.max(read.position.min(mate) + read.template_length / 2);
+    }
+    is_proper && (is_earlier && position >= cut || is_later && position < cut)
 }
 
 // What does a read show?

@@ -20,6 +20,8 @@ pub struct Read {
     /// Each operation's length and letter.
     pub cigar: Vec<(usize, char)>,
     pub mate_position_on_same_contig: Option<usize>,
+    /// `TLEN`, without its sign.
+    pub template_length: usize,
     /// Empty without `SEQ`.
     pub bases: Vec<char>,
     /// Empty without `QUAL`.
@@ -42,8 +44,20 @@ impl Read {
     fn parse(line: &str) -> Read {
         // A star stands for a field that is left out.
         let fields = Vec::from_iter(line.split('\t').map(|it| if it == "*" { "" } else { it }));
-        let [_, flags, contig, position, mapq, cigar, mate_contig, mate, _, bases, qualities, ..] =
-            fields[..]
+        let [
+            _,
+            flags,
+            contig,
+            position,
+            mapq,
+            cigar,
+            mate_contig,
+            mate,
+            length,
+            bases,
+            qualities,
+            ..,
+        ] = fields[..]
         else {
             panic!("this is not a read: {line}")
         };
@@ -57,6 +71,7 @@ impl Read {
             mapq: mapq.parse().unwrap(),
             cigar: lengths.map(|length| length.parse().unwrap()).zip(operations).collect(),
             mate_position_on_same_contig: has_mate_nearby.then(|| mate.parse().unwrap()),
+            template_length: length.trim_start_matches('-').parse().unwrap(),
             bases: bases.chars().collect(),
             qualities: qualities.bytes().map(|letter| letter - b'!').collect(),
             group: tag(line, "RG:Z:"),

@@ -78,16 +78,15 @@ impl<'a> Kernel<'a> {
         let strand = usize::from(read.flags & REVERSE != 0);
         let placed = Placed { read, contig, sample, strand, threshold };
         read.tidy_cigar(&mut self.cigar);
-        // The read has no entries from here on.
-        let mut end = u32::MAX;
         if self.count_mates_once
-            && let Some(mate) = read.yields_to_mate_at()
+            && let Some(share) = read.share_of_pair()
         {
-            end = mate;
-            truncate_cigar(&mut self.cigar, mate - position);
+            clip_cigar(&mut self.cigar, share.start - position);
+            truncate_cigar(&mut self.cigar, share.end - share.start);
+            return self.follow_cigar::<false>(&placed, share.start, share.end);
         }
-        if end < u32::MAX || threshold == 0 || !Projection::suits(read, &self.cigar) {
-            return self.follow_cigar::<false>(&placed, position, end);
+        if threshold == 0 || !Projection::suits(read, &self.cigar) {
+            return self.follow_cigar::<false>(&placed, position, u32::MAX);
         }
         self.projection.begin(read);
         self.follow_cigar::<true>(&placed, position, u32::MAX)?;
@@ -253,6 +252,28 @@ impl<'a> Kernel<'a> {
         }
         Ok(())
     }
+}
+
+/// Turns all that lies on a CIGAR's first `span` positions into a soft clip.
+#[inline(never)]
+fn clip_cigar(cigar: &mut Vec<(Operation, u32)>, mut span: u32) {
+    let (mut clipped, mut gone) = (0, 0);
+    while span > 0
+        && let Some((operation, length)) = cigar.get_mut(gone)
+    {
+        let (on_read, on_reference) = match operation {
+            Operation::Bases => (true, true),
+            Operation::Deletion | Operation::Skip => (false, true),
+            Operation::Insertion | Operation::SoftClip => (true, false),
+            Operation::HardClip => (false, false),
+        };
+        let taken = if on_reference { span.min(*length) } else { *length };
+        span -= taken * u32::from(on_reference);
+        clipped += taken * u32::from(on_read);
+        *length -= taken;
+        gone += usize::from(*length == 0);
+    }
+    cigar.splice(..gone, [(Operation::SoftClip, clipped)]);
 }
 
 /// Drops what follows the first `span` positions of a CIGAR. An indel that is anchored within them

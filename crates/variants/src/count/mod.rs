@@ -9,7 +9,7 @@ mod projection;
 mod read;
 
 pub use compare::LANES;
-pub use read::{OPERATIONS, Read, UNMAPPED, pack};
+pub use read::{Mate, OPERATIONS, Read, UNMAPPED, pack};
 
 use crate::Variants;
 use crate::input::Header;

@@ -1,6 +1,8 @@
 //! One aligned read, laid out as in BAM so that a BAM record needs no copying.
 
 use super::compare::LANES;
+use std::cmp::Ordering;
+use std::ops::Range;
 
 /// The flags of a read that has a mate, and whose aligner found the two placed as expected.
 const PROPER_PAIR: u16 = 0x3;
@@ -14,6 +16,10 @@ const SECOND_OF_PAIR: u16 = 0x80;
 const SECONDARY: u16 = 0x100;
 const SUPPLEMENTARY: u16 = 0x800;
 
+/// Short reads overlap only in a template up to this long. A longer one may hold an intron, so its
+/// middle says nothing about where the reads lie.
+const MAX_HALVED_TEMPLATE: u32 = 600;
+
 /// The letters of the CIGAR operations, by their number in BAM.
 pub const OPERATIONS: &[u8; 9] = b"MIDNSHP=X";
 
@@ -23,9 +29,9 @@ pub struct Read<'a> {
     pub mapq: u8,
     /// The contig, by its index in the file's header, and the position from 0.
     pub place: Option<(u32, u32)>,
-    /// The mate's position from 0, if it is on the same contig. A reader may leave it out unless
-    /// mates are counted once.
-    pub mate_position: Option<u32>,
+    /// The mate, if it is on the same contig. A reader may leave it out unless mates are counted
+    /// once.
+    pub mate: Option<Mate>,
     pub cigar: &'a [[u8; 4]],
     /// The number of bases; zero without `SEQ`.
     pub length: usize,
@@ -36,6 +42,14 @@ pub struct Read<'a> {
     pub qualities: &'a [u8],
     /// The `RG` tag.
     pub group: Option<&'a [u8]>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Mate {
+    /// From 0.
+    pub position: u32,
+    /// `TLEN`, without its sign.
+    pub template_length: u32,
 }
 
 /// The kinds of CIGAR operation that differ in how they count.
@@ -79,17 +93,25 @@ impl Read<'_> {
         Ok(span)
     }
 
-    /// The position from which the read is left to its mate, if mates are counted once. Of a proper
-    /// pair, the mate that begins first stops where the other begins. If they begin together, the
-    /// second of the pair yields.
+    /// The positions at which the read counts if mates are counted once, from its start or later.
+    /// Of a proper pair, the mate that begins first counts up to the template's middle, and the
+    /// other from there on, so that neither strand is favoured. If they begin together, the second
+    /// of the pair takes the first half.
     ///
-    /// Each mate decides this from its own record, so the two need not be in one split.
-    pub fn yields_to_mate_at(&self) -> Option<u32> {
-        let ((_, position), mate) = self.place.zip(self.mate_position)?;
-        let tested = PROPER_PAIR | MATE_UNMAPPED | SECONDARY | SUPPLEMENTARY;
-        let is_second = self.flags & (FIRST_OF_PAIR | SECOND_OF_PAIR) == SECOND_OF_PAIR;
-        let is_ahead = position < mate || position == mate && is_second;
-        (self.flags & tested == PROPER_PAIR && is_ahead).then_some(mate)
+    /// Both mates find the same cut from their own records, so they need not be in one split.
+    pub fn share_of_pair(&self) -> Option<Range<u32>> {
+        let ((_, position), mate) = self.place.zip(self.mate)?;
+        if self.flags & (PROPER_PAIR | MATE_UNMAPPED | SECONDARY | SUPPLEMENTARY) != PROPER_PAIR {
+            return None;
+        }
+        let length = Some(mate.template_length).filter(|length| *length <= MAX_HALVED_TEMPLATE);
+        let middle = position.min(mate.position) + length.unwrap_or(0) / 2;
+        let cut = middle.max(position).max(mate.position);
+        match (position.cmp(&mate.position), self.flags & (FIRST_OF_PAIR | SECOND_OF_PAIR)) {
+            (Ordering::Less, _) | (Ordering::Equal, SECOND_OF_PAIR) => Some(position..cut),
+            (Ordering::Greater, _) | (Ordering::Equal, FIRST_OF_PAIR) => Some(cut..u32::MAX),
+            (Ordering::Equal, _) => None,
+        }
     }
 
     /// Replaces `tidy` with the CIGAR less padding and empty operations, and with equal neighbours

@@ -1,6 +1,6 @@
 //! Validates a BAM record and parses it without copying.
 
-use crate::count::Read;
+use crate::count::{Mate, Read};
 
 /// The size of a record's length field and its fixed-size fields.
 pub const FIXED_BYTES: usize = 36;
@@ -69,7 +69,10 @@ pub fn parse(bytes: &[u8]) -> Result<Read<'_>, &'static str> {
         flags: (fixed.word(4) >> 16) as u16,
         mapq: fixed.0[13],
         place: (contig != u32::MAX && position != u32::MAX).then_some((contig, position)),
-        mate_position: Some(fixed.word(7)).filter(|at| *at < 1 << 31 && fixed.word(6) == contig),
+        mate: (fixed.word(6) == contig && fixed.word(7) < 1 << 31).then(|| Mate {
+            position: fixed.word(7),
+            template_length: (fixed.word(8) as i32).unsigned_abs(),
+        }),
         cigar: bytes[cigar..packed].as_chunks().0,
         length: fixed.bases(),
         packed: &bytes[packed..],

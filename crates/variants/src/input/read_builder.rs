@@ -55,7 +55,7 @@ impl ReadBuilder {
             flags: 0,
             mapq: 0,
             place: None,
-            mate_position: None,
+            mate: None,
             cigar: &self.cigar,
             length: self.codes.len(),
             packed: &self.packed,

@@ -4,7 +4,7 @@
 use super::header::{Header, HeaderKey};
 use super::read_builder::ReadBuilder;
 use super::split_reader::{RESTORE_ADVICE, SplitReader};
-use crate::count::{Counter, Read};
+use crate::count::{Counter, Mate, Read};
 use crate::job::Counting;
 use sluice_mapreduce::{Emit, RecordBoundaries, Result};
 use std::str::FromStr;
@@ -108,14 +108,17 @@ fn parse<'a>(
         cigar,
         mate_contig,
         mate_position,
-        _,
+        template_length,
         bases,
         qualities,
     ] = fixed;
-    let mate_position = match needs_mates && (mate_contig == b"=" || mate_contig == contig) {
-        true => parse_position(mate_position).ok_or("PNEXT is not a position")?.checked_sub(1),
-        false => None,
-    };
+    let mut mate = None;
+    if needs_mates && (mate_contig == b"=" || mate_contig == contig) {
+        let position = parse_position(mate_position).ok_or("PNEXT is not a position")?;
+        let template_length = number(template_length).map(i32::unsigned_abs);
+        let template_length = template_length.ok_or("TLEN is not a number")?;
+        mate = position.checked_sub(1).map(|position| Mate { position, template_length });
+    }
     let contig = match contig {
         b"*" => None,
         name => {
@@ -157,7 +160,7 @@ fn parse<'a>(
         flags: number(flags).ok_or("FLAG is not a number from 0 to 65535")?,
         mapq: number(mapq).ok_or("MAPQ is not a number from 0 to 255")?,
         place: contig.zip(position.checked_sub(1)),
-        mate_position,
+        mate,
         group,
         ..builder.finish()
     })

@@ -41,7 +41,7 @@ pub struct PileupOptions {
     #[arg(long, value_name = "Q", default_value_t = 13)]
     pub min_baseq: u8,
 
-    /// Where the mates of a proper pair overlap, count only the one that begins later
+    /// Where the mates of a proper pair overlap, count each only in its own half of the fragment
     #[arg(long)]
     pub count_mates_once: bool,
 

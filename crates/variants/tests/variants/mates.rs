@@ -59,6 +59,18 @@ fn where_mates_agree_the_counts_are_those_of_samtools_without_x() {
 }
 
 #[test]
+fn neither_strand_is_favoured() {
+    let bench = bench!();
+    short_fragments(&bench);
+    bench.run(ONCE, &["s.bam"]).unwrap();
+    let reverse = bench.shell(
+        "bcftools query -f '%INFO/ADR{1} %INFO/AD{1}\n' out/variants.vcf.gz |
+         awk '{ reverse += $1; all += $2 } END { printf reverse / all }'",
+    );
+    assert!((0.47..0.53).contains(&reverse.parse::<f64>().unwrap()), "{reverse} are reverse");
+}
+
+#[test]
 fn neither_format_nor_order_nor_splits_change_the_counts() {
     let mut bench = bench!();
     short_fragments(&bench);
@@ -100,6 +112,8 @@ fn awkward_pairs_follow_the_written_rule() {
             let reach = *[0, 3, 40, 150].choose(rng).unwrap();
             let mate = fields[3].parse::<i32>().unwrap() + rng.random_range(-reach / 3..=reach);
             fields[7] = mate.max(1).to_string();
+            let length = rng.random_range(-2 * reach..=2 * reach);
+            fields[8] = [length, length, length, 600, -601].choose(rng).unwrap().to_string();
         }
         sam += &(fields.join("\t") + "\n");
     }
@@ -113,7 +127,8 @@ fn awkward_pairs_follow_the_written_rule() {
     }
 }
 
-/// The differences that `docs/counting.md` lists. Each pair has mates at 1 and 3 of `ACGTACGT`.
+/// The differences that `docs/counting.md` lists. Each pair has mates at 1 and 3 of `ACGTACGT`, and
+/// its second half begins at 4.
 #[test]
 fn samtools_differs_where_the_documents_say() {
     let bench = bench!();

@@ -174,9 +174,11 @@ fn pile_up(
         contigs.iter().map(|(name, length)| format!("@SQ\tSN:{name}\tLN:{length}\n")).collect();
     bench.write("sample.sam", header + reads);
     let Rules { exclude_flags, min_mapq, min_baseq, .. } = rules;
+    // mpileup cannot print TLEN, but it can print a tag.
     let text = bench.shell(&format!(
-        "samtools sort -u sample.sam | samtools mpileup -B -A -x -d 0 --no-output-ends -f ref.fa \
-         --ff {exclude_flags} -q {min_mapq} -Q {min_baseq} --output-extra FLAG,POS,RNEXT,PNEXT -"
+        "awk '!/^@/ {{ $0 = $0 \"\\tXL:i:\" $9 }} 1' sample.sam | samtools sort -u |
+         samtools mpileup -B -A -x -d 0 --no-output-ends -f ref.fa \
+         --ff {exclude_flags} -q {min_mapq} -Q {min_baseq} --output-extra FLAG,POS,RNEXT,PNEXT,XL -"
     ));
     let entry = |line: &str| {
         let fields: Vec<_> = line.split('\t').collect();
@@ -185,16 +187,21 @@ fn pile_up(
             fields[1].parse().unwrap(),
         );
         let depth = fields[3].parse().unwrap();
-        let [flags, starts, mate_contigs, mate_starts] =
-            [6, 7, 8, 9].map(|field| Vec::from_iter(fields[field].split(',')));
+        let [flags, starts, mate_contigs, mate_starts, lengths] =
+            [6, 7, 8, 9, 10].map(|field| Vec::from_iter(fields[field].split(',')));
         let counts = |entry: usize, symbol: char| {
-            let number = |list: &[&str]| list[entry].parse::<u64>().unwrap();
+            let number = |list: &[&str]| list[entry].parse::<i64>().unwrap().unsigned_abs();
             let is_left_to_mate = || {
                 let (flags, start, mate) = (number(&flags), number(&starts), number(&mate_starts));
+                let half = if number(&lengths) <= 600 { number(&lengths) / 2 } else { 0 };
+                let (yields, yields_at_a_tie) =
+                    match locus.1 < start.max(mate).max(start.min(mate) + half) {
+                        true => (start > mate, 0x40),
+                        false => (start < mate, 0x80),
+                    };
                 flags & 0x90b == 0x3
                     && mate_contigs[entry] == fields[0]
-                    && (start < mate || start == mate && flags & 0xc0 == 0x80)
-                    && locus.1 >= mate
+                    && (yields || start == mate && flags & 0xc0 == yields_at_a_tie)
             };
             !(rules.exclude_spliced && "<>".contains(symbol)
                 || rules.count_mates_once && is_left_to_mate())

@@ -1,10 +1,13 @@
 //! Finds where each record's mate lies.
 //!
-//! CRAM stores a mate's position only if the mate is in another slice. Otherwise a record says how
-//! far ahead its mate is, and the positions are known only once the whole slice has been decoded.
+//! CRAM stores `PNEXT` and `TLEN` only if the mate is in another slice, or if they are unusual.
+//! Otherwise a record says how far ahead its mate is, and they are known only once the whole slice
+//! has been decoded.
+
+use crate::count::Mate;
 
 /// The memory that finding the mates takes for each record of a slice.
-pub const BYTES_PER_RECORD: usize = 48;
+pub const BYTES_PER_RECORD: usize = 64;
 
 /// What a record says about its mate.
 #[derive(Clone, Copy, Default)]
@@ -12,34 +15,51 @@ pub enum MateLink {
     /// It has no mate, or is the last record of a template whose records are linked.
     #[default]
     None,
-    /// The mate's contig and its position from 1, as stored.
-    Detached { contig: i32, position: i32 },
+    /// The mate's contig and its position from 1, and `TLEN`, as stored.
+    Detached { contig: i32, position: i32, template_length: i32 },
     /// The template's next record follows after this many others.
     Downstream(i32),
 }
 
-/// A record's contig and position from 0, if it is mapped.
-type Place = Option<(u32, u32)>;
+/// The positions that a mapped record spans, from 0.
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub contig: u32,
+    pub start: u32,
+    pub end: u32,
+}
 
-/// For each record of a slice, its mate's position if both are mapped to one contig. Returns `None`
-/// if a link leads out of the slice.
-pub fn mate_positions(records: &[(Place, MateLink)]) -> Option<Vec<Option<u32>>> {
-    // The mate of a template's last record is its first.
-    let mut first = vec![None; records.len()];
-    let mate_position = |(index, &(place, link)): (usize, &(Place, MateLink))| {
-        let mate = match link {
-            MateLink::None => first[index].and_then(|first: usize| records[first].0),
-            MateLink::Detached { contig, position } => {
-                let position = u32::try_from(position).ok().and_then(|at| at.checked_sub(1));
-                u32::try_from(contig).ok().zip(position)
-            }
-            MateLink::Downstream(between) => {
-                let next = index + 1 + usize::try_from(between).ok()?;
-                *first.get_mut(next)? = first[index].or(Some(index));
-                records[next].0
-            }
-        };
-        Some(place.zip(mate).filter(|(own, mate)| own.0 == mate.0).map(|(_, mate)| mate.1))
+/// For each record of a slice, its mate if both are mapped to one contig. Returns `None` if a link
+/// leads out of the slice.
+pub fn find(records: &[(Option<Place>, MateLink)]) -> Option<Vec<Option<Mate>>> {
+    let next = |index: usize| match records[index].1 {
+        MateLink::Downstream(between) => Some((index + 1).saturating_add(between as usize)),
+        _ => None,
     };
-    records.iter().enumerate().map(mate_position).collect()
+    // The first record of each record's template, and at that one, all that the template spans.
+    let mut first = Vec::from_iter(0..records.len());
+    let mut extents = vec![(u32::MAX, 0); records.len()];
+    for (index, (place, _)) in records.iter().enumerate() {
+        if let Some(next) = next(index) {
+            *first.get_mut(next)? = first[index];
+        }
+        if let Some(place) = place {
+            let (start, end) = &mut extents[first[index]];
+            (*start, *end) = (place.start.min(*start), place.end.max(*end));
+        }
+    }
+    let mate = |index: usize| {
+        let (place, link) = records[index];
+        if let MateLink::Detached { contig, position, template_length } = link {
+            let position = u32::try_from(position).ok()?.checked_sub(1)?;
+            let mate = Mate { position, template_length: template_length.unsigned_abs() };
+            return (u32::try_from(contig) == Ok(place?.contig)).then_some(mate);
+        }
+        // The mate of a template's last record is its first.
+        let other = Some(next(index).unwrap_or(first[index])).filter(|other| *other != index)?;
+        let (place, other, (start, end)) = (place?, records[other].0?, extents[first[index]]);
+        let mate = Mate { position: other.start, template_length: end - start };
+        (other.contig == place.contig).then_some(mate)
+    };
+    Some((0..records.len()).map(mate).collect())
 }

@@ -15,7 +15,7 @@ mod records;
 use super::as_uncertain_boundary;
 use super::header::{Header, HeaderKey};
 use super::split_reader::{RESTORE_ADVICE, SplitReader};
-use crate::count::Counter;
+use crate::count::{Counter, Mate};
 use crate::job::Counting;
 use crate::reference::{Reference, code};
 use codecs::Decompressor;
@@ -201,7 +201,7 @@ impl ContainerReader<'_> {
                 RecordDecoder::new(&compression, self.header, streams, &slice.span)
             };
             let mates = match needs_mates {
-                true => records().mate_positions(slice.span.records).ok_or_else(corrupt)?,
+                true => records().mates(slice.span.records).ok_or_else(corrupt)?,
                 false => Vec::new(),
             };
             let embedded_reference = block(slice.embedded_reference);
@@ -228,7 +228,7 @@ impl ContainerReader<'_> {
         offset: u64,
         slice: &Slice<'_>,
         mut records: RecordDecoder<'_>,
-        mate_positions: &[Option<u32>],
+        mates: &[Option<Mate>],
         embedded_reference: Option<&[u8]>,
     ) -> Result<()> {
         let place = format_args!("container at byte {offset}");
@@ -268,7 +268,7 @@ impl ContainerReader<'_> {
             let Some(mut read) = records.next(&mut bases) else {
                 return Err(failure.unwrap_or_else(|| corrupt(file, offset)));
             };
-            read.mate_position = mate_positions.get(index).copied().flatten();
+            read.mate = mates.get(index).copied().flatten();
             self.counter.add(&read, &place)?;
         }
         Ok(())

@@ -3,8 +3,8 @@
 use super::compression_header::CompressionHeader;
 use super::container::{AlignmentSpan, MULTI_REFERENCE};
 use super::encoding::Streams;
-use super::mates::{self, MateLink};
-use crate::count::{Read, UNMAPPED};
+use super::mates::{self, MateLink, Place};
+use crate::count::{Mate, Read, UNMAPPED};
 use crate::input::header::Header;
 use crate::input::read_builder::ReadBuilder;
 use crate::reference::code;
@@ -122,16 +122,24 @@ impl<'a> RecordDecoder<'a> {
     }
 
     /// Decodes all `count` records of the slice, only to find where each one's mate lies.
-    pub fn mate_positions(mut self, count: usize) -> Option<Vec<Option<u32>>> {
+    pub fn mates(mut self, count: usize) -> Option<Vec<Option<Mate>>> {
         let mut any_bases = |_, _, count: usize, out: &mut Vec<u8>| {
             out.resize(out.len() + count, code(b'N'));
             Some(())
         };
         let record = |_| {
-            let Read { place, flags, .. } = self.next(&mut any_bases)?;
-            Some((place.filter(|_| flags & UNMAPPED == 0), self.mate))
+            let read = self.next(&mut any_bases)?;
+            // A read that contradicts itself fails when it is counted.
+            let span = read.span().unwrap_or(0).max(1) as u32;
+            let place = read.place.filter(|_| read.flags & UNMAPPED == 0);
+            let place = place.map(|(contig, start)| Place {
+                contig,
+                start,
+                end: start.saturating_add(span),
+            });
+            Some((place, self.mate))
         };
-        mates::mate_positions(&(0..count).map(record).collect::<Option<Vec<_>>>()?)
+        mates::find(&(0..count).map(record).collect::<Option<Vec<_>>>()?)
     }
 
     /// Skips the read's name, notes where its mate is, and returns the BAM flags that describe the
@@ -148,8 +156,9 @@ impl<'a> RecordDecoder<'a> {
             if !compression.preserves_names && !compression.skips_extras {
                 compression.series(b"RN").array(&mut self.streams, &mut self.unused)?;
             }
-            self.mate = MateLink::Detached { contig: self.int(b"NS")?, position: self.int(b"NP")? };
-            self.int(b"TS")?;
+            let [contig, position, template_length] =
+                [self.int(b"NS")?, self.int(b"NP")?, self.int(b"TS")?];
+            self.mate = MateLink::Detached { contig, position, template_length };
         } else if cram_flags & MATE_DOWNSTREAM != 0 {
             self.mate = MateLink::Downstream(self.int(b"NF")?);
         } else {
