@@ -56,6 +56,6 @@ The simulator keeps a hash of every command and its time. It was the same before
 layering for 1,500 seeds of each of the eight kinds of run. The single delivery was a commit of its
 own, because it changes the commands of jobs with attachments.
 
-**A wrong guess.** We expected these changes to save about 400 lines. The single delivery saved a few
-dozen, and the layering added about 400: the operations, the read-only views, the test, and
+**A wrong guess.** We expected these changes to save about 400 lines. The single delivery saved 18,
+and the layering added about 400: the operations, the read-only views, the test, and
 the headers of new files.

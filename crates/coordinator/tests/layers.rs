@@ -24,7 +24,7 @@ fn check(path: &Path, layer: &str, depth: usize) {
     for line in text.lines().filter(|line| !line.trim_start().starts_with("//")) {
         let place = format!("{}: `{line}`", path.display());
         for rest in line.split("crate::").skip(1) {
-            let module = rest.split([':', ';']).next().unwrap_or_default();
+            let module = rest.split([':', ';', ')']).next().unwrap_or_default();
             assert!(allowed.contains(&module), "{place} may use only {allowed:?}");
         }
         let climbs_out = line.starts_with(&format!("use {}", "super::".repeat(depth)));
