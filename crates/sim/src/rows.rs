@@ -18,7 +18,7 @@ const HOT_DENSITY: f64 = 6.0;
 /// The share of the files that show each of its rows.
 const HOT_FREQUENCY: f64 = 0.3;
 /// The rows that stand for all in the mappers' samples.
-const SAMPLED_ROWS: f64 = 2048.0;
+const SAMPLED_ROWS: f64 = 16384.0;
 
 /// The rows of a job's output.
 #[derive(Clone, Copy, Debug)]
@@ -48,8 +48,9 @@ impl Rows {
         let chance = |of: [u64; 2]| {
             xxh3_64(of.map(u64::to_le_bytes).as_flattened()) as f64 / u64::MAX as f64
         };
+        let sampled = self.0.min(SAMPLED_ROWS);
         for (index, (stretch, share)) in self.stretches().enumerate() {
-            let rows = (SAMPLED_ROWS * share).round();
+            let rows = (sampled * share).round();
             let place =
                 |row| stretch.start + (stretch.end - stretch.start) * (row as f64 + 0.5) / rows;
             let is_seen = |place: &f64| {
@@ -62,6 +63,6 @@ impl Rows {
             sample.rows.extend(seen.map(|place| (key(place), 0)));
         }
         sample.rows.sort_unstable();
-        sample.threshold = (f64::from(u32::MAX) * SAMPLED_ROWS / self.0) as u32;
+        sample.threshold = (f64::from(u32::MAX) * sampled / self.0) as u32;
     }
 }
