@@ -236,10 +236,12 @@ pub const NEW_PACE_WEIGHT: f64 = 0.125;
 pub const PACE_LASTS: Duration = Duration::from_secs(20);
 /// Latency matters little to transfers that need this long, so they are all of one size class.
 pub const LONG_TRANSFER_MS: u64 = 50;
-/// A disk is slow if a sync takes this long, and this many times as long as on the median worker.
-/// Disks that stall together have all reported it by then.
+/// A disk is slow if its syncs or its reads take this many times as long as on the median worker.
+pub const SLOW_DISK_FACTOR: u32 = 4;
+/// A slow sync also takes at least this long. Disks that stall together have all reported it by then.
 pub const SLOW_SYNC: Duration = Duration::from_secs(4);
-pub const SLOW_SYNC_FACTOR: u32 = 4;
+/// A worker's reads are judged each time that it has waited this long for them.
+pub const READ_WINDOW: Duration = Duration::from_secs(2);
 /// A worker repeats its report every second for as long as it is true.
 pub const SYNC_REPORT_LASTS: Duration = Duration::from_secs(3);
 

@@ -245,6 +245,11 @@ pub enum Symptom {
         /// How long a sync takes at least.
         seconds: u64,
     },
+    /// Its disk is read too slowly to keep its port busy.
+    SlowReads {
+        /// The bytes that it reads in a second.
+        rate: u64,
+    },
 }
 
 impl std::fmt::Display for Symptom {
@@ -255,6 +260,9 @@ impl std::fmt::Display for Symptom {
             }
             Symptom::SlowSync { seconds } => {
                 write!(out, "its disk takes {seconds} s or more to sync")
+            }
+            Symptom::SlowReads { rate } => {
+                write!(out, "its disk reads only {:.2} MB/s", rate as f64 * 1e-6)
             }
         }
     }

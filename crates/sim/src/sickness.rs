@@ -1,19 +1,21 @@
 //! Machines that stay up and become slow, as in the lab's `congested-sick`.
 
 use crate::world::{World, ms};
-use sluice_protocol::{Time, ToLeader};
+use sluice_protocol::{Item, Time, ToLeader};
 use std::cmp::Reverse;
 use std::time::Duration;
 
-/// What befalls two fast reducers, for the rest of the job.
+/// What befalls some fast reducers, for the rest of the job.
 #[derive(Clone, Copy, Debug)]
 pub struct Sickness {
-    /// It begins this long after the submission, or else as soon as there are two reducers.
+    /// It begins this long after the submission, or else as soon as there are enough reducers.
     pub after: Duration,
     /// The port of one becomes this many times slower.
     pub port_slowdown: f64,
-    /// Each sync of the other takes this long.
+    /// Each sync of another takes this long.
     pub sync: Duration,
+    /// If set, a third reads its input and its blobs at so many bytes a second.
+    pub read_rate: Option<f64>,
 }
 
 /// How one worker is affected.
@@ -21,6 +23,7 @@ pub struct Sickness {
 pub(crate) struct Health {
     port_slowdown: Option<f64>,
     sync: Duration,
+    pub read_rate: Option<f64>,
     /// Whether it has been sent a segment.
     pub is_reducer: bool,
 }
@@ -31,9 +34,15 @@ impl World {
         let workers = workers.filter_map(|(node, it)| Some((node, it.worker.as_ref()?)));
         let mut reducers = Vec::from_iter(workers.filter(|(_, it)| it.health.is_reducer));
         reducers.sort_by_key(|(_, worker)| Reverse(worker.speed as u64));
-        let [(slow_port, _), (slow_sync, _), ..] = reducers[..] else {
+        if reducers.len() < 2 + usize::from(sickness.read_rate.is_some()) {
             return self.after(ms(100), move |world| world.fall_sick(sickness));
-        };
+        }
+        let [slow_port, slow_sync, slow_reads] =
+            [0, 1, 2].map(|at| reducers[at % reducers.len()].0);
+        if let Some(rate) = sickness.read_rate {
+            let worker = self.worker(slow_reads);
+            (worker.health.read_rate, worker.speed) = (Some(rate), rate);
+        }
         self.worker(slow_port).health.port_slowdown = Some(sickness.port_slowdown);
         self.worker(slow_sync).health.sync = sickness.sync;
         // The worker's next timed sync begins within two seconds.
@@ -54,6 +63,12 @@ impl World {
     pub fn rate_between(&self, ends: [usize; 2]) -> f64 {
         let slowdown = |node: &usize| self.nodes[*node].worker.as_ref()?.health.port_slowdown;
         self.settings.port_rate as f64 / ends.iter().filter_map(slowdown).fold(1.0, f64::max)
+    }
+
+    /// The bytes a second at which a sender's disk supplies these items, if it is slow.
+    pub fn read_rate(&self, sender: usize, items: &[Item]) -> Option<f64> {
+        let rate = self.nodes[sender].worker.as_ref()?.health.read_rate;
+        rate.filter(|_| matches!(items, [Item::Blob { .. }, ..]))
     }
 
     /// How much longer than usual a node takes to make a blob durable. That is two syncs: one for

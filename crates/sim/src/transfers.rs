@@ -311,6 +311,9 @@ impl World {
             self.can_reach(sender, receiver) && self.nodes[receiver].paused_until <= self.now;
         let (rate, lease) =
             (self.rate_between([sender, receiver]), LeaseTerms::new(self.settings.port_rate));
+        let read_rate =
+            self.transfers.open.get(&id).and_then(|it| self.read_rate(sender, &it.items));
+        let rate = read_rate.map_or(rate, |read_rate| read_rate.min(rate));
         let (overhead, one_way) = (self.transfers.overheads.transfer_bytes, self.one_way());
         let Some(transfer) = self.transfers.open.get_mut(&id) else { return };
         let total = overhead + transfer.items.iter().map(Item::bytes).sum::<u64>();
@@ -340,7 +343,12 @@ impl World {
         self.on(receiver, step, move |world| {
             world.report_event(id, RECEIVER, TransferEvent::Progress(sent_bytes))
         });
-        self.on(sender, step, move |world| world.send_next_bytes(id));
+        self.on(sender, step, move |world| {
+            if read_rate.is_some() {
+                world.report_event(id, SENDER, TransferEvent::WaitingForDisk);
+            }
+            world.send_next_bytes(id)
+        });
     }
 
     fn drain(&mut self, id: TransferId) {

@@ -175,6 +175,9 @@ impl Worker {
 
     /// The part of a map's time that usually goes in waiting for the disk.
     fn reading(&self, workload: &Workload) -> f64 {
+        if self.health.read_rate.is_some() {
+            return 1.0;
+        }
         self.core_speed.map_or(workload.reading, |it| (1.0 - self.thread_speed() / it).max(0.0))
     }
 

@@ -96,7 +96,7 @@ fn the_switch_is_not_blamed_when_mapping_needs_longer_than_the_bytes_do() {
 fn a_slow_port_is_the_limit_only_if_the_job_waits_for_it() {
     let (after, sync) = (Duration::from_secs(6), Duration::ZERO);
     let night = NightlyJob {
-        sickness: Some(Sickness { after, port_slowdown: 20.0, sync }),
+        sickness: Some(Sickness { after, port_slowdown: 20.0, sync, read_rate: None }),
         load: Load { shuffle_bytes: 100e6, ..roomy().load },
         files_per_sample: 0,
         ..roomy()

@@ -10,7 +10,8 @@ fn compare(night: &NightlyJob, port_slowdown: f64, seed: u64) -> (NightlyResult,
     let undisturbed = night.run(seed);
     assert_eq!(undisturbed.report.sick_workers, []);
     let after = Duration::from_secs_f64(undisturbed.wall_s / 5.0);
-    let sickness = Some(Sickness { after, port_slowdown, sync: Duration::from_secs(30) });
+    let sickness =
+        Some(Sickness { after, port_slowdown, sync: Duration::from_secs(30), read_rate: None });
     let sick = NightlyJob { sickness, ..night.clone() }.run(seed);
     let ratio = sick.wall_s / undisturbed.wall_s;
     println!("seed {seed}: {:.1} s against {:.1} s", sick.wall_s, undisturbed.wall_s);
@@ -31,6 +32,24 @@ fn a_staged_job_loses_little_to_two_sick_reducers() {
         let (sick, ratio) = compare(&NightlyJob::named("lab-congested").unwrap(), 10.0, seed);
         assert_named_and_kept(&sick);
         assert!(ratio < 1.25, "seed {seed}: {ratio}");
+    }
+}
+
+#[test]
+fn a_reducer_whose_reads_are_slow_is_named() {
+    let night = NightlyJob::named("lab-congested").unwrap();
+    for seed in 1..=3 {
+        let undisturbed_s = night.run(seed).wall_s;
+        let after = Duration::from_secs_f64(undisturbed_s / 5.0);
+        let (port_slowdown, sync, read_rate) = (1.0, Duration::ZERO, Some(50e3));
+        let sickness = Some(Sickness { after, port_slowdown, sync, read_rate });
+        let sick = NightlyJob { sickness, ..night.clone() }.run(seed);
+        println!("seed {seed}: {:.1} s against {undisturbed_s:.1} s", sick.wall_s);
+        let named = &sick.report.sick_workers[..];
+        assert!(
+            matches!(named, [SickWorker { symptom: Symptom::SlowReads { .. }, .. }]),
+            "{named:?}"
+        );
     }
 }
 

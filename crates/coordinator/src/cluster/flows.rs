@@ -78,7 +78,7 @@ impl Cluster {
             (
                 workers.are_cut_off(now, from, to),
                 !workers[from].can_work(now),
-                workers[from].slow_port_rate().is_some(),
+                workers[from].sends_slowly(),
                 self.rng.random::<u32>(),
             )
         })

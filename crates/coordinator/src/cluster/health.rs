@@ -5,17 +5,18 @@
 //! | It cannot call others, or be called. | a [reachability](super::reachability) check | It gets no work until a check succeeds. |
 //! | It is *cut off* from another worker. | transfers that keep failing | The two are kept apart. |
 //! | It is *quarantined*. | a failing disk, a task that hangs, or being cut off from several | It gets no work for a while. |
-//! | It is *sick*: its port or its disk is far slower than the rest. | the slot table, and the worker's own reports | Others are preferred. |
+//! | It is *sick*: its port or its disk is far slower than the rest. | the times of its transfers, splits and syncs | Others are preferred. |
 //!
 //! A sick worker still serves what it holds, and still takes whatever no other can, so a wrong
 //! verdict of that kind costs some time and nothing else.
 
 use super::Cluster;
 use super::workers::{WorkerInfo, WorkerRegistry};
-use crate::network::{NodeId, Outcome, Route};
+use crate::network::{NodeId, Outcome, Reads, Route};
 use crate::tuning::*;
 use sluice_protocol::{Failure, Symptom, Time};
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 use std::time::Duration;
 
 /// All findings about one worker.
@@ -30,6 +31,10 @@ pub(super) struct WorkerHealth {
     quarantines: u32,
     /// How long it last said that its syncs take, and when it said so.
     slow_sync: Option<(Duration, Time)>,
+    /// The reads that have yet to be judged.
+    reads: Reads,
+    /// The bytes a second of those that were judged last, and when that was.
+    read_rate: Option<(f64, Time)>,
     symptom: Option<Symptom>,
 }
 
@@ -52,7 +57,7 @@ impl WorkerHealth {
 
     /// The worker has left.
     pub fn forget_symptom(&mut self) {
-        (self.slow_sync, self.symptom) = (None, None);
+        (self.slow_sync, self.reads, self.read_rate, self.symptom) = Default::default();
     }
 }
 
@@ -79,6 +84,11 @@ impl WorkerInfo {
 
     pub fn symptom(&self) -> Option<Symptom> {
         self.health.symptom
+    }
+
+    /// Whether its port or its disk would hold up a blob that it sends.
+    pub fn sends_slowly(&self) -> bool {
+        matches!(self.symptom(), Some(Symptom::SlowPort { .. } | Symptom::SlowReads { .. }))
     }
 
     /// The bytes a second that its port carries, if that is slow.
@@ -179,35 +189,76 @@ impl Cluster {
         self.workers[worker].health.slow_sync = Some((took, self.now));
     }
 
-    /// Brings every worker's symptom up to date. Returns those that have fallen sick or recovered.
+    /// Adds to what is known of a worker's reads, and judges them once they say enough.
+    pub(super) fn note_reads(&mut self, worker: NodeId, more: Reads) {
+        let fast_bytes = self.slow_read_rate() * READ_WINDOW.as_secs_f64();
+        let WorkerHealth { reads, read_rate, .. } = &mut self.workers[worker].health;
+        reads.bytes = reads.bytes.saturating_add(more.bytes);
+        reads.waited = reads.waited.saturating_add(more.waited);
+        if reads.waited >= READ_WINDOW || reads.bytes as f64 >= fast_bytes {
+            *read_rate = Some((rate_of(std::mem::take(reads)), self.now));
+        }
+    }
+
+    /// A disk that is read faster than this does not hold a transfer up for long.
+    fn slow_read_rate(&self) -> f64 {
+        self.settings.port_rate as f64 / SLOW_PORT_FACTOR
+    }
+
+    /// Brings every worker's symptom up to date. Returns those whose kind of symptom has changed.
     pub fn review_health(&mut self) -> Vec<NodeId> {
+        // A send that waits while the worker maps may only be queued behind the map's reads.
+        for (worker, reads) in self.table.take_reads() {
+            if self.workers[worker].mapping == 0 {
+                self.note_reads(worker, reads);
+            }
+        }
         let now = self.now;
-        let sync_time = |(id, worker): (NodeId, &WorkerInfo)| {
-            let report =
-                worker.health.slow_sync.filter(|(_, said)| now - *said < SYNC_REPORT_LASTS);
-            worker.up.then_some((report.map_or(Duration::ZERO, |(took, _)| took), id))
+        let sync_time = |it: &WorkerHealth| {
+            let report = it.slow_sync.filter(|(_, said)| now - *said < SYNC_REPORT_LASTS);
+            report.map_or(Duration::ZERO, |(took, _)| took)
         };
-        let mut syncs = Vec::from_iter(self.workers.iter().filter_map(sync_time));
-        syncs.sort_unstable();
-        let Some(&(usual, _)) = syncs.get(syncs.len().saturating_sub(1) / 2) else { return vec![] };
+        let read_rate = |it: &WorkerHealth| {
+            it.read_rate.map(|(rate, _)| rate).or((it.reads.bytes > 0).then(|| rate_of(it.reads)))
+        };
+        let up = || self.workers.iter().filter(|(_, it)| it.up).map(|(_, it)| &it.health);
+        let usual_sync = lower_median(up().map(sync_time).collect()).unwrap_or_default();
+        let usual_rate = lower_median(up().filter_map(read_rate).map(|it| it as u64).collect());
+        let slow_sync = SLOW_SYNC.max(usual_sync.saturating_mul(SLOW_DISK_FACTOR));
+        let slow_rate = (usual_rate.unwrap_or(0) as f64 / f64::from(SLOW_DISK_FACTOR))
+            .min(self.slow_read_rate());
+
         let mut changed = Vec::new();
-        for (took, id) in syncs {
-            let worker = &mut self.workers[id];
-            let slow_rate = self.table.slow_rate(now, worker.port);
-            let symptom = match slow_rate {
-                Some(rate) => Some(Symptom::SlowPort { rate }),
-                None => (took >= SLOW_SYNC.max(usual.saturating_mul(SLOW_SYNC_FACTOR)))
-                    .then_some(Symptom::SlowSync { seconds: took.as_secs() }),
+        for id in self.workers.ids() {
+            let WorkerInfo { up: true, name, port, health, .. } = &mut self.workers[id] else {
+                continue;
             };
-            if symptom.is_some() != worker.health.symptom.is_some() {
+            let slow_port = self.table.slow_rate(now, *port).map(|rate| Symptom::SlowPort { rate });
+            let slow_reads = (health.read_rate)
+                .filter(|(rate, judged)| *rate < slow_rate && now - *judged < VERDICT_LASTS)
+                .map(|(rate, _)| Symptom::SlowReads { rate: rate as u64 });
+            let took = sync_time(health);
+            let slow_sync =
+                (took >= slow_sync).then_some(Symptom::SlowSync { seconds: took.as_secs() });
+            let symptom = slow_port.or(slow_reads).or(slow_sync);
+            if symptom.as_ref().map(discriminant) != health.symptom.as_ref().map(discriminant) {
                 match symptom {
-                    Some(symptom) => tracing::warn!(worker = worker.name, %symptom, "it is sick"),
-                    None => tracing::info!(worker = worker.name, "it is no longer taken for sick"),
+                    Some(symptom) => tracing::warn!(worker = name, %symptom, "it is sick"),
+                    None => tracing::info!(worker = name, "it is no longer taken for sick"),
                 }
                 changed.push(id);
             }
-            worker.health.symptom = symptom;
+            health.symptom = symptom;
         }
         changed
     }
+}
+
+fn rate_of(reads: Reads) -> f64 {
+    reads.bytes as f64 / reads.waited.as_secs_f64().max(1e-6)
+}
+
+fn lower_median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
+    values.sort_unstable();
+    values.get(values.len().checked_sub(1)? / 2).copied()
 }

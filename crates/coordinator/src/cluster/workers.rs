@@ -2,7 +2,7 @@
 
 use super::Cluster;
 use super::health::WorkerHealth;
-use crate::network::{NodeId, Port};
+use crate::network::{NodeId, Port, Reads};
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
 use sluice_protocol::{Inventory, Program, Time};
@@ -295,6 +295,8 @@ impl Cluster {
         if bytes < 16 << 10 {
             return;
         }
+        // Its threads wait for the one disk side by side.
+        self.note_reads(worker, Reads { bytes, waited: reading / self.workers[worker].threads });
         let worker = &mut self.workers[worker];
         // About four splits of each thread are remembered.
         let keep = 1.0 - 0.25 / f64::from(worker.threads);

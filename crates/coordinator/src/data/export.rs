@@ -182,7 +182,9 @@ impl RunningExport {
             let idle = untried.clone().filter(|it| load_of(it) < workers[*it].threads);
             let hung =
                 cluster.settings().input_timeout + Duration::from_secs(bytes / MIN_EXPORT_RATE);
-            if let Some(worker) = idle.min_by_key(|it| (!workers[*it].can_work(now), load_of(it))) {
+            if let Some(worker) = idle
+                .min_by_key(|it| (!workers[*it].can_work(now), workers[*it].is_sick(), load_of(it)))
+            {
                 *load.entry(worker).or_insert(0) += 1;
                 let (session, number) = (workers[worker].since, cluster.fresh_id());
                 let (setup, step) = (self.setup.clone(), task.step.clone());

@@ -145,6 +145,15 @@ pub enum Outcome {
     Failed(NodeId, Failure),
 }
 
+/// Some reads from a worker's disk.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reads {
+    /// How much was read.
+    pub bytes: u64,
+    /// How long the worker waited for it.
+    pub waited: std::time::Duration,
+}
+
 /// What the table wants done.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {

@@ -119,8 +119,8 @@ impl Broadcast {
                 && workers[from].can_send()
                 && !workers.are_cut_off(now, from, to)
         };
-        // A worker with a slow port forwards only what no other could.
-        let is_slow = |id: NodeId| workers[id].slow_port_rate().is_some();
+        // A worker that sends slowly forwards only what no other could.
+        let is_slow = |id: NodeId| workers[id].sends_slowly();
         let sources = self.peers.keys().copied().filter(|id| self.has_all(*id) && !is_slow(*id));
         let sources = Vec::from_iter(sources);
         let should_send = |from, to| {

@@ -43,6 +43,8 @@ pub struct SlotTable {
     actions: VecDeque<Action>,
     timing: timing::Timing,
     speeds: PortSpeeds,
+    /// By sender, since they were last taken.
+    reads: FxHashMap<NodeId, Reads>,
 }
 
 struct Transfer {
@@ -104,6 +106,7 @@ impl SlotTable {
             actions: VecDeque::new(),
             timing: Default::default(),
             speeds: PortSpeeds::new(port_rate),
+            reads: FxHashMap::default(),
         }
     }
 
@@ -190,7 +193,14 @@ impl SlotTable {
             (TransferEvent::Failed(failure), _) => {
                 self.give_up(now, id, Outcome::Failed(node, failure))
             }
-            (TransferEvent::WaitingForDisk, _) => transfer.disk_wait = Some((node, now)),
+            (TransferEvent::WaitingForDisk, _) => {
+                transfer.disk_wait = Some((node, now));
+                if let Some(reads) =
+                    reads_for(&mut self.reads, &transfer.batch).filter(|_| node == route.from.node)
+                {
+                    reads.waited += self.lease.socket_limits.progress_every;
+                }
+            }
             (TransferEvent::Skipped, &mut Phase::Granted { chain, .. })
                 if self.chains[&chain].may_skip(node) =>
             {
@@ -211,6 +221,9 @@ impl SlotTable {
             (TransferEvent::Progress(bytes), Phase::Granted { received_bytes, progressed, .. })
                 if bytes.min(max_bytes) > *received_bytes =>
             {
+                if let Some(reads) = reads_for(&mut self.reads, &transfer.batch) {
+                    reads.bytes += bytes.min(transfer.batch.bytes).saturating_sub(*received_bytes);
+                }
                 (*received_bytes, *progressed) = (bytes.min(max_bytes), now);
             }
             (TransferEvent::Drained, &mut Phase::Granted { chain, until, .. })
@@ -245,7 +258,10 @@ impl SlotTable {
     fn drained(&mut self, now: Time, id: TransferId) {
         self.time_ports(id, Some(now));
         let Some(transfer) = self.transfers.get_mut(&id) else { return };
-        let Phase::Granted { chain, .. } = transfer.phase else { return };
+        let Phase::Granted { chain, received_bytes, .. } = transfer.phase else { return };
+        if let Some(reads) = reads_for(&mut self.reads, &transfer.batch) {
+            reads.bytes += transfer.batch.bytes.saturating_sub(received_bytes);
+        }
         self.timing.transfer_ended(now - transfer.since);
         (transfer.phase, transfer.since) = (Phase::Drained, now);
         let route = transfer.batch.route;
@@ -270,6 +286,11 @@ impl SlotTable {
     /// The bytes a second that a port carries, if it is far slower than the others.
     pub fn slow_rate(&self, now: Time, port: Port) -> Option<u64> {
         self.speeds.slow_rate(now, port)
+    }
+
+    /// What each worker has read for its transfers since the last call.
+    pub fn take_reads(&mut self) -> FxHashMap<NodeId, Reads> {
+        std::mem::take(&mut self.reads)
     }
 
     fn end_grace_periods(&mut self, is_over: impl Fn(&GracePeriod) -> bool) {
@@ -490,6 +511,14 @@ impl SlotTable {
             self.actions.push_back(Action::Report(batch.route, batch.items, outcome));
         }
     }
+}
+
+/// The account of a batch's sender, if the batch says anything about its disk. Segments do not, since
+/// they were written a moment ago. Nor does a download, whose progress is a client's word.
+fn reads_for<'a>(all: &'a mut FxHashMap<NodeId, Reads>, batch: &Batch) -> Option<&'a mut Reads> {
+    let is_copy =
+        matches!(batch.items[..], [Item::Blob { .. }, ..]) && !batch.route.involves_client();
+    is_copy.then(|| all.entry(batch.route.from.node).or_default())
 }
 
 impl Transfer {
