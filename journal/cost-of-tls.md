@@ -11,7 +11,7 @@ not take Ed25519, and the web port shows the same one), no chain, no list of aut
 are one URI in the certificate. With the longest name the three flights are **174, 740 and 567 bytes**; a test keeps each
 under 1,000. The price: no post-quantum key exchange, and no expiry or revocation short of a new authority.
 
-**Measured** with `cargo run --release --example loopback` in `exchange`, one socket thread an end, two runs on a busy
+**Measured** with the example `loopback` in `exchange` (last in `ddf294e`), one socket thread an end, two runs on a busy
 machine of 32 cores (load 8 to 13). CPU is for both ends, with a copy and a checksum at each.
 
 | | plain | TLS |

@@ -9,7 +9,7 @@ stays open, those that answered are asked again every 400 ms, and the first welc
 several calls open. They all carry one `Hello`, so that a worker knows which inventory the leader has. And they are told
 apart by resolved address, because a leader that is called twice by one worker drops one of the sessions.
 
-**Measured** with `cargo run --release --example sessions` in `wire`: one run on loopback, on a busy machine (load 12),
+**Measured** with the example `sessions` in `wire` (last in `ddf294e`): one run on loopback, on a busy machine (load 12),
 with all nodes on one thread and a stand-in for the leader on another.
 
 | | plain | TLS |

@@ -40,6 +40,10 @@ a pilot split and the sync timer.
   wants it. An on-demand file also moves on as soon as a hop ends, where it used to wait for a tick.
 - **Findings about a worker in three files.** They are now one `WorkerHealth`, which only `health.rs`
   can change. `is_healthy` was true of a sick worker, so it is now `can_work`.
+- **Two programs that were each written for one measurement,** of TLS on loopback and of a thousand
+  sessions. The lab's benchmarks now measure both on the real engine.
+- **Repeated set-up:** three ways to run `variants` in the benchmarks of one machine, and the tests'
+  copies of a worker's inventory.
 
 ## What stayed
 

@@ -32,7 +32,7 @@ pub struct Hello {
 
 /// All that a worker holds. The leader believes this, not its own memory, so a worker that comes
 /// back with an old or empty disk is never asked for what it no longer has.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inventory {
     /// Where it takes transfers.
     pub address: String,

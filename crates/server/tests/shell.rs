@@ -354,16 +354,7 @@ async fn an_analyst_who_ignores_refusals_is_read_more_slowly() {
 #[tokio::test]
 async fn a_worker_goes_by_the_name_in_its_own_credential() {
     let cluster = Cluster::started(1).await;
-    let (address, blobs, jobs) = ("w:1".into(), Vec::new(), Vec::new());
-    let inventory = Inventory {
-        address,
-        threads: 1,
-        speed: 1.0,
-        free_bytes: 0,
-        blobs,
-        jobs,
-        revisions: Default::default(),
-    };
+    let inventory = Inventory { address: "w:1".into(), ..Inventory::default() };
     let mut dialer = Dialer::new(cluster.addresses.clone(), cluster.credential(Role::Worker, "w7"));
     let _session = dialer.open(|| Hello { worker: Some(inventory), ..hello() }).await.unwrap();
     assert_eq!(status(&mut cluster.operator().await).await.0.workers[0].name, "w7");

@@ -82,18 +82,13 @@ impl Scenario {
     }
 
     fn join(&mut self, session: SessionId, address: &str, jobs: Vec<JobHoldings>) -> Vec<Command> {
-        let (address, blobs) = (address.into(), Vec::new());
-        let inventory = Inventory {
-            address,
-            threads: 1,
-            speed: 1e6,
-            free_bytes: 1 << 40,
-            blobs,
-            jobs,
-            revisions: Default::default(),
-        };
+        let inventory = Inventory { jobs, ..inventory(address) };
         self.happen(Event::Opened(session, hello("w", "m", Some(inventory)), Role::Worker))
     }
+}
+
+fn inventory(address: &str) -> Inventory {
+    Inventory { address: address.into(), speed: 1e6, free_bytes: 1 << 40, ..Inventory::default() }
 }
 
 fn hello(name: &str, machine: &str, worker: Option<Inventory>) -> Hello {

@@ -8,15 +8,8 @@ const OUTSIDER: SessionId = SessionId(4);
 /// The outsider has other code, so the leader never tells it of the job.
 fn join(scenario: &mut Scenario, session: SessionId) {
     let name = format!("w{}", session.0);
-    let inventory = Inventory {
-        address: name.clone(),
-        threads: 1,
-        speed: 1e6,
-        free_bytes: 1 << 40,
-        blobs: Vec::new(),
-        jobs: Vec::new(),
-        revisions: BTreeMap::from_iter((session == OUTSIDER).then(|| ("sort".into(), u32::MAX))),
-    };
+    let revisions = BTreeMap::from_iter((session == OUTSIDER).then(|| ("sort".into(), u32::MAX)));
+    let inventory = Inventory { revisions, ..inventory(&name) };
     scenario.happen(Event::Opened(session, hello(&name, &name, Some(inventory)), Role::Worker));
 }
 

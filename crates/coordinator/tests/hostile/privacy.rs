@@ -1,6 +1,6 @@
 //! Bob writes his own client, and tries to get at what is Ada's.
 
-use super::{CLIENT as ADA, OTHER_CLIENT as BOB, Scenario, WORKER, hello, put, spec};
+use super::{CLIENT as ADA, OTHER_CLIENT as BOB, Scenario, WORKER, hello, inventory, put, spec};
 use sluice_coordinator::{Change, Command, Ending, Event, SessionId};
 use sluice_protocol::RefusalCode::{Conflict, Forbidden, Invalid, NotFound};
 use sluice_protocol::*;
@@ -58,16 +58,7 @@ fn scenario() -> Scenario {
     scenario.ok(ADA, Request::Submit(with_attachment(reading("genome"))));
     let (ending, report) = (Ending::Committed(vec![file(PART)]), Box::default());
     scenario.happen(Event::Applied(Change::End { job: JobId(1), ending, report, unix_ms: 0 }));
-    let (address, blobs, jobs) = ("w:1".into(), vec![GENOME, OPTIONS, PART], Vec::new());
-    let inventory = Inventory {
-        address,
-        threads: 1,
-        speed: 1e6,
-        free_bytes: 1 << 40,
-        blobs,
-        jobs,
-        revisions: Default::default(),
-    };
+    let inventory = Inventory { blobs: vec![GENOME, OPTIONS, PART], ..inventory("w:1") };
     scenario.happen(Event::Opened(WORKER, hello("w", "m", Some(inventory)), Role::Worker));
     scenario.happen(Event::Tick);
     scenario

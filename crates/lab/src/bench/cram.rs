@@ -4,11 +4,9 @@
 //! view` that still decodes every field of every read: it writes nothing, and does not compute the
 //! `MD` and `NM` tags.
 
-use super::kernel::measure;
-use super::nightly::check;
+use super::one_machine::{Runner, cpu_for_each, measure};
 use super::trial::sizes;
-use super::{Figures, Options, is_right};
-use crate::program;
+use super::{Figures, Options};
 use anyhow::Result;
 use rayon::prelude::*;
 use serde_json::json;
@@ -28,27 +26,19 @@ const TURNS: usize = 3;
 
 pub(super) fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let (bytes, samples) = (options.size.unwrap_or(400_000_000), options.samples.unwrap_or(4));
-    let sluice = options.sluice.clone().map_or_else(|| program("sluice"), Ok)?;
-    let sluice = sluice.display().to_string();
-    let (mut figures, mut correct, mut worst) = (Figures::default(), true, 0f64);
+    let mut runner = Runner::new(options, scratch)?;
+    let (mut figures, mut worst) = (Figures::default(), 0f64);
     for (name, platform) in PLATFORMS {
         let shape = Shape { platform, ..Shape::new(bytes, samples, options.seed) };
         let cohort = options.cohort(scratch, shape)?;
-        let (reference, job) =
-            (cohort.reference.display().to_string(), options.variants(&cohort.reference));
+        let reference = cohort.reference.display().to_string();
         for version in VERSIONS {
             let folder = tempfile::tempdir_in(scratch)?;
             let files = convert(&cohort, version, folder.path())?;
             let (mut ours, mut theirs) = ([0.0; TURNS], [0.0; TURNS]);
             for turn in 0..TURNS {
-                let output = folder.path().join(format!("counts-{turn}")).display().to_string();
-                let mut words = vec![sluice.as_str(), "run"];
-                words.extend(job.iter().map(String::as_str).chain(["-o", &output]));
-                ours[turn] = measure(Some(1), &words, &files)?.cpu_s;
-                correct &= is_right(check(&cohort, output.as_ref()));
-                let words = [&DECODE[..], &["-T", &reference]].concat();
-                let decode = |file| Ok(measure(Some(1), &words, &[file])?.cpu_s);
-                theirs[turn] = files.iter().map(decode).sum::<Result<f64>>()?;
+                ours[turn] = runner.count(&cohort, &files, 1)?.cpu_s;
+                theirs[turn] = cpu_for_each(&[&DECODE[..], &["-T", &reference]].concat(), &files)?;
             }
             let (ours, theirs) = (median(ours), median(theirs));
             worst = worst.max(ours / theirs);
@@ -62,7 +52,7 @@ pub(super) fn run(options: &Options, scratch: &Path) -> Result<Figures> {
         }
     }
     Ok(figures.with(json!({
-        "correct": correct, "samples": samples, "cpu_over_samtools": worst,
+        "correct": runner.correct, "samples": samples, "cpu_over_samtools": worst,
         "samtools": DECODE.join(" ") + " -T REFERENCE FILE",
     })))
 }

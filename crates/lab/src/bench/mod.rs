@@ -14,6 +14,7 @@ mod human;
 mod kernel;
 mod night;
 mod nightly;
+mod one_machine;
 mod options;
 mod scratch;
 mod skew;
@@ -23,7 +24,7 @@ mod spark_plugin;
 mod status;
 mod trial;
 
-pub use kernel::Measure;
+pub use one_machine::Measure;
 pub use options::Options;
 
 use anyhow::{Context, Result, ensure};
