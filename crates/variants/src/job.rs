@@ -4,8 +4,8 @@ use crate::input::{self, HeaderCache};
 use crate::pileup::{Allele, Pileup};
 use crate::reference::{LazyReference, Reference};
 use crate::selection::Regions;
-use crate::window::{KEY_BYTES, Key, undecodable};
-use crate::{Variants, output, pileup};
+use crate::window::{KEY_BYTES, Key, Window, undecodable};
+use crate::{Variants, pileup, rows};
 use rustc_hash::FxBuildHasher;
 use sluice_mapreduce::{
     ContentHash, Emit, Host, InputSplit, Job, OutputFormat, PartitionContext, RecordBoundaries,
@@ -62,8 +62,9 @@ impl Job for Counting {
         true
     }
 
-    fn combine(&self, _key: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {
-        pileup::combine(value, other).ok_or_else(undecodable)
+    fn combine(&self, key: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {
+        let combine = if Key::is_pileup(key) { pileup::combine } else { pileup::combine_strands };
+        combine(value, other).ok_or_else(undecodable)
     }
 
     fn group<'k>(&self, key: &'k [u8]) -> &'k [u8] {
@@ -92,7 +93,7 @@ impl Job for Counting {
         records: &mut dyn Records,
         out: &mut dyn Write,
     ) -> Result<()> {
-        output::reduce(&self.options, self.reference()?, partition, records, out)
+        rows::reduce(&self.options, self.reference()?, partition, records, out)
     }
 
     fn output_format(&self) -> Box<dyn OutputFormat> {
@@ -109,7 +110,7 @@ impl SkewSplitter for Counting {
         value: &[u8],
         row: &mut dyn FnMut(&[u8], u64),
     ) -> Result<()> {
-        let (window, options) = (Key::parse(key)?.window, &self.options);
+        let (window, options) = (Window::parse(key)?, &self.options);
         let mut expect_row = |allele: &Allele| {
             row(&window.place(allele.offset), FxBuildHasher.hash_one(&allele.change))
         };
@@ -117,15 +118,22 @@ impl SkewSplitter for Counting {
         if options.only_sites {
             return Ok(());
         }
-        let (mut pileup, fraction) = (Pileup::default(), options.thresholds.min_alt_fraction);
-        let decoded =
-            if fraction > 0.0 { pileup.decode(value) } else { pileup.decode_alleles(value) };
-        decoded.ok_or_else(undecodable)?;
         // Partition bounds are chosen when few samples have been seen. Where errors come within one
         // read of the threshold in those samples, they will pass it in some of the others. But
         // errors in a single read occur everywhere, and predict nothing.
         let min_reads = options.thresholds.min_reads();
         let min_count = if min_reads > 2 { min_reads - 1 } else { min_reads };
+        if !Key::is_pileup(key) {
+            let [forward, reverse] = pileup::decode_strands(value).ok_or_else(undecodable)?;
+            if forward + reverse >= min_count {
+                expect_row(&Key::long_indel_of(key)?);
+            }
+            return Ok(());
+        }
+        let (mut pileup, fraction) = (Pileup::default(), options.thresholds.min_alt_fraction);
+        let decoded =
+            if fraction > 0.0 { pileup.decode(value) } else { pileup.decode_alleles(value) };
+        decoded.ok_or_else(undecodable)?;
         let (mut alleles, mut site) = (Vec::from_iter(pileup.alleles(min_count)), pileup.sites());
         alleles.sort_unstable();
         for (allele, reads) in alleles {
@@ -145,8 +153,13 @@ impl SkewSplitter for Counting {
         bounds: &[Vec<u8>],
         share: &mut dyn FnMut(usize, &[u8]),
     ) -> Result<()> {
-        let window = Key::parse(key)?.window;
+        let window = Window::parse(key)?;
         let offsets = Vec::from_iter(bounds.iter().map(|bound| window.positions_before(bound)));
+        if !Key::is_pileup(key) {
+            let Allele { offset, .. } = Key::long_indel_of(key)?;
+            share(offsets.partition_point(|bound| *bound <= offset), value);
+            return Ok(());
+        }
         let (mut pileup, mut coded) = (Pileup::default(), Vec::new());
         pileup.decode(value).ok_or_else(undecodable)?;
         for (range, pileup) in

@@ -5,7 +5,7 @@
 //! output does not depend on how the input was split, nor on the order of the reads.
 //!
 //! ```text
-//! input ─reads─► count ─► pileup ══ shuffle, by window ══► output: rows ─► VCF parts
+//! input ─reads─► count ─► pileup ══ shuffle, by window ══► rows ─► output: VCF parts
 //!                  ▲                                                ▲
 //!                  └──────────────────── reference ─────────────────┘
 //! ```
@@ -23,6 +23,7 @@ mod options;
 mod output;
 mod pileup;
 mod reference;
+mod rows;
 mod selection;
 mod stages;
 mod window;

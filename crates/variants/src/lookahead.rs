@@ -1,5 +1,6 @@
 //! Reads sorted records one group at a time.
 
+use crate::window::{KEY_BYTES, Key, Window};
 use sluice_mapreduce::{Records, Result};
 
 /// Records, of which the next one can be seen before it is taken.
@@ -40,5 +41,17 @@ impl<'a> Lookahead<'a> {
     /// Takes the next record, if its key begins with `prefix`.
     pub fn next_under(&mut self, prefix: &[u8]) -> Result<Option<(&[u8], &[u8])>> {
         self.next_if(|key| key.starts_with(prefix))
+    }
+
+    /// Takes the next record, if it is a pileup of this window. Returns its sample and its value.
+    pub fn next_pileup(&mut self, window: Window) -> Result<Option<(&[u8], &[u8])>> {
+        let record = self.next_if(|key| key.starts_with(&window.key()) && Key::is_pileup(key))?;
+        Ok(record.map(|(key, value)| (&key[KEY_BYTES..], value)))
+    }
+
+    /// Drops the records whose keys are less than `bound`.
+    pub fn skip_before(&mut self, bound: &[u8]) -> Result<()> {
+        while self.next_if(|key| key < bound)?.is_some() {}
+        Ok(())
     }
 }

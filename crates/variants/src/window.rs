@@ -1,10 +1,10 @@
 //! Windows of the genome, and the keys that name them.
 //!
-//! A record's key is its window and its sample's name. Each long indel has a record of its own,
-//! whose key goes on with a zero byte and the allele, and so follows that of the sample's pileup. A
-//! partition bound may fall inside a window, at the *place* of a position.
+//! A pileup's key is its window and its sample's name. Each long indel of a sample has a record of
+//! its own, whose key has the allele between the two. These follow the window's pileups, in the
+//! order of the output. A partition bound may fall inside a window, at the *place* of a position.
 
-use crate::pileup::Allele;
+use crate::pileup::{Allele, Change};
 use crate::reference::{Reference, normalize_base};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, PartitionContext, Result};
@@ -128,33 +128,56 @@ pub fn read_normalized(
     Ok(())
 }
 
-/// A record's key, taken apart.
-pub struct Key<'k> {
-    pub window: Window,
-    pub sample: &'k [u8],
-    /// The offset of the long indel that the record holds, if it is not the sample's pileup.
-    pub long_indel: Option<u16>,
-}
+/// The layout of a record's key.
+pub struct Key;
 
-impl<'k> Key<'k> {
+impl Key {
+    /// Follows the window if an allele does. It sorts after any name, since UTF-8 never has it.
+    const LONG_INDEL: u8 = 0xff;
+    const INSERTION: u8 = 0;
+    const DELETION: u8 = 1;
+
     /// Replaces `key` with that of a sample's pileup, or of one of its long indels.
-    pub fn write(window: Window, sample: &str, long_indel: Option<&Allele>, key: &mut Vec<u8>) {
+    pub fn write(window: Window, long_indel: Option<&Allele>, sample: &[u8], key: &mut Vec<u8>) {
         key.clear();
         key.extend(window.key());
-        key.extend(sample.as_bytes());
-        if let Some(allele) = long_indel {
-            key.push(0);
-            *key = postcard::to_extend(allele, std::mem::take(key)).expect("a vector can grow");
+        if let Some(Allele { offset, change }) = long_indel {
+            key.push(Key::LONG_INDEL);
+            key.extend(offset.to_be_bytes());
+            match change {
+                Change::Insertion(letters) => {
+                    key.extend([&[Key::INSERTION], &letters[..], &[0]].into_iter().flatten())
+                }
+                Change::Deletion(length) => {
+                    key.push(Key::DELETION);
+                    key.extend(length.to_be_bytes());
+                }
+                Change::Snv(_) => unreachable!("an SNV is in its pileup"),
+            }
         }
+        key.extend(sample);
     }
 
-    pub fn parse(key: &'k [u8]) -> Result<Key<'k>> {
-        let (window, rest) = (Window::parse(key)?, &key[KEY_BYTES..]);
-        let end = memchr::memchr(0, rest);
-        let offset =
-            |end: usize| postcard::take_from_bytes(&rest[end + 1..]).map(|(offset, _)| offset);
-        let long_indel = end.map(offset).transpose().map_err(|_| undecodable())?;
-        Ok(Key { window, sample: &rest[..end.unwrap_or(rest.len())], long_indel })
+    pub fn is_pileup(key: &[u8]) -> bool {
+        key.get(KEY_BYTES) != Some(&Key::LONG_INDEL)
+    }
+
+    /// The allele in a key that is not a pileup's.
+    pub fn long_indel_of(key: &[u8]) -> Result<Allele> {
+        let parse = || {
+            let (&[Key::LONG_INDEL, high, low, kind], rest) =
+                key.get(KEY_BYTES..)?.split_first_chunk()?
+            else {
+                return None;
+            };
+            let change = match kind {
+                Key::INSERTION => Change::Insertion(rest[..memchr::memchr(0, rest)?].into()),
+                Key::DELETION => Change::Deletion(u32::from_be_bytes(*rest.first_chunk()?)),
+                _ => return None,
+            };
+            Some(Allele { offset: u16::from_be_bytes([high, low]), change })
+        };
+        parse().ok_or_else(undecodable)
     }
 }
 

@@ -1,5 +1,5 @@
-//! Extreme input stays within the budget. The count is of the whole process, so the cases run one
-//! after another.
+//! Extreme input stays within the budget, and takes work in proportion to its size. The counts are
+//! of the whole process, so the cases run one after another.
 
 use sluice_mapreduce::*;
 use sluice_protocol::MapOutputId;
@@ -47,9 +47,22 @@ fn open(folder: &Path) -> Box<dyn Job> {
     registry.open(&program, &Host { roots: vec![folder.into()], ..Host::default() }).unwrap()
 }
 
-/// Runs both stages on reads in one window, which are dealt in turn to so many samples. Returns the
-/// most that was held at once, and the number of rows.
-fn count_in_stages(samples: usize, reads: impl Iterator<Item = (usize, String)>) -> (usize, usize) {
+/// What it took to make the rows of one window, in both plans.
+#[derive(Debug)]
+struct Cost {
+    peak_bytes: usize,
+    /// What does not fit in memory must be read from a file each time that it is looked at.
+    read_bytes: usize,
+    rows: usize,
+}
+
+fn bytes_read_by_this_thread() -> usize {
+    let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+    counts.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+}
+
+/// Runs both plans on reads in one window, which are dealt in turn to so many samples.
+fn count_one_window(samples: usize, reads: impl Iterator<Item = (usize, String)>) -> Cost {
     let folder = tempfile::tempdir().unwrap();
     let path = |name: &str| folder.path().join(name);
     std::fs::write(path("ref.fa"), format!(">c\n{}\n", "A".repeat(3000))).unwrap();
@@ -65,7 +78,7 @@ fn count_in_stages(samples: usize, reads: impl Iterator<Item = (usize, String)>)
         InputSplit { name: "s", file, file_bytes, range: 0..file_bytes, first: None, workspace };
     let mapped = map(job, &split, Some(bounds)).unwrap();
 
-    let before = HELD.load(Relaxed);
+    let (before, read_before) = (HELD.load(Relaxed), bytes_read_by_this_thread());
     PEAK.store(before, Relaxed);
     let partition =
         &PartitionContext { index: 0, bounds, labels: &mapped.accumulators.labels, workspace };
@@ -81,8 +94,12 @@ fn count_in_stages(samples: usize, reads: impl Iterator<Item = (usize, String)>)
     let answers = map_stage(1, Some(&broadcast));
     let mut part = std::fs::File::create(path("part.gz")).unwrap();
     stage_finish(job, partition, &input(&answers, Some(&broadcast)), &mut part).unwrap();
-    let peak = PEAK.load(Relaxed) - before;
-    (peak, number_from("gzip -dc part.gz | grep -vc '^#'", folder.path()))
+    reduce(job, partition, &input(&mapped.run, None).segments, &mut std::io::sink()).unwrap();
+    Cost {
+        peak_bytes: PEAK.load(Relaxed) - before,
+        read_bytes: bytes_read_by_this_thread() - read_before,
+        rows: number_from("gzip -dc part.gz | grep -vc '^#'", folder.path()),
+    }
 }
 
 /// The number that a script prints.
@@ -130,13 +147,20 @@ fn extremes_stay_within_the_budget() {
 
     // The counts alone would take 400 MB.
     let snvs = (0..10_000).map(|read| (1 + read % 100 * 10, "10M\t*\t0\t0\tCCCCCCCCCC".into()));
-    let (peak, rows) = count_in_stages(10_000, snvs);
-    assert!(peak < BUDGET && rows == 1000, "many samples: {peak} held, {rows} rows");
+    let cost = count_one_window(10_000, snvs);
+    assert!(cost.peak_bytes < BUDGET && cost.rows == 1000, "many samples: {cost:?}");
 
-    let insertions = (0..150_000usize).map(|read| {
-        let letters = (0..12).map(|place| char::from(b"ACGT"[read >> (2 * place) & 3]));
-        (1, format!("1M12I1M\t*\t0\t0\tA{}A", String::from_iter(letters)))
+    let [some, four_times_as_many] = [100_000, 400_000].map(|reads| {
+        let insertions = (0..reads).map(|read| {
+            let letters = (0..12).map(|place| char::from(b"ACGT"[read >> (2 * place) & 3]));
+            (1, format!("1M12I1M\t*\t0\t0\tA{}A", String::from_iter(letters)))
+        });
+        let cost = count_one_window(2, insertions);
+        assert!(cost.peak_bytes < BUDGET && cost.rows == reads, "a crowded site: {cost:?}");
+        cost
     });
-    let (peak, rows) = count_in_stages(2, insertions);
-    assert!(peak < BUDGET && rows == 150_000, "a crowded window: {peak} held, {rows} rows");
+    assert!(
+        four_times_as_many.read_bytes < 5 * some.read_bytes,
+        "the work at a crowded site grows too fast, from {some:?} to {four_times_as_many:?}"
+    );
 }

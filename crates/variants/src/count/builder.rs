@@ -7,7 +7,7 @@
 //! they have passed it, when it is still in the cache.
 
 use super::compare::{LANES, zeros};
-use crate::pileup::{Allele, Change, Column, Pileup, Strands, Track};
+use crate::pileup::{Allele, Change, Column, Pileup, Strands, Track, encode_strands};
 use crate::window::{Key, Window};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::{Emit, Result};
@@ -170,14 +170,9 @@ impl<'a> PileupBuilders<'a> {
 
     /// Emits the pileups of some windows, and drops their builders.
     fn emit(&mut self, is_due: impl Fn(Window) -> bool) -> Result<()> {
-        let (pileup, mut lone) = (&mut self.pileup, Pileup::default());
-        let (key, value) = (&mut self.key, &mut self.value);
+        let (pileup, key, value) = (&mut self.pileup, &mut self.key, &mut self.value);
         for mut builder in self.builders.extract_if(.., |builder| is_due(builder.id.0)) {
-            let mut emit = |pileup: &Pileup, long_indel: Option<&Allele>| {
-                Key::write(builder.id.0, &self.samples[builder.id.1 as usize], long_indel, key);
-                pileup.encode(value);
-                self.out.emit(key, value)
-            };
+            let (window, sample) = (builder.id.0, self.samples[builder.id.1 as usize].as_bytes());
             pileup.usual_length = builder.usual_length;
             pileup.set_indels(builder.indels);
             let long =
@@ -187,10 +182,13 @@ impl<'a> PileupBuilders<'a> {
                 builder.log.clear();
                 self.spare_log = builder.log;
             }
-            emit(pileup, None)?;
-            for indel in long {
-                lone.indels = vec![indel];
-                emit(&lone, Some(&lone.indels[0].0))?;
+            Key::write(window, None, sample, key);
+            pileup.encode(value);
+            self.out.emit(key, value)?;
+            for (allele, reads) in long {
+                Key::write(window, Some(&allele), sample, key);
+                encode_strands(reads, value);
+                self.out.emit(key, value)?;
             }
         }
         self.indexes.clear();

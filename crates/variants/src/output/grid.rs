@@ -58,13 +58,13 @@ impl<'a> Grid<'a> {
         }
     }
 
+    /// Adds to one sample's counts in every row.
+    pub fn add_sample(&mut self, sample: usize, counts: &[Counts]) -> Result<()> {
+        counts.iter().enumerate().try_for_each(|(row, counts)| self.add(row, sample, *counts))
+    }
+
     #[inline]
-    pub fn add(
-        &mut self,
-        row: usize,
-        sample: usize,
-        Counts { site, allele }: Counts,
-    ) -> Result<()> {
+    fn add(&mut self, row: usize, sample: usize, Counts { site, allele }: Counts) -> Result<()> {
         let entry = |row| (row * self.samples + sample, site.depth, site.reference, allele);
         if row < self.band_rows {
             let entry = entry(row);

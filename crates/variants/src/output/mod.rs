@@ -1,4 +1,4 @@
-//! From pileups to the files that the analyst gets. A part is BGZF blocks of VCF text, so the parts
+//! From counts to the files that the analyst gets. A part is BGZF blocks of VCF text, so the parts
 //! in a row, with an end marker, are the whole file.
 
 mod cells;
@@ -9,16 +9,10 @@ mod grid;
 mod lines;
 mod parquet;
 mod part_writer;
-mod row_batch;
-mod rows;
 mod select;
-mod spill_buffer;
 mod vcf;
 
 pub use cells::Style;
 pub use grid::Grid;
 pub use part_writer::PartWriter;
-pub use row_batch::{Row, RowBatch};
-pub use rows::{for_each_window, reduce};
-pub use spill_buffer::SpillBuffer;
 pub use vcf::Counts;

@@ -6,7 +6,7 @@
 //! time.
 
 use super::bits::{Reader, Writer};
-use super::{Allele, Change, Column, Pileup, Track};
+use super::{Allele, Change, Column, Pileup, Strands, Track};
 use crate::window::WIDTH;
 
 const LETTERS: &[u8; 5] = b"ACGTN";
@@ -26,6 +26,26 @@ pub fn combine(value: &mut Vec<u8>, other: &[u8]) -> Option<()> {
         sum.decode(value)?;
         sum.encode(value);
     }
+    Some(())
+}
+
+/// Replaces `value` with that of a long indel's record, which is only its reads.
+pub fn encode_strands(reads: Strands, value: &mut Vec<u8>) {
+    value.clear();
+    let mut out = Writer::new(value);
+    reads.iter().for_each(|count| out.golomb(*count, 0));
+    out.finish();
+}
+
+pub fn decode_strands(value: &[u8]) -> Option<Strands> {
+    let mut bits = Reader::new(value);
+    Some([bits.golomb(0)?, bits.golomb(0)?])
+}
+
+/// As [`combine`], for the record of a long indel.
+pub fn combine_strands(value: &mut Vec<u8>, other: &[u8]) -> Option<()> {
+    let (reads, more) = (decode_strands(value)?, decode_strands(other)?);
+    encode_strands([reads[0] + more[0], reads[1] + more[1]], value);
     Some(())
 }
 

@@ -18,7 +18,7 @@ mod codec;
 mod column;
 mod divide;
 
-pub use codec::combine;
+pub use codec::{combine, combine_strands, decode_strands, encode_strands};
 pub use column::Column;
 
 use crate::window::WIDTH;

@@ -3,15 +3,15 @@
 //! Few positions get a row, so nearly all that a pileup says is never used. Two exchanges send only
 //! what is:
 //!
-//! - In stage 0, [`candidates`], workers send the alleles that each sample's reads show. The
+//! - In stage 0, [`alleles`], workers send the alleles that each sample's reads show. The
 //!   reducer adds up each sample's pieces, and broadcasts the alleles that may get a row.
 //! - In stage 1, [`answers`], workers send each sample's counts at those alleles. The reducer adds
 //!   them up and writes the rows.
 
 mod allele_list;
+mod alleles;
 mod answers;
-mod batch;
-mod candidates;
+mod broadcast;
 mod range_coder;
 mod site_counts;
 
@@ -41,7 +41,7 @@ impl Staged for Counting {
         out: &mut dyn Append,
     ) -> Result<()> {
         match stage {
-            0 => candidates::map(&self.options, self.reference()?, records, out),
+            0 => alleles::map(&self.options, self.reference()?, records, out),
             _ => answers::map(self.reference()?, partition, records, broadcast, out),
         }
     }
@@ -54,7 +54,7 @@ impl Staged for Counting {
         _broadcast: &mut dyn Records,
         out: &mut dyn Append,
     ) -> Result<()> {
-        candidates::reduce(&self.options, self.reference()?, partition, records, out)
+        alleles::reduce(&self.options, self.reference()?, partition, records, out)
     }
 
     fn finish(

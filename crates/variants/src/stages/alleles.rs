@@ -6,16 +6,17 @@
 //! is left to the last stage.
 
 use super::allele_list::{self, AlleleList};
-use super::batch::BatchWriter;
+use super::broadcast;
 use crate::Variants;
 use crate::lookahead::Lookahead;
-use crate::output::{Row, RowBatch, SpillBuffer, for_each_window};
-use crate::pileup::{Allele, Pileup};
+use crate::pileup::Pileup;
 use crate::reference::Reference;
-use crate::window::{Window, WindowLetters, undecodable};
+use crate::rows::{Candidates, for_each_window};
+use crate::window::{Key, Window, WindowLetters, undecodable};
 use sluice_mapreduce::{Append, PartitionContext, Records, Result};
 
-/// Replaces each pileup with the list of its alleles, under the same key.
+/// Replaces each pileup with the list of its alleles, under the same key. The records of long
+/// indels are passed on as they are.
 pub fn map(
     options: &Variants,
     reference: &Reference,
@@ -26,10 +27,11 @@ pub fn map(
         return Ok(());
     }
     let mut records = Lookahead::new(records);
-    let (mut pileup, mut list, mut coded) = (Pileup::default(), Vec::new(), Vec::new());
+    let (mut pileup, mut list) = (Pileup::default(), Vec::new());
+    let (mut key, mut coded) = (Vec::new(), Vec::new());
     while let Some(window) = records.peek()?.map(Window::parse).transpose()? {
         let WindowLetters { letters, .. } = WindowLetters::read(reference, window)?;
-        while let Some((key, value)) = records.next_under(&window.key())? {
+        while let Some((sample, value)) = records.next_pileup(window)? {
             pileup.decode_alleles(value).ok_or_else(undecodable)?;
             list.clear();
             list.extend(pileup.alleles(1));
@@ -41,8 +43,12 @@ pub fn map(
                     &letters,
                     &mut coded,
                 );
-                out.append(key, &coded)?;
+                Key::write(window, None, sample, &mut key);
+                out.append(&key, &coded)?;
             }
+        }
+        while let Some((key, value)) = records.next_under(&window.key())? {
+            out.append(key, value)?;
         }
     }
     Ok(())
@@ -57,55 +63,29 @@ pub fn reduce(
     records: &mut dyn Records,
     out: &mut dyn Append,
 ) -> Result<()> {
-    let mut rows = RowBatch::new(partition.workspace.memory_bytes / 4);
-    // What `rows` was offered, for a window with more rows than fit in memory at once.
-    let mut offered = SpillBuffer::new(partition.workspace);
+    let mut candidates = Candidates::new(options, partition);
     let (mut key, mut sum, mut piece) = (Vec::new(), Vec::new(), Vec::new());
-    let mut bytes = Vec::new();
     for_each_window(options, reference, partition, records, |lazy, records| {
-        let window = lazy.get()?;
+        let letters = lazy.get()?;
         let decode = |value: &[u8], list: &mut AlleleList| {
-            allele_list::decode(value, options.thresholds.min_reads(), &window.letters, list)
+            allele_list::decode(value, options.thresholds.min_reads(), &letters.letters, list)
                 .ok_or_else(undecodable)
         };
-        let offer = |rows: &mut RowBatch, (allele, reads): (Allele, u64)| {
-            let row = Row::new(allele, &window.letters);
-            // A count that has reached the threshold may have been lowered to it.
-            if reads >= options.thresholds.min_reads() {
-                rows.add(row)
-            } else {
-                rows.add_reads(row, reads)
-            }
-        };
-        offered.clear();
-        while let Some((first_key, value)) = records.next_under(&window.window.key())? {
-            first_key.clone_into(&mut key);
+        while let Some((sample, value)) = records.next_pileup(lazy.window)? {
+            Key::write(lazy.window, None, sample, &mut key);
             decode(value, &mut sum)?;
             while let Some((_, value)) = records.next_if(|next| next == key)? {
                 decode(value, &mut piece)?;
                 add(&mut sum, &mut piece);
             }
-            let min_reads = options.thresholds.min_relevant_reads();
-            for entry in sum.drain(..).filter(|(_, reads)| *reads >= min_reads) {
-                bytes.clear();
-                postcard::to_io(&entry, &mut bytes).expect("a vector can grow");
-                offered.push(&[], &bytes)?;
-                offer(&mut rows, entry);
-            }
+            // A count that was lowered to the threshold passes it, so the cohort's sum is not needed.
+            sum.drain(..).for_each(|(allele, reads)| candidates.offer(allele, reads, None));
         }
-
-        let mut batches = BatchWriter::new(window, out);
-        loop {
-            let (alleles, more) = rows.take_selected(options, partition, lazy)?;
-            alleles.into_iter().try_for_each(|row| batches.push(row.allele))?;
-            if !more {
-                return batches.flush();
-            }
-            offered.for_each(|_, bytes| {
-                offer(&mut rows, postcard::from_bytes(bytes).map_err(|_| undecodable())?);
-                Ok(())
-            })?;
-        }
+        let mut batches = 0;
+        candidates.for_each_batch(lazy, records, |batch| {
+            batches += 1;
+            broadcast::append(letters, batches - 1, &batch.alleles, out)
+        })
     })
 }
 

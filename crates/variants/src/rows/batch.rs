@@ -1,0 +1,109 @@
+//! Some neighbouring candidates of one window, at which every sample is counted.
+//!
+//! Most windows have one batch. The limits on its size are fixed, so that any worker can hold it
+//! and every reducer would make the same ones.
+
+use super::SpillBuffer;
+use crate::lookahead::Lookahead;
+use crate::output::Counts;
+use crate::pileup::{Allele, Change, Pileup, Strands, decode_strands};
+use crate::window::{Key, Window, undecodable};
+use sluice_mapreduce::Result;
+use smallvec::SmallVec;
+
+const MAX_ALLELES: usize = 4096;
+/// The carriers of these are held in memory, and each may have as many as a row has columns.
+const MAX_LONG_INDELS: usize = 32;
+const MAX_INSERTED_LETTERS: usize = 256 << 10;
+
+/// The samples that have reads for a long indel, in the order of their names.
+#[derive(Default)]
+pub struct Carriers(Vec<(SmallVec<[u8; 16]>, Strands)>);
+
+impl Carriers {
+    /// Takes the records of a long indel, and skips any that come before them.
+    pub fn take(window: Window, allele: &Allele, records: &mut Lookahead<'_>) -> Result<Carriers> {
+        let (mut prefix, mut carriers) = (Vec::new(), Carriers::default());
+        Key::write(window, Some(allele), b"", &mut prefix);
+        records.skip_before(&prefix)?;
+        while let Some((key, value)) = records.next_under(&prefix)? {
+            let (sample, more) = (&key[prefix.len()..], decode_strands(value));
+            let more = more.ok_or_else(undecodable)?;
+            // A sample has several records if they come from several workers.
+            match carriers.0.last_mut() {
+                Some((last, reads)) if **last == *sample => {
+                    *reads = [reads[0] + more[0], reads[1] + more[1]]
+                }
+                _ => carriers.0.push((sample.into(), more)),
+            }
+        }
+        Ok(carriers)
+    }
+
+    /// Each sample's reads on both strands.
+    pub fn reads(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().map(|(_, reads)| reads[0] + reads[1])
+    }
+}
+
+#[derive(Default)]
+pub struct Batch {
+    /// In the order of the output.
+    pub alleles: Vec<Allele>,
+    /// The long indels, by their index in `alleles`.
+    long_indels: Vec<(usize, Carriers)>,
+    inserted_letters: usize,
+}
+
+impl Batch {
+    /// Only a long indel has `carriers`. The reads for other alleles are in the pileups.
+    pub fn push(&mut self, allele: Allele, carriers: Carriers) {
+        if let Change::Insertion(letters) = &allele.change {
+            self.inserted_letters += letters.len();
+        }
+        if allele.change.is_long() {
+            self.long_indels.push((self.alleles.len(), carriers));
+        }
+        self.alleles.push(allele);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.alleles.len() >= MAX_ALLELES
+            || self.long_indels.len() >= MAX_LONG_INDELS
+            || self.inserted_letters >= MAX_INSERTED_LETTERS
+    }
+
+    /// Visits each sample that has a pileup, with its counts at each allele and the usual length of
+    /// its reads. `pileups` are the window's, by the samples' names.
+    pub fn count(
+        &self,
+        pileups: &SpillBuffer<'_>,
+        pileup: &mut Pileup,
+        mut visit: impl FnMut(&[u8], &mut [Counts], u16) -> Result<()>,
+    ) -> Result<()> {
+        let mut counts = vec![Counts::default(); self.alleles.len()];
+        let mut unvisited =
+            Vec::from_iter(self.long_indels.iter().map(|(row, it)| (*row, &it.0[..])));
+        pileups.for_each(|sample, value| {
+            pileup.decode(value).ok_or_else(undecodable)?;
+            let mut site = pileup.sites();
+            for (allele, counts) in self.alleles.iter().zip(&mut counts) {
+                *counts = Counts { site: site(allele.offset), allele: pileup.support(allele) };
+            }
+            for (row, carriers) in &mut unvisited {
+                if let [(carrier, reads), rest @ ..] = carriers
+                    && **carrier == *sample
+                {
+                    (counts[*row].allele, *carriers) = (*reads, rest);
+                }
+            }
+            visit(sample, &mut counts, pileup.usual_length)
+        })?;
+        // The base that an indel is anchored on is in its sample's pileup.
+        unvisited
+            .iter()
+            .all(|(_, carriers)| carriers.is_empty())
+            .then_some(())
+            .ok_or_else(undecodable)
+    }
+}

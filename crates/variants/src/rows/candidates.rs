@@ -1,0 +1,126 @@
+//! Finds the alleles of a window that may get a row, in the order of the output.
+//!
+//! It may find too many, since the writer of a row has all counts and the last word, but never too
+//! few. Short alleles are added up in memory: a position has at most 191. Long indels have no such
+//! bound, so they are judged one by one as their records go by.
+
+use super::{Batch, Carriers};
+use crate::Variants;
+use crate::lookahead::Lookahead;
+use crate::pileup::{Allele, Change};
+use crate::window::{Key, LazyLetters};
+use rustc_hash::FxHashMap;
+use sluice_mapreduce::{PartitionContext, Result};
+use std::cell::LazyCell;
+
+/// Stands for the reads of an allele that one sample has passed alone.
+const PASSED: u64 = u64::MAX;
+
+pub struct Candidates<'a> {
+    options: &'a Variants,
+    partition: &'a PartitionContext<'a>,
+    /// The reads of all samples for each short allele of the window, or [`PASSED`].
+    sums: FxHashMap<Allele, u64>,
+}
+
+impl<'a> Candidates<'a> {
+    pub fn new(options: &'a Variants, partition: &'a PartitionContext<'a>) -> Candidates<'a> {
+        Candidates { options, partition, sums: FxHashMap::default() }
+    }
+
+    /// Notes all of one sample's reads for a short allele, and its depth there if that is known.
+    pub fn offer(&mut self, allele: Allele, reads: u64, depth: Option<u64>) {
+        let weight = self.weigh(reads, depth);
+        if weight > 0 {
+            let sum = self.sums.entry(allele).or_default();
+            *sum = sum.saturating_add(weight);
+        }
+    }
+
+    /// What one sample's reads add to an allele's sum.
+    fn weigh(&self, reads: u64, depth: Option<u64>) -> u64 {
+        let thresholds = &self.options.thresholds;
+        if reads >= thresholds.min_reads()
+            && depth.is_none_or(|depth| thresholds.passes_fraction(reads, depth))
+        {
+            PASSED
+        } else {
+            thresholds.min_cohort_alt_reads.map_or(0, |_| reads)
+        }
+    }
+
+    fn is_found(&self, letters: &LazyLetters<'_>, allele: &Allele, sum: u64) -> bool {
+        let Variants { thresholds, only_sites, prepared, .. } = self.options;
+        let (window, regions) = (letters.window, prepared.0.regions.as_ref());
+        let position = window.start() + u64::from(allele.offset);
+        !only_sites
+            && sum >= thresholds.min_cohort_alt_reads.unwrap_or(PASSED)
+            && regions.is_none_or(|regions| regions.contains(window.contig, position))
+    }
+
+    /// Ends a window whose short alleles have all been offered. Takes the records of its long
+    /// indels, and visits the candidates and the given sites.
+    pub fn for_each_batch(
+        &mut self,
+        letters: &LazyLetters<'_>,
+        records: &mut Lookahead<'_>,
+        mut visit: impl FnMut(&Batch) -> Result<()>,
+    ) -> Result<()> {
+        let mut batch = Batch::default();
+        let mut push = |row: Row, carriers| {
+            batch.push(row.allele, carriers);
+            if batch.is_full() { visit(&std::mem::take(&mut batch)) } else { Ok(()) }
+        };
+        let mut listed = self.take_listed(letters)?.into_iter().peekable();
+        while let Some(key) = records.peek()?.filter(|key| key.starts_with(&letters.window.key())) {
+            let row = Row::new(Key::long_indel_of(key)?, letters)?;
+            let carriers = Carriers::take(letters.window, &row.allele, records)?;
+            while let Some(earlier) = listed.next_if(|listed| *listed < row) {
+                push(earlier, Carriers::default())?;
+            }
+            let weights = carriers.reads().map(|reads| self.weigh(reads, None));
+            let sum = weights.fold(0, u64::saturating_add);
+            if listed.next_if_eq(&row).is_some() || self.is_found(letters, &row.allele, sum) {
+                push(row, carriers)?;
+            }
+        }
+        listed.try_for_each(|row| push(row, Carriers::default()))?;
+        if batch.alleles.is_empty() { Ok(()) } else { visit(&batch) }
+    }
+
+    /// The short alleles that were found, and the partition's given sites.
+    fn take_listed(&mut self, letters: &LazyLetters<'_>) -> Result<Vec<Row>> {
+        let ours = LazyCell::new(|| letters.window.offsets_in(self.partition));
+        let sites = self.options.prepared.0.sites.in_window(letters.window);
+        let given = sites.filter(|allele| ours.contains(&allele.offset)).cloned();
+        let sums = std::mem::take(&mut self.sums).into_iter();
+        let found = sums.filter(|(allele, sum)| self.is_found(letters, allele, *sum));
+        let alleles = found.map(|(allele, _)| allele).chain(given);
+        let mut rows = alleles.map(|it| Row::new(it, letters)).collect::<Result<Vec<_>>>()?;
+        rows.sort_unstable();
+        rows.dedup();
+        Ok(rows)
+    }
+}
+
+/// An allele, ordered by `POS`, `REF` and `ALT`.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Row {
+    rank: (u16, u8),
+    allele: Allele,
+}
+
+impl Row {
+    fn new(allele: Allele, letters: &LazyLetters<'_>) -> Result<Row> {
+        // An insertion's ALT begins with the reference's letter, and a deletion has a longer REF.
+        let kind = match allele.change {
+            Change::Snv(base) => {
+                let reference = letters.get()?.letters[usize::from(allele.offset)];
+                if b"ACGT"[usize::from(base)] <= reference { 0 } else { 2 }
+            }
+            Change::Insertion(_) => 1,
+            Change::Deletion(_) => 3,
+        };
+        Ok(Row { rank: (allele.offset, kind), allele })
+    }
+}
