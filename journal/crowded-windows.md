@@ -23,3 +23,23 @@ with the square of their number.
 
 **Still over the budget.** Indels of up to three bases stay in their sample's pileup, which is held whole. All 476,160
 possible ones in one window took 118 to 133 MiB.
+
+## Millions of insertions at one site
+
+**The problem.** That square came due. With 3.5 million distinct insertions at one site, a healthy stage map timed
+out, and all input was mapped again. Three loops went through all of a window's records once for each batch of rows:
+the search for rows in either plan, the counting in one stage, and the answers.
+
+| option | verdict |
+|---|---|
+| Keep the keys, and remember how far each sample's long indels have been read | Not built. Adding up an allele over the samples would need a merge of all samples, with a cursor each into a file. |
+| Send each long indel's answer as a record of its own | Not built. By arithmetic it adds about 2% to the answers of an ordinary cohort. |
+| **Sort long indels by allele, after the window's pileups** | Chosen. The engine's own sort puts them in the order of the output, so they are read once. |
+
+A batch now holds the samples that carry its long indels, so it may have only 32 of those. Short alleles are no longer
+capped by the budget, which removed the repeated passes altogether. The price is that the distinct short alleles of one
+window are held whole: at most 587,000, at about 100 bytes each. Both plans now share the code in `rows/`.
+
+The test counts the bytes that the tasks read from files, since what does not fit in memory must be read again each
+time it is looked at. Before, 100,000 insertions took 263 MB and 400,000 took 4,437 MB. On two workers of a busy
+machine, the 3.5 million now take 5 s in one stage and 10 s in two. Neither had ended after 60 s before.
