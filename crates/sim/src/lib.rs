@@ -20,9 +20,11 @@ mod export;
 mod fair_share;
 mod faults;
 pub mod fleet;
+mod named;
 mod nightly;
 mod randomized;
 mod restore;
+mod rows;
 #[cfg(test)]
 mod scenarios;
 mod sickness;
@@ -33,6 +35,7 @@ mod world;
 
 pub use benchmarks::Benchmark;
 pub use check::Marks;
+pub use consensus::LeaderWork;
 pub use nightly::{Cores, NightlyJob, NightlyResult};
 pub use randomized::{
     run_with_attachments, run_with_corruption, run_with_edge_cases, run_with_exports,
