@@ -71,8 +71,8 @@ impl Genome {
                 genome.spots.push(Site { contig, position });
             }
         }
-        for _ in 0..genome.spots.len() * pick(rng, &[1, 3, 12]) {
-            let reach = pick(rng, &[1, 30]);
+        for _ in 0..genome.spots.len() * pick(rng, &[3, 12, 40]) {
+            let reach = pick(rng, &[1, 30, 30]);
             let site = genome.near_a_spot(rng, reach);
             let variant = match rng.random_range(0..100) {
                 0 => Variant::Deletion(WINDOW + 9),
@@ -290,7 +290,7 @@ impl<'a> Library<'a> {
 /// does not keep every oddity.
 pub fn write_reads(sandbox: &Sandbox, genome: &Genome, stem: &str, rng: &mut StdRng) -> SamFile {
     let library = Library::random(genome, rng);
-    let fragments = genome.spots.len() * pick(rng, &[0, 1, 3, 3, 10, 10, 40]);
+    let fragments = genome.spots.len() * pick(rng, &[0, 1, 3, 10, 10, 40, 40]);
     let mut lines = Vec::from_iter((0..fragments).flat_map(|name| library.fragment(name, rng)));
     let extension = pick(rng, &["sam", "bam", "bam", "cram"]);
     lines.retain(|line| line.suits_cram || extension != "cram");
