@@ -1,5 +1,7 @@
 # A split that kills its worker
 
+This design has been replaced by [executors](executors.md).
+
 **The problem.** It was given to one worker after another, and could take the cluster down. But the leader sees only a broken
 session, just as when a machine is killed or cut off, and such faults must never fail a job. When a rack goes, one range can
 pass through several dead workers before they are missed.

@@ -8,7 +8,7 @@ use crate::{
     Cache, ContentHash, Failure, OnDemand, OutputFormat, PartitionBounds, PlainParts,
     RecordBoundaries, Selectivity, Staged, Workspace,
 };
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::Range;
@@ -42,8 +42,8 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
         Ok(())
     }
 
-    /// Makes the job. Runs once on every worker that takes part, and at the client, so it should be
-    /// cheap.
+    /// Makes the job. Runs at the client, and once in each process that runs its tasks, of which a
+    /// worker has about one for each thread. So it should be cheap.
     fn open(self, host: &Host) -> Result<Box<dyn Job>>;
 
     /// The format that has this [name](OutputFormat::name). A job whose [`Job::output_format`] is
@@ -54,7 +54,7 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
 }
 
 /// What the machine that opens a job allows it.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Host {
     /// The only folders that the job may read.
     pub roots: Vec<PathBuf>,

@@ -12,6 +12,7 @@
 //! own, and [remove](Cache::remove) a file that fails them.
 
 use crate::{Failure, Result, disk};
+use serde::{Deserialize, Serialize};
 use sluice_protocol::{ContentHash, ContentHasher};
 use std::cmp::Reverse;
 use std::fs::{self, File, TryLockError};
@@ -36,7 +37,7 @@ const DRAFT: &str = ".sluice-draft-";
 pub type Make<'a> = &'a mut dyn FnMut(&mut dyn Write) -> Result<()>;
 
 /// A folder of files that are named by their content.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cache(PathBuf);
 
 impl Cache {

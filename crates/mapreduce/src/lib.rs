@@ -41,7 +41,7 @@ pub use input::{Lines, Reader};
 pub use local::{LocalOptions, LocalOutput, run_locally};
 pub use output::{Layout, OutputFormat, PartBytes, PartFile, Placement, PlainParts, assemble};
 pub use registry::Registry;
-pub use run::{Extent, Run};
+pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
     Accumulators, ContentHash, Failure, OnDemand, PartitionBounds, Program, RecordBoundaries,
     RecordTotals, Selection, Selectivity, SkewSample, StagedCost,
@@ -49,4 +49,4 @@ pub use sluice_protocol::{
 pub use stages::{Append, StageInput, Staged, stage_finish, stage_map, stage_reduce};
 pub use tasks::{MapResult, catching_panics, flush, map, merge_ahead, reduce};
 pub use temp_folder::{TempFolder, remove_tree};
-pub use workspace::{MemoryLoan, MemoryPool, Workspace};
+pub use workspace::{LocalPool, MemoryLoan, MemoryPool, Workspace};

@@ -2,6 +2,7 @@
 
 use crate::segment::{self, SegmentWriter};
 use crate::{PartitionBounds, RecordTotals, Records, Result, disk};
+use serde::{Deserialize, Serialize};
 use sluice_protocol::Segment;
 use std::fs::File;
 use std::hash::{Hash, Hasher};
@@ -10,7 +11,7 @@ use std::path::{Path, PathBuf};
 use tempfile::TempPath;
 
 /// The byte range of a file that holds one segment. Its bytes are self-contained and checksummed.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
     /// The file.
     pub path: PathBuf,
@@ -29,7 +30,39 @@ pub struct Run {
     bounds_digest: u64,
 }
 
+/// A run that no process owns, so that it can be handed to another. Dropping it leaves its file.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DetachedRun {
+    path: PathBuf,
+    segments: Vec<Segment>,
+    offsets: Vec<u64>,
+    bounds_digest: u64,
+}
+
+impl DetachedRun {
+    /// Moves the file into a folder, under the same name, and takes it over.
+    pub fn attach_in(self, folder: &Path) -> Result<Run> {
+        let path = folder.join(self.path.file_name().unwrap_or_default());
+        std::fs::rename(&self.path, &path).map_err(disk(&path))?;
+        DetachedRun { path, ..self }.attach()
+    }
+
+    /// Takes the file over where it is.
+    pub fn attach(self) -> Result<Run> {
+        let DetachedRun { path, segments, offsets, bounds_digest } = self;
+        let path = TempPath::try_from_path(&path).map_err(disk(&path))?;
+        Ok(Run { path, segments, offsets, bounds_digest })
+    }
+}
+
 impl Run {
+    /// Gives the file up, without deleting it.
+    pub fn detach(self) -> DetachedRun {
+        let Run { mut path, segments, offsets, bounds_digest } = self;
+        path.disable_cleanup(true);
+        DetachedRun { path: path.to_path_buf(), segments, offsets, bounds_digest }
+    }
+
     /// The file, which holds the segments back to back and nothing else.
     pub fn path(&self) -> &Path {
         &self.path
@@ -99,6 +132,8 @@ impl RunWriter {
     pub fn new(bounds: &PartitionBounds, folder: &Path) -> Result<Self> {
         let (file, path) = tempfile::Builder::new()
             .prefix("run-")
+            // The name must also be free in any folder that the run is moved to.
+            .rand_bytes(20)
             .tempfile_in(folder)
             .map_err(disk(folder))?
             .into_parts();

@@ -21,6 +21,7 @@ use crate::{
     Extent, Failure, Job, PartitionBounds, PartitionContext, RecordTotals, Records, Result, Run,
     StagedCost, Workspace,
 };
+use serde::{Deserialize, Serialize};
 use sluice_protocol::MapOutputId;
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -78,7 +79,7 @@ pub trait Append {
 }
 
 /// What a stage's task reads for one partition.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StageInput {
     /// The partition's index.
     pub partition: u32,

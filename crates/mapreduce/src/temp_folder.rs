@@ -67,7 +67,8 @@ pub fn remove_tree(path: &Path) -> io::Result<()> {
 }
 
 /// Removes the files in a folder, and hands over the folders in it. Returns how many entries it
-/// met. Another thread may be removing them too.
+/// met. Another thread may be flattening a part of the same tree, so an entry may have gone, or a
+/// folder have filled again.
 fn remove_files(
     folder: &OwnedFd,
     on_folder: &mut dyn FnMut(&OwnedFd, &CStr) -> rustix::io::Result<()>,
@@ -84,7 +85,9 @@ fn remove_files(
             Err(Errno::ISDIR) => on_folder(folder, name),
             removed => removed,
         };
-        removed.or_else(|error| if error == Errno::NOENT { Ok(()) } else { Err(error) })?;
+        if !matches!(removed, Err(Errno::NOENT | Errno::NOTEMPTY)) {
+            removed?;
+        }
     }
     Ok(entries)
 }

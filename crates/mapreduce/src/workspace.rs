@@ -4,6 +4,7 @@
 //! Whether an input can be read must not depend on that. A task that has to hold more than its
 //! share at once therefore borrows the excess from a pool, and large records take turns.
 
+use std::fmt::Debug;
 use std::path::PathBuf;
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 
@@ -14,61 +15,86 @@ pub struct Workspace {
     pub folder: PathBuf,
     /// The most memory that it may hold without a [`MemoryLoan`].
     pub memory_bytes: usize,
-    /// What it shares with the other tasks of this process.
-    pub pool: Arc<MemoryPool>,
+    /// What it shares with the other tasks of its worker.
+    pub pool: Arc<dyn MemoryPool>,
 }
 
 impl Workspace {
     /// A workspace that shares its memory with no other.
     pub fn new(folder: PathBuf, memory_bytes: usize) -> Workspace {
-        Workspace { folder, memory_bytes, pool: MemoryPool::new(memory_bytes) }
+        Workspace { folder, memory_bytes, pool: LocalPool::new(memory_bytes) }
     }
 
     /// Waits until the task may hold `bytes` in all. Loans together are at most half of the pool,
     /// but one of any size is given if it is the only one. A task must not ask while it has a loan.
     pub fn borrow(&self, bytes: usize) -> MemoryLoan {
-        let (pool, bytes) = (self.pool.clone(), bytes.saturating_sub(self.memory_bytes));
-        if bytes > 0 {
-            let must_wait = |lent: &mut usize| *lent > 0 && *lent + bytes > pool.total_bytes / 2;
-            let lent = pool.lent_bytes.lock().unwrap_or_else(PoisonError::into_inner);
-            *pool.returned.wait_while(lent, must_wait).unwrap_or_else(PoisonError::into_inner) +=
-                bytes;
-        }
-        MemoryLoan { pool, bytes }
+        MemoryLoan::take(self.pool.clone(), bytes.saturating_sub(self.memory_bytes))
     }
 }
 
-/// The memory of all tasks of one process.
+/// The memory of all tasks, which may be kept by another process than theirs.
+pub trait MemoryPool: Debug + Send + Sync {
+    /// The sum of all tasks' shares.
+    fn total_bytes(&self) -> usize;
+    /// Waits until so much can be lent.
+    fn lend(&self, bytes: usize);
+    /// Ends a loan.
+    fn take_back(&self, bytes: usize);
+}
+
+/// A pool that this process keeps.
 #[derive(Debug)]
-pub struct MemoryPool {
+pub struct LocalPool {
     total_bytes: usize,
     lent_bytes: Mutex<usize>,
     returned: Condvar,
 }
 
-impl MemoryPool {
+impl LocalPool {
     /// A pool of which nothing is lent.
-    pub fn new(total_bytes: usize) -> Arc<MemoryPool> {
-        Arc::new(MemoryPool { total_bytes, lent_bytes: Mutex::new(0), returned: Condvar::new() })
+    pub fn new(total_bytes: usize) -> Arc<LocalPool> {
+        Arc::new(LocalPool { total_bytes, lent_bytes: Mutex::new(0), returned: Condvar::new() })
+    }
+}
+
+impl MemoryPool for LocalPool {
+    fn total_bytes(&self) -> usize {
+        self.total_bytes
     }
 
-    /// The sum of all tasks' shares.
-    pub fn total_bytes(&self) -> usize {
-        self.total_bytes
+    fn lend(&self, bytes: usize) {
+        let must_wait =
+            |lent: &mut usize| *lent > 0 && lent.saturating_add(bytes) > self.total_bytes / 2;
+        let lent = self.lent_bytes.lock().unwrap_or_else(PoisonError::into_inner);
+        *self.returned.wait_while(lent, must_wait).unwrap_or_else(PoisonError::into_inner) += bytes;
+    }
+
+    fn take_back(&self, bytes: usize) {
+        *self.lent_bytes.lock().unwrap_or_else(PoisonError::into_inner) -= bytes;
+        self.returned.notify_all();
     }
 }
 
 /// Memory beyond a task's share. Dropping this returns it.
 pub struct MemoryLoan {
-    pool: Arc<MemoryPool>,
+    pool: Arc<dyn MemoryPool>,
     bytes: usize,
+}
+
+impl MemoryLoan {
+    /// Waits until the pool can lend so much.
+    pub fn take(pool: Arc<dyn MemoryPool>, bytes: usize) -> MemoryLoan {
+        if bytes > 0 {
+            pool.lend(bytes);
+        }
+        MemoryLoan { pool, bytes }
+    }
 }
 
 impl Drop for MemoryLoan {
     fn drop(&mut self) {
         if self.bytes > 0 {
-            *self.pool.lent_bytes.lock().unwrap_or_else(PoisonError::into_inner) -= self.bytes;
-            self.pool.returned.notify_all();
+            self.pool.take_back(self.bytes);
         }
     }
 }

@@ -19,6 +19,10 @@ pub struct Program {
     /// The only folders in which workers may open files for it; `None` is all of their roots. The
     /// leader fills this in, whatever the client sent.
     pub folders: Option<Vec<String>>,
+    /// Whose job it is, so that a worker can keep one user's tasks from holding up another's. The
+    /// leader fills this in too.
+    #[serde(default)]
+    pub user: String,
     /// Files that reach a worker through slots only if one of its tasks finds that it lacks them.
     #[serde(default)]
     pub on_demand: Vec<OnDemand>,
@@ -37,6 +41,7 @@ impl Program {
             options: options.into(),
             attachments: Vec::new(),
             folders: None,
+            user: String::new(),
             on_demand: Vec::new(),
         }
     }

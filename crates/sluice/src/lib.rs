@@ -29,7 +29,7 @@ mod show;
 pub use sluice_jobs::registry;
 pub use sluice_mapreduce::{self as mapreduce, Registry, typed};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use args::{Cli, Command};
 use clap::{ArgMatches, FromArgMatches};
 use interrupt::Interrupts;
@@ -41,6 +41,11 @@ use std::process::ExitCode;
 /// Runs the command that this process was started with, knowing the jobs in `registry`.
 pub fn main(registry: Registry) -> ExitCode {
     let arguments: Vec<OsString> = std::env::args_os().collect();
+    // A worker starts these by the dozen, so they do without the parser.
+    if arguments.get(1).is_some_and(|word| word == sluice_worker::Config::EXECUTOR) {
+        let ended = sluice_worker::run_executor(&registry).map(|()| Outcome::done(""));
+        return outcome::report(ended.context("only a worker can start an executor"), false);
+    }
     // Not left to the parser, as a mistake in the arguments is reported in JSON too.
     let json = arguments.iter().take_while(|word| *word != "--").any(|word| word == "--json");
     outcome::report(parse_and_run(arguments, &registry), json)

@@ -188,7 +188,8 @@ impl Store {
         &self.0.folder.blobs
     }
 
-    pub(crate) fn path(&self, id: BlobId) -> PathBuf {
+    /// Where a blob lies, in the format of [`checked`](crate::checked) with its id as the label.
+    pub fn path(&self, id: BlobId) -> PathBuf {
         self.folder().join(id.to_string())
     }
 

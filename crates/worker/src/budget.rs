@@ -1,8 +1,9 @@
 //! How `--memory` is shared out. Each thread gets a fixed share, so a task waits for memory only if
 //! one record is larger than that.
 
-use crate::pool::SPARE_THREADS;
+use crate::run_queues::SPARE_THREADS;
 use anyhow::ensure;
+use serde::{Deserialize, Serialize};
 
 const MIB: u64 = 1 << 20;
 const MIN_BYTES: u64 = 32 * MIB;
@@ -11,8 +12,10 @@ const FIXED_BYTES: u64 = 16 * MIB;
 /// With less than this a task mostly spills, and fewer threads do better.
 const MIN_TASK_BYTES: u64 = 12 * MIB;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Budget {
+    /// All of it.
+    pub memory_bytes: u64,
     /// Splits that are mapped at once.
     pub threads: usize,
     /// What one task may hold.
@@ -30,12 +33,22 @@ impl Budget {
         let pool_bytes = (memory_bytes - FIXED_BYTES) / 4 * 3;
         let affordable = ((pool_bytes / MIN_TASK_BYTES) as usize).saturating_sub(SPARE_THREADS);
         let threads = wanted_threads.min(affordable).max(1);
-        Ok(Budget { threads, task_bytes: pool_bytes as usize / (threads + SPARE_THREADS) })
+        Ok(Budget {
+            memory_bytes,
+            threads,
+            task_bytes: pool_bytes as usize / (threads + SPARE_THREADS),
+        })
     }
 
     /// What all tasks may hold together.
     pub fn pool_bytes(&self) -> usize {
         self.task_bytes * (self.threads + SPARE_THREADS)
+    }
+
+    /// An executor that asks for more than this crashes. The limit is for a task that has run wild,
+    /// so it leaves room for a few copies of the largest record, and for the job's options.
+    pub fn executor_limit_bytes(&self) -> u64 {
+        self.memory_bytes.saturating_mul(4).saturating_add(1024 * MIB)
     }
 }
 
@@ -56,7 +69,8 @@ mod tests {
 
     #[test]
     fn little_memory_means_fewer_threads() {
-        assert_eq!(Budget::new(64 * MIB, 32).unwrap(), Budget { threads: 1, task_bytes: 12 << 20 });
+        let Budget { threads, task_bytes, .. } = Budget::new(64 * MIB, 32).unwrap();
+        assert_eq!((threads, task_bytes), (1, 12 << 20));
         assert_eq!(Budget::new(1024 * MIB, 32).unwrap().threads, 32);
         assert!(Budget::new(31 * MIB, 1).is_err());
     }

@@ -61,9 +61,15 @@ pub struct Config {
     /// How connections are protected.
     #[command(flatten)]
     pub security: SecurityArgs,
+    /// The arguments with which this same program calls [`run_executor`](crate::run_executor).
+    #[arg(skip = vec![Config::EXECUTOR.to_owned()])]
+    pub executor_arguments: Vec<String>,
 }
 
 impl Config {
+    /// The one argument that an executor is usually started with.
+    pub const EXECUTOR: &str = "executor";
+
     /// The name that the credential or the flag gives this worker.
     pub(crate) fn name(&self, security: &Security) -> io::Result<Option<String>> {
         let own = security.identity().filter(|it| it.role == Role::Worker && !it.is_shared());

@@ -1,33 +1,31 @@
-//! What a worker keeps on behalf of an open job: its code, its folder, and the bytes that other
+//! What a worker keeps on behalf of an open job: its program, its folder, and the bytes that other
 //! workers sent for it.
 //!
 //! Tasks and transfers each hold a reference to the context, and its folder is removed when the
 //! last of them ends. Nothing touches the disk until it is needed.
 
-use crate::attachments::with_options;
 use crate::inbox::Inbox;
-use crate::lock;
 use crate::remote_ranges::RemoteRanges;
-use sluice_mapreduce::{Failure, Host, Job, Registry, Result, disk, remove_tree};
+use sluice_mapreduce::{Host, Result, disk, remove_tree};
 use sluice_protocol::Program;
 use sluice_store::Store;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::{fs, io};
 use tokio::task::spawn_blocking;
 
 pub struct JobContext {
     pub inbox: Inbox,
     pub remote_ranges: RemoteRanges,
+    pub user: Arc<str>,
     program: Arc<Program>,
-    code: Mutex<Option<Arc<dyn Job>>>,
     folder: PathBuf,
 }
 
 impl JobContext {
     pub fn new(program: Arc<Program>, folder: PathBuf) -> JobContext {
         let (inbox, remote_ranges) = (Inbox::new(folder.join("inbox")), RemoteRanges::default());
-        JobContext { inbox, remote_ranges, program, code: Mutex::new(None), folder }
+        JobContext { inbox, remote_ranges, user: program.user.as_str().into(), program, folder }
     }
 
     /// The job's folder, which this creates if need be.
@@ -47,33 +45,10 @@ impl JobContext {
     pub fn program(&self) -> &Program {
         &self.program
     }
-
-    /// The job's code. A failure to open it is not remembered, since its cause may pass.
-    pub fn code(&self, registry: &Registry, host: &Host, store: &Store) -> Result<Arc<dyn Job>> {
-        let mut opened = lock(&self.code);
-        if let Some(job) = &*opened {
-            return Ok(job.clone());
-        }
-        // The leader sends no such task. If it did, the output would be wrong without any error.
-        let Program { kind, revision, .. } = &*self.program;
-        if registry.revisions().get(kind).is_some_and(|ours| ours != revision) {
-            return Err(Failure::Fatal(format!(
-                "this worker lacks revision {revision} of `{kind}`"
-            )));
-        }
-        // The job gets a folder of its own, so that its file names cannot collide with the
-        // engine's.
-        let folder = self.folder.join("own");
-        fs::create_dir_all(&folder).map_err(disk(&folder))?;
-        let job = registry
-            .open(&with_options(&self.program, store)?, &Host { folder, ..self.host(host) })?;
-        Ok(opened.insert(job.into()).clone())
-    }
 }
 
 impl Drop for JobContext {
     fn drop(&mut self) {
-        lock(&self.code).take();
         remove_scratch(&self.folder);
     }
 }

@@ -2,14 +2,19 @@
 //! remote ranges.
 
 use crate::lock;
-use crate::plain::Plain;
+use crate::plain::{FileIdentity, Plain};
 use crate::remote_ranges::{RemoteRange, RemoteRanges};
 use crate::shared_input::SharedInput;
 use crate::worker::Worker;
+use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Host, Result, disk};
 use sluice_protocol::{BlobId, ContentHash, Failure, JobId, Source};
 use sluice_store::{Blob, Store, checked};
+use std::collections::BTreeMap;
+use std::fs::File;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 pub struct Input {
@@ -24,7 +29,8 @@ enum Backing {
 }
 
 /// A range of the file that a blob holds.
-struct Extent {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Extent {
     range: Range<u64>,
     blob: BlobId,
     hash: ContentHash,
@@ -91,13 +97,7 @@ impl Input {
             Backing::Shared(shared) => shared.read_at(offset, buffer),
             Backing::Blobs { store, extents, open } => {
                 let mut open = lock(open);
-                // Every blob has the file's header, so prefer the one that is open: it is known to
-                // be here.
-                let rank = |extent: &&Extent| {
-                    (open.blob.as_ref().map(Blob::id) == Some(extent.blob), extent.range.end)
-                };
-                let extent =
-                    extents.iter().filter(|extent| extent.range.contains(&offset)).max_by_key(rank);
+                let extent = find(extents, offset, open.blob.as_ref().map(Blob::id));
                 match (extent, remote_ranges) {
                     (Some(extent), _) => open.read_blob(store, extent, offset, buffer),
                     (None, Some((remote_ranges, file))) => {
@@ -105,6 +105,18 @@ impl Input {
                     }
                     (None, None) => Err(Failure::NotLocal(offset)),
                 }
+            }
+        }
+    }
+
+    pub fn shortcut(&self) -> Option<Shortcut> {
+        match &self.backing {
+            Backing::Plain(plain) => plain.identity().map(Shortcut::File),
+            Backing::Shared(_) => None,
+            Backing::Blobs { store, extents, .. } => {
+                let locate = |extent: &Extent| (extent.blob, store.path(extent.blob));
+                let paths = extents.iter().map(locate).collect();
+                Some(Shortcut::Blobs { paths, extents: extents.clone() })
             }
         }
     }
@@ -132,10 +144,7 @@ impl Open {
             other => other.insert(Blob::open(store, extent.blob, extent.hash)?),
         };
         let buffer = clip(buffer, offset, extent.range.end);
-        blob.read_exact_at(
-            extent.offset_in_blob.saturating_add(offset - extent.range.start),
-            buffer,
-        )?;
+        blob.read_exact_at(extent.in_blob(offset), buffer)?;
         Ok(buffer.len())
     }
 
@@ -175,8 +184,73 @@ impl Open {
     }
 }
 
+impl Extent {
+    fn in_blob(&self, offset: u64) -> u64 {
+        self.offset_in_blob.saturating_add(offset - self.range.start)
+    }
+}
+
+/// The extent from which to read at `offset`. Every blob has the file's header, so this prefers the
+/// one that is `open`, which is known to be here.
+fn find(extents: &[Extent], offset: u64, open: Option<BlobId>) -> Option<&Extent> {
+    let holders = extents.iter().filter(|extent| extent.range.contains(&offset));
+    holders.max_by_key(|extent| (open == Some(extent.blob), extent.range.end))
+}
+
+/// How an executor can read an [`Input`] by itself, which saves copying it through a socket.
+///
+/// It has no failures of its own. Whatever it cannot read is asked of the worker, which then meets
+/// the same fault and knows what to do about it.
+#[derive(Serialize, Deserialize)]
+pub enum Shortcut {
+    File(FileIdentity),
+    Blobs { paths: BTreeMap<BlobId, PathBuf>, extents: Vec<Extent> },
+}
+
+pub enum ShortcutReader {
+    File(File),
+    Blobs {
+        paths: BTreeMap<BlobId, PathBuf>,
+        extents: Vec<Extent>,
+        open: Option<(BlobId, checked::Reader)>,
+    },
+}
+
+impl ShortcutReader {
+    pub fn open(shortcut: Shortcut) -> Option<ShortcutReader> {
+        match shortcut {
+            Shortcut::File(identity) => identity.reopen().map(ShortcutReader::File),
+            Shortcut::Blobs { paths, extents } => {
+                Some(ShortcutReader::Blobs { paths, extents, open: None })
+            }
+        }
+    }
+
+    /// Reads up to the end of one piece. The buffer must not reach past the end of the file.
+    pub fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Option<usize> {
+        match self {
+            ShortcutReader::File(file) => {
+                file.read_exact_at(buffer, offset).ok().map(|()| buffer.len())
+            }
+            ShortcutReader::Blobs { paths, extents, open } => {
+                let extent = find(extents, offset, open.as_ref().map(|(id, _)| *id))?;
+                let (_, reader) = match open {
+                    Some(open) if open.0 == extent.blob => open,
+                    other => {
+                        let file = File::open(paths.get(&extent.blob)?).ok()?;
+                        let reader = checked::Reader::open(file, extent.blob.0).ok();
+                        other.insert((extent.blob, reader.filter(|it| it.hash() == extent.hash)?))
+                    }
+                };
+                let buffer = clip(buffer, offset, extent.range.end);
+                reader.read_exact_at(extent.in_blob(offset), buffer).ok().map(|()| buffer.len())
+            }
+        }
+    }
+}
+
 /// As much of `buffer` as lies before `end`, if it begins at `offset`.
-fn clip(buffer: &mut [u8], offset: u64, end: u64) -> &mut [u8] {
+pub fn clip(buffer: &mut [u8], offset: u64, end: u64) -> &mut [u8] {
     let bytes = end.saturating_sub(offset).min(buffer.len() as u64);
     &mut buffer[..bytes as usize]
 }

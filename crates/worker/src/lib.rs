@@ -8,17 +8,17 @@
 //! ```
 //!
 //! All bookkeeping is in [`state`], which has no I/O, and which the simulator runs too. The rest of
-//! the crate carries out its effects. One thread serves every socket, and never touches the disk or
-//! a job's code. What a worker holds for jobs outlives a session but not its process. Only blobs
-//! are durable.
+//! the crate carries out its effects. One thread serves every socket, and never touches the disk.
+//! The tasks' share of a job's code runs in child processes, called executors. What a worker holds
+//! for jobs outlives a session but not its process. Only blobs are durable.
 
 mod attachments;
 mod budget;
 mod cancel;
 mod config;
 mod context;
-mod crash_attribution;
 mod disk;
+mod executor;
 mod export;
 mod file_hashes;
 mod inbox;
@@ -27,8 +27,8 @@ mod item_store;
 mod list;
 mod plain;
 mod pool;
-mod preemption;
 mod remote_ranges;
+mod run_queues;
 mod serve;
 mod shared_input;
 mod speed;
@@ -39,6 +39,7 @@ mod tasks;
 mod worker;
 
 pub use config::Config;
+pub use executor::run_executor;
 pub use serve::{serve, serve_until};
 
 use std::sync::{Mutex, MutexGuard, PoisonError};

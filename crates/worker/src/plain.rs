@@ -3,12 +3,13 @@
 
 use crate::file_hashes::{self, Stamp};
 use rustix::fs::OFlags;
+use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Host, Result};
 use sluice_protocol::{ContentHash, Failure, PlainFile};
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 /// An input file that was unchanged when it was opened.
@@ -59,6 +60,11 @@ impl Plain {
         }
     }
 
+    pub fn identity(&self) -> Option<FileIdentity> {
+        let metadata = self.file.metadata().ok()?;
+        Some(FileIdentity { path: self.path.clone(), inode: (metadata.dev(), metadata.ino()) })
+    }
+
     pub fn read_exact_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         self.file.read_exact_at(buffer, offset).map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => self.changed(),
@@ -96,12 +102,30 @@ impl Plain {
     }
 }
 
+/// Lets another process open the very file that a [`Plain`] has open.
+#[derive(Serialize, Deserialize)]
+pub struct FileIdentity {
+    path: PathBuf,
+    inode: (u64, u64),
+}
+
+impl FileIdentity {
+    pub fn reopen(&self) -> Option<File> {
+        let is_same =
+            |file: &File| file.metadata().is_ok_and(|it| (it.dev(), it.ino()) == self.inode);
+        open_without_waiting(&self.path).ok().filter(is_same)
+    }
+}
+
+/// Without this flag, opening a named pipe would wait for a writer.
+fn open_without_waiting(path: &Path) -> io::Result<File> {
+    File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(path)
+}
+
 /// Opens a regular file under the roots.
 pub fn open_regular(host: &Host, path: &Path) -> Result<(File, Metadata)> {
     let real = host.admit(path)?;
-    // Without this flag, opening a named pipe would wait for a writer.
-    let file = File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(&real);
-    let file = file.map_err(|error| unreadable(path, error))?;
+    let file = open_without_waiting(&real).map_err(|error| unreadable(path, error))?;
     // A link may have been swapped in since the path was admitted. The kernel knows what we really
     // opened.
     if let Ok(opened) = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))

@@ -1,169 +1,271 @@
-//! The thread pool that tasks run on. Threads start when there is work, and end when they have been
-//! idle for a while.
+//! Runs tasks: each on a thread of its own, with an [executor](crate::executor) for the job's code.
 //!
-//! There are up to `threads + 2`. Maps may take `threads` of them and so may reduces, but together
-//! they leave one free. So neither kind can starve the other, and a flush, which the switch is
-//! waiting for, never queues behind them. A map that preempts another is short, and may have that
-//! last thread.
+//! The [run queues](crate::run_queues) say which may start. A thread keeps its executor from task
+//! to task, and both end when they have been idle for a while. A task that is stopped loses its
+//! executor and its place at once, even if its thread is waiting for a disk.
+//!
+//! A small job's map may *preempt* a long one, whose executor is then paused and loses no work.
+//! Running the two side by side would halve the speed of both, and make the worker look slow to the
+//! planner. At most one map is paused at a time, and each preemption pauses it for a bounded time.
 
+use crate::budget::Budget;
+use crate::executor::{Executor, kill_tree};
 use crate::lock;
-use std::collections::VecDeque;
-use std::sync::{Arc, Condvar, Mutex, PoisonError};
-use std::time::Duration;
+use crate::run_queues::{Queue, RunQueues, Running, Ticket};
+use crate::state::TaskKey;
+use rustix::process::{Pid, Signal, kill_process};
+use sluice_protocol::{Failure, JobId};
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
 
-pub const SPARE_THREADS: usize = 2;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Tasks have a lower priority than the socket thread, because a late heartbeat costs a session,
 /// and a late hand-off leaves a slot idle.
 const NICENESS: i32 = 5;
+/// A preempting map that takes longer than this may never end, so the paused one resumes beside it.
+const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// The pause goes on for as long as the leader needs to send the small job's next split.
+const LINGER: Duration = Duration::from_millis(25);
 
-/// The run queues. Of the first three, the more urgent come first.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Queue {
-    Flush,
-    Preempting,
-    Map,
-    Reduce,
-    /// For a map that is suspected of killing workers. It waits until no task is running, and no
-    /// other task starts until it has ended.
-    Exclusive,
+type Work = Box<dyn FnOnce(&mut TaskThread) + Send>;
+
+pub struct Pool {
+    budget: Budget,
+    executor_arguments: Vec<String>,
+    runtime: Handle,
+    state: Mutex<State>,
 }
 
-type Closure = Box<dyn FnOnce() + Send>;
-
-pub struct ThreadPool(Arc<Shared>);
-
-struct Shared {
-    queues: Mutex<RunQueues>,
-    submitted: Condvar,
+struct State {
+    queues: RunQueues<(TaskKey, Work), Task>,
+    /// The most recently used last.
+    idle: Vec<IdleThread>,
+    last_thread: u64,
+    pause_until: Option<Instant>,
 }
 
-/// The arrays are indexed by [`Queue`]. The leader bounds the number of waiting tasks.
-#[derive(Default)]
-struct RunQueues {
-    waiting: [VecDeque<Closure>; 5],
-    running: [usize; 5],
-    /// How many maps may run at once.
-    threads: usize,
-    /// How many threads exist.
-    spawned: usize,
+/// A task that has started, and has neither ended nor been stopped.
+struct Task {
+    key: TaskKey,
+    thread: u64,
+    executor: Option<Pid>,
+    paused_since: Option<Instant>,
+    paused_for: Duration,
 }
 
-impl RunQueues {
-    fn start_next(&mut self) -> Option<(Queue, Closure)> {
-        let [flushes, preempting, maps, reduces, exclusive] = self.running;
-        let is_shared = exclusive == 0 && self.waiting[Queue::Exclusive as usize].is_empty();
-        let room_for =
-            |same_queue| is_shared && same_queue < self.threads && maps + reduces <= self.threads;
-        let is_idle = flushes + preempting + maps + reduces + exclusive == 0;
-        [
-            (Queue::Flush, is_shared),
-            (Queue::Preempting, is_shared && preempting + maps <= self.threads),
-            (Queue::Map, room_for(maps)),
-            (Queue::Reduce, room_for(reduces)),
-            (Queue::Exclusive, is_idle),
-        ]
-        .into_iter()
-        .filter(|(_, room)| *room)
-        .find_map(|(queue, _)| Some((queue, self.waiting[queue as usize].pop_front()?)))
-        .inspect(|(queue, _)| self.running[*queue as usize] += 1)
-    }
-
-    fn tasks(&self) -> usize {
-        self.waiting.iter().map(VecDeque::len).chain(self.running).sum()
-    }
+struct IdleThread {
+    number: u64,
+    last_job: Option<JobId>,
+    work: mpsc::Sender<Work>,
 }
 
-impl ThreadPool {
-    pub fn new(threads: usize) -> ThreadPool {
-        let queues = Mutex::new(RunQueues { threads, ..RunQueues::default() });
-        ThreadPool(Arc::new(Shared { queues, submitted: Condvar::new() }))
+impl Pool {
+    /// Must be called on the runtime that will serve the worker.
+    pub fn new(budget: Budget, executor_arguments: Vec<String>) -> Arc<Pool> {
+        let queues = RunQueues::new(budget.threads);
+        let state = State { queues, idle: Vec::new(), last_thread: 0, pause_until: None };
+        Arc::new(Pool {
+            budget,
+            executor_arguments,
+            runtime: Handle::current(),
+            state: Mutex::new(state),
+        })
     }
 
     /// Queues work, which must not panic.
-    pub fn submit(&self, queue: Queue, work: impl FnOnce() + Send + 'static) {
-        let mut queues = lock(&self.0.queues);
-        queues.waiting[queue as usize].push_back(Box::new(work));
-        if queues.spawned < queues.tasks().min(queues.threads + SPARE_THREADS) {
-            let shared = self.0.clone();
-            match std::thread::Builder::new().name("task".into()).spawn(move || shared.run()) {
-                Ok(_) => queues.spawned += 1,
-                Err(error) if queues.spawned > 0 => {
-                    tracing::warn!(%error, "cannot start another thread")
-                }
-                // Otherwise the task would wait for ever, while heartbeats say that all is well.
-                Err(error) => {
-                    panic!("cannot start a thread: {error}; raise the limit on processes")
-                }
+    pub fn submit(
+        self: &Arc<Self>,
+        key: TaskKey,
+        ticket: Ticket,
+        work: impl FnOnce(&mut TaskThread) + Send + 'static,
+    ) {
+        self.update(|state| state.queues.push(ticket, (key, Box::new(work))));
+    }
+
+    /// Stops a task. If it has not started, it never will.
+    pub fn stop(self: &Arc<Self>, key: TaskKey) {
+        self.update(|state| {
+            let stopped = state.queues.running.extract_if(.., |it| it.task.key == key);
+            stopped.filter_map(|it| it.task.executor).for_each(kill_tree);
+            let unstarted = state.queues.remove_waiting(|(waiting, _)| *waiting == key);
+            if !unstarted.is_empty() {
+                // That may delete files.
+                self.runtime.spawn_blocking(move || drop(unstarted));
             }
-        }
-        self.0.submitted.notify_one();
+        });
+    }
+
+    /// Starts the tasks that may start only because time has passed.
+    pub fn tick(self: &Arc<Self>) {
+        self.update(|_| ());
     }
 
     pub fn is_idle(&self) -> bool {
-        lock(&self.0.queues).tasks() == 0
+        lock(&self.state).queues.is_empty()
+    }
+
+    /// Changes the state, and then starts, pauses and resumes whatever is due.
+    fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> T {
+        let (mut state, now) = (lock(&self.state), Instant::now());
+        let result = change(&mut state);
+        while let Some(next) = state.queues.next(now) {
+            let Some(thread) = self.thread_for(state.queues.waiting(next).0.job, &mut state) else {
+                break;
+            };
+            let queue = state.queues.start(next, now, |(key, work)| {
+                thread.work.send(work).expect("an idle thread is listed until it ends");
+                let (executor, paused_since, paused_for) = Default::default();
+                Task { key, thread: thread.number, executor, paused_since, paused_for }
+            });
+            if queue == Queue::Preempting {
+                self.pause_for(MAX_PAUSE, &mut state);
+            }
+        }
+        state.pause_or_resume(now);
+        result
+    }
+
+    /// An idle thread, if possible one whose executor has the job open, or else a new one.
+    fn thread_for(self: &Arc<Self>, job: JobId, state: &mut State) -> Option<IdleThread> {
+        let warm = state.idle.iter().rposition(|thread| thread.last_job == Some(job));
+        if let Some(thread) = warm.map(|at| state.idle.remove(at)).or_else(|| state.idle.pop()) {
+            return Some(thread);
+        }
+        state.last_thread += 1;
+        let (number, (sender, receiver)) = (state.last_thread, mpsc::channel());
+        let (thread, own) =
+            (TaskThread { pool: self.clone(), number, executor: None }, sender.clone());
+        let run = move || thread.run(own, receiver);
+        match std::thread::Builder::new().name("task".into()).spawn(run) {
+            Ok(_) => Some(IdleThread { number, last_job: None, work: sender }),
+            Err(error) => {
+                tracing::warn!(%error, "cannot start a thread; raise the limit on processes");
+                None
+            }
+        }
+    }
+
+    fn pause_for(self: &Arc<Self>, span: Duration, state: &mut State) {
+        let (pool, until) = (self.clone(), Instant::now() + span);
+        state.pause_until = Some(until);
+        self.runtime.spawn(async move {
+            tokio::time::sleep_until(until.into()).await;
+            pool.tick();
+        });
     }
 }
 
-impl Shared {
-    fn run(&self) {
-        // On Linux this affects only this thread, and a failure only costs some latency.
-        let _ = rustix::process::nice(NICENESS);
-        let mut queues = lock(&self.queues);
-        loop {
-            if let Some((queue, work)) = queues.start_next() {
-                drop(queues);
-                work();
-                queues = lock(&self.queues);
-                queues.running[queue as usize] -= 1;
-                if queue == Queue::Exclusive {
-                    self.submitted.notify_all();
-                }
-                continue;
+impl State {
+    fn task_on(&mut self, thread: u64) -> Option<&mut Task> {
+        self.queues.running.iter_mut().map(|it| &mut it.task).find(|task| task.thread == thread)
+    }
+
+    fn pause_or_resume(&mut self, now: Instant) {
+        let running = &mut self.queues.running;
+        if self.pause_until.is_none_or(|until| until <= now) {
+            running.iter_mut().for_each(|it| it.task.resume(now));
+        } else if running.iter().all(|it| it.task.paused_since.is_none()) {
+            let can_pause =
+                |it: &&mut Running<Task>| it.ticket.is_preemptible && it.task.executor.is_some();
+            running.iter_mut().find(can_pause).into_iter().for_each(|it| it.task.pause(now));
+        }
+    }
+}
+
+impl Task {
+    fn pause(&mut self, now: Instant) {
+        self.executor.inspect(|pid| _ = kill_process(*pid, Signal::STOP));
+        self.paused_since = Some(now);
+    }
+
+    fn resume(&mut self, now: Instant) {
+        if let Some(since) = self.paused_since.take() {
+            self.executor.inspect(|pid| _ = kill_process(*pid, Signal::CONT));
+            self.paused_for += now.saturating_duration_since(since);
+        }
+    }
+}
+
+/// The thread that a task runs on.
+pub struct TaskThread {
+    pool: Arc<Pool>,
+    number: u64,
+    executor: Option<Executor>,
+}
+
+impl TaskThread {
+    /// An executor that is alive, unless the task has been stopped.
+    pub fn executor(&mut self) -> Result<&mut Executor, Failure> {
+        let Pool { executor_arguments, budget, .. } = &*self.pool;
+        if !self.executor.as_ref().is_some_and(Executor::is_alive) {
+            // The id of a dead one is forgotten first, since it may go to another process.
+            self.register(None)?;
+            self.executor = Some(Executor::start(executor_arguments, *budget)?);
+        }
+        self.register(self.executor.as_ref().map(Executor::pid))?;
+        Ok(self.executor.as_mut().expect("it has just been started"))
+    }
+
+    /// How long the task has been preempted so far.
+    pub fn paused_for(&self) -> Duration {
+        lock(&self.pool.state).task_on(self.number).map_or(Duration::ZERO, |task| task.paused_for)
+    }
+
+    fn register(&self, executor: Option<Pid>) -> Result<(), Failure> {
+        self.pool.update(|state| {
+            let task = state.task_on(self.number);
+            let task = task.ok_or_else(|| Failure::Retryable("the task was stopped".into()))?;
+            if task.executor != executor {
+                task.resume(Instant::now());
+                task.executor = executor;
             }
-            let waited;
-            (queues, waited) = self
-                .submitted
-                .wait_timeout(queues, IDLE_TIMEOUT)
-                .unwrap_or_else(PoisonError::into_inner);
-            if waited.timed_out() && queues.spawned > queues.tasks() {
-                queues.spawned -= 1;
+            Ok(())
+        })
+    }
+
+    fn run(mut self, own: mpsc::Sender<Work>, queued: mpsc::Receiver<Work>) {
+        // On Linux this affects only this thread and its children. A failure costs some latency.
+        let _ = rustix::process::nice(NICENESS);
+        loop {
+            if let Ok(work) = queued.recv_timeout(IDLE_TIMEOUT) {
+                work(&mut self);
+                self.finish(&own);
+            } else if self.retire() {
                 return;
             }
         }
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn started(threads: usize, submitted: &[Queue]) -> [usize; 5] {
-        let mut queues = RunQueues { threads, ..RunQueues::default() };
-        for queue in submitted {
-            queues.waiting[*queue as usize].push_back(Box::new(|| ()));
-            while queues.start_next().is_some() {}
+    /// Gives up the task's place, and becomes idle.
+    fn finish(&mut self, own: &mpsc::Sender<Work>) {
+        let (pool, number) = (self.pool.clone(), self.number);
+        let become_idle = |state: &mut State, last_job| {
+            state.idle.push(IdleThread { number, last_job, work: own.clone() })
+        };
+        let was_stopped = pool.update(|state| {
+            let running = &mut state.queues.running;
+            let at = running.iter().position(|it| it.task.thread == number);
+            let Some(Running { ticket, mut task, .. }) = at.map(|at| running.remove(at)) else {
+                return true;
+            };
+            task.resume(Instant::now());
+            if ticket.queue == Queue::Preempting {
+                pool.pause_for(LINGER, state);
+            }
+            become_idle(state, Some(task.key.job));
+            false
+        });
+        if was_stopped {
+            // Its executor has been killed, perhaps after its last answer.
+            self.executor = None;
+            pool.update(|state| become_idle(state, None));
         }
-        queues.running
     }
 
-    #[test]
-    fn no_queue_starves_another() {
-        use Queue::*;
-        assert_eq!(started(2, &[Map, Map, Map, Reduce, Reduce, Flush]), [1, 0, 2, 1, 0]);
-        assert_eq!(started(2, &[Reduce, Reduce, Reduce, Map, Map, Flush]), [1, 0, 1, 2, 0]);
-    }
-
-    #[test]
-    fn an_exclusive_map_runs_alone() {
-        use Queue::*;
-        assert_eq!(started(2, &[Exclusive, Exclusive, Map, Reduce, Flush]), [0, 0, 0, 0, 1]);
-        assert_eq!(started(2, &[Map, Exclusive, Map, Flush]), [0, 0, 1, 0, 0]);
-    }
-
-    #[test]
-    fn one_map_preempts_when_all_threads_are_busy() {
-        use Queue::*;
-        assert_eq!(started(2, &[Map, Map, Map, Reduce, Preempting, Preempting]), [0, 1, 2, 1, 0]);
+    /// Leaves the pool, unless a task has just been sent to this thread.
+    fn retire(&self) -> bool {
+        let idle = &mut lock(&self.pool.state).idle;
+        idle.extract_if(.., |thread| thread.number == self.number).count() > 0
     }
 }

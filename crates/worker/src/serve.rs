@@ -3,10 +3,10 @@
 
 use crate::budget::{Budget, tune_allocator};
 use crate::context::remove_leftovers;
-use crate::crash_attribution::{TaskMarkers, watch_for_crashes};
 use crate::export::Exports;
 use crate::item_store::WorkerItemStore;
 use crate::list::Listing;
+use crate::pool::Pool;
 use crate::storage_slots::StorageSlots;
 use crate::sync_probe::{self, SyncProbe};
 use crate::worker::Worker;
@@ -15,7 +15,7 @@ use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sluice_exchange::Exchange;
 use sluice_mapreduce::{Cache, Host, Registry};
-use sluice_protocol::{Death, FromLeader, Hello, Inventory, JobId, ToLeader};
+use sluice_protocol::{FromLeader, Hello, Inventory, ToLeader};
 use sluice_store::{Scrub, Store};
 use sluice_wire::{Dialer, Security, Session};
 use std::convert::Infallible;
@@ -45,7 +45,6 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 /// Runs a worker until SIGTERM or SIGINT. It fails only at the start.
 pub fn serve(config: Config, registry: Registry) -> anyhow::Result<()> {
     tune_allocator(config.memory);
-    watch_for_crashes();
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(MAX_DISK_THREADS)
         .enable_all()
@@ -94,8 +93,6 @@ struct Node {
     dialer: Dialer,
     security: Security,
     exchange: Arc<Exchange>,
-    /// What killed the last process, until a leader has been told.
-    deaths: Vec<(JobId, Death)>,
     /// The listings that were ordered in this session.
     listings: JoinSet<()>,
     exports: Exports,
@@ -135,13 +132,9 @@ impl Node {
             cache: Some(cache),
             on_demand: Vec::new(),
         };
-        let (markers, deaths) = TaskMarkers::open(&config.dir.join("running"))
-            .with_context(|| format!("cannot use {}", config.dir.display()))?;
-        deaths.iter().for_each(
-            |(job, death)| tracing::warn!(%job, ?death, "the last process died in a task"),
-        );
         let slots = StorageSlots::new(config.storage_behind_switch);
-        let worker = Arc::new(Worker::new(store, markers, registry, host, budget, slots));
+        let pool = Pool::new(budget, config.executor_arguments.clone());
+        let worker = Arc::new(Worker::new(store, pool, registry, host, budget, slots));
         let machine = config.machine();
         let name =
             config.name(&security)?.unwrap_or_else(|| format!("{machine}:{}", listening.port()));
@@ -162,7 +155,6 @@ impl Node {
             listening,
             sync_probe: SyncProbe::new(worker.store.scratch()),
             worker,
-            deaths,
             listings: JoinSet::new(),
         })
     }
@@ -231,9 +223,6 @@ impl Node {
     async fn follow(&mut self, mut session: Session) -> io::Result<Infallible> {
         tracing::info!(leader = session.leader, term = session.term, "in session");
         self.worker.attach(session.uplink());
-        self.deaths
-            .drain(..)
-            .for_each(|(job, death)| self.worker.report(ToLeader::Died(job, death)));
         self.exchange.attach(session.uplink(), session.socket_limits);
         let mut measure = interval(MEASURE_ROOM_EVERY);
         measure.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -247,7 +236,10 @@ impl Node {
                 _ = renew.tick(), if storage_slots.is_behind_switch() => storage_slots.renew(),
                 order = session.recv() => self.obey(order?, &session)?,
                 _ = measure.tick() => session.set_free_bytes(self.worker.store.free_bytes()),
-                _ = probe.tick() => self.probe_disk(&session),
+                _ = probe.tick() => {
+                    self.probe_disk(&session);
+                    self.worker.pool.tick();
+                }
             }
         }
     }

@@ -1,51 +1,39 @@
-//! The bodies of the tasks. They run on the thread pool, and may take as long as they need.
+//! The worker's half of each task. It finds what the task reads, has an executor run the job's code
+//! on that, and keeps the result. It may take as long as it needs.
 
-use crate::cancel::CancelToken;
+use crate::attachments::with_options;
 use crate::context::JobContext;
+use crate::executor::{Call, Executor, InputFile, MappedSplit, Services};
 use crate::input::Input;
-use crate::lock;
-use crate::preemption::Preemption;
-use crate::remote_ranges::RemoteRanges;
+use crate::pool::TaskThread;
 use crate::state::{Flush, MappedRun, MergeInputs, OpenJob, PremergedRun, Product, Work};
 use crate::worker::Worker;
-use sluice_mapreduce::{self as mapreduce, Extent, Job, ReadAt, Result, StageInput, Workspace};
+use serde::de::DeserializeOwned;
+use sluice_mapreduce::{DetachedRun, Extent, Result, Run, StageInput, catching_panics};
 use sluice_protocol::*;
 use sluice_store::{BlobWriter, Store};
-use std::io::{self, Write};
-use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Instant;
 
 /// A pre-merged run is made only if the disk has room for this many of its size, so that it never
 /// takes room that the job needs.
 const PREMERGE_ROOM_FACTOR: u64 = 64;
 
-/// Runs a task, unless it was stopped while it waited. A panic in a job's code fails only that
-/// task.
+/// Runs a task. A panic fails only that task.
 pub fn run(
     worker: &Arc<Worker>,
     job: JobId,
     work: Work<Store>,
-    token: &CancelToken,
+    thread: &mut TaskThread,
 ) -> Result<Product<Store>> {
-    token.check()?;
-    let runner = Runner { worker, job, context: worker.context(job)?, token };
-    let body = || match work {
-        Work::Map(task) if task.precedence == Precedence::Preempting => {
-            worker.preemption.preempt(|| runner.map(&task))
-        }
+    let mut runner = Runner { worker, job, context: worker.context(job)?, thread };
+    catching_panics(|| match work {
         Work::Map(task) => runner.map(&task),
         Work::Check(files) => runner.check(&files),
         Work::Flush(flush) => runner.flush(flush),
-        Work::Reduce(task) => runner.reduce(&task),
+        Work::Reduce(task) => runner.reduce(task),
         Work::Stage(task) => runner.stage(task),
         Work::Premerge { partition, map_outputs } => runner.premerge(partition, map_outputs),
-    };
-    catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|panic| {
-        let text =
-            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-        let text = text.unwrap_or("no message");
-        Err(Failure::Retryable(format!("the job's code panicked: {text}")))
     })
 }
 
@@ -54,61 +42,39 @@ struct Runner<'a> {
     worker: &'a Arc<Worker>,
     job: JobId,
     context: Arc<JobContext>,
-    token: &'a CancelToken,
+    thread: &'a mut TaskThread,
 }
 
 impl Runner<'_> {
-    fn check(&self, files: &[InputCheck]) -> Result<Product<Store>> {
-        let (code, workspace) = (self.code()?, &self.workspace()?);
-        let check = |&InputCheck { file, ref name, file_bytes, ref source }: &InputCheck| {
-            self.token.check()?;
-            let input = Input::open(self.worker, self.job, source, file_bytes)?;
-            let (file, range) = (&self.split_file(&input, file), 0..file_bytes);
-            let whole =
-                mapreduce::InputSplit { name, file, file_bytes, range, first: None, workspace };
-            let checked = code.check_input(&whole);
-            input.check_unchanged().and(checked)
-        };
-        let failures = files.iter().filter_map(|file| Some((file.file, check(file).err()?)));
-        Ok(Product::Checked(failures.collect()))
+    fn check(&mut self, files: &[InputCheck]) -> Result<Product<Store>> {
+        let mut failures = Vec::new();
+        for &InputCheck { file, ref name, file_bytes, ref source } in files {
+            self.executor()?;
+            let checked = self.read::<()>(file, name, file_bytes, source, Call::Check);
+            failures.extend(checked.err().map(|failure| (file, failure)));
+        }
+        Ok(Product::Checked(failures))
     }
 
-    fn split_file<'a>(&'a self, input: &'a Input, file: u32) -> SplitFile<'a> {
-        let (remote_ranges, token) = (&self.context.remote_ranges, self.token);
-        let (preemption, reading, paused) = Default::default();
-        SplitFile { input, remote_ranges, file, token, preemption, reading, paused }
-    }
-
-    fn map(&self, task: &MapTask) -> Result<Product<Store>> {
+    fn map(&mut self, task: &MapTask) -> Result<Product<Store>> {
         self.worker.store.check_room(0)?;
-        let code = self.code()?;
         // The job's code is opened only once, so timing that would make the worker look slow.
-        let began = Instant::now();
-        let input = Input::open(self.worker, self.job, &task.source, task.file_bytes)?;
-        let is_preemptible = task.precedence == Precedence::Preemptible;
-        let preemption = is_preemptible.then_some(&self.worker.preemption);
-        let file = SplitFile { preemption, ..self.split_file(&input, task.split.file) };
-        let split = mapreduce::InputSplit {
-            name: &task.name,
-            file: &file,
-            file_bytes: task.file_bytes,
-            range: task.split.range.clone(),
-            first: task.first,
-            workspace: &self.workspace()?,
-        };
-        let bounds = self.worker.with_job(self.job, |job| job.bounds().cloned())?;
-        let output = mapreduce::map(&*code, &split, bounds.as_deref());
-        // Check this first, because a file that is being rewritten also looks damaged.
-        input.check_unchanged()?;
-        let mapreduce::MapResult { run, boundaries, accumulators, watermark, sample, skew_sample } =
-            output?;
+        self.executor()?;
+        let (began, paused_before) = (Instant::now(), self.thread.paused_for());
+        let MapTask { attempt, ref split, ref name, file_bytes, ref source, first, .. } = *task;
+        let call = |file| Call::Map { file, range: split.range.clone(), first };
+        let MappedSplit { run, boundaries, accumulators, sample, skew_sample, watermark, reading } =
+            self.read(split.file, name, file_bytes, source, call)?;
+        let (run, elapsed) = (self.keep(run)?, began.elapsed());
+        let took = elapsed.saturating_sub(self.thread.paused_for().saturating_sub(paused_before));
         let mapped = Mapped {
-            attempt: task.attempt,
-            split: task.split.clone(),
+            attempt,
+            split: split.clone(),
             boundaries,
             run_bytes: run.bytes(),
-            took: began.elapsed().saturating_sub(*lock(&file.paused)),
-            reading: *lock(&file.reading),
+            took,
+            // A pause may fall in a read or not, and the executor cannot tell.
+            reading: took.mul_f64(reading.div_duration_f64(elapsed).min(1.0)),
             watermark,
             sample,
             skew_sample,
@@ -116,63 +82,78 @@ impl Runner<'_> {
         Ok(Product::Run(Box::new(MappedRun { mapped, run, accumulators })))
     }
 
-    fn flush(&self, flush: Flush<Store>) -> Result<Product<Store>> {
+    /// Makes a call that reads an input file.
+    fn read<T: DeserializeOwned>(
+        &mut self,
+        file: u32,
+        name: &str,
+        bytes: u64,
+        source: &Source,
+        call: impl FnOnce(InputFile) -> Call,
+    ) -> Result<T> {
+        let (input, context) =
+            (Input::open(self.worker, self.job, source, bytes)?, self.context.clone());
+        let read = |offset, buffer: &mut [u8]| {
+            input.read_at(offset, buffer, Some((&context.remote_ranges, file)))
+        };
+        let call = call(InputFile { name: name.into(), bytes, shortcut: input.shortcut() });
+        let result = self.call(call, Services { read: Some(&read), ..Services::default() });
+        // This failure comes first, because a file that is being rewritten also looks damaged.
+        input.check_unchanged().and(result)
+    }
+
+    fn flush(&mut self, flush: Flush<Store>) -> Result<Product<Store>> {
         let (output, runs) = flush.into_parts();
-        let run = mapreduce::flush(&*self.code()?, runs, &self.plan()?.bounds, &self.workspace()?)?;
+        // Once the runs are detached, a failure would leave them on the disk until the job ends.
+        self.plan().and_then(|_| self.executor())?;
+        let call = Call::Flush(runs.into_iter().map(Run::detach).collect());
+        let run = self.call(call, Services::default()).and_then(|run| self.keep(run))?;
         Ok(Product::MapOutput(MapOutput { segments: run.segments().to_vec(), ..output }, run))
     }
 
-    fn reduce(&self, task: &ReduceTask) -> Result<Product<Store>> {
-        let ReduceTask { partition, blob, digest, .. } = *task;
-        let inputs = self.merge_inputs(&task.map_outputs, partition)?;
-        let (code, plan) = (self.code()?, self.plan()?);
-        let about = mapreduce::PartitionContext {
-            index: partition,
-            bounds: &plan.bounds,
-            labels: &task.labels,
-            workspace: &self.workspace()?,
-        };
-        let writer = BlobWriter::create(&self.worker.store, blob, None)?;
-        let mut out = PartFile { writer, token: self.token, failure: None };
-        let reduced = self.merge(&inputs, partition, |segments| {
-            if !plan.is_staged() {
-                return mapreduce::reduce(&*code, &about, segments, &mut out);
-            }
-            let broadcast = self.broadcast(task.broadcast, partition)?;
-            let input = StageInput { partition, segments: segments.to_vec(), broadcast };
-            mapreduce::stage_finish(&*code, &about, &input, &mut out)
-        });
-        // If the part could not be written, the job saw only an I/O error. It may have blamed
-        // anything for that, or ignored it.
-        let mut totals = out.failure.map_or(reduced, Err)?;
+    fn reduce(&mut self, task: ReduceTask) -> Result<Product<Store>> {
+        let ReduceTask { partition, map_outputs, labels, broadcast, blob, digest } = task;
+        let inputs =
+            self.worker.with_job(self.job, |job| job.merge_inputs(&map_outputs, partition))??;
+        let segments = inputs.segments.iter().map(|(id, it)| (*id, it.into())).collect();
+        let broadcast = self.broadcast(broadcast, partition)?;
+        let input = StageInput { partition, segments, broadcast };
+        let call = Call::Reduce { is_staged: self.plan()?.is_staged(), input, labels };
+        let mut part = BlobWriter::create(&self.worker.store, blob, None)?;
+        let reduced = self.call(call, Services { write: Some(&mut part), ..Services::default() });
+        let mut totals: RecordTotals =
+            reduced.inspect_err(|failure| self.forget_damaged(&inputs, partition, failure))?;
         totals += inputs.correction;
-        self.token.check()?;
-        let (bytes, hash) = out.writer.commit()?;
+        let (bytes, hash) = part.commit()?;
         Ok(Product::Part(Part { partition, blob, bytes, hash, totals, digest }))
     }
 
-    fn stage(&self, task: StageTask) -> Result<Product<Store>> {
+    /// Forgets a received segment that a reduce found damaged, so that no later inventory lists it.
+    fn forget_damaged(&self, inputs: &MergeInputs<Store>, partition: Partition, failure: &Failure) {
+        if let Failure::LostSegment(lost) = failure
+            && let Some((_, copy)) = inputs.segments.iter().find(|(id, _)| id == lost)
+        {
+            self.worker.update(|state| state.segment_damaged(self.job, (*lost, partition), copy));
+        }
+    }
+
+    fn stage(&mut self, task: StageTask) -> Result<Product<Store>> {
         self.worker.store.check_room(0)?;
-        let (code, plan, workspace) = (self.code()?, self.plan()?, &self.workspace()?);
-        let mut inputs = Vec::new();
-        for partition in task.partitions(&plan) {
+        let (mut inputs, stage) = (Vec::new(), task.stage);
+        for partition in task.partitions(&*self.plan()?) {
             let found =
                 self.worker.with_job(self.job, |job| job.stage_inputs(&task, partition))??;
             let segments = found.iter().map(|(id, segment)| (*id, segment.into())).collect();
             let broadcast = self.broadcast(task.broadcast(partition), partition)?;
             inputs.push(StageInput { partition, segments, broadcast });
         }
-        let (run, read) = match task.step {
+        let (run, read) = self.merge(match task.step {
             StageStep::Map(_) => {
                 inputs.retain(|input| !input.segments.is_empty());
-                mapreduce::stage_map(&*code, task.stage, &plan.bounds, &inputs, workspace)?
+                Call::StageMap { stage, inputs }
             }
-            StageStep::Reduce(index) => {
-                let (bounds, labels) = (&plan.bounds, &Default::default());
-                let about = mapreduce::PartitionContext { index, bounds, labels, workspace };
-                mapreduce::stage_reduce(&*code, task.stage, &about, &inputs[0])?
-            }
-        };
+            StageStep::Reduce(_) => Call::StageReduce { stage, input: inputs.remove(0) },
+        })?;
         Ok(Product::Staged(task.done(read, run.segments().to_vec()), run))
     }
 
@@ -188,7 +169,7 @@ impl Runner<'_> {
     }
 
     fn premerge(
-        &self,
+        &mut self,
         partition: Partition,
         map_outputs: Vec<MapOutputId>,
     ) -> Result<Product<Store>> {
@@ -202,99 +183,51 @@ impl Runner<'_> {
         let segments = self.worker.with_job(self.job, locate)??;
         let bytes: u64 = segments.iter().map(|(_, segment)| segment.bytes).sum();
         self.worker.store.check_room(PREMERGE_ROOM_FACTOR * bytes)?;
-        let (file, read) = mapreduce::merge_ahead(&*self.code()?, &segments, &self.workspace()?)?;
+        let (file, read) = self.merge(Call::MergeAhead(segments))?;
         let mut written = RecordTotals::default();
         file.segments().iter().for_each(|segment| written += segment.totals);
         Ok(Product::Premerged(PremergedRun { partition, map_outputs, file, read, written }))
     }
 
-    fn merge_inputs(
-        &self,
-        map_outputs: &[MapOutputId],
-        partition: Partition,
-    ) -> Result<MergeInputs<Store>> {
-        self.worker.with_job(self.job, |job| job.merge_inputs(map_outputs, partition))?
+    /// Makes a call that turns segments into a run, and also returns the totals of what it read.
+    fn merge(&mut self, call: Call) -> Result<(Run, RecordTotals)> {
+        let (run, read) = self.call(call, Services::default())?;
+        Ok((self.keep(run)?, read))
     }
 
-    /// Has `read` read the inputs. A received segment that it finds damaged is forgotten, so that
-    /// no later inventory lists it.
-    fn merge<T>(
-        &self,
-        inputs: &MergeInputs<Store>,
-        partition: Partition,
-        read: impl FnOnce(&[(MapOutputId, Extent)]) -> Result<T>,
-    ) -> Result<T> {
-        let segments: Vec<_> = inputs.segments.iter().map(|(id, it)| (*id, it.into())).collect();
-        let result = read(&segments);
-        if let Err(Failure::LostSegment(lost)) = &result
-            && let Some((_, copy)) = inputs.segments.iter().find(|(id, _)| id == lost)
-        {
-            self.worker.update(|state| state.segment_damaged(self.job, (*lost, partition), copy));
-        }
-        result
+    /// This thread's executor, with the job's code open in it.
+    fn executor(&mut self) -> Result<&mut Executor> {
+        let (Worker { arrivals, host, store, registry, .. }, context) =
+            (&**self.worker, &self.context);
+        let program @ Program { kind, revision, .. } = context.program();
+        arrivals.unpack(program, host, store)?;
+        let executor = self.thread.executor()?;
+        executor.open(context, || {
+            // The leader sends no such task. If it did, the output would be wrong without any error.
+            if registry.revisions().get(kind).is_some_and(|ours| ours != revision) {
+                let why = format!("this worker lacks revision {revision} of `{kind}`");
+                return Err(Failure::Fatal(why));
+            }
+            Ok((with_options(program, store)?, context.host(host)))
+        })?;
+        Ok(executor)
     }
 
-    fn code(&self) -> Result<Arc<dyn Job>> {
-        let Worker { arrivals, host, store, .. } = &**self.worker;
-        arrivals.unpack(self.context.program(), host, store)?;
-        self.context.code(&self.worker.registry, &self.worker.host, &self.worker.store)
+    fn call<T: DeserializeOwned>(&mut self, call: Call, services: Services<'_>) -> Result<T> {
+        let bounds = self.worker.with_job(self.job, |job| job.bounds().cloned())?;
+        let memory = Some(self.worker.memory_of(&self.context.user) as _);
+        let context = self.context.clone();
+        self.executor()?.call(&context, bounds, call, Services { memory, ..services })
+    }
+
+    /// Moves a run out of the executor's folder, so that it outlasts the executor.
+    fn keep(&self, run: DetachedRun) -> Result<Run> {
+        run.attach_in(self.context.folder()?)
     }
 
     fn plan(&self) -> Result<Arc<JobPlan>> {
         self.worker.with_job(self.job, |job| job.plan().cloned())?.ok_or_else(|| {
             Failure::Retryable(format!("a task of job {} came before its plan", self.job))
         })
-    }
-
-    fn workspace(&self) -> Result<Workspace> {
-        let folder = self.context.folder()?.to_owned();
-        let (memory_bytes, pool) = (self.worker.budget.task_bytes, self.worker.memory.clone());
-        Ok(Workspace { folder, memory_bytes, pool })
-    }
-}
-
-/// What a mapper reads.
-struct SplitFile<'a> {
-    input: &'a Input,
-    remote_ranges: &'a RemoteRanges,
-    file: u32,
-    token: &'a CancelToken,
-    /// Set if another map may preempt this one.
-    preemption: Option<&'a Preemption>,
-    /// How long it has waited for its input.
-    reading: Mutex<Duration>,
-    /// How long it has been preempted.
-    paused: Mutex<Duration>,
-}
-
-impl ReadAt for SplitFile<'_> {
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
-        let paused = self.preemption.map_or(Duration::ZERO, Preemption::pause_if_preempted);
-        *lock(&self.paused) += paused;
-        self.token.check()?;
-        let began = Instant::now();
-        let read = self.input.read_at(offset, buffer, Some((self.remote_ranges, self.file)));
-        *lock(&self.reading) += began.elapsed();
-        read
-    }
-}
-
-/// What a reducer writes.
-struct PartFile<'a> {
-    writer: BlobWriter,
-    token: &'a CancelToken,
-    failure: Option<Failure>,
-}
-
-impl Write for PartFile<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        match self.token.check().and_then(|()| self.writer.append(bytes)) {
-            Ok(()) => Ok(bytes.len()),
-            Err(failure) => Err(io::Error::other(self.failure.insert(failure).clone())),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }

@@ -6,20 +6,18 @@
 
 use crate::attachments::Arrivals;
 use crate::budget::Budget;
-use crate::cancel::CancelToken;
 use crate::context::JobContext;
-use crate::crash_attribution::TaskMarkers;
-use crate::pool::{Queue, ThreadPool};
-use crate::preemption::Preemption;
-use crate::state::{Effect, OpenJob, Task, TaskKey, Work, WorkerState};
+use crate::pool::{Pool, TaskThread};
+use crate::run_queues::{Queue, Ticket};
+use crate::state::{Effect, OpenJob, Task, Work, WorkerState};
 use crate::storage_slots::StorageSlots;
 use crate::{lock, tasks};
-use sluice_mapreduce::{Host, MemoryPool, Registry};
+use sluice_mapreduce::{Host, LocalPool, Registry};
 use sluice_protocol::*;
 use sluice_store::Store;
 use sluice_wire::Uplink;
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Instant;
 use tokio::runtime::Handle;
 
@@ -28,15 +26,14 @@ pub struct Worker {
     pub registry: Registry,
     pub host: Host,
     pub budget: Budget,
-    pub memory: Arc<MemoryPool>,
-    pub pool: ThreadPool,
-    pub preemption: Preemption,
+    pub pool: Arc<Pool>,
     pub arrivals: Arrivals,
     pub storage_slots: Arc<StorageSlots>,
-    markers: TaskMarkers,
+    /// Each user borrows memory from a pool of their own, since a loan may never be repaid.
+    memory: Mutex<BTreeMap<Arc<str>, Weak<LocalPool>>>,
     /// Its blocking threads delete files.
     runtime: Handle,
-    /// Never held while the disk is touched or a job's code runs.
+    /// Never held while the disk is touched.
     locked: Mutex<Locked>,
 }
 
@@ -44,15 +41,13 @@ pub struct Worker {
 struct Locked {
     state: WorkerState<Store>,
     uplink: Option<Uplink>,
-    /// One for each task that is queued or running.
-    tokens: BTreeMap<TaskKey, CancelToken>,
 }
 
 impl Worker {
     /// Must be called on the runtime that will serve the worker.
     pub fn new(
         store: Store,
-        markers: TaskMarkers,
+        pool: Arc<Pool>,
         registry: Registry,
         host: Host,
         budget: Budget,
@@ -60,13 +55,11 @@ impl Worker {
     ) -> Worker {
         Worker {
             store,
-            markers,
+            pool,
             registry,
             host,
             budget,
-            memory: MemoryPool::new(budget.pool_bytes()),
-            pool: ThreadPool::new(budget.threads),
-            preemption: Preemption::default(),
+            memory: Mutex::default(),
             arrivals: Arrivals::default(),
             storage_slots: Arc::new(storage_slots),
             runtime: Handle::current(),
@@ -112,6 +105,17 @@ impl Worker {
         self.with_job(job, |job| job.context().clone())
     }
 
+    /// What a user's tasks borrow from, for records that are larger than their shares.
+    pub fn memory_of(&self, user: &Arc<str>) -> Arc<LocalPool> {
+        let mut pools = lock(&self.memory);
+        pools.retain(|_, pool| pool.strong_count() > 0);
+        pools.get(user).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let pool = LocalPool::new(self.budget.pool_bytes());
+            pools.insert(user.clone(), Arc::downgrade(&pool));
+            pool
+        })
+    }
+
     pub fn close_all_jobs(self: &Arc<Self>) {
         self.update(|state| {
             let jobs: Vec<JobId> = state.jobs().map(|(job, _)| job).collect();
@@ -119,15 +123,15 @@ impl Worker {
         });
     }
 
-    fn carry_out_effects(self: &Arc<Self>, Locked { state, uplink, tokens }: &mut Locked) {
+    fn carry_out_effects(self: &Arc<Self>, Locked { state, uplink }: &mut Locked) {
         while let Some(effect) = state.next_effect() {
             match effect {
                 Effect::Start(task) => {
-                    let token = tokens.entry(task.key).or_default().clone();
-                    let worker = self.clone();
-                    self.pool.submit(queue_for(&task.work), move || worker.run(task, &token));
+                    let Ok(job) = state.job(task.key.job) else { continue };
+                    let (ticket, worker) = (ticket(job.context(), &task.work), self.clone());
+                    self.pool.submit(task.key, ticket, move |thread| worker.run(task, thread));
                 }
-                Effect::Stop(key) => tokens.get(&key).into_iter().for_each(CancelToken::cancel),
+                Effect::Stop(key) => self.pool.stop(key),
                 Effect::Drop(garbage) => _ = self.runtime.spawn_blocking(move || drop(garbage)),
                 Effect::DeleteBlobs(blobs) => {
                     self.runtime.spawn_blocking(self.store.delete(blobs));
@@ -142,27 +146,27 @@ impl Worker {
     }
 
     /// Runs a task on this thread, and hands its result to the state.
-    fn run(self: &Arc<Self>, Task { key, work }: Task<Store>, token: &CancelToken) {
+    fn run(self: &Arc<Self>, Task { key, work }: Task<Store>, thread: &mut TaskThread) {
         let split = if let Work::Map(task) = &work { Some(task.split.clone()) } else { None };
         let _span = tracing::info_span!("job", job = key.job.0).entered();
         let (queue, began) = (queue_for(&work), Instant::now());
-        let result =
-            self.markers.during(key.job, split.as_ref(), || tasks::run(self, key.job, work, token));
+        let result = tasks::run(self, key.job, work, thread);
         let failure = result.as_ref().err().map(tracing::field::display);
         tracing::debug!(?queue, ?split, took = ?began.elapsed(), failure, "a task ended");
-        let mut locked = lock(&self.locked);
-        locked.tokens.remove(&key);
-        locked.state.finish(key, result);
-        self.carry_out_effects(&mut locked);
+        self.update(|state| state.finish(key, result));
     }
+}
+
+fn ticket(context: &JobContext, work: &Work<Store>) -> Ticket {
+    let is_preemptible = matches!(work, Work::Map(it) if it.precedence == Precedence::Preemptible);
+    Ticket { user: context.user.clone(), queue: queue_for(work), is_preemptible }
 }
 
 fn queue_for(work: &Work<Store>) -> Queue {
     match work {
         Work::Map(task) => match task.precedence {
-            Precedence::Preemptible | Precedence::NonPreemptible => Queue::Map,
+            Precedence::Preemptible | Precedence::NonPreemptible | Precedence::Alone => Queue::Map,
             Precedence::Preempting => Queue::Preempting,
-            Precedence::Alone => Queue::Exclusive,
         },
         // A stage's map must not wait behind the reduces of earlier waves.
         Work::Flush(_) | Work::Stage(_) => Queue::Flush,

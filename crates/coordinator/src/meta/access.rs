@@ -361,6 +361,7 @@ pub(crate) fn authorize(
         if !caller.is_operator {
             spec.user.clone_from(&caller.user);
         }
+        spec.program.user.clone_from(&spec.user);
         spec.program.folders = caller.folders(meta);
         for file in &mut spec.program.on_demand {
             file.dataset = OnDemand::dataset_of(&caller.user, file.hash);

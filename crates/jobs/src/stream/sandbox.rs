@@ -9,7 +9,9 @@
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{FdFlags, fcntl_setfd};
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::process::{
+    Pid, PidfdFlags, Resource, Rlimit, Signal, getrlimit, pidfd_open, pidfd_send_signal, setrlimit,
+};
 use serde::Deserialize;
 use std::io::{self, PipeReader, Read, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -75,9 +77,16 @@ impl Sandbox {
         bwrap.args(["--info-fd", &info_writer.as_raw_fd().to_string()]);
         bwrap.args(["--", "/bin/bash", "-c", INIT, command]).envs([variable]);
         bwrap.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).process_group(0);
-        // SAFETY: between fork and exec, the closure makes one system call, which lets bubblewrap
-        // inherit the pipe. It neither allocates nor locks.
-        unsafe { bwrap.pre_exec(move || Ok(fcntl_setfd(&info_writer, FdFlags::empty())?)) };
+        let prepare = move || {
+            // A worker limits its executors' memory. Runtimes such as Java's reserve far more than
+            // they use, and would not start under that limit.
+            let maximum = getrlimit(Resource::Data).maximum;
+            setrlimit(Resource::Data, Rlimit { current: maximum, maximum })?;
+            Ok(fcntl_setfd(&info_writer, FdFlags::empty())?)
+        };
+        // SAFETY: between fork and exec, the closure only makes system calls, the last of which
+        // lets bubblewrap inherit the pipe. It neither allocates nor locks.
+        unsafe { bwrap.pre_exec(prepare) };
         let child = bwrap.spawn().map_err(|error| io::Error::other(format!("bwrap: {error}")))?;
         drop(bwrap);
         let mut sandbox = Sandbox { child, init: None };

@@ -52,10 +52,11 @@ pub fn usage(pids: &[Pid]) -> Usage {
     let mut usage = Usage { processes: pids.len(), ..Usage::default() };
     for pid in pids {
         let folder = Path::new("/proc").join(pid.to_string());
+        // Its own time, and that of its children that have ended.
         let ticks: u64 = stat(&folder)
             .iter()
             .skip(11)
-            .take(2)
+            .take(4)
             .filter_map(|field| field.parse::<u64>().ok())
             .sum();
         usage.cpu_s += ticks as f64 / TICKS_PER_S;

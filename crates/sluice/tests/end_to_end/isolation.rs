@@ -2,6 +2,7 @@
 
 use crate::sandbox::{Sandbox, until};
 use sluice::local_cluster::Signal;
+use sluice_protocol::JobState;
 use std::fs;
 
 const WORKERS: [&str; 2] = ["worker-1", "worker-2"];
@@ -52,4 +53,61 @@ fn what_a_task_leaves_in_its_folder_does_not_keep_its_worker_from_starting() {
     let _workers = WORKERS.map(start);
     sandbox.ok("run wordcount -o words line");
     until_nothing_is_left(&sandbox);
+}
+
+/// A CRAM file of 281 bytes, which holds two billion unmapped reads of a million bases each.
+const ENDLESS_CRAM: &[u8] = include_bytes!("endless.cram");
+
+/// The processes that the workers have started, at any depth, that are computing or are `sleep`.
+fn busy_processes(sandbox: &Sandbox) -> usize {
+    let cluster = sandbox.cluster();
+    let workers = cluster.nodes().iter().filter(|node| node.name.starts_with("worker"));
+    let mut tree =
+        Vec::from_iter(workers.map(|node| node.process.as_ref().unwrap().pid.to_string()));
+    let mut busy = 0;
+    while let Some(pid) = tree.pop() {
+        for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
+            let read = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
+            tree.extend(read("children").split_whitespace().map(String::from));
+            busy += usize::from(read("stat").contains(") R ") || read("comm") == "sleep\n");
+        }
+    }
+    busy
+}
+
+/// Lets one analyst's job take every thread for ever. Another's job must still run, and nothing may
+/// be left of the first once it is cancelled.
+fn outlast(sandbox: &Sandbox, job: &str, has_begun: impl Fn() -> bool) {
+    sandbox.ok(&format!("submit --user ada {job}"));
+    until("the job has every thread", || has_begun() && busy_processes(sandbox) >= WORKERS.len());
+    sandbox.ok("run --user bo wordcount -o words line");
+    assert_eq!(sandbox.parts("words"), b"word\t1\n");
+    assert_eq!(sandbox.status(1).state, JobState::Running);
+    sandbox.ok("cancel 1");
+    until("its tasks are gone", || busy_processes(sandbox) == 0);
+    until_nothing_is_left(sandbox);
+}
+
+#[test]
+fn endless_input_holds_up_no_other_job_and_can_be_cancelled() {
+    let sandbox = small_cluster();
+    fs::write(sandbox.path("reference.fa"), ">one\nACGT\n").unwrap();
+    let files = Vec::from_iter((0..8).map(|number| format!("{number}.cram")));
+    files.iter().for_each(|name| fs::write(sandbox.path(name), ENDLESS_CRAM).unwrap());
+    outlast(&sandbox, &format!("variants --reference reference.fa {}", files.join(" ")), || true);
+}
+
+#[test]
+fn sleeping_mappers_hold_up_no_other_job_and_can_be_cancelled() {
+    let sandbox = small_cluster();
+    sandbox.shell("seq 100000 >numbers; echo 'setsid sleep 600 & sleep 600' >nap");
+    outlast(&sandbox, "stream --file nap --mapper nap --split-size 20kB numbers", || true);
+}
+
+#[test]
+fn sleeping_reducers_hold_up_no_other_job_and_can_be_cancelled() {
+    let sandbox = small_cluster();
+    sandbox.shell("seq 100000 >numbers; echo 'sleep 600' >nap");
+    let job = "stream --file nap --mapper cat --reducer nap --reducers 2 --split-size 20kB numbers";
+    outlast(&sandbox, job, || sandbox.status(1).report.shuffled_s.is_some());
 }

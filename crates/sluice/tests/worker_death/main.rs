@@ -16,14 +16,14 @@ use trap::{Gate, Gated, POISON_AT, Tripwire};
 
 fn main() -> ExitCode {
     let arguments: Vec<_> = std::env::args().collect();
-    if arguments.iter().any(|word| word == "--json" || word == "--config") {
+    if arguments.iter().any(|word| ["--json", "--config", "executor"].contains(&&**word)) {
         return sluice::main(sluice::registry().with::<Gated>());
     }
     let tests = [
         ("while_it_maps", while_it_maps as fn(Scenario)),
         ("while_it_maps_and_returns_at_once", while_it_maps_and_returns_at_once),
         ("again_and_again_in_one_split", again_and_again_in_one_split),
-        ("but_a_split_that_crashes_it_fails_the_job", but_a_split_that_crashes_it_fails_the_job),
+        ("but_a_crash_fails_only_its_job", but_a_crash_fails_only_its_job),
         (
             "and_a_bad_file_fails_the_job_before_any_map",
             and_a_bad_file_fails_the_job_before_any_map,
@@ -117,25 +117,18 @@ fn again_and_again_in_one_split(scenario: Scenario) {
     scenario.ends_well(run);
 }
 
-fn but_a_split_that_crashes_it_fails_the_job(scenario: Scenario) {
+fn but_a_crash_fails_only_its_job(scenario: Scenario) {
     let sandbox = &scenario.sandbox;
     poison(sandbox);
     std::fs::write(sandbox.path("cluster/deadly"), "").unwrap();
-    let run = scenario.run("cohort/*.bam");
-    until("three have died", || {
-        sandbox.cluster().nodes().iter().filter(|node| !node.is_alive()).count() >= 3
-    });
-    // No more may die while the test starts them again, nor may the job finish.
-    let gate = Gate::close(sandbox, "poison");
-    sandbox.restart();
-    run.ends_with(1);
+    scenario.run("cohort/*.bam").ends_with(1);
+    assert!(sandbox.cluster().nodes().iter().all(|node| node.is_alive()));
     let reason = sandbox.status(1).message.unwrap();
     let (start, rest) =
         reason.split_once("poison.bam, bytes ").unwrap().1.split_once("..").unwrap();
-    let range = start.parse().unwrap()..rest.split_once(':').unwrap().0.parse().unwrap();
+    let range = start.parse().unwrap()..rest.split_once(',').unwrap().0.parse().unwrap();
     assert!(range.contains(&POISON_AT) && reason.contains("crashed with signal 6"), "{reason}");
     std::fs::remove_file(sandbox.path("cluster/deadly")).unwrap();
-    gate.open();
     scenario.ends_well(sandbox.start(&format!("run {VARIANTS} -o out data:cohort")));
 }
 

@@ -43,7 +43,8 @@ impl Gate {
 
     fn pass(task: &str) {
         if Path::new(task).exists() {
-            fs::write(format!("{task}.{}", std::process::id()), "").unwrap();
+            let worker = std::os::unix::process::parent_id();
+            fs::write(format!("{task}.{worker}"), "").unwrap();
             until("the gate opens", || !Path::new(task).exists());
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! The leader's orders and the results of tasks go in, and [`Effect`]s come out: start this task,
 //! stop that one, drop these files, send this report. A *driver* carries the effects out, in order,
-//! after each call. There are two drivers. The real worker runs tasks on threads, and the simulator
+//! after each call. There are two drivers. The real worker runs tasks in processes, and the simulator
 //! runs them on numbers in virtual time. The state only holds handles to what lies on disk, and
 //! each driver chooses their types through [`Disk`].
 //!
@@ -36,7 +36,7 @@ use std::sync::Arc;
 
 /// A driver's handles to what lies on its disk. No method here may wait for that disk.
 pub trait Disk {
-    /// What the driver keeps for an open job, such as its code and its folder.
+    /// What the driver keeps for an open job, such as its program and its folder.
     type Context;
     /// The sorted output of one map attempt.
     type Run;

@@ -5,7 +5,7 @@ use sluice_mapreduce::*;
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::process::Command;
 
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Probe {}
@@ -23,8 +23,14 @@ impl Job for Probe {
     fn map(&self, split: &InputSplit<'_>, out: &mut dyn Emit) -> Result<RecordBoundaries> {
         let mut lines = Lines::new(split);
         while let Some(line) = lines.next_line()? {
-            assert_ne!(line, b"panic");
-            wait_at("map", line, || split.file.read_at(0, &mut []).map(drop))?;
+            match line {
+                b"panic" => panic!("as it was told to"),
+                b"abort" => std::process::abort(),
+                b"exit" => std::process::exit(0),
+                b"hoard" => drop(std::hint::black_box(Vec::<u8>::with_capacity(6 << 30))),
+                b"borrow" => std::mem::forget(split.workspace.borrow(1 << 40)),
+                _ => wait_at("map", line),
+            }
             out.emit(line, b"")?;
             out.count("lines", 1);
         }
@@ -36,7 +42,7 @@ impl Job for Probe {
     }
 
     fn combine(&self, key: &[u8], _: &mut Vec<u8>, _: &[u8]) -> Result<()> {
-        wait_at("flush", key, || Ok(()))?;
+        wait_at("flush", key);
         if key.starts_with(b"flush ") {
             Err(Failure::Retryable("the flush fails".into()))
         } else {
@@ -51,26 +57,23 @@ impl Job for Probe {
         out: &mut dyn Write,
     ) -> Result<()> {
         while let Some((key, _)) = records.next()? {
-            wait_at("reduce", key, || Ok(()))?;
+            wait_at("reduce", key);
             out.write_all(&[key, b"\n"].concat()).map_err(unwritable)?;
         }
         Ok(())
     }
 }
 
-/// A line `PHASE PATH` holds that phase up until the gate at `PATH` is open, or `meanwhile` fails.
-fn wait_at(phase: &str, line: &[u8], meanwhile: impl Fn() -> Result<()>) -> Result<()> {
-    let line = String::from_utf8_lossy(line);
-    let Some((_, path)) = line.split_once(' ').filter(|(word, _)| *word == phase) else {
-        return Ok(());
-    };
-    let gate = Gate(path.into());
-    fs::write(gate.mark("reached"), "").unwrap();
-    while gate.mark("reached").exists() && !gate.mark("open").exists() {
-        meanwhile()?;
-        std::thread::sleep(Duration::from_millis(1));
+/// A line `PHASE PATH` holds that phase up until the gate at `PATH` is open. The waiting is left to
+/// another program, which tells the gate its process id.
+fn wait_at(phase: &str, line: &[u8]) {
+    const WAIT: &str = "echo $$ >$0.pid; : >$0.reached
+        while [ -e $0.reached ] && [ ! -e $0.open ]; do sleep 0.01; done";
+    if let Some((word, path)) = String::from_utf8_lossy(line).split_once(' ')
+        && word == phase
+    {
+        Command::new("sh").args(["-c", WAIT, path]).status().unwrap();
     }
-    Ok(())
 }
 
 pub struct Gate(PathBuf);
@@ -86,6 +89,14 @@ impl Gate {
 
     pub async fn reached(&self) {
         crate::script::until("the gate is reached", || self.mark("reached").exists()).await;
+    }
+
+    /// Waits until the program that reached the gate has ended, though the gate is shut.
+    pub async fn deserted(&self) {
+        let pid = fs::read_to_string(self.mark("pid")).unwrap();
+        // A process that has ended has no arguments, even if nobody has waited for it.
+        let arguments = || fs::read(format!("/proc/{}/cmdline", pid.trim())).unwrap_or_default();
+        crate::script::until("the gate is deserted", || arguments().is_empty()).await;
     }
 
     pub fn open(&self) {

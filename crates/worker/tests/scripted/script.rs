@@ -32,6 +32,13 @@ pub async fn until(what: &str, holds: impl Fn() -> bool) {
     timeout(TIMEOUT, wait).await.unwrap_or_else(|_| panic!("it never happened that {what}"));
 }
 
+#[test]
+#[ignore = "this is how the workers of the other tests start their executors"]
+fn executor() {
+    sluice_worker::run_executor(&Registry::default().with::<Probe>()).unwrap();
+    std::process::exit(0);
+}
+
 #[derive(Parser)]
 struct Flags {
     #[command(flatten)]
@@ -67,7 +74,9 @@ impl Rig {
             "worker --dir {root}/dir --root {root} --root {root}/dir/inside --cluster {leader} \
              --listen 127.0.0.1:0 --threads 1"
         );
-        let config = Flags::parse_from(flags.split_whitespace()).config;
+        let mut config = Flags::parse_from(flags.split_whitespace()).config;
+        config.executor_arguments =
+            ["--exact", "script::executor", "--ignored", "--quiet"].map(String::from).into();
         let (end, ended) = oneshot::channel();
         let serve =
             sluice_worker::serve_until(config, Registry::default().with::<Probe>(), async {

@@ -148,6 +148,7 @@ async fn a_stopped_task_frees_its_thread_and_is_never_heard_of() {
     leader.send(FromLeader::Map(JOB, rig.task(1, &gate.line("map"))));
     gate.reached().await;
     leader.send(FromLeader::Abandon(JOB, AttemptId(1)));
+    gate.deserted().await;
     let gate = Gate::new(rig.root.path());
     leader.map(rig.task(2, &gate.line("reduce"))).await.unwrap();
     leader.flush(10, &[2]).await.unwrap();
@@ -155,8 +156,7 @@ async fn a_stopped_task_frees_its_thread_and_is_never_heard_of() {
     leader.begin_reduce(20, 1, &[10]);
     gate.reached().await;
     leader.send(FromLeader::Close(JOB));
-    leader.settle().await;
-    gate.open();
+    gate.deserted().await;
     until("the job's folder is gone", || rig.path("dir/scratch").read_dir().unwrap().count() == 0)
         .await;
     leader.settle().await;
@@ -177,4 +177,36 @@ async fn what_cannot_be_done_fails_that_task_only() {
     leader.send(FromLeader::Map(JobId(2), rig.task(3, "fig\n")));
     assert!(matches!(leader.hear().await, Some(ToLeader::Failed(JobId(2), _, Failure::Fatal(_)))));
     leader.map(rig.task(4, "fig\n")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_task_that_ends_its_process_fails_alone() {
+    let rig = Rig::start().await;
+    let mut leader = rig.session().await;
+    leader.map(rig.task(1, "fig\n")).await.unwrap();
+    for (line, how) in [("abort", "signal 6"), ("exit", "status 0"), ("hoard", "of memory")] {
+        let failure = leader.map(rig.task(2, line)).await.unwrap_err();
+        assert!(matches!(&failure, Failure::Retryable(why) if why.contains(how)), "{failure:?}");
+    }
+    leader.map(rig.task(3, "pear\n")).await.unwrap();
+    assert_eq!(leader.flush(10, &[1, 3]).await.unwrap().accumulators.counters["lines"], 2);
+}
+
+#[tokio::test]
+async fn one_users_endless_tasks_hold_neither_every_place_nor_all_memory() {
+    let rig = Rig::start().await;
+    let mut leader = rig.session().await;
+    let (greedy, gates) = (JobId(2), [(); 2].map(|()| Gate::new(rig.root.path())));
+    let program = Program { user: "greedy".into(), ..Program::new("probe", "{}") };
+    leader.send(FromLeader::Open(greedy, program.into()));
+    leader.send(FromLeader::Map(greedy, rig.task(1, &format!("borrow\n{}", gates[0].line("map")))));
+    gates[0].reached().await;
+    let second =
+        MapTask { precedence: Precedence::Preempting, ..rig.task(2, &gates[1].line("map")) };
+    leader.send(FromLeader::Map(greedy, second));
+    gates[1].reached().await;
+
+    leader.map(rig.task(3, "borrow\n")).await.unwrap();
+    leader.flush(10, &[3]).await.unwrap();
+    leader.reduce(20, 0, &[10]).await.unwrap();
 }

@@ -1,0 +1,241 @@
+//! The executor's side: a process that does as its worker says, until that hangs up.
+
+use super::channel::Channel;
+use super::{Call, Greeting, InputFile, MAX_READ_BYTES, MappedSplit, Order, Request};
+use crate::budget::{Budget, tune_allocator};
+use crate::input::ShortcutReader;
+use crate::lock;
+use rustix::process::{self, Pid, Resource, Rlimit, Signal};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use sluice_mapreduce::{self as mapreduce, *};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::c_int;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::fd::AsFd;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{fmt, process::exit};
+
+/// Runs an executor for the worker that is at the other end of standard input.
+///
+/// A worker starts its own program with [`Config::executor_arguments`](crate::Config). That
+/// program must then call this, with the worker's own registry.
+pub fn run_executor(registry: &Registry) -> io::Result<()> {
+    let mut channel = Channel::new(io::stdin().as_fd().try_clone_to_owned()?.into());
+    rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
+    let (Greeting { worker_pid, budget }, _) = channel.receive()?;
+    confine(worker_pid, budget)?;
+    let (worker, mut jobs) = (Arc::new(Worker(Mutex::new(channel), budget)), BTreeMap::new());
+    loop {
+        let Ok((order, _)) = lock(&worker.0).receive() else { return Ok(()) };
+        match order {
+            Order::Open { job: folder, program, host } => {
+                let workspace = Workspace {
+                    folder: folder.clone(),
+                    memory_bytes: budget.task_bytes,
+                    pool: worker.clone(),
+                };
+                worker.answer(|| {
+                    let code = registry.open(&program, &host)?;
+                    jobs.insert(folder, OpenJob { code, workspace, bounds: None });
+                    Ok(())
+                })
+            }
+            Order::Bounds { job, bounds } => {
+                jobs.entry(job).and_modify(|job| job.bounds = Some(bounds));
+            }
+            Order::Close { job } => _ = jobs.remove::<PathBuf>(&job),
+            Order::Call { job, call } => jobs[&job].call(call, &worker),
+        }
+    }
+}
+
+/// Ties this process's life to its worker's, and limits its memory.
+fn confine(worker_pid: i32, budget: Budget) -> io::Result<()> {
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    if process::getppid() != Pid::from_raw(worker_pid) {
+        return Err(io::Error::other("the worker has ended"));
+    }
+    // A terminal and systemd signal the worker and its children together. The worker ends them in
+    // its own time, so that no task seems to have crashed. Unlike an ignored signal, a handler is
+    // not passed on to the programs that a job starts.
+    extern "C" fn ignore(_: c_int) {}
+    for signal in [libc::SIGINT, libc::SIGTERM] {
+        // SAFETY: the handler does nothing.
+        unsafe { libc::signal(signal, ignore as *const () as usize) };
+    }
+    let _ = rustix::thread::set_name(c"sluice-executor");
+    // If the machine runs out of memory, the kernel is to kill a task and not the worker.
+    let _ = fs::write("/proc/self/oom_score_adj", "1000");
+    let Rlimit { current, maximum } = process::getrlimit(Resource::Data);
+    let current = Some(current.unwrap_or(u64::MAX).min(budget.executor_limit_bytes()));
+    process::setrlimit(Resource::Data, Rlimit { current, maximum })?;
+    tune_allocator(budget.memory_bytes);
+    Ok(())
+}
+
+struct OpenJob {
+    code: Box<dyn Job>,
+    workspace: Workspace,
+    bounds: Option<Arc<PartitionBounds>>,
+}
+
+impl OpenJob {
+    fn call(&self, call: Call, mut worker: &Worker) {
+        let (code, workspace, no_labels) = (&*self.code, &self.workspace, BTreeSet::new());
+        let bounds = || self.bounds.as_deref().expect("the worker sends the bounds first");
+        let about = |input: &StageInput, labels| PartitionContext {
+            index: input.partition,
+            bounds: bounds(),
+            labels,
+            workspace,
+        };
+        let detach = |(run, read): (Run, RecordTotals)| (run.detach(), read);
+        match call {
+            Call::Check(file) => worker.answer(|| {
+                let file = SplitFile::new(file, worker);
+                code.check_input(&file.split(0..file.bytes, None, workspace))
+            }),
+            Call::Map { file, range, first } => worker.answer(|| {
+                let file = SplitFile::new(file, worker);
+                let MapResult { run, boundaries, accumulators, sample, skew_sample, watermark } =
+                    map(code, &file.split(range, first, workspace), self.bounds.as_deref())?;
+                let (run, reading) = (run.detach(), *lock(&file.reading));
+                Ok(MappedSplit {
+                    run,
+                    boundaries,
+                    accumulators,
+                    sample,
+                    skew_sample,
+                    watermark,
+                    reading,
+                })
+            }),
+            Call::Flush(runs) => worker.answer(|| {
+                let runs = runs.into_iter().map(DetachedRun::attach).collect::<Result<_>>()?;
+                flush(code, runs, bounds(), workspace).map(Run::detach)
+            }),
+            Call::MergeAhead(segments) => {
+                worker.answer(|| merge_ahead(code, &segments, workspace).map(detach))
+            }
+            Call::StageMap { stage, inputs } => {
+                worker.answer(|| stage_map(code, stage, bounds(), &inputs, workspace).map(detach))
+            }
+            Call::StageReduce { stage, input } => worker.answer(|| {
+                stage_reduce(code, stage, &about(&input, &no_labels), &input).map(detach)
+            }),
+            Call::Reduce { is_staged, input, ref labels } => worker.answer(|| match is_staged {
+                true => stage_finish(code, &about(&input, labels), &input, &mut worker),
+                false => {
+                    mapreduce::reduce(code, &about(&input, labels), &input.segments, &mut worker)
+                }
+            }),
+        }
+    }
+}
+
+/// The worker, as its executor sees it. If it has gone, there is nothing left to do but exit.
+struct Worker(Mutex<Channel>, Budget);
+
+impl Worker {
+    fn tell(&self, request: Request, payload: &[u8]) {
+        lock(&self.0).send(&request, payload).unwrap_or_else(|_| exit(1))
+    }
+
+    fn ask<A: DeserializeOwned, T>(&self, request: Request, take: impl FnOnce(A, &[u8]) -> T) -> T {
+        let mut channel = lock(&self.0);
+        let sent = channel.send(&request, &[]);
+        let (answer, payload) = sent.and_then(|()| channel.receive()).unwrap_or_else(|_| exit(1));
+        take(answer, payload)
+    }
+
+    /// Does what the worker has asked for, and sends the result.
+    fn answer<T: Serialize>(&self, work: impl FnOnce() -> Result<T>) {
+        let result = postcard::to_stdvec(&catching_panics(work));
+        self.tell(Request::Return, &result.expect("plain data can be written"));
+    }
+}
+
+/// What a reducer writes.
+impl Write for &Worker {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let bytes = &bytes[..bytes.len().min(MAX_READ_BYTES)];
+        self.tell(Request::Write, bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl MemoryPool for Worker {
+    fn total_bytes(&self) -> usize {
+        self.1.pool_bytes()
+    }
+
+    fn lend(&self, bytes: usize) {
+        self.ask(Request::Borrow(bytes), |(), _| ())
+    }
+
+    fn take_back(&self, _: usize) {
+        self.tell(Request::Repay, &[])
+    }
+}
+
+impl fmt::Debug for Worker {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.1.fmt(f)
+    }
+}
+
+/// What a mapper reads.
+struct SplitFile<'a> {
+    name: String,
+    bytes: u64,
+    shortcut: Mutex<Option<ShortcutReader>>,
+    worker: &'a Worker,
+    /// How long the mapper has waited for it.
+    reading: Mutex<Duration>,
+}
+
+impl<'a> SplitFile<'a> {
+    fn new(InputFile { name, bytes, shortcut }: InputFile, worker: &'a Worker) -> Self {
+        let shortcut = Mutex::new(shortcut.and_then(ShortcutReader::open));
+        SplitFile { name, bytes, shortcut, worker, reading: Mutex::default() }
+    }
+
+    fn split(
+        &'a self,
+        range: Range<u64>,
+        first: Option<u64>,
+        workspace: &'a Workspace,
+    ) -> InputSplit<'a> {
+        InputSplit { name: &self.name, file: self, file_bytes: self.bytes, range, first, workspace }
+    }
+
+    fn read_from_worker(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let request = Request::Read { offset, bytes: buffer.len().min(MAX_READ_BYTES) as u32 };
+        self.worker.ask(request, |read: Result<()>, bytes| {
+            buffer[..bytes.len()].copy_from_slice(bytes);
+            read.map(|()| bytes.len())
+        })
+    }
+}
+
+impl ReadAt for SplitFile<'_> {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let (began, buffer) = (Instant::now(), crate::input::clip(buffer, offset, self.bytes));
+        if buffer.is_empty() {
+            return Ok(0);
+        }
+        let direct = lock(&self.shortcut).as_mut().and_then(|it| it.read_at(offset, buffer));
+        let read = direct.map_or_else(|| self.read_from_worker(offset, buffer), Ok);
+        *lock(&self.reading) += began.elapsed();
+        read
+    }
+}

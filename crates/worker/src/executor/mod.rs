@@ -1,0 +1,125 @@
+//! Executors: the child processes in which the jobs' code runs.
+//!
+//! A worker can kill an executor whatever it is doing, and outlives one that crashes or runs out of
+//! memory. An executor is the worker's own program, so it knows the same jobs. It runs one task at
+//! a time, and is kept for further tasks of any job.
+//!
+//! ```text
+//! worker                                   executor
+//!   │── Order::Open, Order::Bounds ──────────►│  once for each job
+//!   │── Order::Call ─────────────────────────►│
+//!   │◄─ Request::Read, Write, Borrow, Repay ──│  any number of times
+//!   │◄─ Request::Return ──────────────────────│
+//! ```
+//!
+//! An executor reads and writes runs and segments by itself, and reads input by a
+//! [shortcut](crate::input::Shortcut) where it has one. The worker keeps all that tasks share or
+//! that must be durable: the store of blobs, the slots for shared storage, and the loans of memory.
+//!
+//! This contains faults, not attacks: an executor has all the rights of its worker.
+
+mod channel;
+mod child;
+mod parent;
+
+pub use child::run_executor;
+pub use parent::{Executor, Services, kill_tree};
+
+use crate::input::Shortcut;
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::{DetachedRun, Extent, Host, StageInput};
+use sluice_protocol::*;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The first message to an executor.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Greeting {
+    worker_pid: i32,
+    budget: crate::budget::Budget,
+}
+
+/// From a worker to its executor. Each job is named by the folder that it has in this executor.
+#[derive(Serialize, Deserialize)]
+enum Order {
+    /// Open a job's code. Returns `()`.
+    Open {
+        job: PathBuf,
+        program: Box<Program>,
+        host: Box<Host>,
+    },
+    /// Remember a job's partition bounds. Nothing is returned.
+    Bounds {
+        job: PathBuf,
+        bounds: Arc<PartitionBounds>,
+    },
+    /// Drop a job's code. Nothing is returned.
+    Close {
+        job: PathBuf,
+    },
+    Call {
+        job: PathBuf,
+        call: Call,
+    },
+}
+
+/// The functions of [`sluice_mapreduce`] that run a job's code. Each variant says what it returns.
+#[derive(Serialize, Deserialize)]
+pub enum Call {
+    /// `()`
+    Check(InputFile),
+    /// [`MappedSplit`]
+    Map { file: InputFile, range: Range<u64>, first: Option<u64> },
+    /// [`DetachedRun`]
+    Flush(Vec<DetachedRun>),
+    /// `(DetachedRun, RecordTotals)`
+    MergeAhead(Vec<(MapOutputId, Extent)>),
+    /// `(DetachedRun, RecordTotals)`
+    StageMap { stage: u32, inputs: Vec<StageInput> },
+    /// `(DetachedRun, RecordTotals)`
+    StageReduce { stage: u32, input: StageInput },
+    /// [`RecordTotals`]
+    Reduce { is_staged: bool, input: StageInput, labels: BTreeSet<String> },
+}
+
+/// The file that a call reads.
+#[derive(Serialize, Deserialize)]
+pub struct InputFile {
+    pub name: String,
+    pub bytes: u64,
+    pub shortcut: Option<Shortcut>,
+}
+
+/// A [`sluice_mapreduce::MapResult`], on its way to the worker.
+#[derive(Serialize, Deserialize)]
+pub struct MappedSplit {
+    pub run: DetachedRun,
+    pub boundaries: RecordBoundaries,
+    pub accumulators: Accumulators,
+    pub sample: Vec<Vec<u8>>,
+    pub skew_sample: SkewSample,
+    pub watermark: Option<Vec<u8>>,
+    /// How long the mapper waited for its input.
+    pub reading: Duration,
+}
+
+/// From an executor to its worker, during a call.
+#[derive(Serialize, Deserialize)]
+enum Request {
+    /// Read input. The answer is a `Result<(), Failure>`, with the bytes as its payload.
+    Read { offset: u64, bytes: u32 },
+    /// Append the payload to the part. There is no answer: after a failure the executor is killed.
+    Write,
+    /// Lend so much memory. The answer is `()`, and may take long.
+    Borrow(usize),
+    /// The loan is no longer needed.
+    Repay,
+    /// The call has ended. The payload is its encoded `Result`.
+    Return,
+}
+
+/// The most input that one [`Request::Read`] gets.
+const MAX_READ_BYTES: usize = 1 << 20;
