@@ -26,13 +26,6 @@ pub const MIN_TASK_TIMEOUT: Duration = Duration::from_secs(120);
 /// Beyond that, a task may take this many times as long as all of the job before it.
 pub const TASK_TIMEOUT_FACTOR: u32 = 4;
 
-// Input that kills workers (`journal/deadly-splits.md`).
-
-/// After so many deaths a range of input is held back, or its job fails.
-pub const MAX_DEATHS: usize = 3;
-/// How long it is first held back, which is long enough for a worker to restart.
-pub const POISON_BACKOFF: Duration = Duration::from_secs(5);
-
 // Planning the shares (`journal/shares.md`).
 
 /// Unclaimed input is listed in about this many pieces, so that the first to be mapped are a fair
@@ -182,6 +175,8 @@ pub const FILES_PER_CHECK: usize = 32;
 
 // Fair shares (`journal/small-jobs.md`).
 
+/// An analyst does not wait for a thread behind splits that have already run for this long.
+pub const LONG_SPLIT: Duration = Duration::from_secs(5);
 /// A job is small beside one that has this many times as much left to map.
 pub const SMALL_JOB_RATIO: f64 = 16.0;
 /// A small job would end up waiting for a thread that has less than this part of the average speed.

@@ -81,8 +81,6 @@ pub enum ToLeader {
     /// A transfer left this blob here. This is reported separately, because a transfer that was
     /// aborted just as it finished is never reported as stored.
     Kept(BlobId),
-    /// Sent once after a restart, for each task that may have killed the worker.
-    Died(JobId, Death),
     /// How far the [`FromLeader::List`] with this number has come with hashing its files.
     Hashed(u64, HashProgress),
     /// A stage task is done.

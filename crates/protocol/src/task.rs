@@ -134,8 +134,6 @@ pub enum Precedence {
     NonPreemptible,
     /// It begins though no thread is idle, in the place of a preemptible split.
     Preempting,
-    /// No other task runs meanwhile, so that if the worker dies it is plain of what.
-    Alone,
 }
 
 /// A split was mapped.
@@ -301,18 +299,6 @@ impl Failure {
     pub fn is_of_worker(&self) -> bool {
         matches!(self, Failure::Disk(_) | Failure::LostBlob(_) | Failure::LacksFile(..))
     }
-}
-
-/// A worker's last process crashed or ran out of memory during a task. No other kind of end is
-/// reported.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Death {
-    /// What the task mapped. One that merged or reduced has none.
-    pub split: Option<Split>,
-    /// How it died, such as "crashed with signal 6".
-    pub how: String,
-    /// Whether no other task can have been the cause.
-    pub is_certain: bool,
 }
 
 /// All that a worker holds for one job, or is making.

@@ -339,17 +339,13 @@ impl World {
         );
         match task.precedence {
             Precedence::Preemptible => _ = worker.pauses.insert(task.attempt, Duration::ZERO),
-            Precedence::NonPreemptible | Precedence::Alone => {}
+            Precedence::NonPreemptible => {}
             Precedence::Preempting => {
                 worker.pauses.values_mut().take(1).for_each(|pause| *pause += took);
                 self.marks.note("map preempted another");
             }
         }
         self.after_mapping(node, task.attempt, took, move |world| {
-            let is_poison = |(job, at)| job == key.job && task.split.range.contains(&at);
-            if workload.poison.is_some_and(is_poison) && world.is_running(node, key) {
-                return world.run_out_of_memory(node, key.job, task);
-            }
             world.finish(node, key, |world| world.map(node, key.job, task, took));
         });
     }
@@ -358,6 +354,9 @@ impl World {
         self.read_attachments(node, job)?;
         let MapTask { attempt, split, file_bytes, source, first, .. } = task;
         let (workload, Range { start, end }) = (self.workload, split.range.clone());
+        if workload.poison.is_some_and(|(of, at)| of == job && split.range.contains(&at)) {
+            return Err(Failure::Retryable("the task's process ran out of memory".into()));
+        }
         assert!(
             first.is_none_or(|first| first == start),
             "a start was called certain and is wrong"
@@ -424,30 +423,6 @@ impl World {
         let labels = [label(&mapped.split, boundaries)].into();
         let accumulators = Accumulators { labels, ..Accumulators::default() };
         Ok(Product::Run(Box::new(MappedRun { mapped, run: keys, accumulators })))
-    }
-
-    /// The worker dies and is restarted. It cannot tell which of its tasks was to blame.
-    fn run_out_of_memory(&mut self, node: usize, job: JobId, task: MapTask) {
-        let jobs = self.worker(node).state.jobs();
-        let mut tasks: Vec<_> = jobs
-            .flat_map(|(job, it)| {
-                it.busy_attempts().into_iter().map(move |(_, split)| (job, split))
-            })
-            .collect();
-        tasks.retain(|other| {
-            task.precedence != Precedence::Alone || *other == (job, task.split.clone())
-        });
-        self.marks.note("worker ran out of memory");
-        self.kill(node);
-        self.after(ms(2000), move |world| {
-            world.start(node);
-            let is_certain = tasks.len() == 1;
-            for (job, split) in tasks {
-                let death =
-                    Death { split: Some(split), how: "ran out of memory".into(), is_certain };
-                world.on(node, ms(1), move |world| world.report(node, ToLeader::Died(job, death)));
-            }
-        });
     }
 
     /// Takes a step when a split has run for `left`, not counting the time that it is preempted or

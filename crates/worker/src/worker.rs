@@ -165,7 +165,7 @@ fn ticket(context: &JobContext, work: &Work<Store>) -> Ticket {
 fn queue_for(work: &Work<Store>) -> Queue {
     match work {
         Work::Map(task) => match task.precedence {
-            Precedence::Preemptible | Precedence::NonPreemptible | Precedence::Alone => Queue::Map,
+            Precedence::Preemptible | Precedence::NonPreemptible => Queue::Map,
             Precedence::Preempting => Queue::Preempting,
         },
         // A stage's map must not wait behind the reduces of earlier waves.

@@ -222,10 +222,6 @@ impl RunningJob {
         self.handle(cluster, |_, cx| cx.stall(reason));
     }
 
-    pub fn died(&mut self, cluster: &mut Cluster, worker: NodeId, death: Death) {
-        self.handle(cluster, |stages, cx| stages.map.died(cx, worker, death));
-    }
-
     /// The job's end is in the metadata, so it gives back all that it holds.
     fn close(self, cluster: &mut Cluster) {
         for &worker in self.core.workers.keys() {

@@ -284,7 +284,7 @@ impl Jobs {
 
     /// Gives a worker as many splits as it should have.
     fn dispatch(&mut self, cluster: &mut Cluster, worker: NodeId) {
-        while fair_share::has_room(cluster, worker)
+        while cluster.workers()[worker].is_schedulable(cluster.now())
             && let Some(job) = fair_share::next_job(cluster, &views(&self.running, cluster), worker)
         {
             self.with(cluster, job, |job, cluster| {

@@ -184,7 +184,6 @@ impl Stages {
 
     pub fn tick(&mut self, cx: &mut Context) {
         let now = cx.now();
-        self.map.release_held_back(now);
         if cx.job.reconcile_at.take_if(|time| *time <= now).is_some() {
             self.reconcile(cx);
         }

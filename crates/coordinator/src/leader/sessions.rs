@@ -82,9 +82,6 @@ impl Leader {
                     TaskEvent::Failed(task, failure),
                 );
             }
-            ToLeader::Died(job, death) if is_worker => {
-                self.jobs.with(cluster, job, |job, cluster| job.died(cluster, node, death))
-            }
             ToLeader::Exported(number, result) if is_worker => self.exported(node, number, result),
             ToLeader::BorrowForStorage { number, access, bytes } if is_worker => {
                 self.loans.borrow_for_storage(cluster, node, number, access, bytes)

@@ -58,7 +58,7 @@ pub(in crate::job) struct AttemptTable {
 
 #[derive(Default)]
 struct WorkerAttempts {
-    running: u32,
+    running: Vec<AttemptId>,
     /// In the order in which they were mapped.
     unflushed: Vec<AttemptId>,
     unflushed_bytes: u64,
@@ -69,7 +69,7 @@ struct WorkerAttempts {
 impl AttemptTable {
     pub fn insert(&mut self, id: AttemptId, attempt: Attempt) {
         let worker = self.by_worker.entry(attempt.worker).or_default();
-        worker.running += u32::from(attempt.holds_thread());
+        worker.running.extend(attempt.holds_thread().then_some(id));
         self.running += u32::from(attempt.holds_thread());
         if let AttemptState::Mapped(run_bytes) = attempt.state {
             worker.unflushed.push(id);
@@ -85,7 +85,7 @@ impl AttemptTable {
     pub fn remove(&mut self, id: AttemptId) -> Attempt {
         let attempt = self.attempts.remove(&id).expect("callers have looked it up");
         let worker = self.by_worker.entry(attempt.worker).or_default();
-        worker.running -= u32::from(attempt.holds_thread());
+        worker.running.retain(|running| *running != id);
         self.running -= u32::from(attempt.holds_thread());
         if let AttemptState::Mapped(run_bytes) = attempt.state {
             worker.unflushed.retain(|unflushed| *unflushed != id);
@@ -134,7 +134,13 @@ impl AttemptTable {
     }
 
     pub fn running_on(&self, worker: NodeId) -> u32 {
-        self.by_worker.get(&worker).map_or(0, |it| it.running)
+        self.by_worker.get(&worker).map_or(0, |it| it.running.len() as u32)
+    }
+
+    /// When each of the attempts that a worker is mapping began.
+    pub fn starts_on(&self, worker: NodeId) -> impl Iterator<Item = Time> {
+        let running = self.by_worker.get(&worker).into_iter().flat_map(|it| &it.running);
+        running.filter_map(|id| self[*id].mapping_since())
     }
 
     /// The attempts whose runs wait on a worker to be flushed.
@@ -157,10 +163,13 @@ impl AttemptTable {
             let here = || self.iter().filter(|(_, attempt)| attempt.worker == worker);
             let running = here().filter(|(_, attempt)| attempt.holds_thread()).count();
             let unflushed = here().filter(|(_, it)| matches!(it.state, AttemptState::Mapped(_)));
-            assert_eq!(counted.running as usize, running);
+            assert_eq!(counted.running.len(), running);
             assert_eq!(counted.unflushed.len(), unflushed.count());
         }
-        assert_eq!(self.running, self.by_worker.values().map(|it| it.running).sum::<u32>());
+        assert_eq!(
+            self.running,
+            self.by_worker.values().map(|it| it.running.len() as u32).sum::<u32>()
+        );
         for (id, attempt) in self.iter() {
             let Some(rival) = attempt.rival.map(|rival| &self[rival]) else { continue };
             assert_eq!((rival.rival, &rival.split), (Some(id), &attempt.split));

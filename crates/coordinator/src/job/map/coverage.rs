@@ -73,10 +73,6 @@ impl InputCoverage {
         self.remapped_bytes
     }
 
-    pub fn has_file(&self, file: u32) -> bool {
-        (file as usize) < self.files.len()
-    }
-
     /// Whether every file is mapped, by splits whose records join up.
     pub fn is_verified(&self) -> bool {
         self.unverified_files == 0

@@ -16,7 +16,6 @@ mod checks;
 pub(super) mod coverage;
 pub(super) mod locality;
 pub(super) mod order;
-mod poison;
 pub(super) mod shares;
 pub(super) mod strata;
 
@@ -32,7 +31,6 @@ use checks::InputChecks;
 use coverage::{Claim, InputCoverage};
 use locality::{Holders, InputLocality};
 use order::InputOrder;
-use poison::PoisonDetector;
 use policy::partitioning::KeySample;
 use policy::speculation::Help;
 use shares::{Piece, Shares};
@@ -57,7 +55,6 @@ pub(super) struct MapStage {
     sample: Option<KeySample>,
     strata: Strata,
     measured: Measured,
-    poison: PoisonDetector,
     failed_flushes: u32,
     /// What the later stages have yet to be told.
     events: Vec<MapEvent>,
@@ -136,7 +133,6 @@ impl MapStage {
             sample: Some(KeySample::default()),
             strata,
             measured: Measured::default(),
-            poison: PoisonDetector::default(),
             failed_flushes: 0,
             events: Vec::new(),
         }
@@ -413,12 +409,7 @@ impl MapStage {
             file_bytes: file.bytes,
             source: self.locality.source(cx.cluster.replicas(), split.file, needs, *worker),
             first: self.input.known_start(split),
-            precedence: match self.poison.suspects(split) {
-                true => Precedence::Alone,
-                false => {
-                    policy::fair_share::precedence(cx.job.rank, &cx.cluster.workers()[*worker])
-                }
-            },
+            precedence: policy::fair_share::precedence(cx.job.rank, &cx.cluster.workers()[*worker]),
         };
         cx.cluster.send(*worker, FromLeader::Map(cx.job.id, task));
     }
@@ -673,16 +664,7 @@ impl MapStage {
 
     pub fn worker_left(&mut self, cx: &mut Context, worker: NodeId) {
         self.checks.finish(worker).into_iter().for_each(|file| self.checks.repeat(file));
-        for id in self.attempts.ids_where(|attempt| attempt.worker == worker) {
-            let attempt = &self.attempts[id];
-            let interrupted = attempt.mapping_since().map(|_| attempt.split.clone());
-            self.abandon(cx, id);
-            if let Some(split) = interrupted
-                && self.poison.interrupted(cx.now(), &split, self.input.is_free(&split))
-            {
-                self.input.claim(&split, Claim::Open);
-            }
-        }
+        self.abandon_where(cx, |attempt| attempt.worker == worker);
     }
 
     pub fn worker_joined(&mut self, worker: NodeId) {
@@ -701,32 +683,6 @@ impl MapStage {
         self.shares.invalidate();
         let state = AttemptState::Mapping(cx.now());
         self.insert(cx, id, Attempt { state, ..Attempt::new(worker, split) });
-    }
-
-    /// A restarted worker says what its last process died of.
-    pub fn died(&mut self, cx: &mut Context, id: NodeId, death: Death) {
-        let (Death { split, how, is_certain }, worker) = (&death, &cx.cluster.workers()[id]);
-        tracing::warn!(worker = worker.name, how, ?split, is_certain, "a worker died in a task");
-        let what = match split {
-            Some(split) if !self.input.has_file(split.file) => return,
-            Some(Split { file, range }) => {
-                format!("mapping {}, bytes {range:?}", self.locality.file(*file).name)
-            }
-            None => "merging or reducing".into(),
-        };
-        let times = self.poison.died(id, worker.port, &death);
-        if times >= MAX_DEATHS {
-            let remedy = "check that input and the job's code, or give the workers more memory";
-            cx.job.fail(format!(
-                "workers died {times} times while {what}: {} {how}; {remedy}",
-                worker.name
-            ));
-        }
-    }
-
-    /// Frees the splits that have been held back for long enough.
-    pub fn release_held_back(&mut self, now: Time) {
-        self.poison.take_due(now).iter().for_each(|split| self.release(split));
     }
 
     /// Frees a claimed split, undoing whatever has become of it.
@@ -759,7 +715,6 @@ impl MapStage {
     }
 
     fn release(&mut self, split: &Split) {
-        self.poison.end_hold(split);
         self.order.release(split);
         if self.input.release(split) {
             self.shares.release(split);
@@ -788,11 +743,11 @@ impl MapStage {
         attempt
     }
 
-    /// Panics unless every claim on the input belongs to exactly one attempt, pair of rivals, hold
-    /// or map output.
+    /// Panics unless every claim on the input belongs to exactly one attempt, pair of rivals or
+    /// map output.
     pub fn check(&self) {
         self.attempts.check();
-        let (mut open, mut mapped) = (self.poison.held_back(), 0);
+        let (mut open, mut mapped) = (0, 0);
         for (id, attempt) in self.attempts.iter() {
             match self.input.claim_on(&attempt.split) {
                 Some(Claim::Open) if attempt.holds_thread() => {

@@ -9,6 +9,9 @@
 //! The time that an analyst gets in this way is a *debt*, which shrinks as the others have their
 //! turns. It counts towards the size of the analyst's next job, so a stream of small jobs cannot
 //! get more than a fair share for long.
+//!
+//! Sizes are estimates, and a split may never end. So where long splits have all of a worker's
+//! threads, an analyst who is behind and has no split there gets one beside them.
 
 use super::{MapView, assignment};
 use crate::cluster::Cluster;
@@ -84,13 +87,7 @@ pub(in crate::job) fn rank(jobs: &[MapView], debts: &Debts) -> Vec<Rank> {
     ranks
 }
 
-/// Whether a worker can take a split, on an idle thread or by preemption.
-pub(in crate::job) fn has_room(cluster: &Cluster, id: NodeId) -> bool {
-    let worker = &cluster.workers()[id];
-    worker.is_schedulable(cluster.now()) && worker.mapping <= worker.threads
-}
-
-/// The job that a worker which has room should be given a split of now, if any.
+/// The job that a worker should be given a split of now, if any.
 pub(in crate::job) fn next_job(cluster: &Cluster, jobs: &[MapView], id: NodeId) -> Option<JobId> {
     let worker = &cluster.workers()[id];
     let offers = |it: &&MapView| {
@@ -99,25 +96,37 @@ pub(in crate::job) fn next_job(cluster: &Cluster, jobs: &[MapView], id: NodeId) 
             && assignment::next_group(it, id).is_some()
             && cluster.has_attachments(id, &it.job.program)
     };
+    let threads_of = |user: &str| -> u32 {
+        jobs.iter().filter(|it| it.job.spec.user == user).map(|it| it.attempts.running()).sum()
+    };
+    let turn = |it: &&MapView| {
+        (threads_of(&it.job.spec.user), Reverse(it.job.spec.priority), it.attempts.running())
+    };
     let expedited = jobs.iter().filter(|it| it.job.rank.is_expedited).filter(offers);
     let smallest = expedited.min_by(|a, b| a.job.rank.work_s.total_cmp(&b.job.rank.work_s));
     let chosen = if worker.has_idle_thread() {
-        let threads_of = |user: &str| -> u32 {
-            jobs.iter().filter(|it| it.job.spec.user == user).map(|it| it.attempts.running()).sum()
-        };
-        let turn = |it: &&MapView| {
-            (threads_of(&it.job.spec.user), Reverse(it.job.spec.priority), it.attempts.running())
-        };
         smallest.or_else(|| jobs.iter().filter(offers).min_by_key(turn))
     } else {
-        smallest.filter(|small| {
+        let preempting = smallest.filter(|small| {
             let may_preempt = |large: &MapView| {
                 !large.job.rank.is_expedited
                     && small.job.rank.work_s * SMALL_JOB_RATIO < large.job.rank.work_s
                     && large.attempts.running_on(id) > 0
             };
-            !is_slow_for(small.job, worker) && jobs.iter().any(may_preempt)
-        })
+            worker.mapping == worker.threads
+                && !is_slow_for(small.job, worker)
+                && jobs.iter().any(may_preempt)
+        });
+        let is_shut_out = |waiting: &&MapView| {
+            let (user, here) =
+                (&waiting.job.spec.user, jobs.iter().filter(|it| it.attempts.running_on(id) > 0));
+            here.clone().all(|it| it.job.spec.user != *user)
+                && here.clone().any(|it| threads_of(&it.job.spec.user) > threads_of(user))
+        };
+        let starts = jobs.iter().flat_map(|it| it.attempts.starts_on(id));
+        let long_splits = starts.filter(|began| cluster.now() - *began > LONG_SPLIT).count();
+        let waiting = if long_splits >= worker.threads as usize { jobs } else { &[] };
+        waiting.iter().filter(is_shut_out).filter(offers).min_by_key(turn).or(preempting)
     };
     chosen.map(|it| it.job.id)
 }
