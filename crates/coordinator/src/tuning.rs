@@ -21,7 +21,7 @@ pub const RECONNECT_GRACE: Duration = Duration::from_millis(300);
 /// How often a job that makes no progress is reconciled. This finds tasks that have timed out,
 /// which send no event.
 pub const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
-/// A task that has run for less than this is never taken to hang.
+/// A task that began or showed progress within this time is never taken to hang.
 pub const MIN_TASK_TIMEOUT: Duration = Duration::from_secs(120);
 /// Beyond that, a task may take this many times as long as all of the job before it.
 pub const TASK_TIMEOUT_FACTOR: u32 = 4;

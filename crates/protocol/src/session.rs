@@ -13,6 +13,9 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// heartbeat, unless it has just sent something else.
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How often a worker judges whether its long tasks are making progress.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(20);
+
 /// The first message of a session.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
@@ -81,6 +84,9 @@ pub enum ToLeader {
     /// A transfer left this blob here. This is reported separately, because a transfer that was
     /// aborted just as it finished is never reported as stored.
     Kept(BlobId),
+    /// The worker has had a flush, a reduce or a stage task of this job for a whole
+    /// [`PROGRESS_INTERVAL`], and all of those are getting on or are in line behind tasks that are.
+    Progress(JobId),
     /// How far the [`FromLeader::List`] with this number has come with hashing its files.
     Hashed(u64, HashProgress),
     /// A stage task is done.

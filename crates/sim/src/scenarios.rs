@@ -207,6 +207,24 @@ fn a_job_outlives_a_worker_that_sends_heartbeats_and_finishes_nothing() {
 }
 
 #[test]
+fn stage_maps_that_take_many_minutes_are_not_taken_to_hang() {
+    for seed in 0..10 {
+        let mut world = staged_cluster(seed);
+        // Each wave of a worker takes about a thousand seconds, and waits for the one before.
+        world.workload.staged.iter_mut().for_each(|work| work.speedups.last_map = 1e-6);
+        let client = world.submit("ada", 0);
+        world.commits_within(ms(36_000_000), client, &format!("seed {seed}"));
+        let attempts = world.checker.map_outputs.values().flat_map(|output| &output.splits);
+        let mapped_bytes: u64 = attempts.map(|it| it.split.bytes()).sum();
+        assert_eq!(
+            mapped_bytes,
+            world.checker.input.iter().sum::<u64>(),
+            "seed {seed} mapped again"
+        );
+    }
+}
+
+#[test]
 fn a_job_outlives_a_disk_that_is_full_for_good() {
     for (seed, mut world) in both_plans(200) {
         let client = world.submit("ada", 0);

@@ -205,6 +205,11 @@ impl World {
 
     fn carry_out_effects(&mut self, node: usize) {
         while let Some(effect) = self.worker(node).state.next_effect() {
+            if let Effect::Start(Task { key, work }) = &effect
+                && work.can_time_out()
+            {
+                self.report_progress(node, *key);
+            }
             match effect {
                 Effect::Start(Task { key, work }) => match work {
                     Work::Check(files) => self.check_input(node, key, &files),
@@ -281,6 +286,18 @@ impl World {
             let result = work(self).inspect_err(|failure| self.note_failure(failure));
             self.update(node, |state| state.finish(key, result));
         }
+    }
+
+    /// A long task makes progress, unless its worker hangs or is waiting for a sync.
+    fn report_progress(&mut self, node: usize, key: TaskKey) {
+        const HUNG_SPEED: f64 = 1.0;
+        self.on(node, PROGRESS_INTERVAL, move |world| {
+            let is_busy = world.worker(node).speed > HUNG_SPEED && world.sync_delay(node).is_zero();
+            if is_busy && world.is_running(node, key) {
+                world.report(node, ToLeader::Progress(key.job));
+                world.report_progress(node, key);
+            }
+        });
     }
 
     fn is_running(&mut self, node: usize, key: TaskKey) -> bool {

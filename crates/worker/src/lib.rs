@@ -27,6 +27,7 @@ mod item_store;
 mod list;
 mod plain;
 mod pool;
+mod progress;
 mod remote_ranges;
 mod run_queues;
 mod serve;

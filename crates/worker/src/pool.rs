@@ -11,10 +11,12 @@
 use crate::budget::Budget;
 use crate::executor::{Executor, kill_tree};
 use crate::lock;
+use crate::progress::{ProgressMeter, Usage};
 use crate::run_queues::{Queue, RunQueues, Running, Ticket};
 use crate::state::TaskKey;
 use rustix::process::{Pid, Signal, kill_process};
-use sluice_protocol::{Failure, JobId};
+use sluice_protocol::{Failure, JobId, PROGRESS_INTERVAL};
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
@@ -52,6 +54,7 @@ struct Task {
     executor: Option<Pid>,
     paused_since: Option<Instant>,
     paused_for: Duration,
+    meter: ProgressMeter,
 }
 
 struct IdleThread {
@@ -88,7 +91,8 @@ impl Pool {
         self.update(|state| {
             let stopped = state.queues.running.extract_if(.., |it| it.task.key == key);
             stopped.filter_map(|it| it.task.executor).for_each(kill_tree);
-            let unstarted = state.queues.remove_waiting(|(waiting, _)| *waiting == key);
+            let unstarted =
+                Vec::from_iter(state.queues.waiting.extract_if(.., |(_, it)| it.0 == key));
             if !unstarted.is_empty() {
                 // That may delete files.
                 self.runtime.spawn_blocking(move || drop(unstarted));
@@ -101,6 +105,28 @@ impl Pool {
         self.update(|_| ());
     }
 
+    /// The jobs whose watched tasks are taking long, and of which none is stuck. A task that waits
+    /// counts as stuck unless another of its user's is advancing, since only those hold it up.
+    pub fn advancing_jobs(&self) -> Vec<JobId> {
+        let (queues, now) = (&mut lock(&self.state).queues, Instant::now());
+        let (mut stuck_jobs, mut advancing_users) = (BTreeSet::new(), BTreeSet::new());
+        for Running { ticket, task, .. } in &mut queues.running {
+            if task.meter.has_advanced(task.executor.map(Usage::of).unwrap_or_default(), now) {
+                advancing_users.insert(ticket.user.clone());
+            } else if ticket.watched_since.is_some() {
+                stuck_jobs.insert(task.key.job);
+            }
+        }
+        let running = queues.running.iter().map(|it| (&it.ticket, it.task.key.job));
+        let waiting = queues.waiting.iter().map(|(ticket, (key, _))| (ticket, key.job));
+        let advancing = running.chain(waiting).filter(|(ticket, job)| {
+            ticket.watched_since.is_some_and(|since| now - since >= PROGRESS_INTERVAL)
+                && advancing_users.contains(&ticket.user)
+                && !stuck_jobs.contains(job)
+        });
+        BTreeSet::from_iter(advancing.map(|(_, job)| job)).into_iter().collect()
+    }
+
     pub fn is_idle(&self) -> bool {
         lock(&self.state).queues.is_empty()
     }
@@ -110,13 +136,14 @@ impl Pool {
         let (mut state, now) = (lock(&self.state), Instant::now());
         let result = change(&mut state);
         while let Some(next) = state.queues.next(now) {
-            let Some(thread) = self.thread_for(state.queues.waiting(next).0.job, &mut state) else {
+            let (_, (TaskKey { job, .. }, _)) = state.queues.waiting[next];
+            let Some(thread) = self.thread_for(job, &mut state) else {
                 break;
             };
             let queue = state.queues.start(next, now, |(key, work)| {
                 thread.work.send(work).expect("an idle thread is listed until it ends");
-                let (executor, paused_since, paused_for) = Default::default();
-                Task { key, thread: thread.number, executor, paused_since, paused_for }
+                let (executor, paused_since, paused_for, meter) = Default::default();
+                Task { key, thread: thread.number, executor, paused_since, paused_for, meter }
             });
             if queue == Queue::Preempting {
                 self.pause_for(MAX_PAUSE, &mut state);

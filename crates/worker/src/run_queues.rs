@@ -25,12 +25,14 @@ pub enum Queue {
     Reduce,
 }
 
-/// What decides when a task runs.
+/// What the pool knows of a task.
 #[derive(Clone)]
 pub struct Ticket {
     pub user: Arc<str>,
     pub queue: Queue,
     pub is_preemptible: bool,
+    /// When it was ordered, if the leader wants to hear of its progress.
+    pub watched_since: Option<Instant>,
 }
 
 pub struct Running<R> {
@@ -43,7 +45,7 @@ pub struct Running<R> {
 pub struct RunQueues<W, R> {
     threads: usize,
     /// By queue, and the oldest first. The leader bounds their number.
-    waiting: Vec<(Ticket, W)>,
+    pub waiting: Vec<(Ticket, W)>,
     pub running: Vec<Running<R>>,
 }
 
@@ -61,10 +63,6 @@ impl<W, R> RunQueues<W, R> {
         self.waiting.insert(at, (ticket, task));
     }
 
-    pub fn remove_waiting(&mut self, chosen: impl Fn(&W) -> bool) -> Vec<W> {
-        self.waiting.extract_if(.., |(_, task)| chosen(task)).map(|(_, task)| task).collect()
-    }
-
     /// The place in line of the task that should start now, if any should.
     pub fn next(&self, now: Instant) -> Option<usize> {
         let (all, short) = (self.count(|_| true), self.count(|it| now < it.began + LONG_TASK));
@@ -72,10 +70,6 @@ impl<W, R> RunQueues<W, R> {
         self.waiting.iter().position(|(Ticket { user, queue, .. }, _)| {
             self.has_room(*queue, all) || (self.has_room(*queue, short) && !is_running(user))
         })
-    }
-
-    pub fn waiting(&self, at: usize) -> &W {
-        &self.waiting[at].1
     }
 
     /// Starts the task at this place in line, and returns its queue.
@@ -117,7 +111,8 @@ mod tests {
         for (user, tasks) in submitted {
             now += gap;
             for &queue in *tasks {
-                queues.push(Ticket { user: (*user).into(), queue, is_preemptible: false }, ());
+                let (user, is_preemptible, watched_since) = ((*user).into(), false, None);
+                queues.push(Ticket { user, queue, is_preemptible, watched_since }, ());
                 while let Some(next) = queues.next(now) {
                     queues.start(next, now, drop);
                 }

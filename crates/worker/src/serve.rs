@@ -15,7 +15,7 @@ use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sluice_exchange::Exchange;
 use sluice_mapreduce::{Cache, Host, Registry};
-use sluice_protocol::{FromLeader, Hello, Inventory, ToLeader};
+use sluice_protocol::{FromLeader, Hello, Inventory, PROGRESS_INTERVAL, ToLeader};
 use sluice_store::{Scrub, Store};
 use sluice_wire::{Dialer, Security, Session};
 use std::convert::Infallible;
@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, interval_at, sleep};
 
 /// The delay between tries to connect grows with the outage. Workers are thus back soon after an
 /// election, and cost little during a long outage.
@@ -230,12 +230,17 @@ impl Node {
         renew.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut sync_tick = interval(sync_timer::TICK);
         sync_tick.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut watch = interval_at(Instant::now() + PROGRESS_INTERVAL, PROGRESS_INTERVAL);
+        watch.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let storage_slots = self.worker.storage_slots.clone();
         loop {
             tokio::select! {
                 _ = renew.tick(), if storage_slots.is_behind_switch() => storage_slots.renew(),
                 order = session.recv() => self.obey(order?, &session)?,
                 _ = measure.tick() => session.set_free_bytes(self.worker.store.free_bytes()),
+                _ = watch.tick() => for job in self.worker.pool.advancing_jobs() {
+                    self.worker.report(ToLeader::Progress(job));
+                },
                 _ = sync_tick.tick() => {
                     self.time_syncs(&session);
                     self.worker.pool.tick();

@@ -159,7 +159,8 @@ impl Worker {
 
 fn ticket(context: &JobContext, work: &Work<Store>) -> Ticket {
     let is_preemptible = matches!(work, Work::Map(it) if it.precedence == Precedence::Preemptible);
-    Ticket { user: context.user.clone(), queue: queue_for(work), is_preemptible }
+    let watched_since = work.can_time_out().then(Instant::now);
+    Ticket { user: context.user.clone(), queue: queue_for(work), is_preemptible, watched_since }
 }
 
 fn queue_for(work: &Work<Store>) -> Queue {

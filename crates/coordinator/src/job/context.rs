@@ -5,7 +5,7 @@ use super::policy::speculation;
 use super::trace::Trace;
 use crate::cluster::Cluster;
 use crate::network::{Flow, NodeId};
-use crate::tuning::{MAX_TRIES, MIN_TASK_TIMEOUT};
+use crate::tuning::MAX_TRIES;
 use sluice_protocol::*;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -58,6 +58,8 @@ pub(super) struct JobWorker {
     pub is_reducer: bool,
     /// Whether one of its tasks timed out, and it has finished none since.
     pub seems_hung: bool,
+    /// When it last said that its long tasks are making progress.
+    pub last_progress: Time,
     /// How many of the segments that it made were found damaged.
     pub damaged_segments: u32,
 }
@@ -152,8 +154,8 @@ impl Context<'_> {
         let (job, cluster) = (&*self.job, &*self.cluster);
         let seems_hung = |id: NodeId| job.workers.get(&id).is_some_and(|it| it.seems_hung);
         let mut others = cluster.workers().schedulable_for(cluster.now(), &job.program);
-        speculation::has_timed_out(job, cluster, began)
-            || (cluster.now() - began > MIN_TASK_TIMEOUT
+        speculation::has_timed_out(job, cluster, worker, began)
+            || (speculation::is_silent(job, cluster, worker, began)
                 && seems_hung(worker)
                 && others.any(|(id, _)| !seems_hung(id)))
     }
@@ -189,6 +191,7 @@ impl Context<'_> {
                 wave: 0,
                 is_reducer: false,
                 seems_hung: false,
+                last_progress: cluster.now(),
                 damaged_segments: 0,
             }
         });

@@ -222,6 +222,11 @@ impl RunningJob {
         self.handle(cluster, |_, cx| cx.stall(reason));
     }
 
+    /// A worker says that its long tasks are making progress.
+    pub fn note_progress(&mut self, cluster: &Cluster, worker: NodeId) {
+        self.core.workers.entry(worker).and_modify(|it| it.last_progress = cluster.now());
+    }
+
     /// The job's end is in the metadata, so it gives back all that it holds.
     fn close(self, cluster: &mut Cluster) {
         for &worker in self.core.workers.keys() {

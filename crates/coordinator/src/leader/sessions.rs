@@ -82,6 +82,9 @@ impl Leader {
                     TaskEvent::Failed(task, failure),
                 );
             }
+            ToLeader::Progress(job) if is_worker => {
+                self.jobs.with(cluster, job, |job, cluster| job.note_progress(cluster, node))
+            }
             ToLeader::Exported(number, result) if is_worker => self.exported(node, number, result),
             ToLeader::BorrowForStorage { number, access, bytes } if is_worker => {
                 self.loans.borrow_for_storage(cluster, node, number, access, bytes)

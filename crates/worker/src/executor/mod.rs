@@ -23,7 +23,7 @@ mod child;
 mod parent;
 
 pub use child::run_executor;
-pub use parent::{Executor, Services, kill_tree};
+pub use parent::{Executor, Services, kill_tree, process_tree};
 
 use crate::input::Shortcut;
 use serde::{Deserialize, Serialize};

@@ -199,11 +199,15 @@ impl Drop for Executor {
 }
 
 /// Kills a child of this process that has not been waited for, and the processes that it started.
-///
-/// They are listed first, breadth first, since each death hands its children to another parent. The
-/// first process of a `stream` sandbox is thus always among them, and takes the rest with it.
+/// They are listed first, since each death hands its children to another parent.
 pub fn kill_tree(child: Pid) {
-    let (mut tree, mut next) = (vec![child], 0);
+    process_tree(child).into_iter().for_each(|pid| _ = kill_process(pid, Signal::KILL));
+}
+
+/// A process and its descendants, breadth first. So the first process of a `stream` sandbox, whose
+/// death ends the rest, is among them however many those are.
+pub fn process_tree(root: Pid) -> Vec<Pid> {
+    let (mut tree, mut next) = (vec![root], 0);
     while let Some(parent) = tree.get(next).filter(|_| tree.len() < MAX_DESCENDANTS) {
         for thread in fs::read_dir(format!("/proc/{parent}/task")).into_iter().flatten().flatten() {
             let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
@@ -211,5 +215,5 @@ pub fn kill_tree(child: Pid) {
         }
         next += 1;
     }
-    tree.into_iter().for_each(|pid| _ = kill_process(pid, Signal::KILL));
+    tree
 }

@@ -56,6 +56,11 @@ impl<D: Disk> Work<D> {
         }
     }
 
+    /// Whether the leader gives it up if it shows no progress. A slow map is only raced.
+    pub fn can_time_out(&self) -> bool {
+        matches!(self, Work::Flush(_) | Work::Reduce(_) | Work::Stage(_))
+    }
+
     /// The attempts that an inventory lists as busy while the task runs.
     pub(super) fn attempts(&self) -> Vec<(AttemptId, Split)> {
         match self {

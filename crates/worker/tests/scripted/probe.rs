@@ -58,6 +58,13 @@ impl Job for Probe {
     ) -> Result<()> {
         while let Some((key, _)) = records.next()? {
             wait_at("reduce", key);
+            match key {
+                b"sleep" => std::thread::sleep(std::time::Duration::MAX),
+                b"spin" => loop {
+                    std::hint::spin_loop()
+                },
+                _ => {}
+            }
             out.write_all(&[key, b"\n"].concat()).map_err(unwritable)?;
         }
         Ok(())

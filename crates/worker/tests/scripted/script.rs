@@ -76,7 +76,9 @@ impl Rig {
         );
         let mut config = Flags::parse_from(flags.split_whitespace()).config;
         config.executor_arguments =
-            ["--exact", "script::executor", "--ignored", "--quiet"].map(String::from).into();
+            ["--exact", "script::executor", "--ignored", "--test-threads=1", "--quiet"]
+                .map(String::from)
+                .into();
         let (end, ended) = oneshot::channel();
         let serve =
             sluice_worker::serve_until(config, Registry::default().with::<Probe>(), async {

@@ -210,3 +210,22 @@ async fn one_users_endless_tasks_hold_neither_every_place_nor_all_memory() {
     leader.flush(10, &[3]).await.unwrap();
     leader.reduce(20, 0, &[10]).await.unwrap();
 }
+
+/// This takes three intervals of a worker's real clock.
+#[tokio::test]
+async fn a_reduce_that_computes_is_said_to_make_progress_and_one_that_waits_is_not() {
+    async fn reducing(rig: &Rig, line: &str) -> Leader {
+        let mut leader = rig.session().await;
+        leader.map(rig.task(1, line)).await.unwrap();
+        leader.flush(10, &[1]).await.unwrap();
+        leader.begin_reduce(20, 1, &[10]);
+        leader
+    }
+    let (idle_rig, busy_rig) = (Rig::start().await, Rig::start().await);
+    let mut idle = reducing(&idle_rig, "sleep").await;
+    let mut busy = reducing(&busy_rig, "spin").await;
+    for _ in 0..2 {
+        assert_eq!(busy.hear().await, Some(ToLeader::Progress(JOB)));
+    }
+    idle.settle().await;
+}

@@ -190,14 +190,24 @@ fn racer(view: &MapView, attempt: &Attempt, thread_speed: f64, idle: &[Idle]) ->
     })
 }
 
+/// Whether a worker has gone for long without ending a task or reporting progress on it.
+pub(in crate::job) fn is_silent(job: &JobCore, cluster: &Cluster, id: NodeId, began: Time) -> bool {
+    let heard = job.workers.get(&id).map_or(began, |worker| worker.last_progress.max(began));
+    cluster.now() - heard > MIN_TASK_TIMEOUT
+}
+
 /// Whether a flush or a reduce that began at this time should be tried on another worker.
 ///
-/// A disk may hang while its process still sends heartbeats, and nothing tells such a task from a
-/// long one. So the timeout grows with the job: a task that is merely long is seldom repeated, and
-/// never without end.
-pub(in crate::job) fn has_timed_out(job: &JobCore, cluster: &Cluster, began: Time) -> bool {
-    let timeout = MIN_TASK_TIMEOUT.max((began - job.started) * TASK_TIMEOUT_FACTOR);
-    cluster.now() - began > timeout
+/// A disk may hang while its process still sends heartbeats. A task that only waits for a slow one
+/// shows no progress either, so the timeout grows with the job, and no task is repeated without end.
+pub(in crate::job) fn has_timed_out(
+    job: &JobCore,
+    cluster: &Cluster,
+    worker: NodeId,
+    began: Time,
+) -> bool {
+    is_silent(job, cluster, worker, began)
+        && cluster.now() - began > (began - job.started) * TASK_TIMEOUT_FACTOR
         && cluster.workers().schedulable_for(cluster.now(), &job.program).nth(1).is_some()
 }
 
@@ -206,6 +216,7 @@ pub(in crate::job) fn timed_out_flushes(view: &MapView) -> Vec<AttemptId> {
     view.attempts.ids_where(|attempt| {
         let began = view.job.workers[&attempt.worker].last_flush;
         matches!(attempt.state, AttemptState::Flushing(_))
-            && began.is_some_and(|began| has_timed_out(view.job, view.cluster, began))
+            && began
+                .is_some_and(|began| has_timed_out(view.job, view.cluster, attempt.worker, began))
     })
 }

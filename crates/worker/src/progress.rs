@@ -1,0 +1,84 @@
+//! Tells a task that is long from one that hangs, by what the kernel knows of its executor.
+//!
+//! This asks nothing of a job's code, and costs a task nothing until it has run for a while.
+
+use crate::executor::process_tree;
+use rustix::process::Pid;
+use std::fs;
+use std::time::{Duration, Instant};
+
+/// A task that has less of a core than this is waiting for something that hardly moves.
+const MIN_CPU_SHARE: f64 = 0.01;
+/// A task that computes for this long without reading or writing a byte may be in an endless loop.
+const MAX_TIME_WITHOUT_IO: Duration = Duration::from_secs(3600);
+/// The unit of processor time in `/proc`, on every Linux.
+const TICKS_PER_S: f64 = 100.0;
+
+/// What an executor and the programs that it started have done so far.
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    cpu_s: f64,
+    io_bytes: u64,
+}
+
+impl Usage {
+    /// See proc_pid_stat(5) and proc_pid_io(5). Both include the children that have ended.
+    pub fn of(executor: Pid) -> Usage {
+        let sum = |text: &str, first, count| -> u64 {
+            text.split_whitespace().skip(first).take(count).flat_map(str::parse::<u64>).sum()
+        };
+        let mut usage = Usage::default();
+        for pid in process_tree(executor) {
+            let read = |name| fs::read_to_string(format!("/proc/{pid}/{name}")).unwrap_or_default();
+            let ticks = read("stat").rsplit_once(')').map_or(0, |(_, rest)| sum(rest, 11, 4));
+            usage.cpu_s += ticks as f64 / TICKS_PER_S;
+            usage.io_bytes += sum(&read("io"), 0, 4);
+        }
+        usage
+    }
+}
+
+/// Follows one task.
+#[derive(Default)]
+pub struct ProgressMeter(Option<Reading>);
+
+struct Reading {
+    usage: Usage,
+    at: Instant,
+    last_io: Instant,
+}
+
+impl ProgressMeter {
+    /// Whether the task has made progress since the last call. In the first, it is taken to have.
+    pub fn has_advanced(&mut self, usage: Usage, now: Instant) -> bool {
+        let Some(last) = self.0.replace(Reading { usage, at: now, last_io: now }) else {
+            return true;
+        };
+        let last_io = if usage.io_bytes == last.usage.io_bytes { last.last_io } else { now };
+        self.0 = Some(Reading { usage, at: now, last_io });
+        usage.cpu_s - last.usage.cpu_s >= MIN_CPU_SHARE * (now - last.at).as_secs_f64()
+            && now - last_io < MAX_TIME_WITHOUT_IO
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For how many minutes, up to a day, a task that does so much in each is said to advance.
+    fn minutes_of_progress(cpu_s: f64, io_bytes: u64) -> usize {
+        let (mut meter, began) = (ProgressMeter::default(), Instant::now());
+        let advances = |&minute: &u64| {
+            let usage = Usage { cpu_s: cpu_s * minute as f64, io_bytes: io_bytes * minute };
+            meter.has_advanced(usage, began + Duration::from_mins(minute))
+        };
+        (0..1440).take_while(advances).count()
+    }
+
+    #[test]
+    fn a_task_advances_while_it_computes_and_now_and_then_moves_a_byte() {
+        assert_eq!(minutes_of_progress(2.0, 1), 1440);
+        assert_eq!(minutes_of_progress(60.0, 0), 60);
+        assert_eq!(minutes_of_progress(0.1, 100_000), 1);
+    }
+}
