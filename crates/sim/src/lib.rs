@@ -20,9 +20,11 @@ mod export;
 mod fair_share;
 mod faults;
 pub mod fleet;
+mod named;
 mod nightly;
 mod randomized;
 mod restore;
+mod rows;
 #[cfg(test)]
 mod scenarios;
 mod sickness;
