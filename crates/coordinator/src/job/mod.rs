@@ -222,8 +222,9 @@ impl RunningJob {
         self.handle(cluster, |_, cx| cx.stall(reason));
     }
 
-    pub fn died(&mut self, cluster: &mut Cluster, worker: NodeId, death: Death) {
-        self.handle(cluster, |stages, cx| stages.map.died(cx, worker, death));
+    /// A worker says that its long tasks are making progress.
+    pub fn note_progress(&mut self, cluster: &Cluster, worker: NodeId) {
+        self.core.workers.entry(worker).and_modify(|it| it.last_progress = cluster.now());
     }
 
     /// The job's end is in the metadata, so it gives back all that it holds.
