@@ -26,7 +26,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// An event of a long-running request.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Notice {
-    /// The request is held up, for this reason, and will be tried again.
+    /// The request is held up, for this reason.
     Waiting(String),
     /// The work goes on by a slower way than usual, for this reason.
     Detour(String),
@@ -165,6 +165,7 @@ impl Client {
                 exchange.as_ref().map(|held| &held.0),
                 &self.observer,
                 hear,
+                &mut retries.cause,
             );
             match tokio::time::timeout(
                 if deadline == Deadline::SinceStart { left() } else { Duration::MAX },
@@ -223,6 +224,7 @@ async fn ask(
     exchange: Option<&Exchange>,
     observer: &Observer,
     hear: &(dyn Fn(u32, TaskResult) + Sync),
+    cause: &mut String,
 ) -> io::Result<std::result::Result<Reply, Refusal>> {
     if let Some(exchange) = exchange {
         exchange.attach(session.uplink(), session.socket_limits);
@@ -234,6 +236,10 @@ async fn ask(
             (FromLeader::Transfer(order), Some(exchange)) => exchange.order(order),
             (FromLeader::Hashed(_, progress), _) => observer(Notice::Hashed(progress)),
             (FromLeader::Exported(task, result), _) => hear(task, result),
+            (FromLeader::SlowCommit(why), _) => {
+                observer(Notice::Waiting(format!("waiting for the schedulers: {why}")));
+                *cause = why;
+            }
             (FromLeader::Goodbye(reason), _) => return Err(io::Error::other(reason)),
             _ => {}
         }

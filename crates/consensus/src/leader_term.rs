@@ -15,12 +15,13 @@ use openraft::raft::WriteOption;
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use openraft::{LinearizerOption, ReadPolicy};
 use sluice_protocol::encoding::{Version, encode_versioned};
+use sluice_protocol::units::show_bytes;
 use sluice_protocol::{Term, Time};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::sync::Notify;
+use std::time::{Duration, Instant};
+use tokio::sync::{Notify, watch};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
@@ -31,6 +32,9 @@ const CONFIRM_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How long a leader goes on without hearing from a quorum.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A commit that takes longer than this is explained.
+const SLOW_COMMIT: Duration = Duration::from_secs(2);
 
 /// What a leader is told, in order.
 #[derive(Debug, PartialEq)]
@@ -55,7 +59,15 @@ pub struct LeaderTerm<S: State> {
 /// is over.
 pub struct Proposer<S: State> {
     changes: UnboundedSender<S::Change>,
-    confirm_now: Arc<Notify>,
+    shared: Arc<Shared>,
+}
+
+/// What the proposers of a term have in common with its task.
+struct Shared {
+    peers: Peers,
+    confirm_now: Notify,
+    /// When the batch that is being committed was begun, and its size.
+    batch: watch::Sender<Option<(Instant, u64)>>,
 }
 
 impl<S: State> Proposer<S> {
@@ -67,7 +79,19 @@ impl<S: State> Proposer<S> {
 
     /// Asks for a [`LeaderEvent::QuorumConfirmed`] at once, instead of after the usual interval.
     pub fn confirm_soon(&self) {
-        self.confirm_now.notify_one();
+        self.shared.confirm_now.notify_one();
+    }
+
+    /// If the changes that were proposed first are slow to commit, says why.
+    pub fn slow_commit(&self) -> Option<String> {
+        let (began, bytes) = self.shared.batch.borrow().filter(|it| it.0.elapsed() > SLOW_COMMIT)?;
+        let delays = self.shared.peers.delays();
+        let cause = match delays.is_empty() {
+            true => "no follower is behind; check the leader's own disk".into(),
+            false => delays.join("; "),
+        };
+        let (size, seconds) = (show_bytes(bytes), began.elapsed().as_secs());
+        Some(format!("a commit of {size} has taken {seconds} s so far: {cause}"))
     }
 }
 
@@ -82,20 +106,15 @@ impl<S: State> LeaderTerm<S> {
     ) -> (LeaderTerm<S>, S) {
         let (reporter, events) = unbounded_channel();
         let (changes, proposed) = unbounded_channel();
-        let proposer = Proposer { changes, confirm_now: Arc::default() };
+        let shared =
+            Arc::new(Shared { peers, confirm_now: Notify::new(), batch: Default::default() });
+        let proposer = Proposer { changes, shared: shared.clone() };
         let state = machine.follow(term, reporter.clone());
-        let confirm_now = proposer.confirm_now.clone();
-        // The log moves to a newer version only once every member can read it, and never back. No
-        // other member writes during this term, so the version need not be looked up again.
-        let mut log_version = machine.log_version();
-        let next_version = move || {
-            log_version = log_version.max(peers.common_version().unwrap_or(log_version));
-            log_version
-        };
+        let log_version = machine.log_version();
         let task = tokio::spawn(async move {
             let Err(end) = tokio::select! {
-                end = keep_confirming(&raft, term, &confirm_now, reporter) => end,
-                end = keep_proposing(&raft, term, proposed, next_version) => end,
+                end = keep_confirming(&raft, term, &shared.confirm_now, reporter) => end,
+                end = keep_proposing(&raft, term, proposed, &shared, log_version) => end,
             };
             end
         });
@@ -109,10 +128,7 @@ impl<S: State> LeaderTerm<S> {
 
     /// A handle for proposing changes.
     pub fn proposer(&self) -> Proposer<S> {
-        Proposer {
-            changes: self.proposer.changes.clone(),
-            confirm_now: self.proposer.confirm_now.clone(),
-        }
+        Proposer { changes: self.proposer.changes.clone(), shared: self.proposer.shared.clone() }
     }
 
     /// The next event. An error says why the term is over, and this must not be called after one.
@@ -161,7 +177,8 @@ async fn keep_proposing<S: State>(
     raft: &Raft<S>,
     term: Term,
     mut proposed: UnboundedReceiver<S::Change>,
-    mut next_version: impl FnMut() -> Version,
+    shared: &Shared,
+    mut version: Version,
 ) -> io::Result<Infallible> {
     const BATCH_CHANGES: usize = 256;
     loop {
@@ -169,9 +186,12 @@ async fn keep_proposing<S: State>(
         if proposed.recv_many(&mut batch, BATCH_CHANGES).await == 0 {
             return Err(io::Error::other("the leader resigned"));
         }
-        let version = next_version();
+        // The log moves to a newer version only once every member can read it, and never back. No
+        // other member writes during this term, so the log's version need not be looked up again.
+        version = version.max(shared.peers.common_version().unwrap_or(version));
         let encoded =
             Bytes::from(spawn_blocking(move || encode_versioned(version, &batch)).await??);
+        shared.batch.send_replace(Some((Instant::now(), encoded.len() as u64)));
         for start in (0..encoded.len()).step_by(CHUNK_BYTES) {
             let end = encoded.len().min(start + CHUNK_BYTES);
             let chunk = EntryChunk {
@@ -181,6 +201,7 @@ async fn keep_proposing<S: State>(
             };
             commit(raft, term, chunk).await?;
         }
+        shared.batch.send_replace(None);
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::catch_up::{LogPosition, catch_up};
 use crate::duplicate_id::Verdict;
 use crate::leader_term::{self, LeaderTerm, Raft};
-use crate::peers::{Call, Greeting, MAX_CALL_BYTES, Peers, Reply};
+use crate::peers::{Call, Greeting, MAX_CALL_BYTES, Peers, Progress, Reply};
 use crate::raft::{self, Snapshot};
 use crate::state_machine::StateMachine;
 use crate::store::LogStore;
@@ -17,6 +17,7 @@ use sluice_wire::{Opening, Receiver, Security, Sender};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -28,6 +29,9 @@ const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long a silent leader is still named as the leader.
 const LEADER_SILENCE: Duration = Duration::from_secs(1);
+
+/// How often a caller is told that its entries are still being stored.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// How long an idle connection is kept. Its caller may have vanished without closing it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -222,23 +226,40 @@ impl<S: State> Member<S> {
         }
         // A call can only follow the reply to the one before, so the caller was alive after that.
         let (mut receiver, mut replied) = (receiver.retype(MAX_CALL_BYTES), None);
+        let mut send = async |reply| {
+            sender.feed(&(me, reply));
+            sender.flush_unless_stalled(IDLE_TIMEOUT).await
+        };
         loop {
-            let call =
-                self.peers.unless_duplicate(receiver.recv_unless_silent(IDLE_TIMEOUT)).await?;
+            let arrival = async { timeout(IDLE_TIMEOUT, receiver.recv_or_progress()).await? };
+            let Some(call) = self.peers.unless_duplicate(arrival).await? else {
+                let bytes = receiver.unfinished_bytes() as u64;
+                send(Reply::Progress(Progress::Receiving(bytes))).await?;
+                continue;
+            };
             let verdict = match call {
                 Call::Identify => Verdict::Member,
                 _ => self.peers.judge_caller(&caller, receiver.version(), replied).await,
             };
             let reply = match verdict {
-                Verdict::Member => self
-                    .reply(caller.from, call)
-                    .await
-                    .unwrap_or_else(|error| Reply::Refused(error.to_string())),
+                Verdict::Member => {
+                    // A vote is of no use if it is late, so nobody is asked to wait for one.
+                    let stores = matches!(call, Call::Append(_) | Call::Snapshot(..));
+                    let mut reply = pin!(self.reply(caller.from, call));
+                    loop {
+                        match timeout(PROGRESS_INTERVAL, &mut reply).await {
+                            Ok(Ok(reply)) => break reply,
+                            Ok(Err(error)) => break Reply::Refused(error.to_string()),
+                            Err(_) if stores => send(Reply::Progress(Progress::Storing)).await?,
+                            Err(_) => {}
+                        }
+                    }
+                }
                 Verdict::Unproven => Reply::Repeat,
                 Verdict::Duplicate => Reply::Duplicate,
             };
             replied = Some(std::time::Instant::now());
-            timeout(IDLE_TIMEOUT, sender.send(&(me, reply))).await??;
+            send(reply).await?;
         }
     }
 

@@ -2,6 +2,9 @@
 //!
 //! Raft uses a separate [`PeerClient`] for heartbeats, for entries and for snapshots, so a long
 //! message never delays a short one.
+//!
+//! No timeout depends on a message's size, because nobody knows the link's rate. The one called
+//! reports its [`Progress`] instead, and a call fails only when those reports stop.
 
 use crate::catch_up::LogPosition;
 use crate::duplicate_id::{ProcessHistory, ProcessId, Verdict};
@@ -10,11 +13,11 @@ use crate::store::{LogStore, RaftState};
 use crate::{Config, MemberId};
 use bytes::Bytes;
 use futures_util::future::join_all;
-use openraft::EntryPayload;
 use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::MissingSchedulers;
 use sluice_protocol::encoding::Version;
+use sluice_protocol::units::show_bytes;
 use sluice_wire::{Opening, Receiver, Role, Sender, framed_with};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -28,10 +31,13 @@ use tokio::time::timeout;
 pub const MAX_CALL_BYTES: usize = 1 << 30;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a peer may be silent after a call.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same, once it has reported progress. There is then more to lose by starting again, and the
+/// link may be so full that TCP has to resend a packet several times.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A peer that has left a call unanswered for this long is reported as missing.
 const MISSING_AFTER: Duration = Duration::from_millis(500);
-const SLOWEST_LINK_BYTES_PER_S: f64 = 250e3;
 
 /// Follows [`Opening::Peer`]. It reveals a wrong `--peers`, which could otherwise let two quorums
 /// form.
@@ -83,25 +89,17 @@ pub enum Reply {
     Refused(String),
     /// It is alive, but may not take part in Raft yet.
     CatchingUp,
+    /// The answer is still to come.
+    Progress(Progress),
 }
 
-impl Call {
-    fn timeout(&self) -> Duration {
-        let bytes = match self {
-            Call::Snapshot(_, _, bytes) => bytes.len(),
-            Call::Append(request) => (request.entries.iter())
-                .map(|entry| {
-                    if let EntryPayload::Normal(chunk) = &entry.payload {
-                        chunk.bytes.len()
-                    } else {
-                        0
-                    }
-                })
-                .sum(),
-            _ => 0,
-        };
-        CALL_TIMEOUT + Duration::from_secs_f64(bytes as f64 / SLOWEST_LINK_BYTES_PER_S)
-    }
+/// How far the one called has come with a long call.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Progress {
+    /// So many of its bytes have arrived.
+    Receiving(u64),
+    /// All have, and are being applied or synced.
+    Storing,
 }
 
 impl Reply {
@@ -138,9 +136,17 @@ struct Peer {
     accepted_entries: Option<Instant>,
     /// When it was first called after it was last heard.
     unanswered_since: Option<Instant>,
+    /// When the latest long call to it began, and what it last said of that call, until it ends.
+    progress: Option<(Instant, Progress)>,
     /// The version last agreed with it, once it has been heard.
     version: Option<Version>,
     processes: ProcessHistory,
+}
+
+impl Peer {
+    fn is_missing(&self) -> bool {
+        self.unanswered_since.is_some_and(|since| since.elapsed() > MISSING_AFTER)
+    }
 }
 
 impl Peers {
@@ -150,6 +156,7 @@ impl Peers {
             announced: at.clone(),
             accepted_entries: None,
             unanswered_since: None,
+            progress: None,
             version: None,
             processes: ProcessHistory::default(),
         };
@@ -184,11 +191,22 @@ impl Peers {
     /// The peers that do not answer. A member with no leader keeps calling all of them, either to
     /// catch up or to ask for their votes.
     pub fn missing(&self) -> MissingSchedulers {
-        let is_missing = |since: Instant| since.elapsed() > MISSING_AFTER;
         let peers = self.peers();
-        let missing =
-            peers.iter().filter(|(_, peer)| peer.unanswered_since.is_some_and(is_missing));
+        let missing = peers.iter().filter(|(_, peer)| peer.is_missing());
         MissingSchedulers(missing.map(|(id, peer)| (*id, peer.announced.clone())).collect())
+    }
+
+    /// Says what each peer that holds up a commit is doing.
+    pub fn delays(&self) -> Vec<String> {
+        let describe = |(id, peer): (&MemberId, &Peer)| match peer.progress {
+            Some((since, Progress::Receiving(bytes))) => {
+                let rate = show_bytes((bytes as f64 / since.elapsed().as_secs_f64()) as u64);
+                Some(format!("scheduler {id} is receiving the log at {rate}/s"))
+            }
+            Some((_, Progress::Storing)) => Some(format!("scheduler {id} is waiting for its disk")),
+            None => peer.is_missing().then(|| format!("scheduler {id} does not answer")),
+        };
+        self.peers().iter().filter_map(describe).collect()
     }
 
     /// The newest version that every member speaks, if all have been heard since this one started.
@@ -248,7 +266,7 @@ impl Peers {
         let announced = self.with_peer(id, |peer| peer.announced.clone());
         let addresses = BTreeSet::from([&self.config.members[&id], &announced]);
         let who = async |address: &String| {
-            ask(&mut self.connect(id, address).await?, &Call::Identify).await
+            self.ask(id, &mut self.connect(id, address).await?, &Call::Identify).await
         };
         let asked = addresses.into_iter().map(|address| timeout(CONNECT_TIMEOUT, who(address)));
         join_all(asked)
@@ -301,6 +319,30 @@ impl Peers {
         Ok((receiver, sender.retype()))
     }
 
+    /// Sends a call and waits for its answer, for as long as the peer reports progress.
+    async fn ask(
+        &self,
+        to: MemberId,
+        (receiver, sender): &mut Connection,
+        call: &Call,
+    ) -> io::Result<(ProcessId, Reply)> {
+        let long_call = LongCall { peers: self, to, began: Instant::now() };
+        let answer = async {
+            receiver.forget_silence();
+            let mut silence = CALL_TIMEOUT;
+            loop {
+                match receiver.recv_unless_silent(silence).await? {
+                    (_, Reply::Progress(progress)) => {
+                        self.with_peer(to, |it| it.progress = Some((long_call.began, progress)));
+                        silence = STALL_TIMEOUT;
+                    }
+                    answer => return Ok(answer),
+                }
+            }
+        };
+        tokio::try_join!(sender.send(call), answer).map(|((), answer)| answer)
+    }
+
     fn try_other_address(&self, to: MemberId, failed: &str) {
         let configured = &self.config.members[&to];
         self.with_peer(to, |peer| {
@@ -320,9 +362,17 @@ impl Peers {
 
 type Connection = (Receiver<(ProcessId, Reply)>, Sender<Call>);
 
-async fn ask((receiver, sender): &mut Connection, call: &Call) -> io::Result<(ProcessId, Reply)> {
-    timeout(call.timeout(), sender.send(call)).await??;
-    receiver.recv_unless_silent(call.timeout()).await
+/// Ends what a peer has reported of one call when that call ends, or is dropped.
+struct LongCall<'a> {
+    peers: &'a Peers,
+    to: MemberId,
+    began: Instant,
+}
+
+impl Drop for LongCall<'_> {
+    fn drop(&mut self) {
+        self.peers.with_peer(self.to, |peer| peer.progress.take_if(|it| it.0 == self.began));
+    }
 }
 
 pub struct PeerClient {
@@ -351,8 +401,8 @@ impl PeerClient {
             Some(connection) => connection,
             None => peers.connect(to, &peers.with_peer(to, |peer| peer.address.clone())).await?,
         };
-        let (process, reply) = match ask(&mut connection, &call).await? {
-            (_, Reply::Repeat) => ask(&mut connection, &call).await?,
+        let (process, reply) = match peers.ask(to, &mut connection, &call).await? {
+            (_, Reply::Repeat) => peers.ask(to, &mut connection, &call).await?,
             answer => answer,
         };
         if !matches!(reply, Reply::Refused(_)) {
@@ -367,7 +417,7 @@ impl PeerClient {
                 if verdict == Verdict::Duplicate {
                     // A follower calls nobody for as long as it is called, and so would never
                     // learn.
-                    ask(&mut connection, &Call::Duplicate).await?;
+                    peers.ask(to, &mut connection, &Call::Duplicate).await?;
                 }
                 if verdict != Verdict::Member {
                     return Err(io::Error::other(format!(

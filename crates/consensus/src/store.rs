@@ -6,10 +6,10 @@
 
 use crate::MemberId;
 use crate::disk::Disk;
-use crate::raft::{Entry, LogId, SnapshotMeta, Types, Vote};
+use crate::raft::{CHUNK_BYTES, Entry, LogId, SnapshotMeta, Types, Vote};
 use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
-use openraft::{LogState, RaftLogReader};
+use openraft::{EntryPayload, LogState, RaftLogReader};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
@@ -164,6 +164,20 @@ impl RaftLogReader<Types> for LogStore {
         R: RangeBounds<u64> + Clone + Debug + Send,
     {
         Ok(self.read(|state| state.log.range(range).map(|(_, entry)| entry.clone()).collect()))
+    }
+
+    /// What one message to a follower carries. A follower that is far behind thus keeps what it
+    /// has received if its connection breaks.
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let (mut entries, mut bytes) = (self.try_get_log_entries(start..end).await?, 0);
+        entries.retain(|entry| {
+            let fits = bytes < CHUNK_BYTES;
+            if let EntryPayload::Normal(chunk) = &entry.payload {
+                bytes += chunk.bytes.len();
+            }
+            fits
+        });
+        Ok(entries)
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

@@ -174,6 +174,8 @@ pub struct ClusterStatus {
     /// Every scheduler. The leader's state machine knows of none and leaves this for the server to
     /// fill in.
     pub schedulers: Vec<SchedulerStatus>,
+    /// Why they are slow to commit, if they are.
+    pub slow_commit: Option<String>,
 }
 
 /// How the slots' time was spent in this term, by the leader's clock.

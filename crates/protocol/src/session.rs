@@ -170,6 +170,8 @@ pub enum FromLeader {
     StopExport(u64),
     /// To a client: the result of its [`ExportTask`] that has this id.
     Exported(u32, Result<Exported, Failure>),
+    /// To a client: why the schedulers are slow to commit, which may be holding up its request.
+    SlowCommit(String),
 }
 
 /// How much of some files has been hashed.

@@ -14,11 +14,15 @@ use sluice_coordinator::{Change, Command, Event, Leader, SessionId};
 use sluice_protocol::{FromLeader, Hello, Reply, Role, Time, ToLeader};
 use sluice_wire::now;
 use std::collections::VecDeque;
+use std::time::Duration;
 use tokio::sync::mpsc;
 
 /// A session that is this many messages behind is dropped. Its node will reconnect and send its
 /// inventory again.
 const OUTBOX_MESSAGES: usize = 1 << 16;
+
+/// How often a slow commit is explained, in the log and to the clients.
+const EXPLANATION_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct Driver {
     pub pacing: Pacing,
@@ -29,18 +33,20 @@ pub struct Driver {
     next_session: u64,
     /// What waits for a confirmation, and when it came. Each session limits its own share.
     held: VecDeque<(Time, SessionId, Event)>,
+    next_explanation: Time,
 }
 
 struct Session {
     outbox: mpsc::Sender<FromLeader>,
     /// Whether the leader has been told of it.
     known: bool,
+    is_client: bool,
 }
 
 impl Driver {
     pub fn new(leader: Leader, proposer: Proposer<ReplicatedMeta>, scheduler: Handle) -> Driver {
-        let (pacing, sessions, held) = Default::default();
-        Driver { pacing, leader, proposer, scheduler, sessions, next_session: 0, held }
+        let (pacing, sessions, next_session, held, next_explanation) = Default::default();
+        Driver { pacing, leader, proposer, scheduler, sessions, next_session, held, next_explanation }
     }
 
     /// Opens a session, and returns what is to be sent on it. That ends when the leader closes the
@@ -49,7 +55,7 @@ impl Driver {
         self.next_session += 1;
         let (id, (outbox, outgoing)) =
             (SessionId(self.next_session), mpsc::channel(OUTBOX_MESSAGES));
-        self.sessions.insert(id, Session { outbox, known: false });
+        self.sessions.insert(id, Session { outbox, known: false, is_client: hello.worker.is_none() });
         self.hold(id, Event::Opened(id, hello, role));
         (id, outgoing)
     }
@@ -66,12 +72,26 @@ impl Driver {
         }
     }
 
+    pub fn receiving(&mut self, id: SessionId) {
+        self.handle(Event::Receiving(id));
+    }
+
     pub fn close(&mut self, id: SessionId) {
         self.forget(id);
         self.run_commands();
     }
 
     pub fn tick(&mut self) {
+        if now() >= self.next_explanation
+            && let Some(why) = self.proposer.slow_commit()
+        {
+            self.next_explanation = now() + EXPLANATION_INTERVAL;
+            tracing::warn!("{why}");
+            let clients = self.sessions.iter().filter(|(_, it)| it.known && it.is_client);
+            for id in Vec::from_iter(clients.map(|(id, _)| *id)) {
+                self.send(id, FromLeader::SlowCommit(why.clone()));
+            }
+        }
         self.handle(Event::Tick);
     }
 
@@ -113,6 +133,7 @@ impl Driver {
     fn send(&mut self, id: SessionId, mut message: FromLeader) {
         if let FromLeader::Reply(_, Ok(Reply::Cluster(cluster))) = &mut message {
             cluster.schedulers = self.scheduler.status().members;
+            cluster.slow_commit = self.proposer.slow_commit();
         }
         if self.sessions.get(&id).is_some_and(|session| session.outbox.try_send(message).is_err()) {
             tracing::warn!("session {} does not read what it is sent, and is dropped", id.0);

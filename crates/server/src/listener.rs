@@ -120,7 +120,8 @@ impl Listener {
             }
             Opening::Relay(user, role, request) => {
                 let reply = self.scheduler.request(&user, role, *request).await;
-                timeout(OPENING_TIMEOUT, sender.send(&FromLeader::Reply(0, reply))).await?
+                sender.feed(&FromLeader::Reply(0, reply));
+                sender.flush_unless_stalled(OPENING_TIMEOUT).await
             }
             Opening::Session(_) if !self.scheduler.leads() => {
                 timeout(SESSION_TIMEOUT, sender.send(&self.scheduler.redirection())).await?

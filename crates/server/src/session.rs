@@ -15,14 +15,14 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
-use tokio::time::{Instant, interval_at, sleep, timeout};
+use tokio::time::{Instant, interval_at, sleep};
 
 /// A session with more requests than this whose replies it has not yet been sent is dropped.
 const MAX_UNANSWERED: usize = 1024;
 
 const MESSAGES_PER_WRITE: usize = 256;
 
-/// A session that takes longer than this to accept one write is dropped.
+/// A session that accepts no byte for this long is dropped.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Someone who wants a session, and whose role has been established.
@@ -90,7 +90,10 @@ async fn read(
     unanswered: &Cell<usize>,
 ) -> io::Result<()> {
     while unanswered.get() <= MAX_UNANSWERED {
-        let message = receiver.recv().await?;
+        let Some(message) = receiver.recv_or_progress().await? else {
+            driver.borrow_mut().receiving(id);
+            continue;
+        };
         unanswered.update(|count| count + usize::from(matches!(message, ToLeader::Request(..))));
         driver.borrow_mut().received(id, message);
         let bytes = receiver.last_frame_bytes();
@@ -115,7 +118,7 @@ async fn write(
                 unanswered.update(|count| count.saturating_sub(1));
             }
         }
-        timeout(WRITE_TIMEOUT, sender.flush()).await??;
+        sender.flush_unless_stalled(WRITE_TIMEOUT).await?;
     }
     Ok(())
 }

@@ -247,9 +247,10 @@ pub fn nodes(cluster: &ClusterStatus) -> String {
         )
     });
     format!(
-        "{}\n{}{}\n{} of {} in use, at {} each; {} waiting{}",
+        "{}\n{}{}{}\n{} of {} in use, at {} each; {} waiting{}",
         headed(["SCHEDULER", "ADDRESS", "STATE"], schedulers),
         missing_schedulers(&cluster.schedulers).unwrap_or_default(),
+        cluster.slow_commit.as_ref().map_or(String::new(), |why| format!("{why}\n\n")),
         headed(
             ["WORKER", "MACHINE", "ADDRESS", "STATE", "MAPPING", "SPEED", "STORED", "FREE"],
             rows

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 /// A limit that suits a session. Its largest messages are a job's program and a worker's inventory.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -26,6 +26,8 @@ pub const GREETING: [u8; 5] = greeting(Versions::SUPPORTED);
 
 /// The last version whose greeting had one version byte rather than two.
 const LAST_WITHOUT_NEGOTIATION: Version = 2;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 const READ_BYTES: usize = 4 << 10;
@@ -98,9 +100,26 @@ impl<In: DeserializeOwned> Receiver<In> {
     /// The next message. Cancelling the call loses nothing.
     pub async fn recv(&mut self) -> io::Result<In> {
         loop {
+            if let Some(message) = self.recv_or_progress().await? {
+                return Ok(message);
+            }
+        }
+    }
+
+    /// Like [`recv`](Self::recv), but also returns `None` twice a second while the bytes of a long
+    /// message keep arriving. This tells a slow link from a dead one.
+    pub async fn recv_or_progress(&mut self) -> io::Result<Option<In>> {
+        let mut first_heard = None;
+        loop {
             if let Some(body) = self.inbox.take_frame(self.max_frame_bytes)? {
                 self.last_frame_bytes = body.len();
-                return decode(self.version, body);
+                return decode(self.version, body).map(Some);
+            }
+            if self.unfinished_bytes() > 0 {
+                let heard = self.inbox.heard;
+                if heard - *first_heard.get_or_insert(heard) >= PROGRESS_INTERVAL {
+                    return Ok(None);
+                }
             }
             self.inbox.read_more().await?;
         }
@@ -134,6 +153,17 @@ impl<In> Receiver<In> {
     /// The size of the message that was received last.
     pub fn last_frame_bytes(&self) -> usize {
         self.last_frame_bytes
+    }
+
+    /// How many bytes have arrived and are not yet part of a received message.
+    pub fn unfinished_bytes(&self) -> usize {
+        self.inbox.buffer.len() - self.inbox.taken
+    }
+
+    /// Counts silence from now. Call it after a question, as the other end had nothing to say
+    /// before.
+    pub fn forget_silence(&mut self) {
+        self.inbox.heard = Instant::now();
     }
 
     /// Counts large unfinished messages against a budget of one permit a byte, which many
@@ -275,6 +305,18 @@ impl<Out: Serialize> Sender<Out> {
         self.buffer.clear();
         self.buffer.shrink_to(KEPT_BYTES);
         self.write.flush().await
+    }
+
+    /// Like [`flush`](Self::flush), but fails with `TimedOut` if no byte is taken for `stall`. A
+    /// large message on a slow link is not a stall.
+    pub async fn flush_unless_stalled(&mut self, stall: Duration) -> io::Result<()> {
+        loop {
+            let unsent = self.buffer.len() - self.sent;
+            match timeout(stall, self.flush()).await {
+                Err(_) if self.buffer.len() - self.sent < unsent => {}
+                flushed => return flushed?,
+            }
+        }
     }
 
     /// Feeds and flushes.

@@ -5,4 +5,5 @@ mod leading;
 mod old_disks;
 mod randomized;
 mod rig;
+mod slow_links;
 mod upgrades;

@@ -65,6 +65,8 @@ impl Running {
 struct Network {
     listening: BTreeMap<MemberId, SocketAddr>,
     cut_off: BTreeSet<MemberId>,
+    /// The bytes a second that each connection carries, if they are limited.
+    rate: Option<u32>,
 }
 
 pub struct Cluster {
@@ -178,6 +180,10 @@ impl Cluster {
 
     pub fn cut_off(&self, ids: &[MemberId]) {
         self.network.lock().unwrap().cut_off = ids.iter().copied().collect();
+    }
+
+    pub fn limit_rate(&self, bytes_per_s: u32) {
+        self.network.lock().unwrap().rate = Some(bytes_per_s);
     }
 
     pub fn disk(&self, id: MemberId) -> PathBuf {
@@ -314,13 +320,14 @@ async fn relay(
         let (Some(target), network) = (target, network.clone()) else { continue };
         tokio::spawn(async move {
             let cut = || [from, to].iter().any(|end| network.lock().unwrap().cut_off.contains(end));
+            let rate = || network.lock().unwrap().rate;
             let callee = TcpStream::connect(target).await?;
             caller.set_nodelay(true).and(callee.set_nodelay(true))?;
             let ((calls, to_caller), (replies, to_callee)) =
                 (caller.into_split(), callee.into_split());
             tokio::select! {
-                end = forward(calls, to_callee, cut) => end,
-                end = forward(replies, to_caller, cut) => end,
+                end = forward(calls, to_callee, cut, rate) => end,
+                end = forward(replies, to_caller, cut, rate) => end,
             }
         });
     }
@@ -331,13 +338,17 @@ async fn forward(
     mut from: OwnedReadHalf,
     mut to: OwnedWriteHalf,
     cut: impl Fn() -> bool,
+    rate: impl Fn() -> Option<u32>,
 ) -> io::Result<()> {
-    let mut buffer = vec![0; 64 << 10];
+    let mut buffer = vec![0; 16 << 10];
     while let length @ 1.. = from.read(&mut buffer).await? {
         while cut() {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         to.write_all(&buffer[..length]).await?;
+        if let Some(rate) = rate() {
+            tokio::time::sleep(Duration::from_secs(length as u64) / rate).await;
+        }
     }
     Ok(())
 }

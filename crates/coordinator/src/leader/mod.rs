@@ -72,6 +72,8 @@ pub enum Event {
     Opened(SessionId, Hello, Role),
     /// It sent a message.
     Received(SessionId, ToLeader),
+    /// More of a long message has arrived, behind which its heartbeats have to wait.
+    Receiving(SessionId),
     /// Its connection broke.
     Closed(SessionId),
     /// A quorum that was asked at this time confirmed the leader.
@@ -190,6 +192,7 @@ impl Leader {
                     self.receive(node, message);
                 }
             }
+            Event::Receiving(session) => self.receiving(session),
             Event::Closed(session) => self.end_session(session),
             Event::Quorum(time) => self.cluster.table.confirm(time),
             Event::Applied(change) => self.apply(&change),

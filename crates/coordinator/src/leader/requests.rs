@@ -418,6 +418,7 @@ impl Leader {
             slot_times: Box::new(cluster.table.times().clone()),
             workers,
             schedulers: Vec::new(),
+            slow_commit: None,
         }
     }
 }

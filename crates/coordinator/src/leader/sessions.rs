@@ -156,6 +156,15 @@ impl Leader {
         self.run_table();
     }
 
+    /// Part of a message counts as a heartbeat, and is answered like one.
+    pub(super) fn receiving(&mut self, session: SessionId) {
+        let Some(&node) = self.nodes_by_session.get(&session) else { return };
+        if let Some(state) = self.cluster.sessions.get_mut(&node) {
+            state.last_heard = self.cluster.now;
+        }
+        self.cluster.send(node, FromLeader::Heartbeat);
+    }
+
     pub(super) fn receive(&mut self, node: NodeId, message: ToLeader) {
         let cluster = &mut self.cluster;
         let (now, is_worker) = (cluster.now, cluster.workers.is_worker(node));

@@ -13,6 +13,7 @@ mod races;
 mod scenario;
 mod sickness;
 mod slow_disks;
+mod slow_links;
 mod stages;
 mod torture;
 mod workers;

@@ -1,0 +1,39 @@
+//! Control messages that are long for their link cost time, and the cluster says so.
+
+use crate::scenario::{PORT_RATE, Scenario, until};
+use sluice_lab::{Fault, Node, Shape};
+use std::fs;
+
+/// A lab that shapes control traffic like any other, and whose worker has files to adopt.
+fn with_small_files(count: usize) -> Scenario {
+    let shape = Shape { schedulers: 5, control_ports: vec![7402], ..Shape::new(2, 2, PORT_RATE) };
+    let scenario = Scenario::of(shape);
+    let folder = scenario.lab.input_dir(Node::Worker(0)).join("small");
+    fs::create_dir(&folder).unwrap();
+    (0..count).for_each(|file| fs::write(folder.join(format!("{file}.txt")), "word\n").unwrap());
+    scenario
+}
+
+#[test]
+fn a_leader_on_a_slow_link_commits_a_large_adoption_and_says_what_takes_so_long() {
+    let scenario = with_small_files(6000);
+    let term = scenario.nodes().term;
+    scenario.inflict([Fault::SlowLink(scenario.lab.leader().unwrap(), Some(2_500_000 / 8))]);
+    std::thread::scope(|scope| {
+        let adoption = scope.spawn(|| scenario.ok("data adopt small small"));
+        until("the leader says why its commit is slow", || {
+            scenario.ok("nodes")["slow_commit"].as_str().is_some_and(|it| it.contains("receiving"))
+        });
+        assert_eq!(adoption.join().unwrap()["files"], 6000);
+    });
+    assert_eq!(scenario.nodes().term, term);
+}
+
+#[test]
+fn a_worker_whose_one_message_outlasts_the_session_timeout_is_not_dropped() {
+    let scenario = with_small_files(3000);
+    scenario.inflict([Fault::SlowLink(Node::Worker(0), Some(50_000))]);
+    let began = std::time::Instant::now();
+    assert_eq!(scenario.ok("data adopt --timeout 2s small small")["files"], 3000);
+    assert!(began.elapsed() > sluice_protocol::SESSION_TIMEOUT, "the link was not slow");
+}
