@@ -100,56 +100,6 @@ impl Host {
         let shared = folders.as_ref().map(|all| all.iter().map(PathBuf::from).collect());
         Host { shared, ..self.clone() }
     }
-
-    /// Resolves `path`, links and all, and refuses it unless the job may read it.
-    pub fn admit(&self, path: &Path) -> Result<PathBuf> {
-        let shown = path.display();
-        let real = path.canonicalize();
-        // This comes first, so that the user does not learn whether the file exists.
-        if !self.is_shared(real.as_deref().unwrap_or(path)) {
-            return Err(Failure::Fatal(format!(
-                "{shown} is outside the folders that are shared with you; an operator can add one \
-                 with `sluice share FOLDER USER`"
-            )));
-        }
-        let real = real.map_err(|error| {
-            Failure::Input(format!("{shown}: {error}; check that every worker can read it"))
-        })?;
-        if !resolved(&self.roots).any(|root| real.starts_with(root)) {
-            Err(Failure::Fatal(format!(
-                "{shown} is outside this worker's roots; move it, or add a --root"
-            )))
-        } else if self.is_private(&real) {
-            Err(Failure::Fatal(format!(
-                "{shown} is one of the worker's own files, which no job may read"
-            )))
-        } else if self.shared.is_some() && sluice_protocol::staged_in(&real).is_some() {
-            // Whoever learned the names in there could write to the files.
-            Err(Failure::Fatal(format!("{shown} is output that has not been published yet")))
-        } else {
-            Ok(real)
-        }
-    }
-
-    /// Whether a path lies in what is shared with the job's user, without resolving it.
-    pub fn is_shared(&self, path: &Path) -> bool {
-        let climbs = path.components().any(|step| step == std::path::Component::ParentDir);
-        self.shared.as_ref().is_none_or(|all| !climbs && all.iter().any(|it| path.starts_with(it)))
-    }
-
-    /// Whether a resolved path is one of the node's own. A root strictly inside a private folder is
-    /// not.
-    pub fn is_private(&self, real: &Path) -> bool {
-        resolved(&self.private).filter(|private| real.starts_with(private)).any(|private| {
-            !resolved(&self.roots).any(|root| {
-                real.starts_with(&root) && root.starts_with(&private) && root != private
-            })
-        })
-    }
-}
-
-fn resolved(paths: &[PathBuf]) -> impl Iterator<Item = PathBuf> {
-    paths.iter().filter_map(|path| path.canonicalize().ok())
 }
 
 /// A map-reduce job. Many threads call one value at once.

@@ -24,6 +24,7 @@ mod local;
 mod merge;
 mod output;
 mod partitioner;
+mod paths;
 mod registry;
 mod run;
 mod sample;

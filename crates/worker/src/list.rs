@@ -6,13 +6,17 @@
 use crate::file_hashes::{self, Stamp};
 use crate::lock;
 use crate::plain::{open_regular, unreadable};
+use rustix::fs::{Dir, OFlags};
+use rustix::io::Errno;
 use sluice_mapreduce::{Host, Result};
 use sluice_protocol::{
     AdoptOptions, ContentHash, Failure, FoundFile, HashProgress, PlainFile, ToLeader,
 };
 use sluice_wire::Uplink;
 use std::cmp::Reverse;
-use std::fs::{self, File};
+use std::ffi::OsStr;
+use std::fs::File;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -131,41 +135,43 @@ fn walk(host: &Host, folder: &str) -> Result<Vec<FoundFile>> {
     if Path::new(folder).components().any(|step| step == Component::ParentDir) {
         return Err(Failure::Fatal(format!("{folder}: name the folder without `..`")));
     }
-    // Joining an absolute path gives that path.
-    let candidates = Vec::from_iter(host.roots.iter().map(|root| root.join(folder)));
-    let real = |path: &PathBuf| path.canonicalize().unwrap_or_else(|_| path.clone());
-    let shared = Vec::from_iter(candidates.iter().filter(|path| host.is_shared(&real(path))));
-    // A folder that is not shared is refused below, whether or not it exists.
-    let refused = candidates.first().filter(|_| shared.is_empty());
-    let Some(top) = shared.into_iter().find(|path| path.exists()).or(refused) else {
-        return Ok(Vec::new());
-    };
-    let top = host.admit(top)?;
+    let Some(top) = find(host, folder)? else { return Ok(Vec::new()) };
     let (mut found, mut folders, mut entries) = (Vec::new(), vec![PathBuf::new()], 0);
     while let Some(below) = folders.pop() {
-        let here = host.admit(&top.join(&below))?;
-        for entry in fs::read_dir(&here).map_err(|error| unreadable(&here, error))? {
-            let name = entry.map_err(|error| unreadable(&here, error))?.file_name();
-            let (path, name) = (here.join(&name), below.join(&name));
+        let (here, opened) = host.open(&top.join(&below), OFlags::RDONLY | OFlags::DIRECTORY)?;
+        let failed = |error: Errno| unreadable(&here, error.into());
+        for entry in Dir::new(opened).map_err(failed)? {
+            let name = OsStr::from_bytes(entry.map_err(failed)?.file_name().to_bytes()).to_owned();
+            let (path, below) = (here.join(&name), below.join(&name));
             entries += 1;
             if entries > MAX_ENTRIES {
                 return Err(Failure::Fatal(format!(
                     "{folder} has over {MAX_ENTRIES} files; adopt it in parts"
                 )));
-            } else if is_hidden(&path) || host.is_private(&path) {
+            } else if name.as_bytes().starts_with(b".") || host.is_private(&path) {
                 continue;
-            } else if path.is_dir() {
-                folders.push(name);
+            } else if host.open(&path, OFlags::PATH | OFlags::DIRECTORY).is_ok() {
+                folders.push(below);
             } else if !is_index(&path) {
-                found.push(describe(host, &path, &name)?);
+                found.push(describe(host, &path, &below)?);
             }
         }
     }
     Ok(found)
 }
 
-fn is_hidden(path: &Path) -> bool {
-    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
+/// Where `folder` is on this worker. It is refused only if it may be in none of the roots.
+fn find(host: &Host, folder: &str) -> Result<Option<PathBuf>> {
+    let (mut refusal, mut is_missing) = (None, false);
+    // Joining an absolute path gives that path.
+    for root in &host.roots {
+        match host.admit(&root.join(folder)) {
+            Ok(top) => return Ok(Some(top)),
+            Err(Failure::Input(_)) => is_missing = true,
+            Err(failure) => refusal = refusal.or(Some(failure)),
+        }
+    }
+    refusal.filter(|_| !is_missing).map_or(Ok(None), Err)
 }
 
 fn is_index(path: &Path) -> bool {

@@ -5,14 +5,14 @@ use crate::file_hashes::{self, Stamp};
 use rustix::fs::OFlags;
 use sluice_mapreduce::{Host, Result};
 use sluice_protocol::{ContentHash, Failure, PlainFile};
-use std::fs::{self, File, Metadata};
+use std::fs::{File, Metadata};
 use std::io;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 /// An input file that was unchanged when it was opened.
 pub struct Plain {
+    host: Host,
     file: File,
     path: PathBuf,
     bytes: u64,
@@ -32,7 +32,8 @@ impl Plain {
     pub fn open(host: &Host, listed: &PlainFile, bytes: u64) -> Result<Plain> {
         let path = PathBuf::from(&listed.path);
         let (file, _) = open_regular(host, &path)?;
-        let plain = Plain { file, path, bytes, expected: Expected::Modified(listed.modified_ns) };
+        let expected = Expected::Modified(listed.modified_ns);
+ let plain = Plain { host: host.clone(), file, path, bytes, expected };
         plain.check_unchanged()?;
         Ok(plain)
     }
@@ -48,7 +49,7 @@ impl Plain {
         let path = PathBuf::from(&listed.path);
         let (file, metadata) = open_regular(host, &path)?;
         let stamp = Stamp::of(&metadata);
-        let plain = Plain { file, path, bytes, expected: Expected::Stamp(stamp) };
+        let plain = Plain { host: host.clone(), file, path, bytes, expected: Expected::Stamp(stamp) };
         let is_untouched =
             (stamp.modified_ns, stamp.changed_ns) == (listed.modified_ns, listed.changed_ns);
         let hash_now = || file_hashes::hash(&plain.file, stamp, &plain.path, &drop);
@@ -69,8 +70,8 @@ impl Plain {
     /// Looks at the open file, which may have been written, and at its name, which may now be
     /// another's.
     pub fn check_unchanged(&self) -> Result<()> {
-        for now in [self.file.metadata(), self.path.metadata()] {
-            let now = now.map_err(|error| unreadable(&self.path, error))?;
+        let opened = self.file.metadata().map_err(|error| unreadable(&self.path, error))?;
+        for now in [opened, open_regular(&self.host, &self.path)?.1] {
             let now = Stamp::of(&now);
             let is_same = match self.expected {
                 Expected::Modified(modified_ns) => now.modified_ns == modified_ns,
@@ -98,17 +99,8 @@ impl Plain {
 
 /// Opens a regular file under the roots.
 pub fn open_regular(host: &Host, path: &Path) -> Result<(File, Metadata)> {
-    let real = host.admit(path)?;
-    // Without this flag, opening a named pipe would wait for a writer.
-    let file = File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(&real);
-    let file = file.map_err(|error| unreadable(path, error))?;
-    // A link may have been swapped in since the path was admitted. The kernel knows what we really
-    // opened.
-    if let Ok(opened) = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))
-        && opened != real
-    {
-        host.admit(&opened)?;
-    }
+    // Without `NONBLOCK`, opening a named pipe would wait for a writer.
+    let file = File::from(host.open(path, OFlags::RDONLY | OFlags::NONBLOCK)?.1);
     match file.metadata().map_err(|error| unreadable(path, error))? {
         metadata if metadata.is_file() => Ok((file, metadata)),
         _ => Err(Failure::Fatal(format!("{} is not a regular file", path.display()))),

@@ -54,6 +54,26 @@ fn no_path_link_or_option_leads_to_a_folder_that_is_not_shared() {
 }
 
 #[test]
+fn an_adoption_does_not_tell_whether_a_name_exists_in_a_folder_that_is_not_shared() {
+    let sandbox = two_analysts();
+    let eve = sandbox.path("eve").display().to_string();
+    fs::create_dir(sandbox.path("ada/present")).unwrap();
+    symlink(sandbox.path("ada"), sandbox.path("eve/.link")).unwrap();
+    let answers = ["present", "absent"].map(|name| {
+        sandbox.shell(&format!(
+            "cd eve; rm -rf to via; mkdir to via
+             ln -s ../../ada/{name} to/it; ln -s ../../ada/{name}/../../eve/text via/it"
+        ));
+        [format!(".link/{name}"), "to".into(), "to/it".into(), "via".into()].map(|folder| {
+            let answer = sandbox.fails(&format!("{EVE} data adopt loot {eve}/{folder}"), NOT_SHARED);
+            // Either worker may have answered last.
+            answer["error"].as_str().unwrap().split_once(':').unwrap().1.replace(name, "")
+        })
+    });
+    assert_eq!(answers[0], answers[1]);
+}
+
+#[test]
 fn an_owner_shares_and_unshares_and_the_audit_log_outlives_the_leader() {
     let sandbox = two_analysts();
     sandbox.ok(&format!("{ADA} data adopt notes {}", sandbox.path("ada").display()));

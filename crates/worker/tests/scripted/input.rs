@@ -2,6 +2,7 @@
 
 use crate::probe::Gate;
 use crate::script::*;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use sluice_protocol::*;
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -13,7 +14,7 @@ async fn a_job_reads_under_the_roots_but_never_the_workers_own_files() {
     let outside = tempfile::NamedTempFile::new().unwrap();
     symlink(outside.path(), rig.path("way-out")).unwrap();
     symlink(rig.path("dir/lock"), rig.path("way-in")).unwrap();
-    rustix::fs::mkfifoat(rustix::fs::CWD, rig.path("pipe"), rustix::fs::Mode::RWXU).unwrap();
+    rustix::fs::mkfifoat(CWD, rig.path("pipe"), rustix::fs::Mode::RWXU).unwrap();
     fs::create_dir(rig.path("dir/inside")).unwrap();
     let refused = [
         (outside.path().to_owned(), "outside"),
@@ -80,4 +81,27 @@ async fn a_listing_has_the_data_files_and_nothing_from_beyond_the_roots() {
     }
     symlink("/etc", rig.path("reads/way-out")).unwrap();
     assert!(leader.list("reads").await.unwrap_err().contains("outside"));
+}
+
+#[tokio::test]
+async fn a_folder_that_is_swapped_for_a_link_during_a_listing_reveals_no_name() {
+    let rig = Rig::start().await;
+    let mut leader = rig.session().await;
+    for folder in ["ada/secret", "eve/own"] {
+        fs::create_dir_all(rig.path(folder)).unwrap();
+    }
+    let (own, link) = (rig.path("eve/own"), rig.path("eve/.link"));
+    symlink(rig.path("ada"), &link).unwrap();
+    let (_swapping, ended) = std::sync::mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        while ended.try_recv() == Err(std::sync::mpsc::TryRecvError::Empty) {
+            _ = renameat_with(CWD, &own, CWD, &link, RenameFlags::EXCHANGE);
+        }
+    });
+    let (eve, mut outcomes) = (rig.path("eve").display().to_string(), [0, 0]);
+    while outcomes.iter().any(|count| *count < 1000) {
+        let found = leader.list_within("eve", Some(vec![eve.clone()])).await;
+        assert!(!format!("{found:?}").contains("secret"), "{found:?}");
+        outcomes[usize::from(found.is_ok())] += 1;
+    }
 }

@@ -271,7 +271,15 @@ impl Leader {
     }
 
     pub async fn list(&mut self, folder: &str) -> Result<Vec<FoundFile>, String> {
-        self.send(FromLeader::List(3, folder.into(), AdoptOptions::default(), None));
+        self.list_within(folder, None).await
+    }
+
+    pub async fn list_within(
+        &mut self,
+        folder: &str,
+        shared: Option<Vec<String>>,
+    ) -> Result<Vec<FoundFile>, String> {
+        self.send(FromLeader::List(3, folder.into(), AdoptOptions::default(), shared));
         match self.hear().await {
             Some(ToLeader::Listed(3, found)) => found,
             other => panic!("a listing was answered by {other:?}"),
