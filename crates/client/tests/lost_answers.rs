@@ -50,22 +50,8 @@ async fn leader(script: Vec<Option<Result<Reply, Refusal>>>) -> (Client, Heard) 
 }
 
 fn spec() -> JobSpec {
-    JobSpec {
-        token: "nightly".into(),
-        user: "ada".into(),
-        priority: 0,
-        program: Program::new("wordcount", "{}"),
-        inputs: vec![Input::Dataset("text".into())],
-        bound_hints: Vec::new(),
-        staged: None,
-        stages: None,
-        waves: None,
-        selectivity: Selectivity::default(),
-        strategy: Strategy::default(),
-        split_bytes: None,
-        reducers: None,
-        copies: DEFAULT_COPIES,
-    }
+    let (program, text) = (Program::new("wordcount", "{}"), Input::Dataset("text".into()));
+    JobSpec { user: "ada".into(), ..JobSpec::new("nightly", program, vec![text]) }
 }
 
 fn later() -> Option<Result<Reply, Refusal>> {

@@ -4,6 +4,7 @@
 use serde_json::Value;
 use sluice_cohort::Records;
 use sluice_lab::{Lab, Shape};
+use sluice_testing::printed_by;
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
 
@@ -18,13 +19,9 @@ static HOST: Mutex<()> = Mutex::new(());
 
 fn bench(name: &str, flags: &str) -> Value {
     let _host = HOST.lock();
-    let output = Command::new(env!("CARGO_BIN_EXE_sluice-lab"))
-        .args(["bench", name, "--json", "--untimed", "--timeout", "5m"])
-        .args(flags.split_whitespace())
-        .output()
-        .unwrap();
-    let figures = String::from_utf8_lossy(&output.stdout);
-    assert!(output.status.success(), "{figures}\n{}", String::from_utf8_lossy(&output.stderr));
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_sluice-lab"));
+    lab.args(["bench", name, "--json", "--untimed", "--timeout", "5m"]);
+    let figures = printed_by(lab.args(flags.split_whitespace()));
     let figures: Value = serde_json::from_str(&figures).unwrap();
     assert_eq!(figures["correct"], true);
     figures

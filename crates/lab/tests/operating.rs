@@ -1,107 +1,47 @@
 //! What an operator does to a running cluster, and how analysts share it, seen from behind the
 //! lab's switch.
 
-use serde_json::Value;
+#[allow(dead_code, reason = "the survival tests use the rest")]
+#[path = "survival/scenario.rs"]
+mod scenario;
+
+use scenario::{Scenario, until};
 use sluice_cohort::Records;
-use sluice_lab::{Fault, Lab, Node, Shape};
+use sluice_lab::{Fault, Node, Shape};
 use std::fs::File;
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
-use tempfile::TempDir;
 
 const MBIT: u64 = 125_000;
 
 /// One lab at a time: a small host could not keep the nodes of several alive.
 static HOST: Mutex<()> = Mutex::new(());
 
-/// A lab whose workers are up, and `records` to sort.
-struct Site {
-    lab: Lab,
-    records: Records,
-    folder: TempDir,
-    _host: MutexGuard<'static, ()>,
+/// Waits for the host, and starts a lab that has `records/*` to sort.
+fn begin(shape: Shape, flags: &[&str]) -> (MutexGuard<'static, ()>, Scenario, Records) {
+    let host = HOST.lock().unwrap_or_else(PoisonError::into_inner);
+    let scheduler_flags = flags.iter().map(|&flag| flag.into()).collect();
+    let site = Scenario::of(Shape { scheduler_flags, ..shape });
+    let records = Records::generate(&site.path("records"), 6, 200_000, 1).unwrap();
+    (host, site, records)
 }
 
-impl Site {
-    fn new(shape: Shape, scheduler_flags: &[&str]) -> Site {
-        let _host = HOST.lock().unwrap_or_else(PoisonError::into_inner);
-        let folder = tempfile::tempdir().unwrap();
-        let records = Records::generate(&folder.path().join("records"), 6, 200_000, 1).unwrap();
-        let scheduler_flags = scheduler_flags.iter().map(|&flag| flag.into()).collect();
-        let lab =
-            Lab::start(&folder.path().join("lab"), Shape { scheduler_flags, ..shape }).unwrap();
-        lab.start_cluster().unwrap();
-        Site { lab, records, folder, _host }
-    }
+fn to_workers(site: &Scenario, fault: fn(Node) -> Fault) {
+    site.inflict(site.lab.shape().worker_nodes().map(fault));
+}
 
-    /// Runs `sluice --json` with these words, of which `RECORDS` stands for the files.
-    #[track_caller]
-    fn exits(&self, code: i32, line: &str) -> Value {
-        let mut command = self.lab.sluice().unwrap();
-        command.current_dir(&self.folder).arg("--json");
-        for word in line.split_whitespace() {
-            if word == "RECORDS" {
-                command.args(&self.records.files)
-            } else {
-                command.arg(word)
-            };
-        }
-        let output = command.output().unwrap();
-        assert_eq!(
-            output.status.code(),
-            Some(code),
-            "`{line}`: {}",
-            String::from_utf8_lossy(&output.stdout)
-        );
-        serde_json::from_slice(&output.stdout).unwrap()
-    }
-
-    #[track_caller]
-    fn ok(&self, line: &str) -> Value {
-        self.exits(0, line)
-    }
-
-    #[track_caller]
-    fn refuses(&self, code: i32, line: &str, reason: &str) -> Value {
-        let answer = self.exits(code, line);
-        assert!(answer["error"].as_str().unwrap().contains(reason), "`{line}`: {answer}");
-        answer
-    }
-
-    #[track_caller]
-    fn until(&self, line: &str, holds: impl Fn(&Value) -> bool) {
-        let deadline = Instant::now() + Duration::from_secs(180);
-        while !holds(&self.ok(line)) {
-            assert!(Instant::now() < deadline, "waited in vain: {}", self.ok(line));
-            std::thread::sleep(Duration::from_millis(100));
-        }
-    }
-
-    fn to_workers(&self, fault: fn(Node) -> Fault) {
-        self.lab
-            .shape()
-            .worker_nodes()
-            .for_each(|worker| drop(self.lab.fault(fault(worker)).unwrap()));
-    }
-
-    /// Waits for these jobs, and gives them in the order of their commits.
-    fn commit_order<const N: usize>(&self, mut jobs: [u64; N]) -> [u64; N] {
-        jobs.sort_by_cached_key(|job| {
-            let status = self.ok(&format!("wait {job}"));
-            let elapsed_ms = (status["report"]["elapsed_s"].as_f64().unwrap() * 1e3) as u64;
-            status["submitted_unix_ms"].as_u64().unwrap() + elapsed_ms
-        });
-        jobs
-    }
-
-    fn check(&self, output: &str) {
-        self.records.check(&self.folder.path().join(output)).unwrap();
-    }
+/// Waits for these jobs, and gives them in the order of their commits.
+fn commit_order<const N: usize>(site: &Scenario, mut jobs: [u64; N]) -> [u64; N] {
+    jobs.sort_by_cached_key(|job| {
+        let status = site.ok(&format!("wait {job}"));
+        let elapsed_ms = (status["report"]["elapsed_s"].as_f64().unwrap() * 1e3) as u64;
+        status["submitted_unix_ms"].as_u64().unwrap() + elapsed_ms
+    });
+    jobs
 }
 
 #[test]
 fn a_probe_finds_the_switchs_count_and_keeps_within_the_configured_one() {
-    let site = Site::new(Shape::new(8, 3, 2 * MBIT), &["--slots=6"]);
+    let (_host, site, _) = begin(Shape::new(8, 3, 2 * MBIT), &["--slots=6"]);
     let found = site.ok("probe");
     assert!(found["slots"] == 3 && found["filled"] == true, "{found}");
 
@@ -114,32 +54,30 @@ fn a_probe_finds_the_switchs_count_and_keeps_within_the_configured_one() {
 
 #[test]
 fn a_probe_needs_an_operator_two_machines_and_an_idle_cluster() {
-    let site = Site::new(Shape::new(2, 2, 2 * MBIT), &[]);
+    let (_host, site, _) = begin(Shape::new(2, 2, 2 * MBIT), &[]);
     let issued =
         site.ok(&format!("credentials issue {} --user ada", site.lab.cluster_dir().display()));
-    site.refuses(
-        1,
-        &format!("probe --credential {}", issued["credential"].as_str().unwrap()),
+    site.fails(&format!("probe --credential {}", issued["credential"].as_str().unwrap()),
         "operator",
     );
 
     std::thread::scope(|scope| {
-        scope.spawn(|| site.refuses(3, "probe", "idle"));
-        site.until("nodes", |nodes| nodes["busy_slots"] == 1);
-        site.ok("submit sort RECORDS");
+        scope.spawn(|| site.exits(3, "probe", "idle"));
+        until("the probe runs", || site.nodes().busy_slots == 1);
+        site.ok("submit sort records/*");
     });
-    site.refuses(3, "probe", "idle");
+    site.exits(3, "probe", "idle");
     site.ok("wait 1");
 
     site.ok("admin drain worker-0");
-    site.refuses(1, "probe", "two machines");
+    site.fails("probe", "two machines");
 }
 
 #[test]
 fn the_meter_sees_the_slots_change_under_a_running_job() {
-    let site = Site::new(Shape::new(8, 4, MBIT), &["--slots=1"]);
-    site.ok("submit sort --split-size 50kB --reducers 8 RECORDS");
-    site.until("nodes", |nodes| nodes["transfers"].as_u64() > Some(8));
+    let (_host, site, records) = begin(Shape::new(8, 4, MBIT), &["--slots=1"]);
+    site.ok("submit sort --split-size 50kB --reducers 8 records/*");
+    until("the shuffle is under way", || site.nodes().transfers > 8);
     assert_eq!(site.lab.meter().unwrap().peak_transfers, 1);
     site.ok("admin slots 4");
     site.ok("wait 1");
@@ -149,24 +87,21 @@ fn the_meter_sees_the_slots_change_under_a_running_job() {
     site.ok("admin slots 2");
     site.lab.fault(Fault::Kill(site.lab.leader().unwrap())).unwrap();
     site.lab.reset_meter().unwrap();
-    site.ok("run sort --split-size 50kB --reducers 8 -o out RECORDS");
+    site.ok("run sort --split-size 50kB --reducers 8 -o out records/*");
     assert_eq!(site.lab.meter().unwrap().peak_transfers, 2);
-    site.check("out");
+    records.check(&site.path("out")).unwrap();
 }
 
 #[test]
 fn drained_workers_can_be_destroyed_without_losing_a_copy() {
-    let site = Site::new(Shape::new(5, 2, 10 * MBIT), &[]);
-    site.ok("data put records --block-size 100kB RECORDS");
+    let (_host, site, records) = begin(Shape::new(5, 2, 10 * MBIT), &[]);
+    site.ok("data put records --block-size 100kB records/*");
     site.ok("submit sort data:records");
     // Three, so that some blocks lose both of their first holders.
     (0..3).for_each(|number| drop(site.ok(&format!("admin drain worker-{number}"))));
     for number in 0..3 {
-        site.until("nodes", |nodes| nodes["workers"][number]["drained"] == true);
-        assert!(
-            site.ok("nodes")["workers"][number]["stored_bytes"].as_u64() > Some(0),
-            "it had nothing to move"
-        );
+        until("it is drained", || site.nodes().workers[number].drained);
+        assert!(site.nodes().workers[number].stored_bytes > 0, "it had nothing to move");
         site.lab.fault(Fault::Destroy(Node::Worker(number))).unwrap();
     }
     site.ok("wait 1");
@@ -179,17 +114,17 @@ fn drained_workers_can_be_destroyed_without_losing_a_copy() {
 
     site.lab.fault(Fault::Destroy(Node::Worker(3))).unwrap();
     site.ok("fetch 1 -o out");
-    site.check("out");
+    records.check(&site.path("out")).unwrap();
     site.ok("data get records -o back");
-    for file in &site.records.files {
-        let back = site.folder.path().join("back").join(file.file_name().unwrap());
+    for file in &records.files {
+        let back = site.path("back").join(file.file_name().unwrap());
         assert!(std::fs::read(back).unwrap() == std::fs::read(file).unwrap());
     }
 }
 
 #[test]
 fn a_worker_with_the_only_copy_of_an_adopted_file_is_never_drained() {
-    let site = Site::new(Shape::new(3, 2, 10 * MBIT), &[]);
+    let (_host, site, _) = begin(Shape::new(3, 2, 10 * MBIT), &[]);
     for (worker, name) in [(0, "alone"), (1, "thrice"), (2, "thrice"), (0, "thrice")] {
         let folder = site.lab.input_dir(Node::Worker(worker)).join("texts");
         std::fs::create_dir_all(&folder)
@@ -197,7 +132,7 @@ fn a_worker_with_the_only_copy_of_an_adopted_file_is_never_drained() {
             .unwrap();
     }
     site.ok("data adopt texts texts");
-    let is_drained = |number: usize| site.ok("nodes")["workers"][number]["drained"] == true;
+    let is_drained = |number: usize| site.nodes().workers[number].drained;
     site.ok("admin drain worker-0");
     assert!(!is_drained(0));
     site.ok("admin drain worker-1");
@@ -208,75 +143,68 @@ fn a_worker_with_the_only_copy_of_an_adopted_file_is_never_drained() {
 
 #[test]
 fn old_outputs_are_removed_and_data_sets_are_not() {
-    let site = Site::new(Shape::new(3, 2, 20 * MBIT), &[]);
-    let stored = |nodes: &Value| -> u64 {
-        nodes["workers"]
-            .as_array()
-            .unwrap()
-            .iter()
-            .map(|worker| worker["stored_bytes"].as_u64().unwrap())
-            .sum()
-    };
-    site.ok("data put records RECORDS");
-    let uploaded = stored(&site.ok("nodes"));
+    let (_host, site, records) = begin(Shape::new(3, 2, 20 * MBIT), &[]);
+    let stored = || site.nodes().workers.iter().map(|worker| worker.stored_bytes).sum::<u64>();
+    site.ok("data put records records/*");
+    let uploaded = stored();
     site.ok("admin keep-outputs 1d");
     site.ok("run sort -o out data:records");
-    site.check("out");
+    records.check(&site.path("out")).unwrap();
 
     site.ok("admin keep-outputs 1s");
-    site.until("status 1", |status| status["output"].is_null());
-    assert_eq!(site.refuses(1, "fetch 1 -o again", "removed")["state"], "committed");
-    site.until("nodes", |nodes| stored(nodes) == uploaded);
+    until("the output is removed", || site.status(1).output.is_none());
+    assert_eq!(site.fails("fetch 1 -o again", "removed")["state"], "committed");
+    until("its blobs are deleted", || stored() == uploaded);
     assert_eq!(site.ok("data ls")["datasets"][0]["name"], "records");
 }
 
 #[test]
 fn the_queue_is_bounded_and_analysts_take_turns_in_it() {
-    let site = Site::new(Shape::new(3, 2, 50 * MBIT), &["--max-running=1", "--max-queued=4"]);
-    site.to_workers(Fault::Pause);
+    let (_host, site, _) = begin(Shape::new(3, 2, 50 * MBIT), &["--max-running=1", "--max-queued=4"]);
+    to_workers(&site, Fault::Pause);
     for (user, priority) in [("ada", 0), ("ada", 1), ("ada", 5), ("bob", -1), ("bob", -1)] {
-        site.ok(&format!("submit sort --user {user} --priority {priority} RECORDS"));
+        site.ok(&format!("submit sort --user {user} --priority {priority} records/*"));
     }
     assert_eq!(site.ok("status 5")["state"], "queued");
-    let refusal = site.refuses(3, "submit sort RECORDS", "queue is full");
+    let refusal = site.exits(3, "submit sort records/*", "queue is full");
     assert!(
         refusal["error_kind"] == "busy" && refusal["retry_after_s"].as_f64() >= Some(1.0),
         "{refusal}"
     );
 
-    site.to_workers(Fault::Resume);
+    to_workers(&site, Fault::Resume);
     // Ada's priorities order her own jobs, and take nothing from Bob.
-    assert_eq!(site.commit_order([1, 2, 3, 4, 5]), [1, 4, 3, 5, 2]);
-    assert_eq!(site.ok("run sort RECORDS")["job"], 6);
+    assert_eq!(commit_order(&site, [1, 2, 3, 4, 5]), [1, 4, 3, 5, 2]);
+    assert_eq!(site.ok("run sort records/*")["job"], 6);
 }
 
 #[test]
 fn the_switch_is_shared_by_analyst_and_then_by_priority() {
-    let site = Site::new(Shape::new(8, 2, 5 * MBIT), &[]);
-    site.to_workers(Fault::Pause);
+    let (_host, site, _) = begin(Shape::new(8, 2, 5 * MBIT), &[]);
+    to_workers(&site, Fault::Pause);
     for (user, priority) in [("ada", 7); 6].into_iter().chain([("bob", 0), ("bob", 1)]) {
         site.ok(&format!(
-            "submit sort --user {user} --priority {priority} --split-size 50kB RECORDS"
+            "submit sort --user {user} --priority {priority} --split-size 50kB records/*"
         ));
     }
-    site.to_workers(Fault::Resume);
+    to_workers(&site, Fault::Resume);
     // The jobs are alike. Bob has half of the switch, and gives it to one job; Ada spreads hers
     // over six.
-    assert_eq!(site.commit_order([1, 2, 3, 4, 5, 6, 7, 8])[..2], [8, 7]);
+    assert_eq!(commit_order(&site, [1, 2, 3, 4, 5, 6, 7, 8])[..2], [8, 7]);
 }
 
 #[test]
 fn a_job_that_cannot_fit_the_disks_is_not_started() {
     const FILE_BYTES: u64 = 1 << 40;
-    let site = Site::new(Shape::new(2, 1, 10 * MBIT), &[]);
-    let free_bytes = site.ok("nodes")["workers"][0]["free_bytes"].as_u64().unwrap();
+    let (_host, site, _) = begin(Shape::new(2, 1, 10 * MBIT), &[]);
+    let free_bytes = site.nodes().workers[0].free_bytes;
     let names =
         Vec::from_iter((0..=free_bytes * 30 / FILE_BYTES).map(|number| format!("sparse-{number}")));
     for name in &names {
-        File::create(site.folder.path().join(name)).unwrap().set_len(FILE_BYTES).unwrap();
+        File::create(site.path(name)).unwrap().set_len(FILE_BYTES).unwrap();
     }
     // By the end of this, the leader has waited long enough for more workers.
-    site.ok("run sort RECORDS");
-    site.refuses(3, &format!("submit wordcount {}", names.join(" ")), "of disk");
+    site.ok("run sort records/*");
+    site.exits(3, &format!("submit wordcount {}", names.join(" ")), "of disk");
     assert_eq!(site.ok("jobs")["jobs"].as_array().unwrap().len(), 1);
 }

@@ -223,6 +223,28 @@ pub struct JobSpec {
     pub copies: u8,
 }
 
+impl JobSpec {
+    /// A job that leaves every choice to the planner.
+    pub fn new(token: impl Into<String>, program: Program, inputs: Vec<Input>) -> JobSpec {
+        JobSpec {
+            token: token.into(),
+            user: String::new(),
+            priority: 0,
+            program,
+            inputs,
+            bound_hints: Vec::new(),
+            selectivity: Selectivity::default(),
+            strategy: Strategy::default(),
+            split_bytes: None,
+            reducers: None,
+            staged: None,
+            stages: None,
+            waves: None,
+            copies: DEFAULT_COPIES,
+        }
+    }
+}
+
 /// Where a job stands. The last three are final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

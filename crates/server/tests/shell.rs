@@ -192,22 +192,8 @@ async fn a_client_is_who_its_credential_says_and_no_more() {
     assert!(ask(&mut session, Request::Configure(Setting::Slots(7))).await.is_err());
     let location = Location::Shared(PlainFile { path: "/text".into(), ..PlainFile::default() });
     let file = DataFile { name: "text".into(), bytes: 1, hash: None, location };
-    let spec = JobSpec {
-        token: "once".into(),
-        user: "mallory".into(),
-        priority: 0,
-        program: Program::new("wordcount", "{}"),
-        inputs: vec![Input::File(file)],
-        bound_hints: Vec::new(),
-        staged: None,
-        stages: None,
-        waves: None,
-        selectivity: Selectivity::default(),
-        strategy: Strategy::default(),
-        split_bytes: None,
-        reducers: None,
-        copies: DEFAULT_COPIES,
-    };
+    let spec = JobSpec::new("once", Program::new("wordcount", "{}"), vec![Input::File(file)]);
+    let spec = JobSpec { user: "mallory".into(), ..spec };
     let reply = ask(&mut session, Request::Submit(spec)).await;
     assert!(matches!(&reply, Ok(Reply::Job(job)) if job.user == "ada"), "{reply:?}");
 

@@ -59,22 +59,7 @@ pub(crate) fn put(name: &str, files: Vec<(String, u64)>, block_bytes: u64) -> Re
 
 /// A job that leaves every choice to the planner.
 pub(crate) fn spec(token: String, inputs: Vec<Input>) -> JobSpec {
-    JobSpec {
-        token,
-        user: String::new(),
-        priority: 0,
-        program: Program::new("model", ""),
-        inputs,
-        bound_hints: Vec::new(),
-        staged: None,
-        stages: None,
-        waves: None,
-        selectivity: Selectivity::default(),
-        strategy: Strategy::Installments,
-        split_bytes: None,
-        reducers: None,
-        copies: DEFAULT_COPIES,
-    }
+    JobSpec::new(token, Program::new("model", ""), inputs)
 }
 
 impl World {

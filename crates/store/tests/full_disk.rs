@@ -23,10 +23,7 @@ fn a_full_disk_fails_the_write_and_leaves_no_debris() {
     if on_small_disk(Path::new("true")) {
         assert!(on_small_disk(&env::current_exe().unwrap()));
     } else {
-        assert!(env::var("CI").as_deref() != Ok("true"), "this test needs user namespaces");
-        // Written past the harness, which would hide it.
-        let warning = b"SKIPPED: the full-disk test needs user namespaces\n";
-        std::io::Write::write_all(&mut std::io::stderr(), warning).unwrap();
+        sluice_testing::skip("it needs user namespaces");
     }
 }
 

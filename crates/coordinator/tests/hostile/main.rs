@@ -102,22 +102,8 @@ fn hello(name: &str, machine: &str, worker: Option<Inventory>) -> Hello {
 
 fn spec(bytes: u64) -> JobSpec {
     let location = Location::Shared(PlainFile { path: "/reads".into(), ..PlainFile::default() });
-    JobSpec {
-        token: "once".into(),
-        user: String::new(),
-        priority: 0,
-        program: Program::new("sort", ""),
-        inputs: vec![Input::File(DataFile { name: "reads".into(), bytes, hash: None, location })],
-        bound_hints: Vec::new(),
-        staged: None,
-        stages: None,
-        waves: None,
-        strategy: Strategy::Installments,
-        split_bytes: None,
-        reducers: None,
-        copies: DEFAULT_COPIES,
-        selectivity: Selectivity::default(),
-    }
+    let file = DataFile { name: "reads".into(), bytes, hash: None, location };
+    JobSpec::new("once", Program::new("sort", ""), vec![Input::File(file)])
 }
 
 fn put(name: &str, sizes: &[u64], block_bytes: u64) -> Request {

@@ -3,11 +3,14 @@
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use sluice_lab::{Lab, Node, Shape};
-use std::io::{BufRead, BufReader, Lines, Write};
+use sluice_testing::{printed_by, until_within};
+use std::io::{BufRead, BufReader, Lines};
 use std::ops::Deref;
 use std::process::{Child, ChildStdout, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tempfile::TempDir;
+
+pub use sluice_testing::skip;
 
 pub const SLUICE_LAB: &str = env!("CARGO_BIN_EXE_sluice-lab");
 pub const PEER: &str = include_str!("peer.py");
@@ -28,16 +31,6 @@ impl Deref for Rig {
 
 pub fn bare(workers: usize, slots: u32, port_rate: u64) -> Shape {
     Shape { engine: false, schedulers: 0, clients: 2, ..Shape::new(workers, slots, port_rate) }
-}
-
-/// Says that a test did not run, past the harness's capture. Under CI that is a failure.
-pub fn skip(why: &str) {
-    assert!(std::env::var("CI").as_deref() != Ok("true"), "this test cannot run: {why}");
-    let _ = writeln!(
-        std::io::stderr(),
-        "SKIPPED {}: {why}",
-        std::thread::current().name().unwrap_or("a test")
-    );
 }
 
 pub fn host_allows_labs() -> bool {
@@ -119,22 +112,12 @@ impl Drop for Running {
 }
 
 /// What a command prints. It must succeed.
+#[track_caller]
 pub fn said(mut command: Command) -> String {
-    let output = command.output().unwrap();
-    assert!(
-        output.status.success(),
-        "{}: {}",
-        output.status,
-        String::from_utf8_lossy(&output.stderr)
-    );
-    String::from_utf8(output.stdout).unwrap().trim().into()
+    printed_by(&mut command).trim().into()
 }
 
 #[track_caller]
-pub fn eventually(mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(120);
-    while !holds() {
-        assert!(Instant::now() < deadline, "it never happened");
-        std::thread::sleep(Duration::from_millis(20));
-    }
+pub fn eventually(holds: impl FnMut() -> bool) {
+    until_within(Duration::from_secs(120), "it happens", holds);
 }

@@ -1,13 +1,14 @@
 //! A lab with the engine running, and the few words in which the scenarios are told.
 
-use serde_json::Value;
 use sluice_cohort::Records;
 use sluice_lab::meter::unix_ns;
 use sluice_lab::{Fault, Lab, Node, Shape};
-use sluice_protocol::{ClusterStatus, JobStatus};
+use sluice_testing::Terminal;
+use std::ops::Deref;
 use std::path::PathBuf;
-use std::time::{Duration, Instant, SystemTime};
-use tempfile::TempDir;
+use std::time::{Duration, SystemTime};
+
+pub use sluice_testing::until;
 
 pub const PORT_RATE: u64 = 1_000_000;
 
@@ -18,7 +19,16 @@ pub const PAST_THE_SESSION: Duration = Duration::from_millis(4000);
 
 pub struct Scenario {
     pub lab: Lab,
-    dir: TempDir,
+    /// Its commands run on the lab's clients.
+    terminal: Terminal,
+}
+
+impl Deref for Scenario {
+    type Target = Terminal;
+
+    fn deref(&self) -> &Terminal {
+        &self.terminal
+    }
 }
 
 impl Scenario {
@@ -27,57 +37,19 @@ impl Scenario {
     }
 
     pub fn of(shape: Shape) -> Scenario {
-        let dir = tempfile::tempdir().unwrap();
-        let lab = Lab::start(&dir.path().join("lab"), shape).unwrap();
+        let mut terminal = Terminal::new(sluice_lab::program("sluice").unwrap());
+        let lab = Lab::start(&terminal.path("lab"), shape).unwrap();
+        terminal.launcher = Some(lab.client_command(&terminal.program));
+        terminal.timeout = Duration::from_secs(600);
         lab.start_cluster().unwrap();
         lab.reset_meter().unwrap();
-        Scenario { lab, dir }
-    }
-
-    pub fn path(&self, name: &str) -> PathBuf {
-        self.dir.path().join(name)
+        Scenario { lab, terminal }
     }
 
     /// Input for `sort`, as `records/*`.
     pub fn records(&self, bytes: u64) -> Records {
         let files = self.lab.shape().workers.len();
         Records::generate(&self.path("records"), files, bytes / files as u64, 1).unwrap()
-    }
-
-    /// Runs `sluice` with these arguments, as a shell would expand them in the scenario's folder.
-    pub fn ask(&self, line: &str) -> Value {
-        let mut command = self.lab.client_command("sh");
-        command.args(["-c", &format!("exec timeout 600 \"$0\" --json {line}")]);
-        let said = command
-            .arg(sluice_lab::program("sluice").unwrap())
-            .current_dir(&self.dir)
-            .output()
-            .unwrap();
-        serde_json::from_slice(&said.stdout).unwrap_or_else(|_| panic!("{line}: {said:?}"))
-    }
-
-    #[track_caller]
-    pub fn ok(&self, line: &str) -> Value {
-        let said = self.ask(line);
-        assert!(said["error"].is_null(), "{line}: {said}");
-        said
-    }
-
-    #[track_caller]
-    pub fn fails(&self, line: &str, reason: &str) {
-        let said = self.ask(line);
-        assert!(
-            said["error"].as_str().is_some_and(|error| error.contains(reason)),
-            "{line}: {said}"
-        );
-    }
-
-    pub fn status(&self, job: u64) -> JobStatus {
-        serde_json::from_value(self.ok(&format!("status {job}"))).unwrap()
-    }
-
-    pub fn nodes(&self) -> ClusterStatus {
-        serde_json::from_value(self.ok("nodes")).unwrap()
     }
 
     pub fn inflict(&self, faults: impl IntoIterator<Item = Fault>) {
@@ -122,7 +94,7 @@ impl Scenario {
     #[track_caller]
     pub fn ends_well(&self, records: &Records) {
         for way in ["--download", ""] {
-            self.ok(format!("wait 1 -o out --overwrite {way}").trim_end());
+            self.ok(&format!("wait 1 -o out --overwrite {way}"));
             records.check(&self.path("out")).unwrap();
         }
         self.kept_to_the_slots();
@@ -132,14 +104,5 @@ impl Scenario {
     pub fn kept_to_the_slots(&self) {
         assert_eq!(self.lab.meter().unwrap().peak_transfers, self.lab.shape().slots);
         assert_eq!(self.lab.exits().unwrap(), []);
-    }
-}
-
-#[track_caller]
-pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(180);
-    while !holds() {
-        assert!(Instant::now() < deadline, "it never happened that {what}");
-        std::thread::sleep(Duration::from_millis(20));
     }
 }

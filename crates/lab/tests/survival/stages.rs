@@ -8,7 +8,6 @@ use sluice_cohort::Cohort;
 use sluice_lab::{Fault, Node, Shape};
 use sluice_protocol::{JobReport, Purpose, WaveReport};
 use std::fs;
-use std::process::Command;
 
 const WORKERS: usize = 5;
 const WAVES: usize = 4;
@@ -27,14 +26,6 @@ fn begin() -> (Scenario, Cohort) {
     let cohort = Cohort::generate(&scenario.path("cohort"), shape).unwrap();
     assert!(cohort.files.len() > shape.samples, "no sample has several lanes");
     (scenario, cohort)
-}
-
-fn shell(scenario: &Scenario, script: &str) -> String {
-    let mut bash = Command::new("bash");
-    bash.args(["-euo", "pipefail", "-c", script]).current_dir(scenario.path(""));
-    let said = bash.output().unwrap();
-    assert!(said.status.success(), "{script}: {}", String::from_utf8_lossy(&said.stderr));
-    String::from_utf8(said.stdout).unwrap()
 }
 
 /// Puts each file on two workers, and starts job 1 on them.
@@ -137,14 +128,12 @@ fn a_header_that_lies_about_its_order_has_a_finished_wave_made_again() {
     let (scenario, cohort) = begin();
     // The first reads of one sorted file go to its very end.
     let sorted = cohort.files.iter().map(|file| file.display()).find(|file| {
-        shell(&scenario, &format!("samtools view -H {file}")).contains("SO:coordinate")
+        scenario.shell(&format!("samtools view -H {file}")).contains("SO:coordinate")
     });
     let liar = sorted.unwrap();
     let moved = "/^@/ || ++reads > 200 { print; next } { first = first $0 \"\\n\" } \
                  END { printf \"%s\", first }";
-    shell(
-        &scenario,
-        &format!(
+    scenario.shell(&format!(
             "samtools view -h {liar} | awk '{moved}' | samtools view -b -o liar; mv liar {liar}"
         ),
     );
@@ -160,17 +149,15 @@ fn a_header_that_lies_about_its_order_has_a_finished_wave_made_again() {
 fn options_hold_when_a_mapper_is_lost(options: &str) {
     let (scenario, cohort) = begin();
     let (sluice, reference) = (sluice_lab::program("sluice").unwrap(), cohort.reference.display());
-    let rows = |folder| shell(&scenario, &format!("zgrep -v '^##' {folder}/variants.vcf.gz"));
+    let rows = |folder| scenario.shell(&format!("zgrep -v '^##' {folder}/variants.vcf.gz"));
     let run_here = |options: &str, folder| {
         let job = format!("variants --reference {reference} {options} cohort/*.bam");
-        shell(&scenario, &format!("{} --cluster '' run {job} -o {folder}", sluice.display()));
+        scenario.shell(&format!("{} --cluster '' run {job} -o {folder}", sluice.display()));
         rows(folder)
     };
     // Most of these alleles are errors of single reads, which get no row unless they are listed.
     fs::write(scenario.path("all.vcf"), run_here("--min-alt-reads 1", "all")).unwrap();
-    shell(
-        &scenario,
-        "(echo '##fileformat=VCFv4.2'; awk 'NR % 100 == 1' all.vcf | cut -f-8) >sites.vcf",
+    scenario.shell("(echo '##fileformat=VCFv4.2'; awk 'NR % 100 == 1' all.vcf | cut -f-8) >sites.vcf",
     );
     let expected = run_here(options, "expected");
     assert!(expected != run_here("", "default"), "{options} changes nothing");

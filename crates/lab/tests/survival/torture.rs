@@ -6,12 +6,8 @@ use std::process::Command;
 
 #[test]
 fn a_short_torture_breaks_no_promise() {
-    let output = Command::new(env!("CARGO_BIN_EXE_sluice-lab"))
-        .args(["torture", "--json"])
-        .output()
-        .unwrap();
-    let figures = String::from_utf8_lossy(&output.stdout);
-    assert!(output.status.success(), "{figures}\n{}", String::from_utf8_lossy(&output.stderr));
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_sluice-lab"));
+    let figures = sluice_testing::printed_by(lab.args(["torture", "--json"]));
     let figures: Value = serde_json::from_str(&figures).unwrap();
     assert_eq!(figures["violations"], 0);
     assert_eq!(figures["peak_transfers"], figures["slots"], "the switch was never full");

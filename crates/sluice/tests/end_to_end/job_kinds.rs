@@ -8,6 +8,48 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 #[test]
+fn every_command_works_with_every_job() {
+    let sandbox = Sandbox::new();
+    sandbox.cohort(1_000_000);
+    Records::generate(&sandbox.path("records"), 2, 50_000, 1).unwrap();
+    sandbox.up("--threads 1 --allow-stream");
+    for kind in sluice::registry().commands().iter().map(|command| command.get_name()) {
+        let (options, files) = match kind {
+            "variants" => ("--reference cohort/reference.fa", "cohort/*.bam"),
+            "kmers" => ("-k 7", "cohort/reference.fa"),
+            "sort" | "wordcount" => ("", "records/*"),
+            "stream" => ("--mapper 'wc -l' --reducer 'wc -l' --reducers 1", "cohort/reference.fa"),
+            _ => panic!("give `{kind}` some input here"),
+        };
+        sandbox.ok(&format!("data put {kind} {files}"));
+        for input in [files, &format!("data:{kind}")] {
+            let job = format!("{kind} {options} {input}");
+            assert!(sandbox.ok(&format!("plan {job}"))["input_bytes"].as_u64() > Some(0));
+            sandbox.ok(&format!("run {job} --overwrite -o run"));
+            let id = &sandbox.ok(&format!("submit {job}"))["job"];
+            sandbox.shell(&format!(
+                "sluice wait {id} --overwrite -o waited
+                 sluice status {id}; sluice jobs; sluice report {id} --html report.html
+                 sluice share job-{id} bob; sluice shares; sluice unshare job-{id} bob
+                 sluice fetch {id} --overwrite -o fetched
+                 sluice fetch {id} --overwrite -o downloaded --download
+                 sluice data get job-{id} --overwrite -o got
+                 sluice fetch {id} > printed; test -s printed"
+            ));
+            let content = |folder| match kind {
+                "variants" => sandbox.vcf(folder),
+                _ => sandbox.parts(folder),
+            };
+            for folder in ["waited", "fetched", "downloaded", "got"] {
+                assert!(content(folder) == content("run"), "{job}: {folder}");
+            }
+            sandbox.fails(&format!("cancel {id}"), "committed first");
+            sandbox.ok(&format!("data rm job-{id}"));
+        }
+    }
+}
+
+#[test]
 fn sort() {
     let sandbox = Sandbox::new();
     let records = Records::generate(&sandbox.path("records"), 3, 4_000_000, 1).unwrap();

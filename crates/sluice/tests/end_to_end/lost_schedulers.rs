@@ -95,9 +95,7 @@ fn a_cluster_of_three_says_whom_it_waits_for_and_the_advice_works() {
 
     destroy(&sandbox, lost);
     until("it is missed", || !schedulers_up(&sandbox).contains(&lost));
-    let mut nodes = Command::new(env!("CARGO_BIN_EXE_sluice"));
-    nodes.env_remove("SLUICE_CREDENTIAL").args(["nodes", "--cluster"]).arg(sandbox.path("cluster"));
-    let table = String::from_utf8(nodes.output().unwrap().stdout).unwrap();
+    let table = sandbox.shell("sluice nodes");
     assert!(table.contains(&advice) && table.contains("do not restart another"), "{table}");
 
     sandbox.signal(&name(restarted), Signal::KILL);

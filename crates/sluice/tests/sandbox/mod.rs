@@ -1,33 +1,36 @@
-//! A folder in which a test types commands as a user would, against real processes that it can
-//! kill.
+//! A [`Terminal`] with a cluster of real processes on this machine, which a test can kill.
 
-#![allow(dead_code, reason = "each test binary uses a part")]
+#![allow(dead_code, unused_imports, reason = "each test binary uses a part")]
 
 use flate2::read::MultiGzDecoder;
-use serde_json::Value;
 use sluice::local_cluster::{LocalCluster, Node, Signal};
 use sluice_cohort::{Cohort, Shape};
-use sluice_protocol::{ClusterStatus, JobStatus, Purpose};
+use sluice_protocol::Purpose;
+use sluice_testing::Terminal;
 use std::fs::{self, File};
 use std::io::Read;
-use std::os::unix::process::CommandExt;
+use std::ops::{Deref, DerefMut};
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
-use tempfile::{NamedTempFile, TempDir};
 
-/// No test depends on speed. This only turns a hang into a failure.
-const HANG: Duration = Duration::from_secs(180);
+pub use sluice_testing::{Running, has_tool, until};
 
 pub const VARIANTS: &str = "variants --reference cohort/reference.fa";
 pub const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/python/bin/python");
 
-pub struct Sandbox {
-    folder: TempDir,
-    program: PathBuf,
-    environment: Vec<(&'static str, String)>,
-    /// The user and group that commands run as, if not the test's own.
-    user: Option<u32>,
+pub struct Sandbox(Terminal);
+
+impl Deref for Sandbox {
+    type Target = Terminal;
+
+    fn deref(&self) -> &Terminal {
+        &self.0
+    }
+}
+
+impl DerefMut for Sandbox {
+    fn deref_mut(&mut self) -> &mut Terminal {
+        &mut self.0
+    }
 }
 
 impl Sandbox {
@@ -36,62 +39,13 @@ impl Sandbox {
     }
 
     pub fn of(program: PathBuf) -> Sandbox {
-        let folder = tempfile::tempdir().unwrap();
-        Sandbox { folder, program, environment: Vec::new(), user: None }
+        Sandbox(Terminal::new(program))
     }
 
-    /// A sandbox whose commands are bound by the modes of files, even if the test runs as root.
     pub fn unprivileged() -> Sandbox {
-        const NOBODY: u32 = 65534;
         let mut sandbox = Sandbox::new();
-        if rustix::process::geteuid().is_root() {
-            // The build may lie where that user cannot go.
-            let copy = sandbox.path("sluice");
-            sandbox.shell(&format!("cp '{}' . && chown {NOBODY} .", sandbox.program.display()));
-            (sandbox.program, sandbox.user) = (copy, Some(NOBODY));
-        }
+        sandbox.drop_privileges();
         sandbox
-    }
-
-    pub fn path(&self, name: &str) -> PathBuf {
-        self.folder.path().join(name)
-    }
-
-    /// The names in a folder, hidden ones too, in order.
-    pub fn names(&self, folder: &str) -> Vec<String> {
-        let entries = fs::read_dir(self.path(folder)).unwrap();
-        let mut names: Vec<_> =
-            entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
-        names.sort();
-        names
-    }
-
-    /// Sets a variable for all further commands.
-    pub fn set(&mut self, name: &'static str, value: impl Into<String>) {
-        self.environment.push((name, value.into()));
-    }
-
-    fn command(&self, program: impl AsRef<std::ffi::OsStr>) -> Command {
-        let cluster = if self.path("cluster/client.toml").exists() { "cluster" } else { "" };
-        let mut command = Command::new(program);
-        command.current_dir(&self.folder).envs(self.environment.clone());
-        command.env("SLUICE_CLUSTER", cluster).env_remove("SLUICE_CREDENTIAL");
-        if let Some(user) = self.user {
-            command.uid(user).gid(user).env("HOME", self.folder.path());
-        }
-        command
-    }
-
-    /// Runs a script that must succeed, with `sluice` on its path, and returns what it printed.
-    #[track_caller]
-    pub fn shell(&self, script: &str) -> String {
-        let folder = self.program.with_file_name("");
-        let script = format!("set -eo pipefail; PATH={}:$PATH\n{script}", folder.display());
-        let limit = HANG.as_secs().to_string();
-        let done = self.command("timeout").args([&limit, "bash", "-c", &script]).output().unwrap();
-        let [printed, said] = [&done.stdout, &done.stderr].map(|it| String::from_utf8_lossy(it));
-        assert!(done.status.success(), "{script}\n{printed:.2000}\n{said}");
-        printed.into()
     }
 
     /// The bytes that have crossed the switch for this purpose.
@@ -107,42 +61,6 @@ impl Sandbox {
         self.restart();
     }
 
-    /// Starts `sluice --json`, on the sandbox's cluster if it has one. `FOLDER/*END` is expanded.
-    pub fn start(&self, line: &str) -> Running {
-        let mut command = self.command(&self.program);
-        command.arg("--json");
-        for word in line.split_whitespace() {
-            let Some((folder, end)) = word.split_once("/*") else {
-                command.arg(word);
-                continue;
-            };
-            let names = self.names(folder).into_iter().filter(|name| name.ends_with(end));
-            command.args(names.map(|name| format!("{folder}/{name}")));
-        }
-        let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new().unwrap());
-        command
-            .stdin(Stdio::null())
-            .stdout(stdout.reopen().unwrap())
-            .stderr(stderr.reopen().unwrap());
-        Running { line: line.into(), child: command.spawn().unwrap(), stdout, stderr }
-    }
-
-    #[track_caller]
-    pub fn ok(&self, line: &str) -> Value {
-        self.start(line).ends_with(0)
-    }
-
-    /// Runs a command that must fail, with an error that mentions `reason`.
-    #[track_caller]
-    pub fn fails(&self, line: &str, reason: &str) -> Value {
-        let answer = self.start(line).ends_with(1);
-        assert!(
-            answer["error"].as_str().unwrap().contains(reason),
-            "`{line}` did not say `{reason}`: {answer}"
-        );
-        answer
-    }
-
     /// Starts a cluster. Unless told otherwise it has three schedulers, so killing two stops it.
     pub fn up(&self, options: &str) {
         let schedulers = if options.contains("--schedulers") { "" } else { "--schedulers 3" };
@@ -151,14 +69,6 @@ impl Sandbox {
 
     pub fn cluster(&self) -> LocalCluster {
         LocalCluster::open(&self.path("cluster")).unwrap()
-    }
-
-    pub fn status(&self, job: u64) -> JobStatus {
-        serde_json::from_value(self.ok(&format!("status {job}"))).unwrap()
-    }
-
-    pub fn nodes(&self) -> ClusterStatus {
-        serde_json::from_value(self.ok("nodes")).unwrap()
     }
 
     pub fn workers_up(&self) -> usize {
@@ -239,80 +149,4 @@ impl Drop for Sandbox {
             "{removed:?} {panicked:?}"
         );
     }
-}
-
-/// A command that has been started.
-pub struct Running {
-    line: String,
-    child: Child,
-    stdout: NamedTempFile,
-    stderr: NamedTempFile,
-}
-
-impl Running {
-    pub fn said(&self) -> String {
-        fs::read_to_string(&self.stderr).unwrap()
-    }
-
-    #[track_caller]
-    pub fn until_it_says(&mut self, words: &str) {
-        until(&format!("it says `{words}`"), || {
-            self.child.try_wait().unwrap().is_some() || self.said().contains(words)
-        });
-        assert!(self.said().contains(words), "it ended without saying `{words}`");
-    }
-
-    pub fn press_ctrl_c(&self) {
-        rustix::process::kill_process(rustix::process::Pid::from_child(&self.child), Signal::INT)
-            .unwrap();
-    }
-
-    /// Waits for its end, checks its exit status, and returns the one object that it printed.
-    #[track_caller]
-    pub fn ends_with(mut self, code: i32) -> Value {
-        until(&format!("`{}` ends", self.line), || self.child.try_wait().unwrap().is_some());
-        let printed = fs::read_to_string(&self.stdout).unwrap();
-        assert_eq!(
-            self.child.wait().unwrap().code(),
-            Some(code),
-            "`{}` printed {printed}",
-            self.line
-        );
-        serde_json::from_str(&printed).unwrap()
-    }
-}
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        let _ = self.child.kill().and_then(|()| self.child.wait());
-        if std::thread::panicking() {
-            eprintln!("--- {}\n{}", self.line, self.said());
-        }
-    }
-}
-
-#[track_caller]
-pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
-    let started = Instant::now();
-    while !holds() {
-        assert!(started.elapsed() < HANG, "waited in vain until {what}");
-        std::thread::sleep(Duration::from_millis(10));
-    }
-}
-
-/// Whether a command that a test needs works here. If not, the test is skipped, but never in CI.
-pub fn has_tool(command: &str) -> bool {
-    let works =
-        Command::new("sh").args(["-c", command]).output().is_ok_and(|it| it.status.success());
-    if !works {
-        assert!(
-            std::env::var("CI").as_deref() != Ok("true"),
-            "`{command}` fails; run `make setup`"
-        );
-        let _ = std::io::Write::write_all(
-            &mut std::io::stderr(),
-            format!("SKIPPED: `{command}` fails\n").as_bytes(),
-        );
-    }
-    works
 }

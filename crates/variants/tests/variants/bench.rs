@@ -66,23 +66,6 @@ impl Output {
     }
 }
 
-/// Whether a command succeeds. If not, says loudly that the test is skipped, or fails in CI.
-pub fn available(command: &str) -> bool {
-    let found = Command::new("sh")
-        .args(["-c", command])
-        .output()
-        .is_ok_and(|output| output.status.success());
-    if !found {
-        assert!(
-            std::env::var("CI").as_deref() != Ok("true"),
-            "`{command}` failed; run scripts/setup.sh"
-        );
-        let notice = format!("SKIPPED: `{command}` failed; run scripts/setup.sh\n");
-        std::io::Write::write_all(&mut std::io::stderr(), notice.as_bytes()).unwrap();
-    }
-    found
-}
-
 impl Bench {
     /// The reference is `ref.fa`, at first the small one.
     pub fn new() -> Option<Bench> {
@@ -94,7 +77,7 @@ impl Bench {
             runs: Cell::new(0),
         };
         bench.write("ref.fa", SMALL_REFERENCE);
-        available("for tool in samtools bcftools bgzip bwa; do command -v $tool || exit 1; done")
+        sluice_testing::has_tool("for tool in samtools bcftools bgzip bwa; do command -v $tool || exit 1; done")
             .then_some(bench)
     }
 
@@ -113,13 +96,8 @@ impl Bench {
     /// Runs a script in the folder, and returns what it printed.
     pub fn shell(&self, script: &str) -> String {
         let mut bash = Command::new("bash");
-        let output = bash
-            .args(["-euo", "pipefail", "-c", script])
-            .current_dir(&self.folder)
-            .output()
-            .unwrap();
-        assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
-        String::from_utf8(output.stdout).unwrap()
+        bash.args(["-euo", "pipefail", "-c", script]).current_dir(&self.folder);
+        sluice_testing::printed_by(&mut bash)
     }
 
     /// Has samtools turn SAM text into a BAM file.
