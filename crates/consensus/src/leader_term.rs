@@ -21,8 +21,8 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::{Notify, watch};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::{Notify, watch};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
@@ -84,7 +84,8 @@ impl<S: State> Proposer<S> {
 
     /// If the changes that were proposed first are slow to commit, says why.
     pub fn slow_commit(&self) -> Option<String> {
-        let (began, bytes) = self.shared.batch.borrow().filter(|it| it.0.elapsed() > SLOW_COMMIT)?;
+        let (began, bytes) =
+            self.shared.batch.borrow().filter(|it| it.0.elapsed() > SLOW_COMMIT)?;
         let delays = self.shared.peers.delays();
         let cause = match delays.is_empty() {
             true => "no follower is behind; check the leader's own disk".into(),

@@ -57,7 +57,8 @@ fn a_probe_needs_an_operator_two_machines_and_an_idle_cluster() {
     let (_host, site, _) = begin(Shape::new(2, 2, 2 * MBIT), &[]);
     let issued =
         site.ok(&format!("credentials issue {} --user ada", site.lab.cluster_dir().display()));
-    site.fails(&format!("probe --credential {}", issued["credential"].as_str().unwrap()),
+    site.fails(
+        &format!("probe --credential {}", issued["credential"].as_str().unwrap()),
         "operator",
     );
 
@@ -160,7 +161,8 @@ fn old_outputs_are_removed_and_data_sets_are_not() {
 
 #[test]
 fn the_queue_is_bounded_and_analysts_take_turns_in_it() {
-    let (_host, site, _) = begin(Shape::new(3, 2, 50 * MBIT), &["--max-running=1", "--max-queued=4"]);
+    let (_host, site, _) =
+        begin(Shape::new(3, 2, 50 * MBIT), &["--max-running=1", "--max-queued=4"]);
     to_workers(&site, Fault::Pause);
     for (user, priority) in [("ada", 0), ("ada", 1), ("ada", 5), ("bob", -1), ("bob", -1)] {
         site.ok(&format!("submit sort --user {user} --priority {priority} records/*"));

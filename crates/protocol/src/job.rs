@@ -240,7 +240,7 @@ impl JobSpec {
             staged: None,
             stages: None,
             waves: None,
-            copies: DEFAULT_COPIES,
+            copies: crate::DEFAULT_COPIES,
         }
     }
 }

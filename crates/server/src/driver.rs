@@ -46,7 +46,16 @@ struct Session {
 impl Driver {
     pub fn new(leader: Leader, proposer: Proposer<ReplicatedMeta>, scheduler: Handle) -> Driver {
         let (pacing, sessions, next_session, held, next_explanation) = Default::default();
-        Driver { pacing, leader, proposer, scheduler, sessions, next_session, held, next_explanation }
+        Driver {
+            pacing,
+            leader,
+            proposer,
+            scheduler,
+            sessions,
+            next_session,
+            held,
+            next_explanation,
+        }
     }
 
     /// Opens a session, and returns what is to be sent on it. That ends when the leader closes the
@@ -55,7 +64,8 @@ impl Driver {
         self.next_session += 1;
         let (id, (outbox, outgoing)) =
             (SessionId(self.next_session), mpsc::channel(OUTBOX_MESSAGES));
-        self.sessions.insert(id, Session { outbox, known: false, is_client: hello.worker.is_none() });
+        self.sessions
+            .insert(id, Session { outbox, known: false, is_client: hello.worker.is_none() });
         self.hold(id, Event::Opened(id, hello, role));
         (id, outgoing)
     }

@@ -33,7 +33,7 @@ impl Plain {
         let path = PathBuf::from(&listed.path);
         let (file, _) = open_regular(host, &path)?;
         let expected = Expected::Modified(listed.modified_ns);
- let plain = Plain { host: host.clone(), file, path, bytes, expected };
+        let plain = Plain { host: host.clone(), file, path, bytes, expected };
         plain.check_unchanged()?;
         Ok(plain)
     }
@@ -49,7 +49,8 @@ impl Plain {
         let path = PathBuf::from(&listed.path);
         let (file, metadata) = open_regular(host, &path)?;
         let stamp = Stamp::of(&metadata);
-        let plain = Plain { host: host.clone(), file, path, bytes, expected: Expected::Stamp(stamp) };
+        let plain =
+            Plain { host: host.clone(), file, path, bytes, expected: Expected::Stamp(stamp) };
         let is_untouched =
             (stamp.modified_ns, stamp.changed_ns) == (listed.modified_ns, listed.changed_ns);
         let hash_now = || file_hashes::hash(&plain.file, stamp, &plain.path, &drop);

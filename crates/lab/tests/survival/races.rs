@@ -18,7 +18,8 @@ fn a_cancellation_that_races_a_commit_has_one_outcome() {
     for job in (1..).take_while(|job| *job < 200) {
         scenario.ok("submit sort --reducers 3 records/*");
         let (waited, cancelled) = std::thread::scope(|scope| {
-            let waiting = scope.spawn(|| scenario.start(&format!("wait {job} -o out-{job}")).ends());
+            let waiting =
+                scope.spawn(|| scenario.start(&format!("wait {job} -o out-{job}")).ends());
             std::thread::sleep(Duration::from_secs_f64(delay_s));
             let cancelled = scenario.start(&format!("cancel {job}")).ends();
             (waiting.join().unwrap(), cancelled)

@@ -127,16 +127,16 @@ fn a_new_leader_redoes_nothing_of_the_waves_that_are_finished() {
 fn a_header_that_lies_about_its_order_has_a_finished_wave_made_again() {
     let (scenario, cohort) = begin();
     // The first reads of one sorted file go to its very end.
-    let sorted = cohort.files.iter().map(|file| file.display()).find(|file| {
-        scenario.shell(&format!("samtools view -H {file}")).contains("SO:coordinate")
-    });
+    let sorted =
+        cohort.files.iter().map(|file| file.display()).find(|file| {
+            scenario.shell(&format!("samtools view -H {file}")).contains("SO:coordinate")
+        });
     let liar = sorted.unwrap();
     let moved = "/^@/ || ++reads > 200 { print; next } { first = first $0 \"\\n\" } \
                  END { printf \"%s\", first }";
     scenario.shell(&format!(
-            "samtools view -h {liar} | awk '{moved}' | samtools view -b -o liar; mv liar {liar}"
-        ),
-    );
+        "samtools view -h {liar} | awk '{moved}' | samtools view -b -o liar; mv liar {liar}"
+    ));
     submit(&scenario, &cohort, "");
     await_a_finished_wave(&scenario);
     let report = finish(&scenario);
@@ -157,8 +157,8 @@ fn options_hold_when_a_mapper_is_lost(options: &str) {
     };
     // Most of these alleles are errors of single reads, which get no row unless they are listed.
     fs::write(scenario.path("all.vcf"), run_here("--min-alt-reads 1", "all")).unwrap();
-    scenario.shell("(echo '##fileformat=VCFv4.2'; awk 'NR % 100 == 1' all.vcf | cut -f-8) >sites.vcf",
-    );
+    scenario
+        .shell("(echo '##fileformat=VCFv4.2'; awk 'NR % 100 == 1' all.vcf | cut -f-8) >sites.vcf");
     let expected = run_here(options, "expected");
     assert!(expected != run_here("", "default"), "{options} changes nothing");
 

@@ -3,7 +3,6 @@
 use crate::sandbox::{Sandbox, until};
 use sluice::local_cluster::Signal;
 use std::fs;
-use std::process::Command;
 
 fn name(id: u64) -> String {
     format!("scheduler-{id}")

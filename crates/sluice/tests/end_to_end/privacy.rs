@@ -65,7 +65,8 @@ fn an_adoption_does_not_tell_whether_a_name_exists_in_a_folder_that_is_not_share
              ln -s ../../ada/{name} to/it; ln -s ../../ada/{name}/../../eve/text via/it"
         ));
         [format!(".link/{name}"), "to".into(), "to/it".into(), "via".into()].map(|folder| {
-            let answer = sandbox.fails(&format!("{EVE} data adopt loot {eve}/{folder}"), NOT_SHARED);
+            let answer =
+                sandbox.fails(&format!("{EVE} data adopt loot {eve}/{folder}"), NOT_SHARED);
             // Either worker may have answered last.
             answer["error"].as_str().unwrap().split_once(':').unwrap().1.replace(name, "")
         })

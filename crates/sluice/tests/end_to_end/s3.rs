@@ -55,7 +55,8 @@ impl Server {
         sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{}", ports[6]));
         sandbox.set("AWS_ACCESS_KEY_ID", "analyst");
         sandbox.set("AWS_SECRET_ACCESS_KEY", SECRET);
-        sandbox.set("XDG_CACHE_HOME", sandbox.path("cache").to_string_lossy());
+        let cache = sandbox.path("cache");
+        sandbox.set("XDG_CACHE_HOME", cache.to_string_lossy());
         until("S3 is up", || s3(sandbox, "s3 '' -X PUT >&2 && echo up || true") == "up\n");
         server
     }

@@ -66,6 +66,8 @@ impl Output {
     }
 }
 
+pub use sluice_testing::has_tool as available;
+
 impl Bench {
     /// The reference is `ref.fa`, at first the small one.
     pub fn new() -> Option<Bench> {
@@ -77,7 +79,7 @@ impl Bench {
             runs: Cell::new(0),
         };
         bench.write("ref.fa", SMALL_REFERENCE);
-        sluice_testing::has_tool("for tool in samtools bcftools bgzip bwa; do command -v $tool || exit 1; done")
+        available("for tool in samtools bcftools bgzip bwa; do command -v $tool || exit 1; done")
             .then_some(bench)
     }
 
