@@ -14,6 +14,8 @@ fn night(waves: u32) -> NightlyJob {
         switch: Switch { slots: 24, ..full.switch },
         load: Load { input_bytes: 2.4e12, shuffle_bytes: 200e9, output_bytes: 9.2e9 },
         file_bytes: 10_000_000_000,
+        laned_share: 0.0,
+        block_bytes: 256 << 20,
         forced_plan: (Some(2), Some(waves)),
         ..full
     }

@@ -160,15 +160,16 @@ fn walk(host: &Host, folder: &str) -> Result<Vec<FoundFile>> {
     Ok(found)
 }
 
-/// Where `folder` is on this worker. It is refused only if it may be in none of the roots.
+/// Where `folder` is on this worker. Roots in which it would not be shared are passed over, unless
+/// that is all of them.
 fn find(host: &Host, folder: &str) -> Result<Option<PathBuf>> {
     let (mut refusal, mut is_missing) = (None, false);
     // Joining an absolute path gives that path.
-    for root in &host.roots {
-        match host.admit(&root.join(folder)) {
-            Ok(top) => return Ok(Some(top)),
+    for path in host.roots.iter().map(|root| root.join(folder)) {
+        match host.admit(&path) {
             Err(Failure::Input(_)) => is_missing = true,
-            Err(failure) => refusal = refusal.or(Some(failure)),
+            Err(failure) if !host.is_shared(&path) => refusal = refusal.or(Some(failure)),
+            found => return found.map(Some),
         }
     }
     refusal.filter(|_| !is_missing).map_or(Ok(None), Err)

@@ -4,10 +4,11 @@
 
 mod outsider;
 mod privacy;
+#[path = "../rig/mod.rs"]
+mod rig;
 
-use sluice_coordinator::{
-    Change, Command, Event, Leader, LeaderInit, MetaState, SessionId, Settings, Slotted,
-};
+use rig::hello;
+use sluice_coordinator::{Command, Event, Leader, SessionId, Settings};
 use sluice_protocol::*;
 use std::time::Duration;
 
@@ -24,34 +25,15 @@ struct Scenario {
 
 impl Scenario {
     fn new() -> Scenario {
-        let mut meta = MetaState::default();
-        meta.apply(&Change::Found(1));
-        let (settings, admission) = (Settings::default(), Box::new(Slotted));
-        let init = LeaderInit {
-            term: 1,
-            meta,
-            settings,
-            admission,
-            seed: [0; 32],
-            now: Time(0),
-            unix_ms: 0,
-        };
-        let mut scenario = Scenario { leader: Leader::new(init), asked: 0, now: Time(0) };
+        let leader = rig::leader(Settings::default());
+        let mut scenario = Scenario { leader, asked: 0, now: Time(0) };
         scenario.happen(Event::Opened(CLIENT, hello("ada", "desk", None), Role::Client));
         scenario.happen(Event::Opened(OTHER_CLIENT, hello("bob", "desk", None), Role::Client));
         scenario
     }
 
     fn happen(&mut self, event: Event) -> Vec<Command> {
-        self.leader.handle(self.now, event);
-        let mut commands = Vec::new();
-        while let Some(command) = self.leader.poll() {
-            match command {
-                Command::Propose(change) => self.leader.handle(self.now, Event::Applied(change)),
-                other => commands.push(other),
-            }
-        }
-        commands
+        rig::happen(&mut self.leader, self.now, event)
     }
 
     /// The reply, unless it is yet to come.
@@ -94,10 +76,6 @@ impl Scenario {
         };
         self.happen(Event::Opened(session, hello("w", "m", Some(inventory)), Role::Worker))
     }
-}
-
-fn hello(name: &str, machine: &str, worker: Option<Inventory>) -> Hello {
-    Hello { name: name.into(), machine: machine.into(), cluster: None, clock: Time(0), worker }
 }
 
 fn spec(bytes: u64) -> JobSpec {

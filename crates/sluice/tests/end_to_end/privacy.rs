@@ -46,6 +46,10 @@ fn no_path_link_or_option_leads_to_a_folder_that_is_not_shared() {
     sandbox.shell("mkdir -p eve/.sluice-x/secret; echo > eve/.sluice-x/secret/part");
     sandbox
         .fails(&format!("{EVE} data adopt loot {}", path("eve/.sluice-x")), "not been published");
+    let audit = sandbox.ok(&format!("{EVE} audit"));
+    let reads = audit["entries"].as_array().unwrap().iter().filter(|it| it["detail"] == "adoption");
+    let allowed = Vec::from_iter(reads.map(|it| it["action"] == "read" && it["allowed"] == true));
+    assert_eq!(allowed, [true, false, false, false, false], "{audit}");
 
     // Her adopted file is replaced by a link to one that looks the same from outside.
     fs::remove_file(sandbox.path("eve/text")).unwrap();
