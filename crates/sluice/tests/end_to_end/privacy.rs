@@ -49,7 +49,7 @@ fn no_path_link_or_option_leads_to_a_folder_that_is_not_shared() {
     let audit = sandbox.ok(&format!("{EVE} audit"));
     let reads = audit["entries"].as_array().unwrap().iter().filter(|it| it["detail"] == "adoption");
     let allowed = Vec::from_iter(reads.map(|it| it["action"] == "read" && it["allowed"] == true));
-    assert_eq!(allowed, [true, false, false, false, false], "{audit}");
+    assert_eq!(allowed, [true, false, false, false, false, false], "{audit}");
 
     // Her adopted file is replaced by a link to one that looks the same from outside.
     fs::remove_file(sandbox.path("eve/text")).unwrap();
