@@ -180,6 +180,13 @@ impl Cluster {
         silent.map(|state| state.session).collect()
     }
 
+    /// Part of a message counts as a heartbeat, and is answered like one.
+    pub fn receiving(&mut self, session: SessionId) {
+        let Some(&node) = self.nodes_by_session.get(&session) else { return };
+        self.sessions.entry(node).and_modify(|state| state.last_heard = self.now);
+        self.send(node, FromLeader::Heartbeat);
+    }
+
     /// Takes in what a message says about its node, its transfers and its blobs. Returns the
     /// message, with its node, if it also concerns others.
     pub fn receive(&mut self, session: SessionId, message: ToLeader) -> Option<(NodeId, ToLeader)> {

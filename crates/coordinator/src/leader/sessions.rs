@@ -82,8 +82,8 @@ impl Leader {
                     TaskEvent::Failed(task, failure),
                 );
             }
-            ToLeader::Died(job, death) if is_worker => {
-                self.jobs.with(cluster, job, |job, cluster| job.died(cluster, node, death))
+            ToLeader::Progress(job) if is_worker => {
+                self.jobs.with(cluster, job, |job, cluster| job.note_progress(cluster, node))
             }
             ToLeader::Exported(number, result) if is_worker => self.exported(node, number, result),
             ToLeader::BorrowForStorage { number, access, bytes } if is_worker => {
