@@ -8,7 +8,7 @@ use crate::{
     Cache, ContentHash, Failure, OnDemand, OutputFormat, PartitionBounds, PlainParts,
     RecordBoundaries, Selectivity, Staged, Workspace,
 };
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::Range;
@@ -42,8 +42,8 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
         Ok(())
     }
 
-    /// Makes the job. Runs once on every worker that takes part, and at the client, so it should be
-    /// cheap.
+    /// Makes the job. Runs at the client, and once in each process that runs its tasks, of which a
+    /// worker has about one for each thread. So it should be cheap.
     fn open(self, host: &Host) -> Result<Box<dyn Job>>;
 
     /// The format that has this [name](OutputFormat::name). A job whose [`Job::output_format`] is
@@ -54,7 +54,7 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
 }
 
 /// What the machine that opens a job allows it.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Host {
     /// The only folders that the job may read.
     pub roots: Vec<PathBuf>,
@@ -100,56 +100,6 @@ impl Host {
         let shared = folders.as_ref().map(|all| all.iter().map(PathBuf::from).collect());
         Host { shared, ..self.clone() }
     }
-
-    /// Resolves `path`, links and all, and refuses it unless the job may read it.
-    pub fn admit(&self, path: &Path) -> Result<PathBuf> {
-        let shown = path.display();
-        let real = path.canonicalize();
-        // This comes first, so that the user does not learn whether the file exists.
-        if !self.is_shared(real.as_deref().unwrap_or(path)) {
-            return Err(Failure::Fatal(format!(
-                "{shown} is outside the folders that are shared with you; an operator can add one \
-                 with `sluice share FOLDER USER`"
-            )));
-        }
-        let real = real.map_err(|error| {
-            Failure::Input(format!("{shown}: {error}; check that every worker can read it"))
-        })?;
-        if !resolved(&self.roots).any(|root| real.starts_with(root)) {
-            Err(Failure::Fatal(format!(
-                "{shown} is outside this worker's roots; move it, or add a --root"
-            )))
-        } else if self.is_private(&real) {
-            Err(Failure::Fatal(format!(
-                "{shown} is one of the worker's own files, which no job may read"
-            )))
-        } else if self.shared.is_some() && sluice_protocol::staged_in(&real).is_some() {
-            // Whoever learned the names in there could write to the files.
-            Err(Failure::Fatal(format!("{shown} is output that has not been published yet")))
-        } else {
-            Ok(real)
-        }
-    }
-
-    /// Whether a path lies in what is shared with the job's user, without resolving it.
-    pub fn is_shared(&self, path: &Path) -> bool {
-        let climbs = path.components().any(|step| step == std::path::Component::ParentDir);
-        self.shared.as_ref().is_none_or(|all| !climbs && all.iter().any(|it| path.starts_with(it)))
-    }
-
-    /// Whether a resolved path is one of the node's own. A root strictly inside a private folder is
-    /// not.
-    pub fn is_private(&self, real: &Path) -> bool {
-        resolved(&self.private).filter(|private| real.starts_with(private)).any(|private| {
-            !resolved(&self.roots).any(|root| {
-                real.starts_with(&root) && root.starts_with(&private) && root != private
-            })
-        })
-    }
-}
-
-fn resolved(paths: &[PathBuf]) -> impl Iterator<Item = PathBuf> {
-    paths.iter().filter_map(|path| path.canonicalize().ok())
 }
 
 /// A map-reduce job. Many threads call one value at once.

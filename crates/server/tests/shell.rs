@@ -192,22 +192,8 @@ async fn a_client_is_who_its_credential_says_and_no_more() {
     assert!(ask(&mut session, Request::Configure(Setting::Slots(7))).await.is_err());
     let location = Location::Shared(PlainFile { path: "/text".into(), ..PlainFile::default() });
     let file = DataFile { name: "text".into(), bytes: 1, hash: None, location };
-    let spec = JobSpec {
-        token: "once".into(),
-        user: "mallory".into(),
-        priority: 0,
-        program: Program::new("wordcount", "{}"),
-        inputs: vec![Input::File(file)],
-        bound_hints: Vec::new(),
-        staged: None,
-        stages: None,
-        waves: None,
-        selectivity: Selectivity::default(),
-        strategy: Strategy::default(),
-        split_bytes: None,
-        reducers: None,
-        copies: DEFAULT_COPIES,
-    };
+    let spec = JobSpec::new("once", Program::new("wordcount", "{}"), vec![Input::File(file)]);
+    let spec = JobSpec { user: "mallory".into(), ..spec };
     let reply = ask(&mut session, Request::Submit(spec)).await;
     assert!(matches!(&reply, Ok(Reply::Job(job)) if job.user == "ada"), "{reply:?}");
 
@@ -354,16 +340,7 @@ async fn an_analyst_who_ignores_refusals_is_read_more_slowly() {
 #[tokio::test]
 async fn a_worker_goes_by_the_name_in_its_own_credential() {
     let cluster = Cluster::started(1).await;
-    let (address, blobs, jobs) = ("w:1".into(), Vec::new(), Vec::new());
-    let inventory = Inventory {
-        address,
-        threads: 1,
-        speed: 1.0,
-        free_bytes: 0,
-        blobs,
-        jobs,
-        revisions: Default::default(),
-    };
+    let inventory = Inventory { address: "w:1".into(), ..Inventory::default() };
     let mut dialer = Dialer::new(cluster.addresses.clone(), cluster.credential(Role::Worker, "w7"));
     let _session = dialer.open(|| Hello { worker: Some(inventory), ..hello() }).await.unwrap();
     assert_eq!(status(&mut cluster.operator().await).await.0.workers[0].name, "w7");

@@ -151,6 +151,7 @@ impl Adoption {
         if self.number.is_none() || !self.awaited.is_empty() {
             return None;
         }
+        cluster.audit_listing(request_id, &self.folder, self.error.is_none());
         if let Some(earlier) = earlier {
             return Some(
                 self.check_repeat(cluster, &earlier).map(|()| Success::Reply(Reply::Done)),

@@ -3,7 +3,6 @@
 use crate::sandbox::{Sandbox, until};
 use sluice::local_cluster::Signal;
 use std::fs;
-use std::process::Command;
 
 fn name(id: u64) -> String {
     format!("scheduler-{id}")
@@ -95,9 +94,7 @@ fn a_cluster_of_three_says_whom_it_waits_for_and_the_advice_works() {
 
     destroy(&sandbox, lost);
     until("it is missed", || !schedulers_up(&sandbox).contains(&lost));
-    let mut nodes = Command::new(env!("CARGO_BIN_EXE_sluice"));
-    nodes.env_remove("SLUICE_CREDENTIAL").args(["nodes", "--cluster"]).arg(sandbox.path("cluster"));
-    let table = String::from_utf8(nodes.output().unwrap().stdout).unwrap();
+    let table = sandbox.shell("sluice nodes");
     assert!(table.contains(&advice) && table.contains("do not restart another"), "{table}");
 
     sandbox.signal(&name(restarted), Signal::KILL);
