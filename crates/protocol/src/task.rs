@@ -55,6 +55,14 @@ impl AddAssign for RecordTotals {
     }
 }
 
+impl std::iter::Sum for RecordTotals {
+    fn sum<I: Iterator<Item = RecordTotals>>(all: I) -> RecordTotals {
+        let mut sum = RecordTotals::default();
+        all.for_each(|totals| sum += totals);
+        sum
+    }
+}
+
 /// What mappers learn besides records.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Accumulators {

@@ -3,8 +3,8 @@
 //! A job can be concluded as committed only with a [`VerifiedOutput`], and only [`verify`] can make
 //! one.
 
-use super::map::MapStage;
-use super::reduce::ReduceStage;
+use super::input::MapStage;
+use super::stage::Stage;
 use crate::cluster::Cluster;
 use sluice_protocol::{Block, DataFile, Location, Part, Partition};
 
@@ -26,14 +26,15 @@ pub(super) enum Verdict {
 /// Checks whether the job can commit, now that this partition's part is durable.
 pub(super) fn verify(
     map: &MapStage,
-    last: &ReduceStage,
+    last: &Stage,
     cluster: &Cluster,
     durable: Partition,
 ) -> Verdict {
     // Parts become durable roughly in order, so one that is not is soonest found by looking ahead.
     let partitions = (durable..last.partitions().len()).chain(0..durable);
     let parts: Option<Vec<_>> = partitions.map(|it| last.durable_part(cluster, it)).collect();
-    let Some(mut parts) = parts.filter(|_| map.is_complete() && last.is_input_complete()) else {
+    let Some(mut parts) = parts.filter(|_| map.is_complete() && last.are_all_waves_complete())
+    else {
         return Verdict::NotYet;
     };
     parts.sort_by_key(|part| part.partition);

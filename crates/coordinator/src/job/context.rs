@@ -2,7 +2,7 @@
 
 use super::commit::VerifiedOutput;
 use super::policy::speculation;
-use super::trace::Trace;
+use super::report::trace::Trace;
 use crate::cluster::Cluster;
 use crate::network::{Flow, NodeId};
 use crate::tuning::MAX_TRIES;

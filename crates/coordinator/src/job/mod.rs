@@ -10,12 +10,13 @@
 //!
 //! | module | holds |
 //! |---|---|
-//! | [`map`], [`stage_map`], [`reduce`] | the steps above, as tables that check their invariants |
+//! | [`input`] | the map of the job's input, from files to map outputs |
+//! | [`stage`] | each stage that follows: its own maps, its shuffle and its reduces |
 //! | [`stages`] | the only code that joins them |
 //! | [`policy`] | every scheduling decision, as a function of a read-only view |
 //! | [`commit`] | the checks without which a commit cannot be built |
 //! | [`context`] | what the stages share |
-//! | [`progress`], [`trace`], [`diagnosis`] | reports, which no decision reads |
+//! | [`report`] | progress, history and diagnosis, which no decision reads |
 //! | [`queue`] | all jobs: which are let in, and which run |
 //!
 //! Each record is counted once because of four rules.
@@ -35,18 +36,15 @@
 
 mod commit;
 mod context;
-mod diagnosis;
-mod map;
+mod input;
 mod policy;
-mod progress;
 mod queue;
-mod reduce;
-mod stage_map;
+mod report;
+mod stage;
 mod stages;
-mod trace;
 
-pub(crate) use progress::forecast;
 pub(crate) use queue::Jobs;
+pub(crate) use report::forecast;
 
 use crate::cluster::Cluster;
 use crate::cluster::workers::Usage;
@@ -56,7 +54,7 @@ use crate::network::{NodeId, Outcome, Route};
 
 use crate::tuning::*;
 use context::{Conclusion, Context, JobCore, Phase};
-use map::MapStage;
+use input::MapStage;
 use policy::MapView;
 use sluice_protocol::*;
 use stages::Stages;
@@ -145,7 +143,7 @@ impl RunningJob {
                 Ending::Committed(output.into_files(cluster))
             }
         };
-        let report = Box::new(JobReport { remaining_s: None, ..progress::report(self, cluster) });
+        let report = Box::new(JobReport { remaining_s: None, ..report::report(self, cluster) });
         let unix_ms = cluster.unix_ms();
         cluster.propose(Change::End { job: self.core.id, ending, report, unix_ms }, None);
     }
@@ -190,7 +188,7 @@ impl RunningJob {
             self.stall(cluster, reason);
         }
         self.handle(cluster, Stages::tick);
-        progress::record_progress(self, cluster);
+        report::record_progress(self, cluster);
     }
 
     /// Takes the plan from the metadata, if it is there.
@@ -240,7 +238,7 @@ impl RunningJob {
 
     /// The threads and the partitions that the job has on a worker.
     fn usage(&self, cluster: &Cluster, worker: NodeId) -> (u32, u32) {
-        let partitions = self.stages.reduces().map(|it| it.partitions().placed_on(worker));
+        let partitions = self.stages.list.iter().map(|it| it.partitions().placed_on(worker));
         (self.view(cluster).attempts.running_on(worker), partitions.sum())
     }
 }

@@ -5,8 +5,8 @@
 
 use super::policy::MapView;
 use super::policy::fair_share::{self, Debts};
-use super::trace::Archive;
-use super::{RunningJob, TaskEvent, progress};
+use super::report::trace::Archive;
+use super::{RunningJob, TaskEvent, report};
 use crate::cluster::Cluster;
 use crate::meta::Change;
 use crate::meta::JobRecord;
@@ -67,7 +67,7 @@ impl Jobs {
             let soonest = self
                 .running
                 .values()
-                .filter_map(|job| progress::report(job, cluster).remaining_s)
+                .filter_map(|job| report::report(job, cluster).remaining_s)
                 .fold(60.0, f64::min);
             let reason = format!("the queue is full, with {} jobs waiting", settings.max_queued);
             return Err(Refusal::overloaded(reason, Duration::from_secs_f64(soonest.max(1.0))));
@@ -111,7 +111,7 @@ impl Jobs {
                     let (state, reason) = end.map(|it| (it.0, it.1.as_deref())).unzip();
                     let (state, reason) = (state.map(tracing::field::debug), reason.flatten());
                     job.span.in_scope(|| tracing::info!(state, reason, "job ended"));
-                    self.ended.keep(job.core.id, progress::history(&job, cluster));
+                    self.ended.keep(job.core.id, report::history(&job, cluster));
                     job.close(cluster);
                 }
             }
@@ -320,7 +320,7 @@ impl Jobs {
     pub fn history(&self, cluster: &Cluster, id: JobId) -> Option<Arc<JobTrace>> {
         self.running
             .get(&id)
-            .map(|job| Arc::new(progress::history(job, cluster)))
+            .map(|job| Arc::new(report::history(job, cluster)))
             .or_else(|| self.ended.get(id))
     }
 
@@ -334,8 +334,8 @@ impl Jobs {
         if let Some(job) = self.running.get(&id) {
             return (
                 JobState::Running,
-                progress::waiting_for(job, cluster),
-                progress::report(job, cluster),
+                report::waiting_for(job, cluster),
+                report::report(job, cluster),
             );
         }
         let elapsed_s = cluster.unix_ms().saturating_sub(record.submitted_unix_ms) as f64 / 1000.0;

@@ -5,10 +5,9 @@
 
 use super::commit::{self, Verdict};
 use super::context::{Conclusion, Context};
-use super::map::{MapEvent, MapStage};
-use super::reduce::{ReduceStage, WaveInput};
-use super::stage_map::StageMaps;
-use super::{TaskEvent, policy, progress};
+use super::input::MapStage;
+use super::stage::{Changes, Stage};
+use super::{TaskEvent, report};
 use crate::cluster::Cluster;
 use crate::network::{NodeId, Outcome, Route};
 use crate::tuning::{RECONNECT_GRACE, WAVE_CHECKS_PER_JOB};
@@ -32,13 +31,6 @@ pub(super) struct Stages {
     check_waves_at: Time,
 }
 
-/// One exchange, and the work on either side of it.
-pub(super) struct Stage {
-    /// What derives the records that it shuffles. Without this, it shuffles the job's map outputs.
-    maps: Option<StageMaps>,
-    pub reduce: ReduceStage,
-}
-
 impl Stages {
     pub fn new(map: MapStage) -> Stages {
         Stages {
@@ -55,28 +47,12 @@ impl Stages {
     pub fn set_plan(&mut self, plan: &Arc<JobPlan>) {
         self.map.set_plan(plan);
         self.check_waves_at = Time(0);
-        let stage = |index| Stage {
-            maps: plan.is_staged().then(|| StageMaps::new(index, plan.clone())),
-            reduce: ReduceStage::new(index, plan.clone()),
-        };
-        self.list = (0..plan.stages()).map(stage).collect();
-    }
-
-    pub fn reduces(&self) -> impl DoubleEndedIterator<Item = &ReduceStage> {
-        self.list.iter().map(|stage| &stage.reduce)
+        self.list = (0..plan.stages()).map(|index| Stage::new(index, plan.clone())).collect();
     }
 
     /// The stage that makes the job's output.
-    pub fn last(&self) -> Option<&ReduceStage> {
-        self.reduces().next_back()
-    }
-
-    fn reduces_mut(&mut self) -> impl DoubleEndedIterator<Item = &mut ReduceStage> {
-        self.list.iter_mut().map(|stage| &mut stage.reduce)
-    }
-
-    fn maps_mut(&mut self) -> impl Iterator<Item = &mut StageMaps> {
-        self.list.iter_mut().filter_map(|stage| stage.maps.as_mut())
+    pub fn last(&self) -> Option<&Stage> {
+        self.list.last()
     }
 
     /// Tells each stage of what the others have changed, until nothing more changes, and commits if
@@ -86,8 +62,8 @@ impl Stages {
             while self.pass_changes_on(cx) {}
             self.advance_waves(cx);
         }
-        let Some(Stage { reduce: last, .. }) = self.list.last_mut() else { return };
-        let Some(durable) = last.take_newly_durable() else { return };
+        let Some(last) = self.list.last_mut() else { return };
+        let Some(durable) = last.changes.newly_durable.take() else { return };
         match commit::verify(&self.map, last, cx.cluster, durable) {
             Verdict::Verified(output) => cx.job.conclude(Conclusion::Commit(output)),
             Verdict::WrongTotals(part) => last.reject(cx, &part),
@@ -99,27 +75,15 @@ impl Stages {
     fn pass_changes_on(&mut self, cx: &mut Context) -> bool {
         let events = self.map.take_events();
         let mut has_changed = !events.is_empty();
-        events.iter().for_each(|event| self.changed_waves.extend(waves_of(cx, event)));
         for index in 0..self.list.len() {
-            let Stage { maps, reduce } = &mut self.list[index];
-            let damaged = reduce.take_damaged();
-            has_changed |= !damaged.is_empty();
-            let Some(maps) = maps else {
-                events.iter().for_each(|event| reduce.input_changed(cx, event));
-                damaged.into_iter().for_each(|id| self.map.invalidate(id));
-                continue;
-            };
-            events.iter().for_each(|event| maps.sources_changed(cx, event));
-            damaged.into_iter().for_each(|id| maps.invalidate(cx, id));
-            let changes = maps.take_changes();
-            for event in &changes.outputs {
-                reduce.input_changed(cx, event);
-                self.changed_waves.extend(waves_of(cx, event));
-            }
-            has_changed |= !changes.outputs.is_empty() || !changes.lost_sources.is_empty();
-            changes.lost_sources.into_iter().for_each(|id| self.map.invalidate(id));
-            for id in changes.lost_broadcasts {
-                if self.list[..index].iter_mut().any(|it| it.reduce.discard(cx, id)) {
+            let stage = &mut self.list[index];
+            events.iter().for_each(|event| stage.input_changed(cx, event));
+            let Changes { waves, lost_sources, lost_broadcasts, .. } = &mut stage.changes;
+            has_changed |= !lost_sources.is_empty();
+            self.changed_waves.extend(waves.drain(..));
+            lost_sources.drain(..).for_each(|id| self.map.invalidate(id));
+            for id in std::mem::take(lost_broadcasts) {
+                if self.list[..index].iter_mut().any(|earlier| earlier.discard(cx, id)) {
                     self.changed_waves.extend(0..cx.job.waves());
                 }
             }
@@ -147,38 +111,10 @@ impl Stages {
         }
         for wave in waves {
             cx.cluster.count_steps((plan.partitions_of(wave).len() + cx.job.workers.len()) as u64);
-            let is_closed = wave < closed_waves;
             // The first stage needs no broadcast, and so need not wait for the wave to close.
-            let mut broadcast = Some(Vec::new());
-            for Stage { maps, reduce } in &mut self.list {
-                let mut input = is_closed.then(WaveInput::default);
-                if let Some(maps) = maps {
-                    let mut reducers = reduce.busy_reducers(cx.cluster, wave);
-                    maps.set_broadcast(cx, wave, broadcast);
-                    if is_closed && maps.is_held_up(cx.cluster, wave) {
-                        cx.reconcile_in(Duration::ZERO);
-                    }
-                    maps.spread(cx, wave, &reducers);
-                    maps.start(cx, wave, |cx, worker, bytes| {
-                        is_closed
-                            || policy::flush::is_stage_map_due(
-                                &map.view(cx.job, cx.cluster),
-                                wave,
-                                worker,
-                                bytes,
-                            )
-                    });
-                    reducers.retain(|reducer| maps.has_broadcast(wave, *reducer));
-                    let digest = maps.digest(wave).filter(|_| is_closed && maps.is_complete(wave));
-                    input = digest.map(|digest| WaveInput {
-                        digest,
-                        broadcasts: maps.broadcast_segments(wave),
-                        informed: reducers,
-                    });
-                }
-                reduce.set_input(cx, wave, input, map.labels());
-                broadcast = reduce.broadcast(wave);
-            }
+            self.list.iter_mut().fold(Some(Vec::new()), |broadcast, stage| {
+                stage.advance_wave(cx, map, wave, wave < closed_waves, broadcast)
+            });
         }
     }
 
@@ -200,8 +136,8 @@ impl Stages {
     /// Goes over every task, and sets right whatever a fault has upset.
     fn reconcile(&mut self, cx: &mut Context) {
         self.map.reconcile(cx);
-        self.maps_mut().for_each(|maps| maps.reconcile(cx));
-        self.reduces_mut().for_each(|reduce| reduce.evict(cx));
+        self.list.iter_mut().for_each(|stage| stage.time_out_maps(cx));
+        self.list.iter_mut().for_each(|stage| stage.evict(cx));
         // Invalidating a map output makes parts stale, whose partitions may then lack segments of
         // other lost mappers.
         self.changed_waves.extend(0..cx.job.waves());
@@ -211,12 +147,13 @@ impl Stages {
         }
         let is_mapping = !self.map.view(cx.job, cx.cluster).input.is_verified();
         // The last stage has the most reducers, and the others choose theirs among them.
-        self.reduces_mut().rev().for_each(|reduce| reduce.reconcile(cx, is_mapping));
+        self.list.iter_mut().rev().for_each(|stage| stage.reconcile(cx, is_mapping));
         // New reducers need the broadcasts.
         self.changed_waves.extend(0..cx.job.waves());
         cx.cluster.withdraw(cx.job.flow(), |route, item| match *item {
             Item::Segment { map_output, partition, .. } if route.purpose == Purpose::Shuffle => {
-                self.reduces()
+                self.list
+                    .iter()
                     .any(|it| it.partitions()[partition].awaits(map_output, route.to.node))
             }
             _ => true,
@@ -226,13 +163,8 @@ impl Stages {
     /// Invalidates whatever is still needed and out of reach, and says whether there was any.
     fn give_up_what_is_lost(&mut self, cx: &mut Context) -> bool {
         let closed_waves = cx.job.plan.as_ref().map_or(0, |plan| self.map.closed_waves(plan));
-        let mut is_any_lost = false;
-        for Stage { maps, reduce } in &mut self.list {
-            let sources = maps.iter().flat_map(|it| it.lost_sources(cx.cluster, closed_waves));
-            is_any_lost |= sources.inspect(|id| self.map.invalidate(*id)).count() > 0;
-            is_any_lost |= reduce.give_up_lost_outputs(cx.cluster);
-        }
-        is_any_lost
+        let each = self.list.iter_mut().map(|stage| stage.give_up_what_is_lost(cx, closed_waves));
+        each.filter(|is_any_lost| *is_any_lost).count() > 0
     }
 
     pub fn task_ended(&mut self, cx: &mut Context, worker: NodeId, event: TaskEvent) {
@@ -249,25 +181,18 @@ impl Stages {
             TaskEvent::Mapped(mapped) => self.map.mapped(cx, worker, mapped),
             TaskEvent::Flushed(output) => self.map.flushed(cx, worker, output),
             TaskEvent::StageDone(output) => self.stage_done(cx, worker, output),
-            TaskEvent::Reduced(part) => {
-                self.reduces_mut().rev().take(1).for_each(|it| it.reduced(cx, part))
-            }
+            TaskEvent::Reduced(part) => _ = self.list.last_mut().map(|it| it.reduced(cx, part)),
             TaskEvent::Failed(task, failure) => self.task_failed(cx, worker, task, failure),
         }
     }
 
     fn stage_done(&mut self, cx: &mut Context, worker: NodeId, output: StageOutput) {
-        let (id, index) = (output.id, output.stage as usize);
-        let Some(Stage { maps: Some(maps), reduce }) = self.list.get_mut(index) else { return };
-        self.changed_waves.extend(cx.job.plan.as_ref().map(|plan| output.step.wave(plan)));
-        match output.step {
-            StageStep::Map(wave) => maps.mapped(cx, worker, wave, output),
-            StageStep::Reduce(partition) => {
-                reduce.reduced_for_broadcast(cx, worker, partition, output)
-            }
+        let (id, is_staged) = (output.id, cx.job.is_staged());
+        if let Some(stage) = self.list.get_mut(output.stage as usize).filter(|_| is_staged) {
+            stage.task_done(cx, worker, output);
+            self.pass_changes_on(cx);
+            self.list.iter_mut().for_each(|stage| _ = stage.unmatched.remove(&id));
         }
-        self.pass_changes_on(cx);
-        self.reduces_mut().for_each(|reduce| reduce.forget_unmatched(id));
     }
 
     fn task_failed(&mut self, cx: &mut Context, worker: NodeId, task: TaskId, failure: Failure) {
@@ -275,20 +200,18 @@ impl Stages {
         tracing::info!(worker = name, ?task, %failure, "a task failed");
         note_failure(cx, worker, &failure);
         match task {
-            _ if cx.job.is_over() => return,
-            TaskId::Map(attempt) => return self.map.map_failed(cx, worker, attempt, failure),
-            TaskId::Flush(output) => return self.map.flush_failed(cx, output, &failure),
-            TaskId::Stage(output) => self.maps_mut().for_each(|it| it.failed(cx, output, &failure)),
-            TaskId::Reduce(_) => {}
+            _ if cx.job.is_over() => {}
+            TaskId::Map(attempt) => self.map.map_failed(cx, worker, attempt, failure),
+            TaskId::Flush(output) => self.map.flush_failed(cx, output, &failure),
+            _ => self.list.iter_mut().for_each(|stage| stage.task_failed(cx, task, &failure)),
         }
-        self.reduces_mut().for_each(|it| it.reduce_failed(cx, task, &failure));
     }
 
     pub fn moved(&mut self, cx: &mut Context, route: Route, items: &[Item], outcome: &Outcome) {
         match outcome {
             Outcome::Stored => {
                 self.copies += u64::from(route.purpose == Purpose::OutputCopy);
-                progress::record_transfer(cx, route, items);
+                report::record_transfer(cx, route, items);
             }
             Outcome::Failed(worker, failure) => note_failure(cx, *worker, failure),
             Outcome::Unreachable => {
@@ -304,16 +227,15 @@ impl Stages {
                     _ => None,
                 }));
             }
-            return self.maps_mut().for_each(|maps| maps.broadcast_moved(route, items, outcome));
+            return self.list.iter_mut().for_each(|it| it.broadcast_moved(route, items, outcome));
         }
         for item in items {
             match *item {
                 _ if cx.job.is_over() => {}
                 Item::Segment { map_output, partition, .. } => {
-                    let owner = self.reduces_mut().find(|it| it.may_own(map_output));
-                    owner
-                        .into_iter()
-                        .for_each(|it| it.segment_moved(cx, route, map_output, partition, outcome));
+                    if let Some(owner) = self.list.iter_mut().find(|it| it.may_own(map_output)) {
+                        owner.segment_moved(cx, route, map_output, partition, outcome);
+                    }
                 }
                 Item::RemoteRange { file, ref range, .. } => {
                     let is_of_file = |it: &Item| match it {
@@ -324,7 +246,7 @@ impl Stages {
                     self.map.range_moved(cx, route, moved, outcome, items.iter().all(is_of_file));
                 }
                 Item::Blob { blob, .. } => {
-                    self.reduces_mut().rev().take(1).for_each(|it| it.copy_moved(cx, blob, outcome))
+                    self.list.last_mut().into_iter().for_each(|it| it.copy_moved(cx, blob, outcome))
                 }
                 Item::Upload { .. } | Item::Foreign { .. } | Item::Filler { .. } => {}
             }
@@ -335,7 +257,7 @@ impl Stages {
     /// Some are plainly missing while none is back, or while reducers hold segments that no mapper
     /// has reported.
     pub fn expects_returns(&self, cluster: &Cluster) -> bool {
-        let some_are_missing = self.reduces().any(ReduceStage::has_unmatched_segments)
+        let some_are_missing = self.list.iter().any(|stage| !stage.unmatched.is_empty())
             || !cluster.workers().iter().any(|(_, worker)| worker.up);
         !cluster.is_settled() || (some_are_missing && cluster.awaits_returns())
     }
@@ -347,8 +269,7 @@ impl Stages {
         if cx.job.workers.contains_key(&worker) {
             cx.trace_fault(worker, "left the cluster");
             self.map.worker_left(cx, worker);
-            self.maps_mut().for_each(|maps| maps.worker_left(worker));
-            self.reduces_mut().for_each(|reduce| reduce.worker_left(cx, worker));
+            self.list.iter_mut().for_each(|stage| stage.worker_left(cx, worker));
             cx.job.workers.remove(&worker);
         }
     }
@@ -369,8 +290,8 @@ impl Stages {
         cx.reconcile_in(Duration::ZERO);
         for (id, partition) in holdings.received {
             // Until its maker reports it, any stage may turn out to own a segment.
-            let is_known = self.reduces().any(|it| it.may_own(id));
-            let owners = self.reduces_mut().filter(|it| !is_known || it.may_own(id));
+            let is_known = self.list.iter().any(|it| it.may_own(id));
+            let owners = self.list.iter_mut().filter(|it| !is_known || it.may_own(id));
             owners.for_each(|it| it.take_received(cx, worker, id, partition));
         }
         for output in holdings.flushed {
@@ -392,19 +313,13 @@ impl Stages {
         self.changed_waves.extend(0..cx.job.waves());
     }
 
-    /// Whether the last stage's broadcast for a wave is known.
-    pub fn has_broadcast(&self, wave: Wave) -> bool {
-        let maps = self.list.last().and_then(|stage| stage.maps.as_ref());
-        maps.is_none_or(|maps| maps.digest(wave).is_some())
-    }
-
     /// The size of all segments in use.
     pub fn shuffle_bytes(&self) -> u64 {
-        self.reduces().map(|it| it.partitions().bytes()).fold(0, u64::wrapping_add)
+        self.list.iter().map(|it| it.partitions().bytes()).fold(0, u64::wrapping_add)
     }
 
     pub fn delivered_bytes(&self) -> u64 {
-        self.reduces().map(|it| it.partitions().delivered_bytes()).fold(0, u64::wrapping_add)
+        self.list.iter().map(|it| it.partitions().delivered_bytes()).fold(0, u64::wrapping_add)
     }
 
     /// A number that grows as the job gets on, and falls when work is lost.
@@ -415,23 +330,10 @@ impl Stages {
     /// Panics if an invariant of a table is broken, or the stages disagree about the map outputs.
     pub fn check(&self) {
         self.map.check();
-        let map_outputs = self.map.output_count();
-        for Stage { maps, reduce } in &self.list {
-            let (sources, outputs) =
-                maps.as_ref().map_or((map_outputs, map_outputs), StageMaps::check);
-            assert_eq!((sources, reduce.check()), (map_outputs, outputs));
-            assert!(self.map.is_complete() || !reduce.is_input_complete());
+        for stage in &self.list {
+            stage.check(self.map.output_count());
+            assert!(self.map.is_complete() || !stage.are_all_waves_complete());
         }
-    }
-}
-
-/// The waves that a change to the map outputs may concern.
-fn waves_of(cx: &Context, event: &MapEvent) -> Vec<Wave> {
-    match (event, &cx.job.plan) {
-        (MapEvent::Added { segments, .. }, Some(plan)) => {
-            segments.iter().map(|segment| plan.wave_of(segment.partition)).collect()
-        }
-        _ => (0..cx.job.waves()).collect(),
     }
 }
 

@@ -1,8 +1,8 @@
 //! How fast and how soon each worker can map, and which input it takes next.
 
 use super::MapView;
-use crate::job::map::locality::Holders;
-use crate::job::map::shares::{Piece, weight};
+use crate::job::input::locality::Holders;
+use crate::job::input::shares::{Piece, weight};
 use crate::network::NodeId;
 use crate::tuning::{MAX_GUESSED_SPEED_RATIO, MIN_URGENT_PART, UNKNOWN_SPEED};
 use sluice_plan::Mapper;

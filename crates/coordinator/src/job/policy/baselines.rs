@@ -1,7 +1,7 @@
 //! The strategies that fix each worker's share in advance, for comparison with the default.
 
 use super::MapView;
-use crate::job::map::shares::weight;
+use crate::job::input::shares::weight;
 use crate::network::NodeId;
 use sluice_plan::{Mapper, one_installment};
 use sluice_protocol::Strategy;

@@ -26,12 +26,12 @@ pub mod split_size;
 mod tests;
 
 use super::context::JobCore;
-use super::map::attempts::AttemptTable;
-use super::map::coverage::InputCoverage;
-use super::map::locality::{Holders, InputLocality};
-use super::map::order::InputOrder;
-use super::map::shares::Shares;
-use super::map::strata::Strata;
+use super::input::attempts::AttemptTable;
+use super::input::coverage::InputCoverage;
+use super::input::locality::{Holders, InputLocality};
+use super::input::order::InputOrder;
+use super::input::shares::Shares;
+use super::input::strata::Strata;
 use crate::cluster::Cluster;
 use crate::network::NodeId;
 use sluice_plan::Load;

@@ -5,7 +5,7 @@
 
 use super::MapView;
 use crate::cluster::Cluster;
-use crate::job::map::strata::Strata;
+use crate::job::input::strata::Strata;
 use crate::tuning::*;
 use sluice_plan::{
     Density, Layout, Load, Sample, StagedLayout, StagedLoad, choose_layout, choose_staged_layout,

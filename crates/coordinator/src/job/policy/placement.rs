@@ -3,8 +3,9 @@
 use super::fair_share::is_slow_for;
 use crate::cluster::Cluster;
 use crate::job::context::JobCore;
-use crate::job::reduce::map_outputs::MapOutputTracker;
-use crate::job::reduce::partitions::{PartitionTable, SegmentEntry, SegmentState};
+use crate::job::stage::attempts::ReduceAttempts;
+use crate::job::stage::map_outputs::MapOutputTracker;
+use crate::job::stage::partitions::{PartitionTable, SegmentEntry, SegmentState};
 use crate::network::NodeId;
 use crate::tuning::*;
 use sluice_protocol::{JobPlan, Partition};
@@ -123,8 +124,8 @@ pub(in crate::job) fn replacement(
     // Another reducer needs every segment, also those that have reached this one.
     let is_cut_off = |id: NodeId| cannot_get(id, |_| true);
     let cost = |id: &NodeId| {
-        let trouble =
-            (is_cut_off(*id), entry.excluded == Some(*id), entry.failed_deliveries.get(id));
+        let ReduceAttempts { excluded, failed_deliveries, .. } = &entry.attempts;
+        let trouble = (is_cut_off(*id), *excluded == Some(*id), failed_deliveries.get(id));
         (trouble, workers[*id].is_sick(), view.partitions.placed_on(*id), workers[*id].partitions)
     };
     match workers.schedulable_for(now, &view.job.program).map(|(id, _)| id).min_by_key(cost) {

@@ -4,7 +4,7 @@
 //! shrink as the end nears.
 
 use super::MapView;
-use crate::job::map::shares::Piece;
+use crate::job::input::shares::Piece;
 use crate::network::NodeId;
 use crate::tuning::*;
 use sluice_protocol::Strategy;

@@ -1,13 +1,13 @@
-//! A stage's partitions: the reducer of each, where its segments are, and the parts made of it.
+//! A stage's partitions: the reducer of each, where its segments are, and the attempts to reduce it.
 //!
 //! A partition's *digest* names the exact set of map outputs that have a segment in it. A part
 //! records the digest that it was made from, so adding or removing a segment makes the part stale
 //! without any further bookkeeping.
 
+use super::attempts::ReduceAttempts;
 use crate::network::NodeId;
 use rustc_hash::FxHashMap;
-use sluice_protocol::{MapOutputId, Part, Partition, RecordTotals, Segment, TaskId, Time};
-use std::collections::BTreeMap;
+use sluice_protocol::{MapOutputId, Partition, RecordTotals, Segment};
 use std::ops::{Index, Range};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,26 +32,7 @@ pub(in crate::job) struct PartitionEntry {
     pub undelivered: usize,
     /// The wrapping sum of the hashes of their map outputs.
     pub digest: u64,
-    pub reducing: Option<RunningReduce>,
-    /// Every part that was made of it. Stale ones are kept, since an invalidated map output may yet
-    /// return.
-    pub parts: Vec<Part>,
-    /// How often reducing it has failed, and how often that was for a missing or damaged segment.
-    pub failures: u32,
-    pub lost_segments: u32,
-    /// A worker on which reducing it keeps failing.
-    pub excluded: Option<NodeId>,
-    /// How often its segments could not get through to each worker. The worker registry forgets
-    /// such things sooner than a partition can try every worker, so without this it would go round
-    /// the same few for ever.
-    pub failed_deliveries: BTreeMap<NodeId, u32>,
-}
-
-#[derive(Clone, Copy)]
-pub(in crate::job) struct RunningReduce {
-    pub task: TaskId,
-    pub digest: u64,
-    pub began: Time,
+    pub attempts: ReduceAttempts,
 }
 
 #[derive(Clone, Copy)]
@@ -87,9 +68,7 @@ impl PartitionEntry {
 
     /// The records that the mappers wrote for it.
     pub fn totals(&self) -> RecordTotals {
-        let mut totals = RecordTotals::default();
-        self.segments.iter().for_each(|segment| totals += segment.totals);
-        totals
+        self.segments.iter().map(|segment| segment.totals).sum()
     }
 }
 
@@ -190,7 +169,8 @@ impl PartitionTable {
             );
         }
         let entry = &mut self.partitions[partition as usize];
-        (entry.was_placed, entry.reducing) = (true, None);
+        entry.was_placed = true;
+        entry.attempts.stop();
         let earlier = std::mem::replace(&mut entry.reducer, reducer);
         if let Some(earlier) = earlier {
             match self.placed_on(earlier) {
@@ -204,35 +184,8 @@ impl PartitionTable {
         earlier
     }
 
-    pub fn set_reducing(&mut self, partition: Partition, reducing: Option<RunningReduce>) {
-        self.partitions[partition as usize].reducing = reducing;
-    }
-
-    pub fn add_part(&mut self, part: Part) {
-        let entry = &mut self.partitions[part.partition as usize];
-        entry.reducing.take_if(|reducing| reducing.task == TaskId::Reduce(part.blob));
-        if !entry.parts.contains(&part) {
-            entry.parts.push(part);
-        }
-    }
-
-    pub fn remove_part(&mut self, part: &Part) {
-        self.partitions[part.partition as usize].parts.retain(|other| other != part);
-    }
-
-    pub fn count_failure(&mut self, partition: Partition, is_lost_segment: bool) {
-        let entry = &mut self.partitions[partition as usize];
-        entry.failures += 1;
-        entry.lost_segments += u32::from(is_lost_segment);
-    }
-
-    pub fn count_failed_delivery(&mut self, partition: Partition, to: NodeId) {
-        *self.partitions[partition as usize].failed_deliveries.entry(to).or_default() += 1;
-    }
-
-    /// Has the partition avoid its present reducer from now on.
-    pub fn exclude_reducer(&mut self, partition: Partition) {
-        self.partitions[partition as usize].excluded = self[partition].reducer;
+    pub fn attempts_mut(&mut self, partition: Partition) -> &mut ReduceAttempts {
+        &mut self.partitions[partition as usize].attempts
     }
 
     /// Panics unless the counts and digests follow from the segments. Returns the number of those.
@@ -246,8 +199,8 @@ impl PartitionTable {
                 entry.undelivered,
                 segments().filter(|it| it.state != SegmentState::AtReducer).count()
             );
-            let is_idle =
-                entry.reducing.is_none() && segments().all(|it| it.state == SegmentState::AtMapper);
+            let is_idle = entry.attempts.running().is_none()
+                && segments().all(|it| it.state == SegmentState::AtMapper);
             assert!(entry.reducer.is_some() || is_idle, "a partition is at work without a reducer");
         }
         let segments = || self.partitions.iter().flat_map(|entry| &entry.segments);

@@ -1,19 +1,21 @@
-//! What a job says of itself, and what the planner says of one that has not begun.
+//! What a job says of itself.
 //!
 //! Everything here is derived from the job's tables and its trace. No decision reads it back.
 
+mod diagnosis;
+mod forecast;
+pub(super) mod trace;
+
+pub(crate) use forecast::forecast;
+
+use super::RunningJob;
 use super::context::Context;
 use super::policy::MapView;
-use super::{RunningJob, diagnosis};
+use super::stage::Stage;
 use crate::cluster::Cluster;
-use crate::meta::JobRecord;
 use crate::network::{NodeId, Route};
-use crate::tuning::{OUTPUT_SPEED_RATIO, STAGE_MAP_SPEED_RATIO};
-use sluice_plan::{
-    Load, Mapper, StagedLoad, choose_staged_layout, lower_bound, map_time, one_installment,
-};
+use sluice_plan::{Mapper, lower_bound};
 use sluice_protocol::*;
-use std::sync::Arc;
 
 /// The points of the first plan's curve of mapped bytes.
 const PLAN_STEPS: u32 = 48;
@@ -96,7 +98,7 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
         delivered_bytes,
         output_bytes,
         partitions,
-        stages: stages.reduces().map(|stage| stage.report(cluster)).collect(),
+        stages: stages.list.iter().map(|stage| stage_report(stage, cluster)).collect(),
         waves,
         reduced: parts.len() as u32,
         copied: copied.len() as u32,
@@ -114,12 +116,22 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
     }
 }
 
+fn stage_report(stage: &Stage, cluster: &Cluster) -> StageReport {
+    let partitions = stage.partitions();
+    StageReport {
+        bytes: partitions.bytes(),
+        delivered_bytes: partitions.delivered_bytes(),
+        reducers: partitions.reducer_count() as u32,
+        reduced: partitions.ids().filter(|it| stage.is_reduced(cluster, *it)).count() as u32,
+    }
+}
+
 /// What all stages will shuffle, if the other waves are like those that have all of their segments.
 fn shuffle_by_complete_waves(job: &RunningJob) -> Option<f64> {
     let (plan, last) = (job.core.plan.as_ref()?, job.stages.last()?);
-    let complete = (0..plan.waves).filter(|wave| last.has_input(*wave));
+    let complete = (0..plan.waves).filter(|wave| last.is_complete(*wave));
     let partitions = Vec::from_iter(complete.flat_map(|wave| plan.partitions_of(wave)));
-    let entries = job.stages.reduces().flat_map(|stage| {
+    let entries = job.stages.list.iter().flat_map(|stage| {
         partitions.iter().flat_map(|partition| &stage.partitions()[*partition].segments)
     });
     let bytes: f64 = entries.map(|segment| segment.bytes as f64).sum();
@@ -161,8 +173,8 @@ fn waves(job: &RunningJob, cluster: &Cluster) -> Vec<WaveReport> {
         };
         WaveReport {
             mapped_s: step(known.mapped_s, &|| wave < job.stages.map.closed_waves(plan)),
-            broadcast_s: step(known.broadcast_s, &|| job.stages.has_broadcast(wave)),
-            complete_s: step(known.complete_s, &|| last.has_input(wave)),
+            broadcast_s: step(known.broadcast_s, &|| last.has_broadcast(wave)),
+            complete_s: step(known.complete_s, &|| last.is_complete(wave)),
             shuffled_s: step(known.shuffled_s, &|| {
                 all(&|it| last.partitions()[it].undelivered == 0 || is_reduced(it))
             }),
@@ -263,92 +275,4 @@ fn first_plan(view: &MapView, commit_s: f64) -> (FirstPlan, Vec<u64>) {
 pub(super) fn history(job: &RunningJob, cluster: &Cluster) -> JobTrace {
     let partitions = job.stages.last().map(|stage| stage.partitions());
     job.core.trace.history(&job.view(cluster), partitions, progress_sample(job, cluster))
-}
-
-/// Plans a job as if it began now, alone on the cluster.
-pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast, Refusal> {
-    let record = JobRecord {
-        spec: Arc::new(spec),
-        fingerprint: Default::default(),
-        submitted_unix_ms: cluster.unix_ms(),
-        plan: None,
-        end: None,
-    };
-    let mut job = RunningJob::new(cluster, JobId(0), &record, false)?;
-    job.stages.map.replan_if_due(&mut Context { job: &mut job.core, cluster });
-    let view = job.view(cluster);
-    let (load, switch, schedule) =
-        (view.load(), cluster.settings().switch(), view.shares.schedule());
-    let bound_s = lower_bound(&schedule.mappers, load, switch);
-    let no_plan =
-        |what: &str| Refusal::conflict(format!("there is no plan yet: the job would be {what}"));
-    if let Some((reason, _)) = &job.core.stall {
-        return Err(no_plan(reason));
-    }
-    if bound_s.is_infinite() {
-        return Err(no_plan("waiting for a worker"));
-    }
-    let shuffled_s = match job.core.spec.strategy {
-        Strategy::Installments | Strategy::Dynamic => {
-            lower_bound(&schedule.mappers, Load { output_bytes: 0.0, ..load }, switch)
-        }
-        Strategy::OneInstallment => one_installment(&schedule.mappers, load, switch).shuffled_s,
-        Strategy::Equal => load.shuffle_bytes / switch.capacity(),
-    };
-    let share = |(index, (mapper, end_s)): (usize, (&Mapper, &f64))| Share {
-        worker: match index.checked_sub(cluster.workers().len()) {
-            None => cluster.workers()[NodeId(index as u32)].name.clone(),
-            Some(nth) => format!("(expected {})", nth + 1),
-        },
-        start_s: mapper.start_s,
-        speed: mapper.speed,
-        bytes: ((end_s - mapper.start_s) * mapper.speed).round() as u64,
-    };
-    let mappers = schedule.mappers.iter().zip(&schedule.ends_s).enumerate();
-    let one_stage_s = shuffled_s.max(schedule.end_s) + load.output_bytes / switch.capacity();
-    let staged = staged_forecast(&view, load)
-        .filter(|(_, end_s)| job.core.spec.stages.is_some() || *end_s < one_stage_s);
-    // With waves, only the mapping is certain to hold the job up.
-    let bound_s =
-        if staged.is_some() { map_time(&schedule.mappers, load.input_bytes) } else { bound_s };
-    Ok(Forecast {
-        staged: staged.map(|(staged, _)| staged),
-        input_bytes: view.input.bytes(),
-        selectivity: load.selectivity(),
-        measured: cluster.workers().has_timed(job.core.kind()),
-        shares: mappers.filter(|(_, (mapper, _))| mapper.start_s.is_finite()).map(share).collect(),
-        predicted_s: staged.map_or(one_stage_s, |(_, end_s)| end_s),
-        bound_s,
-    })
-}
-
-/// The plan in several stages that a job may have, and when it would commit. Nothing is sampled
-/// yet, so this takes the input to be ordered, the broadcast to be small, and the output to be like
-/// that of the last such job.
-fn staged_forecast(view: &MapView, load: Load) -> Option<(StagedForecast, f64)> {
-    let (spec, schedule) = (&view.job.spec, view.shares.schedule());
-    let may_be_staged = spec.stages.map_or(spec.strategy == Strategy::Installments, |it| it > 1);
-    let cost = spec.staged.filter(|cost| may_be_staged && cost.stages > 1)?;
-    let working = Vec::from_iter(schedule.mappers.iter().filter(|it| it.start_s < schedule.end_s));
-    let workers = working.len().max(1) as u32;
-    let speed =
-        working.iter().map(|mapper| mapper.speed).sum::<f64>().max(1.0) / f64::from(workers);
-    let cells = load.output_bytes / cost.output_bytes_per_cell.max(f64::MIN_POSITIVE);
-    let staged = StagedLoad {
-        map_end_s: schedule.end_s,
-        last_start_s: working.iter().map(|mapper| mapper.start_s).fold(0.0, f64::max),
-        is_ordered: true,
-        mappers: workers,
-        workers,
-        early_bytes: load.shuffle_bytes * cost.shuffle_part,
-        broadcast_bytes: 0.0,
-        last_bytes: cells * cost.shuffle_bytes_per_cell,
-        output_bytes: load.output_bytes,
-        stage_map_s: load.shuffle_bytes / (speed * STAGE_MAP_SPEED_RATIO),
-        reduce_s: load.output_bytes / (speed * OUTPUT_SPEED_RATIO),
-    };
-    let switch = view.cluster.settings().switch();
-    let layout = choose_staged_layout(staged, switch, spec.waves, spec.reducers);
-    let shuffle_bytes = (staged.early_bytes + staged.last_bytes) as u64;
-    Some((StagedForecast { stages: cost.stages, waves: layout.waves, shuffle_bytes }, layout.end_s))
 }

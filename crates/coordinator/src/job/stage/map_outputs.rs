@@ -1,4 +1,4 @@
-//! The map outputs that a stage shuffles: which worker can send each, and to which partitions.
+//! The map outputs that a stage reads or shuffles: which worker has each, and where it has records.
 
 use crate::network::NodeId;
 use sluice_protocol::{MapOutputId, Partition};
@@ -10,7 +10,7 @@ pub(in crate::job) struct MapOutputTracker(BTreeMap<MapOutputId, Tracked>);
 struct Tracked {
     /// The worker that made it, while that is in the same session or has come back with it.
     holder: Option<NodeId>,
-    /// The partitions for which it has a segment.
+    /// The partitions for which it has a segment or, among a stage's sources, their waves.
     partitions: Vec<Partition>,
 }
 

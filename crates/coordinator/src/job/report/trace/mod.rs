@@ -6,10 +6,10 @@
 mod archive;
 mod series;
 
-pub(super) use archive::Archive;
+pub(in crate::job) use archive::Archive;
 
-use super::policy::MapView;
-use super::reduce::partitions::PartitionTable;
+use crate::job::policy::MapView;
+use crate::job::stage::partitions::PartitionTable;
 use crate::network::{NodeId, Route};
 use series::{Grid, Series, bucket_s};
 use sluice_protocol::*;
@@ -22,7 +22,7 @@ const MAX_FAULTS: usize = 200;
 const MAX_FAULT_CHARS: usize = 300;
 
 #[derive(Default)]
-pub(super) struct Trace {
+pub(in crate::job) struct Trace {
     /// By worker.
     tracks: Vec<Track>,
     /// By partition.
@@ -61,7 +61,7 @@ struct Track {
 }
 
 #[derive(Clone, Default)]
-pub(super) struct PartitionHistory {
+pub(in crate::job) struct PartitionHistory {
     pub bytes: u64,
     reducing_since_s: Option<f64>,
     pub reduced_s: Option<f64>,
@@ -184,8 +184,9 @@ impl Trace {
             }
         }
         for (partition, history) in (0..).zip(&self.partitions) {
-            let reducing =
-                partitions.map(|table| &table[partition]).filter(|it| it.reducing.is_some());
+            let reducing = partitions
+                .map(|table| &table[partition])
+                .filter(|it| it.attempts.running().is_some());
             if let Some((since_s, reducer)) =
                 history.reducing_since_s.zip(reducing.and_then(|it| it.reducer))
             {

@@ -4,8 +4,8 @@
 //! slow port is named instead when it was seen to cost a good part of the time; and when the bound
 //! explains less than half of the time, the verdict goes by what was seen to be busy.
 
-use super::RunningJob;
 use crate::cluster::Cluster;
+use crate::job::RunningJob;
 use crate::network::NodeId;
 use sluice_plan::{Load, Mapper, Switch, lower_bound, map_time};
 use sluice_protocol::{Diagnosis, Limit};

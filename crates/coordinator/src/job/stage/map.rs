@@ -1,0 +1,187 @@
+//! The map half of a stage in a plan of several stages.
+//!
+//! The job's map outputs stay on the workers that made them, and are the stage's sources. For each
+//! wave, a worker runs the stage's map on its sources together with what the stage before has
+//! broadcast, and the result is shuffled like any map output.
+
+use super::Stage;
+use super::wave::{Pending, StageMapTask};
+use crate::cluster::Cluster;
+use crate::job::context::Context;
+use crate::network::NodeId;
+use crate::tuning::MAX_TRIES;
+use sluice_protocol::*;
+use std::time::Duration;
+
+impl Stage {
+    pub(super) fn add_source(&mut self, id: MapOutputId, holder: NodeId, segments: &[Segment]) {
+        let wave_of = |segment: &Segment| self.plan.wave_of(segment.partition);
+        let mut waves = Vec::new();
+        for segments in segments.chunk_by(|a, b| wave_of(a) == wave_of(b)) {
+            waves.push(wave_of(&segments[0]));
+            self.waves[wave_of(&segments[0]) as usize].add_source(id, holder, segments);
+        }
+        self.changes.waves.extend(&waves);
+        self.sources.add(id, holder, waves);
+    }
+
+    pub(super) fn remove_source(&mut self, cx: &mut Context, id: MapOutputId) {
+        for wave in self.sources.remove(id) {
+            self.waves[wave as usize].task_of(id).inspect(|task| self.drop_task(cx, *task));
+            self.waves[wave as usize].remove_source(id);
+        }
+    }
+
+    /// Starts a wave's stage map on each worker that has the broadcast, and whose pending bytes
+    /// `is_due`.
+    pub(super) fn start_maps(
+        &mut self,
+        cx: &mut Context,
+        wave: Wave,
+        is_due: impl Fn(&Context, NodeId, u64) -> bool,
+    ) {
+        let state = &mut self.waves[wave as usize];
+        let Some(broadcast) = state.broadcast.as_ref().filter(|_| cx.job.is_running()) else {
+            return;
+        };
+        let (digest, running_since, mut started) = (broadcast.digest, Some(cx.now()), Vec::new());
+        for (&worker, Pending { sources, bytes }) in state.pending() {
+            let can_start = broadcast.spread.has_all(worker)
+                && is_due(cx, worker, *bytes)
+                && cx.cluster.workers()[worker].can_work(cx.now())
+                && cx.cluster.has_attachments(worker, &cx.job.program)
+                && sources.iter().all(|source| self.sources.holder(*source) == Some(worker));
+            if can_start {
+                let (output, step) = (MapOutputId(cx.cluster.fresh_id()), StageStep::Map(wave));
+                let sources = Vec::from_iter(sources.iter().copied());
+                let (inputs, broadcasts) = (sources.clone(), broadcast.parts.clone());
+                let order =
+                    StageTask { output, stage: self.index, step, inputs, broadcasts, digest };
+                cx.cluster.send(worker, FromLeader::RunStage(cx.job.id, order));
+                started.push((output, StageMapTask { worker, sources, digest, running_since }));
+            }
+        }
+        started.into_iter().for_each(|(output, task)| _ = state.add_task(output, task));
+    }
+
+    fn map_task(&self, id: MapOutputId) -> Option<&StageMapTask> {
+        self.waves.iter().find_map(|wave| wave.tasks().get(&id))
+    }
+
+    /// The stage maps that are running, their workers, and when they began.
+    pub(super) fn running_maps(&self) -> Vec<(MapOutputId, NodeId, Time)> {
+        let tasks = self.waves.iter().flat_map(|wave| wave.tasks());
+        tasks.filter_map(|(id, task)| Some((*id, task.worker, task.running_since?))).collect()
+    }
+
+    /// A worker reports an output that was asked for, or that it held when its session began. It is
+    /// taken if no other task has any of its sources, and it has read exactly their records.
+    pub(super) fn mapped(
+        &mut self,
+        cx: &mut Context,
+        worker: NodeId,
+        wave: Wave,
+        output: StageOutput,
+    ) {
+        let StageOutput { id, inputs: sources, digest, read, segments, .. } = output;
+        match self.map_task(id) {
+            Some(task) if task.worker != worker => return,
+            Some(task) if task.running_since.is_none() => {
+                return self.output_returned(cx, id, worker);
+            }
+            _ => self.remove_task(cx, id),
+        }
+        let Some(state) = self.waves.get_mut(wave as usize) else { return };
+        let fits = segments.iter().all(|it| self.plan.partitions_of(wave).contains(&it.partition))
+            && state.broadcast_digest().is_none_or(|known| known == digest);
+        let task = StageMapTask { worker, sources: sources.clone(), digest, running_since: None };
+        if !fits || !state.add_task(id, task) {
+            return;
+        }
+        let written = state.totals(&sources);
+        self.add_output(cx, id, worker, &segments);
+        if written != read {
+            let why = format!("its sources have {written:?}, but it read {read:?}");
+            self.map_failed(cx, id, &Failure::Retryable(why));
+        }
+    }
+
+    /// A stage map can run only where its sources are, so after a failure they are mapped again.
+    pub(super) fn map_failed(&mut self, cx: &mut Context, id: MapOutputId, failure: &Failure) {
+        let Some(StageMapTask { worker, sources, .. }) = self.map_task(id).cloned() else { return };
+        self.drop_task(cx, id);
+        match failure {
+            Failure::LostSegment(lost) if sources.contains(lost) => {
+                cx.blame_for_damage(worker);
+                self.changes.lost_sources.push(*lost)
+            }
+            Failure::LostSegment(lost) => self.changes.lost_broadcasts.push(*lost),
+            Failure::LostBlob(_) | Failure::LacksFile(..) => {}
+            _ => self.changes.lost_sources.extend(sources),
+        }
+        self.map_failures += u32::from(!failure.is_of_worker());
+        // A large job may be unlucky more often than a small one.
+        if self.map_failures >= MAX_TRIES * (self.plan.waves + cx.job.workers.len() as u32) {
+            let (stage, times) = (self.index, self.map_failures);
+            cx.job.fail(format!("stage {stage} failed {times} times: {failure}"));
+        }
+    }
+
+    /// Has whoever made it make again an output that this stage shuffles, or a part of its
+    /// broadcast, because that is lost or damaged.
+    pub(super) fn lose(&mut self, cx: &mut Context, id: MapOutputId) {
+        match self.map_task(id) {
+            Some(_) => self.drop_task(cx, id),
+            None if self.plan.is_staged() => self.changes.lost_broadcasts.push(id),
+            None => self.changes.lost_sources.push(id),
+        }
+    }
+
+    pub(super) fn drop_task(&mut self, cx: &mut Context, id: MapOutputId) {
+        self.remove_task(cx, id);
+        // Its sources are pending again, and their worker may be gone.
+        cx.reconcile_in(Duration::ZERO);
+    }
+
+    pub(super) fn remove_task(&mut self, cx: &mut Context, id: MapOutputId) {
+        let task = self.waves.iter_mut().find_map(|wave| wave.remove_task(id));
+        if task.is_some_and(|task| task.running_since.is_none()) {
+            self.remove_output(cx, id);
+        }
+    }
+
+    /// Gives up the stage maps that seem to hang.
+    pub fn time_out_maps(&mut self, cx: &mut Context) {
+        let mut running = self.running_maps();
+        running.retain(|(_, worker, began)| cx.has_timed_out(*worker, *began));
+        for (id, worker, _) in running {
+            let why = "a stage's map has timed out";
+            cx.cluster.quarantine(worker, why);
+            cx.set_seems_hung(worker, true);
+            self.map_failed(cx, id, &Failure::Retryable(why.into()));
+        }
+    }
+
+    /// Whether a wave has its broadcast, and waits for a worker that is up but gets no work.
+    pub(super) fn is_held_up(&self, cluster: &Cluster, wave: Wave) -> bool {
+        let state = &self.waves[wave as usize];
+        let mut workers = state.pending().keys().map(|id| &cluster.workers()[*id]);
+        state.broadcast.is_some() && workers.any(|it| it.up && !it.can_work(cluster.now()))
+    }
+
+    /// The sources that have yet to be mapped, and that are gone or on a worker that holds their
+    /// wave up.
+    pub(super) fn lost_sources(&self, cluster: &Cluster, closed_waves: u32) -> Vec<MapOutputId> {
+        let mut lost = Vec::new();
+        for (wave, state) in (0..).zip(&self.waves) {
+            let is_awaited = wave < closed_waves && state.broadcast.is_some();
+            for (&worker, Pending { sources, .. }) in state.pending() {
+                let is_in_the_way = cluster.workers().is_out_of_reach(cluster.now(), worker)
+                    || (is_awaited && !cluster.workers()[worker].can_work(cluster.now()));
+                let is_gone = |id: MapOutputId| self.sources.holder(id) != Some(worker);
+                lost.extend(sources.iter().filter(|id| is_in_the_way || is_gone(**id)));
+            }
+        }
+        lost
+    }
+}

@@ -1,0 +1,247 @@
+//! One stage of a job: an exchange, and the work on either side of it.
+//!
+//! ```text
+//! sources ─stage map─► outputs ══ shuffle ══► reducer ─reduce─► part ══ copy ══► second machine
+//!              ▲                                          │
+//!   broadcast of the stage before                         └─► or broadcast to the next stage
+//! ```
+//!
+//! In a plan of one stage there are no stage maps, and the job's map outputs are shuffled as they
+//! are. The state is in four tables: [`wave`], [`map_outputs`], [`partitions`] and [`attempts`]. The
+//! steps that change it are in [`broadcast`], [`map`], [`shuffle`] and [`reduce`].
+
+pub(super) mod attempts;
+mod broadcast;
+mod map;
+pub(super) mod map_outputs;
+pub(super) mod partitions;
+mod reduce;
+mod shuffle;
+mod wave;
+
+use super::context::{Context, JobCore};
+use super::input::{MapEvent, MapStage};
+use super::policy::{self, placement::ReduceView};
+use crate::cluster::Cluster;
+use crate::network::NodeId;
+use attempts::BroadcastPart;
+use map_outputs::MapOutputTracker;
+use partitions::{PartitionEntry, PartitionTable, SegmentState};
+use sluice_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use wave::WaveState;
+
+pub(super) struct Stage {
+    /// Its place among the stages of the plan.
+    index: u32,
+    plan: Arc<JobPlan>,
+    waves: Vec<WaveState>,
+    /// The job's map outputs with their waves, if this stage has maps of its own.
+    sources: MapOutputTracker,
+    /// What it shuffles, with the partitions of each.
+    outputs: MapOutputTracker,
+    partitions: PartitionTable,
+    /// The labels of all map outputs and their digest, as of when a wave was last complete.
+    labels: BTreeSet<String>,
+    labels_digest: u64,
+    /// The names of all broadcast parts that it has made.
+    broadcast_ids: BTreeSet<MapOutputId>,
+    /// Segments that reducers hold, of map outputs that their mappers have yet to report.
+    pub unmatched: BTreeMap<MapOutputId, Vec<(Partition, NodeId)>>,
+    map_failures: u32,
+    pub changes: Changes,
+}
+
+/// What the rest of the job has yet to be told.
+#[derive(Default)]
+pub(super) struct Changes {
+    /// Waves that may be able to take their next step.
+    pub waves: Vec<Wave>,
+    /// Map outputs whose input has to be mapped again.
+    pub lost_sources: Vec<MapOutputId>,
+    /// Broadcast parts that the stage before has to make again.
+    pub lost_broadcasts: Vec<MapOutputId>,
+    /// A partition whose part was just found to be on two machines, so the job may be able to
+    /// commit.
+    pub newly_durable: Option<Partition>,
+}
+
+impl Stage {
+    pub fn new(index: u32, plan: Arc<JobPlan>) -> Stage {
+        Stage {
+            index,
+            waves: (0..plan.waves).map(|_| WaveState::default()).collect(),
+            sources: MapOutputTracker::default(),
+            outputs: MapOutputTracker::default(),
+            partitions: PartitionTable::new(plan.bounds.partitions()),
+            labels: BTreeSet::new(),
+            labels_digest: 0,
+            broadcast_ids: BTreeSet::new(),
+            unmatched: BTreeMap::new(),
+            map_failures: 0,
+            changes: Changes::default(),
+            plan,
+        }
+    }
+
+    pub fn view<'a>(&'a self, job: &'a JobCore, cluster: &'a Cluster) -> ReduceView<'a> {
+        let Stage { plan, outputs, partitions, .. } = self;
+        let reducers = plan.reducers[self.index as usize].min(plan.partitions_of(0).end);
+        ReduceView { cluster, job, plan, outputs, partitions, reducers }
+    }
+
+    fn is_last(&self) -> bool {
+        self.index + 1 == self.plan.stages()
+    }
+
+    pub fn partitions(&self) -> &PartitionTable {
+        &self.partitions
+    }
+
+    /// Whether the stage knows what the one before has broadcast for a wave, or needs no broadcast.
+    pub fn has_broadcast(&self, wave: Wave) -> bool {
+        !self.plan.is_staged() || self.waves[wave as usize].broadcast.is_some()
+    }
+
+    /// Whether a wave's partitions are believed to have all of their segments.
+    pub fn is_complete(&self, wave: Wave) -> bool {
+        self.waves[wave as usize].is_complete
+    }
+
+    pub fn are_all_waves_complete(&self) -> bool {
+        self.waves.iter().all(|wave| wave.is_complete)
+    }
+
+    /// Takes in a change to the job's map outputs.
+    pub fn input_changed(&mut self, cx: &mut Context, event: &MapEvent) {
+        match (event, self.plan.is_staged()) {
+            (MapEvent::Added { id, holder, segments }, true) => {
+                self.add_source(*id, *holder, segments)
+            }
+            (MapEvent::Added { id, holder, segments }, false) => {
+                self.add_output(cx, *id, *holder, segments)
+            }
+            (MapEvent::Returned { id, holder }, true) => self.sources.holder_returned(*id, *holder),
+            (MapEvent::Returned { id, holder }, false) => self.output_returned(cx, *id, *holder),
+            (MapEvent::Invalidated(id), true) => self.remove_source(cx, *id),
+            (MapEvent::Invalidated(id), false) => self.remove_output(cx, *id),
+        }
+        if !matches!(event, MapEvent::Added { .. }) {
+            self.changes.waves.extend(0..self.plan.waves);
+        }
+    }
+
+    /// Takes a wave as far through this stage as it can go, given what the stage before has
+    /// broadcast for it. Returns what this one has to broadcast, once every partition of the wave is
+    /// reduced.
+    pub fn advance_wave(
+        &mut self,
+        cx: &mut Context,
+        input: &MapStage,
+        wave: Wave,
+        is_closed: bool,
+        broadcast: Option<Vec<BroadcastPart>>,
+    ) -> Option<Vec<BroadcastPart>> {
+        let (partitions, at) = (self.plan.partitions_of(wave), wave as usize);
+        let (mut is_complete, mut informed, mut has_changed) = (is_closed, Vec::new(), false);
+        if self.plan.is_staged() {
+            let busy = partitions.clone().filter(|it| !self.is_reduced(cx.cluster, *it));
+            informed.extend(busy.filter_map(|partition| self.partitions[partition].reducer));
+            has_changed = self.set_broadcast(cx, wave, broadcast);
+            if is_closed && self.is_held_up(cx.cluster, wave) {
+                cx.reconcile_in(Duration::ZERO);
+            }
+            self.spread(cx, wave, &informed);
+            self.start_maps(cx, wave, |cx, worker, bytes| {
+                let view = &input.view(cx.job, cx.cluster);
+                is_closed || policy::flush::is_stage_map_due(view, wave, worker, bytes)
+            });
+            informed.retain(|reducer| self.waves[at].has_broadcast_on(*reducer));
+            is_complete &= self.waves[at].is_mapped();
+        }
+        if is_complete && self.is_last() && self.labels_digest != input.labels().digest() {
+            (self.labels, self.labels_digest) = (input.labels().to_set(), input.labels().digest());
+        }
+        let state = &mut self.waves[at];
+        let was_complete = std::mem::replace(&mut state.is_complete, is_complete);
+        if !is_complete {
+            return None;
+        }
+        let digest = state.broadcast_digest().unwrap_or(0).wrapping_add(self.labels_digest);
+        let is_news = !was_complete || state.digest != digest;
+        if is_news || has_changed || state.informed != informed {
+            (state.digest, state.informed) = (digest, informed);
+            // A partition whose result has gone stale may have no reducer, or segments that nobody
+            // is sending.
+            let is_neglected = |entry: &PartitionEntry| {
+                entry.reducer.is_none()
+                    || entry.segments.iter().any(|it| it.state == SegmentState::AtMapper)
+            };
+            if is_news && partitions.clone().any(|it| is_neglected(&self.partitions[it])) {
+                cx.reconcile_in(Duration::ZERO);
+            }
+            partitions.clone().for_each(|partition| self.advance(cx, partition));
+        }
+        partitions.map(|partition| self.current_broadcast_part(partition)).collect()
+    }
+
+    pub fn task_done(&mut self, cx: &mut Context, worker: NodeId, output: StageOutput) {
+        self.changes.waves.push(output.step.wave(&self.plan));
+        match output.step {
+            StageStep::Map(wave) => self.mapped(cx, worker, wave, output),
+            StageStep::Reduce(partition) => {
+                self.reduced_for_broadcast(cx, worker, partition, output)
+            }
+        }
+    }
+
+    pub fn task_failed(&mut self, cx: &mut Context, task: TaskId, failure: &Failure) {
+        if let TaskId::Stage(output) = task {
+            self.map_failed(cx, output, failure);
+        }
+        self.reduce_failed(cx, task, failure);
+    }
+
+    /// Gives up whatever is still needed and out of reach, and says whether there was any.
+    pub fn give_up_what_is_lost(&mut self, cx: &mut Context, closed_waves: u32) -> bool {
+        let sources = self.lost_sources(cx.cluster, closed_waves);
+        let outputs = self.lost_outputs(cx.cluster);
+        self.changes.lost_sources.extend(&sources);
+        outputs.iter().for_each(|id| self.lose(cx, *id));
+        !sources.is_empty() || !outputs.is_empty()
+    }
+
+    pub fn worker_left(&mut self, cx: &mut Context, worker: NodeId) {
+        let running = self.running_maps().into_iter().filter(|(_, on, _)| *on == worker);
+        running.for_each(|(id, ..)| self.remove_task(cx, id));
+        let broadcasts = self.waves.iter_mut().filter_map(|wave| wave.broadcast.as_mut());
+        broadcasts.for_each(|it| it.spread.worker_left(worker));
+        for partition in self.partitions.ids() {
+            self.partitions.attempts_mut(partition).worker_left(worker);
+            if self.partitions[partition].reducer == Some(worker) {
+                self.place(cx, partition, None);
+            }
+        }
+        self.sources.holder_left(worker);
+        self.outputs.holder_left(worker);
+        self.unmatched.values_mut().for_each(|held| held.retain(|(_, it)| *it != worker));
+    }
+
+    /// Panics unless the tables agree with each other, and with the job's number of map outputs.
+    pub fn check(&self, map_outputs: usize) {
+        let (sources, tasks) = (self.waves.iter().map(WaveState::check))
+            .fold((0, 0), |sums, wave| (sums.0 + wave.0, sums.1 + wave.1));
+        let expected = if self.plan.is_staged() { (map_outputs, tasks) } else { (0, map_outputs) };
+        assert_eq!((self.sources.iter().count(), self.outputs.iter().count()), expected);
+        assert_eq!(self.sources.iter().map(|(.., waves)| waves.len()).sum::<usize>(), sources);
+        let mut segments = 0;
+        for (id, _, partitions) in self.outputs.iter() {
+            let is_whole = partitions.iter().all(|it| self.partitions[*it].segment(id).is_some());
+            assert!(is_whole, "map output {id} is used in part");
+            segments += partitions.len();
+        }
+        assert_eq!(self.partitions.check(), segments, "a segment has outlived its map output");
+    }
+}

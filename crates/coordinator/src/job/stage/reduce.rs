@@ -1,0 +1,210 @@
+//! The reduce half of a stage: from segments to parts that are on two machines or, in a stage before
+//! the last, to a broadcast.
+//!
+//! A partition is reduced once its wave is complete and all of its segments have arrived. A result
+//! counts only while its digest names exactly the segments that the partition now has.
+
+use super::Stage;
+use super::attempts::{BroadcastPart, ReduceAttempt, ReduceState};
+use super::wave::WaveState;
+use crate::cluster::Cluster;
+use crate::job::context::Context;
+use crate::network::{NodeId, Outcome};
+use crate::tuning::{MAX_LOST_SEGMENTS, MAX_TRIES, RETRY_DELAY};
+use sluice_protocol::*;
+use std::time::Duration;
+
+impl Stage {
+    fn wave(&self, partition: Partition) -> &WaveState {
+        &self.waves[self.plan.wave_of(partition) as usize]
+    }
+
+    fn digest(&self, partition: Partition) -> u64 {
+        self.partitions[partition].digest.wrapping_add(self.wave(partition).digest)
+    }
+
+    pub(super) fn current_broadcast_part(&self, partition: Partition) -> Option<BroadcastPart> {
+        self.partitions[partition].attempts.broadcast_part(self.digest(partition))
+    }
+
+    pub fn is_reduced(&self, cluster: &Cluster, partition: Partition) -> bool {
+        self.current_broadcast_part(partition).is_some()
+            || self.current_part(cluster, partition).is_some()
+    }
+
+    /// A part that was made from exactly the segments now in the partition, and that is within
+    /// reach.
+    pub fn current_part(&self, cluster: &Cluster, partition: Partition) -> Option<Part> {
+        let is_in_reach = |part: &Part| {
+            let mut holders = cluster.replicas().holders(part.blob).iter();
+            holders.any(|holder| !cluster.workers().is_out_of_reach(cluster.now(), *holder))
+        };
+        let parts = self.partitions[partition].attempts.parts();
+        let current =
+            parts.filter(|part| part.digest == self.digest(partition) && is_in_reach(part));
+        current.min_by_key(|part| !is_durable(cluster, part))
+    }
+
+    /// The same, if it is on two machines.
+    pub fn durable_part(&self, cluster: &Cluster, partition: Partition) -> Option<Part> {
+        self.current_part(cluster, partition).filter(|part| is_durable(cluster, part))
+    }
+
+    /// Takes a partition's next step, if it is ready for one.
+    pub(super) fn advance(&mut self, cx: &mut Context, partition: Partition) {
+        if !self.wave(partition).is_complete {
+            return;
+        }
+        if let Some(BroadcastPart { id, read, .. }) = self.current_broadcast_part(partition) {
+            if read != self.partitions[partition].totals() {
+                self.discard(cx, id);
+                self.wrong_totals(cx, partition, read);
+            }
+            return;
+        }
+        match self.current_part(cx.cluster, partition) {
+            _ if !cx.job.is_running() => {}
+            None => self.reduce_if_delivered(cx, partition),
+            Some(part) if is_durable(cx.cluster, &part) => {
+                self.changes.newly_durable = Some(partition)
+            }
+            Some(part) => {
+                if !cx.cluster.copy(part.blob, cx.job.flow(), Purpose::OutputCopy) {
+                    cx.reconcile_in(RETRY_DELAY);
+                }
+            }
+        }
+    }
+
+    fn reduce_if_delivered(&mut self, cx: &mut Context, partition: Partition) {
+        let (entry, digest) = (&self.partitions[partition], self.digest(partition));
+        let Some(reducer) = entry.reducer else { return };
+        if entry.undelivered > 0 || entry.attempts.running().is_some_and(|it| it.0.digest == digest)
+        {
+            return;
+        }
+        if !cx.cluster.has_attachments(reducer, &cx.job.program) {
+            return cx.reconcile_in(RETRY_DELAY);
+        }
+        let wave = self.wave(partition);
+        let broadcasts = wave.broadcast.as_ref().map_or(&[][..], |it| &it.parts);
+        if !broadcasts.is_empty() && !wave.informed.contains(&reducer) {
+            return;
+        }
+        let broadcast = broadcasts.iter().copied().find(|(of, _)| *of == partition);
+        let (job, id, began) = (cx.job.id, cx.cluster.fresh_id(), cx.now());
+        let inputs = entry.segments.iter().map(|segment| segment.map_output).collect();
+        let (task, order) = if self.is_last() {
+            let (blob, labels, broadcast) =
+                (BlobId(id), self.labels.clone(), broadcast.map(|it| it.1));
+            let task =
+                ReduceTask { partition, map_outputs: inputs, labels, broadcast, blob, digest };
+            cx.job.trace.reducing(partition, cx.job.elapsed_s(began));
+            (TaskId::Reduce(blob), FromLeader::Reduce(job, task))
+        } else {
+            let (output, step) = (MapOutputId(id), StageStep::Reduce(partition));
+            let broadcasts = Vec::from_iter(broadcast);
+            let task = StageTask { output, stage: self.index, step, inputs, broadcasts, digest };
+            (TaskId::Stage(output), FromLeader::RunStage(job, task))
+        };
+        cx.cluster.send(reducer, order);
+        let state = ReduceState::Running(began);
+        self.partitions.attempts_mut(partition).record(ReduceAttempt { task, digest, state });
+    }
+
+    /// A worker reports what it made of a partition in a stage before the last.
+    pub(super) fn reduced_for_broadcast(
+        &mut self,
+        cx: &mut Context,
+        worker: NodeId,
+        partition: Partition,
+        output: StageOutput,
+    ) {
+        let StageOutput { id, digest, read, segments, .. } = output;
+        let is_ours = segments.iter().all(|segment| segment.partition == partition);
+        if !is_ours || self.is_last() || self.partitions.get(partition).is_none() {
+            return;
+        }
+        let (segment, holder) = (segments.first().copied(), Some(worker));
+        let state = ReduceState::Broadcast(BroadcastPart { id, read, segment, holder });
+        let attempt = ReduceAttempt { task: TaskId::Stage(id), digest, state };
+        self.partitions.attempts_mut(partition).record(attempt);
+        self.broadcast_ids.insert(id);
+        self.advance(cx, partition);
+    }
+
+    /// Gives up a broadcast part that is lost or damaged, and says whether this stage had it.
+    pub fn discard(&mut self, cx: &mut Context, id: MapOutputId) -> bool {
+        cx.reconcile_in(Duration::ZERO);
+        self.partitions.ids().any(|it| self.partitions.attempts_mut(it).discard(TaskId::Stage(id)))
+    }
+
+    pub fn reduced(&mut self, cx: &mut Context, part: Part) {
+        let Some(entry) = self.partitions.get(part.partition) else { return };
+        let now_s = cx.elapsed_s();
+        cx.job.trace.reduced(part.partition, entry.reducer, now_s);
+        let (task, digest, state) =
+            (TaskId::Reduce(part.blob), part.digest, ReduceState::Part(part));
+        self.partitions.attempts_mut(part.partition).record(ReduceAttempt { task, digest, state });
+        cx.cluster.keep_blob(part.blob, part.bytes, part.hash, cx.job.flow());
+        self.advance(cx, part.partition);
+    }
+
+    pub(super) fn reduce_failed(&mut self, cx: &mut Context, task: TaskId, failure: &Failure) {
+        let Some(partition) = self
+            .partitions
+            .find(|entry| entry.attempts.running().is_some_and(|it| it.0.task == task))
+        else {
+            return;
+        };
+        self.partitions.attempts_mut(partition).stop();
+        cx.reconcile_in(Duration::ZERO);
+        if let Failure::LostSegment(map_output) = failure {
+            // The mapper's own copy may be the damaged one.
+            self.outputs.holder(*map_output).inspect(|maker| cx.blame_for_damage(*maker));
+            self.lose(cx, *map_output);
+        }
+        if !failure.is_of_worker() {
+            self.count_failure(cx, partition, failure);
+        }
+    }
+
+    /// Discards a part whose records are not those that the mappers wrote.
+    pub fn reject(&mut self, cx: &mut Context, part: &Part) {
+        self.partitions.attempts_mut(part.partition).discard(TaskId::Reduce(part.blob));
+        self.wrong_totals(cx, part.partition, part.totals);
+    }
+
+    fn wrong_totals(&mut self, cx: &mut Context, partition: Partition, read: RecordTotals) {
+        cx.reconcile_in(Duration::ZERO);
+        let emitted = self.partitions[partition].totals();
+        let why = format!("its mappers emitted {emitted:?}, but it reduced {read:?}");
+        self.count_failure(cx, partition, &Failure::Retryable(why));
+    }
+
+    /// A partition that fails twice is tried on another worker, and one that keeps failing fails
+    /// the job.
+    fn count_failure(&mut self, cx: &mut Context, partition: Partition, failure: &Failure) {
+        let attempts = self.partitions.attempts_mut(partition);
+        attempts.failures += 1;
+        attempts.lost_segments += u32::from(matches!(failure, Failure::LostSegment(_)));
+        let (failures, lost_segments) = (attempts.failures, attempts.lost_segments);
+        if failures - lost_segments >= MAX_TRIES || lost_segments >= MAX_LOST_SEGMENTS {
+            cx.job
+                .fail(format!("reducing partition {partition} failed {failures} times: {failure}"));
+        } else if failures >= 2 {
+            self.move_away(cx, partition);
+        }
+    }
+
+    pub fn copy_moved(&mut self, cx: &mut Context, blob: BlobId, outcome: &Outcome) {
+        match self.partitions.find(|entry| entry.attempts.parts().any(|part| part.blob == blob)) {
+            Some(partition) if *outcome == Outcome::Stored => self.advance(cx, partition),
+            _ => cx.reconcile_in(RETRY_DELAY),
+        }
+    }
+}
+
+fn is_durable(cluster: &Cluster, part: &Part) -> bool {
+    cluster.replicas().is_safe(part.blob, cluster.workers())
+}

@@ -1,0 +1,227 @@
+//! A stage's shuffle: which worker reduces each partition, and the segments on their way there.
+//!
+//! Segments cross the switch as soon as their partition has a reducer. This file carries out what
+//! [`placement`] decides.
+
+use super::Stage;
+use super::partitions::SegmentState;
+use crate::cluster::Cluster;
+use crate::cluster::workers::Usage;
+use crate::job::context::Context;
+use crate::job::policy::placement::{self, Placement};
+use crate::network::{NodeId, Outcome, Route};
+use crate::tuning::RETRY_DELAY;
+use sluice_protocol::*;
+use std::time::Duration;
+
+impl Stage {
+    /// Whether the segments of this map output can only be this stage's.
+    pub fn may_own(&self, id: MapOutputId) -> bool {
+        !self.plan.is_staged() || self.outputs.contains(id) || self.broadcast_ids.contains(&id)
+    }
+
+    pub(super) fn add_output(
+        &mut self,
+        cx: &mut Context,
+        id: MapOutputId,
+        holder: NodeId,
+        segments: &[Segment],
+    ) {
+        self.outputs.add(id, holder, segments.iter().map(|segment| segment.partition).collect());
+        for segment in segments {
+            self.partitions.add_segment(id, *segment);
+            self.reopen_wave_of(segment.partition);
+            if self.is_last() {
+                cx.job.trace.flushed(segment.partition, segment.bytes);
+            }
+        }
+        for (partition, reducer) in self.unmatched.remove(&id).unwrap_or_default() {
+            self.take_received(cx, reducer, id, partition);
+        }
+        if cx.job.is_running() {
+            segments.iter().for_each(|segment| self.send(cx, id, segment.partition));
+        }
+    }
+
+    pub(super) fn output_returned(&mut self, cx: &mut Context, id: MapOutputId, holder: NodeId) {
+        self.outputs.holder_returned(id, holder);
+        self.changes.waves.extend(0..self.plan.waves);
+        cx.reconcile_in(Duration::ZERO);
+    }
+
+    pub(super) fn remove_output(&mut self, cx: &mut Context, id: MapOutputId) {
+        for partition in self.outputs.remove(id) {
+            self.partitions.remove_segment(id, partition);
+            self.reopen_wave_of(partition);
+        }
+        self.changes.waves.extend(0..self.plan.waves);
+        cx.reconcile_in(Duration::ZERO);
+    }
+
+    fn reopen_wave_of(&mut self, partition: Partition) {
+        let wave = self.plan.wave_of(partition);
+        self.waves[wave as usize].is_complete = false;
+        self.changes.waves.push(wave);
+    }
+
+    /// Asks for a segment's transfer, if it is at its mapper and both ends are known.
+    fn send(&mut self, cx: &mut Context, map_output: MapOutputId, partition: Partition) {
+        let entry = &self.partitions[partition];
+        let unsent = entry.segment(map_output).filter(|it| it.state == SegmentState::AtMapper);
+        let (Some(segment), Some(to)) = (unsent, entry.reducer) else { return };
+        let Some(from) = self.outputs.holder(map_output) else { return };
+        if from == to {
+            return self.partitions.set_state(map_output, partition, SegmentState::AtReducer);
+        }
+        let item = Item::Segment { job: cx.job.id, map_output, partition, bytes: segment.bytes };
+        cx.transfer(Purpose::Shuffle, from, to, item);
+        self.partitions.set_state(map_output, partition, SegmentState::Sent);
+    }
+
+    /// A worker holds a segment, which matters if it is that partition's reducer.
+    fn note_received(&mut self, map_output: MapOutputId, partition: Partition, worker: NodeId) {
+        let Some(entry) = self.partitions.get(partition).filter(|it| it.reducer == Some(worker))
+        else {
+            return;
+        };
+        match entry.segment(map_output) {
+            Some(_) => self.partitions.set_state(map_output, partition, SegmentState::AtReducer),
+            None => self.unmatched.entry(map_output).or_default().push((partition, worker)),
+        }
+    }
+
+    pub fn segment_moved(
+        &mut self,
+        cx: &mut Context,
+        route: Route,
+        id: MapOutputId,
+        partition: Partition,
+        outcome: &Outcome,
+    ) {
+        match outcome {
+            Outcome::Stored => {
+                self.note_received(id, partition, route.to.node);
+                return self.advance(cx, partition);
+            }
+            Outcome::Failed(_, Failure::LostSegment(lost)) if *lost != id => {}
+            Outcome::Failed(worker, _) if *worker == route.from.node => return self.lose(cx, id),
+            Outcome::Unreachable => {
+                let failed = &mut self.partitions.attempts_mut(partition).failed_deliveries;
+                *failed.entry(route.to.node).or_default() += 1;
+            }
+            _ => {}
+        }
+        if self.partitions[partition].awaits(id, route.to.node) {
+            self.partitions.set_state(id, partition, SegmentState::AtMapper);
+            cx.reconcile_in(RETRY_DELAY);
+        }
+    }
+
+    /// A returning worker holds a segment. It becomes the partition's reducer if that has none.
+    pub fn take_received(
+        &mut self,
+        cx: &mut Context,
+        worker: NodeId,
+        id: MapOutputId,
+        partition: Partition,
+    ) {
+        if !self.may_own(id) {
+            return self.unmatched.entry(id).or_default().push((partition, worker));
+        }
+        if self.broadcast_ids.contains(&id) {
+            return;
+        }
+        if self.partitions.get(partition).is_some_and(|entry| entry.reducer.is_none()) {
+            self.place(cx, partition, Some(worker));
+        }
+        self.note_received(id, partition, worker);
+    }
+
+    /// Moves a partition, and keeps the workers' counts of partitions, which span all jobs.
+    pub(super) fn place(
+        &mut self,
+        cx: &mut Context,
+        partition: Partition,
+        reducer: Option<NodeId>,
+    ) {
+        if let Some(earlier) = self.partitions.place(partition, reducer) {
+            cx.cluster.vacate(earlier, Usage::PARTITION);
+        }
+        if let Some(reducer) = reducer {
+            cx.enlist(reducer);
+            cx.job.workers.entry(reducer).and_modify(|it| it.is_reducer = true);
+            cx.cluster.occupy(reducer, Usage::PARTITION);
+        }
+    }
+
+    pub(super) fn move_away(&mut self, cx: &mut Context, partition: Partition) {
+        self.partitions.attempts_mut(partition).excluded = self.partitions[partition].reducer;
+        self.place(cx, partition, None);
+    }
+
+    /// Takes partitions away from reducers that are unhealthy, or whose reduce seems to hang.
+    pub fn evict(&mut self, cx: &mut Context) {
+        for partition in self.partitions.ids() {
+            let entry = &self.partitions[partition];
+            let Some(reducer) = entry.reducer else { continue };
+            if entry.attempts.running().is_some_and(|(_, began)| cx.has_timed_out(reducer, began)) {
+                cx.set_seems_hung(reducer, true);
+                tracing::warn!(partition, "a reduce has timed out, and is tried elsewhere too");
+                self.move_away(cx, partition);
+            } else if !cx.cluster.workers()[reducer].can_work(cx.now()) {
+                self.place(cx, partition, None);
+            }
+        }
+    }
+
+    /// The map outputs with a segment that is still needed and that nobody can send.
+    pub(super) fn lost_outputs(&self, cluster: &Cluster) -> Vec<MapOutputId> {
+        let is_lost = |holder: Option<NodeId>| {
+            holder.is_none_or(|it| cluster.workers().is_out_of_reach(cluster.now(), it))
+        };
+        let is_needed = |id, partition: Partition| {
+            self.partitions[partition]
+                .segment(id)
+                .is_some_and(|it| it.state != SegmentState::AtReducer)
+                && !self.is_reduced(cluster, partition)
+        };
+        (self.outputs.iter())
+            .filter(|(id, holder, partitions)| {
+                is_lost(*holder) && partitions.iter().any(|it| is_needed(*id, *it))
+            })
+            .map(|(id, ..)| id)
+            .collect()
+    }
+
+    /// Goes over every partition, and starts whatever it lacks: a reducer, transfers, a reduce or a
+    /// copy.
+    pub fn reconcile(&mut self, cx: &mut Context, is_mapping: bool) {
+        for (partition, worker) in placement::first_placement(&self.view(cx.job, cx.cluster)) {
+            self.place(cx, partition, Some(worker));
+        }
+        for partition in self.partitions.ids() {
+            cx.cluster.count_steps(1 + self.partitions[partition].segments.len() as u64);
+            if !self.is_reduced(cx.cluster, partition) {
+                self.find_reducer(cx, partition, is_mapping);
+                for at in 0..self.partitions[partition].segments.len() {
+                    self.send(cx, self.partitions[partition].segments[at].map_output, partition);
+                }
+            }
+            self.advance(cx, partition);
+        }
+    }
+
+    fn find_reducer(&mut self, cx: &mut Context, partition: Partition, is_mapping: bool) {
+        match placement::replacement(&self.view(cx.job, cx.cluster), partition, is_mapping) {
+            Placement::Keep => {}
+            Placement::Wait => cx.reconcile_in(RETRY_DELAY),
+            Placement::MoveTo(worker) => {
+                if self.partitions[partition].reducer.is_some() {
+                    // Some of what must now be sent again may be from mappers that are gone.
+                    cx.reconcile_in(Duration::ZERO);
+                }
+                self.place(cx, partition, Some(worker));
+            }
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! One wave's way through one stage.
+//!
+//! ```text
+//! broadcast known ─► every source mapped ─► complete ─► its partitions are reduced
+//! ```
+//!
+//! A fault or a late record can send a wave back to any earlier step. In a plan of one stage there
+//! are no sources and no broadcast, and the one wave is complete when the job's maps are.
+//!
+//! A *source* is one of the job's map outputs that has segments in the wave. It is either *pending*
+//! or in exactly one task, so a wave without pending sources or running tasks has every record once.
+
+use super::broadcast::WaveBroadcast;
+use crate::network::NodeId;
+use sluice_protocol::{MapOutputId, RecordTotals, Segment, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub(super) struct WaveState {
+    /// What the stage before made of the wave, while that stage has a result.
+    pub broadcast: Option<WaveBroadcast>,
+    sources: BTreeMap<MapOutputId, Source>,
+    /// No entry is empty.
+    pending: BTreeMap<NodeId, Pending>,
+    tasks: BTreeMap<MapOutputId, StageMapTask>,
+    running: usize,
+    /// Set while the wave's partitions are believed to have all of their segments.
+    pub is_complete: bool,
+    /// The reducers that the broadcast had reached, and a digest of what the wave's results depend
+    /// on besides their segments. Both are as of when it was last complete.
+    pub informed: Vec<NodeId>,
+    pub digest: u64,
+}
+
+struct Source {
+    worker: NodeId,
+    bytes: u64,
+    totals: RecordTotals,
+    task: Option<MapOutputId>,
+}
+
+/// One worker's pending sources.
+#[derive(Default)]
+pub(super) struct Pending {
+    pub sources: BTreeSet<MapOutputId>,
+    /// Sizes are a worker's word, so this sum wraps.
+    pub bytes: u64,
+}
+
+/// A stage map that is running, or whose output is in use. It goes by the name of that output.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct StageMapTask {
+    pub worker: NodeId,
+    pub sources: Vec<MapOutputId>,
+    /// The digest of the broadcast that it was given.
+    pub digest: u64,
+    pub running_since: Option<Time>,
+}
+
+impl WaveState {
+    pub fn broadcast_digest(&self) -> Option<u64> {
+        self.broadcast.as_ref().map(|broadcast| broadcast.digest)
+    }
+
+    pub fn has_broadcast_on(&self, worker: NodeId) -> bool {
+        self.broadcast.as_ref().is_some_and(|it| it.spread.has_all(worker))
+    }
+
+    /// Whether every source is mapped, with the present broadcast.
+    pub fn is_mapped(&self) -> bool {
+        self.broadcast.is_some() && self.pending.is_empty() && self.running == 0
+    }
+
+    pub fn add_source(&mut self, id: MapOutputId, worker: NodeId, segments: &[Segment]) {
+        let bytes = segments.iter().map(|segment| segment.bytes).fold(0, u64::saturating_add);
+        let totals = segments.iter().map(|segment| segment.totals).sum();
+        self.sources.insert(id, Source { worker, bytes, totals, task: None });
+        self.set_task(id, None);
+    }
+
+    /// Forgets a source that is in no task.
+    pub fn remove_source(&mut self, id: MapOutputId) {
+        assert_eq!(self.task_of(id), None, "a task would outlive its source {id}");
+        self.take_pending(id);
+        self.sources.remove(&id);
+    }
+
+    pub fn pending(&self) -> &BTreeMap<NodeId, Pending> {
+        &self.pending
+    }
+
+    /// The records that these sources have in the wave.
+    pub fn totals(&self, sources: &[MapOutputId]) -> RecordTotals {
+        sources.iter().map(|id| self.sources[id].totals).sum()
+    }
+
+    /// Enters a task, unless one of its sources is not pending on its worker.
+    pub fn add_task(&mut self, id: MapOutputId, task: StageMapTask) -> bool {
+        let has_all = |it: &Pending| task.sources.iter().all(|source| it.sources.contains(source));
+        let fits = self.pending.get(&task.worker).is_some_and(has_all)
+            && task.sources.is_sorted_by(|a, b| a < b)
+            && !task.sources.is_empty();
+        if fits {
+            task.sources.iter().for_each(|source| self.set_task(*source, Some(id)));
+            self.running += usize::from(task.running_since.is_some());
+            assert_eq!(self.tasks.insert(id, task), None, "task {id} was entered twice");
+        }
+        fits
+    }
+
+    /// Forgets a task. Its sources are pending again.
+    pub fn remove_task(&mut self, id: MapOutputId) -> Option<StageMapTask> {
+        let task = self.tasks.remove(&id)?;
+        self.running -= usize::from(task.running_since.is_some());
+        task.sources.iter().for_each(|source| self.set_task(*source, None));
+        Some(task)
+    }
+
+    pub fn tasks(&self) -> &BTreeMap<MapOutputId, StageMapTask> {
+        &self.tasks
+    }
+
+    /// The task that has read a source.
+    pub fn task_of(&self, source: MapOutputId) -> Option<MapOutputId> {
+        self.sources.get(&source)?.task
+    }
+
+    fn set_task(&mut self, id: MapOutputId, task: Option<MapOutputId>) {
+        self.take_pending(id);
+        let source = self.sources.get_mut(&id).expect("a task has only sources of its wave");
+        source.task = task;
+        if task.is_none() {
+            let pending = self.pending.entry(source.worker).or_default();
+            pending.sources.insert(id);
+            pending.bytes = pending.bytes.wrapping_add(source.bytes);
+        }
+    }
+
+    fn take_pending(&mut self, id: MapOutputId) {
+        if let Some(source) = self.sources.get(&id)
+            && let Some(pending) = self.pending.get_mut(&source.worker)
+            && pending.sources.remove(&id)
+        {
+            pending.bytes = pending.bytes.wrapping_sub(source.bytes);
+            if pending.sources.is_empty() {
+                self.pending.remove(&source.worker);
+            }
+        }
+    }
+
+    /// Panics unless every source is pending or in one task, and no task has outlived its
+    /// broadcast. Returns the numbers of sources and of finished tasks.
+    pub fn check(&self) -> (usize, usize) {
+        let mut counted = 0;
+        for (&worker, Pending { sources, bytes }) in &self.pending {
+            let sources = sources.iter().map(|id| &self.sources[id]);
+            assert!(sources.clone().all(|it| (it.worker, it.task) == (worker, None)));
+            assert_eq!(*bytes, sources.clone().map(|it| it.bytes).fold(0, u64::wrapping_add));
+            counted += sources.len();
+        }
+        for (&id, task) in &self.tasks {
+            assert!(task.sources.iter().all(|source| self.task_of(*source) == Some(id)));
+            assert!(self.broadcast_digest().is_none_or(|it| it == task.digest), "{id} is stale");
+            counted += task.sources.len();
+        }
+        assert_eq!(counted, self.sources.len(), "a source is counted twice, or not at all");
+        let running = self.tasks.values().filter(|task| task.running_since.is_some());
+        assert_eq!(self.running, running.count());
+        (self.sources.len(), self.tasks.len() - self.running)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_source_is_in_one_task_at_most() {
+        let (mut wave, source, worker) = (WaveState::default(), MapOutputId(1), NodeId(0));
+        let segment = Segment { partition: 0, bytes: 10, totals: RecordTotals::default() };
+        wave.add_source(source, worker, &[segment]);
+
+        let task = StageMapTask { worker, sources: vec![source], digest: 0, running_since: None };
+        assert!(!wave.add_task(MapOutputId(2), StageMapTask { worker: NodeId(1), ..task.clone() }));
+        assert!(wave.add_task(MapOutputId(2), task.clone()));
+        assert!(!wave.add_task(MapOutputId(3), task));
+        assert_eq!((wave.task_of(source), wave.check()), (Some(MapOutputId(2)), (1, 1)));
+
+        wave.remove_task(MapOutputId(2));
+        assert_eq!(wave.pending()[&worker].bytes, 10);
+        wave.remove_source(source);
+        assert!(wave.pending().is_empty());
+    }
+}
