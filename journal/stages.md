@@ -131,3 +131,27 @@ stragglers, fast machines and short jobs. So the runs say nothing for or against
 scenario that we ran misses work stealing, or speculation against a straggler that is merely late.**
 That is a gap in the scenarios. Choosing the bounds early is meant for a switch that is far tighter
 than these. Planning more often near the end may be worth 0.1 s (31.78 s without it, over 60 seeds).
+
+## One type for a stage, a wave and an attempt
+
+The two halves of a stage were separate types, and `Stages` carried events between them. A wave's state lay in
+three of their tables, and a partition's in three more. What went:
+
+- `StageMaps`, `ReduceStage`, `SourceTable` and `WaveInput`. One `Stage` has a `WaveState` for each wave, and
+  its maps add their outputs to its shuffle directly.
+- The running reduce, the list of parts and the table of broadcast results. A partition has one list of reduce
+  attempts, each with the digest that it was given, and its result if it has one.
+- Every mention of a strategy outside `policy/strategy.rs`, where one trait has the decisions that differ.
+
+The simulator's hash of the leader's commands stayed the same, for 400 seeds of each of its eight kinds of run.
+
+Three changes were considered and not made.
+
+- *Merging the messages `ReduceTask` and `StageTask`.* The leader's side is now one list, and one function that
+  builds either message. On a worker, one makes a synced blob that outlives the job and the other a file of
+  segments that does not. One message would have fields that half of its uses ignore, and the same two bodies.
+- *Moving the rival strategies into the lab.* `--strategy` is an option of the shipped program, and the survival
+  tests, the torture test and the checker use it on the shipped scheduler. They would all have had to change
+  their workloads or their scheduler, and the views of a job would have become public.
+- *Giving each attempt its own reducer and range of keys.* Nothing divides a partition yet, so a partition still
+  has one reducer at a time.

@@ -147,13 +147,6 @@ pub enum Strategy {
     Dynamic,
 }
 
-impl Strategy {
-    /// Whether each worker's share is settled in advance.
-    pub fn fixes_shares(self) -> bool {
-        matches!(self, Strategy::OneInstallment | Strategy::Equal)
-    }
-}
-
 /// The bytes that a job makes for each byte of input.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Selectivity {

@@ -181,7 +181,9 @@ impl Stages {
             TaskEvent::Mapped(mapped) => self.map.mapped(cx, worker, mapped),
             TaskEvent::Flushed(output) => self.map.flushed(cx, worker, output),
             TaskEvent::StageDone(output) => self.stage_done(cx, worker, output),
-            TaskEvent::Reduced(part) => _ = self.list.last_mut().map(|it| it.reduced(cx, part)),
+            TaskEvent::Reduced(part) => {
+                self.list.last_mut().into_iter().for_each(|last| last.reduced(cx, part))
+            }
             TaskEvent::Failed(task, failure) => self.task_failed(cx, worker, task, failure),
         }
     }

@@ -4,12 +4,14 @@
 //! end, and nothing waits for it. Whatever a check finds, a map would find too, so a check that is
 //! lost or cannot be made does no harm.
 
+use super::MapStage;
 use super::coverage::InputCoverage;
 use super::locality::{Holders, InputLocality};
 use crate::cluster::replicas::Replicas;
+use crate::job::context::Context;
 use crate::network::NodeId;
 use crate::tuning::FILES_PER_CHECK;
-use sluice_protocol::InputCheck;
+use sluice_protocol::{Failure, FromLeader, InputCheck};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -92,6 +94,46 @@ impl InputChecks {
     pub fn repeat(&mut self, file: u32) {
         self.waiting.insert(file);
         self.listed_at = None;
+    }
+}
+
+impl MapStage {
+    /// Gives files to check to each worker that takes part in the job and is checking none.
+    pub fn start_checks(&mut self, cx: &mut Context) {
+        if self.checks.has_waiting() {
+            let workers = Vec::from_iter(cx.job.workers.keys().copied());
+            workers.into_iter().for_each(|worker| self.start_check(cx, worker));
+        }
+    }
+
+    fn start_check(&mut self, cx: &mut Context, worker: NodeId) {
+        if cx.job.is_running() && cx.cluster.has_attachments(worker, &cx.job.program) {
+            let files =
+                self.checks.take(worker, &self.input, &self.locality, cx.cluster.replicas());
+            if !files.is_empty() {
+                cx.cluster.send(worker, FromLeader::Check(cx.job.id, files));
+            }
+        }
+    }
+
+    /// A bad file has the same consequences as if a map had found it. Other failures are left for
+    /// the maps to meet.
+    pub fn checked(&mut self, cx: &mut Context, worker: NodeId, failures: Vec<(u32, Failure)>) {
+        let asked = self.checks.finish(worker);
+        for (file, failure) in failures.into_iter().filter(|(file, _)| asked.contains(file)) {
+            match failure {
+                Failure::Input(reason) => {
+                    cx.trace_fault(worker, &reason);
+                    self.bad_input(cx, file, worker, &reason);
+                    self.checks.repeat(file);
+                }
+                Failure::Fatal(reason) => cx.job.fail(reason),
+                _ => {}
+            }
+        }
+        if !asked.is_empty() {
+            self.start_check(cx, worker);
+        }
     }
 }
 

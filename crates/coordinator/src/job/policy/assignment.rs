@@ -6,25 +6,23 @@ use crate::job::input::shares::{Piece, weight};
 use crate::network::NodeId;
 use crate::tuning::{MAX_GUESSED_SPEED_RATIO, MIN_URGENT_PART, UNKNOWN_SPEED};
 use sluice_plan::Mapper;
-use sluice_protocol::Strategy;
 use std::cmp::Reverse;
 
-/// The locality group that a worker should map from next, which is the one that the plan leaves
-/// most wholly to it. What it shares more evenly is kept for last, when it can absorb the errors of
-/// the estimates. Pilot splits come before all else.
-pub(in crate::job) fn next_group(view: &MapView, worker: NodeId) -> Option<usize> {
+/// The groups of which a worker can map something without a transfer.
+pub(super) fn groups_of(view: &MapView, worker: NodeId) -> impl Iterator<Item = usize> {
     let shares = view.shares;
-    if !shares.is_current() {
-        return None;
-    }
     let shared = shares.shared_group().filter(|_| !view.locality.is_excluded(worker));
-    let mut groups =
-        shares.held_by(worker).chain(shared).filter(|it| shares.next_piece(*it).is_some());
-    if view.job.spec.strategy == Strategy::Dynamic {
-        return groups.next();
-    }
-    let is_backed_up = is_backed_up(view, worker);
-    let groups = groups.filter(|group| !(is_backed_up && has_other_mapper(view, *group)));
+    let groups = shares.held_by(worker).chain(shared).take_while(|_| shares.is_current());
+    groups.filter(|group| shares.next_piece(*group).is_some())
+}
+
+/// The group that the plan leaves most wholly to a worker. What it shares more evenly is kept for
+/// last, when it can absorb the errors of the estimates. Pilot splits come before all else.
+pub(super) fn best_group(view: &MapView, worker: NodeId) -> Option<usize> {
+    let (shares, is_adaptive) = (view.shares, view.strategy().is_adaptive());
+    let is_backed_up = is_adaptive && is_backed_up(view, worker);
+    let groups =
+        groups_of(view, worker).filter(|it| !(is_backed_up && has_other_mapper(view, *it)));
     let is_pilot = |piece: &Piece| view.strata.pilot_bytes(&piece.split).is_some();
     let has_pilot = |group: &usize| shares.next_piece(*group).is_some_and(is_pilot);
     let parts = groups.map(|group| (group, shares.part(group, worker)));
@@ -36,16 +34,13 @@ pub(in crate::job) fn next_group(view: &MapView, worker: NodeId) -> Option<usize
     };
     let ranked = parts.map(|it| ((has_pilot(&it.0), urgency(&it)), it));
     let (_, (group, part)) = ranked.max_by(|a, b| a.0.cmp(&b.0).then(a.1.1.total_cmp(&b.1.1)))?;
-    (part > 0.0 || view.job.spec.strategy == Strategy::Installments).then_some(group)
+    (part > 0.0 || is_adaptive).then_some(group)
 }
 
 /// Whether a worker's port is slow, and cannot carry its map output as fast as it makes it.
 fn is_backed_up(view: &MapView, id: NodeId) -> bool {
     let worker = &view.cluster.workers()[id];
-    let (Some(rate), Strategy::Installments) = (worker.slow_port_rate(), view.job.spec.strategy)
-    else {
-        return false;
-    };
+    let Some(rate) = worker.slow_port_rate() else { return false };
     let speed = worker.measured_speed(view.job.kind());
     speed.is_some_and(|speed| speed * view.load().selectivity() > rate as f64)
 }

@@ -13,7 +13,7 @@
 //! Sizes are estimates, and a split may never end. So where long splits have all of a worker's
 //! threads, an analyst who is behind and has no split there gets one beside them.
 
-use super::{MapView, assignment};
+use super::MapView;
 use crate::cluster::Cluster;
 use crate::cluster::workers::WorkerInfo;
 use crate::job::context::{JobCore, Rank};
@@ -93,7 +93,7 @@ pub(in crate::job) fn next_job(cluster: &Cluster, jobs: &[MapView], id: NodeId) 
     let offers = |it: &&MapView| {
         it.job.is_running()
             && cluster.workers()[id].can_run(&it.job.program)
-            && assignment::next_group(it, id).is_some()
+            && it.strategy().next_group(it, id).is_some()
             && cluster.has_attachments(id, &it.job.program)
     };
     let threads_of = |user: &str| -> u32 {

@@ -6,10 +6,10 @@
 //! start and shrink again towards the end, unless the switch is the limit, when they are short
 //! throughout.
 
-use super::{MapView, assignment};
+use super::MapView;
 use crate::network::NodeId;
 use crate::tuning::*;
-use sluice_protocol::{Strategy, Wave};
+use sluice_protocol::Wave;
 
 /// Whether a worker has no reason to hold its runs back, because it has gone on to a later wave or
 /// has nothing more to map.
@@ -47,7 +47,7 @@ pub(in crate::job) fn is_stage_map_due(
 fn is_done(view: &MapView, worker: NodeId) -> bool {
     let has_more = || {
         view.cluster.workers()[worker].is_schedulable(view.now())
-            && (!view.shares.is_current() || assignment::next_group(view, worker).is_some())
+            && (!view.shares.is_current() || view.strategy().next_group(view, worker).is_some())
     };
     view.attempts.running_on(worker) == 0
         && !view.attempts.unflushed_on(worker).is_empty()
@@ -62,18 +62,15 @@ pub(in crate::job) fn due(view: &MapView) -> Vec<NodeId> {
         view.job.workers.keys().filter(|it| !view.attempts.unflushed_on(**it).is_empty());
     let (mut due, working): (Vec<_>, Vec<_>) =
         with_runs.partition(|worker| has_moved_on(view, **worker));
-    match view.job.spec.strategy {
-        _ if view.job.plan.is_none() => {}
-        Strategy::Installments => due.extend(to_feed_the_switch(view, working)),
-        Strategy::Dynamic => due.extend(working),
-        Strategy::OneInstallment | Strategy::Equal => {}
+    if view.job.plan.is_some() {
+        due.extend(view.strategy().early_flushes(view, working));
     }
     due
 }
 
 /// As many of these workers as will keep the switch busy, beginning with those that have waited
 /// longest.
-fn to_feed_the_switch(view: &MapView, mut workers: Vec<NodeId>) -> Vec<NodeId> {
+pub(super) fn to_feed_the_switch(view: &MapView, mut workers: Vec<NodeId>) -> Vec<NodeId> {
     let (cluster, now) = (view.cluster, view.now());
     let shortest_s = view.map_span_s() / MAX_FLUSHES_PER_WORKER;
     // If a slot idles, whatever is queued is waiting for busy ports, and segments for other ports

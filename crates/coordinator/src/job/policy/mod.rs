@@ -9,19 +9,19 @@
 //! | [`placement`] | which worker reduces each partition |
 //! | [`speculation`] | work stealing, speculative attempts, and tasks that seem to hang |
 //! | [`fair_share`] | whose split a thread maps next, and preemption by small jobs |
-//! | [`baselines`] | the simpler strategies that Sluice is compared with |
+//! | [`strategy`] | where the simpler strategies that Sluice is compared with decide otherwise |
 //!
 //! A wrong decision here costs time, never a right answer. The numbers that the decisions depend on
 //! are all in [`crate::tuning`].
 
 pub mod assignment;
-pub mod baselines;
 pub mod fair_share;
 pub mod flush;
 pub mod partitioning;
 pub mod placement;
 pub mod speculation;
 pub mod split_size;
+pub mod strategy;
 #[cfg(test)]
 mod tests;
 
@@ -88,6 +88,10 @@ impl Measured {
 impl MapView<'_> {
     pub fn now(&self) -> Time {
         self.cluster.now()
+    }
+
+    pub fn strategy(&self) -> &'static dyn strategy::Sharing {
+        strategy::of(&self.job.spec)
     }
 
     /// Seconds since this leader took the job up.

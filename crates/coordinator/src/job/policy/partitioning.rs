@@ -3,7 +3,7 @@
 //! Nothing can be sent before the plan is known, but the later it is chosen, the better the sample
 //! that it rests on. So it is chosen early only if the switch has no time to spare.
 
-use super::MapView;
+use super::{MapView, strategy};
 use crate::cluster::Cluster;
 use crate::job::input::strata::Strata;
 use crate::tuning::*;
@@ -11,7 +11,7 @@ use sluice_plan::{
     Density, Layout, Load, Sample, StagedLayout, StagedLoad, choose_layout, choose_staged_layout,
     lower_bound,
 };
-use sluice_protocol::{DataFile, JobPlan, JobSpec, Mapped, PartitionBounds, StagedCost, Strategy};
+use sluice_protocol::{DataFile, JobPlan, JobSpec, Mapped, PartitionBounds, StagedCost};
 use std::sync::Arc;
 
 /// What the first runs have told of their keys.
@@ -51,7 +51,7 @@ impl KeySample {
 /// stand in for what is not sampled, and one that may have waves must map its files from the start.
 pub(in crate::job) fn strata(cluster: &Cluster, spec: &JobSpec, files: &[DataFile]) -> Strata {
     let is_guided = !spec.bound_hints.is_empty() || spec.staged.is_some();
-    if is_guided || spec.strategy != Strategy::Installments {
+    if is_guided || !strategy::of(spec).is_adaptive() {
         return Strata::default();
     }
     let workers = cluster.workers().schedulable(cluster.now()).count() as u32 + cluster.coming();
@@ -73,8 +73,7 @@ pub(in crate::job) fn is_due(view: &MapView, sample: &KeySample) -> bool {
 pub(in crate::job) fn choose(view: &MapView, sample: KeySample) -> JobPlan {
     let (spec, switch) = (&view.job.spec, view.cluster.settings().switch());
     let (layout, workers) = one_stage_layout(view);
-    let may_be_staged = spec.stages.map_or(spec.strategy == Strategy::Installments, |it| it > 1);
-    if let Some(cost) = spec.staged.filter(|cost| may_be_staged && cost.stages > 1) {
+    if let Some(cost) = staged_cost(spec) {
         let load = staged_load(view, &sample, cost);
         let staged = choose_staged_layout(load, switch, spec.waves, spec.reducers);
         let one_stage_s = one_stage_end_s(view, layout, &load);
@@ -89,6 +88,12 @@ pub(in crate::job) fn choose(view: &MapView, sample: KeySample) -> JobPlan {
     let (bounds, reducers) =
         sample.rows.choose_bounds(&groups, layout, workers.saturating_sub(needed));
     JobPlan::simple(PartitionBounds(bounds), reducers.min(layout.reducers.max(workers)))
+}
+
+/// What the job's stages cost, if it may have a plan of several.
+pub(in crate::job) fn staged_cost(spec: &JobSpec) -> Option<StagedCost> {
+    let is_allowed = spec.stages.map_or(strategy::of(spec).is_adaptive(), |stages| stages > 1);
+    spec.staged.filter(|cost| is_allowed && cost.stages > 1)
 }
 
 /// The layout for a plan of one stage, and the number of workers that the planner may use.

@@ -12,7 +12,7 @@ use crate::job::input::locality::Holders;
 use crate::job::input::shares::weight;
 use crate::network::NodeId;
 use crate::tuning::*;
-use sluice_protocol::{AttemptId, Strategy, Time};
+use sluice_protocol::{AttemptId, Time};
 use std::collections::BTreeMap;
 
 pub(in crate::job) enum Help {
@@ -137,8 +137,7 @@ fn worth_s(left_s: f64) -> f64 {
 /// come first.
 fn groups_worth_moving<'a>(view: &MapView<'a>) -> Vec<(usize, &'a [NodeId], f64)> {
     let (cluster, schedule) = (view.cluster, view.shares.schedule());
-    let may_choose =
-        view.job.spec.strategy == Strategy::Installments && cluster.table().has_idle_slot();
+    let may_choose = view.strategy().is_adaptive() && cluster.table().has_idle_slot();
     let can_spare = |holder: &WorkerInfo| {
         may_choose && !holder.is_bound_by_disk(view.job.kind()) && holder.slow_port_rate().is_none()
     };
@@ -171,7 +170,7 @@ fn racer(view: &MapView, attempt: &Attempt, thread_speed: f64, idle: &[Idle]) ->
         true => (bytes / thread_speed - age_s).abs(),
         false => age_s / UNTIMED_AGE_DIVISOR,
     };
-    if left_s <= MIN_GAIN_S || (!may_hang && view.job.spec.strategy.fixes_shares()) {
+    if left_s <= MIN_GAIN_S || (!may_hang && !view.strategy().races_stragglers()) {
         return None;
     }
     let holds = |it: &Idle| it.worker != attempt.worker && view.is_local(&attempt.split, it.worker);

@@ -7,7 +7,6 @@ use super::MapView;
 use crate::job::input::shares::Piece;
 use crate::network::NodeId;
 use crate::tuning::*;
-use sluice_protocol::Strategy;
 
 /// How much a thread of this worker should take on now.
 pub(in crate::job) fn for_thread(view: &MapView, id: NodeId) -> u64 {
@@ -32,17 +31,6 @@ pub(in crate::job) fn for_thread(view: &MapView, id: NodeId) -> u64 {
         }
     };
     bytes.clamp(MIN_SPLIT_BYTES, MAX_SPLIT_BYTES).min(users_limit(view))
-}
-
-/// The same for a split of the worker's own share, which a strategy with fixed shares does not
-/// exceed.
-pub(in crate::job) fn from_share(view: &MapView, group: usize, worker: NodeId) -> u64 {
-    let bytes = for_thread(view, worker);
-    match view.job.spec.strategy {
-        Strategy::Installments => bytes,
-        Strategy::Dynamic => view.job.spec.split_bytes.unwrap_or(bytes),
-        _ => bytes.min((view.shares.share(group, worker) as u64).max(MIN_SPLIT_BYTES)),
-    }
 }
 
 /// How much to take of a group's next piece, if about `bytes` are wanted. A third more is taken

@@ -3,13 +3,11 @@
 use crate::cluster::Cluster;
 use crate::job::RunningJob;
 use crate::job::context::Context;
-use crate::job::policy::MapView;
+use crate::job::policy::{MapView, partitioning};
 use crate::meta::JobRecord;
 use crate::network::NodeId;
 use crate::tuning::{OUTPUT_SPEED_RATIO, STAGE_MAP_SPEED_RATIO};
-use sluice_plan::{
-    Load, Mapper, StagedLoad, choose_staged_layout, lower_bound, map_time, one_installment,
-};
+use sluice_plan::{Load, Mapper, StagedLoad, choose_staged_layout, lower_bound, map_time};
 use sluice_protocol::*;
 use std::sync::Arc;
 
@@ -36,13 +34,7 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
     if bound_s.is_infinite() {
         return Err(no_plan("waiting for a worker"));
     }
-    let shuffled_s = match job.core.spec.strategy {
-        Strategy::Installments | Strategy::Dynamic => {
-            lower_bound(&schedule.mappers, Load { output_bytes: 0.0, ..load }, switch)
-        }
-        Strategy::OneInstallment => one_installment(&schedule.mappers, load, switch).shuffled_s,
-        Strategy::Equal => load.shuffle_bytes / switch.capacity(),
-    };
+    let shuffled_s = view.strategy().shuffled_s(&schedule.mappers, load, switch);
     let share = |(index, (mapper, end_s)): (usize, (&Mapper, &f64))| Share {
         worker: match index.checked_sub(cluster.workers().len()) {
             None => cluster.workers()[NodeId(index as u32)].name.clone(),
@@ -75,8 +67,7 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
 /// that of the last such job.
 fn staged_forecast(view: &MapView, load: Load) -> Option<(StagedForecast, f64)> {
     let (spec, schedule) = (&view.job.spec, view.shares.schedule());
-    let may_be_staged = spec.stages.map_or(spec.strategy == Strategy::Installments, |it| it > 1);
-    let cost = spec.staged.filter(|cost| may_be_staged && cost.stages > 1)?;
+    let cost = partitioning::staged_cost(spec)?;
     let working = Vec::from_iter(schedule.mappers.iter().filter(|it| it.start_s < schedule.end_s));
     let workers = working.len().max(1) as u32;
     let speed =

@@ -1,0 +1,123 @@
+//! What follows when an attempt has mapped its split, or has failed.
+
+use super::*;
+
+impl MapStage {
+    pub fn mapped(&mut self, cx: &mut Context, worker: NodeId, mapped: Mapped) {
+        let (id, split) = (mapped.attempt, &mapped.split);
+        let Some(attempt) = self.attempts.get(id) else {
+            return cx.cluster.send(worker, FromLeader::Abandon(cx.job.id, id));
+        };
+        if attempt.worker != worker || attempt.split != *split || !attempt.holds_thread() {
+            return;
+        }
+        self.abandon_rival(cx, id);
+        let (attempt, state) = (self.remove(cx, id), AttemptState::Mapped(mapped.run_bytes));
+        self.insert(cx, id, Attempt { state, needs: Vec::new(), ..attempt });
+
+        if policy::fair_share::is_fair_measurement(&self.view(cx.job, cx.cluster), worker, split) {
+            cx.cluster.time_split(
+                worker,
+                cx.job.kind(),
+                split.bytes(),
+                mapped.took,
+                mapped.reading,
+            );
+        }
+        cx.job.trace.mapped(worker, split.bytes());
+        self.measured.add(worker, &mapped);
+        self.input.set_mapped(split, mapped.boundaries);
+        self.order.mapped(split, mapped.watermark.clone(), false);
+        self.verify(cx, split.file);
+        if let Some(sample) = &mut self.sample {
+            let file_bytes = self.locality.file(split.file).bytes;
+            let run_bytes = (mapped.run_bytes as f64 * self.strata.mapped(split)) as u64;
+            sample.add(Mapped { run_bytes, ..mapped }, file_bytes, &cx.job.spec.bound_hints);
+        }
+        self.propose_plan_if_due(cx);
+    }
+
+    /// Checks that a file's splits join up, and has the first that does not mapped again.
+    pub(super) fn verify(&mut self, cx: &mut Context, file: u32) {
+        let Err(split) = self.input.verify(file) else { return };
+        let (name, at) = (&self.locality.file(file).name, split.range.start);
+        tracing::info!(name, at, "a split guessed its first record wrong");
+        if self.input.count_failure(&split) >= MAX_TRIES {
+            cx.job.fail(format!(
+                "{name}: the records around byte {at} do not join up; check the file"
+            ));
+        } else {
+            self.revoke(cx, &split);
+        }
+    }
+
+    pub fn map_failed(
+        &mut self,
+        cx: &mut Context,
+        worker: NodeId,
+        id: AttemptId,
+        failure: Failure,
+    ) {
+        let is_running_there = |it: &&Attempt| it.worker == worker && it.holds_thread();
+        let Some(attempt) = self.attempts.get(id).filter(is_running_there) else { return };
+        let (split, file_bytes) =
+            (attempt.split.clone(), self.locality.file(attempt.split.file).bytes);
+        let guessed_its_start = split.range.start > 0 && self.input.known_start(&split).is_none();
+        match failure {
+            Failure::NotLocal(offset)
+                if offset < file_bytes && attempt.needs.len() < MAX_REMOTE_RANGES =>
+            {
+                // Each further range is as large as all before it, so even a huge record takes few
+                // tries.
+                let given: u64 = attempt.needs.iter().map(|need| need.end - need.start).sum();
+                let more = offset..(offset + given.max(MIN_REMOTE_RANGE_BYTES)).min(file_bytes);
+                let (attempt, again) = (self.remove(cx, id), AttemptId(cx.cluster.fresh_id()));
+                self.insert(cx, again, attempt);
+                self.supply(cx, again, vec![more]);
+            }
+            Failure::UncertainBoundary(_) if guessed_its_start => {
+                self.abandon_rival(cx, id);
+                self.abandon(cx, id);
+                self.input.claim(&split, Claim::Uncertain);
+                self.verify(cx, split.file);
+            }
+            Failure::Input(reason) | Failure::UncertainBoundary(reason) => {
+                self.abandon(cx, id);
+                self.bad_input(cx, split.file, worker, &reason);
+            }
+            Failure::Indivisible if split.range != (0..file_bytes) => {
+                self.shares.invalidate();
+                for split in self.input.make_indivisible(split.file) {
+                    self.revoke(cx, &split);
+                }
+            }
+            failure if failure.is_of_worker() => self.abandon(cx, id),
+            failure => {
+                self.abandon(cx, id);
+                if self.input.count_failure(&split) >= MAX_TRIES {
+                    let (name, range) = (&self.locality.file(split.file).name, split.range);
+                    cx.job.fail(format!(
+                        "{name}, bytes {range:?}, failed {MAX_TRIES} times: {failure}"
+                    ));
+                }
+            }
+        }
+    }
+
+    pub(super) fn bad_input(&mut self, cx: &mut Context, file: u32, worker: NodeId, reason: &str) {
+        if !self.locality.distrust(file, worker) {
+            return cx.job.fail(reason.to_owned());
+        }
+        if cx
+            .cluster
+            .workers()
+            .schedulable_for(cx.now(), &cx.job.program)
+            .all(|(other, _)| other == worker)
+        {
+            cx.stall(format!("waiting for a second worker, since the only one says: {reason}"));
+        }
+        let worker = &cx.cluster.workers()[worker].name;
+        tracing::warn!(worker, reason, "trying another copy");
+        self.shares.invalidate();
+    }
+}

@@ -1,0 +1,160 @@
+//! The map outputs in use: how they are flushed, what each was made from, and how one is given up.
+
+use super::*;
+
+pub(super) struct Lineage {
+    pub splits: Vec<Split>,
+    pub accumulators: Accumulators,
+}
+
+/// The labels of the map outputs in use.
+#[derive(Default)]
+pub(in crate::job) struct Labels {
+    /// How many map outputs have each.
+    counts: BTreeMap<String, u32>,
+    /// The wrapping sum of their hashes.
+    digest: u64,
+}
+
+impl Labels {
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn to_set(&self) -> BTreeSet<String> {
+        self.counts.keys().cloned().collect()
+    }
+
+    fn add(&mut self, label: &str) {
+        match self.counts.get_mut(label) {
+            Some(count) => *count += 1,
+            None => {
+                self.counts.insert(label.to_owned(), 1);
+                self.digest = self.digest.wrapping_add(xxh3_64(label.as_bytes()));
+            }
+        }
+    }
+
+    fn remove(&mut self, label: &str) {
+        match self.counts.get_mut(label) {
+            Some(count @ 2..) => *count -= 1,
+            _ => {
+                self.counts.remove(label);
+                self.digest = self.digest.wrapping_sub(xxh3_64(label.as_bytes()));
+            }
+        }
+    }
+}
+
+/// A change to a set of map outputs.
+pub(in crate::job) enum MapEvent {
+    Added {
+        id: MapOutputId,
+        holder: NodeId,
+        segments: Vec<Segment>,
+    },
+    /// The holder of a map output that is still in use has come back.
+    Returned {
+        id: MapOutputId,
+        holder: NodeId,
+    },
+    Invalidated(MapOutputId),
+}
+
+impl MapStage {
+    pub fn flush_what_is_due(&mut self, cx: &mut Context) {
+        for worker in policy::flush::due(&self.view(cx.job, cx.cluster)) {
+            self.flush(cx, worker);
+        }
+    }
+
+    pub fn flush_if_due(&mut self, cx: &mut Context, worker: NodeId) {
+        if policy::flush::has_moved_on(&self.view(cx.job, cx.cluster), worker) {
+            self.flush(cx, worker);
+        }
+    }
+
+    fn flush(&mut self, cx: &mut Context, worker: NodeId) {
+        let attempts = self.attempts.unflushed_on(worker).to_vec();
+        let output = MapOutputId(cx.cluster.fresh_id());
+        for &id in &attempts {
+            let attempt = self.remove(cx, id);
+            self.insert(cx, id, Attempt { state: AttemptState::Flushing(output), ..attempt });
+        }
+        cx.job.workers.entry(worker).and_modify(|it| it.last_flush = Some(cx.cluster.now()));
+        cx.cluster.send(worker, FromLeader::Flush(cx.job.id, output, attempts));
+    }
+
+    /// A worker reports a map output that was asked for, or that it held when its session began. It
+    /// is taken if each of its splits is still claimed by the attempt in it, or by none.
+    pub fn flushed(&mut self, cx: &mut Context, worker: NodeId, output: MapOutput) {
+        let MapOutput { id, splits, segments, accumulators } = output;
+        if self.outputs.contains_key(&id) {
+            return self.events.push(MapEvent::Returned { id, holder: worker });
+        }
+        let ours = |attempt| self.attempts.get(attempt).filter(|ours| ours.worker == worker);
+        let fits = splits.iter().all(|FlushedSplit { attempt, split, .. }| match ours(*attempt) {
+            Some(ours) => ours.split == *split,
+            None => self.input.is_free(split),
+        });
+        let partitions = cx.job.plan.as_ref().map_or(0, |plan| plan.bounds.partitions());
+        let in_range = segments.is_sorted_by(|a, b| a.partition < b.partition)
+            && segments.last().is_none_or(|segment| segment.partition < partitions);
+        let attempts =
+            Vec::from_iter(splits.iter().map(|it| it.attempt).filter(|id| ours(*id).is_some()));
+        if !fits || !in_range || !are_distinct(&splits) {
+            return attempts.into_iter().for_each(|attempt| self.abandon(cx, attempt));
+        }
+        if attempts.len() < splits.len() {
+            self.shares.invalidate();
+        }
+        for attempt in attempts {
+            self.abandon_rival(cx, attempt);
+            self.remove(cx, attempt);
+        }
+        let take = |FlushedSplit { split, boundaries, watermark, .. }| {
+            self.input.set_mapped(&split, boundaries);
+            self.order.mapped(&split, watermark, true);
+            split
+        };
+        let splits = Vec::from_iter(splits.into_iter().map(take));
+        let files = Vec::from_iter(splits.iter().map(|split| split.file));
+        accumulators.labels.iter().for_each(|label| self.labels.add(label));
+        self.outputs.insert(id, Lineage { splits, accumulators });
+        self.events.push(MapEvent::Added { id, holder: worker, segments });
+        files.into_iter().for_each(|file| self.verify(cx, file));
+    }
+
+    pub fn flush_failed(&mut self, cx: &mut Context, output: MapOutputId, failure: &Failure) {
+        self.abandon_where(cx, |attempt| attempt.state == AttemptState::Flushing(output));
+        self.failed_flushes += u32::from(!matches!(failure, Failure::Disk(_)));
+        // A large job may be unlucky more often than a small one.
+        let allowed = MAX_TRIES as usize + cx.job.workers.len() + self.outputs.len() / 4;
+        if self.failed_flushes as usize >= allowed {
+            cx.job.fail(format!(
+                "merging map output failed {} times: {failure}",
+                self.failed_flushes
+            ));
+        }
+    }
+
+    /// Takes a map output out of the job, so that its input is mapped again.
+    pub fn invalidate(&mut self, id: MapOutputId) {
+        if let Some(output) = self.outputs.remove(&id) {
+            output.splits.iter().for_each(|split| self.release(split));
+            output.accumulators.labels.iter().for_each(|label| self.labels.remove(label));
+            self.events.push(MapEvent::Invalidated(id));
+        }
+    }
+}
+
+/// Whether no attempt and no byte is named twice.
+fn are_distinct(splits: &[FlushedSplit]) -> bool {
+    let attempts: BTreeSet<_> = splits.iter().map(|it| it.attempt).collect();
+    let mut ranges: Vec<_> = splits
+        .iter()
+        .map(|FlushedSplit { split: it, .. }| (it.file, it.range.start, it.range.end))
+        .collect();
+    ranges.sort_unstable();
+    attempts.len() == splits.len() && ranges.is_sorted_by(|a, b| a.0 < b.0 || a.2.max(1) <= b.1)
+}

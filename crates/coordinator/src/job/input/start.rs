@@ -1,0 +1,135 @@
+//! Starts attempts, and brings each the input that its worker does not hold.
+
+use super::*;
+
+impl MapStage {
+    /// Gives a worker its next split, if it has one.
+    pub fn assign(&mut self, cx: &mut Context, worker: NodeId) {
+        let view = self.view(cx.job, cx.cluster);
+        if let Some(group) = view.strategy().next_group(&view, worker) {
+            let bytes = view.strategy().split_bytes(&view, group, worker);
+            self.start(cx, worker, group, bytes);
+        }
+    }
+
+    /// Gives workers that have run out of their own input another's, or a straggler's split.
+    pub fn speculate(&mut self, cx: &mut Context) {
+        for help in policy::speculation::plan(&self.view(cx.job, cx.cluster)) {
+            match help {
+                _ if !self.shares.is_current() => break,
+                Help::Steal { helper, group, bytes } => self.start(cx, helper, group, bytes),
+                Help::Race { helper, straggler } => {
+                    let split = self.attempts[straggler].split.clone();
+                    let (id, needs) = (AttemptId(cx.cluster.fresh_id()), vec![split.range.clone()]);
+                    self.insert(
+                        cx,
+                        id,
+                        Attempt { rival: Some(straggler), ..Attempt::new(helper, split) },
+                    );
+                    self.supply(cx, id, needs);
+                }
+            }
+        }
+    }
+
+    /// Has a worker map about `bytes` of a locality group.
+    fn start(&mut self, cx: &mut Context, worker: NodeId, group: usize, bytes: u64) {
+        let bytes = policy::split_size::fitted(&self.view(cx.job, cx.cluster), group, bytes);
+        let file_bytes = |split: &Split| self.locality.file(split.file).bytes;
+        let (split, position) = self.shares.take(group, worker, bytes, file_bytes);
+        if self.strata.pilot_bytes(&split).is_some() && bytes == split.bytes() {
+            self.shares.postpone_next(group);
+        }
+        let wave = cx.job.wave_at(position);
+        self.input.claim(&split, Claim::Open);
+        let needs = match self.view(cx.job, cx.cluster).is_local(&split, worker) {
+            true => vec![split.range.clone()],
+            false => with_margins(&split.range, self.locality.file(split.file).bytes),
+        };
+        let id = AttemptId(cx.cluster.fresh_id());
+        self.insert(cx, id, Attempt { wave, ..Attempt::new(worker, split) });
+        cx.job.workers.entry(worker).and_modify(|it| it.wave = wave);
+        self.supply(cx, id, needs);
+    }
+
+    /// Adds to the ranges that an attempt is given, and starts it when they are all on its worker.
+    pub(super) fn supply(&mut self, cx: &mut Context, id: AttemptId, needs: Vec<Range<u64>>) {
+        let (worker, split) = (self.attempts[id].worker, self.attempts[id].split.clone());
+        let file = split.file;
+        let holders = |need| self.locality.holders_for(cx.cluster.replicas(), &split, need);
+        let mut fetching = Vec::new();
+        for (range, holders) in Vec::from_iter(needs.iter().flat_map(holders)) {
+            let Holders::Only(holders) = holders else { continue };
+            if holders.contains(&worker) || range.is_empty() {
+                continue;
+            }
+            let Some(from) = cx.cluster.choose_sender(&holders, worker) else {
+                self.abandon(cx, id);
+                return self.stall_for(cx, file);
+            };
+            cx.enlist(from);
+            let ranges = &[range.clone(), split.range.clone()];
+            let item = Item::RemoteRange {
+                job: cx.job.id,
+                file,
+                file_bytes: self.locality.file(file).bytes,
+                source: self.locality.source(cx.cluster.replicas(), file, ranges, from),
+                range: range.clone(),
+            };
+            cx.transfer(Purpose::RemoteRead, from, worker, item);
+            fetching.push(range);
+        }
+        self.attempts.update_running(id, |attempt| attempt.needs.extend(needs));
+        self.await_ranges(cx, id, fetching);
+    }
+
+    /// Notes which ranges an attempt still waits for, and starts it if there are none.
+    fn await_ranges(&mut self, cx: &mut Context, id: AttemptId, ranges: Vec<Range<u64>>) {
+        if !ranges.is_empty() {
+            return self
+                .attempts
+                .update_running(id, |it| it.state = AttemptState::Fetching(ranges));
+        }
+        self.attempts.update_running(id, |it| it.state = AttemptState::Mapping(cx.now()));
+        let Attempt { worker, split, needs, .. } = &self.attempts[id];
+        let file = self.locality.file(split.file);
+        let task = MapTask {
+            attempt: id,
+            split: split.clone(),
+            name: file.name.clone(),
+            file_bytes: file.bytes,
+            source: self.locality.source(cx.cluster.replicas(), split.file, needs, *worker),
+            first: self.input.known_start(split),
+            precedence: policy::fair_share::precedence(cx.job.rank, &cx.cluster.workers()[*worker]),
+        };
+        cx.cluster.send(*worker, FromLeader::Map(cx.job.id, task));
+    }
+
+    /// A transfer of input has ended. `alone` says that it had nothing of other files, so that a
+    /// failure must be this file's.
+    pub fn range_moved(
+        &mut self,
+        cx: &mut Context,
+        route: Route,
+        moved: Split,
+        outcome: &Outcome,
+        alone: bool,
+    ) {
+        let is_for = |it: &Attempt| it.worker == route.to.node && it.split.file == moved.file;
+        for id in self.attempts.ids_where(is_for) {
+            match &self.attempts[id].state {
+                AttemptState::Fetching(ranges) if ranges.contains(&moved.range) => match outcome {
+                    Outcome::Stored => {
+                        let others = ranges.iter().filter(|range| **range != moved.range);
+                        self.await_ranges(cx, id, others.cloned().collect());
+                    }
+                    _ => self.abandon(cx, id),
+                },
+                _ => {}
+            }
+        }
+        if alone && let Outcome::Failed(worker, Failure::Input(reason)) = outcome {
+            self.bad_input(cx, moved.file, *worker, reason);
+        }
+    }
+}
