@@ -112,9 +112,10 @@ impl Stages {
         for wave in waves {
             cx.cluster.count_steps((plan.partitions_of(wave).len() + cx.job.workers.len()) as u64);
             // The first stage needs no broadcast, and so need not wait for the wave to close.
-            self.list.iter_mut().fold(Some(Vec::new()), |broadcast, stage| {
-                stage.advance_wave(cx, map, wave, wave < closed_waves, broadcast)
-            });
+            let mut broadcast = Some(Vec::new());
+            for stage in &mut self.list {
+                broadcast = stage.advance_wave(cx, map, wave, wave < closed_waves, broadcast);
+            }
         }
     }
 
