@@ -27,6 +27,29 @@ cheaply. So a worker with an open job syncs one byte every two seconds. It sends
 takes a second, so a healthy cluster pays no messages. A verdict needs 4 s, because by then the
 workers of a host that stalls as a whole have all said so, and the median has moved.
 
+## Finding slow reads
+
+A reducer whose disk was slow to read cost a job 24 s, and was never named. Its parts left it at the
+disk's pace, and a transfer that waits for a disk is left out of its port's timing.
+
+- *A timed read, like the timed sync,* would have to bypass the cache, and would take a share of every
+  healthy disk. We did not build it.
+- *A meter in the worker* would miss the maps, which read in processes of their own.
+- *What the leader hears anyway* needs no new message. Each split reports how long it waited for its
+  input, and a sender says every 200 ms that it is waiting for its disk. We built this. A send counts
+  only while its worker is not mapping, since it could otherwise be queued behind a map's reads.
+
+**A wrong guess.** We expected the splits to give the verdict early, and the usual preferences to do
+the rest. But a split that was sized for the old speed does not end: it is raced near the end of the
+maps, and never reports. So the verdict comes from the first copies, when every part is already on the
+slow disk. A part that only slow senders hold is therefore made again elsewhere, beside its copy.
+
+| simulated `congested`, one reducer reading 50 kB/s from a fifth of the time on | seed 1 | 2 | 3 |
+|---|---|---|---|
+| undisturbed, s | 29.5 | 30.4 | 30.3 |
+| with the verdict alone | 52.0 | 40.8 | 62.3 |
+| with its parts made again | 37.2 | 33.1 | 35.7 |
+
 ## What follows from a verdict
 
 It changes preferences only: partitions, copies and broadcasts go elsewhere if they can. We did not
@@ -71,3 +94,5 @@ one limited by the switch, and a staged one. It leaves reducing out of a one-sta
 - A straggler is still the worker that mapped last, even if it was making up for a lost one.
 - A slow port's waiting map output has to cross it, and so does input that only it holds.
 - Ports of two speeds are told apart only if the slow ones are a minority, and below `port-rate`.
+- A split that has become very slow is raced only when another worker is idle, and holds back every wave
+  until then.

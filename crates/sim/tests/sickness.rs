@@ -36,7 +36,7 @@ fn a_staged_job_loses_little_to_two_sick_reducers() {
 }
 
 #[test]
-fn a_reducer_whose_reads_are_slow_is_named() {
+fn a_reducer_whose_reads_are_slow_is_named_and_its_parts_are_made_again_elsewhere() {
     let night = NightlyJob::named("lab-congested").unwrap();
     for seed in 1..=3 {
         let undisturbed_s = night.run(seed).wall_s;
@@ -45,6 +45,7 @@ fn a_reducer_whose_reads_are_slow_is_named() {
         let sickness = Some(Sickness { after, port_slowdown, sync, read_rate });
         let sick = NightlyJob { sickness, ..night.clone() }.run(seed);
         println!("seed {seed}: {:.1} s against {undisturbed_s:.1} s", sick.wall_s);
+        assert!(sick.wall_s < 1.35 * undisturbed_s && sick.report.remapped_bytes == 0);
         let named = &sick.report.sick_workers[..];
         assert!(
             matches!(named, [SickWorker { symptom: Symptom::SlowReads { .. }, .. }]),

@@ -87,7 +87,7 @@ impl RunningJob {
         record: &JobRecord,
         is_inherited: bool,
     ) -> Result<RunningJob, Refusal> {
-        let files = Vec::from_iter(cluster.meta().files(&record.spec)?.into_iter().cloned());
+        let files = Vec::from_iter(cluster.meta().input_of(id, &record.spec)?.into_iter().cloned());
         let queued_ms = cluster.unix_ms().saturating_sub(record.submitted_unix_ms);
         let core = JobCore {
             id,

@@ -408,6 +408,15 @@ impl MetaState {
     }
 
     /// A job's input, in the order by which splits name their files.
+    pub(crate) fn input_of<'a>(
+        &'a self,
+        _: JobId,
+        spec: &'a JobSpec,
+    ) -> Result<Vec<&'a DataFile>, Refusal> {
+        self.files(spec)
+    }
+
+    /// The files that a job would read if it were accepted now.
     pub(crate) fn files<'a>(&'a self, spec: &'a JobSpec) -> Result<Vec<&'a DataFile>, Refusal> {
         let (mut files, mut seen) = (Vec::new(), BTreeSet::new());
         for input in &spec.inputs {

@@ -18,3 +18,15 @@ fn a_job_ends_without_a_disk_whose_syncs_hang_and_the_disk_is_named() {
         matches!(scenario.nodes().workers[0].symptom, Some(Symptom::SlowSync { .. }))
     });
 }
+
+#[test]
+fn a_reducer_whose_disk_is_slow_to_read_is_named() {
+    let scenario = Scenario::begin(5, 2);
+    let records = scenario.records(1_000_000);
+    scenario.inflict([Fault::ReadRate(Node::Worker(0), Some(20_000))]);
+    scenario.ok("run sort --reducers 5 records/* -o out");
+    records.check(&scenario.path("out")).unwrap();
+    let named = scenario.status(1).report.sick_workers;
+    let slow = named.iter().filter(|it| matches!(it.symptom, Symptom::SlowReads { .. }));
+    assert!(slow.map(|it| &it.worker).eq(["worker-0"]), "{named:?}");
+}

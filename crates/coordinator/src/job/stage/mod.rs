@@ -147,7 +147,7 @@ impl Stage {
         let (partitions, at) = (self.plan.partitions_of(wave), wave as usize);
         let (mut is_complete, mut informed, mut has_changed) = (is_closed, Vec::new(), false);
         if self.plan.is_staged() {
-            let busy = partitions.clone().filter(|it| !self.is_reduced(cx.cluster, *it));
+            let busy = partitions.clone().filter(|it| self.wants_reduce(cx.cluster, *it));
             informed.extend(busy.filter_map(|partition| self.partitions[partition].reducer));
             has_changed = self.set_broadcast(cx, wave, broadcast);
             if is_closed && self.is_held_up(cx.cluster, wave) {

@@ -32,6 +32,13 @@ impl Stage {
             || self.current_part(cluster, partition).is_some()
     }
 
+    /// Whether the partition has no result, or only one that would be slow to copy. That is then
+    /// made again elsewhere, and whichever part is first on two machines is used.
+    pub(super) fn wants_reduce(&self, cluster: &Cluster, partition: Partition) -> bool {
+        self.current_broadcast_part(partition).is_none()
+            && self.current_part(cluster, partition).is_none_or(|part| is_stranded(cluster, &part))
+    }
+
     /// A part that was made from exactly the segments now in the partition, and that is within
     /// reach.
     pub fn current_part(&self, cluster: &Cluster, partition: Partition) -> Option<Part> {
@@ -42,7 +49,7 @@ impl Stage {
         let parts = self.partitions[partition].attempts.parts();
         let current =
             parts.filter(|part| part.digest == self.digest(partition) && is_in_reach(part));
-        current.min_by_key(|part| !is_durable(cluster, part))
+        current.min_by_key(|part| (!is_durable(cluster, part), is_stranded(cluster, part)))
     }
 
     /// The same, if it is on two machines.
@@ -71,6 +78,15 @@ impl Stage {
             Some(part) => {
                 if !cx.cluster.copy(part.blob, cx.job.flow(), Purpose::OutputCopy) {
                     cx.reconcile_in(RETRY_DELAY);
+                }
+                if is_stranded(cx.cluster, &part) {
+                    let reducer = self.partitions[partition].reducer;
+                    match reducer.map(|id| &cx.cluster.workers()[id]) {
+                        Some(it) if it.can_work(cx.now()) && !it.sends_slowly() => {
+                            self.reduce_if_delivered(cx, partition)
+                        }
+                        _ => cx.reconcile_in(RETRY_DELAY),
+                    }
                 }
             }
         }
@@ -203,6 +219,12 @@ impl Stage {
             _ => cx.reconcile_in(RETRY_DELAY),
         }
     }
+}
+
+/// Whether a part has yet to be copied, and only workers that send slowly hold it.
+fn is_stranded(cluster: &Cluster, part: &Part) -> bool {
+    let holders = cluster.replicas().holders(part.blob).iter().map(|id| &cluster.workers()[*id]);
+    holders.filter(|it| it.up).all(|it| it.sends_slowly()) && !is_durable(cluster, part)
 }
 
 fn is_durable(cluster: &Cluster, part: &Part) -> bool {

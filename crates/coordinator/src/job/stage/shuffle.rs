@@ -201,7 +201,7 @@ impl Stage {
         }
         for partition in self.partitions.ids() {
             cx.cluster.count_steps(1 + self.partitions[partition].segments.len() as u64);
-            if !self.is_reduced(cx.cluster, partition) {
+            if self.wants_reduce(cx.cluster, partition) {
                 self.find_reducer(cx, partition, is_mapping);
                 for at in 0..self.partitions[partition].segments.len() {
                     self.send(cx, self.partitions[partition].segments[at].map_output, partition);
