@@ -1,0 +1,248 @@
+//! The map stage: from input files to map outputs.
+//!
+//! ```text
+//! unclaimed input ──► attempt ──► run ──flush──► map output
+//! ```
+//!
+//! A worker maps one split for each thread into a sorted *run*. From time to time it is told to
+//! *flush* its runs, which merges them into one *map output* with a segment for each partition.
+//! Attempts and map outputs together claim each byte of the input at most once, and whatever is
+//! given up frees its claim to be mapped again.
+//!
+//! [`MapStage`] joins the tables, and carries out what [`policy`] decides. Its steps are in
+//! [`planning`], [`start`], [`finish`] and [`outputs`], and what it does about faults is here.
+
+pub(super) mod attempts;
+mod checks;
+pub(super) mod coverage;
+mod finish;
+pub(super) mod locality;
+pub(super) mod order;
+mod outputs;
+mod planning;
+pub(super) mod shares;
+mod start;
+pub(super) mod strata;
+
+pub(super) use outputs::MapEvent;
+
+use super::context::{Context, JobCore};
+use super::policy::{self, MapView, Measured};
+use crate::cluster::Cluster;
+use crate::cluster::workers::Usage;
+use crate::meta::Change;
+use crate::network::{NodeId, Outcome, Route};
+use crate::tuning::*;
+use attempts::{Attempt, AttemptState, AttemptTable};
+use checks::InputChecks;
+use coverage::{Claim, InputCoverage};
+use locality::{Holders, InputLocality};
+use order::InputOrder;
+use outputs::{Labels, Lineage};
+use policy::partitioning::KeySample;
+use policy::speculation::Help;
+use shares::{Piece, Shares};
+use sluice_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use strata::Strata;
+use xxhash_rust::xxh3::xxh3_64;
+
+pub(super) struct MapStage {
+    input: InputCoverage,
+    locality: InputLocality,
+    order: InputOrder,
+    checks: InputChecks,
+    shares: Shares,
+    attempts: AttemptTable,
+    /// What each map output in use was made from.
+    outputs: BTreeMap<MapOutputId, Lineage>,
+    labels: Labels,
+    /// Present until the plan is chosen.
+    sample: Option<KeySample>,
+    strata: Strata,
+    measured: Measured,
+    failed_flushes: u32,
+    /// What the later stages have yet to be told.
+    events: Vec<MapEvent>,
+}
+
+impl MapStage {
+    pub fn new(files: Vec<DataFile>, strata: Strata, cluster: &mut Cluster) -> MapStage {
+        MapStage {
+            input: InputCoverage::new(files.iter().map(|file| file.bytes)),
+            order: InputOrder::new(files.iter().map(|file| file.bytes)),
+            labels: Labels::default(),
+            checks: InputChecks::new(files.len()),
+            locality: InputLocality::new(files, cluster),
+            shares: Shares::default(),
+            attempts: AttemptTable::default(),
+            outputs: BTreeMap::new(),
+            sample: Some(KeySample::default()),
+            strata,
+            measured: Measured::default(),
+            failed_flushes: 0,
+            events: Vec::new(),
+        }
+    }
+
+    pub fn view<'a>(&'a self, job: &'a JobCore, cluster: &'a Cluster) -> MapView<'a> {
+        let MapStage { input, locality, order, shares, strata, attempts, measured, .. } = self;
+        MapView { cluster, job, input, locality, order, shares, strata, attempts, measured }
+    }
+
+    pub fn take_events(&mut self) -> Vec<MapEvent> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// Whether all of the input is in map outputs whose records join up.
+    pub fn is_complete(&self) -> bool {
+        self.input.is_verified() && self.attempts.is_empty()
+    }
+
+    /// How many waves are believed to have all of their input in map outputs. The last is among
+    /// them only when that is certain.
+    pub fn closed_waves(&self, plan: &JobPlan) -> u32 {
+        if self.is_complete() {
+            plan.waves
+        } else {
+            plan.wave_of(self.order.front()).min(plan.waves - 1)
+        }
+    }
+
+    pub fn labels(&self) -> &Labels {
+        &self.labels
+    }
+
+    pub fn output_count(&self) -> usize {
+        self.outputs.len()
+    }
+
+    /// The counters and labels of all map outputs.
+    pub fn accumulators(&self) -> Accumulators {
+        let mut all = Accumulators::default();
+        self.outputs.values().for_each(|output| all.absorb(&output.accumulators));
+        all
+    }
+
+    // Faults.
+
+    /// Gives up flushes that seem to hang, and attempts on workers that can reach no other.
+    pub fn reconcile(&mut self, cx: &mut Context) {
+        for id in policy::speculation::timed_out_flushes(&self.view(cx.job, cx.cluster)) {
+            cx.cluster.quarantine(self.attempts[id].worker, "a flush has timed out");
+            cx.set_seems_hung(self.attempts[id].worker, true);
+            self.abandon(cx, id);
+        }
+        for id in self.attempts.ids_where(|it| !cx.cluster.workers()[it.worker].can_send()) {
+            self.abandon(cx, id);
+        }
+    }
+
+    pub fn worker_left(&mut self, cx: &mut Context, worker: NodeId) {
+        self.checks.finish(worker).into_iter().for_each(|file| self.checks.repeat(file));
+        self.abandon_where(cx, |attempt| attempt.worker == worker);
+    }
+
+    pub fn worker_joined(&mut self, worker: NodeId) {
+        if self.locality.trust(worker) {
+            self.shares.invalidate();
+        }
+        self.shares.replan_soon();
+    }
+
+    /// Takes back an attempt that a returning worker is still at, if its split is free.
+    pub fn resume(&mut self, cx: &mut Context, worker: NodeId, id: AttemptId, split: Split) {
+        if !self.input.is_free(&split) || self.attempts.get(id).is_some() {
+            return cx.cluster.send(worker, FromLeader::Abandon(cx.job.id, id));
+        }
+        self.input.claim(&split, Claim::Open);
+        self.shares.invalidate();
+        let state = AttemptState::Mapping(cx.now());
+        self.insert(cx, id, Attempt { state, ..Attempt::new(worker, split) });
+    }
+
+    /// Frees a claimed split, undoing whatever has become of it.
+    fn revoke(&mut self, cx: &mut Context, split: &Split) {
+        self.abandon_where(cx, |attempt| attempt.split.starts_with(split));
+        let has_it = |output: &Lineage| output.splits.iter().any(|it| it.starts_with(split));
+        if let Some((&id, _)) = self.outputs.iter().find(|(_, output)| has_it(output)) {
+            self.invalidate(id);
+        }
+        self.release(split);
+    }
+
+    /// Gives an attempt up. Its split is free again, unless a rival is still at it.
+    fn abandon(&mut self, cx: &mut Context, id: AttemptId) {
+        let attempt = self.remove(cx, id);
+        cx.cluster.send(attempt.worker, FromLeader::Abandon(cx.job.id, id));
+        if attempt.rival.is_none() {
+            self.release(&attempt.split);
+        }
+    }
+
+    fn abandon_rival(&mut self, cx: &mut Context, id: AttemptId) {
+        if let Some(rival) = self.attempts[id].rival {
+            self.abandon(cx, rival);
+        }
+    }
+
+    fn abandon_where(&mut self, cx: &mut Context, chosen: impl Fn(&Attempt) -> bool) {
+        self.attempts.ids_where(chosen).into_iter().for_each(|id| self.abandon(cx, id));
+    }
+
+    fn release(&mut self, split: &Split) {
+        self.order.release(split);
+        if self.input.release(split) {
+            self.shares.release(split);
+        }
+    }
+
+    /// Enters an attempt in the table. This and [`MapStage::remove`] keep its worker's count of
+    /// busy threads, which spans all jobs.
+    fn insert(&mut self, cx: &mut Context, id: AttemptId, attempt: Attempt) {
+        cx.enlist(attempt.worker);
+        cx.cluster.occupy(attempt.worker, Usage::threads(u32::from(attempt.holds_thread())));
+        self.attempts.insert(id, attempt);
+    }
+
+    fn remove(&mut self, cx: &mut Context, id: AttemptId) -> Attempt {
+        let attempt = self.attempts.remove(id);
+        cx.cluster.vacate(attempt.worker, Usage::threads(u32::from(attempt.holds_thread())));
+        if let Some(since) = attempt.mapping_since() {
+            let span = cx.job.elapsed_s(since)..cx.job.elapsed_s(cx.cluster.now());
+            cx.job.trace.attempt_ended(
+                attempt.worker,
+                span,
+                cx.cluster.workers()[attempt.worker].threads,
+            );
+        }
+        attempt
+    }
+
+    /// Panics unless every claim on the input belongs to exactly one attempt, pair of rivals or
+    /// map output.
+    pub fn check(&self) {
+        self.attempts.check();
+        let (mut open, mut mapped) = (0, 0);
+        for (id, attempt) in self.attempts.iter() {
+            match self.input.claim_on(&attempt.split) {
+                Some(Claim::Open) if attempt.holds_thread() => {
+                    open += usize::from(attempt.rival.is_none_or(|rival| id < rival))
+                }
+                Some(Claim::Mapped(_)) if !attempt.holds_thread() => mapped += 1,
+                claim => panic!("attempt {id} is {:?}, but its claim is {claim:?}", attempt.state),
+            }
+        }
+        for split in self.outputs.values().flat_map(|output| &output.splits) {
+            assert!(
+                matches!(self.input.claim_on(split), Some(Claim::Mapped(_))),
+                "{split:?} is not claimed"
+            );
+            mapped += 1;
+        }
+        assert_eq!(self.input.check(), (open, mapped), "some claim has no owner, or has two");
+        assert_eq!(self.order.check(), mapped);
+    }
+}
