@@ -48,6 +48,17 @@ impl Cohort {
     /// all cores. Until it returns, it holds about as much memory as half of what it writes, or
     /// twice as much for exomes.
     pub fn generate(folder: &Path, shape: Shape) -> Result<Self> {
+        Self::generate_some(folder, shape, |_| true)
+    }
+
+    /// Writes only the `wanted` samples, which are numbered from 1, and the answer for them alone.
+    /// Their files are the same as in the whole cohort, so each machine of a cluster can make its
+    /// own.
+    pub fn generate_some(
+        folder: &Path,
+        shape: Shape,
+        wanted: impl Fn(usize) -> bool,
+    ) -> Result<Self> {
         ensure!(shape.samples > 0, "a cohort needs at least one sample");
         let reads = shape.bytes as f64 / bytes_per_read(shape.platform) / shape.samples as f64;
         let coverage = MEAN_COVERAGE * Genome::mean_depth(&shape);
@@ -60,12 +71,15 @@ impl Cohort {
             .with_context(|| format!("writing {}", reference.display()))?;
 
         let digits = shape.samples.to_string().len().max(3);
-        let samples: Vec<_> =
-            (1..=shape.samples).map(|number| format!("S{number:0digits$}")).collect();
+        let (samples, lanes): (Vec<_>, Vec<_>) = (1..)
+            .zip(lanes::plan(&shape))
+            .filter(|(number, _)| wanted(*number))
+            .map(|(number, lanes)| (format!("S{number:0digits$}"), lanes))
+            .unzip();
         let study = Study { dictionary: Header::dictionary(&genome), genome, folder, shape };
         let (files, pileups, genotypes): (Vec<_>, Vec<_>, Vec<_>) = samples
             .par_iter()
-            .zip(lanes::plan(&shape))
+            .zip(lanes)
             .with_max_len(1)
             .map(|(name, lanes)| {
                 study

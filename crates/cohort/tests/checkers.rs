@@ -21,6 +21,17 @@ fn the_seed_decides_the_reads_however_they_are_cut() {
     assert_ne!(generate(SHAPE), generate(Shape { seed: 8, ..SHAPE }));
 }
 
+#[test]
+fn a_sample_made_alone_has_the_same_files_as_in_the_whole_cohort() {
+    let shape = Shape { laned_share: 0.7, unsorted_share: 0.3, ..SHAPE };
+    let (all, some) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut expected = Cohort::generate(all.path(), shape).unwrap().files;
+    expected.retain(|file| file.file_prefix().unwrap() == "S002");
+    let made = Cohort::generate_some(some.path(), shape, |number| number == 2).unwrap().files;
+    let contents = |files: &[PathBuf]| Vec::from_iter(files.iter().map(|it| fs::read(it).unwrap()));
+    assert!(!made.is_empty() && contents(&made) == contents(&expected));
+}
+
 fn samtools(arguments: &[&str], files: &[PathBuf]) -> String {
     let output = Command::new("samtools").args(arguments).args(files).output();
     let output = output.expect("samtools is needed: run scripts/setup.sh");

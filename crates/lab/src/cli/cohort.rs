@@ -19,6 +19,9 @@ pub struct Generate {
     /// How many people.
     #[arg(long, default_value_t = 8)]
     samples: usize,
+    /// Write only these of them, numbered from 1, so that each machine can make its own input.
+    #[arg(long, value_name = "N,...", value_delimiter = ',', conflicts_with = "human")]
+    only: Vec<usize>,
     #[command(flatten)]
     variation: Variation,
     /// Sequence sparsely on a reference of human size, which decides the size of the files.
@@ -110,18 +113,27 @@ fn assay() -> impl TypedValueParser<Value = Assay> {
 
 impl Generate {
     pub fn run(self) -> Result<()> {
-        let Self { output, size, samples, variation, human, genome_size, seed } = self;
+        let Self { output, size, samples, only, variation, human, genome_size, seed } = self;
         let occupied = output.read_dir().is_ok_and(|mut entries| entries.next().is_some());
         ensure!(!occupied, "{} is not empty: remove it, or name another folder", output.display());
+        ensure!(
+            only.iter().all(|number| (1..=samples).contains(number)),
+            "--only takes numbers from 1 to {samples}"
+        );
+        let is_wanted = |number| only.is_empty() || only.contains(&number);
         let bases = genome_size.unwrap_or(Human::BASES);
         let cohort = match human {
             Some(assay) => Human { bases, samples, assay, seed }.generate(&output)?,
-            None => Cohort::generate(&output, variation.of(Shape::new(size, samples, seed)))?,
+            None => {
+                let shape = variation.of(Shape::new(size, samples, seed));
+                Cohort::generate_some(&output, shape, is_wanted)?
+            }
         };
         let bytes =
             cohort.files.iter().map(|file| Ok(file.metadata()?.len())).sum::<Result<u64>>()?;
         println!(
-            "{samples} samples in {} BAM files, {}, on {}; expected.vcf has their {} alleles",
+            "{} samples in {} BAM files, {}, on {}; expected.vcf has their {} alleles",
+            (1..=samples).filter(|number| is_wanted(*number)).count(),
             cohort.files.len(),
             show_bytes(bytes),
             cohort.reference.display(),
