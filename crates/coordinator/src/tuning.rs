@@ -89,6 +89,11 @@ pub const STRATA_PER_WORKER: u64 = 16;
 pub const MIN_PILOT_BYTES: u64 = 32 << 10;
 /// A stratum has at least this many, so that all pilots together fit in [`SAMPLED_PART`].
 pub const MIN_STRATUM_BYTES: u64 = 512 << 10;
+/// A job that may have waves scatters so many pilots for each worker over its files
+/// (`journal/layout.md`)...
+pub const SCATTERED_PILOTS_PER_WORKER: u64 = 4;
+/// ...unless they would stand for less than this each, and so be mostly the cost of a split.
+pub const MIN_SCATTERED_STRATUM_BYTES: u64 = 4 << 20;
 /// So many sampled keys are enough for any number of partitions.
 pub const MAX_SAMPLED_KEYS: usize = 1 << 20;
 /// The switch is the limit if the mappers produce more than this part of its capacity.
@@ -109,13 +114,15 @@ pub const STAGED_MARGIN: f64 = 1.03;
 /// A thread reads this many bytes of map output in a stage's map, in the time that it maps a byte
 /// of input.
 pub const STAGE_MAP_SPEED_RATIO: f64 = 0.8;
+/// A thread reduces this many bytes of an early stage in that time.
+pub const EARLY_REDUCE_SPEED_RATIO: f64 = 0.12;
 /// A thread writes this many bytes of output in that time.
 pub const OUTPUT_SPEED_RATIO: f64 = 0.06;
 /// A reducer's range in a wave is divided into parts that take at least so many seconds to make or
 /// to copy...
 pub const MIN_PART_S: f64 = 0.3;
 /// ...that have segments of at least this size...
-pub const MIN_SEGMENT_BYTES: f64 = 1500.0;
+pub const MIN_SEGMENT_BYTES: f64 = 400.0;
 /// ...and into so many at most.
 pub const MAX_PARTS_PER_WAVE: u32 = 4;
 /// Nor are ranges divided beyond so many partitions in all, since the leader follows every segment.
@@ -123,6 +130,9 @@ pub const MAX_STAGED_PARTITIONS: u32 = 2048;
 /// Besides following events, the leader goes over all waves this often in the time of the maps, or
 /// at every tick if that is less often.
 pub const WAVE_CHECKS_PER_JOB: f64 = 2000.0;
+/// A wave is reduced by workers that have at least this part of the speed that is needed to be among
+/// its reducers by speed alone.
+pub const FAST_REDUCER: f64 = 0.7;
 /// Rows are only estimated, so however much work goes with them, they have at most this weight in
 /// the partition bounds.
 pub const MAX_ROW_SHARE: f64 = 0.7;
@@ -132,8 +142,10 @@ pub const MIN_URGENT_PART: f64 = 0.1;
 /// A split aims this part of a wave beyond the wave's end, since one that falls short
 /// costs another.
 pub const WAVE_OVERSHOOT: f64 = 0.1;
+/// A split reads about this much besides its own bytes.
+pub const SPLIT_OVERHEAD_BYTES: f64 = 24e3;
 /// No split is cut smaller than this for the sake of a wave.
-pub const MIN_WAVE_SPLIT_BYTES: u64 = 512 << 10;
+pub const MIN_WAVE_SPLIT_BYTES: u64 = 128 << 10;
 /// The first stage sends ahead of its wave's end in transfers that take at least so many seconds.
 pub const USEFUL_TRANSFER_S: f64 = 0.001;
 /// They also carry at least this much, or their packets and the leader's work would outweigh them.
@@ -192,6 +204,10 @@ pub const CONNECT_BACKOFF: Duration = Duration::from_millis(250);
 pub const DISK_TIMEOUT: Duration = Duration::from_secs(120);
 /// More items would make the order that prepares them a large message.
 pub const MAX_ITEMS_PER_TRANSFER: usize = 1024;
+/// A copy of output may hold a sender up while so many wait for the average receiver...
+pub const CROWDED_RECEIVER: usize = 4;
+/// ...and it is under so many times the bytes that they have for it (`journal/layout.md`).
+pub const SHORT_COPY_BACKLOGS: u64 = 3;
 /// The most transfers that are chained at a sender. Each reserves a receiver's port, for which
 /// other senders may soon be waiting, and two are enough to hide the leader.
 pub const MAX_CHAINED_AT_SENDER: usize = 2;

@@ -78,14 +78,15 @@ impl Density {
         (owned(bounds), ranges.len() as u32 + 1)
     }
 
-    /// The bounds for partitions of equal work, if `row_share` of all work goes with the rows of
-    /// output and the rest with the bytes of the `groups`. Also returns the part of those bytes
-    /// that lies before each partition.
+    /// The bounds for waves that have these shares of the work, and equally many partitions of equal
+    /// work. `row_share` of all work goes with the rows of output, and the rest with the bytes of the
+    /// `groups`. Also returns the part of those bytes that lies before each partition.
     pub fn bounds_by_work(
         &self,
         groups: &[(Vec<u8>, f64)],
         partitions: u32,
         row_share: f64,
+        wave_shares: &[f64],
     ) -> (Vec<Vec<u8>>, Vec<f32>) {
         let groups = Vec::from_iter(groups.iter().map(|(group, bytes)| (&group[..], *bytes)));
         let rows = self.rows();
@@ -97,7 +98,8 @@ impl Density {
             work.extend(keys.iter().map(|(key, weight)| (*key, weight * scale)));
         }
         work.sort_by_key(|(key, _)| *key);
-        let bounds = even_bounds(&sum_by_key(work), partitions as usize);
+        let work = equalize_waves(sum_by_key(work), wave_shares);
+        let bounds = even_bounds(&work, partitions as usize);
 
         let (all, mut before) = (total(&bytes).max(f64::MIN_POSITIVE), 0.0);
         let start = |keys| {
@@ -134,6 +136,21 @@ impl Density {
                 .collect(),
         )
     }
+}
+
+/// Scales the weights of the ascending keys so that waves with these shares of them weigh the same.
+fn equalize_waves<'k>(mut keys: Vec<Weighted<'k>>, wave_shares: &[f64]) -> Vec<Weighted<'k>> {
+    let all: f64 = keys.iter().map(|key| key.1).sum();
+    let (mut wave, mut left) = (0, wave_shares[0] * all);
+    for (_, weight) in &mut keys {
+        left -= *weight;
+        *weight /= wave_shares[wave];
+        while left < 0.0 && wave + 1 < wave_shares.len() {
+            wave += 1;
+            left += wave_shares[wave] * all;
+        }
+    }
+    keys
 }
 
 /// Shares each group's weight between its start and the places inside it.
@@ -209,10 +226,17 @@ mod tests {
     }
 
     #[test]
+    fn a_smaller_wave_has_as_many_partitions_as_a_larger_one() {
+        let (_, starts) = Density::default().bounds_by_work(&groups(80), 4, 0.0, &[0.75, 0.25]);
+        let mut errors = starts.iter().zip([0.0, 0.375, 0.75, 0.875]).map(|(a, b)| (a - b).abs());
+        assert!(starts.len() == 4 && errors.all(|error| error < 0.02), "{starts:?}");
+    }
+
+    #[test]
     fn a_group_with_most_of_the_rows_gets_most_of_the_partitions() {
         let mut density = ordinary(10);
         density.add(rows(3, 1..=210), u32::MAX);
-        let (bounds, starts) = density.bounds_by_work(&groups(10), 20, 0.9);
+        let (bounds, starts) = density.bounds_by_work(&groups(10), 20, 0.9, &[1.0]);
         assert!(bounds.iter().filter(|bound| bound[0] == 3).count() >= 13, "{bounds:?}");
         assert!(starts.len() == bounds.len() + 1 && starts.is_sorted() && starts[10] < 0.4);
     }

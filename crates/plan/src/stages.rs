@@ -2,53 +2,60 @@
 //!
 //! Stages send far fewer bytes, but in more transfers, and nothing but the first stage can begin
 //! for a range of keys until all of that range is mapped. If the input is ordered, the ranges are
-//! mapped one *wave* after another, so only the last wave's work follows the last map. More waves
-//! make that tail shorter, and the transfers smaller. This module predicts the end of the job for
-//! each choice, and takes the earliest.
+//! mapped one *wave* after another, so only the last wave's work need follow the last map. More
+//! waves, a smaller last one and more reducers all make that tail shorter. But each reducer of each
+//! wave costs a transfer from every mapper, and the switch may fall behind. This module predicts the
+//! end of the job for each choice, and takes the earliest. `journal/layout.md` has the evidence.
 
 use crate::Switch;
 
-/// What a transfer costs on the wire besides its payload: framing, acknowledgements and the
-/// hand-over of its slot.
-const TRANSFER_OVERHEAD_BYTES: f64 = 240.0;
-/// The time for which a transfer holds its receiver's port besides that, mostly in round trips.
-const TRANSFER_LATENCY_S: f64 = 0.001;
-/// A step of the broadcast waits for the leader too.
-const BROADCAST_STEP_S: f64 = 0.005;
+/// What a transfer costs on the wire besides its payload: framing, and the headers of a packet.
+const TRANSFER_OVERHEAD_BYTES: f64 = 100.0;
+/// A transfer also holds its slot for a round trip, and for at least this long.
+const MIN_TRANSFER_LATENCY_S: f64 = 0.001;
+/// A step of the broadcast waits for the leader too, which takes so many round trips.
+const BROADCAST_ROUND_TRIPS: f64 = 4.0;
 /// What a wave spends waiting for ticks, task starts and syncs.
 const WAVE_LATENCY_S: f64 = 0.3;
 /// Most mappers pass a wave well before it closes, so only about this part of the early stages'
-/// transfers is left by then.
-const LATE_PART: f64 = 0.4;
-/// A transfer of the early stages should carry at least this many times its overhead.
-const EFFICIENT_PAYLOAD: f64 = 5.0;
+/// work is left by then.
+const LATE_PART: f64 = 0.6;
 /// About what one core of the leader can prepare and grant.
 pub(crate) const MAX_TRANSFERS_A_SECOND: f64 = 5500.0;
+/// Besides its transfers, a wave has each mapper flush, run two stage maps and get the broadcast.
+const TASKS_PER_WAVE: u64 = 4;
 /// The busiest reducer has about this many times the mean, since the bounds rest on a sample.
-const SKEW: f64 = 1.4;
-/// With stages the leader has tasks and broadcasts to follow too, and reaches this part of that.
-const STAGED_LEADER_SHARE: f64 = 0.65;
+const SKEW: f64 = 1.3;
+/// The worker with most map output has about this many times the mean: it is fast, and began early.
+const MAPPER_SKEW: f64 = 2.0;
 /// The rows are extrapolated from a few percent of the input, and come out up to this many times
 /// too high. A layout has to suit both ends of that range.
 const ROW_UNCERTAINTY: f64 = 3.0;
-const MAX_WAVES: u32 = 16;
-/// Another wave or more reducers must save this part of the time after the maps, since the model
-/// leaves out some of what they cost.
-const WORTHWHILE_GAIN: f64 = 0.01;
+/// The numbers of waves, and the sizes of the last as a part of the first, that are tried.
+const WAVE_COUNTS: [u32; 9] = [1, 2, 3, 4, 5, 6, 8, 12, 16];
+const LAST_WAVE_SIZES: [f64; 4] = [1.0, 0.5, 0.25, 0.125];
+/// More transfers must save this part of the time after the maps, since the model leaves out some of
+/// what they cost.
+const WORTHWHILE_GAIN: f64 = 0.05;
 
 /// What a job in several stages would have to do, as estimated from its first maps.
 #[derive(Clone, Copy, Debug)]
 pub struct StagedLoad {
     /// When the maps will end.
     pub map_end_s: f64,
-    /// When the last mapper starts. Until then, no range of keys is likely to be complete.
-    pub last_start_s: f64,
+    /// Until when no range of keys is likely to be complete, because some mapper has yet to start or
+    /// some unordered file to be mapped.
+    pub held_until_s: f64,
     /// Whether the input is ordered by key.
     pub is_ordered: bool,
     /// The workers that will hold map output.
     pub mappers: u32,
     /// The workers that could reduce.
     pub workers: u32,
+    /// The time for a message and its answer.
+    pub round_trip_s: f64,
+    /// How much later the maps end for each further wave, at whose end every file is split.
+    pub wave_map_s: f64,
     /// What the stages before the last one shuffle.
     pub early_bytes: f64,
     /// What is broadcast to every mapper.
@@ -59,7 +66,9 @@ pub struct StagedLoad {
     pub output_bytes: f64,
     /// How long one worker would take over all of the last stage's maps.
     pub stage_map_s: f64,
-    /// How long one worker would take over all of its reduces.
+    /// How long one worker would take over all of the earlier stages' reduces.
+    pub early_reduce_s: f64,
+    /// The same for the last stage's.
     pub reduce_s: f64,
 }
 
@@ -68,12 +77,30 @@ pub struct StagedLoad {
 pub struct StagedLayout {
     /// The number of waves.
     pub waves: u32,
-    /// The reducers of the stages before the last.
+    /// The size of the last wave as a part of the first. Each shrinks by the same factor.
+    pub last_wave_size: f64,
+    /// The reducers of each wave, in the stages before the last.
     pub early_reducers: u32,
-    /// The reducers of the last stage.
+    /// The same in the last stage.
     pub reducers: u32,
     /// When the job is predicted to commit.
     pub end_s: f64,
+}
+
+impl StagedLayout {
+    /// Each wave's share of the work.
+    pub fn wave_shares(&self) -> Vec<f64> {
+        let factor = self.last_wave_size.powf(1.0 / f64::from(self.waves.max(2) - 1));
+        let sizes = Vec::from_iter((0..self.waves).map(|wave| factor.powf(wave.into())));
+        let all: f64 = sizes.iter().sum();
+        sizes.iter().map(|size| size / all).collect()
+    }
+
+    /// The transfers of each mapper, or what costs the leader as much.
+    fn transfers(&self) -> u64 {
+        let each = u64::from(self.early_reducers) + u64::from(self.reducers) + TASKS_PER_WAVE;
+        u64::from(self.waves) * each
+    }
 }
 
 /// The layout with which the job is predicted to end soonest. The user may have fixed the waves or
@@ -84,7 +111,8 @@ pub fn choose_staged_layout(
     waves: Option<u32>,
     reducers: Option<u32>,
 ) -> StagedLayout {
-    let waves = waves.map_or(1..=if load.is_ordered { MAX_WAVES } else { 1 }, |it| it..=it);
+    let waves = waves.or((!load.is_ordered).then_some(1));
+    let waves = waves.as_ref().map_or(&WAVE_COUNTS[..], std::slice::from_ref);
     let more = |reducers: &u32| {
         Some((reducers + reducers.div_ceil(3)).min(load.workers)).filter(|it| it > reducers)
     };
@@ -93,16 +121,34 @@ pub fn choose_staged_layout(
         None => std::iter::successors(Some(1), more).collect(),
     };
     let mut layouts = Vec::new();
-    for (waves, &reducers) in waves.flat_map(|waves| reducers.iter().map(move |it| (waves, it))) {
-        let layout = layout(load, switch, waves, reducers);
-        let lighter = self::layout(load.with_fewer_rows(), switch, waves, reducers);
-        layouts.push((layout, layout.end_s.midpoint(lighter.end_s)));
+    for (&waves, last_wave_size) in
+        waves.iter().flat_map(|it| LAST_WAVE_SIZES.map(|last| (it, last)))
+    {
+        for (&reducers, thirds) in reducers.iter().flat_map(|it| [(it, 1), (it, 2), (it, 3)]) {
+            let early_reducers = (u64::from(reducers) * thirds).div_ceil(3) as u32;
+            let layout =
+                StagedLayout { waves, last_wave_size, early_reducers, reducers, end_s: 0.0 };
+            let [end_s, lighter_s] =
+                [load, load.with_fewer_rows()].map(|it| it.end_s(switch, layout));
+            layouts.push((StagedLayout { end_s, ..layout }, end_s.midpoint(lighter_s)));
+        }
     }
     // Of the layouts that are about as good as the best, take the one with the fewest transfers.
     let soonest_s = layouts.iter().map(|it| it.1).fold(f64::INFINITY, f64::min);
     let good_s = soonest_s + WORTHWHILE_GAIN * (soonest_s - load.map_end_s);
-    layouts.sort_by_key(|(layout, end_s)| (*end_s > good_s, layout.waves * layout.reducers));
-    layouts[0].0
+    let rank = |(layout, end_s): &(StagedLayout, f64)| (*end_s > good_s, layout.transfers());
+    let best = layouts.iter().min_by(|a, b| rank(a).cmp(&rank(b)).then(a.1.total_cmp(&b.1)));
+    best.expect("there is a layout of one reducer").0
+}
+
+/// What one wave takes.
+struct WaveCost {
+    /// From its last map to its last copy, if it has the cluster to itself.
+    alone_s: f64,
+    /// Of whichever is busier, the switch or the leader.
+    switch_s: f64,
+    /// Of the busiest mapper's processors.
+    mapper_s: f64,
 }
 
 impl StagedLoad {
@@ -114,55 +160,61 @@ impl StagedLoad {
             ..self
         }
     }
-}
 
-fn layout(load: StagedLoad, switch: Switch, waves: u32, reducers: u32) -> StagedLayout {
-    let [mappers, wave_count] = [load.mappers.max(1), waves].map(f64::from);
-    let per_wave = |total: f64| total / wave_count;
-    let transfer_s =
-        |bytes: f64| (bytes + TRANSFER_OVERHEAD_BYTES) / switch.port_rate + TRANSFER_LATENCY_S;
-    // An exchange of one wave: how long each reducer's port takes over it, and how long the switch
-    // does.
-    let exchange_s = |bytes: f64, reducers: u32| {
-        let transfers = mappers * f64::from(reducers);
-        let all_s = transfers * transfer_s(per_wave(bytes) / transfers);
-        let switch_s = (all_s / f64::from(switch.slots))
-            .max(transfers / (STAGED_LEADER_SHARE * MAX_TRANSFERS_A_SECOND));
-        (SKEW * all_s / f64::from(reducers), switch_s)
-    };
-    // The early stages get just enough reducers that their transfers are mostly payload.
-    let efficient = per_wave(load.early_bytes)
-        / mappers
-        / (EFFICIENT_PAYLOAD * transfer_s(0.0) * switch.port_rate);
-    let early_reducers = (efficient as u32).max(switch.slots * 2 / 3).clamp(1, reducers);
-    let (early_port_s, early_switch_s) = exchange_s(load.early_bytes, early_reducers);
-    let (last_port_s, last_switch_s) = exchange_s(load.last_bytes, reducers);
+    /// Waves close evenly from when the first can until the maps end. A wave then needs its own time.
+    /// It also needs the switch and the mappers, which the waves before it may still occupy. Neither
+    /// delay hides the other altogether, and the root of their squares matches the simulator well.
+    fn end_s(&self, switch: Switch, layout: StagedLayout) -> f64 {
+        let mut closed_s = self.held_until_s.min(self.map_end_s);
+        let span_s = self.map_end_s + f64::from(layout.waves - 1) * self.wave_map_s - closed_s;
+        let (mut switch_free_s, mut mappers_free_s, mut end_s) = (0.0_f64, 0.0_f64, 0.0_f64);
+        for share in layout.wave_shares() {
+            let cost = self.wave_cost(switch, layout, share);
+            closed_s += share * span_s;
+            let behind_s = |free_s: f64, own_s: f64| {
+                let earlier_s = (free_s - closed_s).max(0.0);
+                earlier_s + earlier_s.min(own_s)
+            };
+            let queued_s =
+                behind_s(switch_free_s, cost.switch_s).max(behind_s(mappers_free_s, cost.mapper_s));
+            end_s = end_s.max(closed_s + cost.alone_s.hypot(queued_s));
+            switch_free_s = switch_free_s.max(closed_s) + cost.switch_s;
+            mappers_free_s = mappers_free_s.max(closed_s) + cost.mapper_s;
+        }
+        end_s
+    }
 
-    let step_s = transfer_s(per_wave(load.broadcast_bytes)) + BROADCAST_STEP_S;
-    let broadcast_switch_s = mappers * step_s / f64::from(switch.slots);
-    let broadcast_s = (mappers * f64::from(early_reducers)).log2() * step_s + broadcast_switch_s;
-    let stage_map_s = per_wave(load.stage_map_s) / mappers;
-    let reduce_s = per_wave(load.reduce_s) / f64::from(reducers);
-    let copy_switch_s = per_wave(load.output_bytes) / switch.capacity();
-    let copy_port_s = SKEW * per_wave(load.output_bytes) / f64::from(reducers) / switch.port_rate;
-
-    // One wave alone takes the sum of its steps, and waves follow each other at the pace of the
-    // busiest resource.
-    let alone_s = WAVE_LATENCY_S
-        + early_port_s.max(early_switch_s)
-        + broadcast_s
-        + stage_map_s
-        + last_port_s.max(last_switch_s)
-        + reduce_s
-        + copy_port_s.max(copy_switch_s);
-    let switch_s = LATE_PART * early_switch_s + broadcast_switch_s + last_switch_s + copy_switch_s;
-    let pace_s = [switch_s, early_port_s + last_port_s, stage_map_s, reduce_s, copy_port_s]
-        .into_iter()
-        .fold(0.0, f64::max);
-    let start_s = load.last_start_s.min(load.map_end_s);
-    let first_mapped_s = start_s + per_wave(load.map_end_s - start_s);
-    let end_s = load.map_end_s.max(first_mapped_s + (wave_count - 1.0) * pace_s) + alone_s;
-    StagedLayout { waves, early_reducers, reducers, end_s }
+    fn wave_cost(&self, switch: Switch, layout: StagedLayout, share: f64) -> WaveCost {
+        let [mappers, early_reducers, reducers, slots] =
+            [self.mappers.max(1), layout.early_reducers, layout.reducers, switch.slots]
+                .map(f64::from);
+        let latency_s = self.round_trip_s.max(MIN_TRANSFER_LATENCY_S);
+        let fixed_s = latency_s + TRANSFER_OVERHEAD_BYTES / switch.port_rate;
+        // How long so many transfers take by the busiest of their ports, and by the switch.
+        let crossing_s = |bytes: f64, transfers: f64, ports: f64| {
+            let (payload_s, overhead_s) = (share * bytes / switch.port_rate, transfers * fixed_s);
+            let switch_s =
+                ((payload_s + overhead_s) / slots).max(transfers / MAX_TRANSFERS_A_SECOND);
+            (switch_s.max((SKEW * payload_s + overhead_s) / ports), switch_s)
+        };
+        let crossings = [
+            crossing_s(LATE_PART * self.early_bytes, mappers * early_reducers, early_reducers),
+            crossing_s(mappers * self.broadcast_bytes, mappers, mappers),
+            crossing_s(self.last_bytes, mappers * reducers, reducers),
+            crossing_s(self.output_bytes, reducers, reducers),
+        ];
+        let step_s =
+            share * self.broadcast_bytes / switch.port_rate + BROADCAST_ROUND_TRIPS * latency_s;
+        let mapper_s = MAPPER_SKEW * share * self.stage_map_s / mappers;
+        let reduce_s =
+            SKEW * share * (self.early_reduce_s / early_reducers + self.reduce_s / reducers);
+        let waiting_s = WAVE_LATENCY_S + (mappers * early_reducers).log2() * step_s;
+        WaveCost {
+            alone_s: waiting_s + mapper_s + reduce_s + crossings.iter().map(|it| it.0).sum::<f64>(),
+            switch_s: crossings.iter().map(|it| it.1).sum(),
+            mapper_s,
+        }
+    }
 }
 
 #[cfg(test)]
@@ -172,7 +224,7 @@ mod tests {
     const SWITCH: Switch = Switch { slots: 48, port_rate: 125e6 };
     const NIGHT: StagedLoad = StagedLoad {
         map_end_s: 1300.0,
-        last_start_s: 800.0,
+        held_until_s: 800.0,
         is_ordered: true,
         mappers: 400,
         workers: 400,
@@ -181,6 +233,9 @@ mod tests {
         last_bytes: 100e9,
         output_bytes: 230e9,
         stage_map_s: 5e3,
+        round_trip_s: 0.001,
+        wave_map_s: 0.01,
+        early_reduce_s: 4e3,
         reduce_s: 10e3,
     };
 
@@ -194,11 +249,28 @@ mod tests {
     }
 
     #[test]
+    fn waves_shrink_while_the_switch_has_time_to_spare() {
+        let layout = choose_staged_layout(NIGHT, SWITCH, None, None);
+        let shares = layout.wave_shares();
+        assert!(shares[0] >= 4.0 * shares[shares.len() - 1] - 1e-9, "{layout:?}");
+        assert!((shares.iter().sum::<f64>() - 1.0).abs() < 1e-9);
+    }
+
+    #[test]
+    fn long_round_trips_call_for_fewer_transfers() {
+        let [near, far] = [0.001, 0.02].map(|round_trip_s| {
+            choose_staged_layout(StagedLoad { round_trip_s, ..NIGHT }, SWITCH, None, None)
+        });
+        assert!(far.transfers() < near.transfers(), "{far:?} against {near:?}");
+    }
+
+    #[test]
     fn waves_are_of_no_use_if_the_last_mapper_starts_as_the_maps_end() {
         let tiny = StagedLoad { early_bytes: 1e6, last_bytes: 1e6, output_bytes: 1e6, ..NIGHT };
         let late = StagedLoad {
-            last_start_s: 1300.0,
+            held_until_s: 1300.0,
             stage_map_s: 0.0,
+            early_reduce_s: 0.0,
             reduce_s: 0.0,
             broadcast_bytes: 1e3,
             ..tiny

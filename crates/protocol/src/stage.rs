@@ -26,7 +26,7 @@ pub type Wave = u32;
 pub struct JobPlan {
     /// Where the keys are divided. Every stage has the same partitions.
     pub bounds: Arc<PartitionBounds>,
-    /// For each stage, the number of workers that reduce it.
+    /// For each stage, the number of workers that reduce one wave of it.
     pub reducers: Vec<u32>,
     /// The number of waves, which is at least one and at most the number of partitions.
     pub waves: u32,
@@ -78,6 +78,13 @@ impl JobPlan {
     /// The part of the input that is expected to lie before a partition, or before the end.
     pub fn start_of(&self, partition: Partition) -> f64 {
         self.starts.get(partition as usize).map_or(1.0, |start| f64::from(*start))
+    }
+
+    /// A partition's share of the job, as far as the plan can tell. Waves may differ in size.
+    pub fn share_of(&self, partition: Partition) -> f64 {
+        let wave = self.partitions_of(self.wave_of(partition));
+        let input = self.start_of(wave.end) - self.start_of(wave.start);
+        (if self.waves > 1 { input } else { 1.0 }) / wave.len() as f64
     }
 
     /// The wave that is expected after this part of the input.

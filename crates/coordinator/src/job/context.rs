@@ -54,8 +54,6 @@ pub(super) struct JobWorker {
     pub last_flush: Option<Time>,
     /// The wave in which its latest split begins.
     pub wave: Wave,
-    /// Whether it has been given a partition of any stage.
-    pub is_reducer: bool,
     /// Whether one of its tasks timed out, and it has finished none since.
     pub seems_hung: bool,
     /// When it last said that its long tasks are making progress.
@@ -189,7 +187,6 @@ impl Context<'_> {
                 joined: cluster.now(),
                 last_flush: None,
                 wave: 0,
-                is_reducer: false,
                 seems_hung: false,
                 last_progress: cluster.now(),
                 damaged_segments: 0,

@@ -1,9 +1,9 @@
 //! Fair queuing of the batches that wait for a slot.
 //!
 //! Users take turns by bytes. Within a user's share the higher priority goes first, and then the
-//! flow that has had least. Within a job, a copy of output never takes a port or a slot that
-//! anything else waits for: a copy is long, and every reducer that lacks one short segment would
-//! stand still until it ended. Nor does it take the ports of an earlier flow that is nearly done,
+//! flow that has had least. Within a job, a copy of output takes only a slot that nothing else waits
+//! for, and a port that others wait for only while much is waiting: a copy is long, and every reducer
+//! that lacks one short segment would stand still until it ended. Nor does it take the ports of an earlier flow that is nearly done,
 //! whose two ends might otherwise never be free at once.
 //!
 //! A transfer needs two ports at the same moment, so clients that take each port as soon as it is

@@ -133,9 +133,11 @@ impl OutputQueues {
 
     /// Whether more waits for this port than for the average receiver.
     pub fn lags(&self, port: Port) -> bool {
-        self.backlogs.get(&port).is_some_and(|bytes| {
-            *bytes > self.waiting_bytes / self.receivers.ports.len().max(1) as u64
-        })
+        self.backlogs.get(&port).is_some_and(|bytes| *bytes > self.mean_backlog())
+    }
+
+    fn mean_backlog(&self) -> u64 {
+        self.waiting_bytes / self.receivers.ports.len().max(1) as u64
     }
 
     fn pop(&mut self, ports: (Port, Port)) -> Option<Batch> {
@@ -150,9 +152,11 @@ impl OutputQueues {
     }
 
     /// The next batch, but not through a port that a batch of `own` or of `others` waits for, and
-    /// only if that leaves an idle slot for each receiver of `own`. While `own` has a transfer
+    /// only if that leaves an idle slot for each idle receiver of `own`. While `own` has a transfer
     /// under way, it must find an idle slot too: if it waited ready for one, it would take the slot
     /// of a transfer that has to be tried again.
+    ///
+    /// A short one may take the port of one of `own`'s senders, if the receivers have many others.
     pub fn take_around<'a>(
         &mut self,
         own: &'a OutputQueues,
@@ -163,14 +167,23 @@ impl OutputQueues {
         full_in: &PortSet,
     ) -> Option<Batch> {
         if self.batches.is_empty()
-            || own.receivers.ports.len() >= idle_slots.max(1)
+            || own.receivers.ports.len_without(full_in) >= idle_slots.max(1)
             || (idle_slots == 0 && is_under_way())
         {
             return None;
         }
         let full = (full_out.clone(), full_in.clone());
-        let (out_of, into) = others.chain([own]).fold(full, |ports, queues| queues.reserve(ports));
-        self.take(&out_of, &into)
+        let (out_of, into) = others.fold(full, |ports, queues| queues.reserve(ports));
+        let into = into.union(&own.receivers.ports);
+        let is_crowded = own.pairs() >= CROWDED_RECEIVER * own.receivers.ports.len();
+        let short_bytes = own.mean_backlog().saturating_mul(SHORT_COPY_BACKLOGS);
+        let is_short = |ports| {
+            is_crowded && self.batches[&ports].front().is_some_and(|it| it.bytes < short_bytes)
+        };
+        match self.next_pair(&out_of, &into).is_some_and(is_short) {
+            true => self.take(&out_of, &into),
+            false => self.take(&out_of.union(&own.senders.ports), &into),
+        }
     }
 
     /// Lets `edit` take items out of every batch.

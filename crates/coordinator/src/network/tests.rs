@@ -151,15 +151,22 @@ fn a_copy_of_output_keeps_off_the_ports_that_a_segment_waits_for() {
 }
 
 #[test]
-fn copies_of_output_leave_a_slot_for_a_reducer_that_waits() {
-    let mut scenario = Scenario::with_slots(2);
-    [(0, 9), (1, 9)].into_iter().for_each(|(from, to)| scenario.want(1, from, to));
+fn a_copy_of_output_may_hold_up_one_of_many_senders() {
+    let mut scenario = Scenario::with_slots(9);
+    (0..6).for_each(|sender| scenario.want(1, sender, 9));
+    scenario.want_for(Purpose::OutputCopy, 1, 5, 7);
+    assert_eq!(scenario.granted.last().unwrap().1.purpose, Purpose::OutputCopy);
+}
+
+#[test]
+fn copies_of_output_leave_a_slot_for_an_idle_reducer_that_waits() {
+    let mut scenario = Scenario::with_slots(3);
+    [(0, 8), (0, 9)].into_iter().for_each(|(from, to)| scenario.want(1, from, to));
     [(2, 5), (3, 6)]
         .into_iter()
         .for_each(|(from, to)| scenario.want_for(Purpose::OutputCopy, 1, from, to));
-    scenario.receiver_says(0, TransferEvent::Drained);
-    let senders: Vec<_> = scenario.granted.iter().map(|(_, route)| route.from.port.0).collect();
-    assert_eq!(senders, [0, 1, 2]);
+    let receivers: Vec<_> = scenario.granted.iter().map(|(_, route)| route.to.port.0).collect();
+    assert_eq!(receivers, [8, 5]);
 }
 
 #[test]

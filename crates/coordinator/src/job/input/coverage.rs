@@ -65,6 +65,10 @@ impl InputCoverage {
         self.bytes
     }
 
+    pub fn file_count(&self) -> usize {
+        self.files.len()
+    }
+
     pub fn mapped_bytes(&self) -> u64 {
         self.mapped_bytes
     }

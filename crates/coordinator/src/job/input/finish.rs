@@ -11,6 +11,7 @@ impl MapStage {
         if attempt.worker != worker || attempt.split != *split || !attempt.holds_thread() {
             return;
         }
+        let age = attempt.mapping_since().map(|since| cx.now() - since);
         self.abandon_rival(cx, id);
         let (attempt, state) = (self.remove(cx, id), AttemptState::Mapped(mapped.run_bytes));
         self.insert(cx, id, Attempt { state, needs: Vec::new(), ..attempt });
@@ -25,7 +26,7 @@ impl MapStage {
             );
         }
         cx.job.trace.mapped(worker, split.bytes());
-        self.measured.add(worker, &mapped);
+        self.measured.add(worker, &mapped, age);
         self.input.set_mapped(split, mapped.boundaries);
         self.order.mapped(split, mapped.watermark.clone(), false);
         self.verify(cx, split.file);

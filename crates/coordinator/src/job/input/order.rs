@@ -13,6 +13,9 @@ use sluice_protocol::{JobPlan, Partition, PartitionBounds, Split};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+/// The position of input that has to be mapped before any wave can close.
+pub(in crate::job) const BEFORE_ALL_KEYS: f64 = f64::NEG_INFINITY;
+
 pub(in crate::job) struct InputOrder {
     files: Vec<File>,
     /// Set once the plan is known, if it has waves.
@@ -122,10 +125,14 @@ impl InputOrder {
     /// lower keys.
     ///
     /// That is known if the piece follows a mapped split. Otherwise the file is taken to span all
-    /// keys evenly. An unordered file holds every partition up, so all of it begins at 0.
+    /// keys evenly. An unordered file holds every partition up, so all of it is at
+    /// [`BEFORE_ALL_KEYS`].
     pub fn position(&self, piece: &Split) -> f64 {
         let file = &self.files[piece.file as usize];
-        let Some(plan) = self.plan.as_ref().filter(|_| !file.is_unordered) else { return 0.0 };
+        let Some(plan) = &self.plan else { return 0.0 };
+        if file.is_unordered {
+            return BEFORE_ALL_KEYS;
+        }
         let guess = piece.range.start as f64 / file.bytes.max(1) as f64;
         let Some(earlier) = file.marked_before(piece.range.start) else { return guess };
         // The middle of the partition is safe from rounding.
@@ -180,7 +187,7 @@ mod tests {
         order.mapped(&split(1, 0..40), Some(vec![2]), true);
         assert_eq!((order.front(), order.position(&split(1, 40..100))), (2, 0.625));
         order.mapped(&split(1, 40..80), Some(vec![1]), true);
-        assert_eq!((order.front(), order.position(&split(1, 80..100))), (0, 0.0));
+        assert_eq!((order.front(), order.position(&split(1, 80..100))), (0, BEFORE_ALL_KEYS));
         order.mapped(&split(1, 80..100), Some(vec![3]), true);
         assert_eq!(order.front(), 4);
     }

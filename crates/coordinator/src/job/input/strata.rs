@@ -3,17 +3,49 @@
 //! Keys often follow the place in the input, as in a sorted text, so the splits that happen to be
 //! mapped first say little about the rest. The input is therefore divided into equal *strata*, and
 //! until the plan is chosen the workers first map a small *pilot* split in each. A pilot is an
-//! ordinary split whose output is used like any other. In the key sample it stands for its whole
-//! stratum.
+//! ordinary split whose output is used like any other. What it stands for in the key sample
+//! depends on the kind of [`Sampling`].
 
 use crate::tuning::*;
 use sluice_protocol::Split;
 use std::f64::consts::SQRT_2;
 use std::ops::Range;
 
+/// How a job's input is sampled.
+#[derive(Clone, Copy, Default)]
+pub(in crate::job) struct Sampling {
+    /// There are about so many strata for each worker...
+    strata_per_worker: u64,
+    /// ...unless they would be smaller than this.
+    min_stratum_bytes: u64,
+    /// The part of a stratum that its pilot takes.
+    pilot_part: f64,
+    /// Whether a pilot stands for its whole stratum, so that the sample needs all of them.
+    is_weighted: bool,
+}
+
+impl Sampling {
+    /// For keys of which nothing is known.
+    pub const STRATIFIED: Sampling = Sampling {
+        strata_per_worker: STRATA_PER_WORKER,
+        min_stratum_bytes: MIN_STRATUM_BYTES,
+        pilot_part: SAMPLED_PART_WHEN_BEHIND,
+        is_weighted: true,
+    };
+    /// For sorted files that have much the same keys. The pilots are few and large, and only keep the
+    /// sample from being all of the files' beginnings.
+    pub const SCATTERED: Sampling = Sampling {
+        strata_per_worker: SCATTERED_PILOTS_PER_WORKER,
+        min_stratum_bytes: MIN_SCATTERED_STRATUM_BYTES,
+        pilot_part: SAMPLED_PART,
+        is_weighted: false,
+    };
+}
+
 /// The default has no strata, and so no pilots.
 #[derive(Default)]
 pub(in crate::job) struct Strata {
+    sampling: Sampling,
     files: Vec<Option<Pilots>>,
     /// How many more pilots the sample should have.
     missing_pilots: u64,
@@ -27,13 +59,17 @@ struct Pilots {
 }
 
 impl Strata {
-    pub fn new(file_bytes: &[u64], workers: u32) -> Strata {
-        let wanted = u64::from(workers.max(1)) * STRATA_PER_WORKER;
+    pub fn new(file_bytes: &[u64], workers: u32, sampling: Sampling) -> Strata {
+        let wanted = u64::from(workers.max(1)) * sampling.strata_per_worker;
         let input_bytes = file_bytes.iter().copied().fold(0, u64::saturating_add);
         let usual = (input_bytes / wanted).max(1);
-        let (mut strata, mut small_bytes) = (Strata::default(), 0);
+        if usual < sampling.min_stratum_bytes && !sampling.is_weighted {
+            return Strata::default();
+        }
+        let (mut strata, mut small_bytes) = (Strata { sampling, ..Strata::default() }, 0);
         for (index, &bytes) in file_bytes.iter().enumerate() {
-            let (mut count, mut step) = (bytes.div_ceil(usual.max(MIN_STRATUM_BYTES)), usual);
+            let (mut count, mut step) =
+                (bytes.div_ceil(usual.max(sampling.min_stratum_bytes)), usual);
             if bytes >= usual {
                 step = bytes.div_ceil(count);
             } else {
@@ -57,7 +93,7 @@ impl Strata {
 
     /// Whether the sample has yet to reach all of the input.
     pub fn lacks_pilots(&self) -> bool {
-        self.missing_pilots > 0
+        self.sampling.is_weighted && self.missing_pilots > 0
     }
 
     /// The length of the stratum whose pilot begins where this split does, if there is one.
@@ -68,7 +104,7 @@ impl Strata {
 
     /// How much of a piece to map as a pilot, if it begins with one.
     pub fn pilot_bytes(&self, piece: &Split) -> Option<u64> {
-        let part = |bytes| (bytes as f64 * SAMPLED_PART_WHEN_BEHIND).ceil() as u64;
+        let part = |bytes| (bytes as f64 * self.sampling.pilot_part).ceil() as u64;
         self.sampled_by(piece).map(|bytes| part(bytes).max(MIN_PILOT_BYTES))
     }
 
@@ -88,7 +124,9 @@ impl Strata {
 
     /// Notes that a split is mapped, and returns how many times its output counts in the sample.
     pub fn mapped(&mut self, split: &Split) -> f64 {
-        let Some(bytes) = self.sampled_by(split) else { return 1.0 };
+        let Some(bytes) = self.sampled_by(split).filter(|_| self.sampling.is_weighted) else {
+            return 1.0;
+        };
         self.missing_pilots = self.missing_pilots.saturating_sub(1);
         (bytes as f64 / split.bytes().max(1) as f64).max(1.0)
     }
@@ -102,7 +140,7 @@ mod tests {
 
     #[test]
     fn each_stratum_has_a_pilot_that_stands_for_it() {
-        let mut strata = Strata::new(&[2 * STRATUM], 8);
+        let mut strata = Strata::new(&[2 * STRATUM], 8, Sampling::STRATIFIED);
         assert_eq!(strata.divide(0, 5..2 * STRATUM), [5..STRATUM, STRATUM..2 * STRATUM]);
         let split = |start| Split { file: 0, range: start..start + STRATUM / 8 };
         assert_eq!(strata.pilot_bytes(&split(STRATUM)), Some(MIN_PILOT_BYTES));
@@ -116,7 +154,7 @@ mod tests {
 
     #[test]
     fn few_of_many_small_files_are_sampled() {
-        let strata = Strata::new(&[1000; 3200], 2);
+        let strata = Strata::new(&[1000; 3200], 2, Sampling::STRATIFIED);
         let weights =
             (0..3200).filter_map(|file| strata.sampled_by(&Split { file, range: 0..1000 }));
         assert_eq!(Vec::from_iter(weights), [100_000; 32]);
@@ -125,7 +163,7 @@ mod tests {
     #[test]
     fn files_of_one_stratum_are_sampled_at_different_places() {
         let bytes = 100 * STRATUM;
-        let strata = Strata::new(&[bytes; 32], 2);
+        let strata = Strata::new(&[bytes; 32], 2, Sampling::STRATIFIED);
         let place = |file| strata.divide(file, 0..bytes).last().unwrap().start;
         let mut places = Vec::from_iter((0..32).map(place).chain([bytes]));
         places.sort_unstable();

@@ -2,6 +2,7 @@
 
 use super::MapView;
 use crate::job::input::locality::Holders;
+use crate::job::input::order::BEFORE_ALL_KEYS;
 use crate::job::input::shares::{Piece, weight};
 use crate::network::NodeId;
 use crate::tuning::{MAX_GUESSED_SPEED_RATIO, MIN_URGENT_PART, UNKNOWN_SPEED};
@@ -26,11 +27,12 @@ pub(super) fn best_group(view: &MapView, worker: NodeId) -> Option<usize> {
     let is_pilot = |piece: &Piece| view.strata.pilot_bytes(&piece.split).is_some();
     let has_pilot = |group: &usize| shares.next_piece(*group).is_some_and(is_pilot);
     let parts = groups.map(|group| (group, shares.part(group, worker)));
-    // With waves, the lowest keys come first, as far as the worker has a real share in them.
+    // With waves, the lowest keys come first, as far as the worker has a real share in them. But an
+    // unordered file holds every wave up, so all of its holders begin with it.
     let urgency = |&(group, part): &(usize, f64)| {
-        let piece =
-            shares.next_piece(group).filter(|_| view.job.waves() > 1 && part >= MIN_URGENT_PART)?;
-        Some(Reverse(view.job.wave_at(piece.position)))
+        let position = shares.next_piece(group).filter(|_| view.job.waves() > 1)?.position;
+        let wave = (position != BEFORE_ALL_KEYS).then(|| view.job.wave_at(position));
+        (wave.is_none() || part >= MIN_URGENT_PART).then_some(Reverse(wave))
     };
     let ranked = parts.map(|it| ((has_pilot(&it.0), urgency(&it)), it));
     let (_, (group, part)) = ranked.max_by(|a, b| a.0.cmp(&b.0).then(a.1.1.total_cmp(&b.1.1)))?;

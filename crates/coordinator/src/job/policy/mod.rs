@@ -37,6 +37,7 @@ use crate::network::NodeId;
 use sluice_plan::Load;
 use sluice_protocol::{Mapped, Split, Time};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// A job's map stage and its cluster, as a decision may see them.
 #[derive(Clone, Copy)]
@@ -59,12 +60,17 @@ pub(super) struct Measured {
     pub run_bytes: u64,
     /// The time that the maps took, less what they waited for their input.
     pub computing_s: f64,
+    /// The least time by which a map's report has followed its order, besides the map itself.
+    pub round_trip: Option<Duration>,
     /// The input that each worker has mapped, and the seconds that its threads took.
     by_worker: BTreeMap<NodeId, (f64, f64)>,
 }
 
 impl Measured {
-    pub fn add(&mut self, worker: NodeId, mapped: &Mapped) {
+    /// Takes in the report of a map that was ordered so long ago.
+    pub fn add(&mut self, worker: NodeId, mapped: &Mapped, age: Option<Duration>) {
+        let round_trip = age.and_then(|age| age.checked_sub(mapped.took));
+        self.round_trip = self.round_trip.into_iter().chain(round_trip).min();
         let (bytes, took_s) = self.by_worker.entry(worker).or_default();
         *bytes += mapped.split.bytes() as f64;
         *took_s += mapped.took.as_secs_f64();

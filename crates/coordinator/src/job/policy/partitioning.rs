@@ -5,13 +5,15 @@
 
 use super::{MapView, strategy};
 use crate::cluster::Cluster;
-use crate::job::input::strata::Strata;
+use crate::job::input::strata::{Sampling, Strata};
 use crate::tuning::*;
 use sluice_plan::{
     Density, Layout, Load, Sample, StagedLayout, StagedLoad, choose_layout, choose_staged_layout,
     lower_bound,
 };
-use sluice_protocol::{DataFile, JobPlan, JobSpec, Mapped, PartitionBounds, StagedCost};
+use sluice_protocol::{
+    DEFAULT_COPIES, DataFile, JobPlan, JobSpec, Mapped, PartitionBounds, StagedCost,
+};
 use std::sync::Arc;
 
 /// What the first runs have told of their keys.
@@ -25,11 +27,15 @@ pub(in crate::job) struct KeySample {
     records_per_group: f64,
     /// The input of the splits that claimed to be ordered.
     ordered_bytes: u64,
+    /// The input of the other splits, and the seconds that they took.
+    unordered: (f64, f64),
+    /// The size of the largest file that had such a split.
+    largest_unordered_bytes: u64,
 }
 
 impl KeySample {
     pub fn add(&mut self, mapped: Mapped, file_bytes: u64, bound_hints: &[Vec<u8>]) {
-        let Mapped { split, sample, skew_sample, run_bytes, watermark, .. } = mapped;
+        let Mapped { split, sample, skew_sample, run_bytes, watermark, took, .. } = mapped;
         if let Some([first, last]) = &skew_sample.ends {
             // The hints divide the keys evenly, so they tell what part of the keys the run spans.
             let hints_before = |key| bound_hints.partition_point(|hint| hint <= key) as f64;
@@ -41,21 +47,35 @@ impl KeySample {
             let part_of_file = split.bytes() as f64 / file_bytes.max(1) as f64;
             self.records_per_group += depth * if is_spanned { span.max(0.0) } else { part_of_file };
         }
-        self.ordered_bytes += watermark.map_or(0, |_| split.bytes());
+        if watermark.is_some() {
+            self.ordered_bytes += split.bytes();
+        } else {
+            self.unordered.0 += split.bytes() as f64;
+            self.unordered.1 += took.as_secs_f64();
+            self.largest_unordered_bytes = self.largest_unordered_bytes.max(file_bytes);
+        }
         self.bytes.add(sample, skew_sample.ends, run_bytes);
         self.rows.add(skew_sample.rows, skew_sample.threshold);
     }
+
+    /// How long one thread would take over the largest file that is known to be unordered.
+    fn longest_unordered_s(&self) -> f64 {
+        let (bytes, took_s) = self.unordered;
+        self.largest_unordered_bytes as f64 * took_s / bytes.max(1.0)
+    }
 }
 
-/// The strata from which to sample a job's keys. A job with bound hints needs none, since the hints
-/// stand in for what is not sampled, and one that may have waves must map its files from the start.
+/// The strata from which to sample a job's keys. Bound hints stand in for what is not sampled, so a
+/// job with those needs strata only if it may have waves, whose sizes have to be right.
 pub(in crate::job) fn strata(cluster: &Cluster, spec: &JobSpec, files: &[DataFile]) -> Strata {
-    let is_guided = !spec.bound_hints.is_empty() || spec.staged.is_some();
-    if is_guided || !strategy::of(spec).is_adaptive() {
-        return Strata::default();
-    }
+    let sampling = match staged_cost(spec) {
+        _ if !strategy::of(spec).is_adaptive() => return Strata::default(),
+        Some(_) => Sampling::SCATTERED,
+        None if spec.bound_hints.is_empty() && spec.staged.is_none() => Sampling::STRATIFIED,
+        None => return Strata::default(),
+    };
     let workers = cluster.workers().schedulable(cluster.now()).count() as u32 + cluster.coming();
-    Strata::new(&Vec::from_iter(files.iter().map(|file| file.bytes)), workers)
+    Strata::new(&Vec::from_iter(files.iter().map(|file| file.bytes)), workers, sampling)
 }
 
 pub(in crate::job) fn is_due(view: &MapView, sample: &KeySample) -> bool {
@@ -146,17 +166,26 @@ fn staged_load(view: &MapView, sample: &KeySample, cost: StagedCost) -> StagedLo
     let speed =
         view.measured.input_bytes.max(1) as f64 / view.measured.computing_s.max(1e-6) * threads;
     let working = schedule.mappers.iter().filter(|mapper| mapper.start_s < schedule.end_s);
+    let last_start_s = cluster.settings().stagger.as_secs_f64() * f64::from(cluster.coming());
+    let unordered_s = sample.longest_unordered_s() / threads / f64::from(DEFAULT_COPIES);
+    let round_trip_s = view.measured.round_trip.unwrap_or_default().as_secs_f64();
+    let split_s =
+        round_trip_s + SPLIT_OVERHEAD_BYTES / cluster.workers().thread_speed(view.job.kind());
+    let early_bytes = load.shuffle_bytes * cost.shuffle_part;
     StagedLoad {
         map_end_s: schedule.left_s(view.now()),
-        last_start_s: cluster.settings().stagger.as_secs_f64() * f64::from(cluster.coming()),
+        held_until_s: last_start_s.max(unordered_s),
         is_ordered: 2 * sample.ordered_bytes > view.measured.input_bytes,
         mappers: (working.count() as u32).max(view.job.workers.len() as u32),
         workers,
-        early_bytes: load.shuffle_bytes * cost.shuffle_part,
+        round_trip_s,
+        wave_map_s: split_s * view.input.file_count() as f64 / f64::from(workers) / threads,
+        early_bytes,
         broadcast_bytes: rows * cost.broadcast_bytes_per_row,
         last_bytes: cells * cost.shuffle_bytes_per_cell,
         output_bytes,
         stage_map_s: load.shuffle_bytes / (speed * STAGE_MAP_SPEED_RATIO),
+        early_reduce_s: early_bytes / (speed * EARLY_REDUCE_SPEED_RATIO),
         reduce_s: output_bytes / (speed * OUTPUT_SPEED_RATIO),
     }
 }
@@ -171,7 +200,8 @@ fn staged_plan(
     let ranges = layout.reducers.saturating_mul(layout.waves);
     let is_fixed = view.job.spec.reducers.is_some();
     // A reducer with several partitions in a wave uses its threads, copies one part while it makes
-    // the next, and frees its port between two copies. But each costs every mapper a segment.
+    // the next, and frees its port between two copies. Small partitions can also be dealt more
+    // evenly once their sizes are known. But each costs every mapper a segment.
     let copy_s = load.output_bytes / view.cluster.settings().port_rate as f64;
     let by_time = load.reduce_s.max(copy_s) / MIN_PART_S;
     let by_size = load.last_bytes / f64::from(load.mappers) / MIN_SEGMENT_BYTES;
@@ -181,8 +211,12 @@ fn staged_plan(
     let groups = sample.bytes.weigh(&view.job.spec.bound_hints);
     let row_bytes = load.last_bytes + load.output_bytes;
     let row_share = (row_bytes / (row_bytes + load.early_bytes).max(1.0)).min(MAX_ROW_SHARE);
-    let (bounds, starts) =
-        sample.rows.bounds_by_work(&groups, ranges.saturating_mul(each), row_share);
+    let (bounds, starts) = sample.rows.bounds_by_work(
+        &groups,
+        ranges.saturating_mul(each),
+        row_share,
+        &layout.wave_shares(),
+    );
 
     let bounds = Arc::new(PartitionBounds(bounds));
     let waves = layout.waves.min(bounds.partitions());

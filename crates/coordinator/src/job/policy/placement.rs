@@ -9,7 +9,8 @@ use crate::job::stage::partitions::{PartitionTable, SegmentEntry, SegmentState};
 use crate::network::NodeId;
 use crate::tuning::*;
 use sluice_protocol::{JobPlan, Partition};
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 /// A reduce stage and its cluster, as a decision may see them.
 #[derive(Clone, Copy)]
@@ -19,37 +20,26 @@ pub(in crate::job) struct ReduceView<'a> {
     pub plan: &'a JobPlan,
     pub outputs: &'a MapOutputTracker,
     pub partitions: &'a PartitionTable,
-    /// The number of reducers that the partition bounds were chosen for.
+    /// The number of reducers, for each wave, that the partition bounds were chosen for.
     pub reducers: u32,
 }
 
-/// Gives each reducer its first partitions: more to a faster one, as far as its port can take them.
+/// In a plan of one stage, gives each reducer its first partitions: more to a faster one, as far as its port can take them.
 /// They are neighbours, so that a split of sorted input goes to few reducers.
 pub(in crate::job) fn first_placement(view: &ReduceView) -> Vec<(Partition, NodeId)> {
     let ReduceView { cluster, job, partitions, reducers, .. } = *view;
     let mut unplaced = Vec::from_iter(partitions.ids().filter(|it| !partitions[*it].was_placed));
     let vacancies = (reducers as usize).saturating_sub(partitions.reducer_count());
-    if unplaced.is_empty() || vacancies == 0 {
+    if unplaced.is_empty() || vacancies == 0 || view.plan.is_staged() {
         return Vec::new();
     }
     let speeds = cluster.workers().speeds(job.kind());
     let speed = |id: NodeId| speeds[id.0 as usize];
     let free = cluster.workers().schedulable_for(cluster.now(), &job.program).map(|(id, _)| id);
     let mut free = Vec::from_iter(free.filter(|id| partitions.placed_on(*id) == 0));
-    // Those with least to reduce for other jobs come first, and of those the fastest. But a small
-    // job's part would be long in leaving a slow worker that is busy mapping.
-    let burden = |id: NodeId| {
-        let worker = &cluster.workers()[id];
-        // The stages of a job share their reducers, and so their connections.
-        let is_reducer = job.workers.get(&id).is_some_and(|it| it.is_reducer);
-        (!is_reducer, job.rank.is_expedited && is_slow_for(job, worker), worker.partitions)
-    };
-    let burden = |id: NodeId| (cluster.workers()[id].is_sick(), burden(id));
+    let burden = |id: NodeId| (is_unsuited(view, id), cluster.workers()[id].partitions);
     free.sort_by(|a, b| burden(*a).cmp(&burden(*b)).then(speed(*b).total_cmp(&speed(*a))));
     free.truncate(vacancies);
-    if view.plan.is_staged() {
-        return across_waves(view, unplaced, free);
-    }
 
     let to_come =
         (vacancies - free.len()) as f64 * speeds.iter().sum::<f64>() / speeds.len() as f64;
@@ -73,22 +63,46 @@ pub(in crate::job) fn first_placement(view: &ReduceView) -> Vec<(Partition, Node
     placed
 }
 
-/// Spreads every wave evenly over the reducers, each of which has the same place in all waves.
-/// Neighbouring partitions go to different reducers, since dense keys come in runs.
-fn across_waves(
+/// Whether a worker is sick, and whether a small job's part would be long in leaving it because it
+/// is slow and busy mapping.
+fn is_unsuited(view: &ReduceView, id: NodeId) -> (bool, bool) {
+    let worker = &view.cluster.workers()[id];
+    (worker.is_sick(), view.job.rank.is_expedited && is_slow_for(view.job, worker))
+}
+
+/// In a plan of several stages, chooses the reducers of one wave, and deals them its partitions by
+/// the expected size of each. An open wave waits for its reducers if too few workers have come.
+///
+/// They are the fast workers that have had least to reduce. So waves that cross the switch at the
+/// same time use different ports, and the parts come to lie on many machines.
+pub(in crate::job) fn for_wave(
     view: &ReduceView,
-    unplaced: Vec<Partition>,
-    free: Vec<NodeId>,
+    mut sizes: Vec<(Partition, u64)>,
+    is_closed: bool,
 ) -> Vec<(Partition, NodeId)> {
-    let mut by_place = BTreeMap::<u32, Vec<Partition>>::new();
-    for partition in unplaced {
-        let wave = view.plan.partitions_of(view.plan.wave_of(partition));
-        by_place.entry((partition - wave.start) % view.reducers).or_default().push(partition);
+    let ReduceView { cluster, job, reducers, .. } = *view;
+    let speeds = cluster.workers().speeds(job.kind());
+    let speed = |id: &NodeId| speeds[id.0 as usize];
+    let workers = cluster.workers().schedulable_for(cluster.now(), &job.program).map(|(id, _)| id);
+    let (mut workers, reducers) = (Vec::from_iter(workers), reducers as usize);
+    if workers.len() < reducers && cluster.coming() > 0 && !is_closed {
+        return Vec::new();
     }
-    let places = by_place.into_values().zip(free);
-    places
-        .flat_map(|(partitions, worker)| partitions.into_iter().map(move |it| (it, worker)))
-        .collect()
+    workers.sort_by(|a, b| speed(b).total_cmp(&speed(a)));
+    let fast = workers.get(reducers.saturating_sub(1)).map_or(0.0, speed) * FAST_REDUCER;
+    let burden = |id: &NodeId| (speed(id) < fast, cluster.workers()[*id].partitions);
+    workers.sort_by_key(|id| (is_unsuited(view, *id), burden(id)));
+    workers.truncate(reducers);
+
+    // The largest partition that is left goes to the reducer that has least.
+    let mut loads = BinaryHeap::from_iter((0..workers.len()).map(|place| Reverse((0, place))));
+    sizes.sort_by_key(|(_, size)| Reverse(*size));
+    let deal = |(partition, size): (Partition, u64)| {
+        let Reverse((load, place)) = &mut *loads.peek_mut()?;
+        *load = size.max(1).saturating_add(*load);
+        Some((partition, workers[*place]))
+    };
+    sizes.into_iter().filter_map(deal).collect()
 }
 
 pub(in crate::job) enum Placement {
@@ -107,6 +121,10 @@ pub(in crate::job) fn replacement(
 ) -> Placement {
     let (entry, workers, now) =
         (&view.partitions[partition], view.cluster.workers(), view.cluster.now());
+    if !entry.was_placed && view.plan.is_staged() {
+        // It is placed together with its wave.
+        return Placement::Keep;
+    }
     let cannot_get = |id: NodeId, needed: fn(&SegmentEntry) -> bool| {
         let needed = || entry.segments.iter().filter(|segment| needed(segment));
         let holds_one =

@@ -2,6 +2,7 @@
 
 use super::placement::{Placement, ReduceView};
 use super::*;
+use crate::cluster::workers::Usage;
 use crate::cluster::{LeaderInit, SessionId};
 use crate::job::context::{Context, Phase};
 use crate::job::input::attempts::{Attempt, AttemptState};
@@ -255,10 +256,18 @@ fn a_faster_reducer_gets_more_partitions_when_ports_have_time_to_spare() {
 }
 
 #[test]
-fn every_wave_is_dealt_to_the_reducers_in_turn() {
-    let mut fixture = Fixture::new(MB, &[2, 1]);
-    let staged = JobPlan { reducers: vec![2, 2], waves: 2, ..plan(8, 2) };
-    assert_eq!(fixture.first_reducers(staged), [0, 1, 0, 1, 0, 1, 0, 1]);
+fn a_wave_goes_to_the_fast_workers_that_have_had_least_and_is_dealt_by_size() {
+    let mut fixture = Fixture::new(MB, &[1, 9, 10, 8]);
+    fixture.job.plan = Some(Arc::new(plan(4, 2)));
+    let reducers = |fixture: &Fixture| {
+        let sizes = vec![(0, 10), (1, 70), (2, 30), (3, 20)];
+        let place = |view: &ReduceView| placement::for_wave(view, sizes, true);
+        let placed = BTreeMap::from_iter(fixture.reduce(&PartitionTable::new(4), place));
+        Vec::from_iter(placed.into_values().map(|worker| worker.0))
+    };
+    assert_eq!(reducers(&fixture), [1, 2, 1, 1]);
+    [1, 2].into_iter().for_each(|it| fixture.cluster.occupy(NodeId(it), Usage::PARTITION));
+    assert_eq!(reducers(&fixture), [2, 3, 2, 2]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use crate::job::context::Context;
 use crate::job::policy::{MapView, partitioning};
 use crate::meta::JobRecord;
 use crate::network::NodeId;
-use crate::tuning::{OUTPUT_SPEED_RATIO, STAGE_MAP_SPEED_RATIO};
+use crate::tuning::{EARLY_REDUCE_SPEED_RATIO, OUTPUT_SPEED_RATIO, STAGE_MAP_SPEED_RATIO};
 use sluice_plan::{Load, Mapper, StagedLoad, choose_staged_layout, lower_bound, map_time};
 use sluice_protocol::*;
 use std::sync::Arc;
@@ -73,17 +73,21 @@ fn staged_forecast(view: &MapView, load: Load) -> Option<(StagedForecast, f64)> 
     let speed =
         working.iter().map(|mapper| mapper.speed).sum::<f64>().max(1.0) / f64::from(workers);
     let cells = load.output_bytes / cost.output_bytes_per_cell.max(f64::MIN_POSITIVE);
+    let early_bytes = load.shuffle_bytes * cost.shuffle_part;
     let staged = StagedLoad {
         map_end_s: schedule.end_s,
-        last_start_s: working.iter().map(|mapper| mapper.start_s).fold(0.0, f64::max),
+        held_until_s: working.iter().map(|mapper| mapper.start_s).fold(0.0, f64::max),
         is_ordered: true,
         mappers: workers,
         workers,
-        early_bytes: load.shuffle_bytes * cost.shuffle_part,
+        round_trip_s: 0.0,
+        wave_map_s: 0.0,
+        early_bytes,
         broadcast_bytes: 0.0,
         last_bytes: cells * cost.shuffle_bytes_per_cell,
         output_bytes: load.output_bytes,
         stage_map_s: load.shuffle_bytes / (speed * STAGE_MAP_SPEED_RATIO),
+        early_reduce_s: early_bytes / (speed * EARLY_REDUCE_SPEED_RATIO),
         reduce_s: load.output_bytes / (speed * OUTPUT_SPEED_RATIO),
     };
     let switch = view.cluster.settings().switch();

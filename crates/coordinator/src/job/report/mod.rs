@@ -51,9 +51,8 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
 
     let (mut load, switch) = (view.load(), cluster.settings().switch());
     load.shuffle_bytes = shuffle_by_complete_waves(job).unwrap_or(load.shuffle_bytes);
-    if !parts.is_empty() {
-        load.output_bytes = output_bytes as f64 * f64::from(partitions) / parts.len() as f64;
-    }
+    let made = parts.iter().map(|part| part.partition);
+    load.output_bytes = extrapolate(job, output_bytes as f64, made).unwrap_or(load.output_bytes);
     let copied = Vec::from_iter((0..partitions).filter_map(|it| last?.durable_part(cluster, it)));
     let copied_bytes: f64 = copied.iter().map(|part| part.bytes as f64).sum();
     let (waves, elapsed_s) = (waves(job, cluster), job.core.elapsed_s(cluster.now()));
@@ -135,8 +134,14 @@ fn shuffle_by_complete_waves(job: &RunningJob) -> Option<f64> {
         partitions.iter().flat_map(|partition| &stage.partitions()[*partition].segments)
     });
     let bytes: f64 = entries.map(|segment| segment.bytes as f64).sum();
-    let all = bytes * (f64::from(plan.bounds.partitions()) / partitions.len() as f64);
-    (!partitions.is_empty()).then(|| all.max(job.stages.shuffle_bytes() as f64))
+    Some(extrapolate(job, bytes, partitions.into_iter())?.max(job.stages.shuffle_bytes() as f64))
+}
+
+/// The bytes of all partitions, if these have so many.
+fn extrapolate(job: &RunningJob, bytes: f64, of: impl Iterator<Item = Partition>) -> Option<f64> {
+    let plan = job.core.plan.as_ref()?;
+    let share: f64 = of.map(|partition| plan.share_of(partition)).sum();
+    (share > 0.0).then(|| bytes / share)
 }
 
 /// How much longer than the maps the last wave will take. A wave needs at least its share of the

@@ -147,6 +147,9 @@ impl Stage {
         let (partitions, at) = (self.plan.partitions_of(wave), wave as usize);
         let (mut is_complete, mut informed, mut has_changed) = (is_closed, Vec::new(), false);
         if self.plan.is_staged() {
+            if let Some(broadcast) = &broadcast {
+                self.place_wave(cx, wave, is_closed, broadcast);
+            }
             let busy = partitions.clone().filter(|it| self.wants_reduce(cx.cluster, *it));
             informed.extend(busy.filter_map(|partition| self.partitions[partition].reducer));
             has_changed = self.set_broadcast(cx, wave, broadcast);

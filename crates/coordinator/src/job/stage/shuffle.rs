@@ -4,6 +4,7 @@
 //! [`placement`] decides.
 
 use super::Stage;
+use super::attempts::BroadcastPart;
 use super::partitions::SegmentState;
 use crate::cluster::Cluster;
 use crate::cluster::workers::Usage;
@@ -78,6 +79,12 @@ impl Stage {
         self.partitions.set_state(map_output, partition, SegmentState::Sent);
     }
 
+    fn send_all(&mut self, cx: &mut Context, partition: Partition) {
+        for at in 0..self.partitions[partition].segments.len() {
+            self.send(cx, self.partitions[partition].segments[at].map_output, partition);
+        }
+    }
+
     /// A worker holds a segment, which matters if it is that partition's reducer.
     fn note_received(&mut self, map_output: MapOutputId, partition: Partition, worker: NodeId) {
         let Some(entry) = self.partitions.get(partition).filter(|it| it.reducer == Some(worker))
@@ -137,6 +144,32 @@ impl Stage {
         self.note_received(id, partition, worker);
     }
 
+    /// Gives a wave its reducers, unless it has them. That waits for the broadcast of the stage
+    /// before, whose segments tell which partitions will be large.
+    pub(super) fn place_wave(
+        &mut self,
+        cx: &mut Context,
+        wave: Wave,
+        is_closed: bool,
+        broadcast: &[BroadcastPart],
+    ) {
+        let is_due =
+            |it: &Partition| !self.partitions[*it].was_placed && self.wants_reduce(cx.cluster, *it);
+        let size = |partition| {
+            let mut segments = broadcast.iter().filter_map(|part| part.segment);
+            (partition, segments.find(|it| it.partition == partition).map_or(0, |it| it.bytes))
+        };
+        let sizes = Vec::from_iter(self.plan.partitions_of(wave).filter(is_due).map(size));
+        if sizes.is_empty() || !cx.job.is_running() {
+            return;
+        }
+        let placed = placement::for_wave(&self.view(cx.job, cx.cluster), sizes, is_closed);
+        for (partition, worker) in placed {
+            self.place(cx, partition, Some(worker));
+            self.send_all(cx, partition);
+        }
+    }
+
     /// Moves a partition, and keeps the workers' counts of partitions, which span all jobs.
     pub(super) fn place(
         &mut self,
@@ -149,7 +182,6 @@ impl Stage {
         }
         if let Some(reducer) = reducer {
             cx.enlist(reducer);
-            cx.job.workers.entry(reducer).and_modify(|it| it.is_reducer = true);
             cx.cluster.occupy(reducer, Usage::PARTITION);
         }
     }
@@ -203,9 +235,7 @@ impl Stage {
             cx.cluster.count_steps(1 + self.partitions[partition].segments.len() as u64);
             if self.wants_reduce(cx.cluster, partition) {
                 self.find_reducer(cx, partition, is_mapping);
-                for at in 0..self.partitions[partition].segments.len() {
-                    self.send(cx, self.partitions[partition].segments[at].map_output, partition);
-                }
+                self.send_all(cx, partition);
             }
             self.advance(cx, partition);
         }
