@@ -1,9 +1,9 @@
 //! What another engine can count on when it borrows slots, as scenarios told to a whole leader.
 
+mod rig;
+
 use sluice_coordinator::network::LeaseTerms;
-use sluice_coordinator::{
-    Change, Command, Event, Leader, LeaderInit, MetaState, SessionId, Settings, Slotted,
-};
+use sluice_coordinator::{Command, Event, Leader, SessionId, Settings};
 use sluice_protocol::*;
 use std::time::Duration;
 
@@ -21,28 +21,11 @@ struct Scenario {
 
 impl Scenario {
     fn new(slots: u32, users: &[&str]) -> Scenario {
-        let (mut meta, now) = (MetaState::default(), Time(0));
-        meta.apply(&Change::Found(1));
-        let settings = Settings { slots, port_rate: RATE, ..Settings::default() };
-        let init = LeaderInit {
-            term: 1,
-            meta,
-            settings,
-            admission: Box::new(Slotted),
-            seed: [0; 32],
-            now,
-            unix_ms: 0,
-        };
-        let mut scenario = Scenario {
-            leader: Leader::new(init),
-            now,
-            alive: vec![],
-            granted: vec![],
-            denied: vec![],
-        };
+        let leader = rig::leader(Settings { slots, port_rate: RATE, ..Settings::default() });
+        let (now, alive, granted, denied) = Default::default();
+        let mut scenario = Scenario { leader, now, alive, granted, denied };
         for (borrower, user) in (0..).zip(users) {
-            let (name, machine) = (user.to_string(), format!("m{borrower}"));
-            let hello = Hello { name, machine, cluster: None, clock: now, worker: None };
+            let hello = rig::hello(user, &format!("m{borrower}"), None);
             scenario.happen(Event::Opened(SessionId(borrower), hello, Role::Client));
             scenario.alive.push(borrower);
         }
@@ -51,14 +34,12 @@ impl Scenario {
     }
 
     fn happen(&mut self, event: Event) {
-        self.leader.handle(self.now, event);
-        while let Some(command) = self.leader.poll() {
-            let Command::Send(session @ SessionId(borrower), down) = command else { continue };
+        for command in rig::happen(&mut self.leader, self.now, event) {
+            let Command::Send(SessionId(borrower), down) = command else { continue };
             match down {
-                FromLeader::Loan(_, Loan::Prepared(id)) => self.leader.handle(
-                    self.now,
-                    Event::Received(session, ToLeader::Transfer(id, TransferEvent::Ready)),
-                ),
+                FromLeader::Loan(_, Loan::Prepared(id)) => {
+                    self.say(borrower, ToLeader::Transfer(id, TransferEvent::Ready))
+                }
                 FromLeader::Loan(number, Loan::Denied(_)) => self.denied.push(number),
                 FromLeader::Transfer(TransferOrder::Grant(id, _))
                     if !self.granted.contains(&(borrower, id)) =>

@@ -35,7 +35,7 @@ pub struct Hello {
 
 /// All that a worker holds. The leader believes this, not its own memory, so a worker that comes
 /// back with an old or empty disk is never asked for what it no longer has.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inventory {
     /// Where it takes transfers.
     pub address: String,
@@ -174,6 +174,8 @@ pub enum FromLeader {
     StopExport(u64),
     /// To a client: the result of its [`ExportTask`] that has this id.
     Exported(u32, Result<Exported, Failure>),
+    /// To a client: why the schedulers are slow to commit, which may be holding up its request.
+    SlowCommit(String),
 }
 
 /// How much of some files has been hashed.

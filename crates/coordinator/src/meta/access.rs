@@ -281,10 +281,14 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         Request::Put { name, .. } => {
             vec![of(Action::Write, Resource::Dataset(name.clone()), "upload")]
         }
-        Request::Adopt { name, folder, .. } => vec![
-            of(Action::Write, Resource::Dataset(name.clone()), "adoption"),
-            of_files(folder, "adoption".into()),
-        ],
+        // Whether the folder may be read is for the workers to say: see `listing_entry`.
+        Request::Adopt { name, folder, .. } => {
+            vec![of(
+                Action::Write,
+                Resource::Dataset(name.clone()),
+                &format!("adoption of {folder}"),
+            )]
+        }
         Request::Fetch(blobs) => {
             let datasets = (facts.datasets_of)(blobs)?.into_iter();
             datasets.map(|name| of(Action::Read, Resource::in_catalog(&name), "download")).collect()
@@ -435,6 +439,17 @@ fn entry(facts: &Facts, caller: &Caller, it: &Use, allowed: bool) -> AuditEntry 
         detail: short(&it.detail),
         allowed,
     }
+}
+
+/// The entry for an adoption's folder, once the workers have listed it or one has refused to.
+pub(crate) fn listing_entry(
+    facts: &Facts,
+    caller: &Caller,
+    folder: &str,
+    allowed: bool,
+) -> AuditEntry {
+    let (object, detail) = (Object::Files(folder.into()), "adoption".into());
+    entry(facts, caller, &Use { action: Action::Read, object, detail }, allowed)
 }
 
 /// The entry for something that happens to a job's output without a request.

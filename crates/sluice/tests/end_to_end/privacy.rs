@@ -46,11 +46,36 @@ fn no_path_link_or_option_leads_to_a_folder_that_is_not_shared() {
     sandbox.shell("mkdir -p eve/.sluice-x/secret; echo > eve/.sluice-x/secret/part");
     sandbox
         .fails(&format!("{EVE} data adopt loot {}", path("eve/.sluice-x")), "not been published");
+    let audit = sandbox.ok(&format!("{EVE} audit"));
+    let reads = audit["entries"].as_array().unwrap().iter().filter(|it| it["detail"] == "adoption");
+    let allowed = Vec::from_iter(reads.map(|it| it["action"] == "read" && it["allowed"] == true));
+    assert_eq!(allowed, [true, false, false, false, false, false], "{audit}");
 
     // Her adopted file is replaced by a link to one that looks the same from outside.
     fs::remove_file(sandbox.path("eve/text")).unwrap();
     symlink(sandbox.path("ada/text"), sandbox.path("eve/text")).unwrap();
     sandbox.fails(&format!("{EVE} run wordcount data:own"), NOT_SHARED);
+}
+
+#[test]
+fn an_adoption_does_not_tell_whether_a_name_exists_in_a_folder_that_is_not_shared() {
+    let sandbox = two_analysts();
+    let eve = sandbox.path("eve").display().to_string();
+    fs::create_dir(sandbox.path("ada/present")).unwrap();
+    symlink(sandbox.path("ada"), sandbox.path("eve/.link")).unwrap();
+    let answers = ["present", "absent"].map(|name| {
+        sandbox.shell(&format!(
+            "cd eve; rm -rf to via; mkdir to via
+             ln -s ../../ada/{name} to/it; ln -s ../../ada/{name}/../../eve/text via/it"
+        ));
+        [format!(".link/{name}"), "to".into(), "to/it".into(), "via".into()].map(|folder| {
+            let answer =
+                sandbox.fails(&format!("{EVE} data adopt loot {eve}/{folder}"), NOT_SHARED);
+            // Either worker may have answered last.
+            answer["error"].as_str().unwrap().split_once(':').unwrap().1.replace(name, "")
+        })
+    });
+    assert_eq!(answers[0], answers[1]);
 }
 
 #[test]
