@@ -176,6 +176,10 @@ pub struct StagedCost {
     pub shuffle_bytes_per_cell: f64,
     /// The bytes of output for each cell.
     pub output_bytes_per_cell: f64,
+    /// Whether mapping the same split always makes the same records. A lost map output can then be
+    /// made again for the waves that still need it, and the others are kept. A job that says so
+    /// falsely may get a wrong answer after a fault.
+    pub is_deterministic: bool,
 }
 
 impl StagedCost {

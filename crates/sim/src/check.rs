@@ -3,6 +3,7 @@
 
 use crate::client::Client;
 use crate::stages::Content;
+use crate::worker::label;
 use crate::world::{Node, World};
 use rustc_hash::FxHashMap;
 use sluice_coordinator::{Change, Command, Ending};
@@ -62,7 +63,12 @@ pub(crate) struct Checker {
     /// Transfers that may have bytes in the switch: their ends, and until when.
     crossing: Vec<(TransferId, usize, usize, Time)>,
     pub peak: usize,
+    /// The input of all maps that have succeeded.
+    pub mapped_bytes: u64,
 }
+
+/// The splits that a job's parts were made from, and their labels.
+type UsedInput<'a> = (Vec<(&'a Split, RecordBoundaries)>, BTreeSet<String>);
 
 impl Checker {
     /// Whether this client's job was committed, and its output has since been removed.
@@ -75,6 +81,53 @@ impl Checker {
         let flushed = self.map_outputs.get(id).map(|output| &output.segments);
         let segments = flushed.unwrap_or_else(|| &self.stage_outputs[id].segments);
         segments.binary_search_by_key(&partition, |it| it.partition).ok().map(|at| segments[at])
+    }
+
+    /// Checks that each map output was used in exactly its partitions.
+    fn map_outputs_used_whole(&self, used: BTreeMap<MapOutputId, Vec<Partition>>) -> UsedInput<'_> {
+        let (mut splits, mut labels) = (Vec::new(), BTreeSet::new());
+        for (id, partitions) in used {
+            let map_output = &self.map_outputs[&id];
+            let flushed = map_output.segments.iter().map(|segment| segment.partition);
+            assert!(flushed.eq(partitions), "P1: map output {id} was not used whole, once");
+            splits.extend(map_output.splits.iter().map(|it| (&it.split, it.boundaries)));
+            labels.extend(map_output.accumulators.labels.iter().cloned());
+        }
+        (splits, labels)
+    }
+
+    /// The same for each split, which with a deterministic mapper may come from one map output in
+    /// one partition and from another in the next.
+    fn splits_used_whole(
+        &self,
+        used: &BTreeMap<MapOutputId, Vec<Partition>>,
+        bounds: &PartitionBounds,
+        marks: &mut Marks,
+    ) -> UsedInput<'_> {
+        let mut by_split = BTreeMap::new();
+        for (id, partitions) in used {
+            for (flushed, run) in self.map_outputs[id].splits.iter().zip(&self.contents[id]) {
+                let (Split { file, range }, own) = (&flushed.split, run.partitions(bounds));
+                let mut found =
+                    Vec::from_iter(partitions.iter().copied().filter(|it| own.contains(it)));
+                if !found.is_empty() {
+                    let key = (*file, range.start, range.end, flushed.boundaries.first);
+                    let (.., all) = by_split.entry(key).or_insert((flushed, own, Vec::new()));
+                    if !all.is_empty() {
+                        marks.note("a split was used from two map outputs");
+                    }
+                    all.append(&mut found);
+                }
+            }
+        }
+        let (mut splits, mut labels) = (Vec::new(), BTreeSet::new());
+        for (FlushedSplit { split, boundaries, .. }, own, mut found) in by_split.into_values() {
+            found.sort_unstable();
+            assert_eq!(found, Vec::from_iter(own), "P1: {split:?} was not used whole, once");
+            splits.push((split, *boundaries));
+            labels.insert(label(split, *boundaries));
+        }
+        (splits, labels)
     }
 
     pub fn segment(&self, id: &MapOutputId, partition: Partition) -> Segment {
@@ -191,14 +244,12 @@ impl World {
             let sources = checker.sources_of(part, &checker.plans[&job]);
             sources.iter().for_each(|id| reduced.entry(*id).or_default().push(partition));
         }
-        let (mut splits, mut labels) = (Vec::new(), BTreeSet::new());
-        for (id, partitions) in reduced {
-            let map_output = &checker.map_outputs[&id];
-            let flushed = map_output.segments.iter().map(|segment| segment.partition);
-            assert!(flushed.eq(partitions), "P1: map output {id} was not used whole, once");
-            splits.extend(map_output.splits.iter().map(|it| (&it.split, it.boundaries)));
-            labels.extend(map_output.accumulators.labels.iter().cloned());
-        }
+        let plan = &checker.plans[&job];
+        let is_deterministic = self.workload.staged.is_some_and(|work| work.is_deterministic);
+        let (mut splits, labels) = match is_deterministic && plan.is_staged() {
+            true => checker.splits_used_whole(&reduced, &plan.bounds, &mut self.marks),
+            false => checker.map_outputs_used_whole(reduced),
+        };
         assert!(
             made.iter().all(|part| part.labels == labels),
             "P1: a reducer had the wrong labels"

@@ -90,6 +90,7 @@ impl NightlyJob {
             strategy: Strategy::Installments,
             straggling: 1.0,
             sickness: None,
+            loss: None,
             hot_share: 0.0,
             staged: Some(StagedWork {
                 stages: 2,
@@ -97,6 +98,7 @@ impl NightlyJob {
                 last_part: ANSWER_BYTES * rows * files / map_output_bytes,
                 rows,
                 broadcast_bytes_per_row: 1.6,
+                is_deterministic: true,
                 speedups: Speedups::MEASURED,
             }),
             delivery_work: 0.3,

@@ -56,6 +56,8 @@ pub struct NightlyJob {
     pub straggling: f64,
     /// Machines that become slow while it runs.
     pub sickness: Option<Sickness>,
+    /// The fastest reducer is lost for good when this share of the input is mapped.
+    pub loss: Option<f64>,
     /// The part of the map output that has one and the same key.
     pub hot_share: f64,
     /// What the job does in a plan of several stages, if it can have one.
@@ -168,6 +170,12 @@ impl NightlyJob {
         (0..speeds.len()).for_each(|index| {
             world.after(ms(10) + stagger * index as u32, move |world| world.start(index))
         });
+        if let Some(share) = self.loss {
+            let bytes = (world.checker.input.iter().sum::<u64>() as f64 * share) as u64;
+            world.run(ms(100_000_000), |world| world.checker.mapped_bytes >= bytes);
+            let victim = world.fastest_reducers().first().copied();
+            world.kill(victim.expect("some segment has been sent by then"));
+        }
         let mut seconds_until = |is_over: fn(&Client) -> bool| {
             let ended = world.run(ms(100_000_000), |world| is_over(world.client(client)));
             assert!(ended, "a job without faults ends");

@@ -55,6 +55,24 @@ pub fn run_with_attachments(seed: u64) -> Marks {
 /// If a promise is broken.
 pub fn run_with_stages(seed: u64) -> Marks {
     let (mut world, workers) = cluster(seed);
+    add_stages(&mut world, workers, false);
+    inject_faults_and_check(world, workers)
+}
+
+/// The same with deterministic mappers, so that lost map outputs are recomputed and finished waves
+/// are kept. More workers are killed, each soon after it has mapped a wave in a later stage.
+///
+/// # Panics
+/// If a promise is broken.
+pub fn run_with_recomputation(seed: u64) -> Marks {
+    let (mut world, workers) = cluster(seed);
+    world.workload.files_per_sample = world.workload.files_per_sample.max(1);
+    world.kills_after_stage_maps = world.rng.random_range(0..6);
+    add_stages(&mut world, workers, true);
+    inject_faults_and_check(world, workers)
+}
+
+fn add_stages(world: &mut World, workers: usize, is_deterministic: bool) {
     let rng = &mut world.rng;
     let work = StagedWork {
         stages: rng.random_range(2..4),
@@ -62,6 +80,7 @@ pub fn run_with_stages(seed: u64) -> Marks {
         last_part: rng.random_range(0.05..0.5),
         rows: 1000.0,
         broadcast_bytes_per_row: rng.random_range(0.0..50.0),
+        is_deterministic,
         speedups: Speedups::QUICK,
     };
     world.workload.staged = Some(work);
@@ -76,12 +95,11 @@ pub fn run_with_stages(seed: u64) -> Marks {
         }
     }
     match world.rng.random_range(0..5) {
-        0 => add_edge_cases(&mut world),
+        0 => add_edge_cases(world),
         1 => world.attach_to_every_job(),
-        2 => corrupt_segments(&mut world, workers),
+        2 => corrupt_segments(world, workers),
         _ => {}
     }
-    inject_faults_and_check(world, workers)
 }
 
 /// A run in which the clients have the workers deliver their output, or select from it.

@@ -43,6 +43,7 @@ fn staged_cluster(seed: u64) -> World {
         last_part: 0.6,
         rows: 1000.0,
         broadcast_bytes_per_row: 10.0,
+        is_deterministic: false,
         speedups: Speedups::QUICK,
     });
     // In a single sorted file, a partition would have only one or two mappers.

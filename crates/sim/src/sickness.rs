@@ -29,16 +29,21 @@ pub(crate) struct Health {
 }
 
 impl World {
-    pub fn fall_sick(&mut self, sickness: Sickness) {
+    /// The workers that have been sent a segment, the fastest first.
+    pub fn fastest_reducers(&self) -> Vec<usize> {
         let workers = self.nodes.iter().enumerate();
         let workers = workers.filter_map(|(node, it)| Some((node, it.worker.as_ref()?)));
         let mut reducers = Vec::from_iter(workers.filter(|(_, it)| it.health.is_reducer));
         reducers.sort_by_key(|(_, worker)| Reverse(worker.speed as u64));
+        reducers.into_iter().map(|(node, _)| node).collect()
+    }
+
+    pub fn fall_sick(&mut self, sickness: Sickness) {
+        let reducers = self.fastest_reducers();
         if reducers.len() < 2 + usize::from(sickness.read_rate.is_some()) {
             return self.after(ms(100), move |world| world.fall_sick(sickness));
         }
-        let [slow_port, slow_sync, slow_reads] =
-            [0, 1, 2].map(|at| reducers[at % reducers.len()].0);
+        let [slow_port, slow_sync, slow_reads] = [0, 1, 2].map(|at| reducers[at % reducers.len()]);
         if let Some(rate) = sickness.read_rate {
             let worker = self.worker(slow_reads);
             (worker.health.read_rate, worker.speed) = (Some(rate), rate);

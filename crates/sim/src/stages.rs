@@ -9,9 +9,10 @@ use crate::check::Checker;
 use crate::rows::Rows;
 use crate::worker::{Lanes, ModelDisk, TaskResult, add_up, key};
 use crate::world::World;
+use rand::Rng;
 use sluice_protocol::*;
 use sluice_worker::state::{MappedRun, Product, TaskKey};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 /// What a job in several stages makes of its map output.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +27,9 @@ pub struct StagedWork {
     pub rows: f64,
     /// The bytes that a stage broadcasts for each of them.
     pub broadcast_bytes_per_row: f64,
+    /// Whether it says that two attempts at a split make the same records. If not, the check of its
+    /// output takes them to differ.
+    pub is_deterministic: bool,
     /// How fast its tasks are.
     pub speedups: Speedups,
 }
@@ -73,6 +77,7 @@ impl StagedWork {
     pub(crate) fn cost(&self, map_bytes_per_cell: f64, output_bytes_per_cell: f64) -> StagedCost {
         StagedCost {
             stages: self.stages,
+            is_deterministic: self.is_deterministic,
             shuffle_part: self.early_part * f64::from(self.stages - 1),
             broadcast_bytes_per_row: self.broadcast_bytes_per_row,
             shuffle_bytes_per_cell: self.last_part * map_bytes_per_cell,
@@ -106,6 +111,12 @@ impl Content {
         let salt = (u64::from(split.file) + 1) * 1_000_003 + (boundaries.first - split.range.start);
         let keys = number(&key(keys.start))..number(&key(keys.end));
         Content { per_key: if is_sorted { salt } else { salt.wrapping_mul(split.bytes()) }, keys }
+    }
+
+    /// The partitions for which the run has records.
+    pub fn partitions(&self, bounds: &PartitionBounds) -> RangeInclusive<Partition> {
+        let of = |number: u64| bounds.partition_of(&(number as u32).to_be_bytes());
+        of(self.keys.start)..=of(self.keys.end)
     }
 
     fn within(&self, keys: &Range<u64>) -> u64 {
@@ -230,6 +241,15 @@ impl World {
                 .any(|it| it.state.job(job).is_ok_and(|it| !it.busy_attempts().is_empty()))
         {
             self.marks.note("later stage ran during the maps");
+        }
+        if task.stage > 0 && self.kills_after_stage_maps > 0 && self.rng.random_bool(0.15) {
+            self.kills_after_stage_maps -= 1;
+            let (delay, outage) = (self.between(0, 1000), self.between(50, 8000));
+            self.on(node, delay, move |world| match world.rng.random() {
+                true => world.restart(node, outage),
+                // It comes back with all that it held.
+                false => world.nodes[node].cut_until = world.now + SESSION_TIMEOUT + outage / 4,
+            });
         }
         let output = task.done(read, segments.clone());
         self.checker.stage_outputs.insert(output.id, output.clone());

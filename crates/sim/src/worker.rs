@@ -466,6 +466,7 @@ impl World {
             sample,
             skew_sample,
         };
+        self.checker.mapped_bytes += end - start;
         let labels = [label(&mapped.split, boundaries)].into();
         let accumulators = Accumulators { labels, ..Accumulators::default() };
         Ok(Product::Run(Box::new(MappedRun { mapped, run: keys, accumulators })))
@@ -672,7 +673,7 @@ fn totals(map_output: MapOutputId) -> RecordTotals {
 }
 
 /// A split that guessed wrong sees a label that is not in the input.
-fn label(split: &Split, boundaries: RecordBoundaries) -> String {
+pub(crate) fn label(split: &Split, boundaries: RecordBoundaries) -> String {
     if boundaries.first == split.range.start {
         format!("sample {}", split.file % 3)
     } else {

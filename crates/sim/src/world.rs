@@ -30,6 +30,8 @@ pub(crate) struct World {
     pub workload: Workload,
     /// Whether messages are sometimes late or doubled, and connections break.
     pub faults_enabled: bool,
+    /// How many more workers are to be killed soon after a later stage has run on them.
+    pub kills_after_stage_maps: u32,
     /// Whether this is a [`run_with_edge_cases`](crate::run_with_edge_cases).
     pub has_edge_cases: bool,
     /// Whether the leader checks its tables after every event, which a full-size job cannot afford.
@@ -111,6 +113,7 @@ impl World {
             settings,
             workload,
             faults_enabled: false,
+            kills_after_stage_maps: 0,
             has_edge_cases: false,
             checks_invariants: true,
             nodes: Vec::new(),

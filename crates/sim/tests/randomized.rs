@@ -1,6 +1,6 @@
 //! Ten thousand randomized runs of each kind. To replay one with every event shown (add
-//! `EDGE_CASES=1`, `CORRUPTION=1`, `STAGES=1`, `ATTACHMENTS=1`, `LOST_HISTORY=1`, `UPGRADE=1` or
-//! `EXPORTS=1` for one of the other kinds):
+//! `EDGE_CASES=1`, `CORRUPTION=1`, `STAGES=1`, `RECOMPUTATION=1`, `ATTACHMENTS=1`,
+//! `LOST_HISTORY=1`, `UPGRADE=1` or `EXPORTS=1` for one of the other kinds):
 //!
 //! ```text
 //! SEED=17 cargo test --release -p sluice-sim --test randomized replays -- --nocapture
@@ -9,7 +9,8 @@
 use rayon::prelude::*;
 use sluice_sim::{
     Marks, run_with_attachments, run_with_corruption, run_with_edge_cases, run_with_exports,
-    run_with_faults, run_with_lost_history, run_with_stages, run_with_upgrade,
+    run_with_faults, run_with_lost_history, run_with_recomputation, run_with_stages,
+    run_with_upgrade,
 };
 use std::collections::BTreeMap;
 
@@ -97,6 +98,13 @@ fn every_promise_holds_when_jobs_have_stages() {
 }
 
 #[test]
+fn every_promise_holds_when_lost_map_outputs_are_recomputed() {
+    let rare =
+        ["a split was used from two map outputs", "wrong guess broke a map", "leader killed"];
+    check_all_seeds(run_with_recomputation, &rare);
+}
+
+#[test]
 fn every_promise_holds_when_jobs_have_attachments() {
     check_all_seeds(
         run_with_attachments,
@@ -136,6 +144,7 @@ fn a_seed_replays_exactly() {
         (_, Some(_)) => run_with_corruption,
         _ if setting("ATTACHMENTS").is_some() => run_with_attachments,
         _ if setting("STAGES").is_some() => run_with_stages,
+        _ if setting("RECOMPUTATION").is_some() => run_with_recomputation,
         _ if setting("LOST_HISTORY").is_some() => run_with_lost_history,
         _ if setting("UPGRADE").is_some() => run_with_upgrade,
         _ if setting("EXPORTS").is_some() => run_with_exports,

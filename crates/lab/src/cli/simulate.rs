@@ -30,6 +30,9 @@ pub struct Simulate {
     /// choice]
     #[arg(long)]
     waves: Option<u32>,
+    /// Lose the fastest reducer when this share of the input is mapped, such as 0.98
+    #[arg(long, value_name = "SHARE")]
+    lose_at: Option<f64>,
     /// How many times faster than it maps input a core reduces a byte, in a plan of one stage
     #[arg(long)]
     merge_speedup: Option<f64>,
@@ -48,6 +51,7 @@ impl Simulate {
         night.strategy = serde_json::from_value(self.strategy.into()).context("--strategy")?;
         night.merge_speedup = self.merge_speedup.unwrap_or(night.merge_speedup);
         night.files_per_sample = if self.unsorted { 0 } else { night.files_per_sample };
+        night.loss = self.lose_at;
         night.forced_plan = (self.stages, self.waves);
         let timing = night.run(self.seed);
         if let Some(path) = self.html {

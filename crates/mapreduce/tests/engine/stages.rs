@@ -140,6 +140,7 @@ fn all(records: &mut dyn Records) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
 fn cost(stages: u32) -> StagedCost {
     StagedCost {
         stages,
+        is_deterministic: true,
         shuffle_part: 0.01,
         broadcast_bytes_per_row: 8.0,
         shuffle_bytes_per_cell: 0.0,

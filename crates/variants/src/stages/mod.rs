@@ -25,6 +25,7 @@ impl Staged for Counting {
         // rows cost fewer bytes a cell, but so much more time that one round is better for them.
         StagedCost {
             stages: 2,
+            is_deterministic: true,
             shuffle_part: if self.options.only_sites { 0.0 } else { 0.035 },
             broadcast_bytes_per_row: 1.6,
             shuffle_bytes_per_cell: 1.0,
