@@ -81,8 +81,18 @@ impl Stages {
             let Changes { waves, lost_sources, lost_broadcasts, .. } = &mut stage.changes;
             has_changed |= !lost_sources.is_empty();
             self.changed_waves.extend(waves.drain(..));
-            lost_sources.drain(..).for_each(|id| self.map.invalidate(id));
-            for id in std::mem::take(lost_broadcasts) {
+            let (sources, broadcasts) =
+                (std::mem::take(lost_sources), std::mem::take(lost_broadcasts));
+            for id in sources {
+                // Until one of its waves has closed little rests on it, and its input is better
+                // shared out afresh.
+                let is_in_use = stage.first_wave_of(id).is_some_and(|it| it < self.closed_waves);
+                match is_in_use && cx.job.spec.staged.is_some_and(|it| it.is_deterministic) {
+                    true => self.map.recompute(id),
+                    false => self.map.invalidate(id),
+                }
+            }
+            for id in broadcasts {
                 if self.list[..index].iter_mut().any(|earlier| earlier.discard(cx, id)) {
                     self.changed_waves.extend(0..cx.job.waves());
                 }
@@ -335,7 +345,10 @@ impl Stages {
         self.map.check();
         for stage in &self.list {
             stage.check(self.map.output_count());
-            assert!(self.map.is_complete() || !stage.are_all_waves_complete());
+            assert!(
+                self.map.closed_waves(stage.plan()) == stage.plan().waves
+                    || !stage.are_all_waves_complete()
+            );
         }
     }
 }

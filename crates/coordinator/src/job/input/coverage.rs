@@ -5,7 +5,7 @@
 //! and each begins where its neighbour ended.
 
 use sluice_plan::Tiling;
-use sluice_protocol::{RecordBoundaries, Split};
+use sluice_protocol::{MapOutputId, RecordBoundaries, Split};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -27,6 +27,13 @@ pub(in crate::job) enum Claim {
     Uncertain,
 }
 
+/// A split of a map output that is being recomputed.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(in crate::job) struct LostSplit {
+    pub of: MapOutputId,
+    pub boundaries: RecordBoundaries,
+}
+
 struct File {
     bytes: u64,
     claims: Tiling<Claim>,
@@ -35,6 +42,8 @@ struct File {
     is_indivisible: bool,
     /// Where the first record at or after an offset begins. Kept only once a guess has been wrong.
     known_starts: BTreeMap<u64, u64>,
+    /// The splits that are to be mapped again exactly as they were, with their ends, by their starts.
+    lost: BTreeMap<u64, (u64, LostSplit)>,
     /// How often the split that starts at an offset has failed.
     failures: BTreeMap<u64, u32>,
 }
@@ -53,6 +62,7 @@ impl InputCoverage {
             is_verified: false,
             is_indivisible: false,
             known_starts: BTreeMap::new(),
+            lost: BTreeMap::new(),
             failures: BTreeMap::new(),
         };
         let files: Vec<_> = file_bytes.map(file).collect();
@@ -163,9 +173,37 @@ impl InputCoverage {
     }
 
     /// Whether a split may be cut smaller. One with a known start is not, as that would need a new
-    /// guess.
+    /// guess, and nor is one that is lost.
     pub fn is_divisible(&self, split: &Split) -> bool {
-        !self.files[split.file as usize].is_indivisible && self.known_start(split).is_none()
+        !self.files[split.file as usize].is_indivisible
+            && self.known_start(split).is_none()
+            && self.lost(split).is_none()
+    }
+
+    /// Notes that a mapped split is to be mapped again as it is.
+    pub fn mark_lost(&mut self, split: &Split, of: MapOutputId) {
+        let Some(Claim::Mapped(boundaries)) = self.claim_on(split) else {
+            panic!("{split:?} is in map output {of}, and is not mapped")
+        };
+        let lost = (split.range.end, LostSplit { of, boundaries });
+        self.files[split.file as usize].lost.insert(split.range.start, lost);
+    }
+
+    pub fn unmark_lost(&mut self, split: &Split) {
+        self.files[split.file as usize].lost.remove(&split.range.start);
+    }
+
+    /// What is known of exactly this split, if it is lost.
+    pub fn lost(&self, split: &Split) -> Option<LostSplit> {
+        let (end, lost) = self.files.get(split.file as usize)?.lost.get(&split.range.start)?;
+        (*end == split.range.end).then_some(*lost)
+    }
+
+    /// The map output of some lost split that overlaps this one, and is not the same.
+    pub fn cuts_lost(&self, split: &Split) -> Option<MapOutputId> {
+        let file = self.files.get(split.file as usize)?;
+        let (_, (end, lost)) = file.lost.range(..split.range.end).next_back()?;
+        (*end > split.range.start && self.lost(split).is_none()).then_some(lost.of)
     }
 
     /// Has the file mapped as one split from now on, and returns the splits that stand in the way.
@@ -202,8 +240,12 @@ impl InputCoverage {
         let mut pieces = Vec::new();
         for Range { mut start, end } in file.claims.gaps(within) {
             while start < end {
-                let next_known = file.known_starts.range(start + 1..).next();
-                let bytes = next_known.map_or(end, |(offset, _)| end.min(*offset)) - start;
+                let cuts = [
+                    file.known_starts.range(start + 1..).next().map(|(offset, _)| *offset),
+                    file.lost.range(start + 1..).next().map(|(offset, _)| *offset),
+                    file.lost.get(&start).map(|(end, _)| *end),
+                ];
+                let bytes = cuts.into_iter().flatten().fold(end, u64::min) - start;
                 let length = bytes.div_ceil(bytes.div_ceil(max_bytes));
                 pieces.push(Split { file: index, range: start..start + length });
                 start += length;

@@ -11,6 +11,10 @@ impl MapStage {
         if attempt.worker != worker || attempt.split != *split || !attempt.holds_thread() {
             return;
         }
+        let lost = self.input.lost(split);
+        if let Some(lost) = lost.filter(|lost| lost.boundaries != mapped.boundaries) {
+            return self.stop_recomputing(cx, lost.of);
+        }
         self.abandon_rival(cx, id);
         let (attempt, state) = (self.remove(cx, id), AttemptState::Mapped(mapped.run_bytes));
         self.insert(cx, id, Attempt { state, needs: Vec::new(), ..attempt });
@@ -27,8 +31,14 @@ impl MapStage {
         cx.job.trace.mapped(worker, split.bytes());
         self.measured.add(worker, &mapped);
         self.input.set_mapped(split, mapped.boundaries);
-        self.order.mapped(split, mapped.watermark.clone(), false);
+        if lost.is_none() {
+            self.order.mapped(split, mapped.watermark.clone(), false);
+        }
         self.verify(cx, split.file);
+        // A replacement has nothing else in it, and some wave is waiting for it.
+        if lost.is_some() && self.attempts.get(id).is_some() {
+            self.flush_runs(cx, worker, vec![id]);
+        }
         if let Some(sample) = &mut self.sample {
             let file_bytes = self.locality.file(split.file).bytes;
             let run_bytes = (mapped.run_bytes as f64 * self.strata.mapped(split)) as u64;

@@ -10,7 +10,8 @@
 //! given up frees its claim to be mapped again.
 //!
 //! [`MapStage`] joins the tables, and carries out what [`policy`] decides. Its steps are in
-//! [`planning`], [`start`], [`finish`] and [`outputs`], and what it does about faults is here.
+//! [`planning`], [`start`], [`finish`], [`outputs`] and [`recompute`],
+//! and what it does about faults is here.
 
 pub(super) mod attempts;
 mod checks;
@@ -20,6 +21,7 @@ pub(super) mod locality;
 pub(super) mod order;
 mod outputs;
 mod planning;
+mod recompute;
 pub(super) mod shares;
 mod start;
 pub(super) mod strata;
@@ -35,7 +37,7 @@ use crate::network::{NodeId, Outcome, Route};
 use crate::tuning::*;
 use attempts::{Attempt, AttemptState, AttemptTable};
 use checks::InputChecks;
-use coverage::{Claim, InputCoverage};
+use coverage::{Claim, InputCoverage, LostSplit};
 use locality::{Holders, InputLocality};
 use order::InputOrder;
 use outputs::{Labels, Lineage};
@@ -58,6 +60,8 @@ pub(super) struct MapStage {
     attempts: AttemptTable,
     /// What each map output in use was made from.
     outputs: BTreeMap<MapOutputId, Lineage>,
+    /// The same for those that are being recomputed, without the splits that already have been.
+    lost: BTreeMap<MapOutputId, Lineage>,
     labels: Labels,
     /// Present until the plan is chosen.
     sample: Option<KeySample>,
@@ -79,6 +83,7 @@ impl MapStage {
             shares: Shares::default(),
             attempts: AttemptTable::default(),
             outputs: BTreeMap::new(),
+            lost: BTreeMap::new(),
             sample: Some(KeySample::default()),
             strata,
             measured: Measured::default(),
@@ -104,10 +109,11 @@ impl MapStage {
     /// How many waves are believed to have all of their input in map outputs. The last is among
     /// them only when that is certain.
     pub fn closed_waves(&self, plan: &JobPlan) -> u32 {
-        if self.is_complete() {
-            plan.waves
-        } else {
-            plan.wave_of(self.order.front()).min(plan.waves - 1)
+        // A map output that is being recomputed holds up only the stage maps that need it.
+        match plan.wave_of(self.order.front()) {
+            _ if self.is_complete() => plan.waves,
+            wave if self.lost.is_empty() => wave.min(plan.waves - 1),
+            wave => wave,
         }
     }
 
@@ -116,7 +122,7 @@ impl MapStage {
     }
 
     pub fn output_count(&self) -> usize {
-        self.outputs.len()
+        self.outputs.len() + self.lost.len()
     }
 
     /// The counters and labels of all map outputs.
@@ -154,7 +160,10 @@ impl MapStage {
 
     /// Takes back an attempt that a returning worker is still at, if its split is free.
     pub fn resume(&mut self, cx: &mut Context, worker: NodeId, id: AttemptId, split: Split) {
-        if !self.input.is_free(&split) || self.attempts.get(id).is_some() {
+        if !self.input.is_free(&split)
+            || self.input.cuts_lost(&split).is_some()
+            || self.attempts.get(id).is_some()
+        {
             return cx.cluster.send(worker, FromLeader::Abandon(cx.job.id, id));
         }
         self.input.claim(&split, Claim::Open);
@@ -193,7 +202,9 @@ impl MapStage {
     }
 
     fn release(&mut self, split: &Split) {
-        self.order.release(split);
+        if self.input.lost(split).is_none() {
+            self.order.release(split);
+        }
         if self.input.release(split) {
             self.shares.release(split);
         }
@@ -243,6 +254,12 @@ impl MapStage {
             mapped += 1;
         }
         assert_eq!(self.input.check(), (open, mapped), "some claim has no owner, or has two");
+        // The order keeps a lost split, whatever has become of it since.
+        let lost = self.lost.iter().flat_map(|(id, it)| it.splits.iter().map(move |it| (*id, it)));
+        for (id, split) in lost {
+            assert_eq!(self.input.lost(split).map(|it| it.of), Some(id));
+            mapped += usize::from(!matches!(self.input.claim_on(split), Some(Claim::Mapped(_))));
+        }
         assert_eq!(self.order.check(), mapped);
     }
 }

@@ -35,7 +35,7 @@ impl Labels {
         }
     }
 
-    fn remove(&mut self, label: &str) {
+    pub(super) fn remove(&mut self, label: &str) {
         match self.counts.get_mut(label) {
             Some(count @ 2..) => *count -= 1,
             _ => {
@@ -52,12 +52,18 @@ pub(in crate::job) enum MapEvent {
         id: MapOutputId,
         holder: NodeId,
         segments: Vec<Segment>,
+        /// The lost map output of which it repeats some splits.
+        replaces: Option<MapOutputId>,
     },
     /// The holder of a map output that is still in use has come back.
     Returned {
         id: MapOutputId,
         holder: NodeId,
     },
+    /// It can no longer be read, and is being [recomputed](super::recompute).
+    Lost(MapOutputId),
+    /// All of a lost map output is in replacements.
+    Replaced(MapOutputId),
     Invalidated(MapOutputId),
 }
 
@@ -75,7 +81,15 @@ impl MapStage {
     }
 
     fn flush(&mut self, cx: &mut Context, worker: NodeId) {
-        let attempts = self.attempts.unflushed_on(worker).to_vec();
+        self.flush_runs(cx, worker, self.attempts.unflushed_on(worker).to_vec());
+    }
+
+    pub(super) fn flush_runs(
+        &mut self,
+        cx: &mut Context,
+        worker: NodeId,
+        attempts: Vec<AttemptId>,
+    ) {
         let output = MapOutputId(cx.cluster.fresh_id());
         for &id in &attempts {
             let attempt = self.remove(cx, id);
@@ -86,7 +100,8 @@ impl MapStage {
     }
 
     /// A worker reports a map output that was asked for, or that it held when its session began. It
-    /// is taken if each of its splits is still claimed by the attempt in it, or by none.
+    /// is taken if each of its splits is still claimed by the attempt in it, or by none, and if it is
+    /// either a replacement or has nothing of a lost map output.
     pub fn flushed(&mut self, cx: &mut Context, worker: NodeId, output: MapOutput) {
         let MapOutput { id, splits, segments, accumulators } = output;
         if self.outputs.contains_key(&id) {
@@ -102,7 +117,16 @@ impl MapStage {
             && segments.last().is_none_or(|segment| segment.partition < partitions);
         let attempts =
             Vec::from_iter(splits.iter().map(|it| it.attempt).filter(|id| ours(*id).is_some()));
-        if !fits || !in_range || !are_distinct(&splits) {
+        let replaces = self.replaced_by(&splits);
+        let touches_lost = |FlushedSplit { split, .. }: &FlushedSplit| {
+            self.input.lost(split).is_some() || self.input.cuts_lost(split).is_some()
+        };
+        let agrees_with_lost = match self.lost.get(&id) {
+            // The lost map output itself has come back.
+            Some(lost) => replaces == Some(id) && lost.splits.len() == splits.len(),
+            None => replaces.is_some() || !splits.iter().any(touches_lost),
+        };
+        if !fits || !in_range || !agrees_with_lost || !are_distinct(&splits) {
             return attempts.into_iter().for_each(|attempt| self.abandon(cx, attempt));
         }
         if attempts.len() < splits.len() {
@@ -120,8 +144,14 @@ impl MapStage {
         let splits = Vec::from_iter(splits.into_iter().map(take));
         let files = Vec::from_iter(splits.iter().map(|split| split.file));
         accumulators.labels.iter().for_each(|label| self.labels.add(label));
+        let replaced = replaces.filter(|lost| self.replace(*lost, &splits));
         self.outputs.insert(id, Lineage { splits, accumulators });
-        self.events.push(MapEvent::Added { id, holder: worker, segments });
+        if replaces == Some(id) {
+            self.events.push(MapEvent::Returned { id, holder: worker });
+        } else {
+            self.events.push(MapEvent::Added { id, holder: worker, segments, replaces });
+            self.events.extend(replaced.map(MapEvent::Replaced));
+        }
         files.into_iter().for_each(|file| self.verify(cx, file));
     }
 

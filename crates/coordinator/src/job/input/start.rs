@@ -40,6 +40,9 @@ impl MapStage {
         if self.strata.pilot_bytes(&split).is_some() && bytes == split.bytes() {
             self.shares.postpone_next(group);
         }
+        while let Some(lost) = self.input.cuts_lost(&split) {
+            self.stop_recomputing(cx, lost);
+        }
         let wave = cx.job.wave_at(position);
         self.input.claim(&split, Claim::Open);
         let needs = match self.view(cx.job, cx.cluster).is_local(&split, worker) {

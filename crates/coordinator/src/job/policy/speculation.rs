@@ -118,7 +118,8 @@ fn steal(view: &MapView, idle: &mut Vec<Idle>) -> Vec<Help> {
         let bytes = split_size::for_thread(view, helper);
         // The margins cost the same whatever the size, so half a split is the least that is worth
         // moving.
-        if affordable >= bytes as f64 / 2.0 + MARGINS_BYTES {
+        let whole = view.shares.next_piece(group).filter(|it| !view.input.is_divisible(&it.split));
+        if affordable >= whole.map_or(bytes / 2, |it| it.split.bytes()) as f64 + MARGINS_BYTES {
             holders.iter().for_each(|holder| *readers.entry(*holder).or_default() += 1);
             let bytes = bytes.min((affordable - MARGINS_BYTES) as u64).max(1);
             help.push(Help::Steal { helper, group, bytes });

@@ -14,22 +14,44 @@ use sluice_protocol::*;
 use std::time::Duration;
 
 impl Stage {
-    pub(super) fn add_source(&mut self, id: MapOutputId, holder: NodeId, segments: &[Segment]) {
+    pub(super) fn add_source(
+        &mut self,
+        id: MapOutputId,
+        holder: NodeId,
+        segments: &[Segment],
+        replaces: Option<MapOutputId>,
+    ) {
         let wave_of = |segment: &Segment| self.plan.wave_of(segment.partition);
         let mut waves = Vec::new();
         for segments in segments.chunk_by(|a, b| wave_of(a) == wave_of(b)) {
             waves.push(wave_of(&segments[0]));
-            self.waves[wave_of(&segments[0]) as usize].add_source(id, holder, segments);
+            self.waves[wave_of(&segments[0]) as usize].add_source(id, holder, segments, replaces);
         }
         self.changes.waves.extend(&waves);
         self.sources.add(id, holder, waves);
     }
 
-    pub(super) fn remove_source(&mut self, cx: &mut Context, id: MapOutputId) {
+    /// Notes which worker can read a source, if any can.
+    pub(super) fn set_source_holder(&mut self, id: MapOutputId, holder: Option<NodeId>) {
+        holder.inspect(|holder| self.sources.holder_returned(id, *holder));
+        for &wave in self.sources.places(id) {
+            self.waves[wave as usize].set_lost(id, holder.is_none());
+        }
+    }
+
+    /// Forgets a source, and what was made from it unless it has been replaced.
+    pub(super) fn remove_source(&mut self, cx: &mut Context, id: MapOutputId, is_replaced: bool) {
         for wave in self.sources.remove(id) {
-            self.waves[wave as usize].task_of(id).inspect(|task| self.drop_task(cx, *task));
+            if let Some(task) = self.waves[wave as usize].task_of(id).filter(|_| !is_replaced) {
+                self.drop_task(cx, task);
+            }
             self.waves[wave as usize].remove_source(id);
         }
+    }
+
+    /// The first wave in which one of the job's map outputs has records, if this stage maps it.
+    pub fn first_wave_of(&self, source: MapOutputId) -> Option<Wave> {
+        self.sources.places(source).first().copied()
     }
 
     /// Starts a wave's stage map on each worker that has the broadcast, and whose pending bytes

@@ -29,6 +29,11 @@ impl MapOutputTracker {
         self.0.contains_key(&id)
     }
 
+    /// Its partitions, or its waves.
+    pub fn places(&self, id: MapOutputId) -> &[Partition] {
+        self.0.get(&id).map_or(&[], |tracked| &tracked.partitions)
+    }
+
     pub fn holder(&self, id: MapOutputId) -> Option<NodeId> {
         self.0.get(&id)?.holder
     }

@@ -96,6 +96,10 @@ impl Stage {
         self.index + 1 == self.plan.stages()
     }
 
+    pub fn plan(&self) -> &JobPlan {
+        &self.plan
+    }
+
     pub fn partitions(&self) -> &PartitionTable {
         &self.partitions
     }
@@ -116,17 +120,20 @@ impl Stage {
 
     /// Takes in a change to the job's map outputs.
     pub fn input_changed(&mut self, cx: &mut Context, event: &MapEvent) {
-        match (event, self.plan.is_staged()) {
-            (MapEvent::Added { id, holder, segments }, true) => {
-                self.add_source(*id, *holder, segments)
+        let is_staged = self.plan.is_staged();
+        match *event {
+            MapEvent::Added { id, holder, ref segments, replaces } => match is_staged {
+                true => self.add_source(id, holder, segments, replaces),
+                false => self.add_output(cx, id, holder, segments),
+            },
+            MapEvent::Returned { id, holder } if is_staged => {
+                self.set_source_holder(id, Some(holder))
             }
-            (MapEvent::Added { id, holder, segments }, false) => {
-                self.add_output(cx, *id, *holder, segments)
-            }
-            (MapEvent::Returned { id, holder }, true) => self.sources.holder_returned(*id, *holder),
-            (MapEvent::Returned { id, holder }, false) => self.output_returned(cx, *id, *holder),
-            (MapEvent::Invalidated(id), true) => self.remove_source(cx, *id),
-            (MapEvent::Invalidated(id), false) => self.remove_output(cx, *id),
+            MapEvent::Returned { id, holder } => self.output_returned(cx, id, holder),
+            MapEvent::Lost(id) => self.set_source_holder(id, None),
+            MapEvent::Replaced(id) => self.remove_source(cx, id, true),
+            MapEvent::Invalidated(id) if is_staged => self.remove_source(cx, id, false),
+            MapEvent::Invalidated(id) => self.remove_output(cx, id),
         }
         if !matches!(event, MapEvent::Added { .. }) {
             self.changes.waves.extend(0..self.plan.waves);

@@ -7,8 +7,9 @@
 //! A fault or a late record can send a wave back to any earlier step. In a plan of one stage there
 //! are no sources and no broadcast, and the one wave is complete when the job's maps are.
 //!
-//! A *source* is one of the job's map outputs that has segments in the wave. It is either *pending*
-//! or in exactly one task, so a wave without pending sources or running tasks has every record once.
+//! A *source* is one of the job's map outputs that has segments in the wave. It is in exactly one
+//! task, or else *pending* or, while it is being recomputed, *missing*. So a wave whose sources are
+//! all in finished tasks has every record once.
 
 use super::broadcast::WaveBroadcast;
 use crate::network::NodeId;
@@ -22,6 +23,7 @@ pub(super) struct WaveState {
     sources: BTreeMap<MapOutputId, Source>,
     /// No entry is empty.
     pending: BTreeMap<NodeId, Pending>,
+    missing: BTreeSet<MapOutputId>,
     tasks: BTreeMap<MapOutputId, StageMapTask>,
     running: usize,
     /// Set while the wave's partitions are believed to have all of their segments.
@@ -37,6 +39,7 @@ struct Source {
     bytes: u64,
     totals: RecordTotals,
     task: Option<MapOutputId>,
+    is_lost: bool,
 }
 
 /// One worker's pending sources.
@@ -51,6 +54,7 @@ pub(super) struct Pending {
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct StageMapTask {
     pub worker: NodeId,
+    /// What it has read, or the replacements of that.
     pub sources: Vec<MapOutputId>,
     /// The digest of the broadcast that it was given.
     pub digest: u64,
@@ -68,19 +72,42 @@ impl WaveState {
 
     /// Whether every source is mapped, with the present broadcast.
     pub fn is_mapped(&self) -> bool {
-        self.broadcast.is_some() && self.pending.is_empty() && self.running == 0
+        self.broadcast.is_some()
+            && self.pending.is_empty()
+            && self.missing.is_empty()
+            && self.running == 0
     }
 
-    pub fn add_source(&mut self, id: MapOutputId, worker: NodeId, segments: &[Segment]) {
+    /// Adds a source. If it replaces one that a task has read, that task has its records already.
+    pub fn add_source(
+        &mut self,
+        id: MapOutputId,
+        worker: NodeId,
+        segments: &[Segment],
+        replaces: Option<MapOutputId>,
+    ) {
         let bytes = segments.iter().map(|segment| segment.bytes).fold(0, u64::saturating_add);
         let totals = segments.iter().map(|segment| segment.totals).sum();
-        self.sources.insert(id, Source { worker, bytes, totals, task: None });
-        self.set_task(id, None);
+        self.sources.insert(id, Source { worker, bytes, totals, task: None, is_lost: false });
+        let task = replaces.and_then(|lost| self.task_of(lost));
+        task.and_then(|task| self.tasks.get_mut(&task))
+            .into_iter()
+            .for_each(|it| it.sources.push(id));
+        self.set_task(id, task);
     }
 
-    /// Forgets a source that is in no task.
+    /// Notes that a source can no longer be read, or can again.
+    pub fn set_lost(&mut self, id: MapOutputId, is_lost: bool) {
+        self.sources.entry(id).and_modify(|source| source.is_lost = is_lost);
+        self.set_task(id, self.task_of(id));
+    }
+
+    /// Forgets a source. A task that has read it is left with its replacements.
     pub fn remove_source(&mut self, id: MapOutputId) {
-        assert_eq!(self.task_of(id), None, "a task would outlive its source {id}");
+        if let Some(task) = self.task_of(id).and_then(|task| self.tasks.get_mut(&task)) {
+            assert!(self.sources[&id].is_lost, "a task would outlive its source {id}");
+            task.sources.retain(|source| *source != id);
+        }
         self.take_pending(id);
         self.sources.remove(&id);
     }
@@ -129,7 +156,9 @@ impl WaveState {
         self.take_pending(id);
         let source = self.sources.get_mut(&id).expect("a task has only sources of its wave");
         source.task = task;
-        if task.is_none() {
+        if task.is_none() && source.is_lost {
+            self.missing.insert(id);
+        } else if task.is_none() {
             let pending = self.pending.entry(source.worker).or_default();
             pending.sources.insert(id);
             pending.bytes = pending.bytes.wrapping_add(source.bytes);
@@ -137,6 +166,7 @@ impl WaveState {
     }
 
     fn take_pending(&mut self, id: MapOutputId) {
+        self.missing.remove(&id);
         if let Some(source) = self.sources.get(&id)
             && let Some(pending) = self.pending.get_mut(&source.worker)
             && pending.sources.remove(&id)
@@ -148,10 +178,10 @@ impl WaveState {
         }
     }
 
-    /// Panics unless every source is pending or in one task, and no task has outlived its
-    /// broadcast. Returns the numbers of sources and of finished tasks.
+    /// Panics unless every source is pending, missing or in one task, and no task has outlived
+    /// its broadcast. Returns the numbers of sources and of finished tasks.
     pub fn check(&self) -> (usize, usize) {
-        let mut counted = 0;
+        let mut counted = self.missing.len();
         for (&worker, Pending { sources, bytes }) in &self.pending {
             let sources = sources.iter().map(|id| &self.sources[id]);
             assert!(sources.clone().all(|it| (it.worker, it.task) == (worker, None)));
@@ -178,7 +208,7 @@ mod tests {
     fn a_source_is_in_one_task_at_most() {
         let (mut wave, source, worker) = (WaveState::default(), MapOutputId(1), NodeId(0));
         let segment = Segment { partition: 0, bytes: 10, totals: RecordTotals::default() };
-        wave.add_source(source, worker, &[segment]);
+        wave.add_source(source, worker, &[segment], None);
 
         let task = StageMapTask { worker, sources: vec![source], digest: 0, running_since: None };
         assert!(!wave.add_task(MapOutputId(2), StageMapTask { worker: NodeId(1), ..task.clone() }));
@@ -190,5 +220,24 @@ mod tests {
         assert_eq!(wave.pending()[&worker].bytes, 10);
         wave.remove_source(source);
         assert!(wave.pending().is_empty());
+    }
+
+    #[test]
+    fn a_replacement_is_mapped_only_once_the_task_that_read_the_original_is_gone() {
+        let [lost, replacement, task] = [1, 2, 3].map(MapOutputId);
+        let (mut wave, worker, other) = (WaveState::default(), NodeId(0), NodeId(1));
+        wave.add_source(lost, worker, &[], None);
+        wave.add_task(
+            task,
+            StageMapTask { worker, sources: vec![lost], digest: 0, running_since: None },
+        );
+        wave.set_lost(lost, true);
+        wave.add_source(replacement, other, &[], Some(lost));
+        assert!(wave.pending().is_empty() && wave.missing.is_empty());
+
+        wave.remove_task(task);
+        assert!(wave.pending().keys().eq([&other]) && wave.missing.contains(&lost));
+        wave.remove_source(lost);
+        assert_eq!((wave.missing.len(), wave.check()), (0, (1, 0)));
     }
 }

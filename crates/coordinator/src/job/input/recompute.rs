@@ -1,0 +1,60 @@
+//! Recomputing a lost map output, so that the waves which are done with it need not be redone.
+//!
+//! A map output spans waves. If it were simply invalidated, every stage map that has read it would be
+//! too, those would need their other sources again, and so on back to the first wave. But a
+//! deterministic mapper makes the same records from the same split. So the lost output's splits are
+//! mapped again, each exactly as before, into *replacements* that stand for it from then on. The
+//! stage maps that have read it count as having read those, and the others wait for them.
+//!
+//! If a split turns out otherwise than before, the lost output is invalidated after all. None of this
+//! outlives the leader, to whose successor a replacement is a map output like any other.
+
+use super::*;
+
+impl MapStage {
+    /// Has the splits of a map output mapped again, without taking it out of the job.
+    pub fn recompute(&mut self, id: MapOutputId) {
+        let Some(lineage) = self.outputs.remove(&id) else { return };
+        for split in &lineage.splits {
+            self.input.mark_lost(split, id);
+            self.release(split);
+        }
+        self.lost.insert(id, lineage);
+        self.events.push(MapEvent::Lost(id));
+    }
+
+    /// The lost map output that these splits are of, if each is one of its splits and has the same
+    /// first and last record as before.
+    pub(super) fn replaced_by(&self, splits: &[FlushedSplit]) -> Option<MapOutputId> {
+        let of = self.input.lost(&splits.first()?.split)?.of;
+        let is_same = |FlushedSplit { split, boundaries, .. }: &FlushedSplit| {
+            self.input.lost(split) == Some(LostSplit { of, boundaries: *boundaries })
+        };
+        splits.iter().all(is_same).then_some(of)
+    }
+
+    /// Notes that some splits of a lost map output are in a replacement, and says whether all are.
+    pub(super) fn replace(&mut self, of: MapOutputId, splits: &[Split]) -> bool {
+        splits.iter().for_each(|split| self.input.unmark_lost(split));
+        let missing = &mut self.lost.get_mut(&of).expect("its splits were marked").splits;
+        missing.retain(|split| !splits.contains(split));
+        missing.is_empty() && self.forget_lost(of).is_some()
+    }
+
+    /// Invalidates a lost map output. Its replacements stay, as ordinary map outputs.
+    pub(super) fn stop_recomputing(&mut self, cx: &mut Context, id: MapOutputId) {
+        let Some(missing) = self.forget_lost(id) else { return };
+        for split in missing {
+            self.input.unmark_lost(&split);
+            self.revoke(cx, &split);
+        }
+        self.events.push(MapEvent::Invalidated(id));
+    }
+
+    /// Returns the splits that are in no replacement.
+    fn forget_lost(&mut self, id: MapOutputId) -> Option<Vec<Split>> {
+        let Lineage { splits, accumulators } = self.lost.remove(&id)?;
+        accumulators.labels.iter().for_each(|label| self.labels.remove(label));
+        Some(splits)
+    }
+}
