@@ -33,7 +33,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [What a worker keeps on disk](store.md), and [resuming an upload](resuming-uploads.md)
 - [The torture test](torture.md), [fuzzing](fuzzing.md), [a review](review.md) and [the independent check](independent-check.md)
 - [A plain model of the counting rules](plain-model.md), and the wrong answer that called for it
-- [Faults in a staged job](faults-in-stages.md)
+- [Faults in a staged job](faults-in-stages.md), and [keeping finished waves when a worker is lost](recomputation.md)
 - [Telling a slow disk from a dead link](slow-disks.md), and [long messages on slow links](slow-control-links.md)
 - [Machines that are slow and not dead](sick-machines.md)
 - [Separate machines](separate-machines.md), and [a worker that only the leader can reach](unreachable-workers.md)

@@ -24,7 +24,9 @@
 //! 1. Attempts and map outputs claim each byte of the input at most once, and the records of
 //!    neighbouring splits join up.
 //! 2. A map output is used whole or not at all. When one is invalidated it leaves every partition,
-//!    its input is mapped again, and every part that was made from it is made again.
+//!    its input is mapped again, and every part that was made from it is made again. Only a
+//!    deterministic mapper's may be [recomputed](input) instead, and each wave then reads either it
+//!    or its replacements.
 //! 3. A part counts only if its digest names exactly the map outputs in its partition, and its
 //!    record totals are the sum of theirs.
 //! 4. In a plan of several stages, each stage maps each wave of each map output exactly once, and

@@ -1,0 +1,35 @@
+# Keeping finished waves when a worker is lost
+
+**Problem.** A map output spans waves, and a stage map reads several map outputs. When a worker was lost, one
+of its map outputs was still needed, so it was invalidated. That dropped the stage maps that had read it, whose
+other sources were then needed too, and so on back to the first wave. All of the worker's input was mapped
+again, and every wave went through both stages and was copied again.
+
+## Options
+
+**Sealing waves.** Freeze a durable wave's parts with the input ranges that they cover, and ignore those ranges'
+records in it afterwards. We designed this first, and did not build it. A map output mixes splits, so the leader
+cannot tell a repeated record from a late one unless the workers report each split's keys. A split that guessed
+its first record wrong could be sealed in before its file was verified. A seal must be undone for a late record,
+a new label or a lost part. And a wave that is not yet durable gains nothing, though its first stage is done.
+
+**Recomputing the map output,** as Spark does from a partition's lineage. This is what was built. The lost
+output's splits are mapped again, each exactly as before and into a map output of its own. Wherever a stage map
+has read the lost output, it counts as having read these replacements. Wherever none has, they are read.
+
+- No wave is frozen, so late records, new labels and lost parts are handled as they always were.
+- Only the map outputs that some wave still needs are recomputed. That follows from their segments, and does
+  not depend on any file telling the truth about its order.
+- If a split begins or ends at another record than before, the lost output is invalidated after all.
+- Nothing is replicated, and workers know nothing of it. To a new leader a replacement is an ordinary map output.
+  It finds the results of the finished waves stale and makes them again, which is slow and safe.
+- The job must say that its mapper is deterministic. The leader cannot check that, since records are combined.
+- A map output with no closed wave is invalidated as before, because its input can then be cut afresh.
+
+## Checks
+
+The simulator has a new kind of randomized run, with more workers lost just after a later stage has run on them.
+Its check follows splits instead of map outputs: each must be used exactly once in each of its partitions. In
+3,000 seeds a split was used from two map outputs 2,365 times. If replacements are read where the original was
+too, 418 of 1,000 seeds fail (`scripts/mutations/replacement-read-twice.patch`). If a replacement may begin at
+another record, 2 do.
