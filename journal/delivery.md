@@ -32,6 +32,11 @@ region is found by bisection on the BGZF blocks, which needs no index either.
 holder uploads the chunks that lie within its part, and stores the ragged ends as small objects,
 which a second round joins. That moves up to about one chunk per part three times.
 
+**Downloads and exports keep their own loops in the leader.** Both go through a blob's holders, and we
+looked at sharing that. But a download's loop is 25 lines, which ask the slot table for a sender and
+retry until the client has the blob. An export counts threads, runs second tries and gives a part up
+after each holder has failed once. They would share the lookup of the holders and nothing else.
+
 ## Measured
 
 All on a 32-core machine that was busy with other work (load 37 to 54), with a local disk as the

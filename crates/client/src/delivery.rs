@@ -160,7 +160,7 @@ impl Client {
             {
                 return Err(Error::InvalidReply(format!("part {part} changed its length")));
             }
-            pieces.push((place.offset, index));
+            pieces.push(index);
             staging.record(&place.name, bytes, chunks);
             let Target::Upload(upload) = &targets[&place.name] else { continue };
             for fragment in fragments {

@@ -108,8 +108,8 @@ pub trait OutputFormat: Send + Sync {
         io::copy(&mut part.reader(0), out).map(|_| Vec::new())
     }
 
-    /// Writes the index of a [`Layout::Joined`], given each part's offset and piece, in order.
-    fn write_index(&self, _pieces: Vec<(u64, Vec<u8>)>, _out: &mut dyn Write) -> io::Result<()> {
+    /// Writes the index of a [`Layout::Joined`], given each part's piece, in order.
+    fn write_index(&self, _pieces: Vec<Vec<u8>>, _out: &mut dyn Write) -> io::Result<()> {
         Ok(())
     }
 
@@ -234,7 +234,7 @@ pub fn assemble(format: &dyn OutputFormat, parts: &[PathBuf], folder: &Path) -> 
             let mut out = BufWriter::with_capacity(BUFFER_BYTES, file);
             let piece = format.write_part(part.bytes(), &header, &mut out)?;
             out.write_all(if place.ends_file { layout.trailer() } else { &[] })?;
-            out.flush().map(|()| (place.offset, piece))
+            out.flush().map(|()| piece)
         };
         write().map_err(disk(&path))
     };

@@ -18,7 +18,7 @@ const DEPTH: u32 = 6;
 
 /// Rows that follow each other and share a bin.
 #[derive(Serialize, Deserialize)]
-pub struct Chunk {
+struct Chunk {
     contig: Vec<u8>,
     bin: u32,
     /// Where the bin begins, and where the furthest of the rows ends, on the contig.
@@ -29,21 +29,29 @@ pub struct Chunk {
     rows: u64,
 }
 
-impl Chunk {
-    /// Adjusts the offsets to a file in which the chunk's part begins at `offset`.
-    pub fn move_by(&mut self, offset: u64) {
-        self.offsets.start += virtual_offset(offset, 0);
-        self.offsets.end += virtual_offset(offset, 0);
-    }
+/// The chunks of a stretch of a file, with offsets from the stretch's own start.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Chunks {
+    chunks: Vec<Chunk>,
+    /// The length of the stretch.
+    bytes: u64,
 }
 
-/// The chunks of a part, with offsets from the part's own start.
-pub fn find_chunks(part: impl Read) -> io::Result<Vec<Chunk>> {
-    let mut chunks: Vec<Chunk> = Vec::new();
-    let bytes = for_each_place(part, |contig, positions, start| {
+impl Chunks {
+    /// Reads a stretch of BGZF blocks.
+    pub fn find(text: impl Read) -> io::Result<Chunks> {
+        let mut found = Chunks::default();
+        let bytes =
+            for_each_place(text, |contig, place, start| found.add_row(contig, place, start))?;
+        Ok(found.ending_at(bytes))
+    }
+
+    /// Adds the next row, whose `REF` has these `positions` and which begins at the virtual offset
+    /// `start`.
+    pub fn add_row(&mut self, contig: &[u8], positions: Range<u64>, start: u64) {
         let reach = positions.end;
         let (bin, bin_start) = bin_of(positions);
-        if let Some(last) = chunks.last_mut() {
+        if let Some(last) = self.chunks.last_mut() {
             if last.bin == bin && last.contig == contig {
                 (last.reach, last.rows) = (last.reach.max(reach), last.rows + 1);
                 return;
@@ -51,12 +59,30 @@ pub fn find_chunks(part: impl Read) -> io::Result<Vec<Chunk>> {
             last.offsets.end = start;
         }
         let contig = contig.to_vec();
-        chunks.push(Chunk { contig, bin, bin_start, reach, offsets: start..start, rows: 1 });
-    })?;
-    if let Some(last) = chunks.last_mut() {
-        last.offsets.end = virtual_offset(bytes, 0);
+        self.chunks.push(Chunk { contig, bin, bin_start, reach, offsets: start..start, rows: 1 });
     }
-    Ok(chunks)
+
+    /// Ends the last row, and the stretch, after so many bytes.
+    pub fn ending_at(mut self, bytes: u64) -> Chunks {
+        if let Some(last) = self.chunks.last_mut() {
+            last.offsets.end = virtual_offset(bytes, 0);
+        }
+        Chunks { bytes, ..self }
+    }
+
+    /// Adds the stretch that follows this one.
+    pub fn append(&mut self, mut next: Chunks) {
+        let shift = virtual_offset(self.bytes, 0);
+        for Chunk { offsets, .. } in &mut next.chunks {
+            *offsets = offsets.start + shift..offsets.end + shift;
+        }
+        if self.chunks.is_empty() {
+            self.chunks = next.chunks
+        } else {
+            self.chunks.extend(next.chunks)
+        }
+        self.bytes += next.bytes;
+    }
 }
 
 /// The number of the first bin of a level.
@@ -75,8 +101,8 @@ fn bin_of(positions: Range<u64>) -> (u32, u64) {
     (1..=DEPTH).rev().find_map(holding).unwrap_or((0, 0))
 }
 
-/// Writes the index of a file that has these chunks, in this order.
-pub fn write(chunks: &[Chunk], mut file: impl Write) -> io::Result<()> {
+/// Writes the index of a whole file.
+pub fn write(Chunks { chunks, .. }: &Chunks, mut file: impl Write) -> io::Result<()> {
     let contigs: Vec<_> = chunks.chunk_by(|a, b| a.contig == b.contig).collect();
     let names: Vec<u8> =
         contigs.iter().flat_map(|contig| contig[0].contig.iter().copied().chain([0])).collect();

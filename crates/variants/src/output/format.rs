@@ -1,6 +1,6 @@
 //! The two formats in which the analyst can get the parts.
 
-use super::csi::{self, Chunk};
+use super::csi::{self, Chunks};
 use super::lines::Header;
 use super::{parquet, select};
 use crate::bgzf::{self, END_MARKER};
@@ -47,7 +47,7 @@ impl OutputFormat for Format {
     ) -> io::Result<Vec<u8>> {
         match self {
             Format::Vcf => {
-                let chunks = csi::find_chunks(Tee { from: part.reader(0), to: out })?;
+                let chunks = Chunks::find(Tee { from: part.reader(0), to: out })?;
                 postcard::to_stdvec(&chunks).map_err(io::Error::other)
             }
             Format::Parquet => {
@@ -58,12 +58,10 @@ impl OutputFormat for Format {
         }
     }
 
-    fn write_index(&self, pieces: Vec<(u64, Vec<u8>)>, out: &mut dyn Write) -> io::Result<()> {
-        let mut chunks = Vec::new();
-        for (offset, piece) in pieces {
-            let mut of_part: Vec<Chunk> = postcard::from_bytes(&piece).map_err(io::Error::other)?;
-            of_part.iter_mut().for_each(|chunk| chunk.move_by(offset));
-            if chunks.is_empty() { chunks = of_part } else { chunks.extend(of_part) }
+    fn write_index(&self, pieces: Vec<Vec<u8>>, out: &mut dyn Write) -> io::Result<()> {
+        let mut chunks = Chunks::default();
+        for piece in pieces {
+            chunks.append(postcard::from_bytes(&piece).map_err(io::Error::other)?);
         }
         csi::write(&chunks, out)
     }
