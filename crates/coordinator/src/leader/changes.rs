@@ -2,9 +2,9 @@
 //! for it.
 
 use super::Leader;
-use crate::access::output_entry;
+use crate::meta::access::output_entry;
+use crate::meta::{Change, MetaState};
 use crate::meta::{Origin, output_name};
-use crate::{Change, MetaState};
 use sluice_protocol::{Action, AuditEntry, Resource, Setting};
 
 impl Leader {
@@ -32,15 +32,13 @@ impl Leader {
             }
             _ => {}
         }
-        let cluster = &mut self.cluster;
-        self.jobs.applied(cluster, change);
+        self.jobs.applied(&mut self.cluster, change);
         if let Change::Submit { .. } | Change::End { .. } = change {
-            self.attachments.follow_jobs(cluster);
-            self.attachments.deliver(cluster, &mut self.jobs);
+            self.deliver_attachments();
         }
         if let Some(request_id) = request_id {
             if let Change::Add { .. } = change {
-                cluster.replicas.release(request_id.flow());
+                self.cluster.replicas.release(request_id.flow());
             }
             let reply = verdict.and_then(|()| self.answer_to(change));
             self.cluster.reply(request_id, reply);

@@ -15,16 +15,17 @@ mod rights;
 mod sessions;
 mod transfers;
 
-use crate::attachments::Attachments;
-use crate::backup::Backups;
+use crate::cluster::quota::Quotas;
+use crate::cluster::reachability::ReachabilityProbes;
+use crate::cluster::replicas::Replicas;
+use crate::cluster::workers::WorkerRegistry;
 use crate::cluster::{Cluster, RequestId};
-use crate::data::{Operation, PendingUploads, Repair, Replicas};
+use crate::data::{Operation, PendingUploads, Repair};
 use crate::job::Jobs;
-use crate::loans::Loans;
+use crate::meta::backup::Backups;
 use crate::network::{Flow, NodeId, SlotTable};
-use crate::quota::Quotas;
-use crate::reachability::ReachabilityProbes;
-use crate::workers::WorkerRegistry;
+use crate::transfers::attachments::Attachments;
+use crate::transfers::loans::Loans;
 use crate::{Admission, Change, MetaState, Settings};
 use rand::{SeedableRng, rngs::StdRng};
 use rustc_hash::FxHashMap;
@@ -152,16 +153,14 @@ impl Leader {
             selectivity: BTreeMap::new(),
             rng: StdRng::from_seed(seed),
             next_id: first_id,
-            demands: Default::default(),
+            missing_files: Default::default(),
             commands: VecDeque::new(),
             proposed: VecDeque::new(),
             unaudited: Vec::new(),
         };
-        let mut attachments = Attachments::default();
-        attachments.follow_jobs(&mut cluster);
         Leader {
             term,
-            attachments,
+            attachments: Attachments::default(),
             jobs: Jobs::inherit(&mut cluster),
             cluster,
             operations: BTreeMap::new(),
@@ -226,8 +225,7 @@ impl Leader {
         self.cluster.table.tick(now);
         self.avoid_unreachable_workers();
         self.jobs.tick(&mut self.cluster);
-        self.attachments.deliver(&mut self.cluster, &mut self.jobs);
-        self.cluster.meet_demands(&mut self.jobs);
+        self.deliver_attachments();
         self.advance_operations();
         self.wake_watchers();
         if self.cluster.is_settled() {

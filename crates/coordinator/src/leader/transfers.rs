@@ -2,10 +2,10 @@
 //! transfer's outcome goes to whoever asked for it.
 
 use super::Leader;
+use crate::cluster::workers::Reach;
 use crate::cluster::{Cluster, RequestId};
-use crate::loans::Loans;
 use crate::network::{Action, Flow, NodeId, Outcome, Route};
-use crate::workers::Reach;
+use crate::transfers::loans::Loans;
 use sluice_protocol::*;
 
 impl Leader {
@@ -57,6 +57,16 @@ impl Leader {
                 self.run_table();
             }
             self.jobs.reconsider();
+        }
+    }
+
+    pub(super) fn deliver_attachments(&mut self) {
+        let Leader { cluster, jobs, attachments, .. } = self;
+        if cluster.end_waits_for_files() {
+            jobs.reconsider();
+        }
+        for (job, reason) in attachments.deliver(cluster, |job| jobs.is_mapping(job)) {
+            jobs.with(cluster, job, |job, cluster| job.stall(cluster, reason));
         }
     }
 
