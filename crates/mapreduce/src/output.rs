@@ -2,11 +2,16 @@
 //!
 //! An [`OutputFormat`] works on one part at a time, so that every worker can write the parts that
 //! it holds, side by side with the others. The functions here do the same on one machine.
+//!
+//! A part need not look like what the user gets. It is copied through the switch before the commit,
+//! so a job does well to keep it compact, and to *render* it in [`OutputFormat::write_part`]. The
+//! engine begins that while the job still runs, on the workers' own disks.
 
 use crate::{Failure, Job, ReadAt, Result, Selection, disk};
 use rayon::prelude::*;
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -22,7 +27,8 @@ pub enum Layout {
         /// The end of their names.
         extension: String,
     },
-    /// One file of all parts in a row, and an index. Each part must keep its length.
+    /// One file of all parts in a row, and an index. A part's place is known only once those before
+    /// it have been rendered.
     Joined {
         /// The file's name.
         name: &'static str,
@@ -45,7 +51,7 @@ pub struct Placement {
 }
 
 impl Layout {
-    /// The places of parts that have these lengths.
+    /// The places of parts that have these lengths once they are rendered.
     pub fn place(&self, lengths: &[u64]) -> Vec<Placement> {
         let mut end = 0u64;
         let place = |(part, bytes): (usize, &u64)| match self {
@@ -98,7 +104,11 @@ pub trait OutputFormat: Send + Sync {
         Ok(Vec::new())
     }
 
-    /// Writes a part as the user is to get it, and returns its piece of the index.
+    /// Renders a part: writes it as the user is to get it, and returns its piece of the index. It
+    /// may use rayon, whose pool has the threads that this machine allows.
+    ///
+    /// Before the commit it is called with an empty `header`, and that work is used if
+    /// [`OutputFormat::read_header`] then gives the same.
     fn write_part(
         &self,
         part: PartBytes<'_>,
@@ -165,7 +175,17 @@ pub struct PartBytes<'a> {
 impl<'a> PartBytes<'a> {
     /// Reads from `offset` to the end.
     pub fn reader(self, offset: u64) -> impl Read + 'a {
-        BufReader::with_capacity(BUFFER_BYTES, PartReader { file: self.file, offset })
+        let rest = PartReader { file: self.file, offset }.take(self.bytes.saturating_sub(offset));
+        BufReader::with_capacity(BUFFER_BYTES, rest)
+    }
+
+    /// Reads a range, and nothing else.
+    pub fn read(self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        if range.start > range.end || range.end > self.bytes {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        PartReader { file: self.file, offset: range.start }.read_exact(&mut bytes).map(|()| bytes)
     }
 }
 
@@ -210,35 +230,43 @@ impl ReadAt for PartFile {
 }
 
 /// Turns the parts, given in order, into the files that the user sees in `folder`. It may move
-/// them.
+/// them, and makes temporary files beside them.
 pub fn assemble(format: &dyn OutputFormat, parts: &[PathBuf], folder: &Path) -> Result<()> {
-    let length = |part: &PathBuf| Ok(part.metadata().map_err(disk(part))?.len());
-    let layout = format.layout();
-    let places = layout.place(&parts.iter().map(length).collect::<Result<Vec<_>>>()?);
-    if format.is_verbatim() {
-        let rename = |(part, place): (&PathBuf, &Placement)| {
-            fs::rename(part, folder.join(&place.name)).map_err(disk(part))
-        };
-        return parts.iter().zip(&places).try_for_each(rename);
-    }
     let header = match parts.first().filter(|_| format.needs_header()) {
         Some(first) => format.read_header(PartFile::open(first)?.bytes()).map_err(disk(first))?,
         None => Vec::new(),
     };
-    let write = |(part, place): (&PathBuf, &Placement)| {
-        let (part, path) = (PartFile::open(part)?, folder.join(&place.name));
+    let render = |part: &PathBuf| {
+        if format.is_verbatim() {
+            return Ok((part.clone(), Vec::new()));
+        }
+        let (path, part) = (part.with_extension("rendered"), PartFile::open(part)?);
+        let mut out = BufWriter::with_capacity(BUFFER_BYTES, File::create(&path).map_err(disk(&path))?);
+        let piece = format.write_part(part.bytes(), &header, &mut out);
+        let piece = piece.and_then(|piece| out.flush().map(|()| piece)).map_err(disk(&path))?;
+        Ok((path, piece))
+    };
+    let (rendered, pieces): (Vec<_>, _) = parts.par_iter().map(render).collect::<Result<_>>()?;
+
+    let length = |path: &PathBuf| Ok(path.metadata().map_err(disk(path))?.len());
+    let layout = format.layout();
+    let places = layout.place(&rendered.iter().map(length).collect::<Result<Vec<_>>>()?);
+    let write = |(rendered, place): (&PathBuf, &Placement)| {
+        let path = folder.join(&place.name);
         let write = || {
             fs::create_dir_all(path.with_file_name(""))?;
+            if let Layout::Separate { .. } = layout {
+                return fs::rename(rendered, &path);
+            }
             let mut file = File::options().write(true).create(true).truncate(false).open(&path)?;
             file.seek(SeekFrom::Start(place.offset))?;
-            let mut out = BufWriter::with_capacity(BUFFER_BYTES, file);
-            let piece = format.write_part(part.bytes(), &header, &mut out)?;
-            out.write_all(if place.ends_file { layout.trailer() } else { &[] })?;
-            out.flush().map(|()| piece)
+            io::copy(&mut File::open(rendered)?, &mut file)?;
+            file.write_all(if place.ends_file { layout.trailer() } else { &[] })?;
+            fs::remove_file(rendered)
         };
         write().map_err(disk(&path))
     };
-    let pieces = parts.par_iter().zip(&places).map(write).collect::<Result<Vec<_>>>()?;
+    rendered.par_iter().zip(&places).try_for_each(write)?;
     let Layout::Joined { index, .. } = layout else { return Ok(()) };
     let path = folder.join(index);
     let file = File::create(&path);

@@ -17,8 +17,7 @@ pub const END_MARKER: &[u8; 28] =
 const TRAILER_BYTES: usize = 8;
 /// Leaves room for text that does not compress.
 const TEXT_BYTES: usize = 0xff00;
-/// Parts cross the switch at the very end of a job, where a byte costs more than the time to save
-/// it.
+/// The default of `bgzip`.
 const LEVEL: i32 = 6;
 
 /// A place in the inflated data, as indexes give it: the block's offset in the file, then the
@@ -100,26 +99,32 @@ pub struct Writer<W> {
     /// What is yet to be written. Append to it, and call [`Writer::drain`] now and then.
     pub text: Vec<u8>,
     out: W,
+    written_bytes: u64,
     deflater: Option<Compressor>,
     block: Vec<u8>,
 }
 
 impl<W: Write> Writer<W> {
     pub fn new(out: W) -> Writer<W> {
-        Writer { text: Vec::new(), out, deflater: None, block: Vec::new() }
+        Writer { text: Vec::new(), out, written_bytes: 0, deflater: None, block: Vec::new() }
     }
 
     /// Writes the blocks that are full.
     pub fn drain(&mut self) -> io::Result<()> {
-        self.write(self.text.len() / TEXT_BYTES * TEXT_BYTES)
+        self.write_blocks(self.text.len() / TEXT_BYTES * TEXT_BYTES)
     }
 
-    /// Writes all that is left.
-    pub fn finish(mut self) -> io::Result<()> {
-        self.write(self.text.len())
+    /// Where the next text will lie, if the writer has been drained.
+    pub fn virtual_offset(&self) -> u64 {
+        virtual_offset(self.written_bytes, self.text.len())
     }
 
-    fn write(&mut self, bytes: usize) -> io::Result<()> {
+    /// Writes all that is left, and returns the length of all blocks.
+    pub fn finish(mut self) -> io::Result<u64> {
+        self.write_blocks(self.text.len()).map(|()| self.written_bytes)
+    }
+
+    fn write_blocks(&mut self, bytes: usize) -> io::Result<()> {
         for text in self.text[..bytes].chunks(TEXT_BYTES) {
             let level = CompressionLvl::new(LEVEL).unwrap_or_default();
             let deflater = self.deflater.get_or_insert_with(|| Compressor::new(level));
@@ -135,8 +140,20 @@ impl<W: Write> Writer<W> {
                 &((text.len() as u64) << 32 | u64::from(crc32(text))).to_le_bytes(),
             );
             self.out.write_all(block)?;
+            self.written_bytes += block.len() as u64;
         }
         self.text.drain(..bytes);
+        Ok(())
+    }
+}
+
+impl<W: Write> Write for Writer<W> {
+    fn write(&mut self, text: &[u8]) -> io::Result<usize> {
+        self.text.extend_from_slice(text);
+        self.drain().map(|()| text.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
 }

@@ -79,10 +79,11 @@ fn count_in_stages(samples: usize, reads: impl Iterator<Item = (usize, String)>)
     let (broadcast, _) =
         stage_reduce(job, 0, partition, &input(&map_stage(0, None), None)).unwrap();
     let answers = map_stage(1, Some(&broadcast));
-    let mut part = std::fs::File::create(path("part.gz")).unwrap();
+    let mut part = std::fs::File::create(path("part")).unwrap();
     stage_finish(job, partition, &input(&answers, Some(&broadcast)), &mut part).unwrap();
+    job.assemble(&[path("part")], folder.path()).unwrap();
     let peak = PEAK.load(Relaxed) - before;
-    (peak, number_from("gzip -dc part.gz | grep -vc '^#'", folder.path()))
+    (peak, number_from("gzip -dc variants.vcf.gz | grep -vc '^#'", folder.path()))
 }
 
 /// The number that a script prints.

@@ -1,13 +1,14 @@
 //! The two formats in which the analyst can get the parts.
 
+use super::compact::Part;
 use super::csi::{self, Chunks};
 use super::lines::Header;
-use super::{parquet, select};
-use crate::bgzf::{self, END_MARKER};
+use super::{parquet, render, select};
+use crate::bgzf::END_MARKER;
 use crate::options::Format;
 use crate::selection::inline_bed_files;
 use sluice_mapreduce::{Layout, OutputFormat, PartBytes, Selection};
-use std::io::{self, Read, Write};
+use std::io::{self, BufWriter, Write};
 
 impl OutputFormat for Format {
     fn name(&self) -> String {
@@ -34,7 +35,11 @@ impl OutputFormat for Format {
         matches!(self, Format::Parquet)
     }
 
+    /// Only parts that are all text need this. The others name their samples themselves.
     fn read_header(&self, first: PartBytes<'_>) -> io::Result<Vec<u8>> {
+        if Part::open(first)?.columns().is_some() {
+            return Ok(Vec::new());
+        }
         let Header { samples, has_genotypes, .. } = Header::read(first)?;
         postcard::to_stdvec(&(samples, has_genotypes)).map_err(io::Error::other)
     }
@@ -45,17 +50,15 @@ impl OutputFormat for Format {
         header: &[u8],
         out: &mut (dyn Write + Send),
     ) -> io::Result<Vec<u8>> {
-        match self {
-            Format::Vcf => {
-                let chunks = Chunks::find(Tee { from: part.reader(0), to: out })?;
-                postcard::to_stdvec(&chunks).map_err(io::Error::other)
-            }
-            Format::Parquet => {
-                let (samples, has_genotypes) =
-                    postcard::from_bytes(header).map_err(io::Error::other)?;
-                parquet::write(part, samples, has_genotypes, out).map(|()| Vec::new())
-            }
+        let part = Part::open(part)?;
+        if let Format::Vcf = self {
+            return postcard::to_stdvec(&render::write_vcf(&part, out)?).map_err(io::Error::other);
         }
+        let (samples, has_genotypes) = match part.columns() {
+            Some((names, style)) => (names.iter().map(String::as_str).collect(), style.genotypes.is_some()),
+            None => postcard::from_bytes(header).map_err(io::Error::other)?,
+        };
+        parquet::write(&part, samples, has_genotypes, out).map(|()| Vec::new())
     }
 
     fn write_index(&self, pieces: Vec<Vec<u8>>, out: &mut dyn Write) -> io::Result<()> {
@@ -77,31 +80,20 @@ impl OutputFormat for Format {
     }
 
     fn select(&self, part: PartBytes<'_>, plan: &[u8], out: &mut dyn Write) -> io::Result<()> {
-        select::select(part, &postcard::from_bytes(plan).map_err(io::Error::other)?, out)
+        select::select(&Part::open(part)?, &postcard::from_bytes(plan).map_err(io::Error::other)?, out)
     }
 
     /// Standard output gets VCF text, whatever the format.
     fn print(&self, part: PartBytes<'_>, out: &mut dyn Write) -> io::Result<()> {
-        bgzf::for_each_block(part.reader(0), |_, text| out.write_all(text)).map(drop)
-    }
-}
-
-/// Writes all that is read through it, so that a part is copied and indexed in one pass.
-struct Tee<R, W> {
-    from: R,
-    to: W,
-}
-
-impl<R: Read, W: Write> Read for Tee<R, W> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let bytes = self.from.read(buffer)?;
-        self.to.write_all(&buffer[..bytes]).map(|()| bytes)
+        let mut out = BufWriter::with_capacity(1 << 16, out);
+        render::write_text(&Part::open(part)?, &mut out).and_then(|()| out.flush())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::bgzf;
 
     /// The contexts are what a client that does not run our code might send.
     #[test]

@@ -1,7 +1,8 @@
-//! From pileups to the files that the analyst gets. A part is BGZF blocks of VCF text, so the parts
-//! in a row, with an end marker, are the whole file.
+//! From pileups to the files that the analyst gets. A reducer writes its rows as a [`compact`]
+//! part. That is committed, and is rendered as VCF or Parquet when it is delivered.
 
 mod cells;
+mod compact;
 mod csi;
 mod format;
 mod genotype;
@@ -9,6 +10,7 @@ mod grid;
 mod lines;
 mod parquet;
 mod part_writer;
+mod render;
 mod row_batch;
 mod rows;
 mod select;

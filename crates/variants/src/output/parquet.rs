@@ -3,14 +3,16 @@
 //! A part covers one range of the genome, and every row group records its least and greatest
 //! `chrom` and `pos`. A query by region can therefore skip most files after reading their footers.
 
-use super::lines::{LineReader, Row};
+use super::compact::Part;
+use super::lines::Row;
+use super::render::for_each_line;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, Int64Type};
 use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::parser::parse_message_type;
-use sluice_mapreduce::{Failure, PartBytes};
+use sluice_mapreduce::Failure;
 use std::io::{self, Write};
 
 const ALLELE_COLUMNS: &str = "
@@ -44,7 +46,7 @@ const GROUP_ROWS: usize = 128 << 10;
 const GROUP_TEXT_BYTES: usize = 32 << 20;
 
 pub fn write(
-    part: PartBytes<'_>,
+    part: &Part<'_>,
     samples: Vec<&str>,
     has_genotypes: bool,
     out: &mut (dyn Write + Send),
@@ -67,11 +69,10 @@ pub fn write(
         numbers: numbers.into_iter().map(|number| (number, Vec::new())).collect(),
         genotypes: has_genotypes.then(Vec::new),
     };
-    let mut lines = LineReader::at(part, 0)?;
     let (names_bytes, mut text_bytes) =
         (group.samples.iter().map(ByteArray::len).sum::<usize>(), 0);
-    while let Some((_, line)) = lines.next()? {
-        let Some(row) = Row::parse(line)? else { continue };
+    for_each_line(part, |line| {
+        let Some(row) = Row::parse(line)? else { return Ok(()) };
         // The names come by way of the client.
         if row.columns() != group.samples.len() {
             return Err(io::Error::other(Failure::Input("these are not the job's samples".into())));
@@ -84,7 +85,8 @@ pub fn write(
             group.write(file.next_row_group()?)?;
             text_bytes = 0;
         }
-    }
+        Ok(())
+    })?;
     if !group.alleles.is_empty() {
         group.write(file.next_row_group()?)?;
     }

@@ -1,8 +1,9 @@
 //! Cuts some regions and samples out of a part, and reads little else of it.
 //!
-//! Rows are sorted, so the part is searched by bisection: a stretch of it is skipped if the rows at
-//! its two ends are on one contig and no region lies between them. This needs no index.
+//! The manifest says which blocks to read. Rows that are stored as text are searched by bisection: a
+//! stretch is skipped if the rows at its two ends are on one contig and no region lies between them.
 
+use super::compact::Part;
 use super::lines::{FIXED_COLUMNS, Header, LineReader, Row};
 use crate::bgzf::{self, BLOCK_BYTES, END_MARKER, virtual_offset};
 use crate::selection::parse_regions;
@@ -88,12 +89,27 @@ struct Mark {
 }
 
 /// Writes the header, if the part has it, and the selected rows, as BGZF blocks.
-pub fn select(part: PartBytes<'_>, plan: &Plan, out: &mut dyn Write) -> io::Result<()> {
+pub fn select(part: &Part<'_>, plan: &Plan, out: &mut dyn Write) -> io::Result<()> {
     // The plan comes from the client. A column that it names many times would multiply each line.
     if HashSet::<_>::from_iter(&plan.samples).len() < plan.samples.len() {
         return Err(io::Error::other(Failure::Input("a sample is selected twice".into())));
     }
     let mut out = bgzf::Writer::new(out);
+    select_text(part.text(), plan, &mut out)?;
+    for block in part.blocks() {
+        if block.spans().iter().any(|span| plan.wants(span.contig.as_bytes(), span.first, span.last)) {
+            block.for_each_row(|row| {
+                if plan.wants(row.contig.as_bytes(), row.position, row.position) {
+                    plan.append(&row.line()?, &mut out.text);
+                }
+                out.drain()
+            })?;
+        }
+    }
+    out.finish().map(drop)
+}
+
+fn select_text(part: PartBytes<'_>, plan: &Plan, out: &mut bgzf::Writer<impl Write>) -> io::Result<()> {
     let [start, end] =
         [0, virtual_offset(part.bytes, 0)].map(|offset| Mark { offset, place: None });
     // The stretches that are left, the earliest last.
@@ -123,7 +139,7 @@ pub fn select(part: PartBytes<'_>, plan: &Plan, out: &mut dyn Write) -> io::Resu
             }
         }
     }
-    out.finish()
+    Ok(())
 }
 
 /// A line that begins soon after this byte of the part.
@@ -191,7 +207,7 @@ mod tests {
             let plan = Plan::new(&Header::read(part).unwrap(), &selection).unwrap();
             let (mut selected, mut text) = (Vec::new(), Vec::new());
             file.1.store(0, Relaxed);
-            select(part, &plan, &mut selected).unwrap();
+            select(&Part::open(part).unwrap(), &plan, &mut selected).unwrap();
             bgzf::for_each_block(&selected[..], |_, block| text.write_all(block)).unwrap();
 
             let wanted = rows.iter().filter(|it| it.0 == contig && (first..=last).contains(&it.1));

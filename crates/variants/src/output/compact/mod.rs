@@ -1,0 +1,62 @@
+//! The form in which parts are committed. It takes about a third of the bytes of a compressed VCF,
+//! and has all that is needed to render one: no reference and no options.
+//!
+//! ```text
+//! part     = text, block…, manifest, the manifest's length, MAGIC
+//! block    = annex, body
+//! ```
+//!
+//! - The *text* is BGZF blocks of VCF, and goes into the file as it is. It is the header in the
+//!   first part, and empty in the others.
+//! - A [block](block) has a few hundred thousand cells, and can be read alone. Its *annex* has the
+//!   letters by which deletions reach past their windows, which may be gigabytes.
+//! - The [`Manifest`] names the samples, and says which positions each block covers.
+//!
+//! A part that does not end in [`MAGIC`] is all text. The first revision of the job committed such
+//! parts, and a selection is one.
+
+mod block;
+mod counts;
+mod reader;
+mod writer;
+
+pub use reader::{Block, Part};
+pub use writer::Writer;
+
+use super::Style;
+use serde::{Deserialize, Serialize};
+use std::io;
+
+/// No BGZF block ends so, since its last four bytes are a length of at most 65,536.
+const MAGIC: &[u8; 8] = b"SluiceV1";
+
+/// It is stored as compressed JSON, so that later revisions can add to it.
+#[derive(Default, Serialize, Deserialize)]
+struct Manifest {
+    samples: Vec<String>,
+    style: Style,
+    text_bytes: u64,
+    blocks: Vec<BlockEntry>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct BlockEntry {
+    annex_bytes: u64,
+    body_bytes: u64,
+    spans: Vec<Span>,
+}
+
+/// A block's rows on one contig.
+#[derive(Serialize, Deserialize)]
+pub struct Span {
+    pub contig: String,
+    /// The positions of the first and the last, from 1.
+    pub first: u64,
+    pub last: u64,
+    rows: usize,
+}
+
+/// A part is checked against its hash, so this means that it is of some other form.
+fn damaged() -> io::Error {
+    io::Error::other("this is not a part that this release of `variants` can read")
+}

@@ -1,0 +1,77 @@
+//! Renders a part as a stretch of the VCF, on many threads, or as plain lines.
+
+use super::compact::{Block, Part};
+use super::csi::Chunks;
+use super::lines::LineReader;
+use crate::bgzf;
+use rayon::prelude::*;
+use std::io::{self, Read, Write};
+
+/// So many blocks at most are rendered side by side, and held until they can be written in order.
+const MAX_BLOCKS_AT_ONCE: usize = 16;
+/// A block that is larger than this is written as it is rendered.
+const MAX_HELD_BLOCK_BYTES: u64 = 1 << 20;
+
+/// Writes BGZF blocks, and returns their piece of the index. The bytes do not depend on the number
+/// of threads.
+pub fn write_vcf(part: &Part<'_>, out: &mut dyn Write) -> io::Result<Chunks> {
+    let mut chunks = Chunks::find(Tee { from: part.text().reader(0), to: &mut *out })?;
+    let blocks = Vec::from_iter(part.blocks());
+    for blocks in blocks.chunks(rayon::current_num_threads().min(MAX_BLOCKS_AT_ONCE)) {
+        if blocks.len() == 1 || blocks.iter().any(|block| block.bytes() > MAX_HELD_BLOCK_BYTES) {
+            for block in blocks {
+                chunks.append(write_block(block, out)?);
+            }
+            continue;
+        }
+        let render = |block| {
+            let mut rendered = Vec::new();
+            write_block(block, &mut rendered).map(|chunks| (rendered, chunks))
+        };
+        for (rendered, of_block) in blocks.par_iter().map(render).collect::<io::Result<Vec<_>>>()? {
+            out.write_all(&rendered)?;
+            chunks.append(of_block);
+        }
+    }
+    Ok(chunks)
+}
+
+fn write_block(block: &Block<'_>, out: &mut dyn Write) -> io::Result<Chunks> {
+    let (mut out, mut chunks) = (bgzf::Writer::new(out), Chunks::default());
+    block.for_each_row(|row| {
+        chunks.add_row(row.contig.as_bytes(), row.positions(), out.virtual_offset());
+        row.write(&mut out)
+    })?;
+    Ok(chunks.ending_at(out.finish()?))
+}
+
+/// Writes the VCF's text, and holds no line whole.
+pub fn write_text(part: &Part<'_>, out: &mut dyn Write) -> io::Result<()> {
+    bgzf::for_each_block(part.text().reader(0), |_, text| out.write_all(text))?;
+    part.blocks().try_for_each(|block| block.for_each_row(|row| row.write(out)))
+}
+
+/// Calls `visit` with each line, less its newline.
+pub fn for_each_line(
+    part: &Part<'_>,
+    mut visit: impl FnMut(&[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut lines = LineReader::at(part.text(), 0)?;
+    while let Some((_, line)) = lines.next()? {
+        visit(line)?;
+    }
+    part.blocks().try_for_each(|block| block.for_each_row(|row| visit(&row.line()?)))
+}
+
+/// Writes all that is read through it, so that text is copied and indexed in one pass.
+struct Tee<R, W> {
+    from: R,
+    to: W,
+}
+
+impl<R: Read, W: Write> Read for Tee<R, W> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.from.read(buffer)?;
+        self.to.write_all(&buffer[..bytes]).map(|()| bytes)
+    }
+}
