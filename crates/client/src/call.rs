@@ -261,6 +261,7 @@ fn changes_something(request: &Request) -> bool {
         | Dataset(_)
         | Fetch(_)
         | Export(_)
+        | RenderAhead { .. }
         | Probe
         | Backup { .. }
         | Sharings

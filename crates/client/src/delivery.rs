@@ -1,19 +1,24 @@
 //! Puts a data set, a job's output or a piece of that output where the user wants it.
 //!
 //! The workers that hold an output's parts write them straight to the destination, side by side.
-//! The client makes the empty files beforehand, and afterwards adds the index and publishes.
+//! If the parts go into one file, the holders first render them, so that each one's place is known.
+//! The client makes the empty files in between, and afterwards adds the index and publishes.
 
 use crate::download::below;
 use crate::error::{Error, Result, at};
 use crate::export::{Output, blocking};
 use crate::{Client, Destination, StagingFolder};
-use sluice_mapreduce::{Host, Layout, PartFile, Registry, assemble, disk};
-use sluice_protocol::{Dataset, ExportStep, Exported, Program, Selection, Target, Written};
+use sluice_mapreduce::{Host, Layout, PartFile, Placement, Registry, assemble, disk};
+use sluice_protocol::{
+    Dataset, ExportStep, Exported, Program, Rendering, Selection, Target, Written,
+};
+use sluice_storage::Renderings;
 use std::collections::BTreeMap;
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 impl Client {
     /// Fetches a data set. If it is a job's output, `registry` must know that job.
@@ -98,7 +103,18 @@ impl Client {
         let through_client =
             (by_name.layout(), by_name.is_verbatim()) != (format.layout(), format.is_verbatim());
         let (kind, format) = (program.kind, format.into());
-        Ok(Output { dataset, kind, format, destination: None, scratch, through_client })
+        let (revision, renderings) =
+            (registry.revision(&kind)?, Arc::new(Renderings::new(scratch.clone())));
+        Ok(Output {
+            dataset,
+            kind,
+            revision,
+            format,
+            destination: None,
+            scratch,
+            renderings,
+            through_client,
+        })
     }
 
     /// Downloads what is selected of each part, and returns the files that hold any of it.
@@ -133,13 +149,34 @@ impl Client {
         }
     }
 
+    async fn render(&mut self, output: &Output, header: &[u8]) -> Result<Vec<Rendering>> {
+        let steps = (0..output.dataset.files.len() as u32).map(|part| (part, ExportStep::Render));
+        let rendering = |result| match result {
+            Exported::Rendered(rendering) => Ok(rendering),
+            _ => Err(Error::InvalidReply("expected a part to have been rendered".into())),
+        };
+        self.export(output, header.into(), steps.collect())
+            .await?
+            .into_iter()
+            .map(rendering)
+            .collect()
+    }
+
     async fn deliver(&mut self, output: Output, mut staging: StagingFolder) -> Result<()> {
         let header = match output.format.needs_header() {
             true => self.context(&output, ExportStep::ReadHeader).await?,
             false => Vec::new(),
         };
-        let lengths = Vec::from_iter(output.dataset.files.iter().map(|file| file.bytes));
         let layout = output.format.layout();
+        let renderings = match layout {
+            Layout::Joined { .. } => self.render(&output, &header).await?,
+            Layout::Separate { .. } => Vec::new(),
+        };
+        // A file of one part need not be known to the byte.
+        let lengths =
+            Vec::from_iter(output.dataset.files.iter().enumerate().map(|(part, file)| {
+                renderings.get(part).map_or(file.bytes, |rendering| rendering.bytes)
+            }));
         let places = layout.place(&lengths);
         let ends = places.iter().zip(&lengths).filter(|(place, _)| place.ends_file);
         let files = ends.map(|(place, bytes)| (place.name.clone(), place.offset + bytes)).collect();
@@ -147,7 +184,9 @@ impl Client {
 
         let steps = (0..).zip(&places).map(|(part, place)| {
             let target = targets[&place.name].clone();
-            (part, ExportStep::Write { target, offset: place.offset, ends_file: place.ends_file })
+            let Placement { offset, ends_file, .. } = *place;
+            let expected = renderings.get(part as usize).copied();
+            (part, ExportStep::Write { target, offset, ends_file, expected })
         });
         let results = self.export(&output, header, steps.collect()).await?;
         let mut pieces = Vec::new();

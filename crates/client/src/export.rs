@@ -6,10 +6,10 @@ use crate::requests::done;
 use crate::{Client, Notice};
 use rayon::prelude::*;
 use sluice_exchange::{Incoming, ItemStore, Outgoing};
-use sluice_mapreduce::{OutputFormat, PartBytes, PartFile, catching_panics, disk};
+use sluice_mapreduce::{OutputFormat, PartFile, catching_panics, disk};
 use sluice_protocol::*;
-use sluice_storage::{Writer, run_step};
-use std::collections::BTreeMap;
+use sluice_storage::{Exporter, RenderingKey, Renderings, Writer};
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -23,11 +23,15 @@ const BATCH_BYTES: u64 = 1 << 30;
 pub(crate) struct Output {
     pub dataset: Dataset,
     pub kind: String,
+    /// The revision of that kind of job in this program.
+    pub revision: u32,
     pub format: Arc<dyn OutputFormat>,
     /// Where it is being delivered, if the workers are to write it.
     pub destination: Option<String>,
     /// A folder for temporary files.
     pub scratch: PathBuf,
+    /// What this machine has rendered there.
+    pub renderings: Arc<Renderings>,
     /// Whether every part is downloaded, without asking its holders to do the work.
     pub through_client: bool,
 }
@@ -55,6 +59,7 @@ impl Client {
         let tasks = Vec::from_iter((0..).zip(steps).map(task));
         let setup = ExportSetup {
             kind: output.kind.clone(),
+            revision: output.revision,
             format: output.format.name(),
             context,
             prefixes: None,
@@ -73,24 +78,27 @@ impl Client {
             return Err(mistake.clone().into());
         }
         let is_done = |task: &ExportTask| matches!(results.get(&task.id), Some(Ok(_)));
-        let left = Vec::from_iter(tasks.iter().filter(|task| !is_done(task)).cloned());
+        let mut left = VecDeque::from_iter(tasks.iter().filter(|task| !is_done(task)).cloned());
         if let Some(failure) = failures.next() {
             let (parts, all) = (left.len(), tasks.len());
             (self.observer)(Notice::Detour(format!(
                 "{parts} of {all} parts go through this machine, which is slower ({failure})"
             )));
         }
-        let mut left = left.into_iter().peekable();
-        while left.peek().is_some() {
+        while !left.is_empty() {
             let mut bytes = 0u64;
-            let mut has_room = |task: &ExportTask| {
+            let mut has_room = |task: &mut ExportTask| {
                 let had_room = bytes < BATCH_BYTES;
                 bytes = bytes.saturating_add(output.dataset.files[task.part as usize].bytes);
                 had_room
             };
-            let batch = Vec::from_iter(std::iter::from_fn(|| left.next_if(&mut has_room)));
-            let made = self.export_here(output, setup.clone(), batch).await?;
-            results.extend(made.into_iter().map(|(id, exported)| (id, Ok(exported))));
+            let batch = Vec::from_iter(std::iter::from_fn(|| left.pop_front_if(&mut has_room)));
+            for (task, made) in self.export_here(output, setup.clone(), batch).await? {
+                match made {
+                    Some(exported) => _ = results.insert(task.id, Ok(exported)),
+                    None => left.push_back(task),
+                }
+            }
         }
         Ok(results.into_values().flatten().collect())
     }
@@ -142,18 +150,30 @@ impl Client {
         Ok(std::mem::take(&mut results.state().ended))
     }
 
-    /// Downloads the tasks' parts, and does what their holders would have done.
+    /// Downloads the tasks' parts, and does what their holders would have done. A part that has been
+    /// rendered here is not downloaded again. If that rendering proves damaged, it is dropped, and
+    /// the task has no result.
     async fn export_here(
         &mut self,
         output: &Output,
         setup: Arc<ExportSetup>,
         tasks: Vec<ExportTask>,
-    ) -> Result<Vec<(u32, Exported)>> {
+    ) -> Result<Vec<(ExportTask, Option<Exported>)>> {
         let folder = tempfile::tempdir_in(&output.scratch).map_err(at(&output.scratch))?;
-        let reads_part = |task: &ExportTask| !matches!(task.step, ExportStep::Gather { .. });
-        let parts = tasks.iter().filter(|task| reads_part(task)).map(|task| {
-            let path = folder.path().join(task.id.to_string());
-            (output.dataset.files[task.part as usize].clone(), path)
+        let prepare = |task: ExportTask| {
+            let hash = output.dataset.files[task.part as usize].hash.unwrap_or_default();
+            let key = RenderingKey::new(BlobId(task.part.into()), hash, &setup);
+            let reads_part = match task.step {
+                ExportStep::Gather { .. } => false,
+                ExportStep::Write { .. } => !output.renderings.has(key),
+                _ => true,
+            };
+            let path = reads_part.then(|| folder.path().join(task.id.to_string()));
+            (task, key, path)
+        };
+        let tasks = Vec::from_iter(tasks.into_iter().map(prepare));
+        let parts = tasks.iter().filter_map(|(task, _, path)| {
+            Some((output.dataset.files[task.part as usize].clone(), path.clone()?))
         });
         let (files, paths): (_, Vec<_>) = parts.unzip();
         self.download(
@@ -163,24 +183,33 @@ impl Client {
         .await?;
 
         let (format, scratch) = (output.format.clone(), output.scratch.clone());
-        let run = move |task: &ExportTask| {
-            let path = folder.path().join(task.id.to_string());
-            let file = reads_part(task).then(|| PartFile::open(&path)).transpose()?;
-            let nothing = Vec::new();
-            let part =
-                file.as_ref().map_or(PartBytes { file: &nothing, bytes: 0 }, PartFile::bytes);
+        let renderings = output.renderings.clone();
+        let run = move |(task, key, path): (ExportTask, _, Option<PathBuf>)| {
+            let file = path.as_deref().map(PartFile::open).transpose()?;
             let selected = selected_path(&scratch, task.id);
             let mut out: Box<dyn Write> = match task.step {
                 ExportStep::Select => Box::new(File::create(&selected).map_err(disk(&selected))?),
                 _ => Box::new(std::io::sink()),
             };
-            let step =
-                || run_step(Writer::CLIENT, &*format, &setup.context, &task.step, part, &mut out);
-            let exported = catching_panics(step)?;
-            let _ = fs::remove_file(&path);
-            Ok((task.id, exported))
+            let exporter = Exporter {
+                writer: Writer::CLIENT,
+                format: &*format,
+                context: &setup.context,
+                part: file.as_ref().map(PartFile::bytes),
+                renderings: &renderings,
+                key,
+            };
+            let exported = catching_panics(|| exporter.run(&task.step, &mut out));
+            let lacked_part = path.is_none() && matches!(task.step, ExportStep::Write { .. });
+            path.map(fs::remove_file);
+            match exported {
+                Err(Failure::Retryable(_)) if lacked_part => Ok((task, None)),
+                exported => Ok((task, Some(exported?))),
+            }
         };
-        blocking(move || tasks.par_iter().map(run).collect()).await
+        let made = blocking(move || tasks.into_par_iter().map(run).collect()).await;
+        drop(folder);
+        made
     }
 }
 

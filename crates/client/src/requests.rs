@@ -10,6 +10,9 @@ use std::time::Duration;
 
 /// How often [`Client::wait`] hears of progress. It hears of a job's end at once.
 const REPORT_EVERY: Duration = Duration::from_millis(400);
+/// A new leader does not know that it was asked to render ahead, so it is asked again after so many
+/// reports.
+const REPORTS_PER_HINT: u64 = 8;
 const BACKUP_TRIES: usize = 5;
 
 const MAX_UPLOAD_TRIES: u32 = 3;
@@ -68,10 +71,27 @@ impl Client {
     pub async fn wait(
         &mut self,
         job: JobId,
+        progress: impl FnMut(&JobStatus),
+    ) -> Result<JobStatus> {
+        self.wait_rendering(job, None, progress).await
+    }
+
+    /// As [`Client::wait`]. If the [name](sluice_mapreduce::OutputFormat::name) of the job's output
+    /// format is given, its parts are rendered as they are made, for a fetch that will follow.
+    pub async fn wait_rendering(
+        &mut self,
+        job: JobId,
+        format: Option<&str>,
         mut progress: impl FnMut(&JobStatus),
     ) -> Result<JobStatus> {
-        let mut failed_uploads = 0;
+        let (mut failed_uploads, mut reports) = (0, 0);
         loop {
+            if let Some(format) = format.filter(|_| reports % REPORTS_PER_HINT == 0) {
+                let hint = Request::RenderAhead { job, format: format.into() };
+                // If it is refused, the fetch only takes longer.
+                let _ = self.call(hint, Deadline::Never).await;
+            }
+            reports += 1;
             let status = self
                 .ask_of_job(Request::Status { job, timeout: REPORT_EVERY }, Deadline::Never)
                 .await?;

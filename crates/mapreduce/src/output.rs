@@ -241,7 +241,8 @@ pub fn assemble(format: &dyn OutputFormat, parts: &[PathBuf], folder: &Path) -> 
             return Ok((part.clone(), Vec::new()));
         }
         let (path, part) = (part.with_extension("rendered"), PartFile::open(part)?);
-        let mut out = BufWriter::with_capacity(BUFFER_BYTES, File::create(&path).map_err(disk(&path))?);
+        let mut out =
+            BufWriter::with_capacity(BUFFER_BYTES, File::create(&path).map_err(disk(&path))?);
         let piece = format.write_part(part.bytes(), &header, &mut out);
         let piece = piece.and_then(|piece| out.flush().map(|()| piece)).map_err(disk(&path))?;
         Ok((path, piece))

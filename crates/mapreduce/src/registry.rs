@@ -93,6 +93,11 @@ impl Registry {
         catching_panics(|| (entry.open)(&program.options, host))
     }
 
+    /// The revision of one job.
+    pub fn revision(&self, kind: &str) -> Result<u32> {
+        Ok(self.find(kind)?.revision)
+    }
+
     /// The output format that a kind of job has under this name.
     pub fn output_format(&self, kind: &str, name: &str) -> Result<Box<dyn OutputFormat>> {
         Ok((self.find(kind)?.output_format)(name))

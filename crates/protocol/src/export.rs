@@ -56,6 +56,8 @@ impl Export {
 pub struct ExportSetup {
     /// The kind of job that made them.
     pub kind: String,
+    /// The revision of that job which is to read them. Another might render them differently.
+    pub revision: u32,
     /// The job's own name for its output format.
     pub format: String,
     /// What an earlier task learned from the first part, such as the names of the columns.
@@ -86,8 +88,11 @@ pub enum ExportStep {
     PlanSelection(Selection),
     /// Make a smaller part of the selected rows and columns, which is then sent to the client.
     Select,
-    /// Write the part at `offset` of the `target`, and the format's trailer too if it `ends_file`.
-    Write { target: Target, offset: u64, ends_file: bool },
+    /// Render the part onto the holder's own disk, to learn its length.
+    Render,
+    /// Write the rendered part at `offset` of the `target`, and the format's trailer too if it
+    /// `ends_file`. It fails unless the rendering is as `expected`.
+    Write { target: Target, offset: u64, ends_file: bool, expected: Option<Rendering> },
     /// Join these `fragments` into one chunk of the `upload`.
     Gather { upload: MultipartUpload, fragments: Vec<Fragment> },
 }
@@ -106,7 +111,10 @@ impl ExportStep {
             | ExportStep::Gather { upload, .. } => {
                 destination.is_some_and(|it| upload.prefix() == Some(it))
             }
-            ExportStep::ReadHeader | ExportStep::PlanSelection(_) | ExportStep::Select => true,
+            ExportStep::ReadHeader
+            | ExportStep::PlanSelection(_)
+            | ExportStep::Select
+            | ExportStep::Render => true,
         }
     }
 }
@@ -205,8 +213,19 @@ pub enum Exported {
     Context(Vec<u8>),
     /// The blob that holds what was selected, with its length and hash, unless that is nothing.
     Selected(Option<(BlobId, u64, ContentHash)>),
+    /// What the part is like in the user's format.
+    Rendered(Rendering),
     /// The bytes are durable on storage.
     Written(Written),
+}
+
+/// A part as the user gets it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rendering {
+    /// Its length.
+    pub bytes: u64,
+    /// Its hash.
+    pub hash: ContentHash,
 }
 
 /// What a task has put on storage.

@@ -68,6 +68,9 @@ pub enum Request {
     /// Run tasks on the holders of an output's parts. Each result arrives as a
     /// [`FromLeader::Exported`](crate::FromLeader::Exported), and [`Reply::Done`] after the last.
     Export(crate::Export),
+    /// Have a running `job`'s parts rendered in this output `format` as they are made, for an export
+    /// that will follow its commit. It is only a hint, and is answered at once by [`Reply::Done`].
+    RenderAhead { job: JobId, format: String },
 }
 
 /// The checks that an adoption is told to skip.

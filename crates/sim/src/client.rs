@@ -1,7 +1,7 @@
 //! A client that works through a list of requests, repeating each until it is answered.
 
 use crate::check::blobs;
-use crate::export::Delivery;
+use crate::export::{AHEAD, Delivery};
 use crate::world::{World, ms};
 use sluice_coordinator::Change;
 use sluice_protocol::*;
@@ -151,6 +151,11 @@ impl World {
                         client.script.push_front(Request::Status { job, timeout });
                     } else if client.script.front() != Some(&Request::Cancel(job)) {
                         client.script.push_front(Request::Status { job, timeout: ms(10_000) });
+                        if client.delivery.renders {
+                            client
+                                .script
+                                .push_front(Request::RenderAhead { job, format: AHEAD.into() });
+                        }
                     }
                 }
             }
@@ -158,8 +163,8 @@ impl World {
                 let export = self.begin_export(node, &dataset, &program);
                 self.client_mut(node).script.push_front(export);
             }
-            (Some(Request::Export(_)), _) => {
-                let download = self.end_export(node);
+            (Some(Request::Export(export)), _) => {
+                let download = self.end_export(node, export);
                 self.client_mut(node).script.push_front(download);
             }
             (_, Reply::Dataset(dataset, _)) => {

@@ -6,11 +6,18 @@ use rand::Rng;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// The format in which clients have parts rendered ahead, by which those orders are recognised.
+pub(crate) const AHEAD: &str = "ahead";
+
 /// How a client gets its output.
 #[derive(Clone, Default)]
 pub(crate) struct Delivery {
     /// Whether it has the workers write or select the parts, or else just downloads them.
     pub uses_workers: bool,
+    /// Whether it has them rendered first, both while its job runs and after the commit.
+    pub renders: bool,
+    /// Whether its export is the one that renders.
+    is_rendering: bool,
     /// The parts of the tasks that have not ended.
     parts: BTreeMap<u32, BlobId>,
     /// The tasks whose parts some worker has written.
@@ -25,15 +32,19 @@ impl World {
     /// The request for all parts of an output. The storage is named after the client.
     pub fn begin_export(&mut self, node: usize, dataset: &Dataset, program: &Program) -> Request {
         let selects = self.rng.random();
+        let Delivery { renders, is_rendering: has_rendered, .. } = self.client(node).delivery;
+        let is_rendering = renders && !has_rendered;
         let parts = BTreeMap::from_iter((0..).zip(crate::check::blobs(&dataset.files)));
         let task = |&id: &u32| {
             let target = Target::File(Secret(format!("/{STAGING_PREFIX}{node}")));
-            let write = ExportStep::Write { target, offset: id.into(), ends_file: true };
-            ExportTask { id, part: id, step: if selects { ExportStep::Select } else { write } }
+            let write =
+                ExportStep::Write { target, offset: id.into(), ends_file: true, expected: None };
+            let step = if selects { ExportStep::Select } else { write };
+            ExportTask { id, part: id, step: if is_rendering { ExportStep::Render } else { step } }
         };
         let tasks = parts.keys().map(task).collect();
         self.client_mut(node).delivery =
-            Delivery { uses_workers: true, parts, ..Delivery::default() };
+            Delivery { uses_workers: true, renders, is_rendering, parts, ..Delivery::default() };
         let setup = ExportSetup { kind: program.kind.clone(), ..ExportSetup::default() }.into();
         let destination = Some(format!("/{node}"));
         Request::Export(Export { dataset: dataset.name.clone(), destination, setup, tasks })
@@ -70,6 +81,10 @@ impl World {
                 client.delivery.parts.remove(&task);
                 "worker delivered a part"
             }
+            Ok(Exported::Rendered(_)) => {
+                client.delivery.parts.remove(&task);
+                "worker rendered a part for an export"
+            }
             Ok(_) => {
                 client.delivery.parts.remove(&task);
                 "selection was empty"
@@ -82,11 +97,15 @@ impl World {
         self.marks.note(mark);
     }
 
-    /// The leader says that the export is done. Returns the download of what is left over.
-    pub fn end_export(&mut self, node: usize) -> Request {
+    /// The leader says that the export is done. Returns the download of what is left over, or after
+    /// rendering, the request that leads to the next export.
+    pub fn end_export(&mut self, node: usize, export: Export) -> Request {
         self.note_selections(node);
         let client = self.client_mut(node);
         assert!(client.delivery.parts.is_empty(), "an export was called done and is not");
+        if client.delivery.is_rendering {
+            return Request::Dataset(export.dataset);
+        }
         client.wanted = client.delivery.left_over.drain(..).collect();
         Request::Fetch(client.wanted.iter().copied().collect())
     }
@@ -94,6 +113,10 @@ impl World {
     /// A worker runs a step, which is now and then slow, or refused by the storage.
     pub fn run_export_step(&mut self, node: usize, order: ExportOrder) {
         let session = self.nodes[node].session;
+        if order.setup.format == AHEAD {
+            assert_eq!(order.step, ExportStep::Render, "a part was exported before its commit");
+            self.marks.note("worker rendered a part before its commit");
+        }
         let longest_ms = if self.rng.random_bool(0.1) { 8000 } else { 300 };
         let took = self.between(1, longest_ms);
         self.on(node, took, move |world| {
@@ -109,6 +132,7 @@ impl World {
                     client.delivery.on_storage.insert(offset as u32);
                     Ok(Exported::Written(Written::default()))
                 }
+                ExportStep::Render => Ok(Exported::Rendered(Rendering::default())),
                 _ if world.rng.random() => Ok(Exported::Selected(None)),
                 _ => {
                     world.store(node, selected);

@@ -37,7 +37,7 @@ pub use consensus::LeaderWork;
 pub use nightly::{Cores, NightlyJob, NightlyResult};
 pub use randomized::{
     run_with_attachments, run_with_corruption, run_with_edge_cases, run_with_exports,
-    run_with_faults, run_with_lost_history, run_with_stages, run_with_upgrade,
+    run_with_faults, run_with_lost_history, run_with_rendering, run_with_stages, run_with_upgrade,
 };
 pub use sickness::Sickness;
 pub use stages::{Speedups, StagedWork};

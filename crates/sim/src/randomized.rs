@@ -98,6 +98,18 @@ pub fn run_with_exports(seed: u64) -> Marks {
     inject_faults_and_check(world, workers)
 }
 
+/// A run in which the workers render the output, beginning before its commit, and then deliver it.
+///
+/// # Panics
+/// If a promise is broken.
+pub fn run_with_rendering(seed: u64) -> Marks {
+    let (mut world, workers) = cluster(seed);
+    for client in world.nodes.iter_mut().filter_map(|node| node.client.as_mut()) {
+        (client.delivery.uses_workers, client.delivery.renders) = (true, true);
+    }
+    inject_faults_and_check(world, workers)
+}
+
 fn add_edge_cases(world: &mut World) {
     world.has_edge_cases = true;
     let mut requests = vec![Request::Configure(Setting::Drain("w0".into(), true))];

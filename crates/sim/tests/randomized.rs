@@ -9,7 +9,7 @@
 use rayon::prelude::*;
 use sluice_sim::{
     Marks, run_with_attachments, run_with_corruption, run_with_edge_cases, run_with_exports,
-    run_with_faults, run_with_lost_history, run_with_stages, run_with_upgrade,
+    run_with_faults, run_with_lost_history, run_with_rendering, run_with_stages, run_with_upgrade,
 };
 use std::collections::BTreeMap;
 
@@ -130,6 +130,19 @@ fn every_promise_holds_when_workers_deliver_the_output() {
 }
 
 #[test]
+fn every_promise_holds_when_parts_are_rendered_before_the_commit() {
+    check_all_seeds(
+        run_with_rendering,
+        &[
+            "worker rendered a part before its commit",
+            "worker rendered a part for an export",
+            "worker delivered a part",
+            "export step outlived its session",
+        ],
+    );
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let simulate = match (setting("EDGE_CASES"), setting("CORRUPTION")) {
         (Some(_), _) => run_with_edge_cases,
@@ -139,6 +152,7 @@ fn a_seed_replays_exactly() {
         _ if setting("LOST_HISTORY").is_some() => run_with_lost_history,
         _ if setting("UPGRADE").is_some() => run_with_upgrade,
         _ if setting("EXPORTS").is_some() => run_with_exports,
+        _ if setting("RENDERING").is_some() => run_with_rendering,
         _ => run_with_faults,
     };
     match setting("SEED") {

@@ -6,7 +6,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgMatches, Args, FromArgMatches, value_parser};
 use serde::Deserialize;
 use sluice_client::Destination;
-use sluice_mapreduce::{Cache, Host, Registry};
+use sluice_mapreduce::{Cache, Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
 use sluice_protocol::{DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, OnDemand, Program, Strategy};
 use std::path::PathBuf;
@@ -154,9 +154,13 @@ impl Submission {
         Ok((run, destination))
     }
 
-    /// The request for the cluster. Opening the job here also finds most mistakes before they are
-    /// submitted.
-    pub fn spec(mut self, user: &str, registry: &Registry) -> Result<JobSpec> {
+    /// The request for the cluster, and the output's format. Opening the job here also finds most
+    /// mistakes before they are submitted.
+    pub fn spec(
+        mut self,
+        user: &str,
+        registry: &Registry,
+    ) -> Result<(JobSpec, Box<dyn OutputFormat>)> {
         let folder = tempfile::tempdir().context("cannot make a temporary folder; set TMPDIR")?;
         let host = Host {
             roots: vec!["/".into()],
@@ -170,7 +174,7 @@ impl Submission {
         let job = registry.open(&self.program, &host)?;
         let on_demand = |hash| OnDemand { hash, dataset: String::new() };
         self.program.on_demand = job.on_demand().into_iter().map(on_demand).collect();
-        Ok(JobSpec {
+        let spec = JobSpec {
             bound_hints: job.bound_hints(),
             selectivity: job.selectivity(),
             token: self.args.token.unwrap_or_else(sluice_client::new_token),
@@ -185,7 +189,8 @@ impl Submission {
             stages: self.args.stages,
             waves: self.args.waves,
             copies: self.args.copies,
-        })
+        };
+        Ok((spec, job.output_format()))
     }
 }
 

@@ -24,7 +24,9 @@ pub async fn run(
 ) -> Result<Outcome> {
     let (_, destination) = submission.run_args()?;
     let mut client = global.client()?;
-    let spec = submission.spec(&client.user, registry)?;
+    let (spec, format) = submission.spec(&client.user, registry)?;
+    let by_workers = destination.as_ref().is_some_and(|it| !it.through_client);
+    let to_render = (by_workers && !format.is_verbatim()).then(|| format.name());
     let job = match interrupts.or(client.submit(&spec)).await {
         Ok(status) if status.state.is_final() => {
             say(format_args!("this token was submitted before, as job {}", status.job));
@@ -39,7 +41,7 @@ pub async fn run(
         }
         Err(error) => return Ok(Outcome::of_request(error, &spec.token)),
     };
-    match interrupts.or(follow(&mut client, job, destination, registry)).await {
+    match interrupts.or(follow(&mut client, job, destination, to_render, registry)).await {
         Ok(outcome) => Ok(outcome),
         Err(error) if error.is::<Interrupted>() => {
             Ok(withdraw(client, &spec, Some(job), interrupts).await)
@@ -74,16 +76,19 @@ async fn withdraw(
     outcome.failing(anyhow!(what).context(Interrupted))
 }
 
-/// Waits for a job's end, and fetches its output if there is somewhere to put it.
+/// Waits for a job's end, and fetches its output if there is somewhere to put it. If the output's
+/// format is known, the workers can render it meanwhile.
 async fn follow(
     client: &mut Client,
     job: JobId,
     destination: Option<Destination>,
+    format: Option<String>,
     registry: &Registry,
 ) -> Result<Outcome> {
     let progress = Progress::new();
     progress.follow(client);
-    let status = client.wait(job, |status| progress.job(status)).await?;
+    let status =
+        client.wait_rendering(job, format.as_deref(), |status| progress.job(status)).await?;
     client.timeout = Duration::MAX;
     let outcome = deliver(client, &status, destination, registry).await;
     progress.clear();
@@ -138,7 +143,7 @@ pub async fn submit(
     interrupts: &mut Interrupts,
 ) -> Result<Outcome> {
     let mut client = global.client()?;
-    let spec = submission.spec(&client.user, registry)?;
+    let (spec, _) = submission.spec(&client.user, registry)?;
     Ok(match interrupts.or(client.submit(&spec)).await {
         Ok(status) => Outcome::new(&status, status.job.to_string()).with("token", spec.token),
         Err(error) => Outcome::of_request(error, &spec.token),
@@ -147,7 +152,7 @@ pub async fn submit(
 
 pub async fn plan(global: &Global, submission: Submission, registry: &Registry) -> Result<Outcome> {
     let mut client = global.client()?;
-    let forecast = client.plan(&submission.spec(&client.user, registry)?).await?;
+    let forecast = client.plan(&submission.spec(&client.user, registry)?.0).await?;
     Ok(Outcome::new(&forecast, show::forecast(&forecast)))
 }
 
@@ -162,7 +167,7 @@ pub async fn wait(
     output: OutputArgs,
     registry: &Registry,
 ) -> Result<Outcome> {
-    follow(&mut global.client()?, job, output.destination()?, registry).await
+    follow(&mut global.client()?, job, output.destination()?, None, registry).await
 }
 
 pub async fn cancel(global: &Global, job: JobId) -> Result<Outcome> {

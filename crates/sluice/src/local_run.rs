@@ -7,7 +7,7 @@ use crate::show;
 use anyhow::{Context, Result, bail};
 use serde_json::json;
 use sluice_client::{LocalFile, copy_objects};
-use sluice_mapreduce::{LocalOptions, Registry, Workspace, run_locally};
+use sluice_mapreduce::{Failure, LocalOptions, Registry, Workspace, run_locally};
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{Input, JobReport, JobState};
 use std::num::NonZeroUsize;
@@ -39,7 +39,10 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
         let output = run_locally(&*job, &paths, &options, &|more| {
             shown.bytes("mapped", mapped.fetch_add(more, Relaxed) + more, input_bytes);
         })?;
-        job.assemble(&output.parts, folder)?;
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
+        let pool =
+            pool.map_err(|error| Failure::Fatal(format!("cannot start threads: {error}")))?;
+        pool.install(|| job.assemble(&output.parts, folder))?;
         let _ = sender.send(output);
         Ok(())
     });

@@ -5,13 +5,15 @@
 //! step that no worker could. Every call blocks its thread.
 
 mod aws_settings;
+mod renderings;
 mod s3;
 mod sink;
 mod step;
 
+pub use renderings::{RenderingKey, Renderings};
 pub use s3::{Object, ObjectInfo, is_s3};
 pub use sink::{open_to_workers, upload};
-pub use step::{failure_of, run_step};
+pub use step::{Exporter, failure_of};
 
 use sluice_mapreduce::{Host, Result};
 use sluice_protocol::StorageAccess;

@@ -5,7 +5,7 @@ use sluice_mapreduce::*;
 use sluice_protocol::MapOutputId;
 use sluice_variants::Variants;
 use std::alloc::{GlobalAlloc, Layout, System};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const BUDGET: usize = 12 << 20;
@@ -81,9 +81,15 @@ fn count_in_stages(samples: usize, reads: impl Iterator<Item = (usize, String)>)
     let answers = map_stage(1, Some(&broadcast));
     let mut part = std::fs::File::create(path("part")).unwrap();
     stage_finish(job, partition, &input(&answers, Some(&broadcast)), &mut part).unwrap();
-    job.assemble(&[path("part")], folder.path()).unwrap();
+    assemble_on_one_thread(job, &[path("part")], folder.path());
     let peak = PEAK.load(Relaxed) - before;
     (peak, number_from("gzip -dc variants.vcf.gz | grep -vc '^#'", folder.path()))
+}
+
+/// The budget is that of one thread.
+fn assemble_on_one_thread(job: &dyn Job, parts: &[PathBuf], folder: &Path) {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    pool.install(|| job.assemble(parts, folder)).unwrap();
 }
 
 /// The number that a script prints.
@@ -111,7 +117,7 @@ fn count(contigs: usize, cigar: &str) -> (usize, usize) {
     let workspace = Workspace::new(path(""), BUDGET);
     let options = LocalOptions { threads: 1, workspace, split_bytes: None };
     let output = run_locally(&*job, &files, &options, &|_| ()).unwrap();
-    job.assemble(&output.parts, folder.path()).unwrap();
+    assemble_on_one_thread(&*job, &output.parts, folder.path());
     let peak = PEAK.load(Relaxed) - before;
     (peak, number_from("gzip -dc variants.vcf.gz | wc -c", folder.path()))
 }

@@ -5,22 +5,25 @@
 
 use crate::cancel::CancelToken;
 use crate::lock;
+use crate::pool::NICENESS;
 use crate::worker::Worker;
 use sluice_mapreduce::{PartBytes, ReadAt, Result, catching_panics};
 use sluice_protocol::{
-    BlobId, ExportOrder, ExportStep, Exported, Failure, StorageAccess, Target, ToLeader,
+    BlobId, ExportOrder, ExportSetup, ExportStep, Exported, Failure, StorageAccess, Target,
+    ToLeader,
 };
-use sluice_storage::{Gate, Writer, run_step};
+use sluice_storage::{Exporter, Gate, RenderingKey, Renderings, Writer};
 use sluice_store::{Blob, BlobWriter, Store};
 use sluice_wire::Uplink;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Once};
 use tokio::sync::Semaphore;
 
 pub struct Exports {
     /// The tries that are waiting or running, by their numbers.
     tokens: Arc<Mutex<BTreeMap<u64, CancelToken>>>,
+    renderings: Arc<Renderings>,
     threads: Arc<Semaphore>,
     thread_count: u64,
     /// The memory that comes with one thread. A step that needs more keeps other threads idle.
@@ -28,9 +31,10 @@ pub struct Exports {
 }
 
 impl Exports {
-    pub fn new(threads: usize, memory_bytes: u64) -> Exports {
+    pub fn new(store: &Store, threads: usize, memory_bytes: u64) -> Exports {
         Exports {
             tokens: Arc::default(),
+            renderings: Arc::new(Renderings::new(store.scratch().to_owned())),
             threads: Arc::new(Semaphore::new(threads)),
             thread_count: threads as u64,
             bytes_per_thread: (memory_bytes / 2 / threads as u64).max(1),
@@ -51,13 +55,15 @@ impl Exports {
     pub fn start(&self, worker: Arc<Worker>, order: ExportOrder, uplink: Uplink) {
         let (number, tokens, threads) = (order.number, self.tokens.clone(), self.threads.clone());
         let token = lock(&tokens).entry(number).or_default().clone();
-        let weight = self.weight(&order.step);
+        let (weight, renderings) = (self.weight(&order.step), self.renderings.clone());
         tokio::spawn(async move {
             let permit = threads.acquire_many_owned(weight).await;
             let (sender, ended) = tokio::sync::oneshot::channel();
             let runner = worker.clone();
             let spawned = std::thread::Builder::new().name("export".into()).spawn(move || {
-                drop((sender.send(catching_panics(|| run(&runner, &order, &token))), permit));
+                yield_to_sockets();
+                let result = catching_panics(|| run(&runner, &renderings, &order, &token));
+                drop((permit, sender.send(result)));
             });
             let result = match (spawned, ended.await) {
                 (Ok(_), Ok(result)) => result,
@@ -73,6 +79,14 @@ impl Exports {
         });
     }
 
+    /// Drops the renderings that should go, on another thread.
+    pub fn trim_renderings(&self, store: &Store) {
+        if !self.renderings.is_empty() {
+            let (renderings, store) = (self.renderings.clone(), store.clone());
+            tokio::task::spawn_blocking(move || renderings.trim(|part| store.contains(part)));
+        }
+    }
+
     pub fn stop(&self, number: u64) {
         lock(&self.tokens).get(&number).into_iter().for_each(CancelToken::cancel);
     }
@@ -82,10 +96,38 @@ impl Exports {
     }
 }
 
-fn run(worker: &Worker, order: &ExportOrder, token: &CancelToken) -> Result<Exported> {
+/// Rendering keeps a processor busy, and must not delay a heartbeat.
+fn yield_to_sockets() {
+    let _ = rustix::process::setpriority_process(None, NICENESS);
+}
+
+/// Gives the formats as many threads as this worker may use, once one needs them.
+fn start_rayon(threads: usize) {
+    static STARTED: Once = Once::new();
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
+    // In a process that has the pool already, that one will do.
+    STARTED.call_once(|| drop(pool.thread_name(|_| "render".into()).build_global()));
+}
+
+fn run(
+    worker: &Worker,
+    renderings: &Renderings,
+    order: &ExportOrder,
+    token: &CancelToken,
+) -> Result<Exported> {
     token.check()?;
     let ExportOrder { number, setup, step, blob, hash } = order;
     let format = worker.registry.output_format(&setup.kind, &setup.format)?;
+    if !format.is_verbatim() {
+        if worker.registry.revision(&setup.kind)? != setup.revision {
+            let ExportSetup { kind, revision, .. } = &**setup;
+            return Err(Failure::Fatal(format!(
+                "this worker lacks revision {revision} of `{kind}`"
+            )));
+        }
+        start_rayon(worker.budget.threads);
+    }
+    let key = RenderingKey::new(*blob, *hash, setup);
     let blob = Blob::open(&worker.store, *blob, *hash)?;
     let bytes = blob.bytes();
     let part = PartBytes { file: &BlobReader { blob: Mutex::new(blob), token }, bytes };
@@ -94,7 +136,9 @@ fn run(worker: &Worker, order: &ExportOrder, token: &CancelToken) -> Result<Expo
     let host = worker.host.confined_to(if is_file { &None } else { &setup.prefixes });
     let writer = Writer { host: Some(&host), gate: &UntilCancelled(&*worker.storage_slots, token) };
     let mut selected = LazyBlob { store: &worker.store, id: BlobId(*number), writer: None };
-    let exported = run_step(writer, &*format, &setup.context, step, part, &mut selected)?;
+    let (format, context, part) = (&*format, &setup.context[..], Some(part));
+    let exported =
+        Exporter { writer, format, context, part, renderings, key }.run(step, &mut selected)?;
     let Some(blob) = selected.writer else { return Ok(exported) };
     let (bytes, hash) = blob.commit()?;
     Ok(Exported::Selected(Some((selected.id, bytes, hash))))

@@ -15,7 +15,7 @@ pub const SPARE_THREADS: usize = 2;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Tasks have a lower priority than the socket thread, because a late heartbeat costs a session,
 /// and a late hand-off leaves a slot idle.
-const NICENESS: i32 = 5;
+pub const NICENESS: i32 = 5;
 
 /// The run queues. Of the first three, the more urgent come first.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -155,7 +155,7 @@ impl Node {
                 Arc::new(WorkerItemStore(worker.clone())),
                 Some(listener),
             )),
-            exports: Exports::new(budget.threads, config.memory),
+            exports: Exports::new(&worker.store, budget.threads, config.memory),
             config,
             name,
             machine,
@@ -246,7 +246,10 @@ impl Node {
             tokio::select! {
                 _ = renew.tick(), if storage_slots.is_behind_switch() => storage_slots.renew(),
                 order = session.recv() => self.obey(order?, &session)?,
-                _ = measure.tick() => session.set_free_bytes(self.worker.store.free_bytes()),
+                _ = measure.tick() => {
+                    session.set_free_bytes(self.worker.store.free_bytes());
+                    self.exports.trim_renderings(&self.worker.store);
+                }
                 _ = probe.tick() => self.probe_disk(&session),
             }
         }

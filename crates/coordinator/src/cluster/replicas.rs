@@ -19,6 +19,7 @@ use sluice_protocol::{
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 #[derive(Default)]
 pub(crate) struct Replicas {
@@ -55,6 +56,15 @@ struct Blob {
     copying: Option<NodeId>,
     /// A job of this leader's has claimed it as a part, so it can be computed again.
     is_part: bool,
+    renderer: Option<Renderer>,
+}
+
+/// The worker that probably has a part's rendering.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Renderer {
+    pub worker: NodeId,
+    /// How long that took to make, unless it is still being made.
+    pub took: Option<Duration>,
 }
 
 /// Why a blob is kept. One without an owner is deleted or set aside, unless it belongs to a pending
@@ -145,6 +155,24 @@ impl Replicas {
             blob.is_part = matches!(flow, Flow::Job(_));
             blob.copies = self.copies_by_flow.get(&flow).copied().unwrap_or(DEFAULT_COPIES);
         }
+    }
+
+    /// The blobs that a flow keeps, in ascending order.
+    pub fn kept_for(&self, flow: Flow) -> Vec<BlobId> {
+        let kept = self.blobs.iter().filter(|(_, blob)| blob.owner == Some(Owner::Flow(flow)));
+        BTreeSet::from_iter(kept.map(|(id, _)| *id)).into_iter().collect()
+    }
+
+    pub fn hash_if_kept_for(&self, id: BlobId, flow: Flow) -> Option<ContentHash> {
+        self.blobs.get(&id).filter(|blob| blob.owner == Some(Owner::Flow(flow))).map(|it| it.hash)
+    }
+
+    pub fn renderer(&self, id: BlobId) -> Option<Renderer> {
+        self.blobs.get(&id)?.renderer
+    }
+
+    pub fn set_renderer(&mut self, id: BlobId, renderer: Option<Renderer>) {
+        self.blobs.entry(id).and_modify(|blob| blob.renderer = renderer);
     }
 
     /// Releases the blobs that a flow owns and that no data set has taken over.

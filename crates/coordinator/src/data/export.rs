@@ -3,8 +3,12 @@
 //! A task can safely run twice, so a try that is lost or slow is simply followed by another on the
 //! part's other holder. If no holder can carry out a task, the client is told why, and can then
 //! download the part and do the work itself.
+//!
+//! A part that one holder has rendered waits for that holder, but only as long as it would take the
+//! other to render it again.
 
 use super::operation::{ClientReachability, OperationResult, Success};
+use crate::cluster::replicas::Renderer;
 use crate::cluster::{Cluster, RequestId};
 use crate::meta::Origin;
 use crate::network::{NodeId, Outcome};
@@ -27,6 +31,7 @@ const MIN_BYTES_PER_S: u64 = 1 << 20;
 pub(crate) struct RunningExport {
     pub dataset: String,
     setup: Arc<ExportSetup>,
+    began: Time,
     /// The tasks that have not ended, by their places in the request.
     tasks: BTreeMap<usize, Task>,
     /// The tries that have been ordered, by their numbers.
@@ -74,6 +79,7 @@ impl RunningExport {
         Ok(RunningExport {
             dataset,
             setup,
+            began: cluster.now,
             tasks: tasks.into_iter().enumerate().collect(),
             tries: BTreeMap::new(),
             durations: Vec::new(),
@@ -109,6 +115,15 @@ impl RunningExport {
             Ok(exported) => {
                 let took = cluster.now - began;
                 self.durations.insert(self.durations.partition_point(|it| *it < took), took);
+                let renderer = cluster.replicas.renderer(task.blob);
+                match exported {
+                    Exported::Rendered(_) if renderer.is_none_or(|it| it.worker != worker) => {
+                        let renderer = Renderer { worker, took: Some(took) };
+                        cluster.replicas.set_renderer(task.blob, Some(renderer));
+                    }
+                    Exported::Written(_) => cluster.replicas.set_renderer(task.blob, None),
+                    _ => {}
+                }
                 if let &Exported::Selected(Some((blob, bytes, hash))) = exported {
                     cluster.replicas.keep(blob, bytes, hash, request_id.flow());
                     task.sending = Some((worker, blob));
@@ -188,11 +203,20 @@ impl RunningExport {
             };
             let untried = cluster.replicas.holders(blob).iter().copied().filter(is_untried);
             let load_of = |worker: &NodeId| load.get(worker).copied().unwrap_or(0);
-            let idle = untried.clone().filter(|it| load_of(it) < workers[*it].threads);
+            let renderer = cluster.replicas.renderer(blob).filter(|Renderer { worker, .. }| {
+                matches!(task.step, ExportStep::Render | ExportStep::Write { .. })
+                    && untried.clone().any(|it| it == *worker)
+                    && !workers[*worker].is_sick()
+            });
+            let awaited = renderer.filter(|it| now - self.began < it.took.unwrap_or(MIN_SLOW));
+            let idle = untried.clone().filter(|it| {
+                load_of(it) < workers[*it].threads && awaited.is_none_or(|only| only.worker == *it)
+            });
+            let must_render = |worker: &NodeId| renderer.is_none_or(|it| it.worker != *worker);
+            let cost = |it: &NodeId| (!workers[*it].is_healthy(now), must_render(it), load_of(it));
             let hung =
                 cluster.settings.input_timeout + Duration::from_secs(bytes / MIN_BYTES_PER_S);
-            if let Some(worker) = idle.min_by_key(|it| (!workers[*it].is_healthy(now), load_of(it)))
-            {
+            if let Some(worker) = idle.min_by_key(cost) {
                 *load.entry(worker).or_insert(0) += 1;
                 let (session, number) = (workers[worker].since, cluster.fresh_id());
                 let (setup, step) = (self.setup.clone(), task.step.clone());

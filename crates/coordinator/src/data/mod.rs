@@ -5,6 +5,7 @@ mod download;
 mod export;
 mod operation;
 mod pending_uploads;
+mod render_ahead;
 mod repair;
 mod upload;
 
@@ -14,5 +15,6 @@ pub(crate) use export::RunningExport;
 pub(crate) use operation::{NewDataset, Operation, OperationResult, Success};
 pub use pending_uploads::PendingUpload;
 pub(crate) use pending_uploads::PendingUploads;
+pub(crate) use render_ahead::RenderAhead;
 pub(crate) use repair::Repair;
 pub(crate) use upload::Upload;

@@ -20,7 +20,7 @@ use crate::cluster::reachability::ReachabilityProbes;
 use crate::cluster::replicas::Replicas;
 use crate::cluster::workers::WorkerRegistry;
 use crate::cluster::{Cluster, Effort, RequestId};
-use crate::data::{Operation, PendingUploads, Repair};
+use crate::data::{Operation, PendingUploads, RenderAhead, Repair};
 use crate::job::Jobs;
 use crate::meta::backup::Backups;
 use crate::network::{Flow, NodeId, SlotTable};
@@ -107,6 +107,7 @@ pub struct Leader {
     /// Transfers completed, and their bytes.
     transfers: u64,
     transferred_bytes: BTreeMap<Purpose, u64>,
+    render_ahead: RenderAhead,
     repair: Repair,
     reachability: ReachabilityProbes,
     loans: Loans,
@@ -168,6 +169,7 @@ impl Leader {
             watchers: Vec::new(),
             transfers: 0,
             transferred_bytes: BTreeMap::new(),
+            render_ahead: RenderAhead::default(),
             repair,
             reachability: ReachabilityProbes::default(),
             loans: Loans::default(),
@@ -233,6 +235,7 @@ impl Leader {
         self.jobs.tick(&mut self.cluster);
         self.deliver_attachments();
         self.advance_operations();
+        self.render_ahead.advance(&mut self.cluster);
         self.wake_watchers();
         if self.cluster.is_settled() {
             self.cluster.sweep();

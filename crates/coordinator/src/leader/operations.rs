@@ -51,6 +51,9 @@ impl Leader {
         if let Err(lost @ Failure::LostBlob(_)) = &result {
             self.handle_worker_failure(worker, lost);
         }
+        if self.render_ahead.reported(&mut self.cluster, worker, number, &result) {
+            return;
+        }
         let waiting = self.operations.iter_mut().find_map(|(id, operation)| match operation {
             Operation::Export(export) if export.awaits(worker, number) => Some((*id, export)),
             _ => None,

@@ -139,6 +139,10 @@ impl Leader {
                 let export = RunningExport::new(&self.cluster, export)?;
                 return self.start_operation(request_id, &user, Operation::Export(export));
             }
+            Request::RenderAhead { job, format } => {
+                self.render_ahead.begin(&self.cluster, job, format);
+                Reply::Done
+            }
             Request::Remove(name) => {
                 meta.entry(&name)?;
                 return self.change(request_id, Change::Remove(name));

@@ -148,6 +148,7 @@ impl Leader {
             cluster.workers.leave(now, node);
             self.repair.review_soon(now);
             self.jobs.worker_left(cluster, node);
+            self.render_ahead.worker_left(cluster, node);
         } else {
             self.watchers.retain(|(request_id, ..)| request_id.0 != node);
             self.end_operations_of(node);
@@ -199,6 +200,7 @@ impl Leader {
             ToLeader::Reduced(job, part) if is_worker => {
                 cluster.replicas.add(part.blob, node);
                 self.jobs.task_ended(cluster, job, node, TaskEvent::Reduced(part));
+                self.render_ahead.part_made(cluster, job, part.blob);
             }
             ToLeader::Failed(job, task, failure) if is_worker => {
                 if let Failure::LacksFile(hash, why) = &failure {

@@ -264,6 +264,7 @@ fn uses(cluster: &Cluster, request: &Request) -> Result<Vec<Use>, Refusal> {
         Request::Status { job, .. } | Request::Trace(job) => {
             vec![of(Action::Inspect, Resource::Job(*job), "")]
         }
+        Request::RenderAhead { job, .. } => vec![of(Action::List, Resource::Job(*job), "")],
         Request::Cancel(job) => vec![of(Action::Cancel, Resource::Job(*job), "")],
         Request::Dataset(name) => vec![of(Action::List, Resource::in_catalog(name), "")],
         Request::Put { name, .. } => {

@@ -71,6 +71,7 @@ pub(crate) fn check_request(request: &Request) -> Result<(), Refusal> {
         Request::Put { files, .. } => files.iter().try_for_each(|file| check_path(&file.name)),
         Request::Adopt { folder, .. } => check_path(folder),
         Request::Share(sharing) | Request::Unshare(sharing) => check_sharing(sharing),
+        Request::RenderAhead { format, .. } => check_name("a format's name", format),
         Request::Export(export) => check_export(export),
         _ => Ok(()),
     }

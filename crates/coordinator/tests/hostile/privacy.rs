@@ -104,6 +104,7 @@ fn reads_of_the_job() -> Vec<Request> {
     vec![
         Request::Status { job: JobId(1), timeout: Duration::ZERO },
         Request::Trace(JobId(1)),
+        Request::RenderAhead { job: JobId(1), format: "tsv".into() },
         Request::Dataset("job-1".into()),
         Request::Dataset(ATTACHMENT.into()),
         Request::Fetch(vec![PART]),
@@ -315,7 +316,7 @@ fn delivery(destination: Option<&str>, file: &str) -> Request {
     let target = Target::File(Secret(file.into()));
     Request::Export(export(
         destination,
-        vec![ExportStep::Write { target, offset: 0, ends_file: true }],
+        vec![ExportStep::Write { target, offset: 0, ends_file: true, expected: None }],
     ))
 }
 

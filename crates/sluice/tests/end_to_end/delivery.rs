@@ -1,8 +1,8 @@
 //! The workers write `-o DIR` themselves, and cut out the pieces that are asked for.
 
-use crate::sandbox::{PYTHON, Sandbox, VARIANTS, has_tool};
+use crate::sandbox::{PYTHON, Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
-use sluice_protocol::Purpose;
+use sluice_protocol::{JobState, Purpose};
 use std::fs;
 
 /// A cluster with a committed `variants` job of several parts, and the VCF that it must give.
@@ -33,6 +33,48 @@ fn nothing_passes_through_the_client_even_if_a_holder_hangs() {
     sandbox.shell("diff -r out again");
     assert_eq!(sandbox.shell("stat -c %a again again/*"), "700\n600\n600\n");
     assert_eq!((sandbox.moved(Purpose::Download), hidden_names(&sandbox)), (0, vec![]));
+}
+
+#[test]
+fn parts_are_rendered_while_the_job_runs_and_that_work_may_be_lost() {
+    let sandbox = Sandbox::new();
+    let expected = sandbox.cohort(6_000_000);
+    sandbox.up("--threads 1");
+    // The client is stopped before any part exists, so it cannot have begun the delivery.
+    sandbox.signal("worker", Signal::STOP);
+    let mut run = sandbox.start(&format!("run {VARIANTS} --reducers 3 -o out cohort/*.bam"));
+    run.until_it_says("s] ");
+    run.signal(Signal::STOP);
+    sandbox.signal("worker", Signal::CONT);
+    until("the job is committed", || sandbox.status(1).state == JobState::Committed);
+    let renderings = || sandbox.shell("find cluster -name 'rendering-*' -size +0 | sort");
+    until("all parts are rendered", || {
+        renderings().lines().count() == sandbox.status(1).report.partitions as usize
+    });
+    assert!(!sandbox.path("out").exists() && hidden_names(&sandbox).is_empty());
+
+    let renderings = renderings();
+    let holder = renderings.split('/').nth(1).unwrap();
+    sandbox.signal(holder, Signal::KILL);
+    let spared = renderings.lines().find(|path| !path.contains(holder)).unwrap();
+    sandbox.shell(&format!("printf X | dd of={spared} bs=1 seek=100 conv=notrunc"));
+    run.signal(Signal::CONT);
+    run.ends_with(0);
+    assert!(sandbox.vcf("out") == expected && sandbox.moved(Purpose::Download) == 0);
+    assert_eq!(
+        sandbox.shell("tabix out/variants.vcf.gz $(tabix -l out/variants.vcf.gz)"),
+        sandbox.shell("bcftools view -H expected/variants.vcf.gz")
+    );
+}
+
+#[test]
+fn a_client_that_renders_downloads_each_part_once() {
+    let sandbox = Sandbox::new();
+    let expected = committed(&sandbox, "");
+    sandbox.ok("fetch 1 --download -o out");
+    assert!(sandbox.vcf("out") == expected);
+    assert_eq!(sandbox.moved(Purpose::Download), sandbox.status(1).report.output_bytes);
+    assert!(sandbox.shell("sluice fetch 1").as_bytes() == expected);
 }
 
 #[test]

@@ -263,7 +263,11 @@ impl Running {
     }
 
     pub fn press_ctrl_c(&self) {
-        rustix::process::kill_process(rustix::process::Pid::from_child(&self.child), Signal::INT)
+        self.signal(Signal::INT);
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        rustix::process::kill_process(rustix::process::Pid::from_child(&self.child), signal)
             .unwrap();
     }
 

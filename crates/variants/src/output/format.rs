@@ -55,7 +55,9 @@ impl OutputFormat for Format {
             return postcard::to_stdvec(&render::write_vcf(&part, out)?).map_err(io::Error::other);
         }
         let (samples, has_genotypes) = match part.columns() {
-            Some((names, style)) => (names.iter().map(String::as_str).collect(), style.genotypes.is_some()),
+            Some((names, style)) => {
+                (names.iter().map(String::as_str).collect(), style.genotypes.is_some())
+            }
             None => postcard::from_bytes(header).map_err(io::Error::other)?,
         };
         parquet::write(&part, samples, has_genotypes, out).map(|()| Vec::new())
@@ -80,7 +82,11 @@ impl OutputFormat for Format {
     }
 
     fn select(&self, part: PartBytes<'_>, plan: &[u8], out: &mut dyn Write) -> io::Result<()> {
-        select::select(&Part::open(part)?, &postcard::from_bytes(plan).map_err(io::Error::other)?, out)
+        select::select(
+            &Part::open(part)?,
+            &postcard::from_bytes(plan).map_err(io::Error::other)?,
+            out,
+        )
     }
 
     /// Standard output gets VCF text, whatever the format.

@@ -35,7 +35,10 @@ impl<'a> PartWriter<'a> {
 
     /// A sample's index among the columns.
     pub fn column_of(&self, sample: &[u8]) -> Result<usize> {
-        self.out.samples().binary_search_by(|name| name.as_bytes().cmp(sample)).map_err(|_| undecodable())
+        self.out
+            .samples()
+            .binary_search_by(|name| name.as_bytes().cmp(sample))
+            .map_err(|_| undecodable())
     }
 
     /// Writes the row of an allele that has enough reads or is a given site, unless the reads are
@@ -55,7 +58,8 @@ impl<'a> PartWriter<'a> {
         }
         let contig = &self.reference.contigs()[window.contig as usize].name;
         let position = window.start() + u64::from(allele.offset) + 1;
-        let whole = if let Change::Deletion(length) = allele.change { u64::from(length) + 1 } else { 1 };
+        let whole =
+            if let Change::Deletion(length) = allele.change { u64::from(length) + 1 } else { 1 };
         let from = &letters[allele.offset.into()..];
         let inside = &from[..whole.min(from.len() as u64) as usize];
         // One deletion can make a `REF` of gigabytes.

@@ -97,7 +97,11 @@ pub fn select(part: &Part<'_>, plan: &Plan, out: &mut dyn Write) -> io::Result<(
     let mut out = bgzf::Writer::new(out);
     select_text(part.text(), plan, &mut out)?;
     for block in part.blocks() {
-        if block.spans().iter().any(|span| plan.wants(span.contig.as_bytes(), span.first, span.last)) {
+        if block
+            .spans()
+            .iter()
+            .any(|span| plan.wants(span.contig.as_bytes(), span.first, span.last))
+        {
             block.for_each_row(|row| {
                 if plan.wants(row.contig.as_bytes(), row.position, row.position) {
                     plan.append(&row.line()?, &mut out.text);
@@ -109,7 +113,11 @@ pub fn select(part: &Part<'_>, plan: &Plan, out: &mut dyn Write) -> io::Result<(
     out.finish().map(drop)
 }
 
-fn select_text(part: PartBytes<'_>, plan: &Plan, out: &mut bgzf::Writer<impl Write>) -> io::Result<()> {
+fn select_text(
+    part: PartBytes<'_>,
+    plan: &Plan,
+    out: &mut bgzf::Writer<impl Write>,
+) -> io::Result<()> {
     let [start, end] =
         [0, virtual_offset(part.bytes, 0)].map(|offset| Mark { offset, place: None });
     // The stretches that are left, the earliest last.

@@ -177,9 +177,9 @@ impl Bench {
         let files: Vec<_> = files.iter().map(|name| self.path(name)).collect();
         let output = run_locally(job, &files, &options, &|_| ())?;
         let seed = self.runs.replace(self.runs.get() + 1);
-        let staged = crate::staged::check(job, &files, &options.workspace, seed).concat();
-        let local = output.parts.iter().flat_map(|part| std::fs::read(part).unwrap());
-        assert!(text_of(&staged) == text_of(&Vec::from_iter(local)), "the staged plan differs");
+        let staged = crate::staged::check(job, &files, &options.workspace, seed);
+        let local = Vec::from_iter(output.parts.iter().map(|part| std::fs::read(part).unwrap()));
+        assert!(text_of(job, &staged) == text_of(job, &local), "the staged plan differs");
         self.shell("rm -rf out; mkdir out");
         job.assemble(&output.parts, &self.path("out"))?;
         let vcf = self.shell("[ ! -e out/variants.vcf.gz ] || gzip -dc out/variants.vcf.gz");
@@ -192,10 +192,13 @@ impl Bench {
     }
 }
 
-/// Inflates BGZF blocks.
-fn text_of(blocks: &[u8]) -> Vec<u8> {
-    let (blocks, mut text) = ([blocks, END_MARKER].concat(), Vec::new());
-    std::io::copy(&mut flate2::read::MultiGzDecoder::new(&blocks[..]), &mut text).unwrap();
+/// The VCF that these parts stand for.
+fn text_of(job: &dyn Job, parts: &[Vec<u8>]) -> Vec<u8> {
+    let mut text = Vec::new();
+    for file in parts {
+        let part = sluice_mapreduce::PartBytes { file, bytes: file.len() as u64 };
+        job.output_format().print(part, &mut text).unwrap();
+    }
     text
 }
 

@@ -76,7 +76,8 @@ impl Body {
         mut visit: impl FnMut(RowHead, &[Counts]) -> io::Result<()>,
     ) -> io::Result<()> {
         let streams = self.sheets.iter().map(Sheet::decompress).collect::<io::Result<Vec<_>>>()?;
-        let decoders = self.sheets.iter().zip(&streams).map(|(it, of)| Decoder::new(it.width(), of));
+        let decoders =
+            self.sheets.iter().zip(&streams).map(|(it, of)| Decoder::new(it.width(), of));
         let mut decoders = decoders.collect::<Option<Vec<_>>>().ok_or_else(damaged)?;
         let (mut row, mut of_sheet) = (vec![Counts::default(); samples], Vec::new());
         let heads = zstd::decode_all(&self.heads[..])?;
@@ -137,12 +138,17 @@ mod tests {
             Sheet { rows: ranges(rows), columns: ranges(columns), ..alone }
         };
         // Sample 1 and rows 2 and 4 are new. Of the old samples, only 2 has reads at those rows.
-        let sheets = vec![sheet(&[0, 1, 3], &[0, 2]), sheet(&[2], &[2]), sheet(&[0, 1, 2, 3], &[1])];
+        let sheets =
+            vec![sheet(&[0, 1, 3], &[0, 2]), sheet(&[2], &[2]), sheet(&[0, 1, 2, 3], &[1])];
         let head = RowHead { step: 1, change: Change::Snv(1), letters: b"A"[..].into() };
         let body = Body::new(&postcard::to_stdvec(&head).unwrap().repeat(5), sheets).unwrap();
 
         let mut table = Vec::new();
-        body.for_each_row(3, |_, row| Ok(table.push(row.to_vec()))).unwrap();
+        let keep = |_, row: &[Counts]| {
+            table.push(row.to_vec());
+            Ok(())
+        };
+        body.for_each_row(3, keep).unwrap();
         let mut expected = Vec::from_iter((0..4).map(|row| [0, 1, 2].map(|it| cell(row, it))));
         expected[2][0] = Counts::default();
         expected.push(Default::default());

@@ -95,7 +95,11 @@ impl Fit {
         let unexplained = variance - of_last * (2.0 * covariance - of_last * last_variance);
         let noise = (unexplained / (now + 1.0)).clamp(1.0 / 256.0, 255.0);
         let noise_step = (noise.to_bits() >> 22) - (Fit::LEAST_NOISE >> 22);
-        [(of_last * 32.0) as u64, ((of_average.to_bits() + (1 << 15)) >> 16).into(), noise_step.into()]
+        [
+            (of_last * 32.0) as u64,
+            ((of_average.to_bits() + (1 << 15)) >> 16).into(),
+            noise_step.into(),
+        ]
     }
 
     const LEAST_NOISE: u32 = (1.0f32 / 256.0).to_bits();

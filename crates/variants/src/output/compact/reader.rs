@@ -119,7 +119,8 @@ impl Row<'_> {
 
     /// Writes its line of the VCF.
     pub fn write(&mut self, out: &mut (impl Write + ?Sized)) -> io::Result<()> {
-        let Row { contig, position, part, ref head, ref annex, counts, cells, ref mut line } = *self;
+        let Row { contig, position, part, ref head, ref annex, counts, cells, ref mut line } =
+            *self;
         line.clear();
         vcf::begin_row(contig, position, line);
         line.extend_from_slice(&head.letters);

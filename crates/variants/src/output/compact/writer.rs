@@ -58,7 +58,12 @@ impl<W: Write> Writer<W> {
                 position - replace(&mut span.last, position)
             }
             None => {
-                spans.push(Span { contig: contig.into(), first: position, last: position, rows: 1 });
+                spans.push(Span {
+                    contig: contig.into(),
+                    first: position,
+                    last: position,
+                    rows: 1,
+                });
                 0
             }
         };
