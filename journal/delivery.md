@@ -24,7 +24,8 @@ output theirs, and let any analyst write wherever they can. Instead the client c
 under a secret name, and a worker writes only to a file that is open to everyone. On S3 a ticket,
 which the client puts into the bucket under a secret name, plays the same part.
 
-**The index.** We first meant each part to carry its piece of the index as a footer. But a holder
+**The index.** (Parts have since become [compact](compact-parts.md), and are indexed as they are
+rendered.) We first meant each part to carry its piece of the index as a footer. But a holder
 reads the part anyway to copy it, and can index it in the same pass. So parts are unchanged. A
 region is found by bisection on the BGZF blocks, which needs no index either.
 

@@ -3,19 +3,19 @@
 
 use crate::budget::{Budget, tune_allocator};
 use crate::context::remove_leftovers;
-use crate::crash_attribution::{TaskMarkers, watch_for_crashes};
 use crate::export::Exports;
 use crate::item_store::WorkerItemStore;
 use crate::list::Listing;
+use crate::pool::Pool;
 use crate::storage_slots::StorageSlots;
-use crate::sync_probe::{self, SyncProbe};
+use crate::sync_timer::{self, SyncTimer};
 use crate::worker::Worker;
 use crate::{Config, speed};
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sluice_exchange::Exchange;
 use sluice_mapreduce::{Cache, Host, Registry};
-use sluice_protocol::{Death, FromLeader, Hello, Inventory, JobId, ToLeader};
+use sluice_protocol::{FromLeader, Hello, Inventory, PROGRESS_INTERVAL, ToLeader};
 use sluice_store::{Scrub, Store};
 use sluice_wire::{Dialer, Security, Session};
 use std::convert::Infallible;
@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, interval_at, sleep};
 
 /// The delay between tries to connect grows with the outage. Workers are thus back soon after an
 /// election, and cost little during a long outage.
@@ -45,7 +45,6 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 /// Runs a worker until SIGTERM or SIGINT. It fails only at the start.
 pub fn serve(config: Config, registry: Registry) -> anyhow::Result<()> {
     tune_allocator(config.memory);
-    watch_for_crashes();
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(MAX_DISK_THREADS)
         .enable_all()
@@ -94,12 +93,10 @@ struct Node {
     dialer: Dialer,
     security: Security,
     exchange: Arc<Exchange>,
-    /// What killed the last process, until a leader has been told.
-    deaths: Vec<(JobId, Death)>,
     /// The listings that were ordered in this session.
     listings: JoinSet<()>,
     exports: Exports,
-    sync_probe: SyncProbe,
+    sync_timer: SyncTimer,
 }
 
 impl Node {
@@ -135,13 +132,9 @@ impl Node {
             cache: Some(cache),
             on_demand: Vec::new(),
         };
-        let (markers, deaths) = TaskMarkers::open(&config.dir.join("running"))
-            .with_context(|| format!("cannot use {}", config.dir.display()))?;
-        deaths.iter().for_each(
-            |(job, death)| tracing::warn!(%job, ?death, "the last process died in a task"),
-        );
         let slots = StorageSlots::new(config.storage_behind_switch);
-        let worker = Arc::new(Worker::new(store, markers, registry, host, budget, slots));
+        let pool = Pool::new(budget, config.executor_arguments.clone());
+        let worker = Arc::new(Worker::new(store, pool, registry, host, budget, slots));
         let machine = config.machine();
         let name =
             config.name(&security)?.unwrap_or_else(|| format!("{machine}:{}", listening.port()));
@@ -160,9 +153,8 @@ impl Node {
             name,
             machine,
             listening,
-            sync_probe: SyncProbe::new(worker.store.scratch()),
+            sync_timer: SyncTimer::new(worker.store.scratch()),
             worker,
-            deaths,
             listings: JoinSet::new(),
         })
     }
@@ -231,16 +223,15 @@ impl Node {
     async fn follow(&mut self, mut session: Session) -> io::Result<Infallible> {
         tracing::info!(leader = session.leader, term = session.term, "in session");
         self.worker.attach(session.uplink());
-        self.deaths
-            .drain(..)
-            .for_each(|(job, death)| self.worker.report(ToLeader::Died(job, death)));
         self.exchange.attach(session.uplink(), session.socket_limits);
         let mut measure = interval(MEASURE_ROOM_EVERY);
         measure.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut renew = interval(session.socket_limits.progress_every);
         renew.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut probe = interval(sync_probe::TICK);
-        probe.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut sync_tick = interval(sync_timer::TICK);
+        sync_tick.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut watch = interval_at(Instant::now() + PROGRESS_INTERVAL, PROGRESS_INTERVAL);
+        watch.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let storage_slots = self.worker.storage_slots.clone();
         loop {
             tokio::select! {
@@ -250,14 +241,20 @@ impl Node {
                     session.set_free_bytes(self.worker.store.free_bytes());
                     self.exports.trim_renderings(&self.worker.store);
                 }
-                _ = probe.tick() => self.probe_disk(&session),
+                _ = watch.tick() => for job in self.worker.pool.advancing_jobs() {
+                    self.worker.report(ToLeader::Progress(job));
+                },
+                _ = sync_tick.tick() => {
+                    self.time_syncs(&session);
+                    self.worker.pool.tick();
+                }
             }
         }
     }
 
-    fn probe_disk(&mut self, session: &Session) {
+    fn time_syncs(&mut self, session: &Session) {
         let has_jobs = self.worker.update(|state| state.jobs().next().is_some());
-        if let Some(took) = self.sync_probe.tick(has_jobs) {
+        if let Some(took) = self.sync_timer.tick(has_jobs) {
             session.uplink().send(ToLeader::SlowSync(took));
         }
     }

@@ -28,13 +28,13 @@ struct Try {
 impl RenderAhead {
     /// A client waits to deliver this job's output in this format.
     pub fn begin(&mut self, cluster: &Cluster, job: JobId, format: String) {
-        let Some(record) = cluster.meta.jobs.get(&job).filter(|it| it.end.is_none()) else {
+        let Some(record) = cluster.meta().jobs.get(&job).filter(|it| it.end.is_none()) else {
             return;
         };
         self.jobs.entry(job).or_insert_with(|| {
             let Program { kind, revision, .. } = record.spec.program.clone();
             let setup = ExportSetup { kind, revision, format, ..ExportSetup::default() };
-            (Arc::new(setup), cluster.replicas.kept_for(Flow::Job(job)))
+            (Arc::new(setup), cluster.replicas().kept_for(Flow::Job(job)))
         });
     }
 
@@ -59,8 +59,8 @@ impl RenderAhead {
         else {
             return false;
         };
-        let renderer = Renderer { worker, took: Some(cluster.now - began) };
-        cluster.replicas.set_renderer(blob, result.is_ok().then_some(renderer));
+        let renderer = Renderer { worker, took: Some(cluster.now() - began) };
+        cluster.set_renderer(blob, result.is_ok().then_some(renderer));
         self.advance(cluster);
         true
     }
@@ -68,14 +68,14 @@ impl RenderAhead {
     /// A worker's tries end with its session.
     pub fn worker_left(&mut self, cluster: &mut Cluster, worker: NodeId) {
         for Try { blob, .. } in self.tries.remove(&worker).unwrap_or_default().into_values() {
-            cluster.replicas.set_renderer(blob, None);
+            cluster.set_renderer(blob, None);
         }
     }
 
     /// Starts the parts that have a holder with a thread to spare, and forgets the jobs that have
     /// ended.
     pub fn advance(&mut self, cluster: &mut Cluster) {
-        self.jobs.retain(|job, _| cluster.meta.jobs.get(job).is_some_and(|it| it.end.is_none()));
+        self.jobs.retain(|job, _| cluster.meta().jobs.get(job).is_some_and(|it| it.end.is_none()));
         for (job, (setup, waiting)) in &mut self.jobs {
             waiting.retain(|blob| !start(&mut self.tries, cluster, setup, *job, *blob));
         }
@@ -90,19 +90,19 @@ fn start(
     job: JobId,
     blob: BlobId,
 ) -> bool {
-    let Some(hash) = cluster.replicas.hash_if_kept_for(blob, Flow::Job(job)) else { return true };
-    let (workers, now) = (&cluster.workers, cluster.now);
+    let Some(hash) = cluster.replicas().hash_if_kept_for(blob, Flow::Job(job)) else { return true };
+    let (workers, now) = (cluster.workers(), cluster.now());
     let load = |worker: &NodeId| tries.get(worker).map_or(0, BTreeMap::len) as u32;
     let has_room = |it: &NodeId| {
         let worker = &workers[*it];
-        worker.up && worker.is_healthy(now) && !worker.is_sick() && load(it) < worker.threads
+        worker.up && worker.can_work(now) && !worker.is_sick() && load(it) < worker.threads
     };
-    let holders = cluster.replicas.holders(blob).iter().copied();
+    let holders = cluster.replicas().holders(blob).iter().copied();
     let Some(worker) = holders.filter(has_room).min_by_key(load) else { return false };
     let (number, setup, step) = (cluster.fresh_id(), setup.clone(), ExportStep::Render);
     let order = ExportOrder { number, setup, step, blob, hash };
     cluster.send(worker, FromLeader::Export(Box::new(order)));
-    cluster.replicas.set_renderer(blob, Some(Renderer { worker, took: None }));
+    cluster.set_renderer(blob, Some(Renderer { worker, took: None }));
     tries.entry(worker).or_default().insert(number, Try { blob, began: now });
     true
 }
