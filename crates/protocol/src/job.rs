@@ -147,13 +147,6 @@ pub enum Strategy {
     Dynamic,
 }
 
-impl Strategy {
-    /// Whether each worker's share is settled in advance.
-    pub fn fixes_shares(self) -> bool {
-        matches!(self, Strategy::OneInstallment | Strategy::Equal)
-    }
-}
-
 /// The bytes that a job makes for each byte of input.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Selectivity {
@@ -226,6 +219,28 @@ pub struct JobSpec {
     pub waves: Option<u32>,
     /// How many machines must hold each part of the output.
     pub copies: u8,
+}
+
+impl JobSpec {
+    /// A job that leaves every choice to the planner.
+    pub fn new(token: impl Into<String>, program: Program, inputs: Vec<Input>) -> JobSpec {
+        JobSpec {
+            token: token.into(),
+            user: String::new(),
+            priority: 0,
+            program,
+            inputs,
+            bound_hints: Vec::new(),
+            selectivity: Selectivity::default(),
+            strategy: Strategy::default(),
+            split_bytes: None,
+            reducers: None,
+            staged: None,
+            stages: None,
+            waves: None,
+            copies: crate::DEFAULT_COPIES,
+        }
+    }
 }
 
 /// Where a job stands. The last three are final.

@@ -177,6 +177,8 @@ pub struct ClusterStatus {
     /// Every scheduler. The leader's state machine knows of none and leaves this for the server to
     /// fill in.
     pub schedulers: Vec<SchedulerStatus>,
+    /// Why they are slow to commit, if they are.
+    pub slow_commit: Option<String>,
 }
 
 /// How the slots' time was spent in this term, by the leader's clock.
@@ -248,6 +250,11 @@ pub enum Symptom {
         /// How long a sync takes at least.
         seconds: u64,
     },
+    /// Its disk is read too slowly to keep its port busy.
+    SlowReads {
+        /// The bytes that it reads in a second.
+        rate: u64,
+    },
 }
 
 impl std::fmt::Display for Symptom {
@@ -258,6 +265,9 @@ impl std::fmt::Display for Symptom {
             }
             Symptom::SlowSync { seconds } => {
                 write!(out, "its disk takes {seconds} s or more to sync")
+            }
+            Symptom::SlowReads { rate } => {
+                write!(out, "its disk reads only {:.2} MB/s", rate as f64 * 1e-6)
             }
         }
     }

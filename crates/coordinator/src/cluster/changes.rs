@@ -3,7 +3,7 @@
 
 use super::quota::cost_of_audit;
 use super::{Cluster, Command, RequestId};
-use crate::meta::access::{Facts, authorize, output_entry};
+use crate::meta::access::{Facts, authorize, listing_entry, output_entry};
 use crate::meta::limits::shorten;
 use crate::meta::{Change, Ending, MetaState, Origin, output_name};
 use sluice_protocol::{Action, AuditEntry, Refusal, Request, Resource, Setting};
@@ -11,17 +11,26 @@ use sluice_protocol::{Action, AuditEntry, Refusal, Request, Resource, Setting};
 impl Cluster {
     /// Decides whether a request is allowed, and prepares its entries for the audit log.
     pub fn authorize(&mut self, id: RequestId, request: &mut Request) -> Result<(), Refusal> {
-        let facts = Facts {
+        let (caller, mut entries) = (self.caller(id), Vec::new());
+        let verdict = self.with_facts(|facts| authorize(facts, &caller, request, &mut entries));
+        self.charge(id.0, cost_of_audit(entries.len()));
+        self.unaudited = entries;
+        verdict
+    }
+
+    /// Records in the audit log whether the workers have listed an adoption's folder.
+    pub fn audit_listing(&mut self, id: RequestId, folder: &str, allowed: bool) {
+        let entry = self.with_facts(|it| listing_entry(it, &self.caller(id), folder, allowed));
+        self.propose(Change::Audit(vec![entry]), None);
+    }
+
+    fn with_facts<T>(&self, judge: impl FnOnce(&Facts) -> T) -> T {
+        judge(&Facts {
             meta: &self.meta,
             proposed: self.proposed().collect(),
             datasets_of: &|blobs| self.replicas.datasets_of(blobs),
             unix_ms: self.unix_ms(),
-        };
-        let mut entries = Vec::new();
-        let verdict = authorize(&facts, &self.caller(id), request, &mut entries);
-        self.charge(id.0, cost_of_audit(entries.len()));
-        self.unaudited = entries;
-        verdict
+        })
     }
 
     /// The request has proved invalid, so the audit log gets only what it was denied.

@@ -206,7 +206,9 @@ impl RunningExport {
                 load_of(it) < workers[*it].threads && awaited.is_none_or(|only| only.worker == *it)
             });
             let must_render = |worker: &NodeId| renderer.is_none_or(|it| it.worker != *worker);
-            let cost = |it: &NodeId| (!workers[*it].can_work(now), must_render(it), load_of(it));
+            let cost = |it: &NodeId| {
+                (!workers[*it].can_work(now), workers[*it].is_sick(), must_render(it), load_of(it))
+            };
             let hung =
                 cluster.settings().input_timeout + Duration::from_secs(bytes / MIN_EXPORT_RATE);
             if let Some(worker) = idle.min_by_key(cost) {

@@ -392,6 +392,7 @@ impl Leader {
             slot_times: Box::new(cluster.table().times().clone()),
             workers,
             schedulers: Vec::new(),
+            slow_commit: None,
         }
     }
 }

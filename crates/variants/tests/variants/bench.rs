@@ -66,22 +66,7 @@ impl Output {
     }
 }
 
-/// Whether a command succeeds. If not, says loudly that the test is skipped, or fails in CI.
-pub fn available(command: &str) -> bool {
-    let found = Command::new("sh")
-        .args(["-c", command])
-        .output()
-        .is_ok_and(|output| output.status.success());
-    if !found {
-        assert!(
-            std::env::var("CI").as_deref() != Ok("true"),
-            "`{command}` failed; run scripts/setup.sh"
-        );
-        let notice = format!("SKIPPED: `{command}` failed; run scripts/setup.sh\n");
-        std::io::Write::write_all(&mut std::io::stderr(), notice.as_bytes()).unwrap();
-    }
-    found
-}
+pub use sluice_testing::has_tool as available;
 
 impl Bench {
     /// The reference is `ref.fa`, at first the small one.
@@ -113,13 +98,8 @@ impl Bench {
     /// Runs a script in the folder, and returns what it printed.
     pub fn shell(&self, script: &str) -> String {
         let mut bash = Command::new("bash");
-        let output = bash
-            .args(["-euo", "pipefail", "-c", script])
-            .current_dir(&self.folder)
-            .output()
-            .unwrap();
-        assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
-        String::from_utf8(output.stdout).unwrap()
+        bash.args(["-euo", "pipefail", "-c", script]).current_dir(&self.folder);
+        sluice_testing::printed_by(&mut bash)
     }
 
     /// Has samtools turn SAM text into a BAM file.
