@@ -63,3 +63,7 @@ costs nothing.
 **Who writes.** The holder that has the rendering only has to copy it, but it is usually the reducer,
 which has many. The other holder takes a part over once that has waited as long as it took to render.
 That is the rule for renting or buying skis, and costs at most twice the better choice.
+
+At first the rendering then stayed on the first holder until it expired. A fault test that waits for
+the workers' scratch folders to be empty found that. The leader now tells the other holders when a
+part has been written.

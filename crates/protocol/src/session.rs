@@ -174,6 +174,8 @@ pub enum FromLeader {
     StopExport(u64),
     /// To a client: the result of its [`ExportTask`] that has this id.
     Exported(u32, Result<Exported, Failure>),
+    /// Another holder has delivered this part, so any rendering of it here can go.
+    Delivered(BlobId),
     /// To a client: why the schedulers are slow to commit, which may be holding up its request.
     SlowCommit(String),
 }

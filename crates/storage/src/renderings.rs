@@ -97,6 +97,12 @@ impl Renderings {
         lock(&entry).take()
     }
 
+    /// Drops a part's renderings. One that is being made goes when it is done.
+    pub fn drop_all_of(&self, part: BlobId) {
+        let garbage = Vec::from_iter(lock(&self.entries).extract_if(.., |key, _| key.0 == part));
+        drop(garbage);
+    }
+
     /// Drops what is old, what is of parts that are gone, and what takes space that has become
     /// scarce.
     pub fn trim(&self, has_part: impl Fn(BlobId) -> bool) {

@@ -232,7 +232,7 @@ mod tests {
 
     #[test]
     fn a_rendering_that_is_damaged_lost_or_not_kept_is_made_again() {
-        let harms: [fn(&Machine); 4] = [
+        let harms: [fn(&Machine); 5] = [
             |it| {
                 let file = fs::File::options().write(true).open(&it.kept()[0]).unwrap();
                 file.write_all_at(b"X", 3 * TIMES as u64 - 1).unwrap()
@@ -240,6 +240,7 @@ mod tests {
             |it| fs::write(&it.kept()[0], "").unwrap(),
             |it| fs::remove_file(&it.kept()[0]).unwrap(),
             |it| it.renderings.trim(|_| false),
+            |it| it.renderings.drop_all_of(BlobId(1)),
         ];
         for harm in harms {
             let machine = Machine::new();

@@ -87,6 +87,13 @@ impl Exports {
         }
     }
 
+    pub fn drop_renderings_of(&self, part: BlobId) {
+        if !self.renderings.is_empty() {
+            let renderings = self.renderings.clone();
+            tokio::task::spawn_blocking(move || renderings.drop_all_of(part));
+        }
+    }
+
     pub fn stop(&self, number: u64) {
         lock(&self.tokens).get(&number).into_iter().for_each(CancelToken::cancel);
     }

@@ -266,6 +266,7 @@ impl Node {
             FromLeader::Export(order) => {
                 self.exports.start(worker.clone(), *order, session.uplink())
             }
+            FromLeader::Delivered(part) => self.exports.drop_renderings_of(part),
             FromLeader::StopExport(number) => self.exports.stop(number),
             FromLeader::Transfer(order) if worker.storage_slots.obey(&order) => {}
             FromLeader::Transfer(order) => self.exchange.order(order),

@@ -112,7 +112,13 @@ impl RunningExport {
                         let renderer = Renderer { worker, took: Some(took) };
                         cluster.set_renderer(task.blob, Some(renderer));
                     }
-                    Exported::Written(_) => cluster.set_renderer(task.blob, None),
+                    Exported::Written(_) => {
+                        cluster.set_renderer(task.blob, None);
+                        let holders = cluster.replicas().holders(task.blob).to_vec();
+                        for other in holders.into_iter().filter(|it| *it != worker) {
+                            cluster.send(other, FromLeader::Delivered(task.blob));
+                        }
+                    }
                     _ => {}
                 }
                 if let &Exported::Selected(Some((blob, bytes, hash))) = exported {
