@@ -24,13 +24,19 @@ output theirs, and let any analyst write wherever they can. Instead the client c
 under a secret name, and a worker writes only to a file that is open to everyone. On S3 a ticket,
 which the client puts into the bucket under a secret name, plays the same part.
 
-**The index.** We first meant each part to carry its piece of the index as a footer. But a holder
+**The index.** (Parts have since become [compact](compact-parts.md), and are indexed as they are
+rendered.) We first meant each part to carry its piece of the index as a footer. But a holder
 reads the part anyway to copy it, and can index it in the same pass. So parts are unchanged. A
 region is found by bisection on the BGZF blocks, which needs no index either.
 
 **S3 wants chunks of at least 5 MiB,** and parts can be any size. The file is cut on a fixed grid. A
 holder uploads the chunks that lie within its part, and stores the ragged ends as small objects,
 which a second round joins. That moves up to about one chunk per part three times.
+
+**Downloads and exports keep their own loops in the leader.** Both go through a blob's holders, and we
+looked at sharing that. But a download's loop is 25 lines, which ask the slot table for a sender and
+retry until the client has the blob. An export counts threads, runs second tries and gives a part up
+after each holder has failed once. They would share the lookup of the holders and nothing else.
 
 ## Measured
 

@@ -4,10 +4,12 @@ mod adoption;
 mod download;
 mod export;
 mod operation;
+mod render_ahead;
 mod upload;
 
 pub(crate) use adoption::Adoption;
 pub(crate) use download::Download;
 pub(crate) use export::RunningExport;
 pub(crate) use operation::{NewDataset, Operation, OperationResult, Success};
+pub(crate) use render_ahead::RenderAhead;
 pub(crate) use upload::Upload;
