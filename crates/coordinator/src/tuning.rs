@@ -173,6 +173,11 @@ pub const FLUSH_INTERVAL_PART: f64 = 0.25;
 pub const CLEAR_GAIN: f64 = 0.5;
 /// Nor is it sent to save fewer seconds than this.
 pub const MIN_GAIN_S: f64 = 0.25;
+/// An attempt is overdue when it has run so many times as long as expected, which is more than
+/// unsorted input explains...
+pub const OVERDUE_FACTOR: f64 = 4.0;
+/// ...and at least this long.
+pub const MIN_OVERDUE: Duration = Duration::from_secs(2);
 /// About what [`sluice_protocol::with_margins`] adds to a small split.
 pub const MARGINS_BYTES: f64 = 150e3;
 /// Before any split is done, an attempt is taken to have this fraction of its age left.

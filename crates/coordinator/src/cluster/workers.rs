@@ -307,6 +307,17 @@ impl Cluster {
         throughput.reading_s = throughput.reading_s * keep + reading.as_secs_f64();
     }
 
+    /// A worker has not finished a split of so many bytes in this time, which is far too long. It is
+    /// taken to be no faster than that, on so little proof that its next split is the smallest. That
+    /// one will end, and tell what is wrong with it.
+    pub fn retime(&mut self, worker: NodeId, kind: &str, bytes: u64, age: Duration) {
+        let Some(throughput) = self.workers[worker].throughputs.get_mut(kind) else { return };
+        let proven_bytes = MIN_SPLIT_BYTES as f64 / MAX_SPLIT_GROWTH;
+        let thread_s = age.as_secs_f64() * proven_bytes / bytes.max(1) as f64;
+        let reading_s = throughput.reading_s * thread_s / throughput.thread_s;
+        *throughput = Throughput { bytes: proven_bytes, thread_s, reading_s };
+    }
+
     /// Forgets the speeds at a kind of job if they rest on so little work that they mostly measure
     /// the cost of starting. They would make a large job seem to need a hundred times as long.
     pub fn forget_weak_speeds(&mut self, kind: &str) {

@@ -16,6 +16,12 @@ impl MapStage {
         if let Some(lost) = lost.filter(|lost| lost.boundaries != mapped.boundaries) {
             return self.stop_recomputing(cx, lost.of);
         }
+        let is_overdue =
+            |it: &&Attempt| policy::speculation::is_overdue(&self.view(cx.job, cx.cluster), it);
+        if let Some(loser) = attempt.rival.map(|rival| &self.attempts[rival]).filter(is_overdue) {
+            let age = loser.mapping_since().map(|since| cx.now() - since).unwrap_or_default();
+            cx.cluster.retime(loser.worker, cx.job.kind(), split.bytes(), age);
+        }
         self.abandon_rival(cx, id);
         let (attempt, state) = (self.remove(cx, id), AttemptState::Mapped(mapped.run_bytes));
         self.insert(cx, id, Attempt { state, needs: Vec::new(), ..attempt });

@@ -1,7 +1,8 @@
 //! Work for a worker that has run out of its own, and the detection of tasks that hang.
 //!
 //! An idle worker may *steal* input that it does not hold, by a remote read, or *race* a straggler
-//! with a speculative attempt at the same split.
+//! with a speculative attempt at the same split. In a job with waves a busy worker races one too, if it
+//! is far overdue.
 
 use super::{MapView, split_size};
 use crate::cluster::Cluster;
@@ -29,7 +30,7 @@ struct Idle {
     thread_speed: f64,
 }
 
-/// What the idle workers should do. Each gets one task at most.
+/// Who should help with what. Each worker gets one task at most.
 pub(in crate::job) fn plan(view: &MapView) -> Vec<Help> {
     let has_work = view.attempts.running() > 0 || view.shares.has_input();
     if !view.job.is_running() || !view.shares.is_current() || !has_work {
@@ -46,18 +47,45 @@ pub(in crate::job) fn plan(view: &MapView) -> Vec<Help> {
     let helpers = helpers.filter(|id| workers[*id].slow_port_rate().is_none() || is_stuck());
     let mut idle =
         Vec::from_iter(helpers.map(|worker| Idle { worker, thread_speed: thread_speed(worker) }));
-    if idle.is_empty() {
-        return Vec::new();
-    }
     idle.sort_by(|a, b| b.thread_speed.total_cmp(&a.thread_speed));
 
-    let mut help = steal(view, &mut idle);
+    let mut help = if idle.is_empty() { Vec::new() } else { steal(view, &mut idle) };
     for (straggler, attempt) in view.attempts.iter() {
         if let Some(at) = racer(view, attempt, thread_speed(attempt.worker), &idle) {
             help.push(Help::Race { helper: idle.remove(at).worker, straggler });
+        } else if let Some(helper) = busy_racer(view, attempt, &help) {
+            help.push(Help::Race { helper, straggler });
         }
     }
     help
+}
+
+/// Whether an attempt has run many times as long as its worker's speed had promised.
+pub(in crate::job) fn is_overdue(view: &MapView, attempt: &Attempt) -> bool {
+    let age = attempt.mapping_since().map(|since| view.now() - since);
+    let worker = &view.cluster.workers()[attempt.worker];
+    age.filter(|age| *age > MIN_OVERDUE).is_some_and(|age| {
+        let speed = worker.measured_speed(view.job.kind()).unwrap_or(0.0);
+        let expected_s = weight(&attempt.split) * f64::from(worker.threads) / speed;
+        age.as_secs_f64() > OVERDUE_FACTOR * expected_s
+    })
+}
+
+/// Another holder of an overdue split, which should race it after its present one. No worker is idle
+/// until the maps end, and until then the split would keep every later wave from closing.
+fn busy_racer(view: &MapView, attempt: &Attempt, help: &[Help]) -> Option<NodeId> {
+    let holds_waves_up = attempt.wave + 1 < view.job.waves() && attempt.rival.is_none();
+    if !holds_waves_up || !is_overdue(view, attempt) {
+        return None;
+    }
+    let is_helping = |id: NodeId| {
+        let is_helper =
+            |(Help::Steal { helper, .. } | Help::Race { helper, .. }): &Help| *helper == id;
+        let worker = &view.cluster.workers()[id];
+        worker.mapping > worker.threads || help.iter().any(is_helper)
+    };
+    let is_fit = |id: &NodeId| *id != attempt.worker && !view.cluster.workers()[*id].is_sick();
+    helpers(view).filter(is_fit).find(|id| !is_helping(*id) && view.is_local(&attempt.split, *id))
 }
 
 /// The workers that may be asked to help.
