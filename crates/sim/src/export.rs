@@ -11,6 +11,9 @@ use std::time::Duration;
 /// The format in which clients have parts rendered ahead, by which those orders are recognised.
 pub(crate) const AHEAD: &str = "ahead";
 
+/// The work of writing out the rendering of a part's byte, as the bytes that a core would map instead.
+const WRITING_WORK: f64 = 0.9;
+
 /// How a client gets its output.
 #[derive(Clone, Default)]
 pub(crate) struct Delivery {
@@ -33,7 +36,7 @@ pub(crate) struct Delivery {
 impl World {
     /// The request for all parts of an output. The storage is named after the client.
     pub fn begin_export(&mut self, node: usize, dataset: &Dataset, program: &Program) -> Request {
-        let selects = self.workload.delivery_work.is_none() && self.rng.random();
+        let selects = self.workload.rendering_work.is_none() && self.rng.random();
         let Delivery { renders, is_rendering: has_rendered, .. } = self.client(node).delivery;
         let is_rendering = renders && !has_rendered;
         let parts = BTreeMap::from_iter((0..).zip(crate::check::blobs(&dataset.files)));
@@ -112,11 +115,15 @@ impl World {
         Request::Fetch(client.wanted.iter().copied().collect())
     }
 
-    /// How long a worker takes to read a part and to deliver it.
-    fn delivery_time(&mut self, node: usize, part: BlobId, work: f64) -> Duration {
-        let bytes = self.checker.part_bytes[&part] as f64;
-        let reading = Duration::from_secs_f64(bytes / self.worker(node).speed);
-        self.queue_task(node, Lanes::Threads, bytes * work).max(reading)
+    /// How long a worker takes over a step, if rendering a byte is so much work. It keeps what it has
+    /// rendered.
+    fn step_time(&mut self, node: usize, order: &ExportOrder, rendering_work: f64) -> Duration {
+        let (bytes, worker) = (self.checker.part_bytes[&order.blob] as f64, self.worker(node));
+        let rendered_bytes = if worker.rendered.insert(order.blob) { bytes } else { 0.0 };
+        let written_bytes = if order.step == ExportStep::Render { 0.0 } else { bytes };
+        let reading = Duration::from_secs_f64(rendered_bytes / worker.speed);
+        let work = rendered_bytes * rendering_work + written_bytes * WRITING_WORK;
+        self.queue_task(node, Lanes::Threads, work).max(reading)
     }
 
     /// A worker runs a step. Unless the workload says what that costs, it is now and then slow, or
@@ -127,10 +134,10 @@ impl World {
             assert_eq!(order.step, ExportStep::Render, "a part was exported before its commit");
             self.marks.note("worker rendered a part before its commit");
         }
-        let work = self.workload.delivery_work;
+        let work = self.workload.rendering_work;
         let longest_ms = if self.rng.random_bool(0.1) { 8000 } else { 300 };
         let took = match work {
-            Some(work) => self.delivery_time(node, order.blob, work),
+            Some(work) => self.step_time(node, &order, work),
             None => self.between(1, longest_ms),
         };
         self.on(node, took, move |world| {

@@ -16,6 +16,8 @@ const ROWS_PER_BYTE: f64 = 3.88e-5;
 const ANSWER_BYTES: f64 = 1.05;
 /// What a part holds for one row of one sample.
 const CELL_BYTES: f64 = 1.05;
+/// What a core takes to render that as VCF.
+const RENDERING_S: f64 = 210e-9;
 /// A third of the samples are in lanes, of which they have three on average.
 const LANED_SHARE: f64 = 1.0 / 3.0;
 /// The share of a full packet that is payload.
@@ -28,6 +30,19 @@ const LAB: Overheads = Overheads {
     handshake: Duration::from_micros(500),
     leader_message: Duration::from_micros(30),
 };
+
+struct Cohort {
+    samples: f64,
+    sample_bytes: f64,
+    rows: f64,
+}
+
+impl Cohort {
+    fn new(samples: u32, sample_bytes: f64) -> Cohort {
+        let samples = f64::from(samples);
+        Cohort { samples, sample_bytes, rows: ROWS_PER_BYTE * sample_bytes * samples.sqrt() }
+    }
+}
 
 impl NightlyJob {
     /// The cluster and job of this name: `customer`, `customer-10g`, `customer-fast` or `thousand`
@@ -63,10 +78,10 @@ impl NightlyJob {
     }
 
     /// A cohort as it is delivered, on workers that are all up, alike, and bound by their one thread.
-    fn on_cohort(workers: u32, samples: u32, input_bytes: f64, selectivity: f64) -> NightlyJob {
-        let (samples, map_output_bytes) = (f64::from(samples), input_bytes * selectivity);
-        let sample_bytes = input_bytes / samples;
-        let rows = ROWS_PER_BYTE * sample_bytes * samples.sqrt();
+    fn on_cohort(workers: u32, cohort: Cohort, selectivity: f64) -> NightlyJob {
+        let Cohort { samples, sample_bytes, rows } = cohort;
+        let input_bytes = samples * sample_bytes;
+        let map_output_bytes = input_bytes * selectivity;
         let files = samples * (1.0 + 2.0 * LANED_SHARE);
         NightlyJob {
             workers,
@@ -101,7 +116,7 @@ impl NightlyJob {
                 is_deterministic: true,
                 speedups: Speedups::MEASURED,
             }),
-            delivery_work: 0.9,
+            rendering_work: RENDERING_S / CELL_BYTES * MAP_SPEED,
             unsorted_every: 20,
             overstated: 1.0,
             forced_plan: (None, None),
@@ -109,20 +124,21 @@ impl NightlyJob {
     }
 
     /// Three genomes of 50 GB for each worker, of which a twelfth has to be regrouped. The workers
-    /// start within 800 s.
+    /// start within 800 s. A larger cluster has more samples, but is given the same rows.
     fn customer(workers: u32) -> NightlyJob {
+        let (cohort, rows) = (Cohort::new(3 * workers, 50e9), Cohort::new(1200, 50e9).rows);
         NightlyJob {
             threads: 2,
             stagger: ms(800_000) / workers,
             mean_speed: 163e6,
             cores: Cores::Mixed(MAP_SPEED),
-            ..Self::on_cohort(workers, 3 * workers, f64::from(workers) * 150e9, 1.0 / 12.0)
+            ..Self::on_cohort(workers, Cohort { rows, ..cohort }, 1.0 / 12.0)
         }
     }
 
     /// Virtual machines of two cores, with three samples of 1 GB each and ports of 160 Mbit/s.
     fn on_separate_machines(workers: u32) -> NightlyJob {
-        let job = Self::on_cohort(workers, 3 * workers, f64::from(workers) * 3.09e9, SELECTIVITY);
+        let job = Self::on_cohort(workers, Cohort::new(3 * workers, 1.03e9), SELECTIVITY);
         NightlyJob {
             switch: Switch { slots: workers / 8, port_rate: 20e6 },
             overheads: Overheads { round_trip: ms(3), ..job.overheads },
@@ -134,7 +150,8 @@ impl NightlyJob {
         let Benchmark { workers, port_rate, copies, .. } = benchmark;
         let input_bytes = benchmark.input_bytes() as f64;
         let working_s = benchmark.map_time.as_secs_f64() * (1.0 - Benchmark::STARTS_WITHIN / 2.0);
-        let job = Self::on_cohort(workers, benchmark.samples(), input_bytes, SELECTIVITY);
+        let cohort = Cohort::new(benchmark.samples(), input_bytes / f64::from(benchmark.samples()));
+        let job = Self::on_cohort(workers, cohort, SELECTIVITY);
         let job = NightlyJob {
             stagger: benchmark.stagger(),
             mean_speed: benchmark.bytes_per_worker as f64 / working_s,

@@ -62,8 +62,8 @@ pub struct NightlyJob {
     pub hot_share: f64,
     /// What the job does in a plan of several stages, if it can have one.
     pub staged: Option<StagedWork>,
-    /// The work of delivering a byte of a part, as the bytes that a core would map instead.
-    pub delivery_work: f64,
+    /// The work of rendering a byte of a part, as the bytes that a core would map instead.
+    pub rendering_work: f64,
     /// One file in so many is not sorted. With 0, none is.
     pub unsorted_every: u32,
     /// The job tells the planner that a cell costs this many times the bytes that it does.
@@ -131,7 +131,7 @@ impl NightlyJob {
             staged: self.staged,
             unsorted_every: self.unsorted_every,
             lying_file: None,
-            delivery_work: Some(self.delivery_work),
+            rendering_work: Some(self.rendering_work),
         };
         let mut world = World::new(seed, settings, workload);
         world.transfers.overheads = self.overheads;
@@ -160,7 +160,8 @@ impl NightlyJob {
         };
         let script = [Request::Submit(spec.clone()), Request::Trace(JobId(1)), Request::Plan(spec)];
         let mut analyst = Client::new(script);
-        (analyst.fetches, analyst.delivery.uses_workers) = (true, true);
+        (analyst.fetches, analyst.delivery.uses_workers, analyst.delivery.renders) =
+            (true, true, true);
         let client = world.add(Node::client("analyst", "client", analyst));
         let submitted = world.now;
         world.start(client);

@@ -54,9 +54,9 @@ pub(crate) struct Workload {
     pub unsorted_every: u32,
     /// A file that claims to ascend, and descends.
     pub lying_file: Option<u32>,
-    /// The work of delivering a byte of a part, as the bytes that a core would map instead. Without
+    /// The work of rendering a byte of a part, as the bytes that a core would map instead. Without
     /// this, the steps of a delivery take random times, and some fail.
-    pub delivery_work: Option<f64>,
+    pub rendering_work: Option<f64>,
 }
 
 impl Workload {
@@ -83,6 +83,8 @@ pub(crate) struct Worker {
     /// Until then its maps take twenty times as long.
     pub slow_until: Time,
     pub health: Health,
+    /// The parts that it has rendered, where that is timed.
+    pub rendered: BTreeSet<BlobId>,
     /// Segments whose bytes are wrong. The state still lists them, and only a merge finds out.
     pub corrupt: BTreeSet<SegmentId>,
     /// The maps that can be preempted, and how long each has yet to pause for those that did.
