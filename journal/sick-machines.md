@@ -50,6 +50,12 @@ slow disk. A part that only slow senders hold is therefore made again elsewhere,
 | with the verdict alone | 52.0 | 40.8 | 62.3 |
 | with its parts made again | 37.2 | 33.1 | 35.7 |
 
+When the last reducers came to be [chosen late](layout.md), such a worker seldom got a part, and was
+again never named. Its split also kept every wave open until the maps ended. Now another holder races a
+split that has run four times as long as expected, and the loser's next split is the smallest. That one
+ends, and gives the verdict. The three runs took 30.8, 30.8 and 32.1 s before, and 26.7, 26.9 and 26.9 s
+after, against 26.5, 26.9 and 26.6 s undisturbed.
+
 ## What follows from a verdict
 
 It changes preferences only: partitions, copies and broadcasts go elsewhere if they can. We did not

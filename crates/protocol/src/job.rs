@@ -213,7 +213,7 @@ pub struct JobSpec {
     pub strategy: Strategy,
     /// The largest split, if not the planner's choice.
     pub split_bytes: Option<u64>,
-    /// The number of reducers, if not the planner's choice.
+    /// The number of reducers of each wave, if not the planner's choice.
     pub reducers: Option<u32>,
     /// What it costs to run the job in several stages, if it can be.
     pub staged: Option<StagedCost>,

@@ -27,7 +27,7 @@ pub struct JobArgs {
     #[arg(long, default_value = "installments")]
     #[arg(value_parser = strategy(), help_heading = "Scheduling")]
     strategy: Strategy,
-    /// How many workers reduce [default: the planner's choice]
+    /// How many workers reduce, in each wave [default: the planner's choice]
     #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u32).range(1..), help_heading = "Scheduling")]
     reducers: Option<u32>,
