@@ -17,7 +17,7 @@ const ANSWER_BYTES: f64 = 1.05;
 /// What a part holds for one row of one sample.
 const CELL_BYTES: f64 = 1.05;
 /// What a core takes to render that as VCF.
-const RENDERING_S: f64 = 210e-9;
+const RENDERING_S: f64 = 58e-9;
 /// A third of the samples are in lanes, of which they have three on average.
 const LANED_SHARE: f64 = 1.0 / 3.0;
 /// The share of a full packet that is payload.

@@ -180,7 +180,11 @@ impl World {
             StageStep::Map(_) => work.speedups.early_map,
             StageStep::Reduce(_) => work.speedups.early_reduce,
         };
-        let delay = self.queue_task(node, Lanes::AllCores, bytes as f64 / speedup);
+        // A stage's map is shared among the worker's threads, by partition.
+        let pieces = (task.partitions(&plan).len() as u32).min(self.worker(node).threads);
+        let each = bytes as f64 / speedup / f64::from(pieces);
+        let delay = (0..pieces).map(|_| self.queue_task(node, Lanes::AllCores, each)).max();
+        let delay = delay.expect("a task has a partition");
         self.on(node, delay, move |world| {
             world.finish(node, key, |world| world.run_stage_task(node, key.job, &plan, work, task));
         });
