@@ -35,15 +35,19 @@ test: setup build-tests
 test-deploy: build-tests
 	@scripts/setup.sh deploy
 	PATH="$(CURDIR)/target/release:$$PATH" deploy/systemd/test.sh
+	PATH="$(CURDIR)/target/release:$$PATH" deploy/systemd/test-installer.sh
 	PATH="$(CURDIR)/target/release:$$PATH" deploy/slurm/test.sh
 	PATH="$(CURDIR)/target/release:$$PATH" deploy/prometheus/test.sh
 	PATH="$(CURDIR)/target/release:$$PATH" deploy/package/test.sh
 
-# Makes a wheel and a .deb in dist/, for machines without Rust.
+# Makes the program, a wheel and a .deb in dist/, for machines without Rust. Zig compiles the C and links
+# against the symbols of an old glibc, that of Rocky 8, so they run on systems older than this one.
+GLIBC := 2.28
+TARGET := $(shell uname -m)-unknown-linux-gnu
 dist:
 	@scripts/setup.sh dist
-	cargo build --release --locked --bin sluice
-	deploy/package/build.sh target/release/sluice dist
+	PATH="$(CURDIR)/target/zig/bin:$$PATH" cargo zigbuild --release --locked --bin sluice --target $(TARGET).$(GLIBC)
+	deploy/package/build.sh target/$(TARGET)/release/sluice dist $(GLIBC)
 
 # Rewrites the golden bytes of the unreleased version, after a message has changed.
 golden:

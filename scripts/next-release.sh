@@ -12,7 +12,7 @@ cd "$(dirname "$0")/.."
 target=$(realpath --canonicalize-missing "${CARGO_TARGET_DIR:-target}")
 rm -rf "$target/next/source"
 mkdir -p "$target/next/source"
-cp --archive Cargo.toml Cargo.lock crates examples docs "$target/next/source"
+cp --archive Cargo.toml Cargo.lock crates deploy examples docs "$target/next/source"
 tree=$PWD
 cd "$target/next/source"
 

@@ -18,7 +18,7 @@ to_test=(
     bwrap:bubblewrap curl:curl chromium:chromium chromedriver:chromium-driver
 )
 to_package=(python3:python3 /usr/share/doc/python3-venv:python3-venv objdump:binutils dpkg-deb:dpkg)
-to_deploy=(curl:curl slurmctld:slurmctld slurmd:slurmd sbatch:slurm-client munged:munge systemd-analyze:systemd pgrep:procps)
+to_deploy=(curl:curl ip:iproute2 unshare:util-linux slurmctld:slurmctld slurmd:slurmd sbatch:slurm-client munged:munge systemd-analyze:systemd pgrep:procps)
 
 fail() {
     echo "setup: $*" >&2
@@ -82,6 +82,14 @@ install_packaging_tools() {
         fail "could not install flit_core and wheel with pip"
 }
 
+# The C compiler and linker of `make dist`, which can build for an older glibc than this machine's.
+install_zig() {
+    local tools=(cargo-zigbuild==0.24.1 ziglang==0.17.1)
+    target/zig/bin/pip install --quiet --no-index "${tools[@]}" 2>/dev/null && return
+    python3 -m venv target/zig && target/zig/bin/pip install --quiet "${tools[@]}" ||
+        fail "could not install ${tools[*]} with pip"
+}
+
 # Installing the package that has promtool would also start Prometheus, so it is only unpacked.
 install_promtool() {
     command -v promtool >/dev/null || [[ -x target/promtool/promtool ]] && return
@@ -134,6 +142,7 @@ deploy)
 dist)
     check_rust_is_pinned
     install_packaging_tools
+    install_zig
     ;;
 lint)
     check_rust_is_pinned

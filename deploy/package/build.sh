@@ -1,6 +1,6 @@
 #!/bin/bash
 # Packs a built program into a wheel, with the Python client, and into a .deb, with the units.
-# Usage: build.sh PROGRAM FOLDER. `make dist` runs it.
+# Usage: build.sh PROGRAM FOLDER [NEWEST_GLIBC_THAT_IT_MAY_NEED]. `make dist` runs it.
 set -euo pipefail
 root=$(cd "$(dirname "$0")/../.." && pwd)
 PATH=$root/target/packaging/bin:$PATH
@@ -15,11 +15,16 @@ cd "$work"
 version=$(./sluice --version | cut -d' ' -f2)
 # The packages ask for the newest version of the C library that the program uses.
 glibc=$(objdump --dynamic-syms sluice | grep -o 'GLIBC_[0-9.]*' | cut -d_ -f2 | sort -V | tail -n 1)
-if objdump --private-headers sluice | grep NEEDED | grep -Ev 'lib(c|m|gcc_s)\.so|ld-linux'; then
+if ! printf '%s\n' "$glibc" "${3:-$glibc}" | sort --version-sort --check=quiet; then
+    echo "the program needs glibc $glibc, and may need only $3" >&2
+    exit 1
+fi
+if objdump --private-headers sluice | grep NEEDED | grep -Ev 'lib(c|m|dl|pthread|gcc_s)\.so|ld-linux'; then
     echo "the packages would not work on a machine without that library" >&2
     exit 1
 fi
 "$root/scripts/licences.py" --notices >THIRD-PARTY-LICENSES
+install -t "$out" sluice
 
 pip wheel --quiet --no-index --no-build-isolation --no-deps "$root/python"
 wheel unpack --dest wheel ./*-"$version"-py3-none-any.whl >/dev/null

@@ -4,7 +4,7 @@ use crate::global::Global;
 use crate::interrupt::Interrupts;
 use crate::local_cluster::{LocalCluster, Shape};
 use crate::outcome::Outcome;
-use crate::show;
+use crate::{setup, show};
 use anyhow::{Context, Result};
 use clap::{Subcommand, value_parser};
 use serde_json::json;
@@ -143,6 +143,19 @@ pub enum ClusterCommand {
         #[arg(long, default_value = CLUSTER_DIR)]
         dir: PathBuf,
     },
+    /// Describe a cluster of several machines: make its credentials and settings
+    #[command(
+        after_help = "Example:\n  sluice cluster init ~/sluice-secrets --schedulers a,b,c --root /data"
+    )]
+    Init(setup::Init),
+    /// Print a script that makes one machine a node of that cluster, when root runs it there
+    ///
+    /// The script holds this very program, the settings and the machine's own credentials, and
+    /// starts the nodes under systemd. Run it again to replace those files; it restarts nothing.
+    #[command(
+        after_help = "Example:\n  sluice cluster installer ~/sluice-secrets a | ssh root@a sh"
+    )]
+    Installer(setup::Installer),
 }
 
 pub async fn cluster(command: ClusterCommand, interrupts: &mut Interrupts) -> Result<Outcome> {
@@ -166,6 +179,8 @@ export SLUICE_CLUSTER={quoted}",
             );
             Ok(Outcome::new(json!({ "dir": dir, "nodes": cluster.nodes(), "http": web }), text))
         }
+        ClusterCommand::Init(options) => setup::init(options),
+        ClusterCommand::Installer(options) => setup::installer(options),
         ClusterCommand::Down { dir } => {
             LocalCluster::open(&dir)?.remove()?;
             Ok(Outcome::done(format!("the cluster is stopped, and {} is deleted", dir.display())))

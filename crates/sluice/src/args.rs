@@ -127,7 +127,7 @@ pub enum Command {
         #[arg(long, value_name = "N", default_value_t = 100)]
         last: u32,
     },
-    /// Start or stop a whole cluster on this machine
+    /// Start or stop a whole cluster on this machine, or set one up on several
     #[command(subcommand)]
     Cluster(admin::ClusterCommand),
     /// Change a running cluster (operators only)

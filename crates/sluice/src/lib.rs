@@ -24,6 +24,7 @@ mod outcome;
 mod probe;
 mod progress;
 mod s3_options;
+mod setup;
 mod show;
 
 pub use sluice_jobs::registry;

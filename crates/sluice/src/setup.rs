@@ -1,0 +1,171 @@
+//! Sets up a cluster of real machines: a folder that describes it, and a script for each machine.
+
+use crate::outcome::Outcome;
+use anyhow::{Context, Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use flate2::{Compression, write::GzEncoder};
+use serde_json::json;
+use sluice_client::Contact;
+use sluice_protocol::units::parse_rate;
+use sluice_wire::{Authority, Identity, Role};
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{IsTerminal, Write};
+use std::path::{Path, PathBuf};
+use toml::{Table, toml};
+
+const SCRIPT: &str = include_str!("../../../deploy/systemd/install.sh");
+const SCHEDULER_UNIT: &str = include_str!("../../../deploy/systemd/sluice-scheduler.service");
+const WORKER_UNIT: &str = include_str!("../../../deploy/systemd/sluice-worker.service");
+
+#[derive(clap::Args)]
+pub struct Init {
+    /// The folder to make. Keep it secret, and off the nodes
+    dir: PathBuf,
+    /// The 1, 3 or 5 machines that are also schedulers, by the names that all others call them
+    #[arg(long, value_name = "HOST", required = true, value_delimiter = ',', value_parser = host)]
+    schedulers: Vec<String>,
+    /// A folder or s3://BUCKET/PREFIX where jobs may read and output may be delivered; give it
+    /// once for each
+    #[arg(long, value_name = "DIR")]
+    root: Vec<String>,
+    /// The memory that each worker stays within
+    #[arg(long, value_name = "BYTES", default_value = "8GiB")]
+    #[arg(value_parser = |text: &str| crate::job_args::nonzero_bytes(text).map(|_| text.to_owned()))]
+    memory: String,
+    /// How many full-rate transfers the switch carries at once. `sluice probe` measures it later
+    #[arg(long, value_name = "K", default_value_t = 48)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    slots: u32,
+    /// What one machine's port carries
+    #[arg(long, value_name = "RATE", default_value = "1Gbit")]
+    #[arg(value_parser = |text: &str| parse_rate(text).map(|_| text.to_owned()))]
+    port_rate: String,
+}
+
+#[derive(clap::Args)]
+pub struct Installer {
+    /// The folder that `init` made
+    dir: PathBuf,
+    /// The machine's name. If it is one of --schedulers, it becomes that scheduler too
+    #[arg(value_parser = host)]
+    machine: String,
+    /// Make it only a scheduler
+    #[arg(long)]
+    no_worker: bool,
+}
+
+fn host(name: &str) -> Result<String, &'static str> {
+    let is_plain = name.chars().all(|it| it.is_ascii_alphanumeric() || ".-_".contains(it));
+    (is_plain && !name.is_empty()).then(|| name.into()).ok_or("give a host's name or IPv4 address")
+}
+
+pub fn init(Init { dir, schedulers, root, memory, slots, port_rate }: Init) -> Result<Outcome> {
+    let count = BTreeSet::from_iter(&schedulers).len();
+    ensure!(
+        count == schedulers.len() && [1, 3, 5].contains(&count),
+        "--schedulers needs 1, 3 or 5 different machines"
+    );
+    if let Some(path) = root.iter().find(|it| !it.starts_with('/') && !it.starts_with("s3://")) {
+        anyhow::bail!("--root {path}: give the whole path that the folder has on the workers");
+    }
+    Authority::create(&dir)?;
+    let addresses = Vec::from_iter(schedulers.iter().map(|host| format!("{host}:7400")));
+    let peers = Vec::from_iter((1..).zip(&addresses).map(|(id, it)| format!("{id}={it}")));
+    // On Debian a machine's own name leads to loopback, so a scheduler cannot listen on that.
+    let scheduler = toml! {
+        peers = peers
+        listen = "0.0.0.0:7400"
+        http = "0.0.0.0:7402"
+        slots = slots
+        port-rate = port_rate
+        dir = "/var/lib/sluice/scheduler"
+        credential = "/etc/sluice/scheduler.pem"
+    };
+    let worker = toml! {
+        cluster = (addresses.clone())
+        root = root
+        memory = memory
+        dir = "/var/lib/sluice/worker"
+        credential = "/etc/sluice/worker.pem"
+    };
+    for (role, settings) in [("scheduler", scheduler), ("worker", worker)] {
+        let text = format!("# The keys are the flags of `sluice {role} --help`.\n{settings}");
+        fs::write(dir.join(format!("{role}.toml")), text)?;
+    }
+    let credential = Some("operator.pem".into());
+    let contact = Contact { schedulers: addresses, credential, plaintext: false };
+    fs::write(dir.join(Contact::FILE), toml::to_string(&contact)?)?;
+
+    let (dir, first) = (dir.to_string_lossy(), &schedulers[0]);
+    let text = format!(
+        "{dir} has the credentials, and settings that you may edit: scheduler.toml and worker.toml.
+Now do this for each scheduler, and for any other machine that is to work:
+  sluice cluster installer {dir} {first} | ssh root@{first} sh
+Then look at the cluster:
+  sluice nodes --cluster {dir}"
+    );
+    Ok(Outcome::new(json!({ "dir": dir }), text))
+}
+
+pub fn installer(Installer { dir, machine, no_worker }: Installer) -> Result<Outcome> {
+    ensure!(
+        !std::io::stdout().is_terminal(),
+        "the script holds the whole program; add `| ssh root@{machine} sh`, or save it in a file"
+    );
+    let read = |path: &Path| {
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    };
+    let authority = Authority::open(&dir)?;
+    let mut nodes = Vec::new();
+    let scheduler = read(&dir.join("scheduler.toml"))?;
+    let mut worker = read(&dir.join("worker.toml"))?;
+    if let Some(id) = scheduler_id(&scheduler.parse().context("scheduler.toml")?, &machine) {
+        nodes.push((Role::Scheduler, "scheduler", format!("id = {id}\n{scheduler}")));
+        // The route to a lone scheduler on its own machine would not show a worker its address.
+        worker = format!("advertise = \"{machine}:0\"\n{worker}");
+    }
+    if !no_worker {
+        nodes.push((Role::Worker, "worker", worker));
+    }
+    ensure!(!nodes.is_empty(), "{machine} is no scheduler, so --no-worker leaves it nothing to be");
+
+    let mut script = format!("{SCRIPT}\nunpack() {{\n");
+    embed("sluice", &fs::read(std::env::current_exe()?)?, &mut script)?;
+    embed("sluice-scheduler.service", SCHEDULER_UNIT.as_bytes(), &mut script)?;
+    embed("sluice-worker.service", WORKER_UNIT.as_bytes(), &mut script)?;
+    for (role, name, settings) in &nodes {
+        let holder = Identity { role: *role, name: machine.clone() };
+        let credential = authority.path_of(&holder);
+        if !credential.exists() {
+            authority.issue(&holder)?;
+        }
+        embed(&format!("{name}.pem"), read(&credential)?.as_bytes(), &mut script)?;
+        embed(&format!("{name}.toml"), settings.as_bytes(), &mut script)?;
+    }
+    let roles = Vec::from_iter(nodes.iter().map(|node| node.1));
+    script += &format!("}}\n{{ install_node {}; }}", roles.join(" "));
+    Ok(Outcome::new(json!({ "roles": roles, "script": script }), script))
+}
+
+/// The id of the scheduler that the settings place on `machine`.
+fn scheduler_id<'s>(settings: &'s Table, machine: &str) -> Option<&'s str> {
+    settings.get("peers")?.as_array()?.iter().find_map(|peer| {
+        let (id, address) = peer.as_str()?.split_once('=')?;
+        (address.rsplit_once(':')?.0 == machine).then_some(id)
+    })
+}
+
+/// Appends commands that write a file.
+fn embed(name: &str, content: &[u8], script: &mut String) -> Result<()> {
+    let mut compressed = GzEncoder::new(Vec::new(), Compression::default());
+    compressed.write_all(content)?;
+    // Base64 has no dot, so no line of it can end the document.
+    *script += &format!("base64 -d <<'END.' | gzip -d >{name}\n");
+    for line in compressed.finish()?.chunks(57) {
+        BASE64_STANDARD.encode_string(line, script);
+        script.push('\n');
+    }
+    *script += "END.\n";
+    Ok(())
+}

@@ -1,0 +1,55 @@
+#!/bin/sh
+# Makes this machine a node of a Sluice cluster. It holds secrets, and must be run as root.
+#
+# `sluice cluster installer` appends the function `unpack`, which writes the program, the units, the settings and the
+# credentials, and then a call of `install_node`. So a script that was cut short does nothing.
+set -eu
+
+fail() {
+    echo "sluice: $*" >&2
+    exit 1
+}
+
+install_node() {
+    [ "$(id -u)" = 0 ] || fail "run this as root"
+    command -v systemctl >/dev/null || fail "this machine has no systemd"
+    PATH=$PATH:/usr/sbin:/sbin
+    umask 022
+    mkdir -p /usr/local/bin /etc/sluice
+    # Programs may not run from /tmp.
+    unpacked=$(mktemp -d /usr/local/bin/.sluice.XXXXXX)
+    trap 'rm -rf "$unpacked"' EXIT
+    cd "$unpacked"
+    unpack
+
+    # Where the .deb is installed, the program and the units are its to upgrade.
+    if [ ! -e /lib/systemd/system/sluice-worker.service ]; then
+        chmod 755 sluice
+        ./sluice --version || fail "the program does not run here; make the installer with the one from \`make dist\`"
+        mv sluice /usr/local/bin/
+        install -m 644 ./*.service /etc/systemd/system/
+    fi
+    for role; do
+        user=sluice-$role
+        getent passwd "$user" >/dev/null ||
+            useradd --system --user-group --home-dir /nonexistent --shell /usr/sbin/nologin "$user"
+        install -m 644 "$role.toml" /etc/sluice/
+        # A running node watches its credential.
+        install -m 400 -o "$user" "$role.pem" "/etc/sluice/.$role.pem"
+        mv "/etc/sluice/.$role.pem" "/etc/sluice/$role.pem"
+    done
+
+    systemctl daemon-reload
+    for role; do
+        # Schedulers must be restarted one at a time, so that is left to the operator.
+        if systemctl is-active --quiet "sluice-$role"; then
+            echo "sluice-$role runs already. It takes up a new program or new settings when you restart it."
+            continue
+        fi
+        systemctl enable --quiet --now "sluice-$role"
+        # A node with wrong settings ends at once.
+        sleep 1
+        systemctl is-active --quiet "sluice-$role" || fail "sluice-$role has stopped; see \`journalctl -u sluice-$role\`"
+        echo "sluice-$role is running"
+    done
+}
