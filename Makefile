@@ -40,13 +40,14 @@ test-deploy: build-tests
 	PATH="$(CURDIR)/target/release:$$PATH" deploy/prometheus/test.sh
 	PATH="$(CURDIR)/target/release:$$PATH" deploy/package/test.sh
 
-# Makes the program, a wheel and a .deb in dist/, for machines without Rust. Zig compiles the C and links
-# against the symbols of an old glibc, that of Rocky 8, so they run on systems older than this one.
+# Makes the program, a wheel and a .deb in dist/, for machines without Rust. Zig links against the symbols of an
+# old glibc, that of Rocky 8. It does not compile our C, because its code for CRAM's codecs is slower than GCC's.
 GLIBC := 2.28
 TARGET := $(shell uname -m)-unknown-linux-gnu
 dist:
 	@scripts/setup.sh dist
-	PATH="$(CURDIR)/target/zig/bin:$$PATH" cargo zigbuild --release --locked --bin sluice --target $(TARGET).$(GLIBC)
+	PATH="$(CURDIR)/target/zig/bin:$$PATH" CC_$(subst -,_,$(TARGET))=$(CC) \
+		cargo zigbuild --release --locked --bin sluice --target $(TARGET).$(GLIBC)
 	deploy/package/build.sh target/$(TARGET)/release/sluice dist $(GLIBC)
 
 # Rewrites the golden bytes of the unreleased version, after a message has changed.

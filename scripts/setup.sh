@@ -82,7 +82,7 @@ install_packaging_tools() {
         fail "could not install flit_core and wheel with pip"
 }
 
-# The C compiler and linker of `make dist`, which can build for an older glibc than this machine's.
+# The linker of `make dist`, which can link for an older glibc than this machine's.
 install_zig() {
     local tools=(cargo-zigbuild==0.24.1 ziglang==0.17.1)
     target/zig/bin/pip install --quiet --no-index "${tools[@]}" 2>/dev/null && return
