@@ -47,7 +47,7 @@ TARGET := $(shell uname -m)-unknown-linux-gnu
 dist:
 	@scripts/setup.sh dist
 	PATH="$(CURDIR)/target/zig/bin:$$PATH" CC_$(subst -,_,$(TARGET))=$(CC) \
-		cargo zigbuild --release --locked --bin sluice --target $(TARGET).$(GLIBC)
+		CARGO_PROFILE_RELEASE_STRIP=none cargo zigbuild --release --locked --bin sluice --target $(TARGET).$(GLIBC)
 	deploy/package/build.sh target/$(TARGET)/release/sluice dist $(GLIBC)
 
 # Rewrites the golden bytes of the unreleased version, after a message has changed.

@@ -8,15 +8,8 @@ use std::env;
 use std::error::Error;
 use std::path::PathBuf;
 
-const PORTABLE: [&str; 7] = [
-    "arith_dynamic",
-    "fqzcomp_qual",
-    "pack",
-    "rANS_static",
-    "rANS_static32x16pr",
-    "rANS_static4x16pr",
-    "rle",
-];
+const PORTABLE: [&str; 6] =
+    ["arith_dynamic", "pack", "rANS_static", "rANS_static32x16pr", "rANS_static4x16pr", "rle"];
 
 /// Each vector decoder, the instruction sets that it needs, and the macros that enable it.
 const X86_64: [(&str, &[&str], &[&str]); 3] = [
@@ -47,6 +40,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut utils = build.clone();
     utils.define("NO_THREADS", None).file(source.join("utils.c"));
     build.objects(utils.try_compile_intermediates()?);
+    let mut quality = build.clone();
+    quality.define("htscodecs_tls_alloc", "sluice_take_models");
+    quality.define("htscodecs_tls_free", "sluice_keep_models");
+    build.objects(quality.file(source.join("fqzcomp_qual.c")).try_compile_intermediates()?);
     for (name, flags, _) in vector_decoders {
         let file = source.join(format!("rANS_static32x16pr_{name}.c"));
         let mut own = build.clone();

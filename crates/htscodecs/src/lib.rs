@@ -7,6 +7,7 @@
 //! [htscodecs]: https://github.com/samtools/htscodecs
 
 mod framing;
+mod models;
 #[cfg(test)]
 mod tests;
 
@@ -28,7 +29,8 @@ pub enum Codec {
     Fqzcomp,
 }
 
-/// The memory that [`Codec::Fqzcomp`] takes while it decodes a stream of any size.
+/// The memory that [`Codec::Fqzcomp`] takes for a stream of any size, until the [`Decoder`] is
+/// dropped.
 pub const FQZCOMP_MODEL_BYTES: usize = 70 << 20;
 
 /// Zeros after the input, and room after the output. A decoder checks its position once in a round
@@ -58,10 +60,16 @@ unsafe extern "C" {
     ) -> *mut u8;
 }
 
-/// Decodes streams, and keeps a buffer between them.
+/// Decodes streams, and keeps memory between them.
 #[derive(Default)]
 pub struct Decoder {
     padded: Vec<u8>,
+}
+
+impl Drop for Decoder {
+    fn drop(&mut self) {
+        models::release();
+    }
 }
 
 impl Decoder {
