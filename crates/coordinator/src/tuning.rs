@@ -21,17 +21,10 @@ pub const RECONNECT_GRACE: Duration = Duration::from_millis(300);
 /// How often a job that makes no progress is reconciled. This finds tasks that have timed out,
 /// which send no event.
 pub const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
-/// A task that has run for less than this is never taken to hang.
+/// A task that began or showed progress within this time is never taken to hang.
 pub const MIN_TASK_TIMEOUT: Duration = Duration::from_secs(120);
 /// Beyond that, a task may take this many times as long as all of the job before it.
 pub const TASK_TIMEOUT_FACTOR: u32 = 4;
-
-// Input that kills workers (`journal/deadly-splits.md`).
-
-/// After so many deaths a range of input is held back, or its job fails.
-pub const MAX_DEATHS: usize = 3;
-/// How long it is first held back, which is long enough for a worker to restart.
-pub const POISON_BACKOFF: Duration = Duration::from_secs(5);
 
 // Planning the shares (`journal/shares.md`).
 
@@ -182,6 +175,8 @@ pub const FILES_PER_CHECK: usize = 32;
 
 // Fair shares (`journal/small-jobs.md`).
 
+/// An analyst does not wait for a thread behind splits that have already run for this long.
+pub const LONG_SPLIT: Duration = Duration::from_secs(5);
 /// A job is small beside one that has this many times as much left to map.
 pub const SMALL_JOB_RATIO: f64 = 16.0;
 /// A small job would end up waiting for a thread that has less than this part of the average speed.

@@ -37,6 +37,8 @@ pub enum Event {
     Opened(SessionId, Hello, Role),
     /// It sent a message.
     Received(SessionId, ToLeader),
+    /// More of a long message has arrived, behind which its heartbeats have to wait.
+    Receiving(SessionId),
     /// Its connection broke.
     Closed(SessionId),
     /// A quorum that was asked at this time confirmed the leader.
@@ -92,6 +94,7 @@ impl Leader {
         match event {
             Event::Opened(session, hello, role) => self.open(session, hello, role),
             Event::Received(session, message) => self.receive(session, message),
+            Event::Receiving(session) => self.cluster.receiving(session),
             Event::Closed(session) => self.end_session(session),
             Event::Quorum(time) => self.cluster.confirm(time),
             Event::Applied(change) => self.apply(&change),
