@@ -5,7 +5,7 @@
 //! parts of any job, read in order, are sorted.
 
 use crate::{
-    Cache, ContentHash, Failure, OnDemand, OutputFormat, PartitionBounds, PlainParts,
+    Cache, ContentHash, Failure, Legend, OnDemand, OutputFormat, PartitionBounds, PlainParts,
     RecordBoundaries, Selectivity, Staged, Workspace,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -28,6 +28,9 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
     const REVISION: u32 = 1;
     /// The extensions of the files that the job takes from a folder. If empty, it takes all files.
     const EXTENSIONS: &'static [&'static str] = &[];
+    /// What takes long to prepare on a machine that has not seen it, such as "the reference". The
+    /// user is told so while she waits.
+    const PREPARATION: &'static str = "";
 
     /// Runs once, at the client: checks the options, makes paths absolute and reads small files
     /// into them.
@@ -146,6 +149,11 @@ pub trait Job: Send + Sync {
     /// beforehand.
     fn bound_hints(&self) -> Vec<Vec<u8>> {
         Vec::new()
+    }
+
+    /// The job's own names for its stages and its keys, which its progress is shown in.
+    fn legend(&self) -> Legend {
+        Legend::default()
     }
 
     /// Large files that workers usually have already. Runs at the client, and must leave each file

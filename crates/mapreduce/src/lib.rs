@@ -44,8 +44,8 @@ pub use output::{Layout, OutputFormat, PartBytes, PartFile, Placement, PlainPart
 pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
-    Accumulators, ContentHash, Failure, OnDemand, PartitionBounds, Program, RecordBoundaries,
-    RecordTotals, Selection, Selectivity, SkewSample, StagedCost,
+    Accumulators, ContentHash, Failure, Legend, Names, OnDemand, PartitionBounds, Program,
+    RecordBoundaries, RecordTotals, Selection, Selectivity, Sequence, SkewSample, StagedCost,
 };
 pub use stages::{Append, StageInput, Staged, stage_finish, stage_map, stage_reduce};
 pub use tasks::{MapResult, catching_panics, flush, map, merge_ahead, reduce};

@@ -20,6 +20,7 @@ struct Entry {
     name: &'static str,
     revision: u32,
     extensions: &'static [&'static str],
+    preparation: &'static str,
     command: fn() -> Command,
     prepare: fn(&ArgMatches, &[PathBuf]) -> Result<String>,
     open: fn(&str, &Host) -> Result<Box<dyn Job>>,
@@ -34,6 +35,7 @@ impl Registry {
             name: R::NAME,
             revision: R::REVISION,
             extensions: R::EXTENSIONS,
+            preparation: R::PREPARATION,
             command: || R::augment_args(Command::new(R::NAME)).about(R::ABOUT),
             prepare: |matches, files| {
                 let mut factory = R::from_arg_matches(matches).map_err(bad_options::<R>)?;
@@ -62,6 +64,11 @@ impl Registry {
     /// A job's [`JobFactory::EXTENSIONS`].
     pub fn extensions(&self, kind: &str) -> Result<&'static [&'static str]> {
         Ok(self.find(kind)?.extensions)
+    }
+
+    /// A job's [`JobFactory::PREPARATION`].
+    pub fn preparation(&self, kind: &str) -> Result<&'static str> {
+        Ok(self.find(kind)?.preparation)
     }
 
     /// The revision of each job.

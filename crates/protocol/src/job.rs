@@ -226,6 +226,9 @@ pub struct JobSpec {
     pub waves: Option<u32>,
     /// How many machines must hold each part of the output.
     pub copies: u8,
+    /// How to speak of its progress.
+    #[serde(default)]
+    pub legend: crate::Legend,
 }
 
 impl JobSpec {
@@ -246,6 +249,7 @@ impl JobSpec {
             stages: None,
             waves: None,
             copies: crate::DEFAULT_COPIES,
+            legend: crate::Legend::default(),
         }
     }
 }
@@ -295,6 +299,9 @@ pub struct JobStatus {
     /// Files that a worker lacks, and that the job's user should now upload.
     #[serde(default)]
     pub wanted: Vec<OnDemand>,
+    /// What it calls its steps.
+    #[serde(default)]
+    pub names: crate::Names,
 }
 
 /// A worker that is given less work, because it is far slower than the others.

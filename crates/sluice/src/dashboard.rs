@@ -61,7 +61,7 @@ pub async fn report(global: &Global, job: JobId, html: Option<PathBuf>) -> Resul
         .cloned()
         .collect::<Vec<_>>()
         .join("\n  ");
-    text += format!("\n{}", show::stages(&view.status.report)).trim_end();
+    text += format!("\n{}", show::stages(&view.status)).trim_end();
     if let Some(path) = html {
         let shown = path.display();
         std::fs::write(&path, sluice_web::report(&view))

@@ -1,6 +1,6 @@
 //! The options that all jobs share, and the submission that they describe.
 
-use crate::input_args;
+use crate::{input_args, progress};
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgMatches, Args, FromArgMatches, value_parser};
@@ -131,7 +131,8 @@ impl Submission {
             }
             _ => None,
         });
-        let program = registry.prepare_for(kind, matches, &Vec::from_iter(files))?;
+        let prepare = || registry.prepare_for(kind, matches, &Vec::from_iter(files));
+        let program = progress::preparing(registry.preparation(kind)?, prepare)?;
         Ok(Submission { program, args, inputs, matches: matches.clone() })
     }
 
@@ -170,7 +171,10 @@ impl Submission {
         let job = registry.open(&self.program, &host)?;
         let on_demand = |hash| OnDemand { hash, dataset: String::new() };
         self.program.on_demand = job.on_demand().into_iter().map(on_demand).collect();
+        let mut legend = job.legend();
+        legend.names.preparation = registry.preparation(&self.program.kind)?.into();
         Ok(JobSpec {
+            legend,
             bound_hints: job.bound_hints(),
             selectivity: job.selectivity(),
             token: self.args.token.unwrap_or_else(sluice_client::new_token),

@@ -6,6 +6,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use sluice_client::{Client, Notice};
 use sluice_protocol::JobStatus;
 use sluice_protocol::units::show_bytes;
+use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -14,6 +15,19 @@ const STEPS: u64 = 1000;
 /// Lines come further apart as a job goes on, so that a night's log stays short.
 const FIRST_LINE: Duration = Duration::from_secs(1);
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
+
+/// Runs `work`, and says what it is preparing if that takes a while.
+pub fn preparing<T>(what: &str, work: impl FnOnce() -> T) -> T {
+    std::thread::scope(|threads| {
+        let (_working, done) = channel::<()>();
+        threads.spawn(move || {
+            if done.recv_timeout(FIRST_LINE) == Err(RecvTimeoutError::Timeout) && !what.is_empty() {
+                say(format_args!("preparing {what}"));
+            }
+        });
+        work()
+    })
+}
 
 #[derive(Clone)]
 pub struct Progress {
@@ -24,7 +38,7 @@ pub struct Progress {
 
 impl Progress {
     pub fn new() -> Progress {
-        let style = ProgressStyle::with_template("{elapsed_precise} {bar:24.cyan/blue} {wide_msg}");
+        let style = ProgressStyle::with_template("{bar:10.cyan/blue} {wide_msg}");
         let bar = ProgressBar::new(STEPS).with_style(style.expect("the template is well formed"));
         Progress {
             bar: bar.with_finish(ProgressFinish::AndClear),

@@ -20,28 +20,37 @@ pub fn headline(status: &JobStatus) -> String {
     }
 }
 
-/// One line on how far a job has come.
+/// One line on how far a job has come. With the bar or the time before it, it fits 80 columns, and
+/// a narrower terminal cuts off the least important part.
 pub fn progress(status: &JobStatus) -> String {
-    let report = &status.report;
+    let JobStatus { report, names, .. } = status;
     if status.state == JobState::Queued || status.message.is_some() {
         return headline(status);
     }
-    let mut line = format!(
-        "mapped {} of {}, shuffled {}, reduced {} of {}",
-        show_bytes(report.mapped_bytes),
-        show_bytes(report.input_bytes),
-        show_bytes(report.delivered_bytes),
-        report.reduced,
-        report.partitions
-    );
-    if let all @ 2.. = report.waves.len() {
-        let finished = report.waves.iter().filter(|wave| wave.copied_s.is_some()).count();
-        line += &format!(", finished {finished} of {all} waves");
+    if report.mapped_bytes == 0 && !names.preparation.is_empty() {
+        return format!("preparing {} on the workers, and starting to map", names.preparation);
     }
-    line.extend(
-        report.remaining_s.map(|remaining_s| format!(", about {} to go", seconds(remaining_s))),
-    );
-    line
+    let time_left =
+        report.remaining_s.map(|remaining_s| format!("{} to go, ", roughly(remaining_s)));
+    let percent = 100 * u128::from(report.mapped_bytes) / u128::from(report.input_bytes.max(1));
+    let finished = match report.waves.len() {
+        ..2 => format!("reduced {} of {}", report.reduced, report.partitions),
+        all => {
+            let finished = report.waves.iter().filter(|wave| wave.copied_s.is_some()).count();
+            format!("finished {finished} of {all} waves")
+        }
+    };
+    let input = show_bytes(report.input_bytes);
+    format!("{}mapped {percent}% of {input}, {finished}", time_left.unwrap_or_default())
+}
+
+/// An estimate of a span of time.
+fn roughly(span_s: f64) -> String {
+    match span_s {
+        ..120.0 => format!("{:.0} s", span_s.ceil()),
+        ..7200.0 => format!("{:.0} min", span_s / 60.0),
+        _ => seconds(span_s),
+    }
 }
 
 /// All that is known of a job.
@@ -57,32 +66,35 @@ pub fn status(status: &JobStatus) -> String {
                 "{headline}\n{}{}{}",
                 table(2, figures(report)),
                 counters(report),
-                stages(report)
+                stages(status)
             )
         }
         JobState::Running if status.message.is_none() => {
-            format!("{headline}\n  {}\n{}", progress(status), stages(report))
+            format!("{headline}\n  {}\n{}", progress(status), stages(status))
         }
         _ => format!("{headline}\n"),
     }
 }
 
 /// For a plan of several stages, how far each stage has come, and when each wave passed each step.
-pub fn stages(report: &JobReport) -> String {
+pub fn stages(JobStatus { report, names, .. }: &JobStatus) -> String {
     if report.stages.len() < 2 {
         return String::new();
     }
-    let stages = (1..).zip(&report.stages).map(|(number, stage): (u32, _)| {
+    let name = |names: &[String], index: usize| {
+        names.get(index).cloned().unwrap_or_else(|| (index + 1).to_string())
+    };
+    let stages = report.stages.iter().enumerate().map(|(index, stage)| {
         let shuffled =
             format!("{} of {}", show_bytes(stage.delivered_bytes), show_bytes(stage.bytes));
         let reduced = format!("{} of {}", stage.reduced, report.partitions);
-        [number.to_string(), shuffled, stage.reducers.to_string(), reduced]
+        [name(&names.stages, index), shuffled, stage.reducers.to_string(), reduced]
     });
-    let waves = (1..).zip(&report.waves).map(|(number, wave): (u32, _)| {
+    let waves = report.waves.iter().enumerate().map(|(index, wave)| {
         let WaveReport { mapped_s, broadcast_s, shuffled_s, reduced_s, copied_s, .. } = *wave;
         let at = |time_s: Option<f64>| time_s.map_or("-".into(), seconds);
         [
-            number.to_string(),
+            name(&names.waves, index),
             at(mapped_s),
             at(broadcast_s),
             at(shuffled_s),
@@ -328,4 +340,43 @@ pub fn table<const N: usize>(indent: usize, rows: Vec<[String; N]>) -> String {
         format!("{:indent$}{}\n", "", cells.join("  ").trim_end())
     });
     lines.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn running(report: JobReport) -> JobStatus {
+        JobStatus {
+            job: JobId(1),
+            user: "ada".into(),
+            kind: "variants".into(),
+            state: JobState::Running,
+            message: None,
+            submitted_unix_ms: 0,
+            output: None,
+            report,
+            wanted: Vec::new(),
+            names: Names { preparation: "the reference".into(), ..Names::default() },
+        }
+    }
+
+    #[test]
+    fn the_longest_progress_line_fits_80_columns_and_begins_with_the_time_left() {
+        let finished = WaveReport { copied_s: Some(1.0), ..WaveReport::default() };
+        let line = progress(&running(JobReport {
+            input_bytes: 60_000_000_000_000,
+            mapped_bytes: 60_000_000_000_000,
+            remaining_s: Some(7140.0),
+            waves: vec![finished; 100],
+            ..JobReport::default()
+        }));
+        assert_eq!(line, "119 min to go, mapped 100% of 60.0 TB, finished 100 of 100 waves");
+        assert!(format!("[{}] {line}", seconds(7199.0)).len() <= 80);
+    }
+
+    #[test]
+    fn before_anything_is_mapped_the_line_says_what_is_being_prepared() {
+        assert!(progress(&running(JobReport::default())).starts_with("preparing the reference"));
+    }
 }

@@ -2,19 +2,20 @@
 
 use crate::input::{self, HeaderCache};
 use crate::pileup::{Allele, Pileup};
-use crate::reference::{LazyReference, Reference};
+use crate::reference::{Contig, LazyReference, Reference};
 use crate::selection::Regions;
-use crate::window::{KEY_BYTES, Key, Window, undecodable};
+use crate::window::{KEY_BYTES, Key, WIDTH, Window, undecodable};
 use crate::{Variants, pileup, rows};
 use rustc_hash::FxBuildHasher;
 use sluice_mapreduce::{
-    ContentHash, Emit, Host, InputSplit, Job, OutputFormat, PartitionContext, RecordBoundaries,
-    Records, Result, Selectivity, SkewSplitter, Staged,
+    ContentHash, Emit, Host, InputSplit, Job, Legend, Names, OutputFormat, PartitionContext,
+    RecordBoundaries, Records, Result, Selectivity, Sequence, SkewSplitter, Staged,
 };
 use std::hash::BuildHasher;
 use std::io::Write;
 
 const MAX_BOUND_HINTS: usize = 4096;
+const MAX_NAMED_CONTIGS: usize = 256;
 
 /// An open `variants` job.
 pub struct Counting {
@@ -38,6 +39,15 @@ impl Counting {
     pub fn reference(&self) -> Result<&Reference> {
         let Variants { reference, prepared, .. } = &self.options;
         self.reference.get(|| Reference::open(reference, prepared.0.reference, &self.host))
+    }
+
+    /// At most `count` windows, evenly spread over all that the job looks at.
+    fn spread_windows(&self, count: usize) -> Vec<Window> {
+        let Ok(reference) = self.reference() else { return Vec::new() };
+        let whole = || Regions::whole(reference);
+        let regions = self.options.prepared.0.regions.clone().unwrap_or_else(whole);
+        let step = regions.windows().count().div_ceil(count).max(1);
+        regions.windows().step_by(step).collect()
     }
 }
 
@@ -80,11 +90,29 @@ impl Job for Counting {
     }
 
     fn bound_hints(&self) -> Vec<Vec<u8>> {
-        let Ok(reference) = self.reference() else { return Vec::new() };
-        let whole = || Regions::whole(reference);
-        let regions = self.options.prepared.0.regions.clone().unwrap_or_else(whole);
-        let step = regions.windows().count().div_ceil(MAX_BOUND_HINTS).max(1);
-        regions.windows().step_by(step).map(|window| window.key().to_vec()).collect()
+        self.spread_windows(MAX_BOUND_HINTS).iter().map(|window| window.key().to_vec()).collect()
+    }
+
+    fn legend(&self) -> Legend {
+        // Of a genome in many small pieces, only some can be named.
+        let mut windows = self.spread_windows(MAX_NAMED_CONTIGS);
+        windows.dedup_by_key(|window| window.contig);
+        let contigs = self.reference().map_or(&[][..], Reference::contigs);
+        let sequence = |window: &Window| {
+            let Contig { name, length, .. } = &contigs[window.contig as usize];
+            let name = name.replace(char::is_control, "?");
+            Sequence {
+                name: name[..name.floor_char_boundary(Legend::MAX_NAME_BYTES)].into(),
+                first_key: u64::from_be_bytes(Window { index: 0, ..*window }.key()),
+                length: *length,
+            }
+        };
+        let stages = vec!["find alleles".into(), "count reads".into()];
+        Legend {
+            names: Names { stages, ..Names::default() },
+            sequences: windows.iter().map(sequence).collect(),
+            positions_per_key: WIDTH,
+        }
     }
 
     fn reduce(

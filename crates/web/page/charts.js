@@ -53,7 +53,8 @@ function drawWaves(view, endS) {
   plot.frame(view);
   waves.forEach((wave, row) => {
     const top = plot.top + row * rowHeight;
-    if (row % Math.ceil(13 / rowHeight) === 0) plot.text(`wave ${row + 1}`, plot.left - 8, top + rowHeight / 2, 'right');
+    const isLabelled = row % Math.ceil(13 / rowHeight) === 0;
+    if (isLabelled) plot.text(`wave ${row + 1}`, plot.left - 8, top + rowHeight / 2, 'right');
     let fromS = row ? waves[row - 1].mapped_s : view.trace.since_s;
     for (const [step, hue] of WAVE_STEPS) {
       if (fromS === null) break;
@@ -61,11 +62,14 @@ function drawWaves(view, endS) {
       plot.box(hue, plot.x(fromS), top + 0.1 * rowHeight, width, 0.8 * rowHeight, wave[step] === null ? 0.4 : 0.9);
       fromS = wave[step];
     }
+    // The bars go down like stairs, which leaves two corners free.
+    const [x, side] = 2 * row < waves.length ? [plot.right - 6, 'right'] : [plot.left + 6, 'left'];
+    if (isLabelled) plot.text(view.status.names.waves[row] ?? '', x, top + rowHeight / 2, side, 'ink');
   });
   explain(plot.canvas, (_, y) => {
     const row = Math.floor((y - plot.top) / rowHeight);
     const passed = WAVE_STEPS.filter(([step]) => waves[row]?.[step] != null);
-    return waves[row] && [`wave ${row + 1}`, ...passed.map(([step, , name]) => `${name} at ${seconds(waves[row][step])}`)].join('\n');
+    return waves[row] && [view.status.names.waves[row] ?? `wave ${row + 1}`, ...passed.map(([step, , name]) => `${name} at ${seconds(waves[row][step])}`)].join('\n');
   });
 }
 

@@ -70,12 +70,12 @@ function phases(status) {
   ].map(([name, hue, done, all, words]) => make('div', make('b', name), make('small', words(done, all)), bar(hue, done / all)));
 }
 
-function showStages({ status: { report: { stages, waves, partitions } } }) {
+function showStages({ status: { names, report: { stages, waves, partitions } } }) {
   const passed = (step) => waves.filter((wave) => wave[step] !== null).length;
   $('front').textContent = `${passed('mapped_s')} of ${count(waves.length, 'wave')} mapped, ${passed('copied_s')} finished`;
   fill('stages', stages.map((stage, index) => make(
     'div',
-    make('b', `Stage ${index + 1}`),
+    make('b', names.stages[index] ? `${index + 1}. ${names.stages[index]}` : `Stage ${index + 1}`),
     make('small', `${stage.reduced} of ${count(partitions, 'partition')} reduced`),
     bar(index + 1 < stages.length ? 'receive' : 'reduce', stage.reduced / partitions),
     make('small', `${bytes(stage.delivered_bytes)} shuffled to ${count(stage.reducers, 'reducer')}`),

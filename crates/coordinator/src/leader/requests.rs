@@ -313,6 +313,7 @@ impl Leader {
                 JobState::Running => self.cluster.wanted_from_client(&record.spec.program),
                 _ => Vec::new(),
             },
+            names: record.spec.legend.names_for(record.plan.as_deref()),
         })
     }
 

@@ -5,7 +5,7 @@
 use crate::meta::MetaState;
 use serde::Serialize;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{DEFAULT_COPIES, MAX_COPIES};
+use sluice_protocol::{DEFAULT_COPIES, Legend, MAX_COPIES};
 use sluice_protocol::{
     DataFile, Export, ExportStep, Input, JobSpec, Location, Principal, Program, Refusal, Request,
     Sharing,
@@ -62,6 +62,13 @@ pub(crate) fn plan_size(files: &[&DataFile]) -> u64 {
 /// Checks the paths and sizes in a request, which needs no knowledge of the cluster.
 pub(crate) fn check_request(request: &Request) -> Result<(), Refusal> {
     match request {
+        Request::Submit(spec) | Request::Plan(spec) if !spec.legend.is_plausible() => {
+            Err(Refusal::too_large(format!(
+                "a job's legend has at most {} names, of {} printable bytes each",
+                Legend::MAX_NAMES,
+                Legend::MAX_NAME_BYTES
+            )))
+        }
         Request::Submit(spec) | Request::Plan(spec) => spec.inputs.iter().try_for_each(check_input),
         Request::Put { block_bytes: bytes, .. } if *bytes > MAX_BLOCK_BYTES => {
             let limit = show_bytes(MAX_BLOCK_BYTES);

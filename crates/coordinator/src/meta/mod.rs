@@ -476,10 +476,11 @@ impl MetaState {
             Ending::Cancelled => (JobState::Cancelled, None),
         };
         record.end = Some((state, message, report.clone()));
-        record.plan = None;
+        let names = record.spec.legend.names_for(record.plan.take().as_deref());
         // The large fields are no longer needed, and dropping the inputs lets them be removed.
         let spec = Arc::make_mut(&mut record.spec);
         (spec.inputs, spec.bound_hints, spec.program.folders) = Default::default();
+        spec.legend = Legend { names, ..Legend::default() };
         let options = std::mem::take(&mut spec.program.options);
         if let Ending::Committed(parts) = ending {
             let program = Program { options, ..spec.program.clone() };

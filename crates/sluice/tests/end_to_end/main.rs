@@ -14,6 +14,7 @@ mod job_kinds;
 mod lost_schedulers;
 mod output_folder;
 mod privacy;
+mod progress;
 mod reference;
 mod requests;
 mod s3;

@@ -114,6 +114,7 @@ impl JobFactory for Variants {
     const ABOUT: &'static str = "Count the reads that support each allele in each sample";
     const REVISION: u32 = 2;
     const EXTENSIONS: &'static [&'static str] = &["bam", "cram", "sam"];
+    const PREPARATION: &'static str = "the reference";
 
     fn prepare(&mut self) -> Result<()> {
         self.reference = std::path::absolute(&self.reference)
