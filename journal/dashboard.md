@@ -28,3 +28,12 @@ now comes before the authority's.
 **What the pictures showed of the engine.** After the leader was killed in a 48-worker lab, no worker mapped for the
 2 s in which the new leader waits to hear what they hold. And the time left runs low all through the first job of a
 kind, by the reduce and the output's copy: 49.7 s was planned and 54.3 s taken in `simulate lab-thousand`.
+
+## The job's own terms
+
+A user saw "wave 3" and "stage 1", and could not tell which part of her genome was done. The leader cuts the waves, but knows nothing
+of genomes. The client could name them if it had the reference, but a browser or `sluice status` elsewhere has not. A worker could, at the price of a message and of
+state that a new leader lacks. So the client sends a *legend* with the job: the stages' names, and up to 256 contigs with their first keys. When the job
+ends, only the names are kept. In a genome of many small contigs, a range is given by the nearest ones that the legend has.
+
+The leader is not told when a worker packs the reference. Until the first split is mapped, the progress line therefore names both things that the workers may be doing.

@@ -32,6 +32,33 @@ Rust. We build the client's wheel as before, and add the program with the `wheel
 comes from the symbols that the program uses. Each package has about 10 MB. The `.deb` is tested in an overlay of the
 machine's root without a running systemd, so its units are verified but not started.
 
+## An older glibc
+
+Built on Debian 12, the wheel needed glibc 2.34, and pip refused it on Rocky 8, which has 2.28.
+
+| option | verdict |
+|---|---|
+| Link glibc statically | A static program looks host names up through the machine's own NSS modules, which need not match it. Not built. |
+| musl | It has another allocator and another `memcpy`, so nothing that we measured would hold. Not built. |
+| Compile and link with Zig, through `cargo-zigbuild` | It works, but the C would be Clang's, where all our figures are of GCC's. |
+| **Compile as always, and link with Zig** | The code is the same, and only the symbols' versions differ. |
+
+`objdump` shows no version over 2.28, `auditwheel` gives the wheel the tag `manylinux_2_28`, and pip accepts it for that platform.
+We had no system with glibc 2.28 to run it on. The headers are still the build machine's, so on a newer one the C may ask for a newer symbol; the link then fails.
+
+## Setting up machines
+
+Three machines with TLS took about 34 commands: credentials, two files of settings, and then copies, a package and three more
+commands for each role on each machine.
+
+- *Have `sluice` call ssh.* Sites differ in how they reach root, and some use Ansible or images.
+- *A join token, as in kubeadm.* The schedulers would need the authority's key, which we keep off the cluster.
+- *A folder for each machine.* It must be copied and then run, and holds the program once for each machine.
+- *Print a shell script that holds everything.* We chose this. It is made when asked for, and any way to run a script will do.
+
+The test makes three machines from network namespaces and overlays of the root, with a stand-in for `systemctl`. As on Debian, each
+one's own name leads to loopback, so a scheduler must not listen only on the address that its peers know it by.
+
 ## The toolchain
 
 With a `rust-toolchain.toml`, rustup tries to download `1.95.0` even where `stable` is that very release, so
