@@ -221,7 +221,7 @@ pub struct JobSpec {
     pub copies: u8,
     /// How to speak of its progress.
     #[serde(default)]
-    pub legend: crate::Legend,
+    pub legend: Box<crate::Legend>,
 }
 
 impl JobSpec {
@@ -242,7 +242,7 @@ impl JobSpec {
             stages: None,
             waves: None,
             copies: crate::DEFAULT_COPIES,
-            legend: crate::Legend::default(),
+            legend: Box::default(),
         }
     }
 }

@@ -171,7 +171,7 @@ impl Submission {
         let job = registry.open(&self.program, &host)?;
         let on_demand = |hash| OnDemand { hash, dataset: String::new() };
         self.program.on_demand = job.on_demand().into_iter().map(on_demand).collect();
-        let mut legend = job.legend();
+        let mut legend = Box::new(job.legend());
         legend.names.preparation = registry.preparation(&self.program.kind)?.into();
         Ok(JobSpec {
             legend,

@@ -480,7 +480,7 @@ impl MetaState {
         // The large fields are no longer needed, and dropping the inputs lets them be removed.
         let spec = Arc::make_mut(&mut record.spec);
         (spec.inputs, spec.bound_hints, spec.program.folders) = Default::default();
-        spec.legend = Legend { names, ..Legend::default() };
+        *spec.legend = Legend { names, ..Legend::default() };
         let options = std::mem::take(&mut spec.program.options);
         if let Ending::Committed(parts) = ending {
             let program = Program { options, ..spec.program.clone() };

@@ -128,7 +128,7 @@ fn what_the_log_keeps_of_a_job_is_short() {
     is_neither_run_nor_planned(JobSpec { program, ..spec(1) }, "bytes long");
     for stages in [vec!["x".repeat(1000)], vec![String::new(); 1000], vec!["\x1b[2J".into()]] {
         let legend = Legend { names: Names { stages, ..Names::default() }, ..Legend::default() };
-        is_neither_run_nor_planned(JobSpec { legend, ..spec(1) }, "legend");
+        is_neither_run_nor_planned(JobSpec { legend: legend.into(), ..spec(1) }, "legend");
     }
 }
 
