@@ -33,7 +33,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [What a worker keeps on disk](store.md), and [resuming an upload](resuming-uploads.md)
 - [The torture test](torture.md), [fuzzing](fuzzing.md), [a review](review.md) and [the independent check](independent-check.md)
 - [A plain model of the counting rules](plain-model.md), and the wrong answer that called for it
-- [Faults in a staged job](faults-in-stages.md)
+- [Faults in a staged job](faults-in-stages.md), and [keeping finished waves when a worker is lost](recomputation.md)
 - [Telling a slow disk from a dead link](slow-disks.md), and [long messages on slow links](slow-control-links.md)
 - [Machines that are slow and not dead](sick-machines.md)
 - [Separate machines](separate-machines.md), and [a worker that only the leader can reach](unreachable-workers.md)
@@ -41,6 +41,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 **The jobs**
 - [What the mappers of `variants` send](pileups.md), and [crowded windows](crowded-windows.md)
 - [Sites first](sites-first.md): sending only the counts that get a row
+- [The layout of waves and reducers](layout.md): many narrow waves, each with reducers of its own
 - [One stage or two](one-stage-or-two.md): whether any job became slower, and a gain that the planner misses
 - [Reading BAM and CRAM](reading-alignments.md), and [splitting text](splitting-text.md)
 - [CRAM at the speed of samtools](cram-speed.md)
@@ -64,6 +65,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 **Around it**
 - [Private by default](private-by-default.md)
 - [The workers deliver the output](delivery.md)
+- [Compact parts, rendered at delivery](compact-parts.md)
 - [Expiring, renewing and revoking credentials](credentials.md)
 - [Showing a job without slowing it](dashboard.md)
 - [Slots for Spark](slots-for-spark.md)

@@ -2,7 +2,7 @@
 
 **The problem.** Archives hold CRAM, and counting version 3.1 cost us up to five times what samtools needs to decode it. The
 target is no more CPU than samtools, for binned qualities, 40 levels and nanopore reads. **It is met for short reads, and missed for
-nanopore reads by 10 to 22%.**
+nanopore reads by 10 to 31%,** by the machine.
 
 ## What is measured
 
@@ -47,6 +47,21 @@ need no allocation. Nanopore reads in BAM gain too: 0.90 of the old time, in eig
 
 What is left is spread thin. The codecs take a quarter, as long as they take in samtools. Rebuilding reads takes a sixth, the kernel
 a fifth, and coding and decoding pileups a sixth. samtools does neither of the last two.
+
+## The quality codec
+
+htsjdk 5 writes qualities with fqzcomp by default, in slices of 10,000 reads. Its models take 68 MB, and since we had turned
+htscodecs' cache off, the kernel cleared that much for each slice. A split now keeps the memory for its slices, in huge pages.
+The codec sets every model before it reads one, so nothing leaks from stream to stream.
+
+| CPU seconds on one core | ours | of that in the kernel | samtools | ratio |
+|---|---|---|---|---|
+| htsjdk 5, before; one run on a busy machine | 9.9 | 5.3 | 6.5 | 1.5 |
+| htsjdk 5, after; medians of four on a quiet machine | 5.13 | 0.04 | 7.03 | 0.73 |
+| nanopore 3.0, the same | 4.79 | 0.17 | 3.79 | 1.26 |
+| nanopore 3.1, the same | 3.86 | 0.15 | 2.94 | 1.31 |
+
+The newest `hts-sys`, 2.2.1, still has htscodecs 1.6.0, and `htscodecs-sys` is older still.
 
 ## Memory
 

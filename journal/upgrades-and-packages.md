@@ -40,11 +40,20 @@ Built on Debian 12, the wheel needed glibc 2.34, and pip refused it on Rocky 8, 
 |---|---|
 | Link glibc statically | A static program looks host names up through the machine's own NSS modules, which need not match it. Not built. |
 | musl | It has another allocator and another `memcpy`, so nothing that we measured would hold. Not built. |
-| Compile and link with Zig, through `cargo-zigbuild` | It works, but the C would be Clang's, where all our figures are of GCC's. |
-| **Compile as always, and link with Zig** | The code is the same, and only the symbols' versions differ. |
+| Compile with GCC, and link with Zig | It works, but uses the build machine's headers, so a newer machine may ask for newer symbols. |
+| **Compile and link with Zig,** through `cargo-zigbuild` | It has the old glibc's headers and symbols. |
+
+On a busy machine, Zig's Clang seemed to make CRAM a third slower, and we went back to GCC. That was noise. These are CPU seconds
+on one core of a quiet machine, medians of four alternating runs, with the same rows from all:
+
+| | BAM, 600 MB | nanopore, CRAM 3.0 | 3.1 | htsjdk 5 |
+|---|---|---|---|---|
+| `cargo build` | 4.54 | 4.79 | 3.86 | 5.13 |
+| GCC, linked by Zig | 4.58 | 4.64 | 3.84 | 5.11 |
+| **Zig alone** | 4.54 | 4.18 | 3.79 | 5.29 |
 
 `objdump` shows no version over 2.28, `auditwheel` gives the wheel the tag `manylinux_2_28`, and pip accepts it for that platform.
-We had no system with glibc 2.28 to run it on. The headers are still the build machine's, so on a newer one the C may ask for a newer symbol; the link then fails.
+We had no system with glibc 2.28 to run it on.
 
 ## Setting up machines
 

@@ -176,6 +176,10 @@ pub struct StagedCost {
     pub shuffle_bytes_per_cell: f64,
     /// The bytes of output for each cell.
     pub output_bytes_per_cell: f64,
+    /// Whether mapping the same split always makes the same records. A lost map output can then be
+    /// made again for the waves that still need it, and the others are kept. A job that says so
+    /// falsely may get a wrong answer after a fault.
+    pub is_deterministic: bool,
 }
 
 impl StagedCost {
@@ -209,7 +213,7 @@ pub struct JobSpec {
     pub strategy: Strategy,
     /// The largest split, if not the planner's choice.
     pub split_bytes: Option<u64>,
-    /// The number of reducers, if not the planner's choice.
+    /// The number of reducers of each wave, if not the planner's choice.
     pub reducers: Option<u32>,
     /// What it costs to run the job in several stages, if it can be.
     pub staged: Option<StagedCost>,

@@ -56,12 +56,14 @@ pub struct NightlyJob {
     pub straggling: f64,
     /// Machines that become slow while it runs.
     pub sickness: Option<Sickness>,
+    /// The fastest reducer is lost for good when this share of the input is mapped.
+    pub loss: Option<f64>,
     /// The part of the map output that has one and the same key.
     pub hot_share: f64,
     /// What the job does in a plan of several stages, if it can have one.
     pub staged: Option<StagedWork>,
-    /// The work of delivering a byte of a part, as the bytes that a core would map instead.
-    pub delivery_work: f64,
+    /// The work of rendering a byte of a part, as the bytes that a core would map instead.
+    pub rendering_work: f64,
     /// One file in so many is not sorted. With 0, none is.
     pub unsorted_every: u32,
     /// The job tells the planner that a cell costs this many times the bytes that it does.
@@ -129,7 +131,7 @@ impl NightlyJob {
             staged: self.staged,
             unsorted_every: self.unsorted_every,
             lying_file: None,
-            delivery_work: Some(self.delivery_work),
+            rendering_work: Some(self.rendering_work),
         };
         let mut world = World::new(seed, settings, workload);
         world.transfers.overheads = self.overheads;
@@ -158,7 +160,8 @@ impl NightlyJob {
         };
         let script = [Request::Submit(spec.clone()), Request::Trace(JobId(1)), Request::Plan(spec)];
         let mut analyst = Client::new(script);
-        (analyst.fetches, analyst.delivery.uses_workers) = (true, true);
+        (analyst.fetches, analyst.delivery.uses_workers, analyst.delivery.renders) =
+            (true, true, true);
         let client = world.add(Node::client("analyst", "client", analyst));
         let submitted = world.now;
         world.start(client);
@@ -168,6 +171,12 @@ impl NightlyJob {
         (0..speeds.len()).for_each(|index| {
             world.after(ms(10) + stagger * index as u32, move |world| world.start(index))
         });
+        if let Some(share) = self.loss {
+            let bytes = (world.checker.input.iter().sum::<u64>() as f64 * share) as u64;
+            world.run(ms(100_000_000), |world| world.checker.mapped_bytes >= bytes);
+            let victim = world.fastest_reducers().first().copied();
+            world.kill(victim.expect("some segment has been sent by then"));
+        }
         let mut seconds_until = |is_over: fn(&Client) -> bool| {
             let ended = world.run(ms(100_000_000), |world| is_over(world.client(client)));
             assert!(ended, "a job without faults ends");

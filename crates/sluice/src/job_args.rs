@@ -6,7 +6,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgMatches, Args, FromArgMatches, value_parser};
 use serde::Deserialize;
 use sluice_client::Destination;
-use sluice_mapreduce::{Cache, Host, Registry};
+use sluice_mapreduce::{Cache, Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
 use sluice_protocol::{DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, OnDemand, Program, Strategy};
 use std::path::PathBuf;
@@ -27,7 +27,7 @@ pub struct JobArgs {
     #[arg(long, default_value = "installments")]
     #[arg(value_parser = strategy(), help_heading = "Scheduling")]
     strategy: Strategy,
-    /// How many workers reduce [default: the planner's choice]
+    /// How many workers reduce, in each wave [default: the planner's choice]
     #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u32).range(1..), help_heading = "Scheduling")]
     reducers: Option<u32>,
@@ -155,9 +155,13 @@ impl Submission {
         Ok((run, destination))
     }
 
-    /// The request for the cluster. Opening the job here also finds most mistakes before they are
-    /// submitted.
-    pub fn spec(mut self, user: &str, registry: &Registry) -> Result<JobSpec> {
+    /// The request for the cluster, and the output's format. Opening the job here also finds most
+    /// mistakes before they are submitted.
+    pub fn spec(
+        mut self,
+        user: &str,
+        registry: &Registry,
+    ) -> Result<(JobSpec, Box<dyn OutputFormat>)> {
         let folder = tempfile::tempdir().context("cannot make a temporary folder; set TMPDIR")?;
         let host = Host {
             roots: vec!["/".into()],
@@ -173,7 +177,7 @@ impl Submission {
         self.program.on_demand = job.on_demand().into_iter().map(on_demand).collect();
         let mut legend = Box::new(job.legend());
         legend.names.preparation = registry.preparation(&self.program.kind)?.into();
-        Ok(JobSpec {
+        let spec = JobSpec {
             legend,
             bound_hints: job.bound_hints(),
             selectivity: job.selectivity(),
@@ -189,7 +193,8 @@ impl Submission {
             stages: self.args.stages,
             waves: self.args.waves,
             copies: self.args.copies,
-        })
+        };
+        Ok((spec, job.output_format()))
     }
 }
 
