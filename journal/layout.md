@@ -73,3 +73,6 @@ All holders now map an unsorted file first, whatever their shares of it, which g
 | Once all have started, having every holder help with the front wave | no change in any of three shapes |
 | A smaller weight of the rows in the bounds, against the noise of their sample | 0.09 worse, since the bytes were the more biased |
 | Relays that gather the segments of eight mappers | Not built. By arithmetic they save 4 s of round trips on the 192 machines, and add 3.7 s of bytes. |
+| Broadcasts before all other transfers of their job | 1.07, 1.25 and 1.28 on the three shapes, against 1.06, 1.24 and 1.29 |
+| Copies before the shuffle, so that a late loss finds more waves safe | no change, with a loss or without |
+| A worker with two unsorted files taking the larger first | 1.25 against 1.24 |

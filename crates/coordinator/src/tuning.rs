@@ -139,6 +139,9 @@ pub const MAX_ROW_SHARE: f64 = 0.7;
 /// A worker puts the lowest keys first only in groups of which at least this part is allotted to
 /// it.
 pub const MIN_URGENT_PART: f64 = 0.1;
+/// No wave closes for this part of the time that one worker would need for the largest unordered
+/// file. Two holders share each, but some worker holds two.
+pub const UNORDERED_HOLD: f64 = 0.75;
 /// A split aims this part of a wave beyond the wave's end, since one that falls short
 /// costs another.
 pub const WAVE_OVERSHOOT: f64 = 0.1;

@@ -9,8 +9,8 @@
 
 use crate::Switch;
 
-/// What a transfer costs on the wire besides its payload: framing, and the headers of a packet.
-const TRANSFER_OVERHEAD_BYTES: f64 = 100.0;
+/// What a transfer costs on the wire besides its payload: framing, headers, and the signals around it.
+const TRANSFER_OVERHEAD_BYTES: f64 = 300.0;
 /// A transfer also holds its slot for a round trip, and for at least this long.
 const MIN_TRANSFER_LATENCY_S: f64 = 0.001;
 /// A step of the broadcast waits for the leader too, which takes so many round trips.

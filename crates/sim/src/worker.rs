@@ -495,10 +495,13 @@ impl World {
         });
     }
 
-    /// A measured core speed includes the flush, which then only has to be waited for.
+    /// A measured core speed includes the flush, which then only has to be waited for. The threads
+    /// that are not mapping share it.
     fn flush_time(&mut self, node: usize, bytes: u64) -> Duration {
         let (speedup, worker) = (self.workload.merge_speedup, self.worker(node));
-        let speed = worker.core_speed.unwrap_or(worker.speed * speedup);
+        let maps: usize = worker.state.jobs().map(|(_, job)| job.busy_attempts().len()).sum();
+        let threads = f64::from(worker.threads.saturating_sub(maps as u32).max(1));
+        let speed = worker.core_speed.map_or(worker.speed * speedup, |it| it * threads);
         ms(1) + Duration::from_secs_f64(bytes as f64 / speed)
     }
 

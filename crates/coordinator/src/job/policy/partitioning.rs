@@ -11,9 +11,7 @@ use sluice_plan::{
     Density, Layout, Load, Sample, StagedLayout, StagedLoad, choose_layout, choose_staged_layout,
     lower_bound,
 };
-use sluice_protocol::{
-    DEFAULT_COPIES, DataFile, JobPlan, JobSpec, Mapped, PartitionBounds, StagedCost,
-};
+use sluice_protocol::{DataFile, JobPlan, JobSpec, Mapped, PartitionBounds, StagedCost};
 use std::sync::Arc;
 
 /// What the first runs have told of their keys.
@@ -167,7 +165,7 @@ fn staged_load(view: &MapView, sample: &KeySample, cost: StagedCost) -> StagedLo
         view.measured.input_bytes.max(1) as f64 / view.measured.computing_s.max(1e-6) * threads;
     let working = schedule.mappers.iter().filter(|mapper| mapper.start_s < schedule.end_s);
     let last_start_s = cluster.settings().stagger.as_secs_f64() * f64::from(cluster.coming());
-    let unordered_s = sample.longest_unordered_s() / threads / f64::from(DEFAULT_COPIES);
+    let unordered_s = sample.longest_unordered_s() / threads * UNORDERED_HOLD;
     let round_trip_s = view.measured.round_trip.unwrap_or_default().as_secs_f64();
     let split_s =
         round_trip_s + SPLIT_OVERHEAD_BYTES / cluster.workers().thread_speed(view.job.kind());
