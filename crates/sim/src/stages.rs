@@ -180,8 +180,8 @@ impl World {
             StageStep::Map(_) => work.speedups.early_map,
             StageStep::Reduce(_) => work.speedups.early_reduce,
         };
-        // A stage's map is shared among the worker's threads, by partition.
-        let pieces = (task.partitions(&plan).len() as u32).min(self.worker(node).threads);
+        // A stage's map is shared among the worker's free threads, by partition.
+        let pieces = (task.partitions(&plan).len() as u32).min(self.worker(node).free_threads());
         let each = bytes as f64 / speedup / f64::from(pieces);
         let delay = (0..pieces).map(|_| self.queue_task(node, Lanes::AllCores, each)).max();
         let delay = delay.expect("a task has a partition");

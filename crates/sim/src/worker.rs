@@ -159,6 +159,12 @@ impl Worker {
         self.displaced = Duration::ZERO;
     }
 
+    /// The threads that a task can be shared among: those that are not mapping, or else its own.
+    pub fn free_threads(&self) -> u32 {
+        let maps: usize = self.state.jobs().map(|(_, job)| job.busy_attempts().len()).sum();
+        self.threads.saturating_sub(maps as u32).max(1)
+    }
+
     fn thread_speed(&self) -> f64 {
         self.speed / f64::from(self.threads)
     }
@@ -499,8 +505,7 @@ impl World {
     /// that are not mapping share it.
     fn flush_time(&mut self, node: usize, bytes: u64) -> Duration {
         let (speedup, worker) = (self.workload.merge_speedup, self.worker(node));
-        let maps: usize = worker.state.jobs().map(|(_, job)| job.busy_attempts().len()).sum();
-        let threads = f64::from(worker.threads.saturating_sub(maps as u32).max(1));
+        let threads = f64::from(worker.free_threads());
         let speed = worker.core_speed.map_or(worker.speed * speedup, |it| it * threads);
         ms(1) + Duration::from_secs_f64(bytes as f64 / speed)
     }
