@@ -118,6 +118,7 @@ impl NightlyJob {
             }),
             rendering_work: RENDERING_S / CELL_BYTES * MAP_SPEED,
             unsorted_every: 20,
+            unsorted_slowdown: 1.6,
             overstated: 1.0,
             forced_plan: (None, None),
         }
@@ -132,6 +133,8 @@ impl NightlyJob {
             stagger: ms(800_000) / workers,
             mean_speed: 163e6,
             cores: Cores::Mixed(MAP_SPEED),
+            // A larger genome gains less from sorting reads in memory (`journal/unsorted-reads.md`).
+            unsorted_slowdown: 3.3,
             ..Self::on_cohort(workers, Cohort { rows, ..cohort }, 1.0 / 12.0)
         }
     }

@@ -66,6 +66,8 @@ pub struct NightlyJob {
     pub rendering_work: f64,
     /// One file in so many is not sorted. With 0, none is.
     pub unsorted_every: u32,
+    /// How many times as long as a sorted file such a file takes a core.
+    pub unsorted_slowdown: f64,
     /// The job tells the planner that a cell costs this many times the bytes that it does.
     pub overstated: f64,
     /// The stages and the waves, where they are not left to the planner.
@@ -130,6 +132,7 @@ impl NightlyJob {
             hot_share: self.hot_share,
             staged: self.staged,
             unsorted_every: self.unsorted_every,
+            unsorted_slowdown: self.unsorted_slowdown,
             lying_file: None,
             rendering_work: Some(self.rendering_work),
         };

@@ -48,10 +48,8 @@ pub struct Speedups {
 }
 
 /// The input that one thread of the real `variants` job maps in a second. This and its other speeds
-/// are measured in `journal/sites-first.md`.
+/// are measured in `journal/sites-first.md` and `journal/looking-up-pileups.md`.
 pub(crate) const MAP_SPEED: f64 = 180e6;
-/// Unsorted reads take it this many times as long.
-pub(crate) const UNSORTED_SLOWDOWN: f64 = 3.7;
 /// The map output that it reduces in a second, in a plan of one stage.
 pub(crate) const REDUCE_SPEED: f64 = 48e6;
 
@@ -59,8 +57,8 @@ impl Speedups {
     /// Those of the real `variants` job.
     pub const MEASURED: Speedups = Speedups {
         early_map: 440e6 / MAP_SPEED,
-        early_reduce: 22e6 / MAP_SPEED,
-        last_map: 76e6 / MAP_SPEED,
+        early_reduce: 35e6 / MAP_SPEED,
+        last_map: 160e6 / MAP_SPEED,
         output: 10e6 / MAP_SPEED,
     };
     /// For the fault tests, whose jobs shuffle about as much as they read.

@@ -7,7 +7,7 @@
 
 use crate::rows::Rows;
 use crate::sickness::Health;
-use crate::stages::{Content, HEADER_BYTES, StagedWork, UNSORTED_SLOWDOWN};
+use crate::stages::{Content, HEADER_BYTES, StagedWork};
 use crate::world::{World, ms};
 use rand::Rng;
 use sluice_protocol::*;
@@ -52,6 +52,8 @@ pub(crate) struct Workload {
     pub staged: Option<StagedWork>,
     /// One file in so many is not sorted, and says so. With 0, none is.
     pub unsorted_every: u32,
+    /// How many times as long as a sorted file such a file takes a core.
+    pub unsorted_slowdown: f64,
     /// A file that claims to ascend, and descends.
     pub lying_file: Option<u32>,
     /// The work of rendering a byte of a part, as the bytes that a core would map instead. Without
@@ -178,7 +180,8 @@ impl Worker {
     pub fn slowdown(&self, workload: &Workload, file: u32) -> f64 {
         let is_costly = workload.files_per_sample > 0 && !workload.is_sorted(file);
         let core_speed = self.core_speed.filter(|_| is_costly);
-        core_speed.map_or(1.0, |it| (UNSORTED_SLOWDOWN * self.thread_speed() / it).max(1.0))
+        core_speed
+            .map_or(1.0, |it| (workload.unsorted_slowdown * self.thread_speed() / it).max(1.0))
     }
 
     /// The part of a map's time that usually goes in waiting for the disk.

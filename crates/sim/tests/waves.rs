@@ -38,3 +38,12 @@ fn once_a_wave_is_reduced_a_wrong_first_guess_no_longer_spoils_the_estimate() {
         assert!((expected_s / end_s - 1.0).abs() < 0.1, "{sample:?}, but it ended at {end_s} s");
     }
 }
+
+#[test]
+fn unsorted_files_do_not_hold_the_waves_for_long_and_many_machines_reduce() {
+    for seed in 1..=3 {
+        let report = NightlyJob::named("machines-64").unwrap().run(seed).report;
+        let (first_s, last_s) = (report.waves[0].mapped_s.unwrap(), report.mapped_s.unwrap());
+        assert!(first_s < 0.6 * last_s && report.reducers >= 32, "seed {seed}: {report:?}");
+    }
+}
