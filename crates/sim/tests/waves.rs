@@ -40,10 +40,9 @@ fn once_a_wave_is_reduced_a_wrong_first_guess_no_longer_spoils_the_estimate() {
 }
 
 #[test]
-fn unsorted_files_do_not_hold_the_waves_for_long_and_many_machines_reduce() {
+fn on_separate_machines_most_of_them_reduce_and_the_job_ends_soon_after_its_maps() {
     for seed in 1..=3 {
-        let report = NightlyJob::named("machines-64").unwrap().run(seed).report;
-        let (first_s, last_s) = (report.waves[0].mapped_s.unwrap(), report.mapped_s.unwrap());
-        assert!(first_s < 0.6 * last_s && report.reducers >= 32, "seed {seed}: {report:?}");
+        let it = NightlyJob::named("machines-64").unwrap().run(seed);
+        assert!(it.delivered_s < 1.2 * it.map_bound_s && it.report.reducers > 32, "{it:?}");
     }
 }
