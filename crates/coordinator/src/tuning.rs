@@ -115,12 +115,12 @@ pub const STAGED_MARGIN: f64 = 1.03;
 /// of input.
 pub const STAGE_MAP_SPEED_RATIO: f64 = 0.8;
 /// A thread reduces this many bytes of an early stage in that time.
-pub const EARLY_REDUCE_SPEED_RATIO: f64 = 0.12;
+pub const EARLY_REDUCE_SPEED_RATIO: f64 = 0.2;
 /// A thread writes this many bytes of output in that time.
 pub const OUTPUT_SPEED_RATIO: f64 = 0.06;
 /// A reducer's range in a wave is divided into parts that take at least so many seconds to make or
 /// to copy...
-pub const MIN_PART_S: f64 = 0.3;
+pub const MIN_PART_S: f64 = 0.1;
 /// ...that have segments of at least this size...
 pub const MIN_SEGMENT_BYTES: f64 = 400.0;
 /// ...and into so many at most.

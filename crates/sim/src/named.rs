@@ -28,7 +28,7 @@ const LAB: Overheads = Overheads {
     round_trip: Duration::from_micros(600),
     transfer_bytes: 84,
     handshake: Duration::from_micros(500),
-    leader_message: Duration::from_micros(30),
+    leader_message: Duration::from_micros(7),
 };
 
 struct Cohort {
