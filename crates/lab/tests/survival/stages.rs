@@ -7,6 +7,7 @@ use crate::scenario::{Scenario, until};
 use sluice_cohort::Cohort;
 use sluice_lab::{Fault, Node, Shape};
 use sluice_protocol::{JobReport, Purpose, WaveReport};
+use std::collections::BTreeSet;
 use std::fs;
 
 const WORKERS: usize = 5;
@@ -95,6 +96,27 @@ fn a_mapper_that_is_lost_between_the_exchanges_costs_only_time() {
     lose_a_mapper_between_the_exchanges(&scenario);
     finish(&scenario);
     cohort.truth.check(&scenario.path("out/variants.vcf.gz")).unwrap();
+}
+
+#[test]
+fn a_lost_worker_does_not_undo_the_waves_that_are_finished() {
+    let (scenario, cohort) = begin();
+    submit(&scenario, &cohort, "");
+    await_a_finished_wave(&scenario);
+    let (victim, survivors) = (Node::Worker(0), (1..WORKERS).map(Node::Worker));
+    let parts = || {
+        let files = survivors.clone().flat_map(|worker| scenario.files(worker, "blobs"));
+        BTreeSet::from_iter(files.filter_map(|file| Some(file.file_name()?.to_owned())))
+    };
+    let earlier = parts();
+    scenario.inflict([Fault::Destroy(victim)]);
+
+    let report = finish(&scenario);
+    cohort.truth.check(&scenario.path("out/variants.vcf.gz")).unwrap();
+    assert!(report.remapped_bytes > 0);
+    until("only the output is left", || parts().len() == report.partitions as usize);
+    let kept = parts().intersection(&earlier).count();
+    assert!(kept >= report.partitions as usize / WAVES, "{kept} parts were kept: {report:?}");
 }
 
 #[test]
