@@ -167,7 +167,12 @@ impl Running {
 
     /// Interrupts it.
     pub fn press_ctrl_c(&self) {
-        kill_process(Pid::from_child(&self.child), Signal::INT).unwrap();
+        self.signal(Signal::INT);
+    }
+
+    /// Sends it a signal.
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
     /// Waits for its end, and returns the one object that it printed.

@@ -24,7 +24,7 @@ use tokio::runtime::Handle;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Tasks have a lower priority than the socket thread, because a late heartbeat costs a session,
 /// and a late hand-off leaves a slot idle.
-const NICENESS: i32 = 5;
+pub const NICENESS: i32 = 5;
 /// A preempting map that takes longer than this may never end, so the paused one resumes beside it.
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// The pause goes on for as long as the leader needs to send the small job's next split.

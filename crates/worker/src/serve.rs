@@ -148,7 +148,7 @@ impl Node {
                 Arc::new(WorkerItemStore(worker.clone())),
                 Some(listener),
             )),
-            exports: Exports::new(budget.threads, config.memory),
+            exports: Exports::new(&worker.store, budget.threads, config.memory),
             config,
             name,
             machine,
@@ -237,7 +237,10 @@ impl Node {
             tokio::select! {
                 _ = renew.tick(), if storage_slots.is_behind_switch() => storage_slots.renew(),
                 order = session.recv() => self.obey(order?, &session)?,
-                _ = measure.tick() => session.set_free_bytes(self.worker.store.free_bytes()),
+                _ = measure.tick() => {
+                    session.set_free_bytes(self.worker.store.free_bytes());
+                    self.exports.trim_renderings(&self.worker.store);
+                }
                 _ = watch.tick() => for job in self.worker.pool.advancing_jobs() {
                     self.worker.report(ToLeader::Progress(job));
                 },
@@ -263,6 +266,7 @@ impl Node {
             FromLeader::Export(order) => {
                 self.exports.start(worker.clone(), *order, session.uplink())
             }
+            FromLeader::Delivered(part) => self.exports.drop_renderings_of(part),
             FromLeader::StopExport(number) => self.exports.stop(number),
             FromLeader::Transfer(order) if worker.storage_slots.obey(&order) => {}
             FromLeader::Transfer(order) => self.exchange.order(order),

@@ -29,7 +29,7 @@ impl Staged for Counting {
             shuffle_part: if self.options.only_sites { 0.0 } else { 0.035 },
             broadcast_bytes_per_row: 1.6,
             shuffle_bytes_per_cell: 1.0,
-            output_bytes_per_cell: 3.3,
+            output_bytes_per_cell: 1.05,
         }
     }
 
