@@ -223,6 +223,9 @@ pub struct JobSpec {
     pub waves: Option<u32>,
     /// How many machines must hold each part of the output.
     pub copies: u8,
+    /// How to speak of its progress.
+    #[serde(default)]
+    pub legend: Box<crate::Legend>,
 }
 
 impl JobSpec {
@@ -243,6 +246,7 @@ impl JobSpec {
             stages: None,
             waves: None,
             copies: crate::DEFAULT_COPIES,
+            legend: Box::default(),
         }
     }
 }
@@ -292,6 +296,9 @@ pub struct JobStatus {
     /// Files that a worker lacks, and that the job's user should now upload.
     #[serde(default)]
     pub wanted: Vec<OnDemand>,
+    /// What it calls its steps.
+    #[serde(default)]
+    pub names: crate::Names,
 }
 
 /// A worker that is given less work, because it is far slower than the others.
