@@ -61,6 +61,14 @@ The codec sets every model before it reads one, so nothing leaks from stream to 
 | nanopore 3.0, the same | 4.79 | 0.17 | 3.79 | 1.26 |
 | nanopore 3.1, the same | 3.86 | 0.15 | 2.94 | 1.31 |
 
+Clang's build of the same program took 4.18 s for version 3.0, which is 1.10 times samtools. GCC had judged the inner loop of rANS 4x8 unlikely, and left two calls in it.
+With those inlined, it decodes a quality in 2.6 ns instead of 3.1 (the best of 40 passes over 5 MB). Raising GCC's limits on inlining had changed nothing.
+
+**Nanopore reads in version 3.1 stay over the target.** In their profile no line of ours takes 2%. The codecs take 25%, as in samtools; rebuilding
+reads 12%; the kernel 20%; and building, coding and decoding pileups over 20%. Two larger changes might close the gap, and neither is built. Counting straight from a
+record's differences would skip rebuilding the read and comparing it again, but would be a second copy of the counting rules. Decoding two slices'
+qualities in one loop would hide the latency of rANS, but needs a decoder of our own.
+
 The newest `hts-sys`, 2.2.1, still has htscodecs 1.6.0, and `htscodecs-sys` is older still.
 
 ## Memory

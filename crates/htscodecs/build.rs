@@ -8,8 +8,8 @@ use std::env;
 use std::error::Error;
 use std::path::PathBuf;
 
-const PORTABLE: [&str; 6] =
-    ["arith_dynamic", "pack", "rANS_static", "rANS_static32x16pr", "rANS_static4x16pr", "rle"];
+const PORTABLE: [&str; 5] =
+    ["arith_dynamic", "pack", "rANS_static32x16pr", "rANS_static4x16pr", "rle"];
 
 /// Each vector decoder, the instruction sets that it needs, and the macros that enable it.
 const X86_64: [(&str, &[&str], &[&str]); 3] = [
@@ -44,6 +44,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     quality.define("htscodecs_tls_alloc", "sluice_take_models");
     quality.define("htscodecs_tls_free", "sluice_keep_models");
     build.objects(quality.file(source.join("fqzcomp_qual.c")).try_compile_intermediates()?);
+    // GCC takes the inner loop of rANS 4x8 for unlikely code, and would leave calls in it.
+    let mut rans = build.clone();
+    rans.define("inline", "inline __attribute__((always_inline))");
+    build.objects(rans.file(source.join("rANS_static.c")).try_compile_intermediates()?);
     for (name, flags, _) in vector_decoders {
         let file = source.join(format!("rANS_static32x16pr_{name}.c"));
         let mut own = build.clone();
