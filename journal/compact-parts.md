@@ -20,11 +20,11 @@ are in bytes a cell, with the rows' alleles and the samples' names, on synthetic
 
 | cohort | rows | compact | VCF, by libdeflate at level 6 |
 |---|---|---|---|
-| 1,200 genomes | 2,028 | 0.98 | 3.06 |
-| 400 genomes | 1,944 | 1.06 | 3.34 |
-| 40 exomes | 9,667 | 1.16 | 3.08 |
-| 20 nanopore genomes | 3,377 | 1.67 | 5.04 |
-| 8 genomes | 9,500 | 2.21 | 6.93 |
+| 1,200 genomes | 2,028 | 0.96 | 3.06 |
+| 400 genomes | 1,944 | 1.04 | 3.34 |
+| 40 exomes | 9,667 | 1.14 | 3.08 |
+| 20 nanopore genomes | 3,377 | 1.63 | 5.04 |
+| 8 genomes | 9,500 | 2.18 | 6.93 |
 
 With `--genotypes` the VCF of the first has 4.62 bytes a cell, and the part is the same.
 
@@ -41,6 +41,32 @@ form is then simply one that has nothing but text, and so is a selection. One re
 samples. Which ones is stored outside the coded streams. So new samples are one more sheet, the old
 samples at new rows are another, and the old sheet is copied as it is. Removing a sample means coding
 its sheets again, which it should, since her counts must then be gone.
+
+## Compressing the VCF
+
+Once rendering was a step of its own, a profile showed that it was mostly deflate. These times are
+nanoseconds of one thread for each cell of the 1,200 genomes, the best of eight runs on a busy machine,
+so only their proportions count. Writing a part takes 18, decoding it 10, and making the text 8.
+
+| compressor | bytes a cell | time to compress |
+|---|---|---|
+| libdeflate, level 1 | 4.37 | 51 |
+| level 3 | 3.30 | 89 |
+| level 6, as before | 3.06 | 171 |
+| **ours, by fields** | 3.09 | 40 |
+
+(The libdeflate rows are single runs.) A wide row repeats whole cells, so our encoder cuts the text at
+its tabs and looks each field up once. Only a new field is searched for shorter matches. Rendering as
+a whole fell from 212 to 58.
+
+We first allowed matches of four bytes, as a general encoder does. The file was then 2% larger and no
+faster to make, since a digit costs only three or four bits as a literal. For the same reason zstd
+codes the counts 2% smaller when it is told to ignore matches under seven bytes.
+
+The gain has a price. The file of 400 genomes is 3% larger than at level 6, and with `--genotypes` the
+two files are 6 and 7% larger, for a rendering that is 2.6 times as fast. With 40 samples, or with
+`--terse`, it was a fifth larger. So those cases keep libdeflate: the first are small, and the second
+is asked for to save space.
 
 ## Rendering
 

@@ -360,3 +360,42 @@ fn an_export_reads_only_its_own_jobs_parts_each_once_and_few_run_together() {
     let codes = [(); 17].map(|()| scenario.code(ADA, Request::Export(select())));
     assert_eq!(codes[15..], [None, Some(RefusalCode::Overloaded)]);
 }
+
+#[test]
+fn a_rendering_is_waited_for_as_long_as_it_took_and_is_not_left_behind() {
+    const OTHER: SessionId = SessionId(2);
+    let mut scenario = scenario();
+    let orders = |commands: Vec<Command>| {
+        Vec::from_iter(commands.into_iter().filter_map(|command| match command {
+            Command::Send(to, FromLeader::Export(order)) => Some((to, order.number)),
+            _ => None,
+        }))
+    };
+    let render = Request::Export(export(None, vec![ExportStep::Render]));
+    let first = orders(scenario.happen(Event::Received(ADA, ToLeader::Request(98, render))));
+    scenario.now = scenario.now + Duration::from_millis(500);
+    let rendered = Ok(Exported::Rendered(Rendering::default()));
+    scenario.happen(Event::Received(WORKER, ToLeader::Exported(first[0].1, rendered)));
+    let inventory = Inventory { blobs: vec![PART], ..inventory("v:1") };
+    scenario.happen(Event::Opened(OTHER, hello("v", "n", Some(inventory)), Role::Worker));
+
+    // The first task takes the one thread of the worker that has the rendering.
+    let upload = MultipartUpload {
+        url: "s3://b/out/part".into(),
+        id: Secret(String::new()),
+        chunk_bytes: 0,
+        scratch: "s3://b/out/.sluice-x".into(),
+        key: Secret(String::new()),
+    };
+    let target = Target::Upload(upload.clone());
+    let write = ExportStep::Write { target, offset: 0, ends_file: true, expected: None };
+    let steps = vec![ExportStep::Gather { upload, fragments: Vec::new() }, write];
+    let request = ToLeader::Request(99, Request::Export(export(Some("s3://b/out"), steps)));
+    let at_once = orders(scenario.happen(Event::Received(ADA, request)));
+    assert!(matches!(at_once[..], [(WORKER, _)]), "{at_once:?}");
+    scenario.now = scenario.now + Duration::from_millis(500);
+    let [(OTHER, number)] = orders(scenario.happen(Event::Tick))[..] else { panic!() };
+    let written = ToLeader::Exported(number, Ok(Exported::Written(Written::default())));
+    let commands = scenario.happen(Event::Received(OTHER, written));
+    assert!(commands.contains(&Command::Send(WORKER, FromLeader::Delivered(PART))), "{commands:?}");
+}

@@ -12,21 +12,28 @@ const MAX_BLOCKS_AT_ONCE: usize = 16;
 /// A block that is larger than this is written as it is rendered.
 const MAX_HELD_BLOCK_BYTES: u64 = 1 << 20;
 
+/// With fewer samples, or with terse cells, too little of the text is whole cells that repeat, and a
+/// general compressor makes it a fifth smaller.
+const MIN_WIDE_SAMPLES: usize = 200;
+
 /// Writes BGZF blocks, and returns their piece of the index. The bytes do not depend on the number
 /// of threads.
 pub fn write_vcf(part: &Part<'_>, out: &mut dyn Write) -> io::Result<Chunks> {
     let mut chunks = Chunks::find(Tee { from: part.text().reader(0), to: &mut *out })?;
+    let is_wide = part
+        .columns()
+        .is_some_and(|(samples, style)| samples.len() >= MIN_WIDE_SAMPLES && !style.terse);
     let blocks = Vec::from_iter(part.blocks());
     for blocks in blocks.chunks(rayon::current_num_threads().min(MAX_BLOCKS_AT_ONCE)) {
         if blocks.len() == 1 || blocks.iter().any(|block| block.bytes() > MAX_HELD_BLOCK_BYTES) {
             for block in blocks {
-                chunks.append(write_block(block, out)?);
+                chunks.append(write_block(block, is_wide, out)?);
             }
             continue;
         }
         let render = |block| {
             let mut rendered = Vec::new();
-            write_block(block, &mut rendered).map(|chunks| (rendered, chunks))
+            write_block(block, is_wide, &mut rendered).map(|chunks| (rendered, chunks))
         };
         for (rendered, of_block) in blocks.par_iter().map(render).collect::<io::Result<Vec<_>>>()? {
             out.write_all(&rendered)?;
@@ -36,8 +43,9 @@ pub fn write_vcf(part: &Part<'_>, out: &mut dyn Write) -> io::Result<Chunks> {
     Ok(chunks)
 }
 
-fn write_block(block: &Block<'_>, out: &mut dyn Write) -> io::Result<Chunks> {
-    let (mut out, mut chunks) = (bgzf::Writer::new(out), Chunks::default());
+fn write_block(block: &Block<'_>, is_wide: bool, out: &mut dyn Write) -> io::Result<Chunks> {
+    let mut out = if is_wide { bgzf::Writer::for_wide_rows(out) } else { bgzf::Writer::new(out) };
+    let mut chunks = Chunks::default();
     block.for_each_row(|row| {
         chunks.add_row(row.contig.as_bytes(), row.positions(), out.virtual_offset());
         row.write(&mut out)

@@ -164,23 +164,44 @@ fn allele_shares(samples: &[Counts], text: &mut Vec<u8>) {
 /// Appends each value after its separator.
 #[inline]
 pub fn numbers<const N: usize>(leads: &[u8; N], values: [u64; N], text: &mut Vec<u8>) {
-    leads.iter().zip(values).for_each(|(lead, value)| number(*lead, value, text));
+    if values.iter().any(|value| *value >= 100) {
+        return leads.iter().zip(values).for_each(|(lead, value)| number(*lead, value, text));
+    }
+    // Counts hover around ten, so a branch on their width would be mispredicted.
+    let (start, mut length) = (text.len(), 0);
+    text.resize(start + 3 * N, 0);
+    let room = &mut text[start..];
+    for (lead, value) in leads.iter().zip(values) {
+        let [first, second] = DIGITS[value as usize];
+        room[length..length + 3].copy_from_slice(&[*lead, first, second]);
+        length += 2 + usize::from(value >= 10);
+    }
+    text.truncate(start + length);
 }
+
+/// The numbers below 100 in decimal, from the left.
+const DIGITS: [[u8; 2]; 100] = {
+    let (mut digits, mut value) = ([[0; 2]; 100], 0);
+    while value < 100 {
+        let [tens, ones] = [b'0' + value / 10, b'0' + value % 10];
+        digits[value as usize] = [if value < 10 { ones } else { tens }, ones];
+        value += 1;
+    }
+    digits
+};
 
 /// Appends `lead` and then `value` in decimal.
 #[inline]
 pub fn number(lead: u8, value: u64, text: &mut Vec<u8>) {
-    if value < 100 {
-        // Counts hover around ten, so a branch on their width would be mispredicted.
-        let (tens, ones, short) = (b'0' + value as u8 / 10, b'0' + value as u8 % 10, value < 10);
-        let length = text.len() + 3 - usize::from(short);
-        text.extend_from_slice(&[lead, if short { ones } else { tens }, ones]);
-        text.truncate(length);
-    } else {
-        long_number(lead, value, text);
-    }
+    let Some(&[first, second]) = DIGITS.get(value as usize) else {
+        return long_number(lead, value, text);
+    };
+    let length = text.len() + 2 + usize::from(value >= 10);
+    text.extend_from_slice(&[lead, first, second]);
+    text.truncate(length);
 }
 
+#[inline(never)]
 fn long_number(lead: u8, value: u64, text: &mut Vec<u8>) {
     number(lead, value / 100, text);
     text.extend([b'0' + (value / 10 % 10) as u8, b'0' + (value % 10) as u8]);

@@ -7,6 +7,7 @@ use crate::pileup::{Change, Letters};
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::ops::Range;
+use zstd::stream::raw::CParameter;
 
 /// zstd's fastest level that has entropy coding. Counts have no repeats for a higher one to find.
 const LEVEL: i32 = 1;
@@ -43,6 +44,8 @@ pub struct Sheet {
 impl Sheet {
     pub fn new(rows: Range<usize>, columns: Range<usize>, counts: Encoder) -> io::Result<Sheet> {
         let (mut streams, mut zstd) = (counts.finish(), zstd::bulk::Compressor::new(LEVEL)?);
+        // A short repeat is chance, and costs more as a match than as literals.
+        zstd.set_parameter(CParameter::MinMatch(7))?;
         for stream in streams.iter_mut().filter(|stream| !stream.is_empty()) {
             *stream = zstd.compress(stream)?;
         }

@@ -10,7 +10,7 @@
 //! streams of their own. Each stream then has one distribution, and zstd does the rest.
 //!
 //! Predictions use only the four basic operations on floats, whose results are the same on every
-//! machine. Committed parts are in this code, so it cannot change without a new [`MAGIC`](super).
+//! machine. Committed parts are in this code, so it cannot change without a new form of part.
 
 use crate::output::Counts;
 use crate::pileup::{Site, Strands};

@@ -6,7 +6,7 @@ use crate::output::cells::Cells;
 use crate::output::{Counts, Style, vcf};
 use crate::pileup::Change;
 use sluice_mapreduce::PartBytes;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::ops::Range;
 
 const TRAILER_BYTES: u64 = 16;
@@ -126,7 +126,7 @@ impl Row<'_> {
         line.extend_from_slice(&head.letters);
         if !annex.is_empty() {
             out.write_all(line)?;
-            io::copy(&mut part.bytes.reader(annex.start).take(annex.end - annex.start), out)?;
+            io::copy(&mut PartBytes { bytes: annex.end, ..part.bytes }.reader(annex.start), out)?;
             line.clear();
         }
         let anchor = head.letters.get(..1).ok_or_else(damaged)?;

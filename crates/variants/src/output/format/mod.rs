@@ -97,25 +97,4 @@ impl OutputFormat for Format {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::bgzf;
-
-    /// The contexts are what a client that does not run our code might send.
-    #[test]
-    fn a_forged_context_cannot_multiply_a_part() {
-        let mut file = Vec::new();
-        let mut writer = bgzf::Writer::new(&mut file);
-        writer.text.extend(b"c\t1\t.\tA\tC\t.\t.\t.\tDP:ADF:ADR\t1:1,0:0,0\n");
-        writer.finish().unwrap();
-        let part = PartBytes { file: &file, bytes: file.len() as u64 };
-        let no_regions: [u8; 0] = [];
-        for (times, is_sound) in [(1, true), (1_000_000, false)] {
-            let plan = postcard::to_stdvec(&(&no_regions[..], vec![0usize; times])).unwrap();
-            assert_eq!(Format::Vcf.select(part, &plan, &mut io::sink()).is_ok(), is_sound);
-            let header = postcard::to_stdvec(&(vec![""; times], false)).unwrap();
-            let failure = Format::Parquet.write_part(part, &header, &mut io::sink()).err();
-            assert_eq!(failure.is_some_and(|it| it.to_string().contains("samples")), !is_sound);
-        }
-    }
-}
+mod tests;

@@ -1,6 +1,9 @@
 //! BGZF, the container of BAM and of our VCF: a row of small gzip members, each of which states its
 //! size.
 
+mod field_deflater;
+
+use field_deflater::FieldDeflater;
 use libdeflater::{CompressionLvl, Compressor, Decompressor, crc32};
 use std::io::{self, Read, Write};
 
@@ -94,19 +97,56 @@ pub fn read_block(
     inflate(inflater, block, text).map(Some).ok_or_else(damaged)
 }
 
+enum Deflater {
+    /// It is made when it is first needed, since most parts have no header to compress.
+    General(Option<Compressor>),
+    ByFields(Box<FieldDeflater>),
+}
+
+impl Deflater {
+    /// Appends the compressed form of `text` to a block's header, and leaves room for its trailer.
+    fn compress(&mut self, text: &[u8], block: &mut Vec<u8>) -> io::Result<()> {
+        match self {
+            Deflater::General(general) => {
+                let level = CompressionLvl::new(LEVEL).unwrap_or_default();
+                let general = general.get_or_insert_with(|| Compressor::new(level));
+                block.resize(BLOCK_BYTES - TRAILER_BYTES, 0);
+                let bytes = general.deflate_compress(text, &mut block[HEADER_BYTES..]);
+                block.truncate(HEADER_BYTES + bytes.map_err(io::Error::other)?);
+            }
+            Deflater::ByFields(by_fields) => {
+                by_fields.compress(text, block);
+                if block.len() > BLOCK_BYTES - TRAILER_BYTES {
+                    return Deflater::General(None).compress(text, block);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
 /// Writes blocks but no end marker, so that what several writers wrote can be joined.
 pub struct Writer<W> {
     /// What is yet to be written. Append to it, and call [`Writer::drain`] now and then.
     pub text: Vec<u8>,
     out: W,
     written_bytes: u64,
-    deflater: Option<Compressor>,
+    deflater: Deflater,
     block: Vec<u8>,
 }
 
 impl<W: Write> Writer<W> {
     pub fn new(out: W) -> Writer<W> {
-        Writer { text: Vec::new(), out, written_bytes: 0, deflater: None, block: Vec::new() }
+        Writer::with(Deflater::General(None), out)
+    }
+
+    /// A writer for rows of a VCF that has many samples.
+    pub fn for_wide_rows(out: W) -> Writer<W> {
+        Writer::with(Deflater::ByFields(FieldDeflater::new()), out)
+    }
+
+    fn with(deflater: Deflater, out: W) -> Writer<W> {
+        Writer { text: Vec::new(), out, written_bytes: 0, deflater, block: Vec::new() }
     }
 
     /// Writes the blocks that are full.
@@ -126,19 +166,13 @@ impl<W: Write> Writer<W> {
 
     fn write_blocks(&mut self, bytes: usize) -> io::Result<()> {
         for text in self.text[..bytes].chunks(TEXT_BYTES) {
-            let level = CompressionLvl::new(LEVEL).unwrap_or_default();
-            let deflater = self.deflater.get_or_insert_with(|| Compressor::new(level));
-            self.block.resize(BLOCK_BYTES, 0);
-            let room = &mut self.block[HEADER_BYTES..BLOCK_BYTES - TRAILER_BYTES];
-            let end =
-                HEADER_BYTES + deflater.deflate_compress(text, room).map_err(io::Error::other)?;
-            let block = &mut self.block[..end + TRAILER_BYTES];
-            block[..16].copy_from_slice(&END_MARKER[..16]);
-            block[16..HEADER_BYTES]
-                .copy_from_slice(&((end + TRAILER_BYTES - 1) as u16).to_le_bytes());
-            block[end..].copy_from_slice(
-                &((text.len() as u64) << 32 | u64::from(crc32(text))).to_le_bytes(),
-            );
+            let block = &mut self.block;
+            block.clear();
+            block.extend(&END_MARKER[..HEADER_BYTES]);
+            self.deflater.compress(text, block)?;
+            block.extend(((text.len() as u64) << 32 | u64::from(crc32(text))).to_le_bytes());
+            let last_byte = (block.len() - 1) as u16;
+            block[16..HEADER_BYTES].copy_from_slice(&last_byte.to_le_bytes());
             self.out.write_all(block)?;
             self.written_bytes += block.len() as u64;
         }
