@@ -11,6 +11,17 @@ impl MapStage {
         if attempt.worker != worker || attempt.split != *split || !attempt.holds_thread() {
             return;
         }
+        let age = attempt.mapping_since().map(|since| cx.now() - since);
+        let lost = self.input.lost(split);
+        if let Some(lost) = lost.filter(|lost| lost.boundaries != mapped.boundaries) {
+            return self.stop_recomputing(cx, lost.of);
+        }
+        let is_overdue =
+            |it: &&Attempt| policy::speculation::is_overdue(&self.view(cx.job, cx.cluster), it);
+        if let Some(loser) = attempt.rival.map(|rival| &self.attempts[rival]).filter(is_overdue) {
+            let age = loser.mapping_since().map(|since| cx.now() - since).unwrap_or_default();
+            cx.cluster.retime(loser.worker, cx.job.kind(), split.bytes(), age);
+        }
         self.abandon_rival(cx, id);
         let (attempt, state) = (self.remove(cx, id), AttemptState::Mapped(mapped.run_bytes));
         self.insert(cx, id, Attempt { state, needs: Vec::new(), ..attempt });
@@ -25,10 +36,16 @@ impl MapStage {
             );
         }
         cx.job.trace.mapped(worker, split.bytes());
-        self.measured.add(worker, &mapped);
+        self.measured.add(worker, &mapped, age);
         self.input.set_mapped(split, mapped.boundaries);
-        self.order.mapped(split, mapped.watermark.clone(), false);
+        if lost.is_none() {
+            self.order.mapped(split, mapped.watermark.clone(), false);
+        }
         self.verify(cx, split.file);
+        // A replacement has nothing else in it, and some wave is waiting for it.
+        if lost.is_some() && self.attempts.get(id).is_some() {
+            self.flush_runs(cx, worker, vec![id]);
+        }
         if let Some(sample) = &mut self.sample {
             let file_bytes = self.locality.file(split.file).bytes;
             let run_bytes = (mapped.run_bytes as f64 * self.strata.mapped(split)) as u64;
