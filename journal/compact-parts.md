@@ -79,8 +79,10 @@ The VCF is one file, and a part's offset in it is not known until all parts befo
 | **Render onto the holder's disk, then copy** | Chosen. The first half can begin before the commit, since nothing leaves the worker. |
 
 A rendering is a cache and nothing else. The order to write carries the length and the hash that the
-first round reported. A holder that lacks the rendering, or finds it damaged, renders straight into the
-file, and may not write past that length. A disk without room only measures in the first round.
+first round reported. A holder that lacks the rendering makes it and compares it before it writes a
+byte. We first let it render straight into the file and compare afterwards. But if two builds of a
+compressor ever differed, a slow second try could then have spoiled what the first had written. A disk
+without room only measures, and renders again to write.
 
 **Who renders ahead** is decided outside the job's scheduler, and is not logged. A waiting client
 asks for it every few seconds, so a new leader needs to know nothing, and a job that nobody waits for
@@ -93,3 +95,25 @@ That is the rule for renting or buying skis, and costs at most twice the better 
 At first the rendering then stayed on the first holder until it expired. A fault test that waits for
 the workers' scratch folders to be empty found that. The leader now tells the other holders when a
 part has been written.
+
+## S3
+
+An upload used to be cut on a fixed grid, because the lengths of converted parts were not known. Each
+part uploaded the chunks that lay within it, and stored its two ends as objects. A further round read
+those and uploaded them again. So every part sent about one chunk through the store three times, and
+a part shorter than a chunk all of its bytes.
+
+Now every length is known first, and chunks end where parts do. A part that is long enough uploads its
+own chunks and nothing else. A short one is stored as an object, and the next part that brings the
+total to a chunk's length reads those and uploads them with its own bytes. By arithmetic, the bytes
+that pass to or from the store, for each byte of output and with chunks of 5 MiB, are:
+
+| each part | the grid | now |
+|---|---|---|
+| 50 MiB | 1.2 | 1 |
+| 6 MiB | 2.7 | 1 |
+| 3 MiB | 3 | 2 |
+| 0.5 MiB | 3 | 2.8 |
+
+There is no step that only gathers, and an output without short parts is written in one round. A
+worker also reads the objects side by side, and looks for an upload's ticket only once.

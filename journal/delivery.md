@@ -31,7 +31,8 @@ region is found by bisection on the BGZF blocks, which needs no index either.
 
 **S3 wants chunks of at least 5 MiB,** and parts can be any size. The file is cut on a fixed grid. A
 holder uploads the chunks that lie within its part, and stores the ragged ends as small objects,
-which a second round joins. That moves up to about one chunk per part three times.
+which a second round joins. That moves up to about one chunk per part three times. (The grid has
+since [gone](compact-parts.md#s3).)
 
 **Downloads and exports keep their own loops in the leader.** Both go through a blob's holders, and we
 looked at sharing that. But a download's loop is 25 lines, which ask the slot table for a sender and

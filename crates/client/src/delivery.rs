@@ -1,18 +1,19 @@
 //! Puts a data set, a job's output or a piece of that output where the user wants it.
 //!
 //! The workers that hold an output's parts write them straight to the destination, side by side.
-//! If the parts go into one file, the holders first render them, so that each one's place is known.
+//! Unless the parts are the user's files as they are, the holders first render them, so that each
+//! one's length and place are known.
 //! The client makes the empty files in between, and afterwards adds the index and publishes.
 
 use crate::download::below;
 use crate::error::{Error, Result, at};
 use crate::export::{Output, blocking};
-use crate::{Client, Destination, StagingFolder};
+use crate::{Client, Destination, Notice};
 use sluice_mapreduce::{Host, Layout, PartFile, Placement, Registry, assemble, disk};
 use sluice_protocol::{
-    Dataset, ExportStep, Exported, Program, Rendering, Selection, Target, Written,
+    Dataset, ExportStep, Exported, Program, Rendering, Selection, Target, UploadAs, Written,
 };
-use sluice_storage::Renderings;
+use sluice_storage::{Renderings, plan_upload, rendered_differently};
 use std::collections::BTreeMap;
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
@@ -29,16 +30,23 @@ impl Client {
         registry: &Registry,
     ) -> Result<()> {
         let (dataset, program) = self.dataset(name).await?;
-        let staging = destination.stage()?;
         let Some(program) = program else {
+            let staging = destination.stage()?;
             let paths = dataset.files.iter().map(|file| below(&staging.folder(), &file.name));
             self.download(&dataset, &paths.collect::<Result<Vec<_>>>()?).await?;
             return staging.publish(|_| Ok(())).await;
         };
-        let mut output = self.open_output(dataset, program, registry, staging.host()).await?;
-        output.through_client |= destination.through_client;
-        output.destination = Some(destination.path().to_string_lossy().into_owned());
-        self.deliver(output, staging).await
+        match self.deliver(&dataset, &program, destination, registry).await {
+            // A part's place was chosen by one machine's rendering, and no other can repeat it.
+            Err(error) if is_rendered_differently(&error) && !destination.through_client => {
+                let why = "the workers render the output differently, so this machine does it all";
+                (self.observer)(Notice::Detour(why.into()));
+                let mut destination = destination.clone();
+                destination.through_client = true;
+                self.deliver(&dataset, &program, &destination, registry).await
+            }
+            delivered => delivered,
+        }
     }
 
     /// Fetches a piece of a job's output, in the same format as the whole. The workers cut it out,
@@ -162,60 +170,63 @@ impl Client {
             .collect()
     }
 
-    async fn deliver(&mut self, output: Output, mut staging: StagingFolder) -> Result<()> {
+    async fn deliver(
+        &mut self,
+        dataset: &Dataset,
+        program: &Program,
+        destination: &Destination,
+        registry: &Registry,
+    ) -> Result<()> {
+        let mut staging = destination.stage()?;
+        let mut output =
+            self.open_output(dataset.clone(), program.clone(), registry, staging.host()).await?;
+        output.through_client |= destination.through_client;
+        output.destination = Some(destination.path().to_string_lossy().into_owned());
         let header = match output.format.needs_header() {
             true => self.context(&output, ExportStep::ReadHeader).await?,
             false => Vec::new(),
         };
+        let is_verbatim = output.format.is_verbatim();
+        let renderings =
+            if is_verbatim { Vec::new() } else { self.render(&output, &header).await? };
+        let mut lengths = Vec::from_iter(dataset.files.iter().enumerate().map(|(part, file)| {
+            renderings.get(part).map_or(file.bytes, |rendering| rendering.bytes)
+        }));
         let layout = output.format.layout();
-        let renderings = match layout {
-            Layout::Joined { .. } => self.render(&output, &header).await?,
-            Layout::Separate { .. } => Vec::new(),
-        };
-        // A file of one part need not be known to the byte.
-        let lengths =
-            Vec::from_iter(output.dataset.files.iter().enumerate().map(|(part, file)| {
-                renderings.get(part).map_or(file.bytes, |rendering| rendering.bytes)
-            }));
         let places = layout.place(&lengths);
-        let ends = places.iter().zip(&lengths).filter(|(place, _)| place.ends_file);
-        let files = ends.map(|(place, bytes)| (place.name.clone(), place.offset + bytes)).collect();
-        let targets = staging.create(files)?;
-
-        let steps = (0..).zip(&places).map(|(part, place)| {
-            let target = targets[&place.name].clone();
-            let Placement { offset, ends_file, .. } = *place;
-            let expected = renderings.get(part as usize).copied();
-            (part, ExportStep::Write { target, offset, ends_file, expected })
-        });
-        let results = self.export(&output, header, steps.collect()).await?;
-        let mut pieces = Vec::new();
-        // For each chunk of an upload that several parts share: one of them, and the fragments.
-        let mut shared_chunks = BTreeMap::<_, (u32, Vec<_>)>::new();
-        for ((part, place), result) in (0..).zip(&places).zip(results) {
-            let Written { bytes, index, chunks, fragments } = written(result)?;
-            let trailer = if place.ends_file { layout.trailer().len() as u64 } else { 0 };
-            if matches!(layout, Layout::Joined { .. }) && bytes != lengths[part as usize] + trailer
-            {
-                return Err(Error::InvalidReply(format!("part {part} changed its length")));
-            }
-            pieces.push(index);
-            staging.record(&place.name, bytes, chunks);
-            let Target::Upload(upload) = &targets[&place.name] else { continue };
-            for fragment in fragments {
-                let chunk = (&place.name, fragment.offset / upload.chunk_bytes);
-                shared_chunks.entry(chunk).or_insert((part, Vec::new())).1.push(fragment);
-            }
+        let mut names = Vec::new();
+        for (place, bytes) in places.iter().zip(&mut lengths).filter(|(place, _)| place.ends_file) {
+            *bytes += layout.trailer().len() as u64;
+            names.push(place.name.clone());
         }
+        let mut targets = targets_of_parts(&staging.create(names)?, &places, &lengths);
 
-        let gathers = shared_chunks.into_iter().filter_map(|((name, _), (part, fragments))| {
-            let Target::Upload(upload) = targets[name].clone() else { return None };
-            Some((name, (part, ExportStep::Gather { upload, fragments })))
-        });
-        let (names, steps): (Vec<_>, _) = gathers.unzip();
-        for (name, result) in names.into_iter().zip(self.export(&output, Vec::new(), steps).await?)
-        {
-            staging.record(name, 0, written(result)?.chunks);
+        // On S3 the short parts go first, so that the others can gather them.
+        let is_fragment =
+            |part: &usize| matches!(targets[*part], Target::Upload(_, UploadAs::Fragment));
+        let (short, others): (Vec<_>, Vec<_>) = (0..places.len()).partition(is_fragment);
+        let mut pieces = vec![Vec::new(); places.len()];
+        for parts in [short, others] {
+            let steps = parts.iter().map(|&part| {
+                let Placement { offset, ends_file, .. } = places[part];
+                let (target, expected) = (targets[part].clone(), renderings.get(part).copied());
+                (part as u32, ExportStep::Write { target, offset, ends_file, expected })
+            });
+            let results = self.export(&output, header.clone(), steps.collect()).await?;
+            for (part, result) in parts.into_iter().zip(results) {
+                let Written { bytes, index, chunks, fragment } = written(result)?;
+                if bytes != lengths[part] {
+                    return Err(Error::InvalidReply(format!("part {part} changed its length")));
+                }
+                pieces[part] = index;
+                staging.record(&places[part].name, bytes, chunks);
+                let Some(fragment) = fragment else { continue };
+                let gatherer = targets[part..].iter_mut().find_map(|target| match target {
+                    Target::Upload(_, UploadAs::Chunks { fragments, .. }) => Some(fragments),
+                    _ => None,
+                });
+                gatherer.into_iter().for_each(|fragments| fragments.push(fragment));
+            }
         }
 
         let write_index = move |folder: &std::path::Path| {
@@ -226,6 +237,29 @@ impl Client {
         };
         staging.publish(write_index).await
     }
+}
+
+/// Where each part is written, given the target of each file.
+fn targets_of_parts(
+    files: &BTreeMap<String, Target>,
+    places: &[Placement],
+    lengths: &[u64],
+) -> Vec<Target> {
+    let mut targets = Vec::new();
+    for of_file in places.split_inclusive(|place| place.ends_file) {
+        let lengths = &lengths[targets.len()..][..of_file.len()];
+        match &files[&of_file[0].name] {
+            Target::Upload(upload, _) => targets.extend(
+                plan_upload(lengths).into_iter().map(|it| Target::Upload(upload.clone(), it)),
+            ),
+            file => targets.extend(vec![file.clone(); lengths.len()]),
+        }
+    }
+    targets
+}
+
+fn is_rendered_differently(error: &Error) -> bool {
+    matches!(error, Error::Local(why) if *why == rendered_differently().to_string())
 }
 
 fn written(result: Exported) -> Result<Written> {

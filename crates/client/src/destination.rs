@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use sluice_mapreduce::{Host, remove_tree};
-use sluice_protocol::{STAGING_PREFIX, Secret, Target};
+use sluice_protocol::{STAGING_PREFIX, Secret, Target, UploadAs};
 use sluice_storage::{Object, is_s3};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
@@ -158,8 +158,9 @@ impl StagingFolder {
         Host { folder: self.secret.join("job"), ..own_host() }
     }
 
-    /// Makes empty files for the workers to fill, given their names and about their lengths.
-    pub(crate) fn create(&mut self, files: Vec<(String, u64)>) -> Result<BTreeMap<String, Target>> {
+    /// Makes empty files for the workers to fill, given their names. What a part becomes in an
+    /// upload is left for the caller to set.
+    pub(crate) fn create(&mut self, files: Vec<String>) -> Result<BTreeMap<String, Target>> {
         if let Some(s3) = &mut self.s3 {
             let uploads = s3.begin(files)?;
             if !self.destination.through_client {
@@ -167,11 +168,11 @@ impl StagingFolder {
             }
             return Ok(uploads
                 .into_iter()
-                .map(|(name, upload)| (name, Target::Upload(upload)))
+                .map(|(name, upload)| (name, Target::Upload(upload, UploadAs::Fragment)))
                 .collect());
         }
         let mut targets = BTreeMap::new();
-        for (name, _) in files {
+        for name in files {
             let path = crate::download::below(&self.folder(), &name)?;
             let made = fs::create_dir_all(path.with_file_name(""));
             made.and_then(|()| File::create_new(&path)).map_err(at(&self.destination.path))?;
@@ -243,13 +244,14 @@ impl StagingFolder {
         let folder = self.folder();
         let describe = |path: &PathBuf| {
             let name = crate::input::text(path.strip_prefix(&folder).unwrap_or(path))?;
-            Ok((name.to_owned(), path.metadata().map_err(at(path))?.len()))
+            Ok(name.to_owned())
         };
         let files = paths.iter().filter(|path| path.is_file()).map(describe);
         let uploads = s3.begin(files.collect::<Result<_>>()?)?;
         let send = move |(name, upload): (String, _)| {
             let file = File::open(folder.join(&name)).map_err(at(&folder))?;
-            Ok((name, sluice_storage::upload(file, &Target::Upload(upload))?.chunks))
+            let bytes = file.metadata().map_err(at(&folder))?.len();
+            Ok((name, sluice_storage::upload(file, bytes, upload)?.chunks))
         };
         let sent: Vec<_> = blocking(move || uploads.into_par_iter().map(send).collect()).await?;
         // An index goes first, so that a file which exists can be queried.

@@ -164,7 +164,6 @@ impl Client {
             let hash = output.dataset.files[task.part as usize].hash.unwrap_or_default();
             let key = RenderingKey::new(BlobId(task.part.into()), hash, &setup);
             let reads_part = match task.step {
-                ExportStep::Gather { .. } => false,
                 ExportStep::Write { .. } => !output.renderings.has(key),
                 _ => true,
             };

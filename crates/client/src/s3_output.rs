@@ -16,9 +16,6 @@ const SUCCESS: &str = "_SUCCESS";
 const CLAIM: &str = "_PUBLISHING";
 /// A command that may overwrite takes a claim that lasts this long for that of a dead one.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
-/// A file that is converted on its way may turn out longer than expected, so half of the chunks
-/// that S3 allows are held in reserve.
-const EXPECTED_CHUNKS: u64 = MultipartUpload::MAX_CHUNKS / 2;
 /// A prefix with more objects than this is no earlier output, and is not overwritten.
 const MAX_OBJECTS: usize = 200_000;
 
@@ -57,23 +54,20 @@ impl S3Output {
         Ok(self.scratch.abort_upload(&self.scratch.begin_upload()?)?)
     }
 
-    /// Begins the uploads of files that have these names and about these lengths.
-    pub fn begin(&mut self, files: Vec<(String, u64)>) -> Result<Vec<(String, MultipartUpload)>> {
+    /// Begins the uploads of files that have these names.
+    pub fn begin(&mut self, files: Vec<String>) -> Result<Vec<(String, MultipartUpload)>> {
         self.has_begun = true;
-        let begin = |(name, bytes): (String, u64)| {
+        let begin = |name: String| {
             let object = self.prefix.join(&name)?;
             let id = object.begin_upload()?;
-            Ok((name, bytes, Upload { object, id, etags: BTreeMap::new() }))
+            Ok((name, Upload { object, id, etags: BTreeMap::new() }))
         };
         let begun: Vec<Result<_>> = files.into_par_iter().map(begin).collect();
         // All that did begin are noted before any error is returned, so that they are discarded.
-        let mut describe = |(name, bytes, upload): (String, u64, Upload)| {
+        let mut describe = |(name, upload): (String, Upload)| {
             let described = MultipartUpload {
                 url: upload.object.url(),
                 id: upload.id.clone(),
-                chunk_bytes: bytes
-                    .div_ceil(EXPECTED_CHUNKS)
-                    .clamp(MultipartUpload::MIN_CHUNK_BYTES, MultipartUpload::MAX_CHUNK_BYTES),
                 scratch: self.scratch.url(),
                 key: Secret(crate::new_token()),
             };

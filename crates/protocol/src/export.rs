@@ -93,8 +93,6 @@ pub enum ExportStep {
     /// Write the rendered part at `offset` of the `target`, and the format's trailer too if it
     /// `ends_file`. It fails unless the rendering is as `expected`.
     Write { target: Target, offset: u64, ends_file: bool, expected: Option<Rendering> },
-    /// Join these `fragments` into one chunk of the `upload`.
-    Gather { upload: MultipartUpload, fragments: Vec<Fragment> },
 }
 
 impl ExportStep {
@@ -107,8 +105,7 @@ impl ExportStep {
                 let beside = staged_in(file.as_ref()).filter(|_| is_plain(file.as_ref()));
                 destination.zip(beside).is_some_and(|(it, beside)| it.starts_with(beside))
             }
-            ExportStep::Write { target: Target::Upload(upload), .. }
-            | ExportStep::Gather { upload, .. } => {
+            ExportStep::Write { target: Target::Upload(upload, _), .. } => {
                 destination.is_some_and(|it| upload.prefix() == Some(it))
             }
             ExportStep::ReadHeader
@@ -133,8 +130,24 @@ pub struct Selection {
 pub enum Target {
     /// A file on mounted storage, by a path that nobody else can guess.
     File(Secret),
-    /// An object on S3.
-    Upload(MultipartUpload),
+    /// An object on S3, and what one part is to become of it.
+    Upload(MultipartUpload, UploadAs),
+}
+
+/// What a part becomes in a multipart upload.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum UploadAs {
+    /// A [`Fragment`], since it is too short for a chunk.
+    Fragment,
+    /// Whole chunks, of which the first begins with the fragments of the parts before it.
+    Chunks {
+        /// Those fragments.
+        fragments: Vec<Fragment>,
+        /// The first chunk's number, from 0.
+        first: u32,
+        /// The length of each chunk.
+        lengths: Vec<u64>,
+    },
 }
 
 /// An S3 multipart upload, which only the client that began it completes.
@@ -144,8 +157,6 @@ pub struct MultipartUpload {
     pub url: String,
     /// The id that S3 gave it.
     pub id: Secret,
-    /// The length of every chunk but the last. S3 calls these chunks parts.
-    pub chunk_bytes: u64,
     /// The hidden prefix under which fragments wait to be gathered.
     pub scratch: String,
     /// What the names under `scratch` are derived from. Whoever can list the bucket can learn the
@@ -154,10 +165,10 @@ pub struct MultipartUpload {
 }
 
 impl MultipartUpload {
-    /// S3 wants chunks of at least this length.
+    /// S3 wants every chunk but the last to have this length at least. It calls chunks parts.
     pub const MIN_CHUNK_BYTES: u64 = 5 << 20;
     /// A chunk is held in memory.
-    pub const MAX_CHUNK_BYTES: u64 = 256 << 20;
+    pub const MAX_CHUNK_BYTES: u64 = 512 << 20;
     /// S3 takes no more chunks than this.
     pub const MAX_CHUNKS: u64 = 10_000;
 
@@ -169,8 +180,7 @@ impl MultipartUpload {
     }
 }
 
-/// Bytes of an upload that share a chunk with another part's, and are an object of their own until
-/// they are gathered.
+/// A short part, which is an object of its own until it is gathered into the chunk of a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fragment {
     /// Where they belong in the file.
@@ -235,10 +245,10 @@ pub struct Written {
     pub bytes: u64,
     /// The part's piece of the file's index, if the format has one.
     pub index: Vec<u8>,
-    /// The chunks of an upload that it wrote whole: their numbers from 0, and their ETags.
+    /// The chunks of an upload that it wrote: their numbers from 0, and their ETags.
     pub chunks: Vec<(u32, String)>,
-    /// What it wrote of the other chunks.
-    pub fragments: Vec<Fragment>,
+    /// The fragment that it wrote instead, unless that was empty.
+    pub fragment: Option<Fragment>,
 }
 
 /// The direction of a worker's access to shared storage.

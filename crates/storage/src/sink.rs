@@ -1,8 +1,8 @@
 //! Writes one range of a file that other workers are filling at the same time.
 //!
-//! On S3 the file is a multipart upload, cut into chunks of one length. A chunk that lies wholly
-//! within the range is uploaded at once. The range's ragged ends become small objects, called
-//! fragments, which [`gather`] later joins into the chunks that are left.
+//! On S3 the file is a multipart upload, whose chunks must not be short. A part that is too short
+//! becomes an object of its own, called a fragment. The next part that is long enough reads the
+//! fragments before it, and uploads them with its own bytes.
 //!
 //! A worker has more rights than the user for whom it writes. So it writes only where she has shown
 //! that she could write herself, and only for whoever knows her secret: to a file that she has made
@@ -11,91 +11,128 @@
 use crate::{Object, Writer};
 use sluice_mapreduce::{Failure, Host, Result};
 use sluice_protocol::{
-    ContentHash, Fragment, MultipartUpload, StorageAccess, Target, Written, staged_in,
+    ContentHash, Fragment, MultipartUpload, StorageAccess, Target, UploadAs, Written, staged_in,
 };
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::{Mutex, PoisonError};
 
 /// Every write to a file waits until it is durable, so the writes are large.
 const FILE_CHUNK_BYTES: u64 = 4 << 20;
+/// So many fragments are read side by side, since each read waits for a round trip.
+const FRAGMENTS_AT_ONCE: usize = 16;
+const MAX_REMEMBERED_TICKETS: usize = 1024;
+
+/// The tickets that have been seen, so that a delivery's later parts save a round trip.
+static TICKETS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
 
 pub struct Sink<'a> {
     writer: Writer<'a>,
     place: Place<'a>,
-    chunk_bytes: u64,
-    /// What is yet to be written, and where it begins in the file.
+    /// What is yet to be written.
     buffer: Vec<u8>,
+    /// Where the part begins in the file.
     offset: u64,
     written: Written,
 }
 
 enum Place<'a> {
-    File(File),
-    Upload(Object, &'a MultipartUpload),
+    /// With the offset of the buffer.
+    File(File, u64),
+    Fragment(&'a MultipartUpload),
+    /// With the number of the buffer's chunk, and the lengths from that one on.
+    Chunks(Object, &'a MultipartUpload, u32, &'a [u64]),
 }
 
 impl<'a> Sink<'a> {
     pub fn open(writer: Writer<'a>, target: &'a Target, offset: u64) -> Result<Sink<'a>> {
-        let (place, chunk_bytes) = match target {
-            Target::File(path) => {
-                (Place::File(open_staged(Path::new(&path.0), writer.host)?), FILE_CHUNK_BYTES)
-            }
-            Target::Upload(upload) => {
-                (Place::Upload(admit(writer, upload)?, upload), upload.chunk_bytes)
-            }
-        };
         if offset > i64::MAX as u64 {
             return Err(Failure::Fatal(format!("no file has an offset of {offset}")));
         }
-        let (buffer, written) = Default::default();
-        Ok(Sink { writer, place, chunk_bytes, buffer, offset, written })
+        let (place, buffer) = match target {
+            Target::File(path) => {
+                (Place::File(open_staged(Path::new(&path.0), writer.host)?, offset), Vec::new())
+            }
+            Target::Upload(upload, UploadAs::Fragment) => {
+                admit(writer, upload)?;
+                (Place::Fragment(upload), Vec::new())
+            }
+            Target::Upload(upload, UploadAs::Chunks { fragments, first, lengths }) => {
+                check_chunks(upload, fragments, *first, lengths)?;
+                let place = Place::Chunks(admit(writer, upload)?, upload, *first, lengths);
+                (place, gather(writer, upload, fragments)?)
+            }
+        };
+        Ok(Sink { writer, place, buffer, offset, written: Written::default() })
     }
 
-    /// Writes what is left. The last chunk of a file may be short, or even empty if the file is.
-    pub fn finish(mut self, ends_file: bool) -> Result<Written> {
-        if !self.buffer.is_empty() || (ends_file && self.offset == 0) {
-            self.write_buffer(ends_file)?;
+    /// Writes what is left.
+    pub fn finish(mut self) -> Result<Written> {
+        match self.place {
+            // A part may add nothing to the fragments before it, and a file may be empty.
+            Place::Chunks(.., &[last]) if last == self.buffer.len() as u64 => {
+                self.write_buffer()?
+            }
+            Place::Chunks(.., [_, ..]) => return Err(misfit()),
+            _ if self.buffer.is_empty() => {}
+            _ => self.write_buffer()?,
         }
         Ok(self.written)
     }
 
-    fn write_buffer(&mut self, ends_chunk: bool) -> Result<()> {
-        let Sink { writer, place, chunk_bytes, buffer, offset, written } = self;
+    /// How much the buffer holds when it is full.
+    fn capacity(&self) -> u64 {
+        match self.place {
+            Place::File(_, offset) => FILE_CHUNK_BYTES - offset % FILE_CHUNK_BYTES,
+            Place::Fragment(_) => MultipartUpload::MAX_CHUNK_BYTES,
+            Place::Chunks(.., lengths) => lengths.first().copied().unwrap_or(0),
+        }
+    }
+
+    fn write_buffer(&mut self) -> Result<()> {
+        let Sink { writer, place, buffer, offset, written } = self;
         let bytes = buffer.len() as u64;
         writer.gate.pass(StorageAccess::Write, bytes, &mut || {
             match place {
-                Place::File(file) => file.write_all_at(buffer, *offset).map_err(unwritable)?,
-                Place::Upload(object, upload) if ends_chunk && *offset % *chunk_bytes == 0 => {
-                    let number = chunk_at(upload, *offset)?;
-                    let etag = object.write_chunk(&upload.id, number, std::mem::take(buffer))?;
-                    written.chunks.push((number, etag));
+                Place::File(file, offset) => {
+                    file.write_all_at(buffer, *offset).map_err(unwritable)?;
+                    *offset += bytes;
                 }
-                Place::Upload(_, upload) => {
+                Place::Fragment(_) if written.fragment.is_some() => return Err(misfit()),
+                Place::Fragment(upload) => {
                     let fragment =
                         Fragment { offset: *offset, bytes, hash: ContentHash::of(buffer) };
                     object_of(upload, &fragment)?.write(std::mem::take(buffer))?;
-                    written.fragments.push(fragment);
+                    written.fragment = Some(fragment);
+                }
+                Place::Chunks(object, upload, number, lengths) => {
+                    let etag = object.write_chunk(&upload.id, *number, std::mem::take(buffer))?;
+                    written.chunks.push((*number, etag));
+                    (*number, *lengths) = (*number + 1, &lengths[1..]);
                 }
             }
             Ok(())
         })?;
         buffer.clear();
-        *offset += bytes;
-        written.bytes += bytes;
         Ok(())
     }
 }
 
 impl Write for Sink<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let room = self.chunk_bytes - (self.offset + self.buffer.len() as u64) % self.chunk_bytes;
-        let taken = bytes.len().min(room as usize);
+        let room = (self.capacity() - self.buffer.len() as u64) as usize;
+        if room == 0 {
+            return if bytes.is_empty() { Ok(0) } else { Err(io::Error::other(misfit())) };
+        }
+        let taken = bytes.len().min(room);
         self.buffer.extend_from_slice(&bytes[..taken]);
-        if taken as u64 == room {
-            self.write_buffer(true).map_err(io::Error::other)?;
+        self.written.bytes += taken as u64;
+        if taken == room {
+            self.write_buffer().map_err(io::Error::other)?;
         }
         Ok(taken)
     }
@@ -105,44 +142,81 @@ impl Write for Sink<'_> {
     }
 }
 
-/// Writes all of `content` as the whole of a target.
-pub fn upload(mut content: impl Read, target: &Target) -> Result<Written> {
-    let mut sink = Sink::open(Writer::CLIENT, target, 0)?;
-    io::copy(&mut content, &mut sink).map_err(crate::failure_of)?;
-    sink.finish(true)
+fn misfit() -> Failure {
+    Failure::Fatal("a part does not fit the chunks that were planned for it".into())
 }
 
-/// Joins fragments that follow each other into one chunk, and checks each against its hash.
-pub fn gather(
-    writer: Writer<'_>,
+/// Says what each part of a file becomes, given their lengths. The fragments are left for the
+/// caller to fill in, once they have been written.
+pub fn plan_upload(parts: &[u64]) -> Vec<UploadAs> {
+    let total = parts.iter().fold(0, |sum: u64, bytes| sum.saturating_add(*bytes));
+    let shortest =
+        MultipartUpload::MIN_CHUNK_BYTES.max(total.div_ceil(MultipartUpload::MAX_CHUNKS - 1));
+    let (mut waiting, mut next) = (0u64, 0);
+    let plan = |(index, bytes): (usize, &u64)| {
+        waiting = waiting.saturating_add(*bytes);
+        if waiting < shortest && index + 1 < parts.len() {
+            return UploadAs::Fragment;
+        }
+        let bytes = std::mem::take(&mut waiting);
+        // The last chunk of a file may be short, but none may be empty unless the file is.
+        let count = (bytes / shortest).max((bytes > 0 || next == 0).into());
+        let length = |chunk| if chunk + 1 < count { shortest } else { bytes - chunk * shortest };
+        let (first, lengths) = (next, (0..count).map(length).collect());
+        next += count as u32;
+        UploadAs::Chunks { fragments: Vec::new(), first, lengths }
+    };
+    parts.iter().enumerate().map(plan).collect()
+}
+
+/// Writes `content`, which has so many `bytes`, as the whole of an upload.
+pub fn upload(mut content: impl Read, bytes: u64, upload: MultipartUpload) -> Result<Written> {
+    let target = Target::Upload(upload, plan_upload(&[bytes]).remove(0));
+    let mut sink = Sink::open(Writer::CLIENT, &target, 0)?;
+    io::copy(&mut content, &mut sink).map_err(crate::failure_of)?;
+    sink.finish()
+}
+
+/// The client chooses the chunks, and each costs a request and its length in memory.
+fn check_chunks(
     upload: &MultipartUpload,
     fragments: &[Fragment],
-) -> Result<Written> {
-    let (object, chunk_bytes) = (admit(writer, upload)?, upload.chunk_bytes);
-    let refuse = |why| Err(Failure::Fatal(format!("the fragments of {} {why}", upload.url)));
-    let number = chunk_at(upload, fragments.first().map_or(0, |first| first.offset))?;
-    let mut chunk = Vec::new();
-    for fragment in fragments {
-        let start = chunk.len();
-        if fragment.offset != u64::from(number) * chunk_bytes + start as u64
-            || !(1..=chunk_bytes - start as u64).contains(&fragment.bytes)
-        {
-            return refuse("do not join up");
-        }
-        let source = object_of(upload, fragment)?;
+    first: u32,
+    lengths: &[u64],
+) -> Result<()> {
+    let gathered = fragments.iter().fold(0, |sum: u64, it| sum.saturating_add(it.bytes));
+    let is_sound = u64::from(first) + lengths.len() as u64 <= MultipartUpload::MAX_CHUNKS
+        && lengths.iter().all(|bytes| *bytes <= MultipartUpload::MAX_CHUNK_BYTES)
+        && lengths.iter().rev().skip(1).all(|bytes| *bytes >= MultipartUpload::MIN_CHUNK_BYTES)
+        && fragments.iter().all(|fragment| fragment.bytes > 0)
+        && gathered <= lengths.first().copied().unwrap_or(0);
+    let why = || Failure::Fatal(format!("{}: S3 or a worker cannot take such chunks", upload.url));
+    is_sound.then_some(()).ok_or_else(why)
+}
+
+/// Reads fragments, checks each against its hash, and joins them.
+fn gather(writer: Writer<'_>, upload: &MultipartUpload, fragments: &[Fragment]) -> Result<Vec<u8>> {
+    let read = |fragment: &Fragment| {
+        let (source, mut content) = (object_of(upload, fragment)?, Vec::new());
         writer.gate.pass(StorageAccess::Read, fragment.bytes, &mut || {
-            source.read(Some(0..fragment.bytes), None).map(|bytes| chunk.extend(bytes))
+            source.read(Some(0..fragment.bytes), None).map(|bytes| content = bytes)
         })?;
-        if ContentHash::of(&chunk[start..]) != fragment.hash {
-            return refuse("were changed after they were written; deliver the output again");
+        if ContentHash::of(&content) != fragment.hash {
+            let why = "were changed after they were written; deliver the output again";
+            return Err(Failure::Fatal(format!("the fragments of {} {why}", upload.url)));
         }
+        Ok(content)
+    };
+    let mut joined = Vec::new();
+    for fragments in fragments.chunks(FRAGMENTS_AT_ONCE) {
+        std::thread::scope(|scope| {
+            let reads = Vec::from_iter(fragments.iter().map(|it| scope.spawn(|| read(it))));
+            let mut contents =
+                reads.into_iter().map(|it| it.join().expect("reading does not panic"));
+            contents.try_for_each(|content| content.map(|it| joined.extend(it)))
+        })?;
     }
-    let mut chunks = Vec::new();
-    writer.gate.pass(StorageAccess::Write, chunk.len() as u64, &mut || {
-        let etag = object.write_chunk(&upload.id, number, std::mem::take(&mut chunk));
-        etag.map(|etag| chunks.push((number, etag)))
-    })?;
-    Ok(Written { chunks, ..Written::default() })
+    Ok(joined)
 }
 
 /// Lets workers write to an upload, for whoever knows its key. A client calls this with its user's
@@ -153,24 +227,30 @@ pub fn open_to_workers(upload: &MultipartUpload) -> Result<()> {
 
 fn admit(writer: Writer<'_>, upload: &MultipartUpload) -> Result<Object> {
     let refuse = |why| Err(Failure::Fatal(format!("{}: this upload {why}", upload.url)));
-    let lengths = MultipartUpload::MIN_CHUNK_BYTES..=MultipartUpload::MAX_CHUNK_BYTES;
-    if upload.prefix().is_none() || !lengths.contains(&upload.chunk_bytes) {
+    if upload.prefix().is_none() {
         return refuse("is not Sluice's");
     }
     let object = Object::admit(&upload.url, writer.host, StorageAccess::Write)?;
     Object::admit(&upload.scratch, writer.host, StorageAccess::Write)?;
-    if writer.host.is_some() && ticket(upload)?.find()?.is_none() {
+    if writer.host.is_some() && !has_ticket(upload)? {
         return refuse("was not opened to the workers");
     }
     Ok(object)
 }
 
-/// The number of the chunk that holds this byte.
-fn chunk_at(upload: &MultipartUpload, offset: u64) -> Result<u32> {
-    match offset / upload.chunk_bytes {
-        number @ ..MultipartUpload::MAX_CHUNKS => Ok(number as u32),
-        _ => Err(Failure::Fatal(format!("{} would have too many chunks for S3", upload.url))),
+fn has_ticket(upload: &MultipartUpload) -> Result<bool> {
+    let (ticket, seen) =
+        (ticket(upload)?, || TICKETS.lock().unwrap_or_else(PoisonError::into_inner));
+    if seen().contains(&ticket.url()) {
+        return Ok(true);
     }
+    let is_there = ticket.find()?.is_some();
+    let mut seen = seen();
+    if seen.len() >= MAX_REMEMBERED_TICKETS {
+        seen.clear();
+    }
+    seen.extend(is_there.then(|| ticket.url()));
+    Ok(is_there)
 }
 
 fn ticket(upload: &MultipartUpload) -> Result<Object> {
@@ -233,7 +313,6 @@ mod tests {
         let upload = MultipartUpload {
             id: Object::parse(&url).unwrap().begin_upload().unwrap(),
             url,
-            chunk_bytes: MultipartUpload::MIN_CHUNK_BYTES,
             scratch: format!("s3://{bucket}/out/.sluice-x"),
             key: Secret("Ada's".into()),
         };
@@ -245,53 +324,81 @@ mod tests {
         Writer { host: Some(host), ..Writer::CLIENT }
     }
 
-    fn write(host: &Host, upload: &MultipartUpload, offset: u64, text: &str) -> Result<Written> {
-        let target = Target::Upload(upload.clone());
-        let mut sink = Sink::open(on(host), &target, offset)?;
-        sink.write_all(text.as_bytes()).unwrap();
-        sink.finish(false)
+    fn write(host: &Host, upload: &MultipartUpload, role: UploadAs, text: &str) -> Result<Written> {
+        let target = Target::Upload(upload.clone(), role);
+        let mut sink = Sink::open(on(host), &target, 0)?;
+        sink.write_all(text.as_bytes()).map_err(crate::failure_of)?;
+        sink.finish()
+    }
+
+    /// The first chunk, which has this fragment and then one more byte.
+    fn chunk_after(fragment: Fragment) -> UploadAs {
+        UploadAs::Chunks { fragments: vec![fragment], first: 0, lengths: vec![fragment.bytes + 1] }
     }
 
     #[test]
     fn what_a_listing_shows_of_an_upload_lets_nobody_write_to_it() {
         let (of_ada, host) = begun("listed");
-        let fragments = write(&host, &of_ada, 0, "hers").unwrap().fragments;
+        let fragment = write(&host, &of_ada, UploadAs::Fragment, "hers").unwrap().fragment.unwrap();
         let of_bob = MultipartUpload { key: Secret("a guess".into()), ..of_ada.clone() };
-        assert!(write(&host, &of_bob, 0, "mine").is_err());
-        assert!(gather(on(&host), &of_bob, &fragments).is_err());
+        assert!(write(&host, &of_bob, UploadAs::Fragment, "mine").is_err());
+        assert!(write(&host, &of_bob, plan_upload(&[4]).remove(0), "mine").is_err());
         // Bob can put a ticket under a prefix of his own.
         let of_bob = MultipartUpload { scratch: "s3://listed/bob/.sluice-y".into(), ..of_bob };
         open_to_workers(&of_bob).unwrap();
-        assert!(write(&host, &of_bob, 0, "mine").is_err());
+        assert!(write(&host, &of_bob, plan_upload(&[4]).remove(0), "mine").is_err());
 
-        let (_, etag) = gather(on(&host), &of_ada, &fragments).unwrap().chunks.remove(0);
+        let (_, etag) = write(&host, &of_ada, chunk_after(fragment), "!").unwrap().chunks.remove(0);
         let file = Object::parse(&of_ada.url).unwrap();
         file.complete_upload(&of_ada.id, vec![etag]).unwrap();
-        assert_eq!(file.read(None, None).unwrap(), b"hers");
+        assert_eq!(file.read(None, None).unwrap(), b"hers!");
     }
 
     #[test]
     fn a_fragment_that_has_changed_is_not_gathered() {
         let (upload, host) = begun("changed");
-        let fragments = write(&host, &upload, 0, "hers").unwrap().fragments;
+        let fragment = write(&host, &upload, UploadAs::Fragment, "hers").unwrap().fragment.unwrap();
         for forged in ["mine", "her"] {
-            object_of(&upload, &fragments[0]).unwrap().write(forged.into()).unwrap();
-            let failure = gather(on(&host), &upload, &fragments).unwrap_err();
+            object_of(&upload, &fragment).unwrap().write(forged.into()).unwrap();
+            let failure = write(&host, &upload, chunk_after(fragment), "!").unwrap_err();
             assert!(failure.to_string().contains("were changed"), "{failure}");
         }
     }
 
     #[test]
-    fn chunks_are_neither_tiny_nor_huge_nor_too_many() {
+    fn chunks_are_neither_tiny_nor_huge_nor_too_many_and_must_be_filled() {
         let (upload, host) = begun("bounded");
-        for chunk_bytes in [1, 1 << 29] {
-            assert!(
-                write(&host, &MultipartUpload { chunk_bytes, ..upload.clone() }, 0, "").is_err()
-            );
+        let refusal = |first, lengths| {
+            let role = UploadAs::Chunks { fragments: Vec::new(), first, lengths };
+            write(&host, &upload, role, "ab").unwrap_err()
+        };
+        for (first, lengths) in [(0, vec![1, 1]), (0, vec![1 << 30]), (10_000, vec![2])] {
+            assert!(refusal(first, lengths).to_string().contains("such chunks"));
         }
-        // This chunk's number would wrap around to 0.
-        let far = write(&host, &upload, upload.chunk_bytes << 32, "far").unwrap().fragments;
-        assert!(gather(on(&host), &upload, &far).is_err());
+        for lengths in [vec![], vec![1], vec![3]] {
+            assert_eq!(refusal(0, lengths), misfit());
+        }
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn planned_chunks_tile_any_file_as_s3_wants(
+            parts in proptest::collection::vec((0..4u64, 0..34u32), 1..40),
+        ) {
+            let parts = Vec::from_iter(parts.into_iter().map(|(number, shift)| number << shift));
+            let (mut all, mut waiting) = (Vec::new(), 0);
+            for (role, bytes) in plan_upload(&parts).into_iter().zip(&parts) {
+                let UploadAs::Chunks { first, lengths, .. } = role else {
+                    waiting += bytes;
+                    continue;
+                };
+                assert_eq!((first as usize, lengths.iter().sum()), (all.len(), waiting + bytes));
+                assert!(std::mem::take(&mut waiting) <= lengths.first().copied().unwrap_or(0));
+                all.extend(lengths);
+            }
+            assert!(waiting == 0 && (all == [0] || all.last() > Some(&0)));
+            check_chunks(&begun("tiled").0, &[], 0, &all).unwrap();
+        }
     }
 
     #[test]

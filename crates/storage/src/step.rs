@@ -1,7 +1,7 @@
 //! One step of an export, on the machine that has the part.
 
 use crate::renderings::Measured;
-use crate::sink::{Sink, gather};
+use crate::sink::Sink;
 use crate::{RenderingKey, Renderings, Writer};
 use sluice_mapreduce::{Failure, OutputFormat, PartBytes, Result};
 use sluice_protocol::{ExportStep, Exported, Rendering, Target, Written};
@@ -42,9 +42,6 @@ impl Exporter<'_> {
             &ExportStep::Write { ref target, offset, ends_file, expected } => {
                 Ok(Exported::Written(self.write(target, offset, ends_file, expected)?))
             }
-            ExportStep::Gather { upload, fragments } => {
-                Ok(Exported::Written(gather(self.writer, upload, fragments)?))
-            }
         }
         .map_err(failure_of)
     }
@@ -64,8 +61,16 @@ impl Exporter<'_> {
         ends_file: bool,
         expected: Option<Rendering>,
     ) -> Result<Written> {
-        let is_expected = |found| expected.is_none_or(|it| it == found);
-        let kept = self.renderings.take(self.key).filter(|kept| is_expected(kept.rendering));
+        // Another build of a compressor may give other bytes. None of those may reach the file, where
+        // they could land on what a second try has written.
+        let check = |expected| {
+            let found =
+                self.renderings.make(self.key, |out| self.render(out)).map_err(failure_of)?;
+            if found == expected { Ok(()) } else { Err(rendered_differently()) }
+        };
+        let checked = expected.map(check).transpose();
+        let kept = self.renderings.take(self.key);
+        checked?;
         let mut sink = Sink::open(self.writer, target, offset)?;
         let index = match kept {
             Some(kept) if kept.copy_to(&mut sink).map_err(failure_of)? => kept.index,
@@ -76,8 +81,8 @@ impl Exporter<'_> {
                 let room = expected.map_or(u64::MAX, |it| it.bytes);
                 let mut out = Measured::new(Within { out: &mut sink, room });
                 let index = self.render(&mut out).map_err(failure_of)?;
-                if !is_expected(out.finish().0) {
-                    return Err(not_deterministic());
+                if expected.is_some_and(|it| it != out.finish().0) {
+                    return Err(rendered_differently());
                 }
                 index
             }
@@ -85,7 +90,7 @@ impl Exporter<'_> {
         if ends_file {
             sink.write_all(self.format.layout().trailer()).map_err(failure_of)?;
         }
-        Ok(Written { index, ..sink.finish(ends_file)? })
+        Ok(Written { index, ..sink.finish()? })
     }
 }
 
@@ -98,7 +103,7 @@ struct Within<W> {
 impl<W: Write> Write for Within<W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let left = self.room.checked_sub(bytes.len() as u64);
-        self.room = left.ok_or_else(|| io::Error::other(not_deterministic()))?;
+        self.room = left.ok_or_else(|| io::Error::other(rendered_differently()))?;
         self.out.write_all(bytes).map(|()| bytes.len())
     }
 
@@ -107,7 +112,8 @@ impl<W: Write> Write for Within<W> {
     }
 }
 
-fn not_deterministic() -> Failure {
+/// The failure of a part whose rendering is not the one for which its place was chosen.
+pub fn rendered_differently() -> Failure {
     Failure::Fatal("a part was rendered twice, with different results".into())
 }
 
@@ -251,7 +257,11 @@ mod tests {
         }
         let machine = Machine::new();
         fs::remove_dir(machine.folder.path().join("kept")).unwrap();
-        assert_eq!(machine.deliver(machine.render()), 2);
+        assert_eq!(
+            machine.deliver(machine.render()),
+            3,
+            "it is measured again before it is written"
+        );
     }
 
     #[test]
@@ -262,11 +272,11 @@ mod tests {
     }
 
     #[test]
-    fn a_part_that_renders_differently_fails_and_keeps_to_its_place() {
+    fn a_part_that_renders_differently_fails_and_writes_nothing() {
         let expected = Machine::new().render();
         for part in ["ab", "xyz", "abcdef"] {
             let (result, file) = Machine::new().write(part, expected);
-            assert!(result == Err(not_deterministic()) && file.len() as u64 <= expected.bytes);
+            assert!(result == Err(rendered_differently()) && file.is_empty());
         }
     }
 }

@@ -10,7 +10,7 @@ use crate::worker::Worker;
 use sluice_mapreduce::{PartBytes, ReadAt, Result, catching_panics};
 use sluice_protocol::{
     BlobId, ExportOrder, ExportSetup, ExportStep, Exported, Failure, StorageAccess, Target,
-    ToLeader,
+    ToLeader, UploadAs,
 };
 use sluice_storage::{Exporter, Gate, RenderingKey, Renderings, Writer};
 use sluice_store::{Blob, BlobWriter, Store};
@@ -44,8 +44,13 @@ impl Exports {
     /// How many threads' worth of memory a step takes. The client chooses the length of a chunk.
     fn weight(&self, step: &ExportStep) -> u32 {
         let bytes = match step {
-            ExportStep::Write { target: Target::Upload(upload), .. }
-            | ExportStep::Gather { upload, .. } => upload.chunk_bytes,
+            ExportStep::Write {
+                target: Target::Upload(_, UploadAs::Chunks { lengths, .. }),
+                ..
+            } => lengths.iter().copied().max().unwrap_or(0),
+            ExportStep::Write {
+                target: Target::Upload(_, UploadAs::Fragment), expected, ..
+            } => expected.map_or(u64::MAX, |it| it.bytes),
             _ => 0,
         };
         bytes.div_ceil(self.bytes_per_thread).clamp(1, self.thread_count) as u32

@@ -7,8 +7,7 @@ use serde::Serialize;
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{DEFAULT_COPIES, MAX_COPIES};
 use sluice_protocol::{
-    DataFile, Export, ExportStep, Input, JobSpec, Location, Principal, Program, Refusal, Request,
-    Sharing,
+    DataFile, Export, Input, JobSpec, Location, Principal, Program, Refusal, Request, Sharing,
 };
 use std::collections::BTreeSet;
 
@@ -102,9 +101,8 @@ fn check_export(Export { destination, setup, tasks, .. }: &Export) -> Result<(),
         return Err(Refusal::invalid("an export may write only to the destination that it names"));
     }
     // So one request costs the workers no more time and space than its output does.
-    let mut readers = tasks.iter().filter(|task| !matches!(task.step, ExportStep::Gather { .. }));
     let mut parts = BTreeSet::new();
-    if !readers.all(|task| parts.insert(task.part)) {
+    if !tasks.iter().all(|task| parts.insert(task.part)) {
         return Err(Refusal::invalid("an export may read each part only once"));
     }
     Ok(())

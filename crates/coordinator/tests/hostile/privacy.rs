@@ -363,39 +363,47 @@ fn an_export_reads_only_its_own_jobs_parts_each_once_and_few_run_together() {
 
 #[test]
 fn a_rendering_is_waited_for_as_long_as_it_took_and_is_not_left_behind() {
-    const OTHER: SessionId = SessionId(2);
-    let mut scenario = scenario();
+    const RENDERER: SessionId = SessionId(2);
+    const OTHER: SessionId = SessionId(3);
+    let (mut scenario, parts) = (scenario(), [BlobId(600), BlobId(601)]);
+    scenario.ok(ADA, Request::Submit(JobSpec { token: "second".into(), ..reading("genome") }));
+    let (ending, report) = (Ending::Committed(parts.map(file).into()), Box::default());
+    scenario.happen(Event::Applied(Change::End { job: JobId(2), ending, report, unix_ms: 0 }));
+    let joins = |session, name: &str| {
+        let inventory = Inventory { blobs: parts.into(), ..inventory(name) };
+        Event::Opened(session, hello(name, name, Some(inventory)), Role::Worker)
+    };
+    let asks = |number, step: ExportStep| {
+        let task = |part| ExportTask { id: part, part, step: step.clone() };
+        let (dataset, tasks) = ("job-2".into(), vec![task(0), task(1)]);
+        let both = Export { dataset, tasks, ..export(Some("/data/out"), Vec::new()) };
+        Event::Received(ADA, ToLeader::Request(number, Request::Export(both)))
+    };
     let orders = |commands: Vec<Command>| {
         Vec::from_iter(commands.into_iter().filter_map(|command| match command {
             Command::Send(to, FromLeader::Export(order)) => Some((to, order.number)),
             _ => None,
         }))
     };
-    let render = Request::Export(export(None, vec![ExportStep::Render]));
-    let first = orders(scenario.happen(Event::Received(ADA, ToLeader::Request(98, render))));
-    scenario.now = scenario.now + Duration::from_millis(500);
-    let rendered = Ok(Exported::Rendered(Rendering::default()));
-    scenario.happen(Event::Received(WORKER, ToLeader::Exported(first[0].1, rendered)));
-    let inventory = Inventory { blobs: vec![PART], ..inventory("v:1") };
-    scenario.happen(Event::Opened(OTHER, hello("v", "n", Some(inventory)), Role::Worker));
+    scenario.happen(joins(RENDERER, "r"));
+    let mut commands = scenario.happen(asks(98, ExportStep::Render));
+    for _ in parts {
+        scenario.now = scenario.now + Duration::from_millis(500);
+        let report =
+            ToLeader::Exported(orders(commands)[0].1, Ok(Exported::Rendered(Rendering::default())));
+        commands = scenario.happen(Event::Received(RENDERER, report));
+    }
+    scenario.happen(joins(OTHER, "o"));
 
-    // The first task takes the one thread of the worker that has the rendering.
-    let upload = MultipartUpload {
-        url: "s3://b/out/part".into(),
-        id: Secret(String::new()),
-        chunk_bytes: 0,
-        scratch: "s3://b/out/.sluice-x".into(),
-        key: Secret(String::new()),
-    };
-    let target = Target::Upload(upload.clone());
+    // The first part takes the renderer's one thread.
+    let target = Target::File(Secret("/data/.sluice-x/part".into()));
     let write = ExportStep::Write { target, offset: 0, ends_file: true, expected: None };
-    let steps = vec![ExportStep::Gather { upload, fragments: Vec::new() }, write];
-    let request = ToLeader::Request(99, Request::Export(export(Some("s3://b/out"), steps)));
-    let at_once = orders(scenario.happen(Event::Received(ADA, request)));
-    assert!(matches!(at_once[..], [(WORKER, _)]), "{at_once:?}");
+    let at_once = orders(scenario.happen(asks(99, write)));
+    assert!(matches!(at_once[..], [(RENDERER, _)]), "{at_once:?}");
     scenario.now = scenario.now + Duration::from_millis(500);
     let [(OTHER, number)] = orders(scenario.happen(Event::Tick))[..] else { panic!() };
     let written = ToLeader::Exported(number, Ok(Exported::Written(Written::default())));
     let commands = scenario.happen(Event::Received(OTHER, written));
-    assert!(commands.contains(&Command::Send(WORKER, FromLeader::Delivered(PART))), "{commands:?}");
+    let notice = Command::Send(RENDERER, FromLeader::Delivered(parts[1]));
+    assert!(commands.contains(&notice), "{commands:?}");
 }

@@ -100,7 +100,7 @@ fn a_job_reads_and_writes_s3_and_tells_no_secrets() {
     }
     let mut sandbox = Sandbox::new();
     let _server = Server::start(&mut sandbox);
-    // So many rows that a part holds whole chunks of the upload, and shares others.
+    // So many rows that the upload has several chunks.
     fs::write(sandbox.path("noise.py"), NOISE).unwrap();
     sandbox.shell("mkdir cohort; cd cohort; python3 ../noise.py");
     let dense = "--min-alt-reads 1";
@@ -123,6 +123,11 @@ fn a_job_reads_and_writes_s3_and_tells_no_secrets() {
         sandbox.shell("cmp <(tabix got.gz $(tabix -l got.gz)) <(zgrep -v '^#' dense/*.gz)");
     };
     compare("out");
+
+    // Parts that are too short for a chunk are gathered by later ones.
+    sandbox.ok(&format!("{} -o s3://lab/short", run.replace("--reducers 2", "--reducers 9")));
+    compare("short");
+    assert_eq!(keys(&sandbox, "short").len(), 3);
 
     // For an analyst who may only read a prefix, the workers write nothing there.
     let ada = "sluice --credential cluster/credentials/client-ada.pem";

@@ -33,6 +33,7 @@ fn main() -> ExitCode {
         ("while_a_part_is_copied", while_a_part_is_copied),
         ("just_after_the_commit", just_after_the_commit),
         ("while_the_output_is_fetched", while_the_output_is_fetched),
+        ("and_nobody_can_repeat_its_rendering", and_nobody_can_repeat_its_rendering),
     ];
     let trials = tests.map(|(name, test)| {
         Trial::test(name, move || {
@@ -221,5 +222,16 @@ fn while_the_output_is_fetched(scenario: Scenario) {
     scenario.sandbox.signal(&tripwire.caught(), Signal::KILL);
     assert!(!scenario.sandbox.path("out").exists());
     tripwire.arm(false);
+    scenario.ends_well(fetch);
+}
+
+/// The workers measure the parts, but the client has to write them, and gets other bytes.
+fn and_nobody_can_repeat_its_rendering(scenario: Scenario) {
+    let sandbox = &scenario.sandbox;
+    sandbox.ok(&format!("run {VARIANTS} --reducers 4 cohort/*.bam"));
+    std::fs::write(sandbox.path("other-compressor"), "").unwrap();
+    sandbox.reconfigure_workers("s/^root = .*/root = []/");
+    let mut fetch = sandbox.start("fetch 1 -o out");
+    fetch.until_it_says("render the output differently");
     scenario.ends_well(fetch);
 }

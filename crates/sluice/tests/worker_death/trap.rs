@@ -3,8 +3,8 @@
 use crate::sandbox::{Sandbox, until};
 use serde::{Deserialize, Serialize};
 use sluice::mapreduce::{
-    Emit, Host, InputSplit, Job, JobFactory, PartitionContext, RecordBoundaries, Records, Result,
-    SkewSplitter,
+    Emit, Host, InputSplit, Job, JobFactory, Layout, OutputFormat, PartBytes, PartitionContext,
+    RecordBoundaries, Records, Result, SkewSplitter,
 };
 use sluice_variants::Variants;
 use std::fs;
@@ -69,12 +69,37 @@ impl JobFactory for Gated {
         self.variants.prepare()
     }
 
-    fn output_format(name: &str) -> Box<dyn sluice::mapreduce::OutputFormat> {
-        Variants::output_format(name)
+    fn output_format(name: &str) -> Box<dyn OutputFormat> {
+        let format = Variants::output_format(name);
+        if Path::new("other-compressor").exists() { Box::new(Padded(format)) } else { format }
     }
 
     fn open(self, host: &Host) -> Result<Box<dyn Job>> {
         Ok(Box::new(GatedJob { job: self.variants.open(host)?, maps: AtomicU32::new(0) }))
+    }
+}
+
+/// A VCF with the same text in other bytes, as another build of its compressor might make it. Only
+/// workers open a format by its name, so the client does not use this one.
+struct Padded(Box<dyn OutputFormat>);
+
+impl OutputFormat for Padded {
+    fn name(&self) -> String {
+        self.0.name()
+    }
+
+    fn layout(&self) -> Layout {
+        self.0.layout()
+    }
+
+    fn write_part(
+        &self,
+        part: PartBytes<'_>,
+        header: &[u8],
+        out: &mut (dyn Write + Send),
+    ) -> std::io::Result<Vec<u8>> {
+        let index = self.0.write_part(part, header, out)?;
+        out.write_all(self.layout().trailer()).map(|()| index)
     }
 }
 
@@ -133,7 +158,7 @@ impl Job for GatedJob {
         self.job.bound_hints()
     }
 
-    fn output_format(&self) -> Box<dyn sluice::mapreduce::OutputFormat> {
+    fn output_format(&self) -> Box<dyn OutputFormat> {
         self.job.output_format()
     }
 }
