@@ -229,7 +229,7 @@ fn while_the_output_is_fetched(scenario: Scenario) {
 fn and_nobody_can_repeat_its_rendering(scenario: Scenario) {
     let sandbox = &scenario.sandbox;
     sandbox.ok(&format!("run {VARIANTS} --reducers 4 cohort/*.bam"));
-    std::fs::write(sandbox.path("other-compressor"), "").unwrap();
+    std::fs::write(sandbox.path("cluster/other-compressor"), "").unwrap();
     sandbox.reconfigure_workers("s/^root = .*/root = []/");
     let mut fetch = sandbox.start("fetch 1 -o out");
     fetch.until_it_says("render the output differently");

@@ -8,7 +8,7 @@
 //!
 //! - The *text* is BGZF blocks of VCF, and goes into the file as it is. It is the header in the
 //!   first part, and empty in the others.
-//! - A [block](block) has a few hundred thousand cells, and can be read alone. Its *annex* has the
+//! - A [block] has a few hundred thousand cells, and can be read alone. Its *annex* has the
 //!   letters by which deletions reach past their windows, which may be gigabytes.
 //! - The [`Manifest`] names the samples, and says which positions each block covers.
 //!
