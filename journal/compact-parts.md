@@ -117,3 +117,24 @@ that pass to or from the store, for each byte of output and with chunks of 5 MiB
 
 There is no step that only gathers, and an output without short parts is written in one round. A
 worker also reads the objects side by side, and looks for an upload's ticket only once.
+
+## Checked
+
+A single machine now writes the compact form and reads it back, which is work that it could skip. We
+kept the one path, and counted the instructions of whole runs before and after:
+
+| cohort | before | after |
+|---|---|---|
+| 400 samples, 482 MB | 33.71 billion | 33.41 billion |
+| 8 samples, 186 MB | 12.58 billion | 12.63 billion |
+
+The text was the same in both. On a cluster, the first cohort's committed output fell from 1,197,937
+bytes to 381,884. Outputs that the earlier program had committed were then fetched with the new one on
+the same disks: the VCF, its index, the Parquet files and a selection were the same to the byte.
+
+## Not known
+
+No time here was taken on a quiet machine, and the new way of uploading to S3 has not been timed at
+all. Parquet and selections are still made from rendered text, which they parse again. Reading the
+counts directly would be faster, but would repeat what the options for the text decide. Nothing adds
+sheets yet: only a test builds a block that has several.
