@@ -21,7 +21,8 @@ second and the fourth. An executor is no security boundary in any of them, since
 **Input.** Sending it through the socket would add two copies and two context switches to each read. Moving all reading into
 the executor would need the store, the cache of hashes and the slots for shared storage there. So the executor reads plain files
 and blobs by itself, and asks the worker for anything else, *and for anything that goes wrong*. The worker then meets the same
-fault with the code that it always had. Parts go through the socket, since the worker must own what is durable.
+fault with the code that it always had. Parts went through the socket at first. That was 5% of the workers' CPU in a `wordcount`
+whose output is as large as its input, so an executor now fills the blob's file itself, and the worker only syncs and names it.
 
 **Killing.** The worker lists an executor's descendants and kills them all. The signal for a parent's death would not do alone,
 because a `stream` program [can turn it off](confining-stream-programs.md). A stopped task gives up its place at once, even if

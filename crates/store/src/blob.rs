@@ -6,16 +6,44 @@ use sluice_protocol::{BlobId, ContentHash, Failure};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use tempfile::TempPath;
+use std::path::Path;
+use tempfile::NamedTempFile;
 
 /// How much a blob may grow between checks of the free space.
-const CHECK_ROOM_EVERY_BYTES: u64 = 4 << 20;
+pub const CHECK_ROOM_EVERY_BYTES: u64 = 4 << 20;
 
-/// A blob that is being written. Dropped without [`BlobWriter::commit`], it leaves no trace.
-pub struct BlobWriter {
+/// The file of a blob that is being written, perhaps by another process. Dropped without
+/// [`Draft::commit`], it leaves no trace.
+pub struct Draft {
     store: Store,
     id: BlobId,
-    path: TempPath,
+    file: NamedTempFile,
+}
+
+impl Draft {
+    /// Creates an empty file for the blob `id`.
+    pub fn create(store: &Store, id: BlobId) -> Result<Draft, Failure> {
+        store.check_room(0)?;
+        let file = tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(store.folder());
+        Ok(Draft { store: store.clone(), id, file: file.map_err(|error| store.failing(error))? })
+    }
+
+    /// The file, which is to be filled by a [`checked::Writer`] with the blob's id as its label.
+    pub fn path(&self) -> &Path {
+        self.file.path()
+    }
+
+    /// Makes the blob durable, then visible.
+    pub fn commit(self) -> Result<(), Failure> {
+        let Draft { store, id, file } = self;
+        let (file, path) = file.into_parts();
+        file.sync_data().and_then(|()| store.publish(id, path)).map_err(|it| store.failing(it))
+    }
+}
+
+/// Writes a [`Draft`] in this process.
+pub struct BlobWriter {
+    draft: Draft,
     expected: Option<ContentHash>,
     /// The first failure replaces the writer, so a blob with a gap in it is never committed.
     writer: Result<checked::Writer<File>, Failure>,
@@ -28,38 +56,31 @@ impl BlobWriter {
         id: BlobId,
         expected: Option<ContentHash>,
     ) -> Result<BlobWriter, Failure> {
-        store.check_room(0)?;
-        let file = tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(store.folder());
-        let (file, path) = file.map_err(|error| store.failing(error))?.into_parts();
-        Ok(BlobWriter {
-            store: store.clone(),
-            id,
-            path,
-            expected,
-            writer: Ok(checked::Writer::new(file, id.0)),
-        })
+        let draft = Draft::create(store, id)?;
+        let file = draft.file.as_file().try_clone().map_err(|error| store.failing(error))?;
+        Ok(BlobWriter { draft, expected, writer: Ok(checked::Writer::new(file, id.0)) })
     }
 
     /// Adds bytes at the end.
     pub fn append(&mut self, bytes: &[u8]) -> Result<(), Failure> {
+        let store = &self.draft.store;
         let writer = self.writer.as_mut().map_err(|failure| failure.clone())?;
         let due =
             writer.bytes() % CHECK_ROOM_EVERY_BYTES + bytes.len() as u64 >= CHECK_ROOM_EVERY_BYTES;
-        let room = if due { self.store.check_room(bytes.len() as u64) } else { Ok(()) };
-        room.and_then(|()| writer.append(bytes).map_err(|error| self.store.failing(error)))
+        let room = if due { store.check_room(bytes.len() as u64) } else { Ok(()) };
+        room.and_then(|()| writer.append(bytes).map_err(|error| store.failing(error)))
             .inspect_err(|failure| self.writer = Err(failure.clone()))
     }
 
     /// Makes the blob durable, then visible. Returns its length and its hash.
     pub fn commit(self) -> Result<(u64, ContentHash), Failure> {
-        let (writer, failing) = (self.writer?, |error| self.store.failing(error));
+        let (writer, draft) = (self.writer?, self.draft);
         let bytes = writer.bytes();
-        let (file, hash) = writer.finish().map_err(failing)?;
+        let (_, hash) = writer.finish().map_err(|error| draft.store.failing(error))?;
         if self.expected.is_some_and(|expected| expected != hash) {
-            return Err(Failure::Retryable(format!("blob {} does not match its hash", self.id)));
+            return Err(Failure::Retryable(format!("blob {} does not match its hash", draft.id)));
         }
-        file.sync_data().and_then(|()| self.store.publish(self.id, self.path)).map_err(failing)?;
-        Ok((bytes, hash))
+        draft.commit().map(|()| (bytes, hash))
     }
 }
 

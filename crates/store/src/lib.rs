@@ -19,6 +19,6 @@ mod folder;
 mod scrub;
 mod store;
 
-pub use blob::{Blob, BlobWriter};
+pub use blob::{Blob, BlobWriter, CHECK_ROOM_EVERY_BYTES, Draft};
 pub use scrub::Scrub;
 pub use store::Store;

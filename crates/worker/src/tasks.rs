@@ -11,7 +11,7 @@ use crate::worker::Worker;
 use serde::de::DeserializeOwned;
 use sluice_mapreduce::{DetachedRun, Extent, Result, Run, StageInput, catching_panics};
 use sluice_protocol::*;
-use sluice_store::{BlobWriter, Store};
+use sluice_store::{Draft, Store};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -118,13 +118,14 @@ impl Runner<'_> {
         let segments = inputs.segments.iter().map(|(id, it)| (*id, it.into())).collect();
         let broadcast = self.broadcast(broadcast, partition)?;
         let input = StageInput { partition, segments, broadcast };
-        let call = Call::Reduce { is_staged: self.plan()?.is_staged(), input, labels };
-        let mut part = BlobWriter::create(&self.worker.store, blob, None)?;
-        let reduced = self.call(call, Services { write: Some(&mut part), ..Services::default() });
-        let mut totals: RecordTotals =
+        let (is_staged, store) = (self.plan()?.is_staged(), &self.worker.store);
+        let draft = Draft::create(store, blob)?;
+        let call = Call::Reduce { is_staged, input, labels, part: (blob, draft.path().into()) };
+        let reduced = self.call(call, Services { store: Some(store), ..Services::default() });
+        let (mut totals, bytes, hash): (RecordTotals, _, _) =
             reduced.inspect_err(|failure| self.forget_damaged(&inputs, partition, failure))?;
         totals += inputs.correction;
-        let (bytes, hash) = part.commit()?;
+        draft.commit()?;
         Ok(Product::Part(Part { partition, blob, bytes, hash, totals, digest }))
     }
 

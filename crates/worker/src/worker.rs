@@ -129,7 +129,8 @@ impl Worker {
                 Effect::Start(task) => {
                     let Ok(job) = state.job(task.key.job) else { continue };
                     let (ticket, worker) = (ticket(job.context(), &task.work), self.clone());
-                    self.pool.submit(task.key, ticket, move |thread| worker.run(task, thread));
+                    let (key, ordered) = (task.key, Instant::now());
+                    self.pool.submit(key, ticket, move |thread| worker.run(task, ordered, thread));
                 }
                 Effect::Stop(key) => self.pool.stop(key),
                 Effect::Drop(garbage) => _ = self.runtime.spawn_blocking(move || drop(garbage)),
@@ -146,13 +147,19 @@ impl Worker {
     }
 
     /// Runs a task on this thread, and hands its result to the state.
-    fn run(self: &Arc<Self>, Task { key, work }: Task<Store>, thread: &mut TaskThread) {
+    fn run(
+        self: &Arc<Self>,
+        Task { key, work }: Task<Store>,
+        ordered: Instant,
+        thread: &mut TaskThread,
+    ) {
         let split = if let Work::Map(task) = &work { Some(task.split.clone()) } else { None };
         let _span = tracing::info_span!("job", job = key.job.0).entered();
-        let (queue, began) = (queue_for(&work), Instant::now());
+        let step = if let Work::Stage(task) = &work { Some((task.stage, task.step)) } else { None };
+        let (id, waited, began) = (work.id(), ordered.elapsed(), Instant::now());
         let result = tasks::run(self, key.job, work, thread);
         let failure = result.as_ref().err().map(tracing::field::display);
-        tracing::debug!(?queue, ?split, took = ?began.elapsed(), failure, "a task ended");
+        tracing::debug!(?id, ?split, ?step, ?waited, took = ?began.elapsed(), failure, "a task ended");
         self.update(|state| state.finish(key, result));
     }
 }

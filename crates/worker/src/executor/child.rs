@@ -8,14 +8,15 @@ use crate::lock;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sluice_mapreduce::{self as mapreduce, *};
+use sluice_mapreduce::*;
+use sluice_store::{CHECK_ROOM_EVERY_BYTES, checked};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_int;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::fd::AsFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{fmt, process::exit};
@@ -85,7 +86,7 @@ struct OpenJob {
 }
 
 impl OpenJob {
-    fn call(&self, call: Call, mut worker: &Worker) {
+    fn call(&self, call: Call, worker: &Worker) {
         let (code, workspace, no_labels) = (&*self.code, &self.workspace, BTreeSet::new());
         let bounds = || self.bounds.as_deref().expect("the worker sends the bounds first");
         let about = |input: &StageInput, labels| PartitionContext {
@@ -128,12 +129,22 @@ impl OpenJob {
             Call::StageReduce { stage, input } => worker.answer(|| {
                 stage_reduce(code, stage, &about(&input, &no_labels), &input).map(detach)
             }),
-            Call::Reduce { is_staged, input, ref labels } => worker.answer(|| match is_staged {
-                true => stage_finish(code, &about(&input, labels), &input, &mut worker),
-                false => {
-                    mapreduce::reduce(code, &about(&input, labels), &input.segments, &mut worker)
-                }
-            }),
+            Call::Reduce { is_staged, input, ref labels, part: (blob, path) } => {
+                worker.answer(|| {
+                    let file = File::options().write(true).open(&path).map_err(disk(&path))?;
+                    let writer = checked::Writer::new(file, blob.0);
+                    let mut out = PartFile { writer, path: &path, worker, failure: None };
+                    let about = about(&input, labels);
+                    let reduced = match is_staged {
+                        true => stage_finish(code, &about, &input, &mut out),
+                        false => reduce(code, &about, &input.segments, &mut out),
+                    };
+                    // If the part could not be written, the job saw only an I/O error. It may have
+                    // blamed anything for that, or ignored it.
+                    let (read, bytes) = (out.failure.map_or(reduced, Err)?, out.writer.bytes());
+                    Ok((read, bytes, out.writer.finish().map_err(disk(&path))?.1))
+                })
+            }
         }
     }
 }
@@ -157,19 +168,6 @@ impl Worker {
     fn answer<T: Serialize>(&self, work: impl FnOnce() -> Result<T>) {
         let result = postcard::to_stdvec(&catching_panics(work));
         self.tell(Request::Return, &result.expect("plain data can be written"));
-    }
-}
-
-/// What a reducer writes.
-impl Write for &Worker {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let bytes = &bytes[..bytes.len().min(MAX_READ_BYTES)];
-        self.tell(Request::Write, bytes);
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }
 
@@ -237,5 +235,36 @@ impl ReadAt for SplitFile<'_> {
         let read = direct.map_or_else(|| self.read_from_worker(offset, buffer), Ok);
         *lock(&self.reading) += began.elapsed();
         read
+    }
+}
+
+/// What a reducer writes: the [draft](sluice_store::Draft) of a blob, which the worker commits.
+struct PartFile<'a> {
+    writer: checked::Writer<File>,
+    path: &'a Path,
+    worker: &'a Worker,
+    failure: Option<Failure>,
+}
+
+impl PartFile<'_> {
+    fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        let more = bytes.len() as u64;
+        if self.writer.bytes() % CHECK_ROOM_EVERY_BYTES + more >= CHECK_ROOM_EVERY_BYTES {
+            self.worker.ask(Request::Grow(more), |room: Result<()>, _| room)?;
+        }
+        self.writer.append(bytes).map_err(disk(self.path))
+    }
+}
+
+impl Write for PartFile<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self.append(bytes) {
+            Ok(()) => Ok(bytes.len()),
+            Err(failure) => Err(io::Error::other(self.failure.insert(failure).clone())),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

@@ -8,13 +8,13 @@
 //! worker                                   executor
 //!   │── Order::Open, Order::Bounds ──────────►│  once for each job
 //!   │── Order::Call ─────────────────────────►│
-//!   │◄─ Request::Read, Write, Borrow, Repay ──│  any number of times
+//!   │◄─ Request::Read, Grow, Borrow, Repay ───│  any number of times
 //!   │◄─ Request::Return ──────────────────────│
 //! ```
 //!
-//! An executor reads and writes runs and segments by itself, and reads input by a
-//! [shortcut](crate::input::Shortcut) where it has one. The worker keeps all that tasks share or
-//! that must be durable: the store of blobs, the slots for shared storage, and the loans of memory.
+//! An executor reads and writes runs, segments and parts by itself, and reads input by a
+//! [shortcut](crate::input::Shortcut) where it has one. The worker keeps all that tasks share: the
+//! store of blobs, the slots for shared storage, and the loans of memory.
 //!
 //! This contains faults, not attacks: an executor has all the rights of its worker.
 
@@ -81,8 +81,8 @@ pub enum Call {
     StageMap { stage: u32, inputs: Vec<StageInput> },
     /// `(DetachedRun, RecordTotals)`
     StageReduce { stage: u32, input: StageInput },
-    /// [`RecordTotals`]
-    Reduce { is_staged: bool, input: StageInput, labels: BTreeSet<String> },
+    /// `(RecordTotals, u64, ContentHash)`: what was read, and the part's length and hash.
+    Reduce { is_staged: bool, input: StageInput, labels: BTreeSet<String>, part: (BlobId, PathBuf) },
 }
 
 /// The file that a call reads.
@@ -111,8 +111,8 @@ pub struct MappedSplit {
 enum Request {
     /// Read input. The answer is a `Result<(), Failure>`, with the bytes as its payload.
     Read { offset: u64, bytes: u32 },
-    /// Append the payload to the part. There is no answer: after a failure the executor is killed.
-    Write,
+    /// Check that the disk has room for the part to grow. The answer is a `Result<(), Failure>`.
+    Grow(u64),
     /// Lend so much memory. The answer is `()`, and may take long.
     Borrow(usize),
     /// The loan is no longer needed.

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use sluice_mapreduce::{Host, MemoryLoan, MemoryPool, Result, TempFolder, disk};
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{Failure, PartitionBounds, Program};
+use sluice_store::Store;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
@@ -39,7 +40,7 @@ struct OpenJob {
 pub struct Services<'a> {
     #[expect(clippy::type_complexity, reason = "it is `ReadAt::read_at`")]
     pub read: Option<&'a dyn Fn(u64, &mut [u8]) -> Result<usize>>,
-    pub write: Option<&'a mut sluice_store::BlobWriter>,
+    pub store: Option<&'a Store>,
     pub memory: Option<Arc<dyn MemoryPool>>,
 }
 
@@ -124,14 +125,14 @@ impl Executor {
     }
 
     /// Answers the executor's requests until it returns.
-    fn serve<T: DeserializeOwned>(&mut self, mut services: Services<'_>) -> Result<T> {
+    fn serve<T: DeserializeOwned>(&mut self, services: Services<'_>) -> Result<T> {
         let (mut input, mut _loan) = (Vec::new(), None);
         let broken = loop {
             let (request, payload) = match self.channel.receive() {
                 Ok(frame) => frame,
                 Err(error) => break error,
             };
-            let answered = match (request, &mut services) {
+            let answered = match (request, &services) {
                 (Request::Return, _) => match postcard::from_bytes(payload) {
                     Ok(result) => return result,
                     Err(error) => Err(io::Error::other(error)),
@@ -142,9 +143,8 @@ impl Executor {
                     let bytes = &input[..*read.as_ref().unwrap_or(&0)];
                     self.channel.send(&read.map(drop), bytes)
                 }
-                (Request::Write, Services { write: Some(part), .. }) => {
-                    part.append(payload).inspect_err(|_| _ = self.kill())?;
-                    Ok(())
+                (Request::Grow(bytes), Services { store: Some(store), .. }) => {
+                    self.channel.send(&store.check_room(bytes), &[])
                 }
                 (Request::Borrow(bytes), Services { memory: Some(pool), .. }) => {
                     _loan = None;
@@ -164,19 +164,14 @@ impl Executor {
         Err(self.post_mortem(broken))
     }
 
-    /// Kills the executor unless it has ended, and returns the signal or the status that it ended
-    /// with.
-    fn kill(&self) -> (Option<i32>, Option<i32>) {
-        kill_tree(self.pid());
-        let options = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
-        let ended = rustix::io::retry_on_intr(|| waitid(WaitId::Pid(self.pid()), options));
-        ended.ok().flatten().map_or((None, None), |it| (it.terminating_signal(), it.exit_status()))
-    }
-
     /// Says why an executor has stopped making sense. It is dead afterwards.
     fn post_mortem(&self, error: io::Error) -> Failure {
         let limit = show_bytes(self.budget.executor_limit_bytes());
-        let how = match self.kill() {
+        kill_tree(self.pid());
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        let ended = rustix::io::retry_on_intr(|| waitid(WaitId::Pid(self.pid()), options));
+        let ended = ended.ok().flatten().map(|it| (it.terminating_signal(), it.exit_status()));
+        let how = match ended.unwrap_or_default() {
             _ if error.kind() == io::ErrorKind::Other => format!("broke down: {error}"),
             (Some(libc::SIGKILL), _) => "was killed, perhaps by a kernel that lacks memory".into(),
             (Some(libc::SIGABRT), _) => {
