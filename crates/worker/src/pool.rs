@@ -1,7 +1,7 @@
 //! Runs tasks: each on a thread of its own, with an [executor](crate::executor) for the job's code.
 //!
 //! The [run queues](crate::run_queues) say which may start. A thread keeps its executor from task
-//! to task, and both end when they have been idle for a while. A task that is stopped loses its
+//! to task, and both end when they have been idle for a while, except that one is always ready. A task that is stopped loses its
 //! executor and its place at once, even if its thread is waiting for a disk.
 //!
 //! A small job's map may *preempt* a long one, whose executor is then paused and loses no work.
@@ -68,12 +68,14 @@ impl Pool {
     pub fn new(budget: Budget, executor_arguments: Vec<String>) -> Arc<Pool> {
         let queues = RunQueues::new(budget.threads);
         let state = State { queues, idle: Vec::new(), last_thread: 0, pause_until: None };
-        Arc::new(Pool {
+        let pool = Arc::new(Pool {
             budget,
             executor_arguments,
             runtime: Handle::current(),
             state: Mutex::new(state),
-        })
+        });
+        pool.update(|state| pool.new_thread(state).map(|thread| state.idle.push(thread)));
+        pool
     }
 
     /// Queues work, which must not panic.
@@ -156,9 +158,11 @@ impl Pool {
     /// An idle thread, if possible one whose executor has the job open, or else a new one.
     fn thread_for(self: &Arc<Self>, job: JobId, state: &mut State) -> Option<IdleThread> {
         let warm = state.idle.iter().rposition(|thread| thread.last_job == Some(job));
-        if let Some(thread) = warm.map(|at| state.idle.remove(at)).or_else(|| state.idle.pop()) {
-            return Some(thread);
-        }
+        let idle = warm.map(|at| state.idle.remove(at)).or_else(|| state.idle.pop());
+        idle.or_else(|| self.new_thread(state))
+    }
+
+    fn new_thread(self: &Arc<Self>, state: &mut State) -> Option<IdleThread> {
         state.last_thread += 1;
         let (number, (sender, receiver)) = (state.last_thread, mpsc::channel());
         let (thread, own) =
@@ -255,10 +259,16 @@ impl TaskThread {
         // On Linux this affects only this thread and its children. A failure costs some latency.
         let _ = rustix::process::nice(NICENESS);
         loop {
-            if let Ok(work) = queued.recv_timeout(IDLE_TIMEOUT) {
+            // A fresh executor holds no memory of past jobs, and spares the next task its start.
+            // If it cannot be started, that task will say so.
+            self.executor = Executor::start(&self.pool.executor_arguments, self.pool.budget).ok();
+            let mut next = queued.recv().ok();
+            while let Some(work) = next {
                 work(&mut self);
                 self.finish(&own);
-            } else if self.retire() {
+                next = queued.recv_timeout(IDLE_TIMEOUT).ok();
+            }
+            if self.retire() {
                 return;
             }
         }
@@ -290,9 +300,9 @@ impl TaskThread {
         }
     }
 
-    /// Leaves the pool, unless a task has just been sent to this thread.
+    /// Leaves the pool, unless no other thread is idle, or a task has just been sent to this one.
     fn retire(&self) -> bool {
         let idle = &mut lock(&self.pool.state).idle;
-        idle.extract_if(.., |thread| thread.number == self.number).count() > 0
+        idle.len() > 1 && idle.extract_if(.., |thread| thread.number == self.number).count() > 0
     }
 }

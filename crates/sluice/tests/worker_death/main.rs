@@ -3,6 +3,7 @@
 //! Each test holds a worker in one phase, checks that the job is there, and kills it with SIGKILL.
 //! The cluster's nodes and clients are this same binary, whose `variants` can be held at gates.
 
+mod crashing;
 #[path = "../sandbox/mod.rs"]
 mod sandbox;
 mod trap;
@@ -17,7 +18,7 @@ use trap::{Gate, Gated, POISON_AT, Tripwire};
 fn main() -> ExitCode {
     let arguments: Vec<_> = std::env::args().collect();
     if arguments.iter().any(|word| ["--json", "--config", "executor"].contains(&&**word)) {
-        return sluice::main(sluice::registry().with::<Gated>());
+        return sluice::main(sluice::registry().with::<Gated>().with::<crashing::Crashing>());
     }
     let tests = [
         ("while_it_maps", while_it_maps as fn(Scenario)),
@@ -28,6 +29,7 @@ fn main() -> ExitCode {
             "and_a_bad_file_fails_the_job_before_any_map",
             and_a_bad_file_fails_the_job_before_any_map,
         ),
+        ("and_so_does_one_in_any_other_task", and_so_does_one_in_any_other_task),
         ("in_a_shuffle_transfer", in_a_shuffle_transfer),
         ("while_it_reduces", while_it_reduces),
         ("while_a_part_is_copied", while_a_part_is_copied),
@@ -130,6 +132,23 @@ fn but_a_crash_fails_only_its_job(scenario: Scenario) {
     assert!(range.contains(&POISON_AT) && reason.contains("crashed with signal 6"), "{reason}");
     std::fs::remove_file(sandbox.path("cluster/deadly")).unwrap();
     scenario.ends_well(sandbox.start(&format!("run {VARIANTS} -o out data:cohort")));
+}
+
+fn and_so_does_one_in_any_other_task(Scenario { sandbox, .. }: Scenario) {
+    for (task, stages, doing) in [
+        ("flush", 1, "merging map output"),
+        ("reduce", 1, "reducing partition"),
+        ("stage-map", 2, "stage 0"),
+        ("stage-reduce", 2, "reducing partition"),
+        ("finish", 2, "reducing partition"),
+    ] {
+        let plan = format!("--stages {stages} --split-size 200kB --strategy one-installment");
+        let line = format!("run crashing --crash-in {task} {plan} data:cohort");
+        let reason = sandbox.fails(&line, "crashed with signal 6")["error"].to_string();
+        assert!(reason.contains(doing), "{task}: {reason}");
+    }
+    assert!(sandbox.cluster().nodes().iter().all(|node| node.is_alive()));
+    sandbox.ok("run crashing --crash-in nothing --stages 2 data:cohort");
 }
 
 /// No worker dies here, but this needs the same gates.

@@ -15,10 +15,15 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 use std::{fs, io};
 
 /// No more processes than this are looked for below an executor.
 const MAX_DESCENDANTS: usize = 1024;
+
+/// Whoever kills a whole node may reach an executor before its worker. That must not use up one of
+/// the task's tries, so the worker waits this long to see whether it is next.
+const KILLED_GRACE: Duration = Duration::from_secs(2);
 
 /// A running executor. Dropping this kills it, and removes the files that it was still writing.
 pub struct Executor {
@@ -173,7 +178,10 @@ impl Executor {
         let ended = ended.ok().flatten().map(|it| (it.terminating_signal(), it.exit_status()));
         let how = match ended.unwrap_or_default() {
             _ if error.kind() == io::ErrorKind::Other => format!("broke down: {error}"),
-            (Some(libc::SIGKILL), _) => "was killed, perhaps by a kernel that lacks memory".into(),
+            (Some(libc::SIGKILL), _) => {
+                std::thread::sleep(KILLED_GRACE);
+                "was killed, perhaps by a kernel that lacks memory".into()
+            }
             (Some(libc::SIGABRT), _) => {
                 format!("crashed with signal 6, as it does if it asks for over {limit} of memory")
             }

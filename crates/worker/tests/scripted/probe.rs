@@ -1,5 +1,6 @@
 //! A job that prints its input's lines in order, and that a test can hold up at a [`Gate`].
 
+use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::*;
 use std::fs;
@@ -26,6 +27,7 @@ impl Job for Probe {
             match line {
                 b"panic" => panic!("as it was told to"),
                 b"abort" => std::process::abort(),
+                b"killed" => kill_process(getpid(), Signal::KILL).unwrap(),
                 b"exit" => std::process::exit(0),
                 b"hoard" => drop(std::hint::black_box(Vec::<u8>::with_capacity(6 << 30))),
                 b"borrow" => std::mem::forget(split.workspace.borrow(1 << 40)),

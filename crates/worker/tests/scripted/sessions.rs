@@ -193,6 +193,14 @@ async fn a_task_that_ends_its_process_fails_alone() {
 }
 
 #[tokio::test]
+async fn a_killed_executor_is_reported_only_once_its_worker_has_outlived_it_for_a_while() {
+    let rig = Rig::start().await;
+    let (mut leader, began) = (rig.session().await, std::time::Instant::now());
+    let failure = leader.map(rig.task(1, "killed")).await.unwrap_err();
+    assert!(failure.to_string().contains("was killed") && began.elapsed().as_secs() >= 2);
+}
+
+#[tokio::test]
 async fn one_users_endless_tasks_hold_neither_every_place_nor_all_memory() {
     let rig = Rig::start().await;
     let mut leader = rig.session().await;
