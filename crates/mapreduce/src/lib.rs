@@ -48,6 +48,9 @@ pub use sluice_protocol::{
     RecordTotals, Selection, Selectivity, SkewSample, StagedCost,
 };
 pub use stages::{Append, StageInput, Staged, stage_finish, stage_map, stage_reduce};
-pub use tasks::{MapResult, catching_panics, flush, map, merge_ahead, reduce};
+pub use tasks::{
+    FlushInput, MapResult, catching_panics, flush, map, merge_ahead, merge_partitions, reduce,
+    repartition,
+};
 pub use temp_folder::{TempFolder, remove_tree};
 pub use workspace::{LocalPool, MemoryLoan, MemoryPool, Workspace};

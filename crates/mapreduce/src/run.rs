@@ -42,15 +42,10 @@ pub struct DetachedRun {
 impl DetachedRun {
     /// Moves the file into a folder, under the same name, and takes it over.
     pub fn attach_in(self, folder: &Path) -> Result<Run> {
-        let path = folder.join(self.path.file_name().unwrap_or_default());
-        std::fs::rename(&self.path, &path).map_err(disk(&path))?;
-        DetachedRun { path, ..self }.attach()
-    }
-
-    /// Takes the file over where it is.
-    pub fn attach(self) -> Result<Run> {
-        let DetachedRun { path, segments, offsets, bounds_digest } = self;
-        let path = TempPath::try_from_path(&path).map_err(disk(&path))?;
+        let DetachedRun { path: from, segments, offsets, bounds_digest } = self;
+        let to = folder.join(from.file_name().unwrap_or_default());
+        let path = std::fs::rename(&from, &to).and_then(|()| TempPath::try_from_path(&to));
+        let path = path.map_err(disk(&to))?;
         Ok(Run { path, segments, offsets, bounds_digest })
     }
 }
@@ -100,16 +95,18 @@ impl Run {
         ))
     }
 
-    pub(crate) fn extents(&self) -> impl Iterator<Item = Extent> {
+    /// Where its segments lie.
+    pub fn extents(&self) -> impl Iterator<Item = Extent> {
         self.segments.iter().filter_map(|segment| self.extent(segment.partition))
     }
 
-    pub(crate) fn is_partitioned_by(&self, bounds_digest: u64) -> bool {
-        self.bounds_digest == bounds_digest
+    /// Whether it was made with these bounds.
+    pub fn is_partitioned_by(&self, bounds: &PartitionBounds) -> bool {
+        self.bounds_digest == digest(bounds)
     }
 }
 
-pub(crate) fn digest(bounds: &PartitionBounds) -> u64 {
+fn digest(bounds: &PartitionBounds) -> u64 {
     let mut hasher = xxhash_rust::xxh3::Xxh3Default::new();
     bounds.0.hash(&mut hasher);
     hasher.finish()

@@ -90,6 +90,13 @@ pub struct StageInput {
     pub broadcast: Option<(MapOutputId, Extent)>,
 }
 
+impl StageInput {
+    /// The size of all that is read.
+    pub fn bytes(&self) -> u64 {
+        self.segments.iter().chain(&self.broadcast).map(|(_, extent)| extent.bytes).sum()
+    }
+}
+
 /// Runs a stage's map on each of `inputs`, whose partitions must ascend. Returns a run with a
 /// segment for each partition that has records, and the totals of all the inputs' `segments`.
 ///

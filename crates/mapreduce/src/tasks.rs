@@ -5,14 +5,16 @@
 
 use crate::merge::{Merge, Source, merge};
 use crate::partitioner::write_partitioned;
-use crate::run::{self, RunWriter, UNPARTITIONED};
+use crate::run::{RunWriter, UNPARTITIONED};
 use crate::sample::{MAX_KEY_BYTES, Sampler};
 use crate::sorter::Sorter;
 use crate::{
     Accumulators, Emit, Extent, Failure, InputSplit, Job, PartitionBounds, PartitionContext,
     RecordBoundaries, RecordTotals, Records, Result, Run, SkewSample, Workspace, unwritable,
 };
-use sluice_protocol::MapOutputId;
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{MapOutputId, Segment};
+use std::collections::BTreeSet;
 use std::io::{BufWriter, Write};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -93,33 +95,74 @@ pub fn flush(
     bounds: &PartitionBounds,
     workspace: &Workspace,
 ) -> Result<Run> {
+    let (mut ready, others): (Vec<_>, Vec<_>) =
+        runs.into_iter().partition(|run| run.is_partitioned_by(bounds));
+    if !others.is_empty() {
+        let extents = others.iter().flat_map(Run::extents).collect();
+        ready.push(repartition(job, extents, bounds, workspace)?);
+        drop(others);
+    }
+    if ready.len() == 1 {
+        return Ok(ready.remove(0));
+    }
+    merge_partitions(job, FlushInput::of(&ready), bounds, workspace)
+}
+
+/// The first step of a [`flush`]: merges the segments of runs that have other bounds.
+pub fn repartition(
+    job: &dyn Job,
+    extents: Vec<Extent>,
+    bounds: &PartitionBounds,
+    workspace: &Workspace,
+) -> Result<Run> {
     catching_panics(|| {
         let workspace = &half_of(workspace);
-        let digest = run::digest(bounds);
-        let (mut ready, others): (Vec<_>, Vec<_>) =
-            runs.into_iter().partition(|run| run.is_partitioned_by(digest));
-        if !others.is_empty() {
-            let sources = others.iter().flat_map(Run::extents).map(Source::within_run);
-            ready.push(write_partitioned(
-                job,
-                &mut merge(job, sources, workspace)?,
-                bounds,
-                workspace,
-                None,
-            )?);
-            drop(others);
-        }
-        if ready.len() == 1 {
-            return Ok(ready.remove(0));
-        }
+        let mut merged = merge(job, extents.into_iter().map(Source::within_run), workspace)?;
+        write_partitioned(job, &mut merged, bounds, workspace, None)
+    })
+}
 
+/// The segments that some runs have for one partition.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FlushInput {
+    partition: u32,
+    segments: Vec<(Segment, Extent)>,
+}
+
+impl FlushInput {
+    /// Those of each partition that has any, in ascending order. The runs must have the same
+    /// bounds, and outlive the result.
+    pub fn of(runs: &[Run]) -> Vec<FlushInput> {
+        let segments = runs.iter().flat_map(Run::segments);
+        let partitions = BTreeSet::from_iter(segments.map(|segment| segment.partition));
+        let input = |partition| FlushInput {
+            partition,
+            segments: runs.iter().filter_map(|run| run.find(partition)).collect(),
+        };
+        partitions.into_iter().map(input).collect()
+    }
+
+    /// Their size.
+    pub fn bytes(&self) -> u64 {
+        self.segments.iter().map(|(segment, _)| segment.bytes).sum()
+    }
+}
+
+/// The second step of a [`flush`], which may be done for a few partitions at a time.
+pub fn merge_partitions(
+    job: &dyn Job,
+    inputs: Vec<FlushInput>,
+    bounds: &PartitionBounds,
+    workspace: &Workspace,
+) -> Result<Run> {
+    catching_panics(|| {
+        let workspace = &half_of(workspace);
         let mut writer = RunWriter::new(bounds, &workspace.folder)?;
-        for partition in 0..bounds.partitions() {
-            let found: Vec<_> = ready.iter().filter_map(|run| run.find(partition)).collect();
-            if let [(segment, extent)] = &found[..] {
+        for FlushInput { partition, segments } in inputs {
+            if let [(segment, extent)] = &segments[..] {
                 writer.copy(*segment, extent)?;
             } else {
-                let sources = found.into_iter().map(|(_, extent)| Source::within_run(extent));
+                let sources = segments.into_iter().map(|(_, extent)| Source::within_run(extent));
                 writer.append(partition, &mut merge(job, sources, workspace)?)?;
             }
         }

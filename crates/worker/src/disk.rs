@@ -25,7 +25,8 @@ impl From<&SegmentLocation> for Extent {
 impl Disk for Store {
     type Context = Arc<JobContext>;
     type Run = Run;
-    type Output = Run;
+    /// A task that was divided among threads makes a run on each, of different partitions.
+    type Output = Vec<Run>;
     type Segment = SegmentLocation;
 
     fn new_context(&self, job: JobId, program: Arc<Program>) -> Arc<JobContext> {
@@ -34,8 +35,8 @@ impl Disk for Store {
         Arc::new(JobContext::new(program, self.scratch().join(name)))
     }
 
-    fn segment(output: &Run, partition: Partition) -> Option<SegmentLocation> {
-        let Extent { path, offset, bytes } = output.extent(partition)?;
+    fn segment(output: &Vec<Run>, partition: Partition) -> Option<SegmentLocation> {
+        let Extent { path, offset, bytes } = output.iter().find_map(|run| run.extent(partition))?;
         Some(SegmentLocation { path: path.into(), offset, bytes })
     }
 

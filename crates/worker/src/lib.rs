@@ -25,6 +25,7 @@ mod inbox;
 mod input;
 mod item_store;
 mod list;
+mod pieces;
 mod plain;
 mod pool;
 mod progress;

@@ -111,14 +111,17 @@ impl Pool {
     /// counts as stuck unless another of its user's is advancing, since only those hold it up.
     pub fn advancing_jobs(&self) -> Vec<JobId> {
         let (queues, now) = (&mut lock(&self.state).queues, Instant::now());
-        let (mut stuck_jobs, mut advancing_users) = (BTreeSet::new(), BTreeSet::new());
+        let (mut advancing_tasks, mut advancing_users) = (BTreeSet::new(), BTreeSet::new());
         for Running { ticket, task, .. } in &mut queues.running {
             if task.meter.has_advanced(task.executor.map(Usage::of).unwrap_or_default(), now) {
+                advancing_tasks.insert(task.key);
                 advancing_users.insert(ticket.user.clone());
-            } else if ticket.watched_since.is_some() {
-                stuck_jobs.insert(task.key.job);
             }
         }
+        // A task may only be waiting for its helpers, which have its key.
+        let watched = queues.running.iter().filter(|it| it.ticket.watched_since.is_some());
+        let stuck = watched.map(|it| it.task.key).filter(|key| !advancing_tasks.contains(key));
+        let stuck_jobs = BTreeSet::from_iter(stuck.map(|key| key.job));
         let running = queues.running.iter().map(|it| (&it.ticket, it.task.key.job));
         let waiting = queues.waiting.iter().map(|(ticket, (key, _))| (ticket, key.job));
         let advancing = running.chain(waiting).filter(|(ticket, job)| {
@@ -238,6 +241,20 @@ impl TaskThread {
         Ok(self.executor.as_mut().expect("it has just been started"))
     }
 
+    /// Offers more work of the same task to the threads that are idle, or fall idle before the task
+    /// ends. It is stopped with the task.
+    pub fn ask_for_help<W>(&self, work: impl IntoIterator<Item = W>)
+    where
+        W: FnOnce(&mut TaskThread) + Send + 'static,
+    {
+        self.pool.update(|State { queues, .. }| {
+            let own = queues.running.iter().find(|it| it.task.thread == self.number);
+            let Some(Running { ticket, task: Task { key, .. }, .. }) = own else { return };
+            let (ticket, key) = (Ticket { queue: Queue::Help, ..ticket.clone() }, *key);
+            work.into_iter().for_each(|work| queues.push(ticket.clone(), (key, Box::new(work))));
+        });
+    }
+
     /// How long the task has been preempted so far.
     pub fn paused_for(&self) -> Duration {
         lock(&self.pool.state).task_on(self.number).map_or(Duration::ZERO, |task| task.paused_for)
@@ -289,6 +306,9 @@ impl TaskThread {
             task.resume(Instant::now());
             if ticket.queue == Queue::Preempting {
                 pool.pause_for(LINGER, state);
+            }
+            if ticket.queue != Queue::Help {
+                state.queues.waiting.retain(|(_, (key, _))| *key != task.key);
             }
             become_idle(state, Some(task.key.job));
             false

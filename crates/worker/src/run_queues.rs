@@ -3,7 +3,7 @@
 //! There are `threads + 2` places. Maps may take `threads` of them and so may reduces, but together
 //! they leave one free. So neither kind can starve the other, and a flush, which the switch is
 //! waiting for, never queues behind them. A map that preempts another is short, and may have that
-//! last place.
+//! last place. Help with another task takes only a thread that would be idle.
 //!
 //! Tasks may never end, and must not keep out another user's. So for a user who has no task
 //! running, the places of long tasks count as free. That takes one task's memory beyond the budget
@@ -23,6 +23,7 @@ pub enum Queue {
     Preempting,
     Map,
     Reduce,
+    Help,
 }
 
 /// What the pool knows of a task.
@@ -81,20 +82,22 @@ impl<W, R> RunQueues<W, R> {
     }
 
     /// How many of the chosen tasks run, by [`Queue`].
-    fn count(&self, chosen: impl Fn(&&Running<R>) -> bool) -> [usize; 4] {
-        let mut counts = [0; 4];
+    fn count(&self, chosen: impl Fn(&&Running<R>) -> bool) -> [usize; 5] {
+        let mut counts = [0; 5];
         self.running.iter().filter(chosen).for_each(|it| counts[it.ticket.queue as usize] += 1);
         counts
     }
 
-    fn has_room(&self, queue: Queue, running: [usize; 4]) -> bool {
-        let ([_, preempting, maps, reduces], threads) = (running, self.threads);
-        running.iter().sum::<usize>() < threads + SPARE_THREADS
+    fn has_room(&self, queue: Queue, running: [usize; 5]) -> bool {
+        let ([_, preempting, maps, reduces, _], threads) = (running, self.threads);
+        let all: usize = running.iter().sum();
+        all < threads + SPARE_THREADS
             && match queue {
                 Queue::Flush => true,
                 Queue::Preempting => preempting + maps <= threads,
                 Queue::Map => maps < threads && maps + reduces <= threads,
                 Queue::Reduce => reduces < threads && maps + reduces <= threads,
+                Queue::Help => all < threads,
             }
     }
 }
@@ -106,7 +109,7 @@ mod tests {
 
     /// Submits tasks to a worker of two threads, each user's so long after those before, and
     /// returns how many of each queue have started.
-    fn started(gap: Duration, submitted: &[(&str, &[Queue])]) -> [usize; 4] {
+    fn started(gap: Duration, submitted: &[(&str, &[Queue])]) -> [usize; 5] {
         let (mut queues, mut now) = (RunQueues::new(2), Instant::now());
         for (user, tasks) in submitted {
             now += gap;
@@ -124,21 +127,28 @@ mod tests {
     #[test]
     fn no_queue_starves_another() {
         let started = |tasks| started(Duration::ZERO, &[("ada", tasks)]);
-        assert_eq!(started(&[Map, Map, Map, Reduce, Reduce, Flush]), [1, 0, 2, 1]);
-        assert_eq!(started(&[Reduce, Reduce, Reduce, Map, Map, Flush]), [1, 0, 1, 2]);
+        assert_eq!(started(&[Map, Map, Map, Reduce, Reduce, Flush]), [1, 0, 2, 1, 0]);
+        assert_eq!(started(&[Reduce, Reduce, Reduce, Map, Map, Flush]), [1, 0, 1, 2, 0]);
+    }
+
+    #[test]
+    fn help_takes_only_idle_threads() {
+        let started = |tasks| started(Duration::ZERO, &[("ada", tasks)]);
+        assert_eq!(started(&[Flush, Help, Help, Map]), [1, 0, 1, 0, 1]);
+        assert_eq!(started(&[Map, Flush, Help]), [1, 0, 1, 0, 0]);
     }
 
     #[test]
     fn one_map_preempts_when_all_threads_are_busy() {
         let tasks = [Map, Map, Map, Reduce, Preempting, Preempting];
-        assert_eq!(started(Duration::ZERO, &[("ada", &tasks)]), [0, 1, 2, 1]);
+        assert_eq!(started(Duration::ZERO, &[("ada", &tasks)]), [0, 1, 2, 1, 0]);
     }
 
     #[test]
     fn long_tasks_let_in_one_task_of_each_other_user() {
         let full = ("ada", &[Flush; 5][..]);
         let others = [full, ("ada", &[Map]), ("bo", &[Reduce, Reduce]), ("cy", &[Map, Flush])];
-        assert_eq!(started(LONG_TASK, &others), [4, 0, 1, 1]);
-        assert_eq!(started(Duration::ZERO, &others), [4, 0, 0, 0]);
+        assert_eq!(started(LONG_TASK, &others), [4, 0, 1, 1, 0]);
+        assert_eq!(started(Duration::ZERO, &others), [4, 0, 0, 0, 0]);
     }
 }

@@ -5,36 +5,52 @@ use crate::attachments::with_options;
 use crate::context::JobContext;
 use crate::executor::{Call, Executor, InputFile, MappedSplit, Services};
 use crate::input::Input;
+use crate::lock;
+use crate::pieces::divide;
 use crate::pool::TaskThread;
 use crate::state::{Flush, MappedRun, MergeInputs, OpenJob, PremergedRun, Product, Work};
 use crate::worker::Worker;
 use serde::de::DeserializeOwned;
-use sluice_mapreduce::{DetachedRun, Extent, Result, Run, StageInput, catching_panics};
+use sluice_mapreduce::{DetachedRun, Extent, FlushInput, Result, Run, StageInput, catching_panics};
 use sluice_protocol::*;
 use sluice_store::{Draft, Store};
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::Instant;
 
 /// A pre-merged run is made only if the disk has room for this many of its size, so that it never
 /// takes room that the job needs.
 const PREMERGE_ROOM_FACTOR: u64 = 64;
 
-/// Runs a task. A panic fails only that task.
+/// Runs a task. A panic fails only that task. A part is not durable until its draft is committed.
 pub fn run(
     worker: &Arc<Worker>,
     job: JobId,
     work: Work<Store>,
     thread: &mut TaskThread,
-) -> Result<Product<Store>> {
-    let mut runner = Runner { worker, job, context: worker.context(job)?, thread };
-    catching_panics(|| match work {
-        Work::Map(task) => runner.map(&task),
-        Work::Check(files) => runner.check(&files),
-        Work::Flush(flush) => runner.flush(flush),
-        Work::Reduce(task) => runner.reduce(task),
-        Work::Stage(task) => runner.stage(task),
-        Work::Premerge { partition, map_outputs } => runner.premerge(partition, map_outputs),
+) -> Result<(Product<Store>, Option<Draft>)> {
+    with_runner(worker, job, thread, |runner| {
+        let product = match work {
+            Work::Map(task) => runner.map(&task),
+            Work::Check(files) => runner.check(&files),
+            Work::Flush(flush) => runner.flush(flush),
+            Work::Stage(task) => runner.stage(task),
+            Work::Premerge { partition, map_outputs } => runner.premerge(partition, map_outputs),
+            Work::Reduce(task) => {
+                return runner.reduce(task).map(|(part, draft)| (Product::Part(part), Some(draft)));
+            }
+        };
+        Ok((product?, None))
     })
+}
+
+fn with_runner<T>(
+    worker: &Arc<Worker>,
+    job: JobId,
+    thread: &mut TaskThread,
+    work: impl FnOnce(&mut Runner) -> Result<T>,
+) -> Result<T> {
+    catching_panics(|| work(&mut Runner { worker, job, context: worker.context(job)?, thread }))
 }
 
 /// What every task needs.
@@ -104,14 +120,25 @@ impl Runner<'_> {
 
     fn flush(&mut self, flush: Flush<Store>) -> Result<Product<Store>> {
         let (output, runs) = flush.into_parts();
-        // Once the runs are detached, a failure would leave them on the disk until the job ends.
-        self.plan().and_then(|_| self.executor())?;
-        let call = Call::Flush(runs.into_iter().map(Run::detach).collect());
-        let run = self.call(call, Services::default()).and_then(|run| self.keep(run))?;
-        Ok(Product::MapOutput(MapOutput { segments: run.segments().to_vec(), ..output }, run))
+        let bounds = self.plan()?.bounds.clone();
+        let (mut runs, others): (Vec<_>, Vec<_>) =
+            runs.into_iter().partition(|run| run.is_partitioned_by(&bounds));
+        if !others.is_empty() {
+            runs.push(
+                self.write(Call::Repartition(others.iter().flat_map(Run::extents).collect()))?,
+            );
+            drop(others);
+        }
+        if runs.len() > 1 {
+            let pieces =
+                divide(FlushInput::of(&runs), FlushInput::bytes, self.worker.budget.threads);
+            runs = self
+                .share(pieces.into_iter().map(Call::MergePartitions), |it, call| it.write(call))?;
+        }
+        Ok(Product::MapOutput(MapOutput { segments: segments_of(&runs), ..output }, runs))
     }
 
-    fn reduce(&mut self, task: ReduceTask) -> Result<Product<Store>> {
+    fn reduce(&mut self, task: ReduceTask) -> Result<(Part, Draft)> {
         let ReduceTask { partition, map_outputs, labels, broadcast, blob, digest } = task;
         let inputs =
             self.worker.with_job(self.job, |job| job.merge_inputs(&map_outputs, partition))??;
@@ -125,8 +152,7 @@ impl Runner<'_> {
         let (mut totals, bytes, hash): (RecordTotals, _, _) =
             reduced.inspect_err(|failure| self.forget_damaged(&inputs, partition, failure))?;
         totals += inputs.correction;
-        draft.commit()?;
-        Ok(Product::Part(Part { partition, blob, bytes, hash, totals, digest }))
+        Ok((Part { partition, blob, bytes, hash, totals, digest }, draft))
     }
 
     /// Forgets a received segment that a reduce found damaged, so that no later inventory lists it.
@@ -148,14 +174,45 @@ impl Runner<'_> {
             let broadcast = self.broadcast(task.broadcast(partition), partition)?;
             inputs.push(StageInput { partition, segments, broadcast });
         }
-        let (run, read) = self.merge(match task.step {
+        let calls = match task.step {
             StageStep::Map(_) => {
                 inputs.retain(|input| !input.segments.is_empty());
-                Call::StageMap { stage, inputs }
+                let pieces = divide(inputs, StageInput::bytes, self.worker.budget.threads);
+                pieces.into_iter().map(|inputs| Call::StageMap { stage, inputs }).collect()
             }
-            StageStep::Reduce(_) => Call::StageReduce { stage, input: inputs.remove(0) },
-        })?;
-        Ok(Product::Staged(task.done(read, run.segments().to_vec()), run))
+            StageStep::Reduce(_) => vec![Call::StageReduce { stage, input: inputs.remove(0) }],
+        };
+        let (mut runs, mut all_read) = (Vec::new(), RecordTotals::default());
+        for (run, read) in self.share(calls, |it, call| it.merge(call))? {
+            runs.push(run);
+            all_read += read;
+        }
+        Ok(Product::Staged(task.done(all_read, segments_of(&runs)), runs))
+    }
+
+    /// Makes some calls, on this thread and on any that are idle. Returns their results in order.
+    fn share<T: Send + 'static>(
+        &mut self,
+        calls: impl IntoIterator<Item = Call>,
+        make: fn(&mut Runner, Call) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let calls = Vec::from_iter(calls);
+        let (count, (sender, results)) = (calls.len(), mpsc::channel());
+        let calls = Arc::new(Mutex::new(calls.into_iter().enumerate()));
+        let (worker, job) = (self.worker.clone(), self.job);
+        let make_next = move |thread: &mut TaskThread| {
+            let Some((index, call)) = lock(&calls).next() else { return };
+            let result = with_runner(&worker, job, thread, |runner| make(runner, call));
+            if let Err(failure) = &result {
+                let skip = |(index, _)| _ = sender.send((index, Err(failure.clone())));
+                lock(&calls).by_ref().for_each(skip);
+            }
+            _ = sender.send((index, result));
+        };
+        self.thread.ask_for_help((1..count).map(|_| make_next.clone()));
+        (0..count).for_each(|_| make_next(self.thread));
+        // Even after a failure this waits for every helper, since none could be stopped later.
+        BTreeMap::from_iter(results.iter().take(count)).into_values().collect()
     }
 
     /// Where a partition's segment of a broadcast lies.
@@ -187,10 +244,16 @@ impl Runner<'_> {
         let (file, read) = self.merge(Call::MergeAhead(segments))?;
         let mut written = RecordTotals::default();
         file.segments().iter().for_each(|segment| written += segment.totals);
+        let file = vec![file];
         Ok(Product::Premerged(PremergedRun { partition, map_outputs, file, read, written }))
     }
 
-    /// Makes a call that turns segments into a run, and also returns the totals of what it read.
+    /// Makes a call that returns a run.
+    fn write(&mut self, call: Call) -> Result<Run> {
+        self.call(call, Services::default()).and_then(|run| self.keep(run))
+    }
+
+    /// Makes a call that returns a run and the totals of what it read.
     fn merge(&mut self, call: Call) -> Result<(Run, RecordTotals)> {
         let (run, read) = self.call(call, Services::default())?;
         Ok((self.keep(run)?, read))
@@ -231,4 +294,8 @@ impl Runner<'_> {
             Failure::Retryable(format!("a task of job {} came before its plan", self.job))
         })
     }
+}
+
+fn segments_of(runs: &[Run]) -> Vec<Segment> {
+    runs.iter().flat_map(Run::segments).copied().collect()
 }

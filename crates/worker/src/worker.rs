@@ -14,12 +14,16 @@ use crate::storage_slots::StorageSlots;
 use crate::{lock, tasks};
 use sluice_mapreduce::{Host, LocalPool, Registry};
 use sluice_protocol::*;
-use sluice_store::Store;
+use sluice_store::{Draft, Store};
 use sluice_wire::Uplink;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Instant;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+/// So many parts may be synced beside the tasks. Any further one holds its task's thread.
+const MAX_BACKGROUND_SYNCS: usize = 8;
 
 pub struct Worker {
     pub store: Store,
@@ -31,7 +35,8 @@ pub struct Worker {
     pub storage_slots: Arc<StorageSlots>,
     /// Each user borrows memory from a pool of their own, since a loan may never be repaid.
     memory: Mutex<BTreeMap<Arc<str>, Weak<LocalPool>>>,
-    /// Its blocking threads delete files.
+    syncs: Arc<Semaphore>,
+    /// Its blocking threads sync parts and delete files.
     runtime: Handle,
     /// Never held while the disk is touched.
     locked: Mutex<Locked>,
@@ -62,6 +67,7 @@ impl Worker {
             memory: Mutex::default(),
             arrivals: Arrivals::default(),
             storage_slots: Arc::new(storage_slots),
+            syncs: Arc::new(Semaphore::new(MAX_BACKGROUND_SYNCS)),
             runtime: Handle::current(),
             locked: Mutex::default(),
         }
@@ -154,13 +160,32 @@ impl Worker {
         thread: &mut TaskThread,
     ) {
         let split = if let Work::Map(task) = &work { Some(task.split.clone()) } else { None };
-        let _span = tracing::info_span!("job", job = key.job.0).entered();
         let step = if let Work::Stage(task) = &work { Some((task.stage, task.step)) } else { None };
         let (id, waited, began) = (work.id(), ordered.elapsed(), Instant::now());
-        let result = tasks::run(self, key.job, work, thread);
-        let failure = result.as_ref().err().map(tracing::field::display);
-        tracing::debug!(?id, ?split, ?step, ?waited, took = ?began.elapsed(), failure, "a task ended");
-        self.update(|state| state.finish(key, result));
+        let span = tracing::info_span!("job", job = key.job.0);
+        let made = span.in_scope(|| tasks::run(self, key.job, work, thread));
+        let (worker, took) = (self.clone(), began.elapsed());
+        // The next task need not wait for the disk, and syncs that overlap share their flushes.
+        let has_draft = matches!(made, Ok((_, Some(_))));
+        let permit = has_draft.then(|| self.syncs.clone().try_acquire_owned().ok()).flatten();
+        let finish = move || {
+            let result = made
+                .and_then(|(product, draft)| draft.map_or(Ok(()), Draft::commit).and(Ok(product)));
+            let (synced, failure) = (began.elapsed() - took, result.as_ref().err());
+            let failure = failure.map(tracing::field::display);
+            let _span = span.enter();
+            tracing::debug!(?id, ?split, ?step, ?waited, ?took, ?synced, failure, "a task ended");
+            worker.update(|state| state.finish(key, result));
+        };
+        match permit {
+            Some(permit) => {
+                self.runtime.spawn_blocking(move || {
+                    finish();
+                    drop(permit);
+                });
+            }
+            None => finish(),
+        }
     }
 }
 

@@ -116,10 +116,11 @@ impl OpenJob {
                     reading,
                 })
             }),
-            Call::Flush(runs) => worker.answer(|| {
-                let runs = runs.into_iter().map(DetachedRun::attach).collect::<Result<_>>()?;
-                flush(code, runs, bounds(), workspace).map(Run::detach)
-            }),
+            Call::Repartition(extents) => {
+                worker.answer(|| repartition(code, extents, bounds(), workspace).map(Run::detach))
+            }
+            Call::MergePartitions(inputs) => worker
+                .answer(|| merge_partitions(code, inputs, bounds(), workspace).map(Run::detach)),
             Call::MergeAhead(segments) => {
                 worker.answer(|| merge_ahead(code, &segments, workspace).map(detach))
             }

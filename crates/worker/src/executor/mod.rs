@@ -27,7 +27,7 @@ pub use parent::{Executor, Services, kill_tree, process_tree};
 
 use crate::input::Shortcut;
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{DetachedRun, Extent, Host, StageInput};
+use sluice_mapreduce::{DetachedRun, Extent, FlushInput, Host, StageInput};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -74,7 +74,9 @@ pub enum Call {
     /// [`MappedSplit`]
     Map { file: InputFile, range: Range<u64>, first: Option<u64> },
     /// [`DetachedRun`]
-    Flush(Vec<DetachedRun>),
+    Repartition(Vec<Extent>),
+    /// [`DetachedRun`]
+    MergePartitions(Vec<FlushInput>),
     /// `(DetachedRun, RecordTotals)`
     MergeAhead(Vec<(MapOutputId, Extent)>),
     /// `(DetachedRun, RecordTotals)`

@@ -40,7 +40,7 @@ pub trait Disk {
     type Context;
     /// The sorted output of one map attempt.
     type Run;
-    /// A file of segments, at most one for each partition.
+    /// Files of segments, at most one for each partition.
     type Output;
     /// Where one segment lies.
     type Segment: Clone + PartialEq;

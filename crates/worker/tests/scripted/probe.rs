@@ -45,6 +45,7 @@ impl Job for Probe {
 
     fn combine(&self, key: &[u8], _: &mut Vec<u8>, _: &[u8]) -> Result<()> {
         wait_at("flush", key);
+        wait_at("combine", key);
         if key.starts_with(b"flush ") {
             Err(Failure::Retryable("the flush fails".into()))
         } else {
@@ -73,13 +74,13 @@ impl Job for Probe {
     }
 }
 
-/// A line `PHASE PATH` holds that phase up until the gate at `PATH` is open. The waiting is left to
+/// A line that ends in `PHASE PATH` holds that phase up until the gate at `PATH` is open. The waiting is left to
 /// another program, which tells the gate its process id.
 fn wait_at(phase: &str, line: &[u8]) {
     const WAIT: &str = "echo $$ >$0.pid; : >$0.reached
         while [ -e $0.reached ] && [ ! -e $0.open ]; do sleep 0.01; done";
     if let Some((word, path)) = String::from_utf8_lossy(line).split_once(' ')
-        && word == phase
+        && word.ends_with(phase)
     {
         Command::new("sh").args(["-c", WAIT, path]).status().unwrap();
     }

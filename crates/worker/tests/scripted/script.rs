@@ -45,17 +45,22 @@ struct Flags {
     config: Config,
 }
 
-/// A worker with one thread, whose folder `dir` lies inside its root.
+/// A worker whose folder `dir` lies inside its root.
 pub struct Rig {
     pub root: TempDir,
+    threads: u32,
     listener: TcpListener,
     running: Option<(oneshot::Sender<()>, JoinHandle<anyhow::Result<()>>)>,
 }
 
 impl Rig {
     pub async fn start() -> Rig {
+        Rig::with_threads(1).await
+    }
+
+    pub async fn with_threads(threads: u32) -> Rig {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut rig = Rig { root: TempDir::new().unwrap(), listener, running: None };
+        let mut rig = Rig { root: TempDir::new().unwrap(), threads, listener, running: None };
         rig.restart().await;
         rig
     }
@@ -72,7 +77,8 @@ impl Rig {
         let (root, leader) = (self.root.path().display(), self.listener.local_addr().unwrap());
         let flags = format!(
             "worker --dir {root}/dir --root {root} --root {root}/dir/inside --cluster {leader} \
-             --listen 127.0.0.1:0 --threads 1"
+             --listen 127.0.0.1:0 --threads {}",
+            self.threads
         );
         let mut config = Flags::parse_from(flags.split_whitespace()).config;
         config.executor_arguments =

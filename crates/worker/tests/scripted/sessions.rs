@@ -237,3 +237,37 @@ async fn a_reduce_that_computes_is_said_to_make_progress_and_one_that_waits_is_n
     }
     idle.settle().await;
 }
+
+#[tokio::test]
+async fn a_large_flush_is_shared_with_an_idle_thread_and_stopped_on_both() {
+    let rig = Rig::with_threads(2).await;
+    let mut leader = rig.session().await;
+    for (first, is_stopped) in [(1, false), (3, true)] {
+        let gates = ["a", "z"].map(|initial| (initial, Gate::new(rig.root.path())));
+        let mut text = String::new();
+        for (initial, gate) in &gates {
+            text += &gate.line(&format!("{initial}-combine"));
+            text.extend((0..20_000).map(|_| format!("{initial}{}\n", rand::random::<u128>())));
+        }
+        for attempt in [first, first + 1] {
+            leader.map(rig.task(attempt, &text)).await.unwrap();
+        }
+        leader.begin_flush(first, &[first, first + 1]);
+        for (_, gate) in &gates {
+            gate.reached().await;
+        }
+        if is_stopped {
+            leader.send(FromLeader::Close(JOB));
+            for (_, gate) in &gates {
+                gate.deserted().await;
+            }
+            break;
+        }
+        gates.iter().for_each(|(_, gate)| gate.open());
+        let Some(ToLeader::Flushed(JOB, output)) = leader.hear().await else { panic!() };
+        for Segment { partition, totals, .. } in output.segments {
+            let part = leader.reduce(20 + u64::from(partition), partition, &[first]).await.unwrap();
+            assert_eq!((part.totals, totals.records), (totals, 20_001));
+        }
+    }
+}
