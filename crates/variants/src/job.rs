@@ -43,7 +43,7 @@ impl Counting {
 
 impl Job for Counting {
     fn selectivity(&self) -> Selectivity {
-        Selectivity { shuffle: 0.035, output: 0.002 }
+        Selectivity { shuffle: 0.035, output: 0.0007 }
     }
 
     fn map(&self, split: &InputSplit<'_>, out: &mut dyn Emit) -> Result<RecordBoundaries> {

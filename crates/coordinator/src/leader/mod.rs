@@ -16,7 +16,7 @@ mod sessions;
 mod transfers;
 
 use crate::cluster::{Cluster, Command, Effort, LeaderInit, RequestId, SessionId};
-use crate::data::Operation;
+use crate::data::{Operation, RenderAhead};
 use crate::job::Jobs;
 use crate::meta::Change;
 use crate::meta::backup::Backups;
@@ -62,6 +62,7 @@ pub struct Leader {
     /// Transfers completed, and their bytes.
     transfers: u64,
     transferred_bytes: BTreeMap<Purpose, u64>,
+    render_ahead: RenderAhead,
     loans: Loans,
     backups: Backups,
     next_housekeeping: Time,
@@ -82,6 +83,7 @@ impl Leader {
             watchers: Vec::new(),
             transfers: 0,
             transferred_bytes: BTreeMap::new(),
+            render_ahead: RenderAhead::default(),
             loans: Loans::default(),
             backups: Backups::default(),
             must_review_rights: true,
@@ -134,6 +136,7 @@ impl Leader {
         self.jobs.tick(&mut self.cluster);
         self.deliver_attachments();
         self.advance_operations();
+        self.render_ahead.advance(&mut self.cluster);
         self.wake_watchers();
         if self.cluster.is_settled() {
             self.cluster.sweep();
