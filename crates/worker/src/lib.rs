@@ -25,7 +25,7 @@ mod inbox;
 mod input;
 mod item_store;
 mod list;
-mod pieces;
+pub mod pieces;
 mod plain;
 mod pool;
 mod progress;
