@@ -11,9 +11,16 @@ impl MapStage {
         if attempt.worker != worker || attempt.split != *split || !attempt.holds_thread() {
             return;
         }
+        let age = attempt.mapping_since().map(|since| cx.now() - since);
         let lost = self.input.lost(split);
         if let Some(lost) = lost.filter(|lost| lost.boundaries != mapped.boundaries) {
             return self.stop_recomputing(cx, lost.of);
+        }
+        let is_overdue =
+            |it: &&Attempt| policy::speculation::is_overdue(&self.view(cx.job, cx.cluster), it);
+        if let Some(loser) = attempt.rival.map(|rival| &self.attempts[rival]).filter(is_overdue) {
+            let age = loser.mapping_since().map(|since| cx.now() - since).unwrap_or_default();
+            cx.cluster.retime(loser.worker, cx.job.kind(), split.bytes(), age);
         }
         self.abandon_rival(cx, id);
         let (attempt, state) = (self.remove(cx, id), AttemptState::Mapped(mapped.run_bytes));
@@ -29,7 +36,7 @@ impl MapStage {
             );
         }
         cx.job.trace.mapped(worker, split.bytes());
-        self.measured.add(worker, &mapped);
+        self.measured.add(worker, &mapped, age);
         self.input.set_mapped(split, mapped.boundaries);
         if lost.is_none() {
             self.order.mapped(split, mapped.watermark.clone(), false);
