@@ -2,8 +2,9 @@
 
 use crate::sandbox::{Sandbox, until};
 use sluice::local_cluster::Signal;
-use sluice_protocol::JobState;
+use sluice_protocol::{JobReport, JobState};
 use std::fs;
+use std::io::BufRead;
 
 const WORKERS: [&str; 2] = ["worker-1", "worker-2"];
 
@@ -77,13 +78,19 @@ fn busy_processes(sandbox: &Sandbox) -> usize {
 
 /// Lets one analyst's job take every thread for ever. Another's job must still run, and nothing may
 /// be left of the first once it is cancelled.
-fn outlast(sandbox: &Sandbox, job: &str, has_begun: impl Fn() -> bool) {
-    sandbox.ok(&format!("submit --user ada {job}"));
-    until("the job has every thread", || has_begun() && busy_processes(sandbox) >= WORKERS.len());
-    sandbox.ok("run --user bo wordcount -o words line");
-    assert_eq!(sandbox.parts("words"), b"word\t1\n");
-    assert_eq!(sandbox.status(1).state, JobState::Running);
-    sandbox.ok("cancel 1");
+///
+/// The first looks the smaller of the two, since a `harmless` job has shown its kind to be quick.
+fn outlast(sandbox: &Sandbox, harmless: &str, endless: &str, has_begun: fn(JobReport) -> bool) {
+    sandbox.shell("seq 100000 >numbers");
+    sandbox.ok(&format!("run --user ada {harmless}"));
+    sandbox.ok(&format!("submit --user ada {endless}"));
+    until("the job has every thread", || {
+        has_begun(sandbox.status(2).report) && busy_processes(sandbox) >= WORKERS.len()
+    });
+    sandbox.ok("run --user bo wordcount -o words numbers");
+    assert_eq!(sandbox.parts("words").lines().count(), 100_000);
+    assert_eq!(sandbox.status(2).state, JobState::Running);
+    sandbox.ok("cancel 2");
     until("its tasks are gone", || busy_processes(sandbox) == 0);
     until_nothing_is_left(sandbox);
 }
@@ -91,23 +98,28 @@ fn outlast(sandbox: &Sandbox, job: &str, has_begun: impl Fn() -> bool) {
 #[test]
 fn endless_input_holds_up_no_other_job_and_can_be_cancelled() {
     let sandbox = small_cluster();
-    fs::write(sandbox.path("reference.fa"), ">one\nACGT\n").unwrap();
-    let files = Vec::from_iter((0..8).map(|number| format!("{number}.cram")));
-    files.iter().for_each(|name| fs::write(sandbox.path(name), ENDLESS_CRAM).unwrap());
-    outlast(&sandbox, &format!("variants --reference reference.fa {}", files.join(" ")), || true);
+    fs::write(sandbox.path("endless.cram"), ENDLESS_CRAM).unwrap();
+    sandbox.shell(
+        r"printf '>one\nACGT\n' >reference.fa
+        seq 50000 | sed 's/$/\t4\t*\t0\t0\t*\t*\t0\t0\tA\t*/; 1i@HD\tVN:1.6' >harmless.sam
+        mkdir in; for n in 1 2 3 4 5 6 7 8; do cp endless.cram in/$n.cram; done",
+    );
+    let job = |input| format!("variants --reference reference.fa {input}");
+    outlast(&sandbox, &job("harmless.sam"), &job("in/*.cram"), |_| true);
 }
 
 #[test]
 fn sleeping_mappers_hold_up_no_other_job_and_can_be_cancelled() {
     let sandbox = small_cluster();
-    sandbox.shell("seq 100000 >numbers; echo 'setsid sleep 600 & sleep 600' >nap");
-    outlast(&sandbox, "stream --file nap --mapper nap --split-size 20kB numbers", || true);
+    sandbox.shell("mkdir in; seq 8 | split -l1 - in/; echo 'setsid sleep 600 & sleep 600' >nap");
+    let endless = "stream --file nap --mapper nap in/*";
+    outlast(&sandbox, "stream --mapper cat numbers", endless, |_| true);
 }
 
 #[test]
 fn sleeping_reducers_hold_up_no_other_job_and_can_be_cancelled() {
     let sandbox = small_cluster();
-    sandbox.shell("seq 100000 >numbers; echo 'sleep 600' >nap");
-    let job = "stream --file nap --mapper cat --reducer nap --reducers 2 --split-size 20kB numbers";
-    outlast(&sandbox, job, || sandbox.status(1).report.shuffled_s.is_some());
+    sandbox.shell("echo 'sleep 600' >nap");
+    let endless = "stream --file nap --mapper cat --reducer nap --reducers 2 numbers";
+    outlast(&sandbox, "stream --mapper cat line", endless, |report| report.shuffled_s.is_some());
 }
