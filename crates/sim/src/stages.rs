@@ -174,17 +174,13 @@ impl World {
             |id, partition| self.checker.find_segment(id, partition).map_or(0, |it| it.bytes);
         let of_partition =
             |partition| task.inputs.iter().map(|id| size(id, partition)).sum::<u64>();
-        let partition_bytes = Vec::from_iter(task.partitions(&plan).map(of_partition));
-        let bytes = partition_bytes.iter().sum::<u64>();
+        let bytes = task.partitions(&plan).map(of_partition).sum::<u64>();
         let speedup = match task.step {
             StageStep::Map(_) if task.stage + 1 == work.stages => work.speedups.last_map,
             StageStep::Map(_) => work.speedups.early_map,
             StageStep::Reduce(_) => work.speedups.early_reduce,
         };
-        let sharers = self.worker(node).sharers(partition_bytes);
-        let share = bytes as f64 / speedup / f64::from(sharers);
-        let delays = (0..sharers).map(|_| self.queue_task(node, Lanes::AllCores, share));
-        let delay = delays.max().expect("a task has a thread");
+        let delay = self.queue_task(node, Lanes::AllCores, bytes as f64 / speedup);
         self.on(node, delay, move |world| {
             world.finish(node, key, |world| world.run_stage_task(node, key.job, &plan, work, task));
         });

@@ -87,8 +87,6 @@ pub(crate) struct Worker {
     pub rendered: BTreeSet<BlobId>,
     /// Segments whose bytes are wrong. The state still lists them, and only a merge finds out.
     pub corrupt: BTreeSet<SegmentId>,
-    /// How many maps are running.
-    maps: u32,
     /// The maps that can be preempted, and how long each has yet to pause for those that did.
     pauses: BTreeMap<AttemptId, Duration>,
     /// When each core is done with the tasks that it has, other than maps.
@@ -157,16 +155,8 @@ impl Worker {
         self.state = WorkerState::default();
         self.corrupt.clear();
         self.pauses.clear();
-        self.maps = 0;
         self.tasks_end.clear();
         self.displaced = Duration::ZERO;
-    }
-
-    /// How many threads share a flush or a stage's map that has these bytes in each partition.
-    pub fn sharers(&self, partition_bytes: Vec<u64>) -> u32 {
-        let pieces =
-            sluice_worker::pieces::divide(partition_bytes, |it| *it, self.threads as usize);
-        self.threads.saturating_sub(self.maps).clamp(1, pieces.len() as u32)
     }
 
     fn thread_speed(&self) -> f64 {
@@ -393,7 +383,6 @@ impl World {
         let took = Duration::from_secs_f64(
             ((end - start) as f64 + workload.overhead_bytes) / thread_speed * noise,
         );
-        worker.maps += 1;
         match task.precedence {
             Precedence::Preemptible => _ = worker.pauses.insert(task.attempt, Duration::ZERO),
             Precedence::NonPreemptible => {}
@@ -403,7 +392,6 @@ impl World {
             }
         }
         self.after_mapping(node, task.attempt, took, move |world| {
-            world.worker(node).maps -= 1;
             world.finish(node, key, |world| world.map(node, key.job, task, took));
         });
     }
@@ -508,11 +496,10 @@ impl World {
     }
 
     /// A measured core speed includes the flush, which then only has to be waited for.
-    fn flush_time(&mut self, node: usize, partition_bytes: Vec<u64>) -> Duration {
+    fn flush_time(&mut self, node: usize, bytes: u64) -> Duration {
         let (speedup, worker) = (self.workload.merge_speedup, self.worker(node));
         let speed = worker.core_speed.unwrap_or(worker.speed * speedup);
-        let work_s = partition_bytes.iter().sum::<u64>() as f64 / speed;
-        ms(1) + Duration::from_secs_f64(work_s / f64::from(worker.sharers(partition_bytes)))
+        ms(1) + Duration::from_secs_f64(bytes as f64 / speed)
     }
 
     fn start_flush(&mut self, node: usize, key: TaskKey, flush: Flush<ModelDisk>) {
@@ -523,7 +510,7 @@ impl World {
         let segments: Vec<_> = segment_sizes(&flush.runs, &bounds, self.workload.hot_share)
             .map(|(partition, bytes)| Segment { partition, bytes, totals: totals(flush.id) })
             .collect();
-        let took = self.flush_time(node, segments.iter().map(|segment| segment.bytes).collect());
+        let took = self.flush_time(node, segments.iter().map(|segment| segment.bytes).sum());
         let output = MapOutput { segments, ..flush.into_parts().0 };
         self.on(node, took, move |world| {
             world.finish(node, key, |world| world.write_map_output(node, output));

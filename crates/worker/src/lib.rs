@@ -25,7 +25,7 @@ mod inbox;
 mod input;
 mod item_store;
 mod list;
-pub mod pieces;
+mod pieces;
 mod plain;
 mod pool;
 mod progress;
