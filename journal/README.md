@@ -40,6 +40,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 
 **The jobs**
 - [What the mappers of `variants` send](pileups.md), and [crowded windows](crowded-windows.md)
+- [From a worker's last map to the commit](end-of-a-job.md)
 - [Sites first](sites-first.md): sending only the counts that get a row
 - [The layout of waves and reducers](layout.md): many narrow waves, each with reducers of its own
 - [One stage or two](one-stage-or-two.md): whether any job became slower, and a gain that the planner misses

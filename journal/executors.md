@@ -26,11 +26,27 @@ whose output is as large as its input, so an executor now fills the blob's file 
 
 **Killing.** The worker lists an executor's descendants and kills them all. The signal for a parent's death would not do alone,
 because a `stream` program [can turn it off](confining-stream-programs.md). A stopped task gives up its place at once, even if
-its thread in the worker hangs on a disk.
+its thread in the worker hangs on a disk. A SIGKILL that the worker did not send is reported only after 2 s: whoever kills a whole
+node may reach the executor first, and a fault must not use up a task's tries.
 
 **Memory.** An executor may map 1 GiB plus four times `--memory`, and is the kernel's first choice when the machine runs out.
 A limit near the task's share would have failed jobs that run today, since a single record is held whole. `stream` programs are
 exempt, because a limit on mappings stops runtimes that reserve more than they use.
+
+## What it costs
+
+Four workers of two threads on a quiet 32-core machine, in three alternating runs, while parts still went through the socket:
+
+| | threads | executors |
+|---|---|---|
+| `variants`, 1.5 GB in two stages, ms | 1,633, 1,591, 1,458 | 1,620, 1,458, 1,529 |
+| `variants`, 4 MB, the mean of 20 jobs, ms | 43, 45, 40 | 41, 44, 46 |
+| the same, as a cluster's first job, ms | 81, 63, 57 | 71, 76, 77 |
+| `wordcount`, 420 MB of distinct words, ms | 1,345, 994, 1,033 | 1,117, 1,123, 1,151 |
+| memory of all four after the small jobs (proportional set size), MB | 34, 34, 37 | 44, 45, 45 |
+
+An executor takes about 1.2 MB. The last two timings led to two changes: parts no longer cross the socket, and each worker keeps
+one fresh executor ready.
 
 ## Making room for another analyst
 
@@ -39,6 +55,9 @@ judges a job by the size of its input. Killing long tasks, as YARN does, would s
 pausing them frees no memory. So a waiting analyst's task runs *beside* them. The leader gives one split where all threads have
 been held for 5 s, and the worker lets one task in past those that have run for 2 s. The rule is for each user and not for each
 job, so that 64 jobs of one analyst cannot take 64 shares of memory. Loans of memory are now kept for each user too.
+
+Our first tests of this passed without the leader's rule. A kind of job that was never timed counts as large once it has run for
+a while, so ordinary preemption came to the rescue. They now run a harmless job of the same kind first.
 
 ## Long or hung
 
