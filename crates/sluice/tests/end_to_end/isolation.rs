@@ -79,16 +79,17 @@ fn busy_processes(sandbox: &Sandbox) -> usize {
 /// Lets one analyst's job take every thread for ever. Another's job must still run, and nothing may
 /// be left of the first once it is cancelled.
 ///
-/// The first looks the smaller of the two, since a `harmless` job has shown its kind to be quick.
+/// The first looks the smaller of the two, since a `harmless` job of several megabytes has shown
+/// its kind to be quick.
 fn outlast(sandbox: &Sandbox, harmless: &str, endless: &str, has_begun: fn(JobReport) -> bool) {
-    sandbox.shell("seq 100000 >numbers");
+    sandbox.shell("seq 1000000 >numbers");
     sandbox.ok(&format!("run --user ada {harmless}"));
     sandbox.ok(&format!("submit --user ada {endless}"));
     until("the job has every thread", || {
         has_begun(sandbox.status(2).report) && busy_processes(sandbox) >= WORKERS.len()
     });
     sandbox.ok("run --user bo wordcount -o words numbers");
-    assert_eq!(sandbox.parts("words").lines().count(), 100_000);
+    assert_eq!(sandbox.parts("words").lines().count(), 1_000_000);
     assert_eq!(sandbox.status(2).state, JobState::Running);
     sandbox.ok("cancel 2");
     until("its tasks are gone", || busy_processes(sandbox) == 0);
@@ -101,7 +102,7 @@ fn endless_input_holds_up_no_other_job_and_can_be_cancelled() {
     fs::write(sandbox.path("endless.cram"), ENDLESS_CRAM).unwrap();
     sandbox.shell(
         r"printf '>one\nACGT\n' >reference.fa
-        seq 50000 | sed 's/$/\t4\t*\t0\t0\t*\t*\t0\t0\tA\t*/; 1i@HD\tVN:1.6' >harmless.sam
+        seq 500000 | sed 's/$/\t4\t*\t0\t0\t*\t*\t0\t0\tA\t*/; 1i@HD\tVN:1.6' >harmless.sam
         mkdir in; for n in 1 2 3 4 5 6 7 8; do cp endless.cram in/$n.cram; done",
     );
     let job = |input| format!("variants --reference reference.fa {input}");
