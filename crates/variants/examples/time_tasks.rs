@@ -1,0 +1,122 @@
+//! Runs each task of both plans on one thread, as a cluster would, and prints its time and the size
+//! of its output. The files are dealt in turn to the workers.
+//!
+//! ```sh
+//! cargo run --release --example time_tasks -- --reference cohort/reference.fa cohort/*.bam
+//! ```
+
+use clap::{Args, FromArgMatches};
+use sluice_mapreduce::*;
+use sluice_protocol::{MapOutputId, units::parse_bytes};
+use sluice_variants::Variants;
+use std::path::PathBuf;
+use std::time::Instant;
+
+#[derive(Args)]
+struct Cluster {
+    #[arg(long, default_value_t = 20)]
+    workers: usize,
+    #[arg(long, default_value_t = 8)]
+    partitions: usize,
+    #[arg(long, default_value = "64MB", value_parser = parse_bytes)]
+    split_size: u64,
+    /// The memory of one thread
+    #[arg(long, default_value = "64MiB", value_parser = parse_bytes)]
+    memory: u64,
+    /// The stages are short, so each is timed this often, and the least time is printed
+    #[arg(long, default_value_t = 5)]
+    repeats: usize,
+    files: Vec<PathBuf>,
+}
+
+fn main() -> Result<()> {
+    let registry = Registry::default().with::<Variants>();
+    let arguments = Cluster::augment_args(registry.commands().remove(0)).get_matches();
+    let cluster = Cluster::from_arg_matches(&arguments).expect("they were parsed");
+    let host = Host { roots: vec!["/".into()], cache: Cache::of_user(), ..Host::default() };
+    let job = &*registry.open(&registry.prepare_for("variants", &arguments, &[])?, &host)?;
+    let folder = tempfile::tempdir().expect("a temporary folder");
+    let workspace = &Workspace::new(folder.path().into(), cluster.memory as usize);
+    let hints = job.bound_hints();
+    let bounds = hints.iter().step_by(hints.len().div_ceil(cluster.partitions)).skip(1);
+    let bounds = &PartitionBounds(bounds.cloned().collect());
+
+    let mut accumulators = Accumulators::default();
+    let mut runs = Vec::from_iter((0..cluster.workers).map(|_| Vec::new()));
+    let mut map_s = 0.0;
+    for (index, path) in cluster.files.iter().enumerate() {
+        let (file, name) = (&std::fs::read(path).map_err(disk(path))?, &path.to_string_lossy());
+        let (file_bytes, mut first, began) = (file.len() as u64, None, Instant::now());
+        for start in (0..file_bytes).step_by(cluster.split_size as usize) {
+            let range = start..file_bytes.min(start + cluster.split_size);
+            let split = InputSplit { name, file, file_bytes, range, first, workspace };
+            let mapped = map(job, &split, Some(bounds))?;
+            accumulators.absorb(&mapped.accumulators);
+            runs[index % cluster.workers].push(mapped.run);
+            first = Some(mapped.boundaries.next);
+        }
+        map_s += began.elapsed().as_secs_f64();
+    }
+    print("map", map_s, runs.iter().flatten().map(Run::bytes).sum());
+    let flush_worker =
+        |worker: u32| flush(job, std::mem::take(&mut runs[worker as usize]), bounds, workspace);
+    let outputs = time("flush", 1, cluster.workers as u32, Run::bytes, flush_worker)?;
+
+    let (repeats, partitions) = (cluster.repeats, bounds.partitions());
+    let labels = &accumulators.labels;
+    let context = |index| PartitionContext { index, bounds, labels, workspace };
+    let map_stage = |name, stage, broadcasts: &[Run]| {
+        time(name, repeats, cluster.workers as u32, Run::bytes, |worker| {
+            let own = &outputs[worker as usize..][..1];
+            let inputs = Vec::from_iter((0..partitions).map(|it| input(it, own, broadcasts)));
+            Ok(stage_map(job, stage, bounds, &inputs, workspace)?.0)
+        })
+    };
+    let alleles = map_stage("stage 0, map", 0, &[])?;
+    let broadcasts = time("stage 0, reduce", repeats, partitions, Run::bytes, |index| {
+        Ok(stage_reduce(job, 0, &context(index), &input(index, &alleles, &[]))?.0)
+    })?;
+    let answers = map_stage("stage 1, map", 1, &broadcasts)?;
+    let part_bytes = |part: &Vec<u8>| part.len() as u64;
+    let staged = time("finish", repeats, partitions, part_bytes, |index| {
+        let mut part = Vec::new();
+        stage_finish(job, &context(index), &input(index, &answers, &broadcasts), &mut part)?;
+        Ok(part)
+    })?;
+    let direct = time("reduce in one stage", repeats, partitions, part_bytes, |index| {
+        let mut part = Vec::new();
+        reduce(job, &context(index), &input(index, &outputs, &[]).segments, &mut part)?;
+        Ok(part)
+    })?;
+    assert!(staged == direct, "the plans made different parts");
+    Ok(())
+}
+
+fn input(partition: u32, runs: &[Run], broadcasts: &[Run]) -> StageInput {
+    let segment = |run: &Run| Some((MapOutputId(0), run.extent(partition)?));
+    let broadcast = broadcasts.get(partition as usize).and_then(segment);
+    StageInput { partition, segments: runs.iter().filter_map(segment).collect(), broadcast }
+}
+
+/// Runs so many tasks, and returns what they made.
+fn time<T>(
+    name: &str,
+    repeats: usize,
+    tasks: u32,
+    bytes: impl Fn(&T) -> u64,
+    mut task: impl FnMut(u32) -> Result<T>,
+) -> Result<Vec<T>> {
+    let (mut least_s, mut made) = (f64::INFINITY, Vec::new());
+    for _ in 0..repeats {
+        let began = Instant::now();
+        let fresh = (0..tasks).map(&mut task).collect::<Result<_>>()?;
+        least_s = least_s.min(began.elapsed().as_secs_f64());
+        made = fresh;
+    }
+    print(name, least_s, made.iter().map(bytes).sum());
+    Ok(made)
+}
+
+fn print(name: &str, seconds: f64, bytes: u64) {
+    println!("{name:20} {seconds:8.3} s {bytes:12} bytes");
+}
