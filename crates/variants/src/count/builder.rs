@@ -6,7 +6,7 @@
 //! is emitted twice is combined later. While reads come in order, a builder is emitted as soon as
 //! they have passed it, when it is still in the cache.
 
-use super::compare::{LANES, zeros};
+use super::compare::{LANES, below};
 use crate::pileup::{Allele, Change, Column, Pileup, Strands, Track, encode_strands};
 use crate::window::{Key, Window};
 use rustc_hash::FxHashMap;
@@ -83,10 +83,8 @@ pub struct PileupBuilders<'a> {
     /// The memory of all builders but the current one.
     others_bytes: usize,
     limit_bytes: usize,
-    /// The window that the last read began in, and whether no read has yet begun behind the one
-    /// before it.
+    /// The window that the last of the sorted reads began in.
     front: Window,
-    in_order: bool,
     cell_counter: CellCounter,
     /// Buffers that are used again, since sparse reads end a window after every few reads.
     pileup: Pileup,
@@ -110,7 +108,6 @@ impl<'a> PileupBuilders<'a> {
             others_bytes: 0,
             limit_bytes: memory_bytes.clamp(16 << 10, MAX_BYTES),
             front: Window::of(0, 0),
-            in_order: true,
             cell_counter: CellCounter::default(),
             pileup: Pileup::default(),
             spare_log: Vec::new(),
@@ -119,15 +116,14 @@ impl<'a> PileupBuilders<'a> {
         }
     }
 
-    /// Tells where the next read begins.
+    /// Tells where the next read begins, while the reads are sorted.
     #[inline]
     pub fn advance(&mut self, window: Window) -> Result<()> {
-        if !self.in_order || window == self.front {
+        if window == self.front {
             return Ok(());
         }
-        // A file's contigs need not be in the reference's order.
-        self.in_order = window.contig != self.front.contig || window > self.front;
         self.front = window;
+        // A file's contigs need not be in the reference's order.
         self.emit(|other| other.contig != window.contig || other < window)
     }
 
@@ -264,7 +260,7 @@ impl CellCounter {
         for (counts, start) in
             self.counts.as_chunks_mut::<LANES>().0.iter_mut().zip((0..).step_by(LANES))
         {
-            let mut used = !zeros(counts);
+            let mut used = !below(counts, 1);
             if used == 0 {
                 continue;
             }

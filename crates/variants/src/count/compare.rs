@@ -30,11 +30,11 @@ pub fn compare(
     }
 }
 
-/// One bit for each byte that is zero. The compiler drops the half of the comparison that is not
-/// used.
+/// One bit for each of the first bytes that is below the threshold. The compiler drops the half of
+/// the comparison that is not used.
 #[inline]
-pub fn zeros(bytes: &[u8; LANES]) -> u64 {
-    lanes(&[0; _], bytes, &[0; _], 1).low_quality
+pub fn below(bytes: &[u8], threshold: u8) -> u64 {
+    compare(&[0; LANES / 2], bytes, &[0; _], threshold).low_quality
 }
 
 fn padded<const N: usize>(bytes: &[u8]) -> [u8; N] {

@@ -69,12 +69,8 @@ impl<'a> Kernel<'a> {
         if read.length == 0 && self.min_baseq > 0 {
             return Ok(());
         }
-        self.builders.advance(Window::of(contig, position))?;
         self.vote(read.length.min(WIDTH as usize) as u16);
-        // Without SEQ a read gets here only if every quality passes, and without QUAL every quality
-        // does.
-        let threshold =
-            if read.length == 0 || read.qualities[0] == u8::MAX { 0 } else { self.min_baseq };
+        let threshold = read.threshold(self.min_baseq);
         let strand = usize::from(read.flags & REVERSE != 0);
         let placed = Placed { read, contig, sample, strand, threshold };
         read.tidy_cigar(&mut self.cigar);

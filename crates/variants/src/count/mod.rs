@@ -1,6 +1,7 @@
 //! The mapper behind every format: decides whether a read counts and whose it is, and adds it to
 //! the pileups.
 
+mod backlog;
 mod builder;
 mod compare;
 mod kernel;
@@ -14,6 +15,8 @@ pub use read::{Mate, OPERATIONS, Read, UNMAPPED, pack};
 use crate::Variants;
 use crate::input::Header;
 use crate::reference::{PageCache, Reference};
+use crate::window::Window;
+use backlog::Backlog;
 use builder::PileupBuilders;
 use kernel::Kernel;
 use order::ReadOrder;
@@ -46,6 +49,7 @@ pub struct Counter<'a> {
     header: &'a Header,
     file: &'a str,
     kernel: Kernel<'a>,
+    backlog: Backlog<'a>,
     outcomes: [u64; COUNTERS.len()],
     saw_ungrouped: bool,
     order: ReadOrder,
@@ -72,6 +76,7 @@ impl<'a> Counter<'a> {
             header,
             file: split.name,
             kernel,
+            backlog: Backlog::new(reference, options.pileup.min_baseq, memory_bytes / 3),
             outcomes: [0; _],
             saw_ungrouped: false,
             order: ReadOrder::default(),
@@ -115,7 +120,12 @@ impl<'a> Counter<'a> {
                     }
                     let sample = self.header.sample_of(read.group);
                     self.saw_ungrouped |= sample == Header::UNGROUPED;
-                    self.kernel.add(read, contig, position, sample)?;
+                    if self.order.is_ascending() {
+                        self.kernel.builders.advance(Window::of(contig, position))?;
+                        self.kernel.add(read, contig, position, sample)?;
+                    } else {
+                        self.backlog.add(&mut self.kernel, read, contig, position, sample)?;
+                    }
                     Outcome::Counted
                 } else {
                     Outcome::PastTheEnd
@@ -143,6 +153,7 @@ impl<'a> Counter<'a> {
 
     /// Emits what is still held.
     pub fn finish(mut self) -> Result<()> {
+        self.backlog.drain(&mut self.kernel)?;
         self.kernel.builders.flush()?;
         let out = self.kernel.builders.out;
         COUNTERS.iter().zip(self.outcomes).for_each(|(counter, reads)| out.count(counter, reads));

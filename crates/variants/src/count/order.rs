@@ -29,6 +29,10 @@ impl ReadOrder {
         }
     }
 
+    pub fn is_ascending(&self) -> bool {
+        !self.went_back
+    }
+
     /// The first window that the rest of the file can touch, if the header says that the file is
     /// sorted and the split agrees.
     pub fn watermark(&self, header: &Header, reference: &Reference) -> Option<Window> {

@@ -136,6 +136,12 @@ impl Read<'_> {
         if index < self.length { code_at(self.packed, index) } else { 15 }
     }
 
+    /// What the bytes of `qualities` must reach for their bases to count. Without `QUAL` they mean
+    /// nothing, and all bases count.
+    pub fn threshold(&self, min_baseq: u8) -> u8 {
+        if self.length == 0 || self.qualities[0] == u8::MAX { 0 } else { min_baseq }
+    }
+
     /// The quality of a base; 0 for one that the read lacks.
     pub fn quality(&self, index: usize) -> u8 {
         match index < self.length {

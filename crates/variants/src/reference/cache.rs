@@ -15,6 +15,9 @@ pub type Page = [u8; PAGE_LEAD + WIDTH as usize + PAGE_TAIL];
 
 const MIN_PAGES: usize = 4;
 const MAX_PAGES: usize = 2048;
+/// The cache grows whenever reads go back, unless they went forward over more pages than this. For
+/// such sweeps, unpacking a page again is faster than fetching it from main memory.
+const MAX_SWEEP: usize = 64;
 
 const LETTERS: &[u8; 16] = b"=ACMGRSVTWYHKDBN";
 
@@ -45,6 +48,8 @@ pub struct PageCache<'a> {
     slots: Vec<Option<Slot>>,
     max_slots: usize,
     last_loaded: Option<Window>,
+    /// How many pages have been loaded since one lay before the last.
+    sweep: usize,
     last_block: LastBlock,
 }
 
@@ -55,6 +60,7 @@ impl<'a> PageCache<'a> {
             slots: vec![None; MIN_PAGES],
             max_slots: 1 << (memory_bytes / size_of::<Page>()).clamp(MIN_PAGES, MAX_PAGES).ilog2(),
             last_loaded: None,
+            sweep: 0,
             last_block: LastBlock::default(),
         }
     }
@@ -71,7 +77,10 @@ impl<'a> PageCache<'a> {
 
     #[cold]
     fn load(&mut self, slot: usize, window: Window) -> Result<()> {
-        if self.last_loaded.replace(window) > Some(window) {
+        self.sweep += 1;
+        if self.last_loaded.replace(window) > Some(window)
+            && std::mem::take(&mut self.sweep) <= MAX_SWEEP
+        {
             self.slots.resize((2 * self.slots.len()).min(self.max_slots), None);
         }
         let mut page = self.slots[slot].take().map_or_else(|| Box::new([0; _]), |(_, page)| page);

@@ -11,11 +11,12 @@ mod fasta;
 mod packed;
 
 pub use cache::{PAGE_LEAD, PageCache, code};
-pub use packed::Contig;
+pub use packed::{Contig, LastBlock};
 
 use crate::names::NameIndex;
+use crate::window::{WIDTH, Window};
 use md5::{Digest, Md5};
-use packed::{LastBlock, Packed, Packer, Storage};
+use packed::{Packed, Packer, Storage};
 use sluice_mapreduce::{Cache, ContentHash, Failure, Host, Result, disk};
 use std::fs::File;
 use std::io::{self, Write};
@@ -105,6 +106,17 @@ impl Reference {
         &self.path
     }
 
+    /// The length of all contigs together.
+    pub fn bases(&self) -> u64 {
+        self.contigs().last().map_or(0, |last| last.start + last.length)
+    }
+
+    /// Numbers the windows in their order, and leaves few numbers out.
+    pub fn number_of(&self, Window { contig, index }: Window) -> u64 {
+        let start = self.contigs()[contig as usize].start;
+        start / u64::from(WIDTH) + u64::from(contig) + u64::from(index)
+    }
+
     pub fn contigs(&self) -> &[Contig] {
         self.packed.contigs()
     }
@@ -123,7 +135,7 @@ impl Reference {
 
     /// See [`Packed::read`].
     #[inline]
-    fn read_as(
+    pub fn read_as(
         &self,
         last: &mut LastBlock,
         from: (u32, u64),

@@ -41,7 +41,7 @@ pub struct Contig {
     /// The checksum that a header's `M5` gives.
     pub md5: [u8; 16],
     /// How many bases the contigs before it have.
-    start: u64,
+    pub(super) start: u64,
 }
 
 impl Named for Contig {

@@ -1,0 +1,139 @@
+//! Holds back unsorted reads, and gives them to the kernel in the order of their windows.
+//!
+//! A read at a random place needs a page of the reference and a builder, and neither is likely to
+//! be in any cache. Reads that share a window share that cost. So that many fit, a read is kept
+//! without its name and tags, and with one bit for each quality.
+
+use super::compare::{LANES, below};
+use super::kernel::Kernel;
+use super::read::{Mate, Read};
+use crate::reference::Reference;
+use crate::window::{WIDTH, Window};
+use sluice_mapreduce::Result;
+
+/// This holds about 30 short reads for each window of the genome. More would only push the backlog
+/// itself out of the cache.
+const BYTES_PER_WINDOW: u64 = 4096;
+const MIN_BYTES: usize = 256 << 10;
+const MAX_BYTES: usize = 256 << 20;
+
+/// So many reads are fetched from memory at once, so that their cache misses overlap.
+const TOUCH_BATCH: usize = 16;
+
+/// For each byte of a mask, eight bytes that are all ones where its bits are zero.
+static UNMASKED: [u64; 256] = {
+    let (mut table, mut index) = ([0; 256], 0);
+    while index < 256 * 8 {
+        let (mask, bit) = (index / 8, index % 8);
+        table[mask] |= if mask >> bit & 1 == 0 { 0xff << (8 * bit) } else { 0 };
+        index += 1;
+    }
+    table
+};
+
+pub struct Backlog<'a> {
+    reference: &'a Reference,
+    min_baseq: u8,
+    max_bytes: usize,
+    /// Each read is eight numbers, its CIGAR, a mask of its low qualities, and its bases.
+    reads: Vec<u8>,
+    /// For each read, its window's number in the high half, and where it lies in the low half.
+    order: Vec<u64>,
+    /// The qualities of the read that is being counted.
+    qualities: Vec<[u8; 8]>,
+}
+
+impl<'a> Backlog<'a> {
+    pub fn new(reference: &'a Reference, min_baseq: u8, memory_bytes: usize) -> Backlog<'a> {
+        let useful_bytes = (reference.bases() / u64::from(WIDTH) * BYTES_PER_WINDOW) as usize;
+        Backlog {
+            reference,
+            min_baseq,
+            max_bytes: useful_bytes.clamp(MIN_BYTES, MAX_BYTES).min(memory_bytes),
+            reads: Vec::new(),
+            order: Vec::new(),
+            qualities: Vec::new(),
+        }
+    }
+
+    /// As [`Kernel::add`], but the read may wait until [`Backlog::drain`].
+    #[inline]
+    pub fn add(
+        &mut self,
+        kernel: &mut Kernel<'_>,
+        read: &Read<'_>,
+        contig: u32,
+        position: u32,
+        sample: u32,
+    ) -> Result<()> {
+        // A read that fills a window gains nothing by waiting.
+        if read.length + read.cigar.len() > WIDTH as usize {
+            return kernel.add(read, contig, position, sample);
+        }
+        if self.reads.capacity() == 0 {
+            self.reads.reserve_exact(self.max_bytes + 4 * WIDTH as usize + 2 * LANES);
+        }
+        let window = self.reference.number_of(Window::of(contig, position));
+        self.order.push(window << 32 | self.reads.len() as u64);
+
+        let [mate, template] =
+            read.mate.map_or([u32::MAX; 2], |mate| [mate.position, mate.template_length]);
+        let (flags, length, operations) =
+            (read.flags.into(), read.length as u32, read.cigar.len() as u32);
+        let numbers = [contig, position, sample, flags, mate, template, length, operations];
+        self.reads.extend_from_slice(numbers.map(u32::to_ne_bytes).as_flattened());
+        self.reads.extend_from_slice(read.cigar.as_flattened());
+        let threshold = read.threshold(self.min_baseq);
+        for first in (0..read.length).step_by(LANES) {
+            self.reads.extend(below(&read.qualities[first..], threshold).to_le_bytes());
+        }
+        self.reads.extend_from_slice(&read.packed[..read.length.div_ceil(2)]);
+
+        let is_full = self.reads.len() + 2 * size_of_val(&self.order[..]) >= self.max_bytes;
+        if is_full { self.drain(kernel) } else { Ok(()) }
+    }
+
+    /// Counts the reads that are waiting.
+    pub fn drain(&mut self, kernel: &mut Kernel<'_>) -> Result<()> {
+        self.order.sort_unstable();
+        // The kernel is faster if it can load whole vectors in place.
+        self.reads.extend([0; 2 * LANES]);
+        // A quality that passes comes back as the least that does.
+        let passing = u64::from_ne_bytes([self.min_baseq; 8]);
+        for batch in self.order.chunks(TOUCH_BATCH) {
+            let reads = batch.iter().map(|entry| &self.reads[*entry as u32 as usize..]);
+            std::hint::black_box(reads.clone().fold(0, |bits, it| bits ^ it[0] ^ it[64] ^ it[128]));
+            for bytes in reads {
+                let (numbers, rest) =
+                    bytes.as_chunks().0.split_first_chunk().expect("it was added");
+                let [contig, position, sample, flags, mate, template, length, operations] =
+                    numbers.map(u32::from_ne_bytes);
+                let (cigar, length) = (&rest[..operations as usize], length as usize);
+                let rest = &bytes[size_of_val(numbers) + size_of_val(cigar)..];
+                let (mask, packed) = rest.split_at(length.div_ceil(LANES) * LANES / 8);
+
+                let qualities = mask.iter().map(|bits| UNMASKED[usize::from(*bits)] & passing);
+                self.qualities.clear();
+                self.qualities.extend(qualities.map(u64::to_le_bytes));
+                self.qualities.extend([[0; 8]; LANES / 8]);
+                let read = Read {
+                    name: b"*",
+                    flags: flags as u16,
+                    mapq: 0,
+                    place: Some((contig, position)),
+                    mate: (mate != u32::MAX)
+                        .then_some(Mate { position: mate, template_length: template }),
+                    cigar,
+                    length,
+                    packed,
+                    qualities: self.qualities.as_flattened(),
+                    group: None,
+                };
+                kernel.add(&read, contig, position, sample)?;
+            }
+        }
+        self.reads.clear();
+        self.order.clear();
+        Ok(())
+    }
+}
