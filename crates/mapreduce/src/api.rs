@@ -125,6 +125,12 @@ pub trait Job: Send + Sync {
         Ok(())
     }
 
+    /// Makes a combined value smaller before it is written. A job whose values are costly to add up
+    /// can leave that to this method, which is called once, and not at all for a reducer's input.
+    fn compact(&self, _key: &[u8], _value: &mut Vec<u8>) -> Result<()> {
+        Ok(())
+    }
+
     /// The prefix of `key` that decides its partition. Keys of one group reach one reducer, unless
     /// the job has a [`Job::skew_splitter`].
     fn group<'k>(&self, key: &'k [u8]) -> &'k [u8] {

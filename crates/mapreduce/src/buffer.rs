@@ -127,6 +127,7 @@ impl Records for Sorted<'_> {
             job.combine(key, &mut self.value, other.value(&self.arena))?;
             self.entries.next();
         }
+        job.compact(key, &mut self.value)?;
         Ok(Some((key, &self.value)))
     }
 }

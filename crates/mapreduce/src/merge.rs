@@ -149,6 +149,8 @@ pub(crate) struct Merge<'a> {
     /// is the leaf `readers.len() + r`.
     tree: Vec<Head>,
     winner_was_read: bool,
+    /// Whether combined values are [compacted](Job::compact), because they will be written.
+    pub compacts: bool,
     key: Vec<u8>,
     value: Vec<u8>,
     totals: RecordTotals,
@@ -169,6 +171,7 @@ impl<'a> Merge<'a> {
                 .collect(),
             tree: vec![Head::EXHAUSTED; leaves.max(1)],
             winner_was_read: false,
+            compacts: true,
             key: Vec::new(),
             value: Vec::new(),
             totals,
@@ -258,14 +261,19 @@ impl Records for Merge<'_> {
         let (key, value) = self.readers[first.reader()].0.record();
         key.clone_into(&mut self.key);
         value.clone_into(&mut self.value);
+        let mut is_combined = false;
         loop {
             self.replace_winner()?;
             let next = self.tree[0];
             if next.rank() != first.rank() || (next.is_long() && self.record(next).0 != self.key) {
+                if is_combined && self.compacts {
+                    job.compact(&self.key, &mut self.value)?;
+                }
                 return Ok(Some((&self.key, &self.value)));
             }
             let (key, value) = self.readers[next.reader()].0.record();
             job.combine(key, &mut self.value, value)?;
+            is_combined = true;
         }
     }
 }

@@ -223,7 +223,8 @@ pub(crate) struct ReduceInput<'a> {
 }
 
 impl<'a> ReduceInput<'a> {
-    pub fn new(merged: Merge<'a>) -> Self {
+    pub fn new(mut merged: Merge<'a>) -> Self {
+        merged.compacts = false;
         ReduceInput { merged, failure: None }
     }
 

@@ -67,6 +67,10 @@ impl Job for Counting {
         combine(value, other).ok_or_else(undecodable)
     }
 
+    fn compact(&self, key: &[u8], value: &mut Vec<u8>) -> Result<()> {
+        if Key::is_pileup(key) { pileup::compact(value).ok_or_else(undecodable) } else { Ok(()) }
+    }
+
     fn group<'k>(&self, key: &'k [u8]) -> &'k [u8] {
         key.get(..KEY_BYTES).unwrap_or(key)
     }
@@ -130,20 +134,12 @@ impl SkewSplitter for Counting {
             }
             return Ok(());
         }
-        let (mut pileup, fraction) = (Pileup::default(), options.thresholds.min_alt_fraction);
-        let decoded =
-            if fraction > 0.0 { pileup.decode(value) } else { pileup.decode_alleles(value) };
-        decoded.ok_or_else(undecodable)?;
-        let (mut alleles, mut site) = (Vec::from_iter(pileup.alleles(min_count)), pileup.sites());
-        alleles.sort_unstable();
-        for (allele, reads) in alleles {
-            if fraction == 0.0
-                || options.thresholds.passes_fraction(reads, site(allele.offset).depth)
-            {
+        let pileup = &mut Pileup::default();
+        rows::for_each_allele(options, value, min_count, pileup, |allele, reads, depth| {
+            if depth.is_none_or(|depth| options.thresholds.passes_fraction(reads, depth)) {
                 expect_row(&allele);
             }
-        }
-        Ok(())
+        })
     }
 
     fn divide(

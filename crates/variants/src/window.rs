@@ -5,10 +5,10 @@
 //! order of the output. A partition bound may fall inside a window, at the *place* of a position.
 
 use crate::pileup::{Allele, Change};
-use crate::reference::{Reference, normalize_base};
+use crate::reference::{LastBlock, Reference, normalize_base};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, PartitionContext, Result};
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::ops::Range;
 
 /// The bases in a window: few enough to divide a small genome among hundreds of reducers, and for
@@ -84,11 +84,23 @@ pub struct WindowLetters {
     pub letters: Vec<u8>,
 }
 
-impl WindowLetters {
-    pub fn read(reference: &Reference, window: Window) -> Result<WindowLetters> {
-        reference.contigs().get(window.contig as usize).ok_or_else(undecodable)?;
-        let (positions, mut letters) = (window.start()..window.start() + u64::from(WIDTH), vec![]);
-        read_normalized(reference, window.contig, positions, &mut letters)?;
+/// Reads the letters of windows, fastest if they ascend.
+pub struct LetterReader<'a> {
+    reference: &'a Reference,
+    last_block: RefCell<LastBlock>,
+}
+
+impl<'a> LetterReader<'a> {
+    pub fn new(reference: &'a Reference) -> LetterReader<'a> {
+        LetterReader { reference, last_block: RefCell::default() }
+    }
+
+    pub fn read(&self, window: Window) -> Result<WindowLetters> {
+        self.reference.contigs().get(window.contig as usize).ok_or_else(undecodable)?;
+        let (last_block, mut letters) =
+            (&mut self.last_block.borrow_mut(), vec![0; WIDTH as usize]);
+        let from = (window.contig, window.start());
+        self.reference.read_as(last_block, from, &mut letters, normalize_base)?;
         Ok(WindowLetters { window, letters })
     }
 }
@@ -96,20 +108,20 @@ impl WindowLetters {
 /// A window whose letters are read on first use. With sparse reads, few windows have any row.
 pub struct LazyLetters<'a> {
     pub window: Window,
-    reference: &'a Reference,
+    reader: &'a LetterReader<'a>,
     letters: OnceCell<WindowLetters>,
 }
 
 impl<'a> LazyLetters<'a> {
-    pub fn new(reference: &'a Reference, window: Window) -> LazyLetters<'a> {
-        LazyLetters { window, reference, letters: OnceCell::new() }
+    pub fn new(reader: &'a LetterReader<'a>, window: Window) -> LazyLetters<'a> {
+        LazyLetters { window, reader, letters: OnceCell::new() }
     }
 
     pub fn get(&self) -> Result<&WindowLetters> {
         match self.letters.get() {
             Some(letters) => Ok(letters),
             None => {
-                let letters = WindowLetters::read(self.reference, self.window)?;
+                let letters = self.reader.read(self.window)?;
                 Ok(self.letters.get_or_init(|| letters))
             }
         }

@@ -2,7 +2,7 @@
 //! table, so a pileup of one read is as compact as one of thousands.
 
 /// The most bits that one step can move.
-const STEP: u32 = 56;
+pub const STEP: u32 = 56;
 
 /// Appends bits to a vector.
 pub struct Writer<'a> {
@@ -42,23 +42,14 @@ impl<'a> Writer<'a> {
         self.put((low << 1 | 1) << zeros, zeros + 1 + shift);
     }
 
-    /// Many Rice codes: all of their unary parts, and then all of their low bits. Apart, neither
+    /// Many Rice codes: all of their low bits, and then all of their unary parts. Apart, neither
     /// has to be shifted out before the next can be read. Gathering bits into words first keeps the
     /// state in registers.
     #[inline]
     pub fn rices(&mut self, shift: u32, values: impl Iterator<Item = u32> + Clone) {
         let (mut word, mut used) = (0, 0);
-        for value in values.clone() {
-            used += value >> shift;
-            while used >= STEP {
-                self.put(word, STEP);
-                (word, used) = (0, used - STEP);
-            }
-            word |= 1 << used;
-            used += 1;
-        }
         if shift > 0 {
-            for value in values {
+            for value in values.clone() {
                 if used + shift > STEP {
                     self.put(word, used);
                     (word, used) = (0, 0);
@@ -66,6 +57,15 @@ impl<'a> Writer<'a> {
                 word |= u64::from(value & ((1 << shift) - 1)) << used;
                 used += shift;
             }
+        }
+        for value in values {
+            used += value >> shift;
+            while used >= STEP {
+                self.put(word, STEP);
+                (word, used) = (0, used - STEP);
+            }
+            word |= 1 << used;
+            used += 1;
         }
         self.put(word, used);
     }
@@ -98,6 +98,7 @@ impl<'a> Writer<'a> {
 }
 
 /// Reads what a [`Writer`] wrote. Past the end there are only zeros, which end in `None` as codes.
+#[derive(Clone, Copy)]
 pub struct Reader<'a> {
     bytes: &'a [u8],
     at_bit: usize,
@@ -112,15 +113,31 @@ impl<'a> Reader<'a> {
         (self.bytes.len() * 8).saturating_sub(self.at_bit)
     }
 
-    /// At least the next [`STEP`] bits.
+    #[inline]
+    pub fn skip(&mut self, bits: usize) {
+        self.at_bit += bits;
+    }
+
+    /// The [`STEP`] bits that begin so far ahead.
+    #[inline(always)]
+    pub fn peek_at(&self, ahead: usize) -> u64 {
+        let at_bit = self.at_bit + ahead;
+        let word = match self.bytes.get(at_bit / 8..at_bit / 8 + 8) {
+            Some(word) => u64::from_le_bytes(word.try_into().expect("it has eight bytes")),
+            None => self.last_word(at_bit / 8),
+        };
+        word >> (at_bit % 8) & ((1 << STEP) - 1)
+    }
+
+    #[cold]
+    fn last_word(&self, at: usize) -> u64 {
+        let rest = self.bytes.get(at..).unwrap_or_default();
+        rest.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte))
+    }
+
     #[inline]
     fn peek(&self) -> u64 {
-        let rest = self.bytes.get(self.at_bit / 8..).unwrap_or_default();
-        let word = match rest.first_chunk() {
-            Some(word) => u64::from_le_bytes(*word),
-            None => rest.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte)),
-        };
-        word >> (self.at_bit % 8)
+        self.peek_at(0)
     }
 
     #[inline]
@@ -142,29 +159,31 @@ impl<'a> Reader<'a> {
         Some(zeros.checked_add(more)? << shift | self.take(shift) as u32)
     }
 
-    /// Fills `values` with what [`Writer::rices`] wrote.
-    pub fn rices(&mut self, shift: u32, values: &mut [u16]) -> Option<()> {
-        let (mut unfilled, mut after_last_one) = (&mut values[..], self.at_bit);
-        while !unfilled.is_empty() {
-            (self.bits_left() > 0).then_some(())?;
-            let mut word = self.peek() & ((1 << STEP) - 1);
-            let ones = unfilled.len().min(word.count_ones() as usize);
-            for value in unfilled.split_off_mut(..ones)? {
-                let one = self.at_bit + word.trailing_zeros() as usize;
-                (*value, after_last_one) = ((one - after_last_one) as u16, one + 1);
-                word &= word - 1;
+    /// Reads so many codes of [`Writer::rices`]. Visits each one's low bits, and the sum of the
+    /// unary parts so far.
+    #[inline(always)]
+    pub fn rices(
+        &mut self,
+        shift: u32,
+        count: usize,
+        mut visit: impl FnMut(usize, usize),
+    ) -> Option<()> {
+        let lows = *self;
+        self.skip(count * shift as usize);
+        let (mut index, mut passed, mut end) = (0, 0, 0);
+        while index < count {
+            (passed < self.bits_left()).then_some(())?;
+            let mut ones = self.peek_at(passed);
+            while ones != 0 && index < count {
+                let low = lows.peek_at(index * shift as usize) as usize & ((1 << shift) - 1);
+                end = passed + ones.trailing_zeros() as usize + 1;
+                index += 1;
+                visit(low, end - index);
+                ones &= ones - 1;
             }
-            self.at_bit += STEP as usize;
+            passed += STEP as usize;
         }
-        self.at_bit = after_last_one;
-        let Some(per_step) = STEP.checked_div(shift) else { return Some(()) };
-        for values in values.chunks_mut(per_step as usize) {
-            let mut word = self.take(shift * values.len() as u32);
-            for value in values {
-                *value = *value << shift | word as u16 & ((1 << shift) - 1);
-                word >>= shift;
-            }
-        }
+        self.skip(end);
         Some(())
     }
 

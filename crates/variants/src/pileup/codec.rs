@@ -1,9 +1,8 @@
 //! Pileups as the values of records.
 //!
 //! A value is one or more coded pileups in a row, each behind its length, and stands for their sum.
-//! Combining two values therefore only appends, and recodes when the value has doubled: unsorted
-//! input sends a window in hundreds of small pieces, and recoding for each would take quadratic
-//! time.
+//! Combining two values therefore only appends. Unsorted input sends a window in many small pieces,
+//! which are recoded as one before they are written. Whoever only reads them adds up what it needs.
 
 use super::bits::{Reader, Writer};
 use super::{Allele, Change, Column, Pileup, Strands, Track};
@@ -11,21 +10,34 @@ use crate::window::WIDTH;
 
 const LETTERS: &[u8; 5] = b"ACGTN";
 
-/// Alleles come first, so that the search for rows can stop after them.
+/// Alleles come first, so that the search for rows can stop after them. Holes come last, so that a
+/// [`Lookup`](super::Lookup) need not find their end.
 const ORDER: [Track; 6] =
-    [Track::Snv, Track::Whole, Track::Open, Track::Close, Track::Hole, Track::Blank];
+    [Track::Snv, Track::Whole, Track::Open, Track::Close, Track::Blank, Track::Hole];
 
-/// Values below this size are not worth recoding.
-const SMALL_BYTES: usize = 256;
+/// Recoding takes as long as counting some dozens of reads does, which fewer pieces do not repay.
+const MIN_PIECES_TO_COMPACT: usize = 4;
+/// While values are combined, they are recoded only if they have doubled and grown by this much.
+const MAX_LOOSE_BYTES: usize = 32 << 10;
 
 /// Adds the value `other` to `value`.
 pub fn combine(value: &mut Vec<u8>, other: &[u8]) -> Option<()> {
     value.extend_from_slice(other);
-    if value.len() > 2 * split_piece(value)?.0.len() + SMALL_BYTES {
-        let mut sum = Pileup::default();
-        sum.decode(value)?;
-        sum.encode(value);
-    }
+    let is_large = value.len() > 2 * split_piece(value)?.0.len() + MAX_LOOSE_BYTES;
+    if is_large { recode(value) } else { Some(()) }
+}
+
+/// Makes a value of many pieces smaller.
+pub fn compact(value: &mut Vec<u8>) -> Option<()> {
+    let rests = std::iter::successors(split_piece(value), |(_, rest)| split_piece(rest));
+    let has_many = rests.take(MIN_PIECES_TO_COMPACT).count() == MIN_PIECES_TO_COMPACT;
+    if has_many { recode(value) } else { Some(()) }
+}
+
+fn recode(value: &mut Vec<u8>) -> Option<()> {
+    let mut sum = Pileup::default();
+    sum.decode(value)?;
+    sum.encode(value);
     Some(())
 }
 
@@ -111,11 +123,17 @@ impl Pileup {
     }
 
     fn read_piece(&mut self, bytes: &[u8], tracks: &[Track]) -> Option<()> {
+        let mut bits = self.read_head(bytes)?;
+        self.columns.iter_mut().for_each(Column::clear);
+        tracks.iter().try_for_each(|track| self.columns[*track as usize].read(&mut bits))
+    }
+
+    /// Reads all of one coded pileup but its columns, and returns a reader of those.
+    pub(super) fn read_head<'b>(&mut self, bytes: &'b [u8]) -> Option<Reader<'b>> {
         let mut bits = Reader::new(bytes);
         self.usual_length = bits.golomb(8).filter(|length| *length <= WIDTH.into())? as u16;
         self.read_indels(&mut bits)?;
-        self.columns.iter_mut().for_each(Column::clear);
-        tracks.iter().try_for_each(|track| self.columns[*track as usize].read(&mut bits))
+        Some(bits)
     }
 
     fn write_indels(&self, out: &mut Writer<'_>) {
@@ -172,7 +190,7 @@ fn gap_shift(indels: usize) -> u32 {
 }
 
 /// The first coded pileup of a value, and the rest of the value.
-fn split_piece(value: &[u8]) -> Option<(&[u8], &[u8])> {
+pub(super) fn split_piece(value: &[u8]) -> Option<(&[u8], &[u8])> {
     let (prefix, rest) = value.split_at(value.iter().take(8).position(|byte| *byte < 0x80)? + 1);
     rest.split_at_checked(
         prefix.iter().rev().fold(0, |length, byte| length << 7 | usize::from(byte & 0x7f)),
@@ -182,7 +200,10 @@ fn split_piece(value: &[u8]) -> Option<(&[u8], &[u8])> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::output::Counts;
+    use crate::pileup::Lookup;
     use proptest::prelude::*;
+    use std::collections::BTreeSet;
 
     /// Counts of every magnitude, up to what a few pileups can add up to without overflow.
     fn count() -> impl Strategy<Value = u64> {
@@ -193,7 +214,7 @@ mod tests {
         ]
     }
 
-    /// Intervals of `usual_length`, SNVs and indels, each with the depth that it needs.
+    /// Intervals of `usual_length`, some of which begin with an SNV or a hole, and indels.
     fn pileup() -> impl Strategy<Value = Pileup> {
         let change = prop_oneof![
             (1..u32::MAX).prop_map(Change::Deletion),
@@ -202,7 +223,16 @@ mod tests {
         let indel = (0..WIDTH as u16, change, 0..3u64, count()).prop_map(
             |(offset, change, forward, reverse)| (Allele { offset, change }, [forward, reverse]),
         );
-        let intervals = prop::collection::vec((0..2 * (WIDTH as u16 - 2), count()), 0..60);
+        let cell = || 0..2 * (WIDTH as u16 - 2);
+        // The last has few cells with large counts, which still fit a multiset.
+        let intervals = prop_oneof![
+            prop::collection::vec((cell(), count()), 0..60),
+            prop::collection::vec((cell(), Just(1)), 0..9000),
+            prop::collection::vec(
+                (2000..3000u16, prop_oneof![999 => Just(1), 1 => 50..130u64]),
+                900
+            ),
+        ];
         (1..=3u16, intervals, prop::collection::vec(indel, 0..5)).prop_map(
             |(usual_length, intervals, indels)| {
                 let mut pileup = Pileup { usual_length, ..Pileup::default() };
@@ -211,11 +241,36 @@ mod tests {
                     .step_by(3)
                     .map(|(cell, count)| (cell / 2 * 8 + cell % 2, *count));
                 pileup.columns[Track::Snv as usize] = Column::sum(snvs.collect());
+                let holes = intervals.iter().enumerate().filter(|(index, _)| index % 3 > 0);
+                pileup.columns[Track::Hole as usize] = Column::sum(holes.map(|it| *it.1).collect());
                 pileup.columns[Track::Whole as usize] = Column::sum(intervals);
                 pileup.set_indels(indels);
                 pileup
             },
         )
+    }
+
+    /// The formulas at the head of the module `pileup`, for such pileups.
+    fn count_plainly(pieces: &[Pileup], allele: &Allele) -> Counts {
+        let (mut counts, offset) = (Counts::default(), allele.offset);
+        for (piece, strand) in pieces.iter().flat_map(|piece| [(piece, 0), (piece, 1)]) {
+            let count = |track, cell: u16| {
+                let Column { cells, counts } = piece.column(track);
+                cells.binary_search(&(cell + strand as u16)).map_or(0, |index| counts[index])
+            };
+            let starts = (offset + 1).saturating_sub(piece.usual_length)..=offset;
+            let intervals: u64 = starts.map(|start| count(Track::Whole, 2 * start)).sum();
+            let (bases, snvs) =
+                (intervals - count(Track::Hole, 2 * offset), count(Track::Snv, 8 * offset));
+            let indel = piece.indels.iter().find(|indel| indel.0 == *allele);
+            counts.site.depth += bases;
+            counts.site.reference[strand] += bases - snvs;
+            counts.allele[strand] += match allele.change {
+                Change::Snv(_) => snvs,
+                _ => indel.map_or(0, |indel| indel.1[strand]),
+            };
+        }
+        counts
     }
 
     fn encoded(pileup: &Pileup) -> Vec<u8> {
@@ -233,28 +288,24 @@ mod tests {
         }
 
         #[test]
-        fn combining_adds_every_count_even_past_32_bits(
-            parts in prop::collection::vec(pileup(), 2..6),
+        fn a_lookup_finds_the_sums_of_all_pieces_even_past_32_bits(
+            pieces in prop::collection::vec(pileup(), 1..6),
+            step in 1..400usize,
+            compacts: bool,
         ) {
-            let (mut value, mut sum) = (encoded(&parts[0]), Pileup::default());
-            parts[1..].iter().for_each(|part| combine(&mut value, &encoded(part)).unwrap());
-            sum.decode(&value).unwrap();
-
-            let (mut total, mut sites) =
-                (sum.sites(), Vec::from_iter(parts.iter().map(Pileup::sites)));
-            for offset in 0..WIDTH as u16 {
-                let each = Vec::from_iter(sites.iter_mut().map(|site| site(offset)));
-                assert_eq!(total(offset).depth, each.iter().map(|site| site.depth).sum::<u64>());
-                assert_eq!(
-                    total(offset).reference[1],
-                    each.iter().map(|site| site.reference[1]).sum::<u64>()
-                );
+            let mut value = encoded(&pieces[0]);
+            pieces[1..].iter().for_each(|piece| combine(&mut value, &encoded(piece)).unwrap());
+            if compacts {
+                compact(&mut value).unwrap();
             }
-            for (allele, _) in parts.iter().flat_map(|part| part.alleles(1)) {
-                let reads = [0, 1].map(|strand| {
-                    parts.iter().map(|part| part.support(&allele)[strand]).sum::<u64>()
-                });
-                assert_eq!(sum.support(&allele), reads);
+            let snv = |offset| Allele { offset, change: Change::Snv(0) };
+            let indels = pieces.iter().flat_map(|piece| &piece.indels).map(|it| it.0.clone());
+            let snvs = (0..WIDTH as u16).rev().step_by(step).map(snv);
+            let alleles = Vec::from_iter(BTreeSet::from_iter(indels.chain(snvs)));
+
+            let mut lookup = Lookup::new(&alleles);
+            for (allele, found) in alleles.iter().zip(lookup.count(&value).unwrap().0) {
+                assert_eq!(*found, count_plainly(&pieces, allele), "{allele:?}");
             }
         }
 
@@ -266,6 +317,8 @@ mod tests {
             let at = at % value.len();
             value[at] = byte;
             let _ = Pileup::default().decode(&value);
+            let alleles = [5, 700, 3071].map(|offset| Allele { offset, change: Change::Snv(0) });
+            let _ = Lookup::new(&alleles).count(&value);
         }
     }
 }

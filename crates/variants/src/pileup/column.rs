@@ -5,8 +5,12 @@
 //! are listed in the same way, as a subset of the occupied cells, and so are those over 2, and so
 //! on while the subsets keep halving. The counts that remain get a Golomb code, so the size grows
 //! only with the logarithm of the depth.
+//!
+//! Such a code must be read from its start. So a long column of small counts, which is most of a
+//! pileup at an ordinary depth, is written as a [`Multiset`] instead.
 
 use super::bits::{Reader, Writer};
+use super::multiset::Multiset;
 
 /// In the place of a Golomb code's parameter, this says that another subset follows.
 const NESTED: u32 = 15;
@@ -37,10 +41,6 @@ impl Column {
 
     pub fn iter(&self) -> impl Iterator<Item = (u16, u64)> {
         self.cells.iter().copied().zip(self.counts.iter().copied())
-    }
-
-    pub fn get(&self, cell: u16) -> u64 {
-        self.cells.binary_search(&cell).map_or(0, |index| self.counts[index])
     }
 
     /// The column that holds the sums of `entries`, which may be in any order.
@@ -77,12 +77,29 @@ impl Column {
     }
 
     pub fn write(&self, out: &mut Writer<'_>) {
-        write_set(&self.cells, out);
-        write_counts(&self.counts, 1, out);
+        match Multiset::shift_for(self) {
+            Some(shift) => {
+                out.put(1, 1);
+                Multiset::write(self, shift, out);
+            }
+            None => {
+                out.put(0, 1);
+                write_set(&self.cells, out);
+                write_counts(&self.counts, 1, out);
+            }
+        }
     }
 
     /// Replaces the column with the next one in `bits`.
     pub fn read(&mut self, bits: &mut Reader<'_>) -> Option<()> {
+        if bits.take(1) == 1 {
+            return Multiset::open(bits)?.read_into(self, bits);
+        }
+        self.read_listed(bits)
+    }
+
+    /// As [`Column::read`], after the bit which says that it is not a [`Multiset`].
+    pub fn read_listed(&mut self, bits: &mut Reader<'_>) -> Option<()> {
         read_set(bits, &mut self.cells)?;
         self.counts.resize(self.cells.len(), 0);
         read_counts(bits, 1, &mut self.counts)
@@ -162,15 +179,16 @@ fn read_set(bits: &mut Reader<'_>, members: &mut Vec<u16>) -> Option<()> {
     members.resize(size.into(), 0);
     let Some((first, rest)) = members.split_first_mut() else { return Some(()) };
     *first = bits.golomb(6)?.try_into().ok()?;
-    if !rest.is_empty() {
-        let shift = bits.take(4) as u32;
-        bits.rices(shift, rest)?;
+    if rest.is_empty() {
+        return Some(());
     }
-    let mut member = u32::from(*first);
-    for gap in rest {
-        member += u32::from(*gap) + 1;
-        *gap = member as u16;
-    }
+    let (shift, mut less_highs, mut member) = (bits.take(4) as u32, usize::from(*first), 0);
+    let (gaps, mut unfilled) = (rest.len(), rest.iter_mut());
+    bits.rices(shift, gaps, |low, highs| {
+        less_highs += low + 1;
+        member = less_highs + (highs << shift);
+        unfilled.next().into_iter().for_each(|place| *place = member as u16);
+    })?;
     u16::try_from(member).ok().map(drop)
 }
 

@@ -17,9 +17,12 @@ mod bits;
 mod codec;
 mod column;
 mod divide;
+mod lookup;
+mod multiset;
 
-pub use codec::{combine, combine_strands, decode_strands, encode_strands};
+pub use codec::{combine, combine_strands, compact, decode_strands, encode_strands};
 pub use column::Column;
+pub use lookup::Lookup;
 
 use crate::window::WIDTH;
 use serde::{Deserialize, Serialize};
@@ -142,83 +145,5 @@ impl Pileup {
                 .filter(move |indel| indel.1 >= min_count)
                 .map(|(allele, reads)| (allele.clone(), reads)),
         )
-    }
-
-    pub fn support(&self, allele: &Allele) -> Strands {
-        if let Change::Snv(base) = allele.change {
-            let cell = allele.offset * 8 + u16::from(base) * 2;
-            return [cell, cell + 1].map(|cell| self.column(Track::Snv).get(cell));
-        }
-        let found = self.indels.binary_search_by(|indel| indel.0.cmp(allele));
-        found.map_or([0, 0], |index| self.indels[index].1)
-    }
-
-    /// Returns a function from an offset to its site. It must be called with offsets that never
-    /// fall.
-    pub fn sites(&self) -> impl FnMut(u16) -> Site {
-        let [mut begun, mut ended, mut opened, mut closed, mut blanks] =
-            [Track::Whole, Track::Whole, Track::Open, Track::Close, Track::Blank]
-                .map(|track| Sweep::new(self.column(track), 2));
-        let mut holes = Sweep::new(self.column(Track::Hole), 2);
-        let mut snvs = Sweep::new(self.column(Track::Snv), 8);
-        move |offset| {
-            let past = offset + 1;
-            let (begun, ended) =
-                (begun.before(past), ended.before(past.saturating_sub(self.usual_length)));
-            let (opened, closed, blanks) =
-                (opened.before(past), closed.before(past), blanks.before(past));
-            let (holes, snvs) = (holes.at(offset), snvs.at(offset));
-            let bases = [0, 1].map(|s| begun[s] - ended[s] + opened[s] - closed[s] - holes[s]);
-            Site {
-                depth: bases[0] + bases[1] + blanks[0] - blanks[1],
-                reference: [bases[0] - snvs[0], bases[1] - snvs[1]],
-            }
-        }
-    }
-}
-
-/// Moves along a column, summing its even and its odd cells.
-struct Sweep<'a> {
-    column: &'a Column,
-    cells_per_position: u16,
-    passed: usize,
-    sums: Strands,
-}
-
-impl<'a> Sweep<'a> {
-    fn new(column: &'a Column, cells_per_position: u16) -> Sweep<'a> {
-        Sweep { column, cells_per_position, passed: 0, sums: [0, 0] }
-    }
-
-    /// The sums over all positions before `offset`.
-    fn before(&mut self, offset: u16) -> Strands {
-        let (mut all, mut odd) = (0, 0);
-        for (cell, count) in
-            self.rest().take_while(|entry| entry.0 < offset * self.cells_per_position)
-        {
-            all += count;
-            odd += count * u64::from(cell % 2);
-            self.passed += 1;
-        }
-        self.sums = [self.sums[0] + all - odd, self.sums[1] + odd];
-        self.sums
-    }
-
-    /// The sums over one position. What it skips is missing from later calls of `before`.
-    fn at(&mut self, offset: u16) -> Strands {
-        let first = offset * self.cells_per_position;
-        self.passed += self.column.cells[self.passed..].partition_point(|cell| *cell < first);
-        let mut sums = [0, 0];
-        for (cell, count) in
-            self.rest().take_while(|entry| entry.0 < first + self.cells_per_position)
-        {
-            sums[usize::from(cell % 2)] += count;
-        }
-        sums
-    }
-
-    fn rest(&self) -> impl Iterator<Item = (u16, u64)> + use<'a> {
-        let Column { cells, counts } = self.column;
-        cells[self.passed..].iter().copied().zip(counts[self.passed..].iter().copied())
     }
 }

@@ -6,7 +6,7 @@
 use super::SpillBuffer;
 use crate::lookahead::Lookahead;
 use crate::output::Counts;
-use crate::pileup::{Allele, Change, Pileup, Strands, decode_strands};
+use crate::pileup::{Allele, Change, Lookup, Strands, decode_strands};
 use crate::window::{Key, Window, undecodable};
 use sluice_mapreduce::Result;
 use smallvec::SmallVec;
@@ -78,18 +78,13 @@ impl Batch {
     pub fn count(
         &self,
         pileups: &SpillBuffer<'_>,
-        pileup: &mut Pileup,
         mut visit: impl FnMut(&[u8], &mut [Counts], u16) -> Result<()>,
     ) -> Result<()> {
-        let mut counts = vec![Counts::default(); self.alleles.len()];
+        let mut lookup = Lookup::new(&self.alleles);
         let mut unvisited =
             Vec::from_iter(self.long_indels.iter().map(|(row, it)| (*row, &it.0[..])));
         pileups.for_each(|sample, value| {
-            pileup.decode(value).ok_or_else(undecodable)?;
-            let mut site = pileup.sites();
-            for (allele, counts) in self.alleles.iter().zip(&mut counts) {
-                *counts = Counts { site: site(allele.offset), allele: pileup.support(allele) };
-            }
+            let (counts, read_length) = lookup.count(value).ok_or_else(undecodable)?;
             for (row, carriers) in &mut unvisited {
                 if let [(carrier, reads), rest @ ..] = carriers
                     && **carrier == *sample
@@ -97,7 +92,7 @@ impl Batch {
                     (counts[*row].allele, *carriers) = (*reads, rest);
                 }
             }
-            visit(sample, &mut counts, pileup.usual_length)
+            visit(sample, counts, read_length)
         })?;
         // The base that an indel is anchored on is in its sample's pileup.
         unvisited

@@ -18,9 +18,9 @@ pub use spill_buffer::SpillBuffer;
 use crate::Variants;
 use crate::lookahead::Lookahead;
 use crate::output::{Grid, PartWriter};
-use crate::pileup::Pileup;
+use crate::pileup::{Allele, Lookup, Pileup};
 use crate::reference::Reference;
-use crate::window::{LazyLetters, Window, undecodable};
+use crate::window::{LazyLetters, LetterReader, Window, undecodable};
 use sluice_mapreduce::{PartitionContext, Records, Result};
 use std::io::Write;
 
@@ -40,14 +40,16 @@ pub fn reduce(
         while let Some((sample, value)) = records.next_pileup(letters.window)? {
             pileups.push(sample, value)?;
             if !options.only_sites {
-                offer_alleles(options, value, &mut pileup, &mut candidates)
-                    .ok_or_else(undecodable)?;
+                let min_reads = options.thresholds.min_relevant_reads();
+                for_each_allele(options, value, min_reads, &mut pileup, |allele, reads, depth| {
+                    candidates.offer(allele, reads, depth)
+                })?;
             }
         }
         candidates.for_each_batch(letters, records, |batch| {
             let mut grid =
                 Grid::new(partition.workspace, batch.alleles.len(), partition.labels.len());
-            batch.count(&pileups, &mut pileup, |sample, counts, _| {
+            batch.count(&pileups, |sample, counts, _| {
                 grid.add_sample(part.column_of(sample)?, counts)
             })?;
             grid.for_each(|row, counts| part.write_row(letters.get()?, &batch.alleles[row], counts))
@@ -56,28 +58,30 @@ pub fn reduce(
     part.finish()
 }
 
-/// Offers the alleles of one sample's pileup. `pileup` is only a buffer.
-fn offer_alleles(
-    Variants { thresholds, .. }: &Variants,
+/// Visits the alleles that have `min_reads` in a coded pileup, each with its reads, and with the
+/// depth if `--min-alt-fraction` needs that. `pileup` is only a buffer.
+pub fn for_each_allele(
+    options: &Variants,
     value: &[u8],
+    min_reads: u64,
     pileup: &mut Pileup,
-    candidates: &mut Candidates<'_>,
-) -> Option<()> {
-    pileup.decode_alleles(value)?;
-    let mut alleles = Vec::from_iter(pileup.alleles(thresholds.min_relevant_reads()));
-    if thresholds.min_alt_fraction == 0.0 || alleles.is_empty() {
-        alleles.into_iter().for_each(|(allele, reads)| candidates.offer(allele, reads, None));
-        return Some(());
+    mut visit: impl FnMut(Allele, u64, Option<u64>),
+) -> Result<()> {
+    pileup.decode_alleles(value).ok_or_else(undecodable)?;
+    let mut alleles = pileup.alleles(min_reads).peekable();
+    if options.thresholds.min_alt_fraction == 0.0 || alleles.peek().is_none() {
+        alleles.for_each(|(allele, reads)| visit(allele, reads, None));
+        return Ok(());
     }
     // In deep input errors alone have enough reads, and every position would be a candidate.
-    pileup.decode(value)?;
-    alleles.sort_unstable();
-    let mut site = pileup.sites();
-    for (allele, reads) in alleles {
-        let depth = site(allele.offset).depth;
-        candidates.offer(allele, reads, Some(depth));
+    let mut alleles = Vec::from_iter(alleles.map(|(allele, _)| allele));
+    alleles.sort();
+    let mut lookup = Lookup::new(&alleles);
+    let (counts, _) = lookup.count(value).ok_or_else(undecodable)?;
+    for (allele, counts) in alleles.iter().zip(counts) {
+        visit(allele.clone(), counts.allele_reads(), Some(counts.site.depth));
     }
-    Some(())
+    Ok(())
 }
 
 /// Visits in order the windows of a partition that have records or given sites, since those get
@@ -91,13 +95,13 @@ pub fn for_each_window(
 ) -> Result<()> {
     let ours = |window: &Window| !window.offsets_in(partition).is_empty();
     let mut with_sites = options.prepared.0.sites.windows().filter(ours).peekable();
-    let mut records = Lookahead::new(records);
+    let (mut records, reader) = (Lookahead::new(records), LetterReader::new(reference));
     loop {
         let with_records = records.peek()?.map(Window::parse).transpose()?;
         let Some(window) = with_records.into_iter().chain(with_sites.peek().copied()).min() else {
             return Ok(());
         };
         with_sites.next_if_eq(&window);
-        visit(&LazyLetters::new(reference, window), &mut records)?;
+        visit(&LazyLetters::new(&reader, window), &mut records)?;
     }
 }

@@ -24,6 +24,10 @@ impl<'a> SpillBuffer<'a> {
         self.ends.clear();
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.batch.is_empty()
+    }
+
     pub fn push(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
         if self.batch.len() + key.len() + value.len() > self.workspace.memory_bytes / 8 {
             let (folder, start) = (&self.workspace.folder, self.ends.last().copied().unwrap_or(0));

@@ -2,13 +2,15 @@
 //! sample's reads show in stage 0 and, without the counts, for the broadcast.
 //!
 //! Most alleles are sequencing errors that one read shows, at random places, so nearly all of the
-//! bits go to their positions and bases.
+//! bits go to their positions and bases. These *singles* come last, since a reader can often do
+//! without them.
 
 use super::range_coder::{Chance, Coder, Decoder, Encoder, ONE};
 use crate::pileup::{Allele, Change};
 use crate::window::WIDTH;
+use std::ops::Range;
 
-/// Alleles by ascending offset, each with at least one read.
+/// Alleles, each with at least one read.
 pub type AlleleList = Vec<(Allele, u64)>;
 
 /// Where the probabilities of `ACGT` begin for an SNV, if the reference has `A`, `C`, `G`, `T` or
@@ -27,36 +29,57 @@ const SNV_BASES: [[u16; 5]; 5] = {
 /// The same for `ACGTN` in an insertion.
 const INSERTED_LETTERS: [u16; 6] = [0, 8160, 16320, 24480, 32640, ONE as u16];
 
-/// Replaces `value` with the list's code. Counts above `max_reads` are lowered to it. `letters` are
-/// the reference in the window.
+/// Replaces `value` with the list's code. Counts above `max_reads` are lowered to it. The alleles
+/// must be in the order of their offsets. `letters` are the reference in the window.
 pub fn encode(list: &mut AlleleList, max_reads: u64, letters: &[u8], value: &mut Vec<u8>) {
-    let mut encoder = Encoder::new(value);
-    code(&mut encoder, list, max_reads, letters).expect("the alleles lie in their window");
+    let is_single = |(_, reads): &(Allele, u64)| max_reads.min(*reads) == 1;
+    list.sort_by_key(is_single);
+    let (singles, end) = (list.partition_point(|entry| !is_single(entry)), list.len());
+    let (mut encoder, valid) = (Encoder::new(value), "the alleles lie in their window");
+    if max_reads > 1 {
+        code(&mut encoder, list, 0..singles, max_reads, letters).expect(valid);
+    }
+    code(&mut encoder, list, singles..end, 1, letters).expect(valid);
     encoder.finish();
 }
 
-/// Replaces `list` with what `value` stands for.
-pub fn decode(value: &[u8], max_reads: u64, letters: &[u8], list: &mut AlleleList) -> Option<()> {
-    list.clear();
-    code(&mut Decoder::new(value), list, max_reads, letters)
+/// Appends to `list` the alleles that have several reads, and then the singles if they are wanted.
+pub fn decode(
+    value: &[u8],
+    max_reads: u64,
+    letters: &[u8],
+    wants_singles: bool,
+    list: &mut AlleleList,
+) -> Option<()> {
+    let mut decoder = Decoder::new(value);
+    let mut append =
+        |max_reads| code(&mut decoder, list, list.len()..list.len(), max_reads, letters);
+    if max_reads > 1 {
+        append(max_reads)?;
+    }
+    if wants_singles { append(1) } else { Some(()) }
 }
 
+/// Codes a part of the list, in which all alleles are singles if `max_reads` is 1, and otherwise
+/// none. A decoder is given the empty part at the end.
 fn code(
     coder: &mut impl Coder,
     list: &mut AlleleList,
+    part: Range<usize>,
     max_reads: u64,
     letters: &[u8],
 ) -> Option<()> {
-    let [mut is_indel, mut is_repeated, mut is_at_max] = [50, 100, 800].map(Chance::per_thousand);
-    let (length, mut offset) = (coder.number(5, list.len() as u64) as usize, 0);
-    for index in 0..length {
+    let [mut is_indel, mut is_at_max] = [50, 800].map(Chance::per_thousand);
+    let length = coder.number(if max_reads == 1 { 4 } else { 1 }, part.len() as u64);
+    let (end, mut offset) = (part.start.checked_add(length as usize)?, 0);
+    for index in part.start..end {
         if index == list.len() {
             list.push((Allele { offset, change: Change::Snv(0) }, 1));
         }
         let (allele, reads) = &mut list[index];
 
         let room = WIDTH as u16 - offset;
-        let mean = f64::from(room) / ((length - index) as f64 + 1.0);
+        let mean = f64::from(room) / ((end - index) as f64 + 1.0);
         let gap = coder.gap(mean, (allele.offset - offset).into());
         (gap < room.into() && !coder.has_overrun()).then_some(())?;
         offset += gap as u16;
@@ -70,9 +93,7 @@ fn code(
             allele.change = Change::Snv(coder.symbol(starts, base.unwrap_or(0).into()) as u8);
         }
 
-        *reads = if max_reads == 1 || !coder.flag(&mut is_repeated, *reads > 1) {
-            1
-        } else if max_reads == 2 || coder.flag(&mut is_at_max, *reads >= max_reads) {
+        *reads = if max_reads <= 2 || coder.flag(&mut is_at_max, *reads >= max_reads) {
             max_reads
         } else if max_reads == 3 {
             2
@@ -139,14 +160,15 @@ mod tests {
         ) {
             let (mut value, mut decoded) = (Vec::new(), Vec::new());
             encode(&mut list.clone(), max_reads, letters.as_bytes(), &mut value);
-            decode(&value, max_reads, letters.as_bytes(), &mut decoded).unwrap();
+            decode(&value, max_reads, letters.as_bytes(), true, &mut decoded).unwrap();
+            decoded.sort();
             let capped = list.into_iter().map(|(allele, reads)| (allele, reads.min(max_reads)));
             assert_eq!(decoded, Vec::from_iter(capped));
         }
 
         #[test]
         fn no_bytes_hang_or_panic_the_decoder(value: Vec<u8>, max_reads in 1..6u64) {
-            let _ = decode(&value, max_reads, b"ACGT", &mut Vec::new());
+            let _ = decode(&value, max_reads, b"ACGT", true, &mut Vec::new());
         }
     }
 }

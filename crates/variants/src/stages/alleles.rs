@@ -9,11 +9,15 @@ use super::allele_list::{self, AlleleList};
 use super::broadcast;
 use crate::Variants;
 use crate::lookahead::Lookahead;
+use crate::options::Thresholds;
 use crate::pileup::Pileup;
 use crate::reference::Reference;
-use crate::rows::{Candidates, for_each_window};
-use crate::window::{Key, Window, WindowLetters, undecodable};
+use crate::rows::{Candidates, SpillBuffer, for_each_window};
+use crate::window::{Key, LetterReader, Window, WindowLetters, undecodable};
 use sluice_mapreduce::{Append, PartitionContext, Records, Result};
+
+/// Bounds the memory for a sample that comes in many pieces.
+const MAX_UNMERGED: usize = 4096;
 
 /// Replaces each pileup with the list of its alleles, under the same key. The records of long
 /// indels are passed on as they are.
@@ -26,17 +30,17 @@ pub fn map(
     if options.only_sites {
         return Ok(());
     }
-    let mut records = Lookahead::new(records);
+    let (mut records, reader) = (Lookahead::new(records), LetterReader::new(reference));
     let (mut pileup, mut list) = (Pileup::default(), Vec::new());
     let (mut key, mut coded) = (Vec::new(), Vec::new());
     while let Some(window) = records.peek()?.map(Window::parse).transpose()? {
-        let WindowLetters { letters, .. } = WindowLetters::read(reference, window)?;
+        let WindowLetters { letters, .. } = reader.read(window)?;
         while let Some((sample, value)) = records.next_pileup(window)? {
             pileup.decode_alleles(value).ok_or_else(undecodable)?;
             list.clear();
             list.extend(pileup.alleles(1));
             if !list.is_empty() {
-                list.sort();
+                list.sort_by_key(|(allele, _)| allele.offset);
                 allele_list::encode(
                     &mut list,
                     options.thresholds.min_reads(),
@@ -64,20 +68,20 @@ pub fn reduce(
     out: &mut dyn Append,
 ) -> Result<()> {
     let mut candidates = Candidates::new(options, partition);
-    let (mut key, mut sum, mut piece) = (Vec::new(), Vec::new(), Vec::new());
+    let mut pieces = SpillBuffer::new(partition.workspace);
+    let (mut key, mut sum) = (Vec::new(), Vec::new());
     for_each_window(options, reference, partition, records, |lazy, records| {
         let letters = lazy.get()?;
-        let decode = |value: &[u8], list: &mut AlleleList| {
-            allele_list::decode(value, options.thresholds.min_reads(), &letters.letters, list)
-                .ok_or_else(undecodable)
-        };
         while let Some((sample, value)) = records.next_pileup(lazy.window)? {
             Key::write(lazy.window, None, sample, &mut key);
-            decode(value, &mut sum)?;
+            pieces.clear();
+            pieces.push(&[], value)?;
+            let mut count = 1;
             while let Some((_, value)) = records.next_if(|next| next == key)? {
-                decode(value, &mut piece)?;
-                add(&mut sum, &mut piece);
+                pieces.push(&[], value)?;
+                count += 1;
             }
+            add_pieces(&options.thresholds, &pieces, count, &letters.letters, &mut sum)?;
             // A count that was lowered to the threshold passes it, so the cohort's sum is not needed.
             sum.drain(..).for_each(|(allele, reads)| candidates.offer(allele, reads, None));
         }
@@ -89,9 +93,43 @@ pub fn reduce(
     })
 }
 
-/// Moves the reads of `piece` into `sum`. Both are sorted, so the stable sort only merges them.
-fn add(sum: &mut AlleleList, piece: &mut AlleleList) {
-    sum.append(piece);
+/// Replaces `sum` with the reads in one sample's lists, of which there are `count`. It may leave
+/// out reads that cannot help an allele to a row.
+fn add_pieces(
+    thresholds: &Thresholds,
+    pieces: &SpillBuffer<'_>,
+    count: u64,
+    letters: &[u8],
+    sum: &mut AlleleList,
+) -> Result<()> {
+    let min_reads = thresholds.min_reads();
+    let decode_all = |wants_singles, sum: &mut AlleleList| {
+        sum.clear();
+        let mut distinct = 0;
+        pieces.for_each(|_, value| {
+            allele_list::decode(value, min_reads, letters, wants_singles, sum)
+                .ok_or_else(undecodable)?;
+            if sum.len() > 2 * distinct + MAX_UNMERGED {
+                merge_equal(sum);
+                distinct = sum.len();
+            }
+            Ok(())
+        })?;
+        merge_equal(sum);
+        Ok(())
+    };
+    // Each list has at most one single for an allele, and then has no more reads for it.
+    if count < thresholds.min_relevant_reads() {
+        decode_all(false, sum)?;
+        if count == 1 || sum.iter().all(|(_, reads)| *reads >= min_reads) {
+            return Ok(());
+        }
+    }
+    decode_all(true, sum)
+}
+
+/// Leaves each allele in the list once, with all of its reads.
+fn merge_equal(sum: &mut AlleleList) {
     sum.sort_by(|a, b| a.0.cmp(&b.0));
     sum.dedup_by(|(allele, more), (kept, reads)| {
         let same = allele == kept;

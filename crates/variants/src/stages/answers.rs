@@ -5,10 +5,9 @@ use super::site_counts;
 use crate::Variants;
 use crate::lookahead::Lookahead;
 use crate::output::{Counts, Grid, PartWriter};
-use crate::pileup::Pileup;
 use crate::reference::Reference;
 use crate::rows::{Batch, Carriers, SpillBuffer};
-use crate::window::undecodable;
+use crate::window::{LetterReader, Window, undecodable};
 use sluice_mapreduce::{Append, PartitionContext, Records, Result};
 use std::io::Write;
 
@@ -23,9 +22,9 @@ pub fn map(
     let mut records = Lookahead::new(records);
     // A window's pileups are kept, since it may have several batches.
     let (mut pileups, mut kept_window) = (SpillBuffer::new(partition.workspace), None);
-    let (mut pileup, mut value) = (Pileup::default(), Vec::new());
-    while let Some(Question { mut key, letters, alleles }) = Question::next(reference, broadcast)? {
-        let window = letters.window;
+    let (reader, mut value) = (LetterReader::new(reference), Vec::new());
+    while let Some((key, question)) = broadcast.next()? {
+        let window = Window::parse(key)?;
         if kept_window.replace(window) != Some(window) {
             records.skip_before(&window.key())?;
             pileups.clear();
@@ -33,6 +32,10 @@ pub fn map(
                 pileups.push(sample, value)?;
             }
         }
+        if pileups.is_empty() {
+            continue;
+        }
+        let Question { mut key, alleles, .. } = Question::decode(&reader, key, question)?;
         let mut batch = Batch::default();
         for allele in alleles {
             let carriers = match allele.change.is_long() {
@@ -42,7 +45,7 @@ pub fn map(
             batch.push(allele, carriers);
         }
         let batch_bytes = key.len();
-        batch.count(&pileups, &mut pileup, |sample, counts, read_length| {
+        batch.count(&pileups, |sample, counts, read_length| {
             if counts.iter().all(|counts| *counts == Counts::default()) {
                 return Ok(());
             }
@@ -66,7 +69,9 @@ pub fn finish(
 ) -> Result<()> {
     let mut part = PartWriter::new(options, reference, partition, out)?;
     let (mut records, mut counts) = (Lookahead::new(records), Vec::new());
-    while let Some(Question { key, letters, alleles }) = Question::next(reference, broadcast)? {
+    let reader = LetterReader::new(reference);
+    while let Some((key, question)) = broadcast.next()? {
+        let Question { key, letters, alleles } = Question::decode(&reader, key, question)?;
         let mut grid = Grid::new(partition.workspace, alleles.len(), partition.labels.len());
         counts.resize(alleles.len(), Counts::default());
         while let Some((answer_key, value)) = records.next_under(&key)? {

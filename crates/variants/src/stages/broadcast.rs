@@ -5,9 +5,8 @@
 
 use super::allele_list::{self, AlleleList};
 use crate::pileup::Allele;
-use crate::reference::Reference;
-use crate::window::{Window, WindowLetters, undecodable};
-use sluice_mapreduce::{Append, Records, Result};
+use crate::window::{LetterReader, Window, WindowLetters, undecodable};
+use sluice_mapreduce::{Append, Result};
 
 /// Appends the batch that has this number in its window.
 pub fn append(
@@ -35,13 +34,10 @@ pub struct Question {
 }
 
 impl Question {
-    /// Reads the next one.
-    pub fn next(reference: &Reference, broadcast: &mut dyn Records) -> Result<Option<Question>> {
-        let Some((key, value)) = broadcast.next()? else { return Ok(None) };
-        let (letters, mut list) =
-            (WindowLetters::read(reference, Window::parse(key)?)?, Vec::new());
-        allele_list::decode(value, 1, &letters.letters, &mut list).ok_or_else(undecodable)?;
+    pub fn decode(reader: &LetterReader<'_>, key: &[u8], value: &[u8]) -> Result<Question> {
+        let (letters, mut list) = (reader.read(Window::parse(key)?)?, Vec::new());
+        allele_list::decode(value, 1, &letters.letters, true, &mut list).ok_or_else(undecodable)?;
         let alleles = list.into_iter().map(|(allele, _)| allele).collect();
-        Ok(Some(Question { key: key.to_vec(), letters, alleles }))
+        Ok(Question { key: key.to_vec(), letters, alleles })
     }
 }

@@ -1,0 +1,178 @@
+//! Counts coded pileups at some alleles, without decoding them into [`Pileup`]s.
+//!
+//! Few positions get a row. Each end of an interval is simply added to the first site at or after
+//! it, which a table gives, and running sums then give the coverage. The holes, which are most of a
+//! pileup, are read only at the sites.
+
+use super::bits::Reader;
+use super::codec::split_piece;
+use super::multiset::Multiset;
+use super::{Allele, Change, Column, Pileup, Site, Strands};
+use crate::output::Counts;
+use crate::window::WIDTH;
+
+/// Looking a site up takes about as long as going through so many holes.
+const HOLES_PER_LOOKUP: usize = 12;
+
+pub struct Lookup<'a> {
+    alleles: &'a [Allele],
+    sites: Sites,
+    /// One for each site, and one for all that lies past the last.
+    tallies: Vec<Tally>,
+    counts: Vec<Counts>,
+    /// Buffers.
+    head: Pileup,
+    column: Column,
+}
+
+/// The distinct offsets of the alleles.
+struct Sites {
+    offsets: Vec<u16>,
+    /// For each offset, and for the window's end, the index of the first site that is not before it.
+    next: [u16; WIDTH as usize + 1],
+}
+
+impl Sites {
+    #[inline]
+    fn from(&self, offset: usize) -> usize {
+        self.next[offset.min(WIDTH as usize)].into()
+    }
+
+    #[inline]
+    fn at(&self, offset: usize) -> Option<usize> {
+        Some(self.from(offset)).filter(|site| self.offsets.get(*site) == Some(&(offset as u16)))
+    }
+}
+
+/// What a pileup has at one site. All sums wrap, since a change may be negative.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    /// How many more intervals, and blanks, cover it than the site before.
+    intervals: Strands,
+    blanks: u64,
+    holes: Strands,
+    snvs: Strands,
+    /// The index of its first allele.
+    first_allele: usize,
+}
+
+impl<'a> Lookup<'a> {
+    /// The alleles' offsets must not fall.
+    pub fn new(alleles: &'a [Allele]) -> Lookup<'a> {
+        let (mut sites, mut tallies) = (Sites { offsets: Vec::new(), next: [0; _] }, Vec::new());
+        let (mut first_allele, mut start) = (0, 0);
+        for same in alleles.chunk_by(|a, b| a.offset == b.offset) {
+            let end = usize::from(same[0].offset) + 1;
+            sites.next[start..end].fill(tallies.len() as u16);
+            sites.offsets.push(same[0].offset);
+            tallies.push(Tally { first_allele, ..Tally::default() });
+            (first_allele, start) = (first_allele + same.len(), end);
+        }
+        sites.next[start..].fill(tallies.len() as u16);
+        tallies.push(Tally { first_allele, ..Tally::default() });
+        let (counts, (head, column)) = (vec![Counts::default(); alleles.len()], Default::default());
+        Lookup { alleles, sites, tallies, counts, head, column }
+    }
+
+    /// The counts at each allele, and the usual length of the reads. A pileup has no reads for a
+    /// long indel.
+    pub fn count(&mut self, mut value: &[u8]) -> Option<(&mut [Counts], u16)> {
+        self.counts.fill(Counts::default());
+        for tally in &mut self.tallies {
+            *tally = Tally { first_allele: tally.first_allele, ..Tally::default() };
+        }
+        while !value.is_empty() {
+            let piece;
+            (piece, value) = split_piece(value)?;
+            self.add_piece(piece)?;
+        }
+
+        let (mut intervals, mut blanks) = ([0; 2], 0);
+        for pair in self.tallies.windows(2) {
+            let (tally, end) = (&pair[0], pair[1].first_allele);
+            add(&mut blanks, tally.blanks);
+            let mut site = Site { depth: blanks, reference: [0; 2] };
+            for strand in 0..2 {
+                add(&mut intervals[strand], tally.intervals[strand]);
+                let bases = intervals[strand].checked_sub(tally.holes[strand])?;
+                site.reference[strand] = bases.checked_sub(tally.snvs[strand])?;
+                add(&mut site.depth, bases);
+            }
+            self.counts[tally.first_allele..end].iter_mut().for_each(|counts| counts.site = site);
+        }
+        Some((&mut self.counts, self.head.usual_length))
+    }
+
+    fn add_piece(&mut self, piece: &[u8]) -> Option<()> {
+        let Lookup { alleles, sites, tallies, counts, head, column } = self;
+        let (bits, tallies) = (&mut head.read_head(piece)?, &mut tallies[..]);
+        let mut support = |tallies: &[Tally], site: usize, change: &Change, reads: Strands| {
+            let mut rows = tallies[site].first_allele..tallies[site + 1].first_allele;
+            if let Some(row) = rows.find(|row| alleles[*row].change == *change) {
+                (0..2).for_each(|strand| add(&mut counts[row].allele[strand], reads[strand]));
+            }
+        };
+        for (Allele { offset, change }, reads) in &head.indels {
+            sites.at((*offset).into()).inspect(|site| support(tallies, *site, change, *reads));
+        }
+        for_each(bits, column, |cell, count| {
+            if let Some(site) = sites.at(cell / 8) {
+                let mut reads = [0, 0];
+                reads[cell % 2] = count;
+                support(tallies, site, &Change::Snv((cell / 2 % 4) as u8), reads);
+                add(&mut tallies[site].snvs[cell % 2], count);
+            }
+        })?;
+
+        let mut cover = |cell: usize, change: u64| {
+            add(&mut tallies[sites.from(cell / 2)].intervals[cell % 2], change);
+        };
+        let whole_cells = 2 * usize::from(head.usual_length);
+        for_each(bits, column, |cell, count| {
+            cover(cell, count);
+            cover(cell + whole_cells, count.wrapping_neg());
+        })?;
+        for_each(bits, column, &mut cover)?;
+        for_each(bits, column, |cell, count| cover(cell, count.wrapping_neg()))?;
+        for_each(bits, column, |cell, count| {
+            let change = if cell % 2 == 0 { count } else { count.wrapping_neg() };
+            add(&mut tallies[sites.from(cell / 2)].blanks, change);
+        })?;
+
+        let mut ahead = *bits;
+        if ahead.take(1) == 1
+            && let Some(holes) = Multiset::open(&mut ahead)
+            && holes.members() > HOLES_PER_LOOKUP * sites.offsets.len()
+        {
+            let mut holes_at = holes.pairs();
+            for (offset, tally) in sites.offsets.iter().zip(tallies) {
+                let holes = holes_at(2 * usize::from(*offset));
+                (0..2).for_each(|strand| add(&mut tally.holes[strand], holes[strand]));
+            }
+            return Some(());
+        }
+        for_each(bits, column, |cell, count| {
+            sites.at(cell / 2).inspect(|site| add(&mut tallies[*site].holes[cell % 2], count));
+        })
+    }
+}
+
+#[inline]
+fn add(sum: &mut u64, more: u64) {
+    *sum = sum.wrapping_add(more);
+}
+
+/// Visits the cells and counts of the next column. A cell may come several times.
+#[inline(always)]
+fn for_each(
+    bits: &mut Reader<'_>,
+    buffer: &mut Column,
+    mut visit: impl FnMut(usize, u64),
+) -> Option<()> {
+    if bits.take(1) == 1 {
+        return Multiset::open(bits)?.for_each(bits, |cell| visit(cell, 1));
+    }
+    buffer.read_listed(bits)?;
+    buffer.iter().for_each(|(cell, count)| visit(cell.into(), count));
+    Some(())
+}

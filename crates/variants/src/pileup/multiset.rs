@@ -1,0 +1,167 @@
+//! A column in the code of Elias and Fano, in which a cell can be looked up without decoding those
+//! before it.
+//!
+//! Each cell is listed as often as it counts. The low `shift` bits of each member are kept as they
+//! are. The high bits name its *bucket*, and the buckets' sizes follow in unary: a one for each
+//! member, and a zero to end each bucket. So bucket `n` begins after the `n`th zero, and counting
+//! the bits of whole words gets there fast. The price is up to half a bit more for each member than
+//! a Rice code of the gaps takes.
+
+use super::Column;
+use super::bits::{Reader, STEP, Writer};
+
+/// A shorter column is soon decoded whole.
+const MIN_CELLS: usize = 96;
+
+pub struct Multiset<'a> {
+    members: usize,
+    /// The even cell at or before the least member, which is subtracted from all.
+    first: usize,
+    shift: u32,
+    lows: Reader<'a>,
+}
+
+impl<'a> Multiset<'a> {
+    /// The best `shift` for a column, unless it is short, or its repeats would take over about a
+    /// bit for each cell.
+    pub fn shift_for(Column { cells, counts }: &Column) -> Option<u32> {
+        if cells.len() < MIN_CELLS {
+            return None;
+        }
+        let members = counts.iter().fold(0, |sum, count| sum + count.min(&(1 << 32)));
+        let span = u64::from(cells[cells.len() - 1] - cells[0]);
+        let shift = (span / members).max(1).ilog2();
+        let repeats = members - cells.len() as u64;
+        (repeats * u64::from(shift + 1) <= cells.len() as u64).then_some(shift)
+    }
+
+    pub fn write(column: &Column, shift: u32, out: &mut Writer<'_>) {
+        let (first, members) = (column.cells[0] & !1, column.counts.iter().sum());
+        out.golomb(members, 8);
+        out.golomb((first / 2).into(), 5);
+        out.put(shift.into(), 4);
+        // Each member as a Rice code whose unary part is the step from the bucket before.
+        let (mut codes, mut written, mut bucket) = (vec![0; members as usize + 4], 0, 0);
+        for (cell, count) in column.iter() {
+            let (member, count) = (cell - first, count as usize);
+            let low = member & ((1 << shift) - 1);
+            // Writing more than are needed saves a branch that is hard to predict.
+            codes[written..][..4].fill(low);
+            if count > 4 {
+                codes[written..][..count].fill(low);
+            }
+            codes[written] = member - bucket;
+            (written, bucket) = (written + count, member - low);
+        }
+        out.rices(shift, codes[..written].iter().map(|code| u32::from(*code)));
+    }
+
+    /// Reads the start of one. What is left of it is still in `bits`.
+    #[inline]
+    pub fn open(bits: &mut Reader<'a>) -> Option<Multiset<'a>> {
+        let members =
+            bits.golomb(8).filter(|members| *members <= bits.bits_left() as u64)? as usize;
+        let first = 2 * usize::from(u16::try_from(bits.golomb(5)?).ok()?);
+        Some(Multiset { members, first, shift: bits.take(4) as u32, lows: *bits })
+    }
+
+    pub fn members(&self) -> usize {
+        self.members
+    }
+
+    /// Visits each member, and moves `bits` past the last.
+    #[inline(always)]
+    pub fn for_each(&self, bits: &mut Reader<'_>, mut visit: impl FnMut(usize)) -> Option<()> {
+        let Multiset { members, first, shift, .. } = *self;
+        bits.rices(shift, members, |low, bucket| visit(first + (bucket << shift | low)))
+    }
+
+    /// Replaces `column`, and moves `bits` past the last member.
+    pub fn read_into(&self, column: &mut Column, bits: &mut Reader<'_>) -> Option<()> {
+        let Column { cells, counts } = column;
+        cells.resize(self.members, 0);
+        counts.resize(self.members, 0);
+        let (mut distinct, mut last, mut count) = (0, usize::MAX, 0);
+        self.for_each(bits, |cell| {
+            distinct += usize::from(cell != last);
+            count = count * u64::from(cell == last) + 1;
+            (cells[distinct - 1], counts[distinct - 1], last) = (cell as u16, count, cell);
+        })?;
+        cells.truncate(distinct);
+        counts.truncate(distinct);
+        u16::try_from(last).ok().map(drop)
+    }
+
+    /// Returns a function that counts an even cell and the one after it. It must be called with
+    /// cells that never fall.
+    #[inline]
+    pub fn pairs(&self) -> impl FnMut(usize) -> [u64; 2] {
+        let Multiset { members, first, shift, lows } = *self;
+        let mut sizes = lows;
+        sizes.skip(members * shift as usize);
+        // A place in `sizes`, and the zeros before it.
+        let (mut word_at, mut zeros_before) = (0, 0);
+        move |even| {
+            let Some(even) = even.checked_sub(first) else { return [0, 0] };
+            let bucket = even >> shift;
+            let at = loop {
+                let zeros = !sizes.peek_at(word_at) & ((1 << STEP) - 1);
+                match after_bits(zeros, bucket - zeros_before) {
+                    Ok(bits) => break word_at + bits,
+                    Err(all) => {
+                        (word_at, zeros_before) = (word_at + STEP as usize, zeros_before + all)
+                    }
+                }
+            };
+            let size_at = |at: usize, bucket: usize| {
+                let mut size = 0;
+                while sizes.peek_at(at + size).trailing_ones() == STEP {
+                    size += STEP as usize;
+                }
+                size += sizes.peek_at(at + size).trailing_ones() as usize;
+                // Whatever follows the last member is not ours.
+                size.min(members.saturating_sub(at - bucket))
+            };
+            let size = size_at(at, bucket);
+            if shift == 0 {
+                return [size as u64, size_at(at + size + 1, bucket + 1) as u64];
+            }
+            let mut counts = [0, 0];
+            for index in at - bucket..at - bucket + size {
+                let low = lows.peek_at(index * shift as usize) as usize & ((1 << shift) - 1);
+                counts[low % 2] += u64::from((bucket << shift | low & !1) == even);
+            }
+            counts
+        }
+    }
+}
+
+/// The fewest low bits of `word` that hold `wanted` ones, or else the number of its ones.
+#[inline(always)]
+fn after_bits(word: u64, wanted: usize) -> Result<usize, usize> {
+    const BYTES: u64 = u64::MAX / 0xff;
+    /// For each byte, the answer for each number of ones.
+    static IN_BYTE: [[u8; 9]; 256] = {
+        let (mut table, mut index) = ([[0; 9]; 256], 0);
+        while index < 256 * 8 {
+            let (byte, bit) = (index / 8, index % 8);
+            if byte >> bit & 1 == 1 {
+                table[byte][(byte & ((2 << bit) - 1) as usize).count_ones() as usize] =
+                    bit as u8 + 1;
+            }
+            index += 1;
+        }
+        table
+    };
+    // Each byte of `sums` counts the ones in that byte of the word and in those below it.
+    let pairs = word - (word >> 1 & (0x55 * BYTES));
+    let nibbles = (pairs & (0x33 * BYTES)) + (pairs >> 2 & (0x33 * BYTES));
+    let sums = ((nibbles + (nibbles >> 4)) & (0x0f * BYTES)).wrapping_mul(BYTES);
+    if wanted > (sums >> 56) as usize {
+        return Err((sums >> 56) as usize);
+    }
+    let has_enough = ((sums | (0x80 * BYTES)) - wanted as u64 * BYTES) & (0x80 * BYTES);
+    let skipped = has_enough.trailing_zeros() as usize & !7;
+    let (byte, before) = ((word >> skipped) as u8, (sums << 8 >> skipped) as u8);
+    Ok(skipped + usize::from(IN_BYTE[usize::from(byte)][wanted - usize::from(before)]))
+}
