@@ -42,6 +42,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [What the mappers of `variants` send](pileups.md), and [crowded windows](crowded-windows.md)
 - [Sites first](sites-first.md): sending only the counts that get a row
 - [The layout of waves and reducers](layout.md): many narrow waves, each with reducers of its own
+- [Unsorted reads](unsorted-reads.md), and [answering without decoding](looking-up-pileups.md)
 - [One stage or two](one-stage-or-two.md): whether any job became slower, and a gain that the planner misses
 - [Reading BAM and CRAM](reading-alignments.md), and [splitting text](splitting-text.md)
 - [CRAM at the speed of samtools](cram-speed.md)

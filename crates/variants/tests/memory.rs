@@ -1,6 +1,7 @@
 //! Extreme input stays within the budget, and takes work in proportion to its size. The counts are
 //! of the whole process, so the cases run one after another.
 
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use sluice_mapreduce::*;
 use sluice_protocol::MapOutputId;
 use sluice_variants::Variants;
@@ -44,7 +45,9 @@ fn open(folder: &Path) -> Box<dyn Job> {
     ];
     let options = registry.commands().remove(0).get_matches_from(words);
     let program = registry.prepare_for("variants", &options, &[]).unwrap();
-    registry.open(&program, &Host { roots: vec![folder.into()], ..Host::default() }).unwrap()
+    // With a cache, the reference is read from a file.
+    let cache = Cache::open(&folder.join("cache")).ok();
+    registry.open(&program, &Host { roots: vec![folder.into()], cache, ..Host::default() }).unwrap()
 }
 
 /// What it took to make the rows of one window, in both plans.
@@ -110,6 +113,31 @@ fn assemble_on_one_thread(job: &dyn Job, parts: &[PathBuf], folder: &Path) {
     pool.install(|| job.assemble(parts, folder)).unwrap();
 }
 
+/// Maps reads at random places of a genome that is larger than the budget. Returns the most that
+/// was held at once, and the bytes that were read from files.
+fn map_unsorted(reads: usize) -> (usize, usize) {
+    const BASES: usize = 2 * BUDGET;
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("ref.fa"), format!(">c\n{}\n", "A".repeat(BASES))).unwrap();
+    let (mut sam, mut rng) = (format!("@SQ\tSN:c\tLN:{BASES}\n"), StdRng::seed_from_u64(1));
+    for _ in 0..reads {
+        let (position, bases) = (rng.random_range(1..BASES), "A".repeat(100));
+        sam += &format!("r\t0\tc\t{position}\t60\t100M\t*\t0\t0\t{bases}\t*\n");
+    }
+    let (job, file) = (&*open(folder.path()), &sam.into_bytes());
+    // This packs the reference.
+    job.bound_hints();
+    let (workspace, file_bytes) =
+        (&Workspace::new(folder.path().into(), BUDGET), file.len() as u64);
+    let split =
+        InputSplit { name: "s", file, file_bytes, range: 0..file_bytes, first: None, workspace };
+
+    let (before, read_before) = (HELD.load(Relaxed), bytes_read_by_this_thread());
+    PEAK.store(before, Relaxed);
+    map(job, &split, Some(&PartitionBounds::default())).unwrap();
+    (PEAK.load(Relaxed) - before, bytes_read_by_this_thread() - read_before)
+}
+
 /// The number that a script prints.
 fn number_from(script: &str, folder: &Path) -> usize {
     let output = std::process::Command::new("sh").args(["-c", script]).current_dir(folder).output();
@@ -152,6 +180,11 @@ fn extremes_stay_within_the_budget() {
     const CONTIGS: usize = 200_000;
     let (peak, _) = count(CONTIGS, "4M");
     assert!(peak < BUDGET + 240 * CONTIGS, "many contigs: {peak} held");
+
+    // A block of the reference has 4 kB, so each that is read must serve several reads.
+    const READS: usize = 300_000;
+    let (peak, read_bytes) = map_unsorted(READS);
+    assert!(peak < BUDGET && read_bytes < 1000 * READS, "unsorted: {peak} held, {read_bytes} read");
 
     // The counts alone would take 400 MB.
     let snvs = (0..10_000).map(|read| (1 + read % 100 * 10, "10M\t*\t0\t0\tCCCCCCCCCC".into()));

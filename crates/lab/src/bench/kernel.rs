@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use serde_json::json;
 use sluice_cohort::{Cohort, Shape};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 /// The default memory budget, which all threads share.
@@ -34,7 +34,7 @@ pub(super) fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let together_cpu_s =
         pool.install(|| cohort.files.par_iter().map(inflate).sum::<Result<f64>>())?;
     eprintln!("running samtools");
-    let (mpileup_cpu_s, by_region_s) = pool.install(|| samtools(&cohort, cores))?;
+    let (mpileup_cpu_s, by_region_s) = pool.install(|| samtools(&cohort, cores, scratch))?;
     let tenfold =
         options.cohort(scratch, Shape { bytes: 10 * bytes, samples: 10 * samples, ..shape })?;
     let tenfold = count(&tenfold, cores)?;
@@ -54,13 +54,20 @@ pub(super) fn run(options: &Options, scratch: &Path) -> Result<Figures> {
 }
 
 /// The CPU time of a pileup of each whole contig, and the wall time of one by regions on a pool of
-/// so many threads. samtools is not charged for indexing, nor for turning its pileup into counts.
-fn samtools(cohort: &Cohort, cores: usize) -> Result<(f64, f64)> {
+/// so many threads. samtools is not charged for sorting or indexing, nor for turning its pileup into counts.
+fn samtools(cohort: &Cohort, cores: usize, scratch: &Path) -> Result<(f64, f64)> {
+    let folder = tempfile::tempdir_in(scratch)?;
+    let sorted_copy = |(number, file): (usize, &PathBuf)| {
+        let copy = folder.path().join(format!("{number}.bam")).display().to_string();
+        measure(None, &["samtools", "sort", "--write-index", "-o", &copy], &[file])?;
+        Ok(copy)
+    };
+    let files = cohort.files.par_iter().enumerate().map(sorted_copy).collect::<Result<Vec<_>>>()?;
     let reference = cohort.reference.display().to_string();
     let pile = |region: &String| {
         let words =
             ["samtools", "mpileup", "-B", "-A", "-x", "-d", "0", "-f", &reference, "-r", region];
-        Ok(measure(None, &words, &cohort.files)?.cpu_s)
+        Ok(measure(None, &words, &files)?.cpu_s)
     };
     let index = std::fs::read_to_string(format!("{reference}.fai"))?;
     let contig = |line: &str| {
@@ -82,10 +89,6 @@ fn samtools(cohort: &Cohort, cores: usize) -> Result<(f64, f64)> {
         );
     }
 
-    cohort
-        .files
-        .par_iter()
-        .try_for_each(|file| measure(None, &["samtools", "index"], &[file]).map(drop))?;
     let cpu_s = contigs.par_iter().map(pile).sum::<Result<f64>>()?;
     let began = Instant::now();
     regions.iter().par_bridge().map(pile).sum::<Result<f64>>()?;

@@ -4,21 +4,21 @@
 //! be in any cache. Reads that share a window share that cost. So that many fit, a read is kept
 //! without its name and tags, and with one bit for each quality.
 
-use super::compare::{LANES, below};
+use super::compare::{LANES, below, prefetch};
 use super::kernel::Kernel;
 use super::read::{Mate, Read};
 use crate::reference::Reference;
 use crate::window::{WIDTH, Window};
 use sluice_mapreduce::Result;
 
-/// This holds about 30 short reads for each window of the genome. More would only push the backlog
+/// This holds about 15 short reads for each window of the genome. More would only push the backlog
 /// itself out of the cache.
-const BYTES_PER_WINDOW: u64 = 4096;
+const BYTES_PER_WINDOW: u64 = 2048;
 const MIN_BYTES: usize = 256 << 10;
 const MAX_BYTES: usize = 256 << 20;
 
-/// So many reads are fetched from memory at once, so that their cache misses overlap.
-const TOUCH_BATCH: usize = 16;
+/// A read is fetched from memory while so many before it are counted.
+const PREFETCHED_READS: usize = 8;
 
 /// For each byte of a mask, eight bytes that are all ones where its bits are zero.
 static UNMASKED: [u64; 256] = {
@@ -100,37 +100,37 @@ impl<'a> Backlog<'a> {
         self.reads.extend([0; 2 * LANES]);
         // A quality that passes comes back as the least that does.
         let passing = u64::from_ne_bytes([self.min_baseq; 8]);
-        for batch in self.order.chunks(TOUCH_BATCH) {
-            let reads = batch.iter().map(|entry| &self.reads[*entry as u32 as usize..]);
-            std::hint::black_box(reads.clone().fold(0, |bits, it| bits ^ it[0] ^ it[64] ^ it[128]));
-            for bytes in reads {
-                let (numbers, rest) =
-                    bytes.as_chunks().0.split_first_chunk().expect("it was added");
-                let [contig, position, sample, flags, mate, template, length, operations] =
-                    numbers.map(u32::from_ne_bytes);
-                let (cigar, length) = (&rest[..operations as usize], length as usize);
-                let rest = &bytes[size_of_val(numbers) + size_of_val(cigar)..];
-                let (mask, packed) = rest.split_at(length.div_ceil(LANES) * LANES / 8);
-
-                let qualities = mask.iter().map(|bits| UNMASKED[usize::from(*bits)] & passing);
-                self.qualities.clear();
-                self.qualities.extend(qualities.map(u64::to_le_bytes));
-                self.qualities.extend([[0; 8]; LANES / 8]);
-                let read = Read {
-                    name: b"*",
-                    flags: flags as u16,
-                    mapq: 0,
-                    place: Some((contig, position)),
-                    mate: (mate != u32::MAX)
-                        .then_some(Mate { position: mate, template_length: template }),
-                    cigar,
-                    length,
-                    packed,
-                    qualities: self.qualities.as_flattened(),
-                    group: None,
-                };
-                kernel.add(&read, contig, position, sample)?;
+        let bytes_of = |entry: &u64| &self.reads[*entry as u32 as usize..];
+        for (index, entry) in self.order.iter().enumerate() {
+            if let Some(later) = self.order.get(index + PREFETCHED_READS) {
+                bytes_of(later).iter().step_by(64).take(3).for_each(prefetch);
             }
+            let bytes = bytes_of(entry);
+            let (numbers, rest) = bytes.as_chunks().0.split_first_chunk().expect("it was added");
+            let [contig, position, sample, flags, mate, template, length, operations] =
+                numbers.map(u32::from_ne_bytes);
+            let (cigar, length) = (&rest[..operations as usize], length as usize);
+            let rest = &bytes[size_of_val(numbers) + size_of_val(cigar)..];
+            let (mask, packed) = rest.split_at(length.div_ceil(LANES) * LANES / 8);
+
+            let qualities = mask.iter().map(|bits| UNMASKED[usize::from(*bits)] & passing);
+            self.qualities.clear();
+            self.qualities.extend(qualities.map(u64::to_le_bytes));
+            self.qualities.extend([[0; 8]; LANES / 8]);
+            let read = Read {
+                name: b"*",
+                flags: flags as u16,
+                mapq: 0,
+                place: Some((contig, position)),
+                mate: (mate != u32::MAX)
+                    .then_some(Mate { position: mate, template_length: template }),
+                cigar,
+                length,
+                packed,
+                qualities: self.qualities.as_flattened(),
+                group: None,
+            };
+            kernel.add(&read, contig, position, sample)?;
         }
         self.reads.clear();
         self.order.clear();

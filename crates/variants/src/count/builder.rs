@@ -204,6 +204,8 @@ struct CellCounter {
     carries: Vec<u16>,
     /// For a short log, a bit for each counter that is not zero.
     used: Vec<u64>,
+    /// The cells of those bits, ascending.
+    distinct: Vec<u16>,
 }
 
 impl CellCounter {
@@ -241,17 +243,24 @@ impl CellCounter {
             self.used[cell / 64] |= 1 << (cell % 64);
             used_words[cell / 64 / 64] |= 1 << (cell / 64 % 64);
         }
+        self.distinct.clear();
         for (group, mut words) in used_words.into_iter().enumerate() {
             // One loop for both levels, because a branch at the end of each word is unpredictable.
             while words != 0 {
                 let word = 64 * group + words.trailing_zeros() as usize;
                 let bits = &mut self.used[word];
-                let cell = (64 * word) as u16 + bits.trailing_zeros() as u16;
+                self.distinct.push((64 * word) as u16 + bits.trailing_zeros() as u16);
                 *bits &= *bits - 1;
                 words &= words - u64::from(*bits == 0);
-                let (track, count) = (track_of(cell), &mut self.counts[usize::from(cell)]);
-                columns[track as usize].push(cell - track.first(), std::mem::take(count).into());
             }
+        }
+        let mut rest = &self.distinct[..];
+        for (track, column) in Track::ALL.into_iter().zip(columns).rev() {
+            let cells;
+            (rest, cells) = rest.split_at(rest.partition_point(|cell| *cell < track.first()));
+            let take = |cell: &u16| u64::from(std::mem::take(&mut self.counts[usize::from(*cell)]));
+            column.cells.extend(cells.iter().map(|cell| cell - track.first()));
+            column.counts.extend(cells.iter().map(take));
         }
     }
 

@@ -37,6 +37,17 @@ pub fn below(bytes: &[u8], threshold: u8) -> u64 {
     compare(&[0; LANES / 2], bytes, &[0; _], threshold).low_quality
 }
 
+/// Begins to fetch a byte from memory, without waiting for it.
+#[inline]
+pub fn prefetch(_byte: &u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has this instruction, and it changes nothing but the cache.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(_byte).cast());
+    }
+}
+
 fn padded<const N: usize>(bytes: &[u8]) -> [u8; N] {
     let (mut array, length) = ([0; N], bytes.len().min(N));
     array[..length].copy_from_slice(&bytes[..length]);

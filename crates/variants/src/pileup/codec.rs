@@ -17,6 +17,8 @@ const ORDER: [Track; 6] =
 
 /// Recoding takes as long as counting some dozens of reads does, which fewer pieces do not repay.
 const MIN_PIECES_TO_COMPACT: usize = 4;
+/// Nor do so few bytes.
+const MIN_BYTES_TO_COMPACT: usize = 256;
 /// While values are combined, they are recoded only if they have doubled and grown by this much.
 const MAX_LOOSE_BYTES: usize = 32 << 10;
 
@@ -31,7 +33,7 @@ pub fn combine(value: &mut Vec<u8>, other: &[u8]) -> Option<()> {
 pub fn compact(value: &mut Vec<u8>) -> Option<()> {
     let rests = std::iter::successors(split_piece(value), |(_, rest)| split_piece(rest));
     let has_many = rests.take(MIN_PIECES_TO_COMPACT).count() == MIN_PIECES_TO_COMPACT;
-    if has_many { recode(value) } else { Some(()) }
+    if has_many && value.len() >= MIN_BYTES_TO_COMPACT { recode(value) } else { Some(()) }
 }
 
 fn recode(value: &mut Vec<u8>) -> Option<()> {

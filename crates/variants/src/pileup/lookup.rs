@@ -92,9 +92,9 @@ impl<'a> Lookup<'a> {
             let (tally, end) = (&pair[0], pair[1].first_allele);
             add(&mut blanks, tally.blanks);
             let mut site = Site { depth: blanks, reference: [0; 2] };
-            for strand in 0..2 {
-                add(&mut intervals[strand], tally.intervals[strand]);
-                let bases = intervals[strand].checked_sub(tally.holes[strand])?;
+            for (strand, intervals) in intervals.iter_mut().enumerate() {
+                add(intervals, tally.intervals[strand]);
+                let bases = intervals.checked_sub(tally.holes[strand])?;
                 site.reference[strand] = bases.checked_sub(tally.snvs[strand])?;
                 add(&mut site.depth, bases);
             }
