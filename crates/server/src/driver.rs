@@ -7,7 +7,6 @@
 
 use crate::Handle;
 use crate::leadership::ReplicatedMeta;
-use crate::pacing::Pacing;
 use rustc_hash::FxHashMap;
 use sluice_consensus::Proposer;
 use sluice_coordinator::{Change, Command, Event, Leader, SessionId};
@@ -24,8 +23,15 @@ const OUTBOX_MESSAGES: usize = 1 << 16;
 /// How often a slow commit is explained, in the log and to the clients.
 const EXPLANATION_INTERVAL: Duration = Duration::from_secs(5);
 
+/// What a session passes on.
+pub enum Arrival {
+    Message(ToLeader),
+    /// More of a long message.
+    Progress,
+    End,
+}
+
 pub struct Driver {
-    pub pacing: Pacing,
     leader: Leader,
     proposer: Proposer<ReplicatedMeta>,
     scheduler: Handle,
@@ -45,9 +51,8 @@ struct Session {
 
 impl Driver {
     pub fn new(leader: Leader, proposer: Proposer<ReplicatedMeta>, scheduler: Handle) -> Driver {
-        let (pacing, sessions, next_session, held, next_explanation) = Default::default();
+        let (sessions, next_session, held, next_explanation) = Default::default();
         Driver {
-            pacing,
             leader,
             proposer,
             scheduler,
@@ -70,7 +75,15 @@ impl Driver {
         (id, outgoing)
     }
 
-    pub fn received(&mut self, id: SessionId, message: ToLeader) {
+    pub fn arrived(&mut self, id: SessionId, arrival: Arrival) {
+        match arrival {
+            Arrival::Message(message) => self.received(id, message),
+            Arrival::Progress => self.handle(Event::Receiving(id)),
+            Arrival::End => self.forget(id),
+        }
+    }
+
+    fn received(&mut self, id: SessionId, message: ToLeader) {
         let Some(session) = self.sessions.get(&id) else { return };
         if matches!(message, ToLeader::Request(..)) {
             self.hold(id, Event::Received(id, message));
@@ -78,17 +91,8 @@ impl Driver {
             self.handle(Event::Received(id, message));
         } else {
             // It sent a report before it was welcomed.
-            self.close(id);
+            self.forget(id);
         }
-    }
-
-    pub fn receiving(&mut self, id: SessionId) {
-        self.handle(Event::Receiving(id));
-    }
-
-    pub fn close(&mut self, id: SessionId) {
-        self.forget(id);
-        self.run_commands();
     }
 
     pub fn tick(&mut self) {
@@ -127,15 +131,24 @@ impl Driver {
 
     fn handle(&mut self, event: Event) {
         self.leader.handle(now(), event);
-        self.run_commands();
     }
 
-    fn run_commands(&mut self) {
-        while let Some(command) = self.leader.poll() {
-            match command {
-                Command::Send(id, message) => self.send(id, message),
-                Command::Close(id) => drop(self.sessions.remove(&id)),
-                Command::Propose(change) => self.proposer.propose(change),
+    /// Carries out all that the events so far have caused. Each session is handed its messages in a
+    /// row, so that they leave in one packet.
+    pub fn run_commands(&mut self) {
+        while let Some(first) = self.leader.poll() {
+            let mut commands = vec![first];
+            commands.extend(std::iter::from_fn(|| self.leader.poll()));
+            commands.sort_by_key(|command| match command {
+                Command::Send(id, _) | Command::Close(id) => Some(*id),
+                Command::Propose(_) => None,
+            });
+            for command in commands {
+                match command {
+                    Command::Send(id, message) => self.send(id, message),
+                    Command::Close(id) => drop(self.sessions.remove(&id)),
+                    Command::Propose(change) => self.proposer.propose(change),
+                }
             }
         }
     }
@@ -153,7 +166,7 @@ impl Driver {
 
     fn forget(&mut self, id: SessionId) {
         if self.sessions.remove(&id).is_some_and(|session| session.known) {
-            self.leader.handle(now(), Event::Closed(id));
+            self.handle(Event::Closed(id));
         }
     }
 }

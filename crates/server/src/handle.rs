@@ -2,7 +2,7 @@
 
 use crate::Status;
 use crate::leadership::ReplicatedMeta;
-use crate::session::NewSession;
+use crate::session::{Caller, NewSession};
 use sluice_consensus::Member;
 use sluice_protocol::{FromLeader, Hello, Refusal, Reply, Request, Role};
 use std::sync::Arc;
@@ -67,8 +67,9 @@ impl Handle {
         let (name, machine) = (user.to_owned(), "scheduler".to_owned());
         let hello = Hello { name, machine, cluster: None, clock: sluice_wire::now(), worker: None };
         let (sender, reply) = oneshot::channel();
+        let caller = Caller::Local(Box::new(request), sender);
         // If it cannot be sent, or is dropped unanswered, `reply` says so.
-        let _ = self.new_sessions.send(NewSession::Local(hello, role, request, sender)).await;
+        let _ = self.new_sessions.send(NewSession { hello, role, caller }).await;
         reply.await.unwrap_or_else(|_| {
             let reason = match self.other_leader() {
                 Some(leader) => format!("this scheduler does not lead; ask the one at {leader}"),

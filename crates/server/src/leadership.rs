@@ -3,16 +3,14 @@
 
 use crate::Handle;
 use crate::driver::Driver;
-use crate::session::{self, NewSession};
+use crate::session::{Link, NewSession};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use sluice_consensus::{LeaderEvent, LeaderTerm, Member, State};
 use sluice_coordinator::{Admission, Change, Leader, MetaState, Settings};
-use sluice_wire::Security;
-use std::cell::RefCell;
+use sluice_wire::{Role, Security};
 use std::convert::Infallible;
 use std::io;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
@@ -23,6 +21,10 @@ use tokio::time::{MissedTickBehavior, interval};
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const REVOCATIONS_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_WAITING_SESSIONS: usize = 256;
+/// Sessions are not read while this many of their messages wait for the leader.
+const MAX_WAITING_MESSAGES: usize = 4096;
+/// The most messages that are handled before what they cause is sent.
+const MESSAGES_PER_ROUND: usize = 128;
 
 /// The metadata, as the state that Raft replicates.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -73,13 +75,14 @@ impl Leadership {
         self.handle.clone()
     }
 
-    pub async fn run(&mut self) -> Result<Infallible> {
+    /// Leads whenever it is elected, and serves the sessions on `threads`.
+    pub async fn run(&mut self, threads: &tokio::runtime::Handle) -> Result<Infallible> {
         loop {
             let (leader_term, meta) = self.await_election().await?;
             let term = leader_term.term();
             tracing::info!("leading in term {term}");
             self.handle.is_leader.store(true, Ordering::Relaxed);
-            let end = self.lead(leader_term, meta).await;
+            let end = self.lead(leader_term, meta, threads).await;
             self.handle.is_leader.store(false, Ordering::Relaxed);
             tracing::warn!("no longer leading in term {term}: {}", end?);
         }
@@ -103,6 +106,7 @@ impl Leadership {
         &mut self,
         mut leader_term: LeaderTerm<ReplicatedMeta>,
         meta: MetaState,
+        threads: &tokio::runtime::Handle,
     ) -> Result<io::Error> {
         self.security.revoke(meta.revoked());
         let leader = Leader::new(sluice_coordinator::LeaderInit {
@@ -114,9 +118,9 @@ impl Leadership {
             now: sluice_wire::now(),
             unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         });
-        let driver =
-            Rc::new(RefCell::new(Driver::new(leader, leader_term.proposer(), self.handle())));
-        let mut sessions = JoinSet::new();
+        let mut driver = Driver::new(leader, leader_term.proposer(), self.handle());
+        let (to_driver, mut inbox) = mpsc::channel(MAX_WAITING_MESSAGES);
+        let (mut sessions, mut arrived, pacing) = (JoinSet::new(), Vec::new(), Arc::default());
         let mut ticks = interval(TICK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -128,17 +132,31 @@ impl Leadership {
                         if let Change::Revoke(credentials) = &change {
                             self.security.revoke(credentials.iter().map(|it| it.serial));
                         }
-                        driver.borrow_mut().applied(change);
+                        driver.applied(change);
                     }
-                    Ok(LeaderEvent::QuorumConfirmed(asked)) => driver.borrow_mut().confirmed(asked),
+                    Ok(LeaderEvent::QuorumConfirmed(asked)) => driver.confirmed(asked),
                     Err(end) => return Ok(end),
                 },
-                _ = ticks.tick() => driver.borrow_mut().tick(),
+                _ = ticks.tick() => {
+                    // If this thread was held up, the nodes must not be taken for silent.
+                    let waiting = inbox.len();
+                    let waiting = std::iter::from_fn(|| inbox.try_recv().ok()).take(waiting);
+                    waiting.for_each(|(id, arrival)| driver.arrived(id, arrival));
+                    driver.tick();
+                }
                 Some(ended) = sessions.join_next() => ended?,
-                Some(new_session) = self.new_sessions.recv() => {
-                    sessions.spawn_local(session::serve(driver.clone(), new_session));
+                Some(NewSession { hello, role, caller }) = self.new_sessions.recv() => {
+                    let analyst = role == Role::Client;
+                    let analyst = analyst.then(|| (hello.name.clone(), Arc::clone(&pacing)));
+                    let (id, outgoing) = driver.open(hello, role);
+                    let link = Link { id, to_driver: to_driver.clone(), analyst };
+                    sessions.spawn_on(link.serve(caller, outgoing), threads);
+                }
+                _ = inbox.recv_many(&mut arrived, MESSAGES_PER_ROUND) => {
+                    arrived.drain(..).for_each(|(id, arrival)| driver.arrived(id, arrival));
                 }
             }
+            driver.run_commands();
         }
     }
 }

@@ -2,15 +2,14 @@
 //! makes every decision.
 //!
 //! ```text
-//! port ─► listener ─┬─ sessions ─► driver ◄─► Leader     the calling thread, and only this
-//!                   │                ▲ events  ▼ proposals
-//!                   └─ peers ──────► consensus           threads of its own
+//! port ─► listener ─┬─ sessions ◄─► driver ◄─► Leader
+//!                   │                 ▲ events  ▼ proposals
+//!                   └─ peers ───────► consensus
 //! ```
 //!
-//! A slot is idle from the moment a transfer ends until the next grant arrives. So one thread reads
-//! the report, decides, and writes the grant, without passing it to another thread on the way. TLS
-//! handshakes and Raft each have their own threads, so that many nodes reconnecting at once delay
-//! neither grants nor heartbeats.
+//! The calling thread runs the driver and the leader, and makes no system call for a session.
+//! Sessions have threads of their own, which encrypt, compress and encode. So have TLS handshakes and
+//! Raft, so that many nodes reconnecting at once delay neither grants nor heartbeats.
 
 mod config;
 mod driver;
@@ -33,7 +32,9 @@ use std::path::Path;
 use std::sync::Arc;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::task::LocalSet;
+
+/// A message costs its session about twice what it costs the leader, so more would be idle.
+const MAX_SESSION_THREADS: usize = 3;
 
 /// Runs a scheduler until the process is told to end, or the scheduler fails.
 pub fn serve(config: Config, admission: fn() -> Box<dyn Admission>) -> Result<()> {
@@ -56,6 +57,7 @@ pub struct Scheduler {
     leadership: leadership::Leadership,
     network: Runtime,
     _raft: Runtime,
+    sessions: Runtime,
     _lock: File,
 }
 
@@ -74,7 +76,9 @@ impl Scheduler {
             );
         }
         let member = Arc::new(Member::open(consensus)?);
-        let (network, raft) = (runtime("network")?, runtime("raft")?);
+        let (network, raft) = (runtime("network", 2)?, runtime("raft", 2)?);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let sessions = runtime("sessions", (cores - 1).clamp(1, MAX_SESSION_THREADS))?;
         network.spawn(leadership::follow_revocations(member.clone(), security.clone()));
         let leadership = leadership::Leadership::new(
             member,
@@ -95,7 +99,7 @@ impl Scheduler {
                 .serve(listener),
         );
         tracing::info!("scheduler {} listens on {address}", config.id);
-        Ok(Scheduler { leadership, network, _raft: raft, _lock: lock })
+        Ok(Scheduler { leadership, network, _raft: raft, sessions, _lock: lock })
     }
 
     /// A handle through which other parts of this process can make requests.
@@ -111,17 +115,21 @@ impl Scheduler {
     /// Gives this thread to the scheduler until `stop` is ready, or the scheduler fails.
     pub fn run_until(mut self, stop: impl Future<Output = ()>) -> Result<()> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        LocalSet::new().block_on(&runtime, async {
+        runtime.block_on(async {
             tokio::select! {
-                failure = self.leadership.run() => failure.map(|never| match never {}),
+                failure = self.leadership.run(self.sessions.handle()) => failure.map(|never| match never {}),
                 () = stop => Ok(()),
             }
         })
     }
 }
 
-fn runtime(name: &str) -> Result<Runtime> {
-    Ok(Builder::new_multi_thread().worker_threads(2).thread_name(name).enable_all().build()?)
+fn runtime(name: &str, threads: usize) -> Result<Runtime> {
+    Ok(Builder::new_multi_thread()
+        .worker_threads(threads)
+        .thread_name(name)
+        .enable_all()
+        .build()?)
 }
 
 fn lock(folder: &Path) -> Result<File> {

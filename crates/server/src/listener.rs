@@ -6,10 +6,10 @@
 //! counted apart, so that none of them can shut another out.
 
 use crate::Handle;
-use crate::session::{Connection, NewSession};
+use crate::session::{Caller, Connection, NewSession};
 use sluice_protocol::{FromLeader, Hello, SESSION_TIMEOUT};
 use sluice_wire::{
-    Identity, MAX_FRAME_BYTES, Opening, Role, Security, framed, move_to_current_runtime,
+    Identity, MAX_FRAME_BYTES, Opening, Role, Security, compress, framed, move_to_current_runtime,
 };
 use sluice_wire::{PerUser, Unauthenticated, accept_all};
 use std::io;
@@ -101,7 +101,12 @@ impl Listener {
         let greeted = framed::<Opening, FromLeader>(stream, MAX_FRAME_BYTES);
         let (mut receiver, mut sender) = timeout(SESSION_TIMEOUT, greeted).await??;
         receiver.share_budget(budget);
-        match timeout(OPENING_TIMEOUT, receiver.recv_unless_silent(SESSION_TIMEOUT)).await?? {
+        let opening =
+            timeout(OPENING_TIMEOUT, receiver.recv_unless_silent(SESSION_TIMEOUT)).await??;
+        if let Opening::Session(Hello { worker: Some(_), .. }) = opening {
+            compress(&mut receiver, &mut sender)?;
+        }
+        match opening {
             Opening::Peer | Opening::Relay(..)
                 if identity.as_ref().is_some_and(|caller| caller.role != Role::Scheduler) =>
             {
@@ -132,11 +137,10 @@ impl Listener {
                     permits.push(permit(&self.node_sessions)?);
                 }
                 let receiver = receiver.retype(MAX_FRAME_BYTES);
-                let new_session =
-                    NewSession::Remote(hello, role, Connection { receiver, sender, permits });
+                let caller = Caller::Remote(Box::new(Connection { receiver, sender, permits }));
                 self.scheduler
                     .new_sessions
-                    .send(new_session)
+                    .send(NewSession { hello, role, caller })
                     .await
                     .map_err(|_| io::Error::other("shutting down"))
             }

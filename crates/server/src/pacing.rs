@@ -7,25 +7,27 @@
 
 use rustc_hash::FxHashMap;
 use sluice_protocol::Time;
+use std::sync::Mutex;
 use std::time::Duration;
 
 /// Estimates of the work of reading and decoding.
 const PER_MESSAGE: Duration = Duration::from_micros(2);
 const PER_BYTE: Duration = Duration::from_nanos(5);
-/// One user gets one part in this many of the thread's time.
+/// One user gets one part in this many of one thread's time.
 const TIME_SHARE: u32 = 5;
 /// How much work a user who has been idle may cause at once. It covers the largest message twice.
 const BURST: Duration = Duration::from_millis(700);
 
 /// When each user will have paid off the work so far.
 #[derive(Default)]
-pub struct Pacing(FxHashMap<String, Time>);
+pub struct Pacing(Mutex<FxHashMap<String, Time>>);
 
 impl Pacing {
     /// Charges for a message, and returns how long to wait before reading the next.
-    pub fn charge(&mut self, now: Time, user: &str, bytes: usize) -> Duration {
+    pub fn charge(&self, now: Time, user: &str, bytes: usize) -> Duration {
         let work = PER_MESSAGE + PER_BYTE * u32::try_from(bytes).unwrap_or(u32::MAX);
-        let paid_off = self.0.entry(user.to_owned()).or_default();
+        let mut users = self.0.lock().expect("nothing panics under this lock");
+        let paid_off = users.entry(user.to_owned()).or_default();
         *paid_off = (*paid_off).max(now) + work * TIME_SHARE;
         (*paid_off - now).saturating_sub(BURST * TIME_SHARE)
     }

@@ -6,7 +6,7 @@
 //! one is called only once.
 
 use crate::session::Welcomed;
-use crate::{MAX_FRAME_BYTES, Role, Security, Session, at, framed, now};
+use crate::{MAX_FRAME_BYTES, Role, Security, Session, at, compress, framed, now};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{FromLeader, Hello, MissingSchedulers, NoLeader, Term};
 use std::collections::{HashMap, HashSet};
@@ -238,6 +238,9 @@ impl Caller {
         // If this fails, the read below says why: a refusal may be waiting there.
         let _ =
             to_leader.send(&Opening::Session(Hello { clock: now(), ..self.hello.clone() })).await;
+        if self.hello.worker.is_some() {
+            compress(&mut from_leader, &mut to_leader)?;
+        }
         match from_leader.recv().await.map_err(|error| at(address, error))? {
             FromLeader::Welcome { cluster, term, socket_limits, epoch } => {
                 Ok(Answer::Welcome(Box::new(Welcomed {

@@ -5,8 +5,11 @@
 //! follow, each a little-endian `u32` length and one message in that version's
 //! [`encoding`](sluice_protocol::encoding). The length is not trusted: memory grows only with the
 //! bytes that have arrived.
+//!
+//! After a worker's hello, the frames of both directions are [compressed](compress).
 
 use crate::Stream;
+use crate::compression::{Compressor, Decompressor};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sluice_protocol::encoding::{Version, Versions, decode, encode_into};
@@ -58,8 +61,8 @@ pub async fn framed_with<In, Out>(
     if write.write_all(&greeting(versions)).await.is_ok() {
         let _ = write.flush().await;
     }
-    let mut inbox =
-        Inbox { read, buffer: Vec::new(), taken: 0, heard: Instant::now(), share: None };
+    let (buffer, taken, share, decompressor) = Default::default();
+    let mut inbox = Inbox { read, buffer, taken, heard: Instant::now(), share, decompressor };
     let version = loop {
         match parse_greeting(&inbox.buffer)? {
             Some(theirs) => break versions.negotiate(theirs)?,
@@ -67,12 +70,22 @@ pub async fn framed_with<In, Out>(
         }
     };
     inbox.taken = GREETING.len();
-    let sender =
-        Sender { write, buffer: Vec::new(), sent: 0, version, failure: None, kind: PhantomData };
+    let (buffer, sent, failure, compressor) = Default::default();
+    let outbox = Outbox { write, buffer, sealed: 0, sent, failure, compressor };
+    let sender = Sender { outbox, version, kind: PhantomData };
     Ok((
         Receiver { inbox, max_frame_bytes, last_frame_bytes: 0, version, kind: PhantomData },
         sender,
     ))
+}
+
+/// Compresses all further frames, in both directions. The other end must do the same, after the same
+/// messages.
+pub fn compress<In, Out>(receiver: &mut Receiver<In>, sender: &mut Sender<Out>) -> io::Result<()> {
+    let (inbox, outbox) = (&mut receiver.inbox, &mut sender.outbox);
+    inbox.decompressor = Some(Decompressor::new(inbox.buffer.split_off(inbox.taken))?);
+    (outbox.compressor, outbox.sealed) = (Some(Compressor::new()?), outbox.buffer.len());
+    Ok(())
 }
 
 /// Hands both halves of a connection over to the current runtime, whose thread then wakes for it
@@ -81,9 +94,9 @@ pub fn move_to_current_runtime<In, Out>(
     mut receiver: Receiver<In>,
     mut sender: Sender<Out>,
 ) -> io::Result<(Receiver<In>, Sender<Out>)> {
-    let mut stream = receiver.inbox.read.unsplit(sender.write);
+    let mut stream = receiver.inbox.read.unsplit(sender.outbox.write);
     stream.move_to_current_runtime()?;
-    (receiver.inbox.read, sender.write) = tokio::io::split(stream);
+    (receiver.inbox.read, sender.outbox.write) = tokio::io::split(stream);
     Ok((receiver, sender))
 }
 
@@ -115,13 +128,11 @@ impl<In: DeserializeOwned> Receiver<In> {
                 self.last_frame_bytes = body.len();
                 return decode(self.version, body).map(Some);
             }
-            if self.unfinished_bytes() > 0 {
-                let heard = self.inbox.heard;
-                if heard - *first_heard.get_or_insert(heard) >= PROGRESS_INTERVAL {
-                    return Ok(None);
-                }
+            if first_heard.is_some_and(|first| self.inbox.heard - first >= PROGRESS_INTERVAL) {
+                return Ok(None);
             }
             self.inbox.read_more().await?;
+            first_heard.get_or_insert(self.inbox.heard);
         }
     }
 
@@ -194,6 +205,7 @@ struct Inbox {
     heard: Instant,
     /// A permit for each byte of the buffer beyond [`KEPT_BYTES`], if there is a budget.
     share: Option<OwnedSemaphorePermit>,
+    decompressor: Option<Decompressor>,
 }
 
 impl Inbox {
@@ -234,7 +246,15 @@ impl Inbox {
         }
         self.settle_share()?;
         self.buffer.reserve(READ_BYTES);
-        match self.read.read_buf(&mut self.buffer).await {
+        let mut arrived = &mut self.buffer;
+        if let Some(decompressor) = &mut self.decompressor {
+            if decompressor.decompress(arrived)? {
+                return Ok(());
+            }
+            arrived = &mut decompressor.input;
+            arrived.reserve(READ_BYTES);
+        }
+        match self.read.read_buf(arrived).await {
             Ok(1..) => self.heard = Instant::now(),
             Err(error) if error.kind() != ErrorKind::UnexpectedEof => return Err(error),
             _ => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the other end hung up")),
@@ -267,53 +287,37 @@ fn parse_greeting(received: &[u8]) -> io::Result<Option<Versions>> {
 
 /// The outgoing half of a connection.
 pub struct Sender<Out> {
-    write: WriteHalf<Stream>,
-    buffer: Vec<u8>,
-    /// How much of the buffer has been written.
-    sent: usize,
+    outbox: Outbox,
     version: Version,
-    /// Why a message could not be encoded. Nothing may follow the gap.
-    failure: Option<io::Error>,
     kind: PhantomData<fn(&Out)>,
 }
 
 impl<Out: Serialize> Sender<Out> {
     /// Adds a message to those that the next [`flush`](Self::flush) writes together.
     pub fn feed(&mut self, message: &Out) {
-        let start = self.buffer.len();
-        self.buffer.extend([0; LENGTH_BYTES]);
-        let encoded = encode_into(self.version, message, &mut self.buffer);
-        let (length, body) = self.buffer[start..].split_at_mut(LENGTH_BYTES);
+        let Outbox { buffer, failure, .. } = &mut self.outbox;
+        let start = buffer.len();
+        buffer.extend([0; LENGTH_BYTES]);
+        let encoded = encode_into(self.version, message, buffer);
+        let (length, body) = buffer[start..].split_at_mut(LENGTH_BYTES);
         match encoded.and_then(|()| u32::try_from(body.len()).map_err(io::Error::other)) {
             Ok(bytes) => length.copy_from_slice(&bytes.to_le_bytes()),
-            Err(error) => self.failure = Some(error),
+            Err(error) => *failure = Some(error),
         }
     }
 
     /// Writes all that was fed. If the call is cancelled, the next one carries on.
     pub async fn flush(&mut self) -> io::Result<()> {
-        if let Some(error) = &self.failure {
-            return Err(io::Error::new(error.kind(), format!("cannot send a message: {error}")));
-        }
-        while self.sent < self.buffer.len() {
-            match self.write.write(&self.buffer[self.sent..]).await? {
-                0 => return Err(ErrorKind::WriteZero.into()),
-                written => self.sent += written,
-            }
-        }
-        self.sent = 0;
-        self.buffer.clear();
-        self.buffer.shrink_to(KEPT_BYTES);
-        self.write.flush().await
+        self.outbox.flush().await
     }
 
     /// Like [`flush`](Self::flush), but fails with `TimedOut` if no byte is taken for `stall`. A
     /// large message on a slow link is not a stall.
     pub async fn flush_unless_stalled(&mut self, stall: Duration) -> io::Result<()> {
         loop {
-            let unsent = self.buffer.len() - self.sent;
+            let sent = self.outbox.sent;
             match timeout(stall, self.flush()).await {
-                Err(_) if self.buffer.len() - self.sent < unsent => {}
+                Err(_) if self.outbox.sent != sent => {}
                 flushed => return flushed?,
             }
         }
@@ -329,7 +333,39 @@ impl<Out: Serialize> Sender<Out> {
 impl<Out> Sender<Out> {
     /// Goes on with another kind of message.
     pub fn retype<Next>(self) -> Sender<Next> {
-        let Sender { write, buffer, sent, version, failure, .. } = self;
-        Sender { write, buffer, sent, version, failure, kind: PhantomData }
+        Sender { outbox: self.outbox, version: self.version, kind: PhantomData }
+    }
+}
+
+struct Outbox {
+    write: WriteHalf<Stream>,
+    buffer: Vec<u8>,
+    /// How much of the buffer is in the form in which it is written, and how much has been written.
+    sealed: usize,
+    sent: usize,
+    /// Why a message could not be encoded. Nothing may follow the gap.
+    failure: Option<io::Error>,
+    compressor: Option<Compressor>,
+}
+
+impl Outbox {
+    async fn flush(&mut self) -> io::Result<()> {
+        if let Some(error) = &self.failure {
+            return Err(io::Error::new(error.kind(), format!("cannot send a message: {error}")));
+        }
+        if let Some(compressor) = &mut self.compressor {
+            compressor.compress(&mut self.buffer, self.sealed)?;
+        }
+        self.sealed = self.buffer.len();
+        while self.sent < self.sealed {
+            match self.write.write(&self.buffer[self.sent..]).await? {
+                0 => return Err(ErrorKind::WriteZero.into()),
+                written => self.sent += written,
+            }
+        }
+        (self.sealed, self.sent) = (0, 0);
+        self.buffer.clear();
+        self.buffer.shrink_to(KEPT_BYTES);
+        self.write.flush().await
     }
 }

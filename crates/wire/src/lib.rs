@@ -12,6 +12,7 @@
 mod accept;
 mod authority;
 mod clock;
+mod compression;
 mod dialer;
 mod frame;
 mod identity;
@@ -27,7 +28,8 @@ pub use authority::{Authority, DEFAULT_LIFETIME, describe_credential};
 pub use clock::{instant, now};
 pub use dialer::{Dialer, Opening};
 pub use frame::{
-    GREETING, MAX_FRAME_BYTES, Receiver, Sender, framed, framed_with, move_to_current_runtime,
+    GREETING, MAX_FRAME_BYTES, Receiver, Sender, compress, framed, framed_with,
+    move_to_current_runtime,
 };
 pub use identity::Identity;
 pub use security::{Security, SecurityArgs};

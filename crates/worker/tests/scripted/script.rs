@@ -95,11 +95,12 @@ impl Rig {
     pub async fn called(&self) -> Call {
         let (tcp, _) = timeout(TIMEOUT, self.listener.accept()).await.unwrap().unwrap();
         let (stream, _) = Security::plaintext(false).accept(tcp).await.unwrap();
-        let (mut ups, downs) =
+        let (mut ups, mut downs) =
             framed::<Opening, FromLeader>(stream, MAX_FRAME_BYTES).await.unwrap();
         let Opening::Session(hello) = ups.recv().await.unwrap() else {
             panic!("a worker is no peer")
         };
+        sluice_wire::compress(&mut ups, &mut downs).unwrap();
         Call { hello, ups: ups.retype(MAX_FRAME_BYTES), downs }
     }
 
