@@ -199,6 +199,8 @@ pub const MAX_CHAINED_AT_SENDER: usize = 2;
 /// the leader. Longer transfers gain little from a fast hand-off, and a chained transfer reserves
 /// its sender's port while it waits.
 pub const CHAIN_QUEUED_MS: u64 = 150;
+/// One slot in this many is given only to transfers that have shown that they can connect.
+pub const SPARE_SLOT_IN: u32 = 8;
 /// After this long a chain gives up its slot, for other receivers and for transfers that cannot be
 /// chained.
 pub const CHAIN_TURN_MS: u64 = 500;

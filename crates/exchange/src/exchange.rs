@@ -8,6 +8,7 @@ use crate::connect;
 use crate::hand_off::HandOff;
 use crate::lease::{Grantor, lease};
 use crate::pool::{ConnectionPool, MAX_INCOMING, within_file_limit};
+use crate::reports::Reports;
 use crate::socket::open_window;
 use crate::transfer::{ConnectMode, Transfer};
 use sluice_protocol::{End, PeerId, Prepare, SocketLimits, Ticket, TransferId, TransferOrder};
@@ -60,7 +61,7 @@ impl Exchange {
         let expiring = pool.clone();
         let expiry = self.runtime.spawn(async move { expiring.expire().await });
         *self.table.lock() = Some(Attachment {
-            uplink,
+            reports: Reports::new(uplink),
             socket_limits,
             sending: HandOff::default(),
             receiving: HandOff::default(),
@@ -117,7 +118,6 @@ impl Exchange {
             }
         };
         let (grantor, lease) = lease();
-        let (uplink, socket_limits) = (attachment.uplink.clone(), attachment.socket_limits);
         let transfer = Transfer {
             id,
             end: prepare.end,
@@ -129,8 +129,8 @@ impl Exchange {
                 End::Sender => attachment.sending.clone(),
                 End::Receiver => attachment.receiving.clone(),
             },
-            uplink,
-            socket_limits,
+            reports: attachment.reports.clone(),
+            socket_limits: attachment.socket_limits,
             store: self.store.clone(),
         };
         let task = self.runtime.spawn(async move {
@@ -158,7 +158,7 @@ pub(crate) struct Table {
 }
 
 struct Attachment {
-    uplink: Uplink,
+    reports: Reports,
     socket_limits: SocketLimits,
     sending: HandOff,
     receiving: HandOff,

@@ -21,7 +21,12 @@ impl HandOff {
     /// Says that this transfer's last byte has come, and returns whether a chained transfer waits.
     pub fn pass(&self, drained: TransferId) -> bool {
         self.drained.send_replace(Some(drained));
-        self.drained.receiver_count() > 0
+        self.waiting() > 0
+    }
+
+    /// How many chained transfers wait for their turn.
+    pub fn waiting(&self) -> usize {
+        self.drained.receiver_count()
     }
 
     /// Says that this transfer will never start.
@@ -37,8 +42,11 @@ impl HandOff {
     }
 
     /// Waits until `ahead` has been skipped, which it may have been already.
-    pub fn stranded_by(&self, ahead: TransferId) -> impl Future<Output = ()> {
-        wait_for(self.skipped.subscribe(), ahead)
+    pub async fn stranded_by(&self, ahead: Option<TransferId>) {
+        match ahead {
+            Some(ahead) => wait_for(self.skipped.subscribe(), ahead).await,
+            None => std::future::pending().await,
+        }
     }
 }
 

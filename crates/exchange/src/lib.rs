@@ -20,6 +20,7 @@
 //! | `transfer` | what a sender and a receiver do, step by step |
 //! | `lease` | where a `Grant` value comes from, and when it ends |
 //! | `hand_off` | how a node passes a slot along a transfer chain |
+//! | `reports` | what the leader is told, and when |
 //! | `socket` | the socket, which cannot be read or written without a `Grant` |
 //! | `packing` | items, as a stream of bytes |
 //! | `disk` | the threads that make blocking calls, away from the socket |
@@ -33,6 +34,7 @@ mod item_store;
 mod lease;
 mod packing;
 mod pool;
+mod reports;
 mod socket;
 mod transfer;
 

@@ -11,12 +11,11 @@ use crate::hand_off::HandOff;
 use crate::lease::{Grant, PendingGrant};
 use crate::packing::{Packer, Unpacker, packed_bytes};
 use crate::pool::ConnectionPool;
+use crate::reports::Reports;
 use crate::socket::DataSocket;
 use crate::{ItemStore, TransferError};
-use sluice_protocol::{
-    Behind, End, Item, PeerId, SocketLimits, Ticket, ToLeader, TransferEvent, TransferId,
-};
-use sluice_wire::{Security, Uplink};
+use sluice_protocol::{Behind, End, Item, PeerId, SocketLimits, Ticket, TransferEvent, TransferId};
+use sluice_wire::Security;
 use std::io::ErrorKind;
 use std::pin::pin;
 use std::sync::Arc;
@@ -32,6 +31,10 @@ const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long `Drained` may be delayed so that it can be sent together with `Stored`, if the slot has
 /// already passed to a chained transfer.
 const REPORT_DELAY: Duration = Duration::from_millis(5);
+
+/// While a chain has this many transfers waiting, the leader need not hear at once that there is room
+/// for another. It takes the leader and the ends about three round trips to add one.
+const WELL_SUPPLIED: usize = 4;
 
 /// The runtime's timers are no finer.
 const MIN_PROGRESS_EVERY: Duration = Duration::from_millis(1);
@@ -52,7 +55,7 @@ pub(crate) struct Transfer {
     pub hand_off: HandOff,
     pub pool: Arc<ConnectionPool>,
     pub table: Arc<Table>,
-    pub uplink: Uplink,
+    pub reports: Reports,
     pub socket_limits: SocketLimits,
     pub store: Arc<dyn ItemStore>,
 }
@@ -219,6 +222,11 @@ impl Transfer {
         if has_successor {
             // No slot waits for this report, so it may as well go with the next.
             kept = timeout(REPORT_DELAY, &mut keeping).await.ok();
+            if kept == Some(Ok(())) && self.hand_off.waiting() >= WELL_SUPPLIED {
+                let events = [TransferEvent::Drained, TransferEvent::Stored];
+                self.reports.send_soon(self.id, events).await;
+                return Ok(());
+            }
             self.tell(TransferEvent::Drained);
         }
         match kept {
@@ -259,7 +267,7 @@ impl Transfer {
 
     /// The transfer from which this end hands the slot on to this one.
     fn ahead(&self) -> Option<TransferId> {
-        self.behind.filter(|behind| behind.at == self.end).map(|behind| behind.ahead)
+        self.behind.filter(|behind| behind.at == self.end)?.ahead
     }
 
     /// Runs `waiting` to its end. But the end that hands the slot on skips a chained transfer if
@@ -269,7 +277,9 @@ impl Transfer {
         waiting: impl Future<Output = Result<T, TransferError>>,
     ) -> Result<Option<T>, TransferError> {
         let mut waiting = pin!(waiting);
-        let Some(ahead) = self.ahead() else { return waiting.await.map(Some) };
+        let Some(Behind { ahead, .. }) = self.behind.filter(|behind| behind.at == self.end) else {
+            return waiting.await.map(Some);
+        };
         tokio::select! {
             biased;
             outcome = &mut waiting => outcome.map(Some),
@@ -385,6 +395,6 @@ impl Transfer {
     }
 
     fn tell(&self, event: TransferEvent) {
-        self.uplink.send(ToLeader::Transfer(self.id, event));
+        self.reports.send(self.id, event);
     }
 }

@@ -18,7 +18,8 @@
 //! ```
 //!
 //! If the two share their sender instead, the clear-to-send comes at once, and the sender waits
-//! until it has the receipt for the one ahead.
+//! until it has the receipt for the one ahead. A short transfer that finds a slot idle is chained
+//! behind nothing, which saves it the round trip of `Ready` and `Grant`.
 //!
 //! A grant is not a token that could be forged or replayed: each end hears it from the leader
 //! itself.
@@ -128,15 +129,15 @@ pub struct Prepare {
     pub peer: Option<PeerId>,
     /// What moves.
     pub items: Vec<Item>,
-    /// If this transfer is chained, the one whose slot it takes over.
+    /// If this transfer is chained, its place in the chain.
     pub behind: Option<Behind>,
 }
 
 /// A transfer's place in a chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Behind {
-    /// The transfer ahead of it.
-    pub ahead: TransferId,
+    /// The transfer ahead of it. There is none if it was given an idle slot.
+    pub ahead: Option<TransferId>,
     /// The end that the two have in common, which hands the slot on.
     pub at: End,
 }

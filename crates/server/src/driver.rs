@@ -52,15 +52,7 @@ struct Session {
 impl Driver {
     pub fn new(leader: Leader, proposer: Proposer<ReplicatedMeta>, scheduler: Handle) -> Driver {
         let (sessions, next_session, held, next_explanation) = Default::default();
-        Driver {
-            leader,
-            proposer,
-            scheduler,
-            sessions,
-            next_session,
-            held,
-            next_explanation,
-        }
+        Driver { leader, proposer, scheduler, sessions, next_session, held, next_explanation }
     }
 
     /// Opens a session, and returns what is to be sent on it. That ends when the leader closes the

@@ -79,7 +79,7 @@ fn side_of(end: End) -> usize {
 
 impl Transfer {
     fn ahead(&self) -> Option<TransferId> {
-        self.behind.map(|behind| behind.ahead)
+        self.behind?.ahead
     }
 }
 
@@ -137,8 +137,11 @@ impl World {
                     hand_off.waiting.push(id);
                     let skip_after =
                         LeaseTerms::new(self.settings.port_rate).socket_limits.skip_after();
-                    let timeout =
-                        if Some(ahead) == hand_off.skipped { Duration::ZERO } else { skip_after };
+                    let timeout = if ahead.is_some() && ahead == hand_off.skipped {
+                        Duration::ZERO
+                    } else {
+                        skip_after
+                    };
                     self.on(node, timeout, move |world| world.skip_unless_cleared(id, shared));
                 }
                 if let [Some(sender), Some(receiver)] = ends
@@ -243,7 +246,7 @@ impl World {
         waiting.retain(|id| open.get(id).is_some_and(|transfer| transfer.ends[side].is_some()));
         let is_due = |id: &mut TransferId| {
             let transfer @ Transfer { is_connected, ends, .. } = &open[id];
-            transfer.ahead() == *passed_by
+            transfer.ahead().is_none_or(|ahead| Some(ahead) == *passed_by)
                 && *is_connected
                 && ends[RECEIVER].and_then(|end| end.lease) > Some(self.now)
         };

@@ -142,6 +142,7 @@ impl Security {
     pub async fn connect(&self, address: &str, expect: Role) -> io::Result<Stream> {
         let call = async {
             let tcp = self.open(address).await?;
+            resend_promptly(&tcp);
             let Some(tls) = self.tls() else {
                 return Ok(Stream(Transport::Plain(tcp)));
             };
@@ -174,6 +175,7 @@ impl Security {
     ) -> io::Result<(Stream, Option<Identity>)> {
         in_time(async {
             self.admit(&tcp)?;
+            resend_promptly(&tcp);
             let Some(tls) = self.tls() else {
                 return Ok((Stream(Transport::Plain(tcp)), None));
             };
@@ -251,4 +253,11 @@ fn peer(connection: &CommonState) -> io::Result<Identity> {
 
 fn denied(why: impl Into<String>) -> io::Error {
     io::Error::new(ErrorKind::PermissionDenied, why.into())
+}
+
+/// Has TCP resend a lone packet at even intervals. They would otherwise double, and four losses in a
+/// row would end a healthy node's session.
+fn resend_promptly(tcp: &TcpStream) {
+    // If this fails, the connection is only less hardy.
+    _ = socket2::SockRef::from(tcp).set_tcp_thin_linear_timeouts(true);
 }

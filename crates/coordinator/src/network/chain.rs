@@ -12,6 +12,9 @@
 //! its kernel has sent the last byte, since a packet that was lost would then overlap the next
 //! transfer.
 //!
+//! While slots are plentiful, a short transfer begins its chain as soon as it is prepared. It waits
+//! for a clear-to-send like the rest, so its slot is not lost if its sender never connects.
+//!
 //! The leader cannot know which member is sending. It holds the slot and the shared port until each
 //! member has drained, has been *skipped*, or has come to the end of its grace period. The shared
 //! end skips a chained transfer whose turn does not come in time, so that one stalled transfer does
@@ -30,6 +33,9 @@ pub(super) struct TransferChain {
     pub route: Route,
     /// The end that all members share. The second member decides it.
     pub shared: Option<End>,
+    /// Whether the first transfer was granted before it had connected, so that it too waits for a
+    /// clear-to-send.
+    pub began_at_once: bool,
     /// The members that have not ended, in order, with their sizes.
     members: VecDeque<(TransferId, u64)>,
     last: TransferId,
@@ -47,6 +53,7 @@ impl TransferChain {
         TransferChain {
             route,
             shared: None,
+            began_at_once: false,
             members,
             last: first,
             joined_bytes: bytes,
@@ -78,7 +85,7 @@ impl TransferChain {
         self.shared = Some(at);
         self.members.push_back((id, bytes));
         self.joined_bytes += bytes;
-        Behind { ahead: std::mem::replace(&mut self.last, id), at }
+        Behind { ahead: Some(std::mem::replace(&mut self.last, id)), at }
     }
 
     /// Whether this member waits for a turn that will never come.
@@ -91,9 +98,10 @@ impl TransferChain {
         self.members.retain(|(member, _)| *member != id);
     }
 
-    /// Whether this node hands the slot on, and so can vouch that a member has not started.
-    pub fn may_skip(&self, node: NodeId) -> bool {
-        self.shared.is_some_and(|at| self.route.end(at).node == node)
+    /// Whether this node starts the member, and so can vouch that it has not.
+    pub fn may_skip(&self, node: NodeId, is_first: bool) -> bool {
+        let at = if is_first { self.began_at_once.then_some(End::Receiver) } else { self.shared };
+        at.is_some_and(|at| self.route.end(at).node == node)
     }
 
     /// Removes a member that was skipped. Returns whether its turn had come.
@@ -125,6 +133,6 @@ impl TransferChain {
     }
 }
 
-fn lasts_ms(bytes: u64, port_rate: u64) -> u64 {
+pub(super) fn lasts_ms(bytes: u64, port_rate: u64) -> u64 {
     bytes.saturating_mul(1000) / port_rate
 }

@@ -80,7 +80,7 @@ impl Scenario {
             self.table.fill(self.now);
             match self.table.poll() {
                 Some(Action::Prepare { id, behind: Some(Behind { ahead, .. }), .. }) => {
-                    self.chained.push((id, ahead))
+                    self.chained.extend(ahead.map(|ahead| (id, ahead)))
                 }
                 Some(Action::Prepare { id, route, .. }) => {
                     self.table.handle_event(self.now, route.to.node, id, TransferEvent::Ready)

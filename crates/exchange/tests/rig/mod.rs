@@ -170,7 +170,7 @@ impl Node {
             ticket: TICKET,
             peer: self.peer,
             items: items.to_vec(),
-            behind: behind.map(|ahead| Behind { ahead, at: self.chains_at }),
+            behind: behind.map(|ahead| Behind { ahead: Some(ahead), at: self.chains_at }),
         };
         self.exchange.order(TransferOrder::Prepare(prepare));
     }

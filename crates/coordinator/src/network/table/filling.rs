@@ -15,12 +15,7 @@ impl SlotTable {
 
         for _ in 0..self.admission.grants(self.slots, self.counts()) {
             let Some((id, _)) = self.ready.pop_front() else { break };
-            let Batch { route, bytes, failures, .. } = self.transfers[&id].batch;
-            self.chains.insert(id, TransferChain::new(route, id, bytes));
-            // A transfer that has broken before may break again, and strand those chained behind
-            // it.
-            self.growing.extend((failures == 0).then_some(id));
-            self.grant(now, id, id, until);
+            self.begin_chain(now, id, until);
         }
         while self.counts().total() < limits.total {
             let is_under_way = |flow| {
@@ -40,18 +35,45 @@ impl SlotTable {
             ) else {
                 break;
             };
-            self.connecting += 1;
-            self.prepare(now, batch, None, limits);
+            if self.may_begin_at_once(&batch, limits) {
+                let behind = Behind { ahead: None, at: End::Receiver };
+                let id = self.prepare(now, batch, Some(behind), limits);
+                self.begin_chain(now, id, until);
+                self.chain(id).began_at_once = true;
+            } else {
+                self.connecting += 1;
+                self.prepare(now, batch, None, limits);
+            }
         }
         while let Some(chain) = self.growing.pop() {
             for at in [End::Receiver, End::Sender] {
                 while let Some(batch) = self.next_for_chain(chain, at, limits) {
-                    let id = self.prepare(now, batch, Some((chain, at)), limits);
+                    let id = TransferId(self.next_id);
+                    let behind = self.chain(chain).join(id, at, batch.bytes);
+                    self.prepare(now, batch, Some(behind), limits);
                     self.grant(now, id, chain, until);
                 }
             }
         }
         self.time_grants(now);
+    }
+
+    /// Whether a batch is granted before it has connected. That saves a round trip, but an end that
+    /// is dead then holds a slot, so the last few are never used in this way.
+    fn may_begin_at_once(&self, batch: &Batch, limits: Limits) -> bool {
+        limits.chained > 0
+            && self.idle_slots() > self.slots.div_ceil(SPARE_SLOT_IN) as usize
+            && lasts_ms(batch.bytes, self.port_rate) < CHAIN_QUEUED_MS
+            && batch.failures == 0
+            && !(batch.route.involves_client() || batch.route.is_loan())
+    }
+
+    fn begin_chain(&mut self, now: Time, id: TransferId, until: Time) {
+        let Batch { route, bytes, failures, .. } = self.transfers[&id].batch;
+        self.chains.insert(id, TransferChain::new(route, id, bytes));
+        // A transfer that has broken before may break again, and strand those chained behind it.
+        self.growing.extend((failures == 0).then_some(id));
+        self.grant(now, id, id, until);
     }
 
     fn next_for_chain(&mut self, chain: ChainId, at: End, limits: Limits) -> Option<Batch> {
@@ -79,7 +101,7 @@ impl SlotTable {
         &mut self,
         now: Time,
         batch: Batch,
-        joins: Option<(ChainId, End)>,
+        behind: Option<Behind>,
         limits: Limits,
     ) -> TransferId {
         let id = TransferId(self.next_id);
@@ -87,9 +109,8 @@ impl SlotTable {
         let Batch { route: Route { flow, purpose, from, to }, bytes, .. } = batch;
         let (from, to) = (from.node.0, to.node.0);
         flow.span(id).in_scope(|| tracing::debug!(?purpose, from, to, bytes, "prepared"));
-        let behind = joins.map(|(chain, at)| self.chain(chain).join(id, at, batch.bytes));
         // A chain holds its shared port only once.
-        let shared = behind.map(|behind| behind.at);
+        let shared = behind.and_then(|behind| behind.ahead.and(Some(behind.at)));
         if shared != Some(End::Sender) {
             self.out_of.hold(batch.route.from.port, limits.out_of_port);
         }

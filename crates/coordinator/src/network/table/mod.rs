@@ -4,7 +4,7 @@ mod clients;
 mod filling;
 mod timing;
 
-use super::chain::{ChainId, TransferChain};
+use super::chain::{ChainId, TransferChain, lasts_ms};
 use super::fair_queue::{FairQueue, UserId};
 use super::port_speeds::PortSpeeds;
 use super::topology::PortUse;
@@ -202,7 +202,7 @@ impl SlotTable {
                 }
             }
             (TransferEvent::Skipped, &mut Phase::Granted { chain, .. })
-                if self.chains[&chain].may_skip(node) =>
+                if self.chains[&chain].may_skip(node, id == chain) =>
             {
                 // Like a drained transfer, it has nothing in the switch, so it needs no grace
                 // period.
