@@ -95,6 +95,10 @@ impl Route {
         std::iter::once(from).chain((to != from).then_some(to))
     }
 
+    fn ports(&self) -> [Port; 2] {
+        [self.from.port, self.to.port]
+    }
+
     fn end(&self, end: End) -> Endpoint {
         match end {
             End::Sender => self.from,

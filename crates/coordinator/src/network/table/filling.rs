@@ -59,12 +59,14 @@ impl SlotTable {
     }
 
     /// Whether a batch is granted before it has connected. That saves a round trip, but an end that
-    /// is dead then holds a slot, so the last few are never used in this way.
+    /// is dead then holds a slot and its ports for a grace period. So both ends must have done well
+    /// last time, and the last few slots are never used in this way.
     fn may_begin_at_once(&self, batch: &Batch, limits: Limits) -> bool {
         limits.chained > 0
             && self.idle_slots() > self.slots.div_ceil(SPARE_SLOT_IN) as usize
             && lasts_ms(batch.bytes, self.port_rate) < CHAIN_QUEUED_MS
             && batch.failures == 0
+            && batch.route.ports().iter().all(|port| self.sound.contains(*port))
             && !(batch.route.involves_client() || batch.route.is_loan())
     }
 

@@ -7,7 +7,7 @@ mod timing;
 use super::chain::{ChainId, TransferChain, lasts_ms};
 use super::fair_queue::{FairQueue, UserId};
 use super::port_speeds::PortSpeeds;
-use super::topology::PortUse;
+use super::topology::{PortSet, PortUse};
 use super::*;
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
@@ -40,6 +40,8 @@ pub struct SlotTable {
     connecting: usize,
     out_of: PortUse,
     into: PortUse,
+    /// The ports whose last transfer got through.
+    sound: PortSet,
     actions: VecDeque<Action>,
     timing: timing::Timing,
     speeds: PortSpeeds,
@@ -103,6 +105,7 @@ impl SlotTable {
             connecting: 0,
             out_of: PortUse::default(),
             into: PortUse::default(),
+            sound: PortSet::default(),
             actions: VecDeque::new(),
             timing: Default::default(),
             speeds: PortSpeeds::new(port_rate),
@@ -268,6 +271,7 @@ impl SlotTable {
         self.chain(chain).leave(id);
         self.chain(chain).handed_on = now;
         self.growing.push(chain);
+        route.ports().into_iter().for_each(|port| self.sound.set(port, true));
         self.release(route, Some(chain));
     }
 
@@ -330,7 +334,7 @@ impl SlotTable {
                 {
                     // A slow transfer loses its lease only if another could use the slot. The
                     // threshold falls with each retry, and with a port that is known to be slow.
-                    let ports = [batch.route.from.port, batch.route.to.port];
+                    let ports = batch.route.ports();
                     let slow_rates = ports.iter().filter_map(|it| self.speeds.slow_rate(now, *it));
                     let rate = slow_rates.min().unwrap_or(self.port_rate);
                     let due_bytes =
@@ -446,6 +450,7 @@ impl SlotTable {
         let Transfer { batch, user, phase, .. } =
             self.transfers.remove(&id).expect("callers have looked it up");
         let route = batch.route;
+        route.ports().into_iter().for_each(|port| self.sound.set(port, false));
         match phase {
             Phase::Connecting => self.connecting -= 1,
             Phase::Ready => self.ready.retain(|(ready, _)| *ready != id),
