@@ -15,7 +15,7 @@ const ROWS_PER_BYTE: f64 = 3.88e-5;
 /// What a file answers for one row.
 const ANSWER_BYTES: f64 = 1.05;
 /// What a part holds for one row of one sample.
-const CELL_BYTES: f64 = 3.2;
+const CELL_BYTES: f64 = 1.05;
 /// A third of the samples are in lanes, of which they have three on average.
 const LANED_SHARE: f64 = 1.0 / 3.0;
 /// The share of a full packet that is payload.
@@ -90,6 +90,7 @@ impl NightlyJob {
             strategy: Strategy::Installments,
             straggling: 1.0,
             sickness: None,
+            loss: None,
             hot_share: 0.0,
             staged: Some(StagedWork {
                 stages: 2,
@@ -97,9 +98,10 @@ impl NightlyJob {
                 last_part: ANSWER_BYTES * rows * files / map_output_bytes,
                 rows,
                 broadcast_bytes_per_row: 1.6,
+                is_deterministic: true,
                 speedups: Speedups::MEASURED,
             }),
-            delivery_work: 0.3,
+            delivery_work: 0.9,
             unsorted_every: 20,
             overstated: 1.0,
             forced_plan: (None, None),
@@ -148,7 +150,7 @@ impl NightlyJob {
             load: Load {
                 input_bytes,
                 shuffle_bytes: input_bytes * 0.0345,
-                output_bytes: input_bytes * 0.002,
+                output_bytes: input_bytes * 0.0007,
             },
             file_bytes: benchmark.bytes_per_worker / u64::from(files),
             laned_share: 0.0,

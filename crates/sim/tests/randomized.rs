@@ -1,6 +1,6 @@
 //! Ten thousand randomized runs of each kind. To replay one with every event shown (add
-//! `EDGE_CASES=1`, `CORRUPTION=1`, `STAGES=1`, `ATTACHMENTS=1`, `LOST_HISTORY=1`, `UPGRADE=1` or
-//! `EXPORTS=1` for one of the other kinds):
+//! `EDGE_CASES=1`, `CORRUPTION=1`, `STAGES=1`, `RECOMPUTATION=1`, `ATTACHMENTS=1`,
+//! `LOST_HISTORY=1`, `UPGRADE=1` or `EXPORTS=1` for one of the other kinds):
 //!
 //! ```text
 //! SEED=17 cargo test --release -p sluice-sim --test randomized replays -- --nocapture
@@ -9,7 +9,8 @@
 use rayon::prelude::*;
 use sluice_sim::{
     Marks, run_with_attachments, run_with_corruption, run_with_edge_cases, run_with_exports,
-    run_with_faults, run_with_lost_history, run_with_stages, run_with_upgrade,
+    run_with_faults, run_with_lost_history, run_with_recomputation, run_with_rendering,
+    run_with_stages, run_with_upgrade,
 };
 use std::collections::BTreeMap;
 
@@ -97,6 +98,13 @@ fn every_promise_holds_when_jobs_have_stages() {
 }
 
 #[test]
+fn every_promise_holds_when_lost_map_outputs_are_recomputed() {
+    let rare =
+        ["a split was used from two map outputs", "wrong guess broke a map", "leader killed"];
+    check_all_seeds(run_with_recomputation, &rare);
+}
+
+#[test]
 fn every_promise_holds_when_jobs_have_attachments() {
     check_all_seeds(
         run_with_attachments,
@@ -130,15 +138,30 @@ fn every_promise_holds_when_workers_deliver_the_output() {
 }
 
 #[test]
+fn every_promise_holds_when_parts_are_rendered_before_the_commit() {
+    check_all_seeds(
+        run_with_rendering,
+        &[
+            "worker rendered a part before its commit",
+            "worker rendered a part for an export",
+            "worker delivered a part",
+            "export step outlived its session",
+        ],
+    );
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let simulate = match (setting("EDGE_CASES"), setting("CORRUPTION")) {
         (Some(_), _) => run_with_edge_cases,
         (_, Some(_)) => run_with_corruption,
         _ if setting("ATTACHMENTS").is_some() => run_with_attachments,
         _ if setting("STAGES").is_some() => run_with_stages,
+        _ if setting("RECOMPUTATION").is_some() => run_with_recomputation,
         _ if setting("LOST_HISTORY").is_some() => run_with_lost_history,
         _ if setting("UPGRADE").is_some() => run_with_upgrade,
         _ if setting("EXPORTS").is_some() => run_with_exports,
+        _ if setting("RENDERING").is_some() => run_with_rendering,
         _ => run_with_faults,
     };
     match setting("SEED") {
