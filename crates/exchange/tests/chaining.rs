@@ -187,3 +187,41 @@ async fn a_sender_skips_a_transfer_whose_turn_is_too_long_in_coming() {
     say(&mut ahead, b"ok").await;
     assert_eq!(chained.rest().await, []);
 }
+
+#[tokio::test]
+async fn a_transfer_that_is_chained_behind_nothing_needs_no_further_word_from_the_leader() {
+    let (sender, mut receiver, items) = (Node::new(), Node::new(), [blob(1, 1000)]);
+    receiver.prepare_in_chain(Some(None), ID, End::Receiver, None, &items);
+    sender.prepare_in_chain(Some(None), ID, End::Sender, Some(&receiver.address), &items);
+    [&sender, &receiver].iter().for_each(|node| node.grant(ID, far_future()));
+    assert_eq!([receiver.event().await, receiver.event().await], [Drained, Stored]);
+    assert!(receiver.has_exactly(&items));
+}
+
+#[tokio::test]
+async fn a_transfer_that_is_chained_behind_nothing_is_skipped_if_its_sender_does_not_call() {
+    let mut receiver = Node::new();
+    receiver
+        .new_session(SocketLimits { progress_every: Duration::from_millis(50), ..SOCKET_LIMITS });
+    receiver.prepare_in_chain(Some(None), ID, End::Receiver, None, &[blob(1, 1000)]);
+    receiver.grant(ID, far_future());
+    assert_eq!(receiver.event().await, Skipped);
+    assert_eq!(call(&receiver, ID, TICKET).await.rest().await, []);
+}
+
+#[tokio::test]
+async fn a_report_that_was_held_back_is_sent_even_if_its_chain_goes_no_further() {
+    let (mut receiver, mut ahead, _chained) = chain(far_future()).await;
+    for id in 3..9 {
+        let items = [blob(id, 1000)];
+        receiver.prepare_behind(
+            Some(TransferId(id - 1)),
+            TransferId(id),
+            End::Receiver,
+            None,
+            &items,
+        );
+    }
+    say(&mut ahead, &last_byte()).await;
+    assert_eq!([receiver.next().await, receiver.next().await], [(ID, Drained), (ID, Stored)]);
+}

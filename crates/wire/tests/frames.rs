@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use sluice_protocol::encoding::{Versions, decode, since};
 use sluice_protocol::*;
 use sluice_wire::{
-    GREETING, MAX_FRAME_BYTES, Opening, Receiver, Security, Stream, framed, framed_with,
+    GREETING, MAX_FRAME_BYTES, Opening, Receiver, Security, Stream, compress, framed, framed_with,
 };
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
@@ -65,6 +65,37 @@ fn frame(claimed_bytes: usize, body: &[u8]) -> Vec<u8> {
 
 fn opening(claimed_bytes: usize, body: &[u8]) -> Vec<u8> {
     [&GREETING[..], &frame(claimed_bytes, body)].concat()
+}
+
+#[tokio::test]
+async fn compressed_messages_arrive_whole_and_cannot_swell_past_the_limit() {
+    let (near, far) = connection().await;
+    let (near, _) = Security::plaintext(false).accept(near).await.unwrap();
+    let ends = tokio::join!(framed::<(), Vec<u8>>(near, 0), framed::<Vec<u8>, ()>(far, 1 << 20));
+    let ((mut unused, mut sender), (mut receiver, mut silent)) = (ends.0.unwrap(), ends.1.unwrap());
+    let mut random = StdRng::seed_from_u64(1);
+    let messages = [0, 1, 5000, 7, 900_000, 3].map(|bytes| {
+        Vec::from_iter((0..bytes).map(|at| if at % 5000 < 4000 { random.random() } else { 0 }))
+    });
+    let send = async {
+        // The first compressed bytes arrive together with the last plain ones.
+        sender.feed(&vec![1]);
+        compress(&mut unused, &mut sender).unwrap();
+        for message in &messages {
+            sender.send(message).await.unwrap();
+        }
+        sender.send(&vec![0; 32 << 20]).await.unwrap();
+    };
+    let receive = async {
+        assert_eq!(receiver.recv().await.unwrap(), [1]);
+        compress(&mut receiver, &mut silent).unwrap();
+        for message in &messages {
+            assert!(receiver.recv().await.unwrap() == *message);
+        }
+        assert!(receiver.recv().await.unwrap_err().to_string().contains("over the limit"));
+        assert!(receiver.unfinished_bytes() < 4 << 20);
+    };
+    tokio::join!(send, receive);
 }
 
 #[tokio::test]

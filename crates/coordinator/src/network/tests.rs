@@ -13,6 +13,8 @@ struct Scenario {
     granted: Vec<(TransferId, Route)>,
     /// Of those, the chained transfers, and the transfer that each is behind.
     chained: Vec<(TransferId, TransferId)>,
+    /// Whether a transfer has been chained behind nothing.
+    at_once: bool,
     outcomes: Vec<Outcome>,
     /// The size of what is wanted from now on.
     item_bytes: u64,
@@ -35,6 +37,7 @@ impl Scenario {
             now: Time(0),
             granted: Vec::new(),
             chained: Vec::new(),
+            at_once: false,
             outcomes: Vec::new(),
             item_bytes: RATE,
         }
@@ -80,6 +83,7 @@ impl Scenario {
             self.table.fill(self.now);
             match self.table.poll() {
                 Some(Action::Prepare { id, behind: Some(Behind { ahead, .. }), .. }) => {
+                    self.at_once |= ahead.is_none();
                     self.chained.extend(ahead.map(|ahead| (id, ahead)))
                 }
                 Some(Action::Prepare { id, route, .. }) => {
@@ -473,6 +477,43 @@ fn skipped_chained_transfers_need_no_grace_period_and_the_one_that_missed_its_tu
     let late =
         scenario.granted[3..].iter().find(|(_, route)| *route == scenario.granted[1].1).unwrap().0;
     assert!(scenario.chained.iter().all(|(chained, _)| *chained != late));
+}
+
+/// Whether a transfer is granted without having said that it is ready.
+fn is_granted_at_once(scenario: &mut Scenario, from: u32, to: u32) -> bool {
+    scenario.at_once = false;
+    scenario.want(1, from, to);
+    scenario.at_once
+}
+
+#[test]
+fn a_short_transfer_between_ports_that_did_well_is_granted_at_once_unless_slots_are_scarce() {
+    let mut scenario = Scenario { item_bytes: RATE / 100, ..Scenario::with_slots(3) };
+    for pair in 0..3 {
+        assert!(!is_granted_at_once(&mut scenario, pair, 10 + pair));
+        scenario.receiver_says(pair as usize, TransferEvent::Drained);
+    }
+    let at_once = [0, 1, 2].map(|pair| is_granted_at_once(&mut scenario, 10 + pair, pair));
+    assert_eq!(at_once, [true, true, false]);
+    (3..6).for_each(|nth| scenario.receiver_says(nth, TransferEvent::Drained));
+    scenario.item_bytes = RATE;
+    assert!(!is_granted_at_once(&mut scenario, 0, 10));
+}
+
+#[test]
+fn only_its_receiver_can_skip_a_transfer_that_was_granted_at_once() {
+    let mut scenario = Scenario { item_bytes: RATE / 100, ..Scenario::with_slots(3) };
+    scenario.want(1, 0, 1);
+    scenario.receiver_says(0, TransferEvent::Skipped);
+    assert_eq!(scenario.granted.len(), 1, "it waited for no clear-to-send, so it may have begun");
+    scenario.receiver_says(0, TransferEvent::Drained);
+    assert!(is_granted_at_once(&mut scenario, 0, 1));
+    scenario.sender_says(1, TransferEvent::Skipped);
+    assert_eq!(scenario.granted.len(), 2);
+    scenario.at_once = false;
+    scenario.receiver_says(1, TransferEvent::Skipped);
+    assert_eq!((scenario.granted.len(), scenario.table.counts().busy), (3, 1));
+    assert!(!scenario.at_once);
 }
 
 #[test]

@@ -163,6 +163,18 @@ impl Node {
         dial: Option<&str>,
         items: &[Item],
     ) {
+        self.prepare_in_chain(behind.map(Some), transfer, end, dial, items);
+    }
+
+    /// `place` is the transfer ahead, if this one is in a chain and is not its first.
+    pub fn prepare_in_chain(
+        &self,
+        place: Option<Option<TransferId>>,
+        transfer: TransferId,
+        end: End,
+        dial: Option<&str>,
+        items: &[Item],
+    ) {
         let prepare = Prepare {
             transfer,
             end,
@@ -170,7 +182,7 @@ impl Node {
             ticket: TICKET,
             peer: self.peer,
             items: items.to_vec(),
-            behind: behind.map(|ahead| Behind { ahead: Some(ahead), at: self.chains_at }),
+            behind: place.map(|ahead| Behind { ahead, at: self.chains_at }),
         };
         self.exchange.order(TransferOrder::Prepare(prepare));
     }
