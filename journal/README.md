@@ -14,6 +14,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [Hot sites, and cuts inside a window](hot-sites.md)
 - [Convoys](convoys.md): a hand-over without the leader, and why it gained nothing at first
 - [Kept connections](kept-connections.md): a handshake of 108 bytes, and why a connection must rest
+- [What a small transfer costs](control-traffic.md): compressed sessions, their own threads, and no gain in time
 - [Large options as attachments](attachments.md), and how a broadcast spreads
 - [A reference of human size](human-reference.md): packing it once, sending it on demand, and sparse reads
 - [Probing the switch](probing-the-switch.md)

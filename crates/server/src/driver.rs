@@ -24,6 +24,7 @@ const OUTBOX_MESSAGES: usize = 1 << 16;
 const EXPLANATION_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What a session passes on.
+#[allow(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum Arrival {
     Message(ToLeader),
     /// More of a long message.

@@ -63,9 +63,9 @@ impl Link {
                 }
             }
             Caller::Local(request, mut reply_to) => tokio::select! {
-                reply = self.ask(*request, outgoing) => {
-                    reply.map(|reply| reply_to.send(reply));
-                }
+                reply = self.ask(*request, outgoing) => if let Some(reply) = reply {
+                    _ = reply_to.send(reply);
+                },
                 () = reply_to.closed() => {}
             },
         }

@@ -10,7 +10,10 @@ fn with_small_files(count: usize) -> Scenario {
     let scenario = Scenario::of(shape);
     let folder = scenario.lab.input_dir(Node::Worker(0)).join("small");
     fs::create_dir(&folder).unwrap();
-    (0..count).for_each(|file| fs::write(folder.join(format!("{file}.txt")), "word\n").unwrap());
+    // The files differ, so that their hashes cannot be compressed.
+    for file in (0..count).map(|number| number.to_string()) {
+        fs::write(folder.join(&file).with_extension("txt"), &file).unwrap();
+    }
     scenario
 }
 
@@ -31,9 +34,9 @@ fn a_leader_on_a_slow_link_commits_a_large_adoption_and_says_what_takes_so_long(
 
 #[test]
 fn a_worker_whose_one_message_outlasts_the_session_timeout_is_not_dropped() {
-    let scenario = with_small_files(3000);
+    let scenario = with_small_files(8000);
     scenario.inflict([Fault::SlowLink(Node::Worker(0), Some(50_000))]);
     let began = std::time::Instant::now();
-    assert_eq!(scenario.ok("data adopt --timeout 2s small small")["files"], 3000);
+    assert_eq!(scenario.ok("data adopt --timeout 2s small small")["files"], 8000);
     assert!(began.elapsed() > sluice_protocol::SESSION_TIMEOUT, "the link was not slow");
 }

@@ -1,0 +1,57 @@
+# What a small transfer costs
+
+**The problem.** `congested-400` made about 75,000 transfers of 500 bytes, and 67 MB of control traffic: more than it shuffled.
+The leader's one thread also did TLS and the system calls of every session.
+
+## Where the bytes and the time went
+
+We recorded every message of the leader in `congested-400 --size 3GB --stages 2`, which made 55,000 transfers and 48.7 MB of control traffic.
+
+| | messages | MB |
+|---|---|---|
+| `Prepare` and `Grant` | 222,000 | 11.3 |
+| `Ready`, `Drained` and `Stored` | 113,000 | 1.4 |
+| maps, flushes, stage tasks and reduces, with their reports | 28,000 | 7.7 |
+| heartbeats and their answers | 82,000 | 0.8 |
+| Raft, adoption and the rest | | 3.3 |
+| **headers of IP, TCP and TLS, and bare acknowledgements** | | **24.2** |
+
+So half is the number of packets: each costs 74 bytes, and 52 more if nothing goes back with its acknowledgement. By that
+arithmetic heartbeats cost about 10 MB. In a plan of one stage, three transfers in five were not chained, and each of those took three more packets.
+A profile of the leader showed 43% of its time in the kernel, and no function of the planner over 2%.
+
+## What was built
+
+- **A worker's session is one zstd stream.** Replaying the record gave 21.9 MB plain, 14.6 with zstd and a window of 32 kB, and 13.4 with
+  deflate, whose state is larger. Shrinking each message by hand would have left about 17, and would have had to be kept up. Tickets are 3.5 MB of the rest.
+- **Sessions have threads of their own,** and the leader hands each all its messages of one round together.
+- **A short transfer that finds an idle slot is granted with its order,** and waits for a clear-to-send like any chained one. That saves `Ready`, a round trip and three packets.
+  The first version did so for any pair. A test then showed that a pair with no route held its ports for a grace period of two seconds, and not for a quarter of one. Now both ports'
+  last transfers must have got through.
+- **A receiver reports a well-supplied chain in batches.** When round trips are long, few transfers wait in the chain, and so nothing is held back.
+- **Lone control packets are resent at even intervals** (`TCP_THIN_LINEAR_TIMEOUTS`), since four doubled timeouts outlast a session. We did not measure this apart.
+
+## What it gained
+
+One run each, alternating, on a quiet 32-core machine, with every answer right and every peak within the slots:
+
+| before → after | seconds to the commit | control, MB | for each transfer, bytes | leader's CPU, s |
+|---|---|---|---|---|
+| `congested-400` | 69.8 → 70.4 | 66.8 → 55.2 | 920 → 713 | 18.5 → 30.7 |
+| `congested` at half scale, control through the switch | 26.0 → 26.1 | 6.6 → 5.2 | 1,184 → 918 | 2.3 → 3.7 |
+| `exchange`, 200 workers (slot use 0.989 → 0.988) | 88.1 → 89.2 | 30.5 → 27.5 | 764 → 688 | 12.0 → 19.5 |
+
+**No job got faster, and the target of 35 MB is missed.** It was a wrong guess that these slots waited for the leader: at 0.6 Mbit/s a transfer of 500 bytes needs
+8 ms of its port. What did change is the room on the leader's own thread. For 40,000 tiny transfers it used 1.1 to 1.3 s in place of 3.6 to 3.8, on a busy machine.
+The process as a whole uses half as much CPU again, and 0.2 MB more memory for each worker.
+
+## Not built
+
+| | |
+|---|---|
+| Receivers fetch, and bring the sender an order that the leader has signed | The sender would hear nothing from the leader, which saves about 190 bytes a transfer: the largest gain left. It turns round who calls whom, and changes the fencing and the meter. |
+| Several tiny transfers reserve one sender's port | Chains could be longer than six, and their batches larger. But two transfers could then cross one port at once, which the simulator checks against. |
+| A heartbeat every second | It saves about 5 MB, but a pause of 2 s would end a session, where it now takes 2.5. |
+| A broadcast that sends to three workers in a round | By arithmetic it saves six round trips in 27, for 200 workers. |
+
+A slot cannot carry more than one transfer in a round trip, since the next may start only when the last byte is known to have come. Beyond that, only fewer transfers help.
