@@ -1,6 +1,7 @@
 //! A staged job hides its exchanges behind the maps, and knows when it will end.
 
 use sluice_plan::{Load, Switch};
+use sluice_protocol::Purpose;
 use sluice_sim::{NightlyJob, StagedWork};
 
 /// A quarter of `congested`.
@@ -37,4 +38,19 @@ fn once_a_wave_is_reduced_a_wrong_first_guess_no_longer_spoils_the_estimate() {
         let expected_s = sample.at_s + sample.remaining_s.unwrap_or(0.0);
         assert!((expected_s / end_s - 1.0).abs() < 0.1, "{sample:?}, but it ended at {end_s} s");
     }
+}
+
+#[test]
+fn a_worker_that_is_lost_late_undoes_the_finished_waves_only_if_its_mapper_is_not_deterministic() {
+    let copied_per_byte = |is_deterministic, seed| {
+        let staged = congested().staged.map(|work| StagedWork { is_deterministic, ..work });
+        let forced_plan = (Some(2), Some(8));
+        let report =
+            NightlyJob { staged, forced_plan, loss: Some(0.98), ..congested() }.run(seed).report;
+        assert!(report.remapped_bytes > 0);
+        report.bytes[&Purpose::OutputCopy] as f64 / report.output_bytes as f64
+    };
+    let [kept, undone] =
+        [true, false].map(|it| (1..=4).map(|seed| copied_per_byte(it, seed)).sum::<f64>() / 4.0);
+    assert!(kept < 1.15 && undone > kept + 0.15, "each byte was copied {kept} or {undone} times");
 }
