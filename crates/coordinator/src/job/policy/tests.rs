@@ -139,22 +139,7 @@ fn idle_cluster() -> Cluster {
 
 fn running_job() -> JobCore {
     let program = Program::new(KIND, "");
-    let spec = JobSpec {
-        token: String::new(),
-        user: String::new(),
-        priority: 0,
-        program: program.clone(),
-        inputs: Vec::new(),
-        bound_hints: Vec::new(),
-        selectivity: Selectivity::default(),
-        strategy: Strategy::Installments,
-        split_bytes: None,
-        reducers: None,
-        staged: None,
-        stages: None,
-        waves: None,
-        copies: DEFAULT_COPIES,
-    };
+    let spec = JobSpec::new("", program.clone(), Vec::new());
     JobCore {
         id: JobId(1),
         spec: Arc::new(spec),
