@@ -11,7 +11,8 @@ use sluice_protocol::{Block, DataFile, Location, Part, Partition};
 /// A part for every partition, such that
 ///
 /// - all of the input is in map outputs, by splits whose records join up;
-/// - each part was made from exactly the segments that those have for its partition;
+/// - each part was made from exactly the segments that those have for its partition, or that
+///   they had when it was sealed;
 /// - the records that its reducer read have the count and checksum of those that the mappers wrote;
 /// - and it is synced on two machines.
 pub(super) struct VerifiedOutput(Vec<Part>);
@@ -38,7 +39,7 @@ pub(super) fn verify(
         return Verdict::NotYet;
     };
     parts.sort_by_key(|part| part.partition);
-    match parts.iter().find(|part| part.totals != last.partitions()[part.partition].totals()) {
+    match parts.iter().find(|part| !last.has_right_totals(part)) {
         Some(part) => Verdict::WrongTotals(*part),
         None => Verdict::Verified(VerifiedOutput(parts)),
     }

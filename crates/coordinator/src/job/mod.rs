@@ -28,7 +28,8 @@
 //!    deterministic mapper's may be [recomputed](input) instead, and each wave then reads either it
 //!    or its replacements.
 //! 3. A part counts only if its digest names exactly the map outputs in its partition, and its
-//!    record totals are the sum of theirs.
+//!    record totals are the sum of theirs. Once that has been checked, it may also count while its
+//!    wave's input stays the same.
 //! 4. In a plan of several stages, each stage maps each wave of each map output exactly once, and
 //!    its results count only while the broadcast that they were made with is the current one.
 //!

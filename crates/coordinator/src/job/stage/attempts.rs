@@ -11,6 +11,8 @@ use std::collections::BTreeMap;
 pub(in crate::job) struct ReduceAttempts {
     /// The oldest first. One at most is running.
     list: Vec<ReduceAttempt>,
+    /// The latest part that was seen to have exactly the partition's records.
+    pub seal: Option<Seal>,
     /// How many have failed, and how many of those for a missing or damaged segment.
     pub failures: u32,
     pub lost_segments: u32,
@@ -20,6 +22,13 @@ pub(in crate::job) struct ReduceAttempts {
     /// forgets such things sooner than a partition can try every worker, so without this it would
     /// go round the same few for ever.
     pub failed_deliveries: BTreeMap<NodeId, u32>,
+}
+
+/// A part, and the version and the digest that its wave had when it was checked.
+#[derive(Clone, Copy, PartialEq)]
+pub(in crate::job) struct Seal {
+    pub part: Part,
+    pub wave: (u64, u64),
 }
 
 #[derive(Clone, Copy, PartialEq)]

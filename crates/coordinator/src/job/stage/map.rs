@@ -46,6 +46,7 @@ impl Stage {
                 self.drop_task(cx, task);
             }
             self.waves[wave as usize].remove_source(id);
+            self.waves[wave as usize].version += u64::from(!is_replaced);
         }
     }
 

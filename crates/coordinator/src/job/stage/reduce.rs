@@ -3,9 +3,13 @@
 //!
 //! A partition is reduced once its wave is complete and all of its segments have arrived. A result
 //! counts only while its digest names exactly the segments that the partition now has.
+//!
+//! There is one exception. When a stage map has to be repeated for one partition, all partitions of
+//! its wave get other segments, which stand for the same input. So a part that has passed every check
+//! is *sealed*, and counts for as long as its wave has the same sources, or replacements of them.
 
 use super::Stage;
-use super::attempts::{BroadcastPart, ReduceAttempt, ReduceState};
+use super::attempts::{BroadcastPart, ReduceAttempt, ReduceState, Seal};
 use super::wave::WaveState;
 use crate::cluster::Cluster;
 use crate::job::context::Context;
@@ -39,16 +43,27 @@ impl Stage {
             && self.current_part(cluster, partition).is_none_or(|part| is_stranded(cluster, &part))
     }
 
-    /// A part that was made from exactly the segments now in the partition, and that is within
-    /// reach.
+    pub(super) fn sealed_part(&self, partition: Partition) -> Option<Part> {
+        let (seal, wave) = (self.partitions[partition].attempts.seal?, self.wave(partition));
+        (seal.wave == (wave.version, wave.digest)).then_some(seal.part)
+    }
+
+    /// Whether a current part was made from the records that the mappers wrote.
+    pub fn has_right_totals(&self, part: &Part) -> bool {
+        self.sealed_part(part.partition) == Some(*part)
+            || part.totals == self.partitions[part.partition].totals()
+    }
+
+    /// A part that is sealed or was made from exactly the segments now in the partition, and that is
+    /// within reach.
     pub fn current_part(&self, cluster: &Cluster, partition: Partition) -> Option<Part> {
         let is_in_reach = |part: &Part| {
             let mut holders = cluster.replicas().holders(part.blob).iter();
             holders.any(|holder| !cluster.workers().is_out_of_reach(cluster.now(), *holder))
         };
         let parts = self.partitions[partition].attempts.parts();
-        let current =
-            parts.filter(|part| part.digest == self.digest(partition) && is_in_reach(part));
+        let exact = parts.filter(|part| part.digest == self.digest(partition));
+        let current = exact.chain(self.sealed_part(partition)).filter(is_in_reach);
         current.min_by_key(|part| (!is_durable(cluster, part), is_stranded(cluster, part)))
     }
 
@@ -59,7 +74,7 @@ impl Stage {
 
     /// Takes a partition's next step, if it is ready for one.
     pub(super) fn advance(&mut self, cx: &mut Context, partition: Partition) {
-        if !self.wave(partition).is_complete {
+        if !self.wave(partition).is_complete && self.sealed_part(partition).is_none() {
             return;
         }
         if let Some(BroadcastPart { id, read, .. }) = self.current_broadcast_part(partition) {
@@ -69,7 +84,14 @@ impl Stage {
             }
             return;
         }
-        match self.current_part(cx.cluster, partition) {
+        let (part, wave) = (self.current_part(cx.cluster, partition), self.wave(partition));
+        if let Some(part) =
+            part.filter(|it| wave.is_complete && wave.is_mapped() && self.has_right_totals(it))
+        {
+            let seal = Seal { part, wave: (wave.version, wave.digest) };
+            self.partitions.attempts_mut(partition).seal = Some(seal);
+        }
+        match part {
             _ if !cx.job.is_running() => {}
             None => self.reduce_if_delivered(cx, partition),
             Some(part) if is_durable(cx.cluster, &part) => {
@@ -94,7 +116,9 @@ impl Stage {
 
     fn reduce_if_delivered(&mut self, cx: &mut Context, partition: Partition) {
         let (entry, digest) = (&self.partitions[partition], self.digest(partition));
-        let Some(reducer) = entry.reducer else { return };
+        let Some(reducer) = entry.reducer.filter(|_| self.wave(partition).is_complete) else {
+            return;
+        };
         if entry.undelivered > 0 || entry.attempts.running().is_some_and(|it| it.0.digest == digest)
         {
             return;

@@ -39,8 +39,12 @@ impl Stage {
         for (partition, reducer) in self.unmatched.remove(&id).unwrap_or_default() {
             self.take_received(cx, reducer, id, partition);
         }
-        if cx.job.is_running() {
-            segments.iter().for_each(|segment| self.send(cx, id, segment.partition));
+        for &Segment { partition, .. } in segments {
+            let is_done =
+                self.sealed_part(partition).is_some() && !self.wants_reduce(cx.cluster, partition);
+            if cx.job.is_running() && !is_done {
+                self.send(cx, id, partition);
+            }
         }
     }
 

@@ -21,6 +21,8 @@ pub(super) struct WaveState {
     /// What the stage before made of the wave, while that stage has a result.
     pub broadcast: Option<WaveBroadcast>,
     sources: BTreeMap<MapOutputId, Source>,
+    /// Grows whenever the records in the sources may have changed, which a replacement does not do.
+    pub version: u64,
     /// No entry is empty.
     pending: BTreeMap<NodeId, Pending>,
     missing: BTreeSet<MapOutputId>,
@@ -89,6 +91,7 @@ impl WaveState {
         let bytes = segments.iter().map(|segment| segment.bytes).fold(0, u64::saturating_add);
         let totals = segments.iter().map(|segment| segment.totals).sum();
         self.sources.insert(id, Source { worker, bytes, totals, task: None, is_lost: false });
+        self.version += u64::from(replaces.is_none_or(|lost| !self.sources.contains_key(&lost)));
         let task = replaces.and_then(|lost| self.task_of(lost));
         task.and_then(|task| self.tasks.get_mut(&task))
             .into_iter()
