@@ -26,10 +26,16 @@ has read the lost output, it counts as having read these replacements. Wherever 
 - The job must say that its mapper is deterministic. The leader cannot check that, since records are combined.
 - A map output with no closed wave is invalidated as before, because its input can then be cut afresh.
 
+**Sealing single parts** came second, because a test found 16% of the output copied again after a loss. If the lost
+worker had an uncopied part, its own stage map for that wave has to be repeated. That gives every partition of the
+wave other segments, and so made all of its parts stale. Now a part whose digest and totals have been checked is
+sealed with its wave's version, which grows with any change to the sources other than a replacement. This needs none
+of what sealing whole waves would have, since recomputation has already settled which records are repeats.
+
 ## Checks
 
 The simulator has a new kind of randomized run, with more workers lost just after a later stage has run on them.
 Its check follows splits instead of map outputs: each must be used exactly once in each of its partitions. In
 3,000 seeds a split was used from two map outputs 2,365 times. If replacements are read where the original was
 too, 418 of 1,000 seeds fail (`scripts/mutations/replacement-read-twice.patch`). If a replacement may begin at
-another record, 2 do.
+another record, 2 do. If a seal never expires, 41 do (`sealed-for-ever.patch`).
