@@ -80,6 +80,33 @@ class Cluster:
         self._ask(["data", "put"], [name, *listed], {"token": token})
         return f"data:{name}"
 
+    def add(
+        self,
+        name: str,
+        files: Place | Iterable[Place] = (),
+        *,
+        adopt: str | None = None,
+        replace: bool = False,
+        remove: Sequence[str] = (),
+        token: str | None = None,
+    ) -> None:
+        """Adds files to a data set, and takes out those in `remove`, in one step.
+
+        The files are uploaded, or with `adopt` are found below that folder on the workers. Jobs that
+        have already been submitted read the data set as it was.
+        """
+        listed = [files] if isinstance(files, (str, os.PathLike)) else files
+        options: dict[str, Option] = {"adopt": adopt, "replace": replace, "remove": remove, "token": token}
+        self._ask(["data", "add"], [name, *listed], options)
+
+    def drop(self, name: str, *files: str, token: str | None = None) -> None:
+        """Takes files out of a data set, in one step."""
+        self._ask(["data", "drop"], [name, *files], {"token": token})
+
+    def files(self, name: str) -> list[str]:
+        """The names of a data set's files."""
+        return [file["name"] for file in self._ask(["data", "ls"], [name])["files"]]
+
     def remove(self, name: str) -> None:
         """Deletes a data set, or with `"job-7"` an output."""
         self._ask(["data", "rm"], [name])

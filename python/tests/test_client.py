@@ -84,6 +84,15 @@ class Client(unittest.TestCase):
         self.cluster.unshare("data:odd", "bob")
         self.cluster.remove("odd")
 
+    def test_a_data_set_gains_and_loses_files(self):
+        for name in "abc":
+            Path(name).write_text(name)
+        words = self.cluster.put("words", "a")
+        self.cluster.add("words", ["b", "c"], remove=["a"])
+        self.cluster.drop("words", "b")
+        self.assertEqual(self.cluster.files("words"), ["c"])
+        self.assertEqual(rows(self.cluster.submit("wordcount", words).to_arrow()), [(b"c", 1)])
+
     def test_kmers_are_text_even_if_there_are_none(self):
         Path("reads.fa").write_text(">read\nAAAAC\n")
         some, none = (self.cluster.submit("kmers", "reads.fa", k=k).to_arrow() for k in (3, 9))

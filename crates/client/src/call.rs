@@ -254,6 +254,7 @@ fn changes_something(request: &Request) -> bool {
         | Put { .. }
         | Adopt { .. }
         | Remove(_)
+        | RemoveFiles { .. }
         | Configure(_)
         | Purge
         | Share(_)

@@ -129,23 +129,34 @@ impl Client {
         expect!(reply, Reply::Dataset(dataset, program) => (dataset, program))
     }
 
-    /// Makes a data set of the files that the workers have in `folder`, where they lie. Unless the
-    /// `options` say otherwise, it is refused while any worker is down, and every file is hashed to
-    /// prove that files of one name are copies. It waits for as long as that takes.
+    /// Makes a data set of the files that the workers have in `folder`, where they lie, or with an
+    /// `edit` adds them to one. Unless the `options` say otherwise, it is refused while any worker is
+    /// down, and every file is hashed to prove that files of one name are copies. It waits for as long
+    /// as that takes.
     pub async fn adopt(
         &mut self,
         name: &str,
         folder: &str,
         options: AdoptOptions,
+        edit: Option<Edit>,
         token: &str,
     ) -> Result<()> {
-        let request = Request::Adopt {
-            name: name.into(),
-            token: token.into(),
-            folder: folder.into(),
-            options,
-        };
+        let (name, token, folder) = (name.into(), token.into(), folder.into());
+        let request = Request::Adopt { name, token, folder, options, edit };
         done(self.call(request, Deadline::SinceContact).await?)
+    }
+
+    /// Takes files out of a data set, all or none.
+    pub async fn remove_files(
+        &mut self,
+        name: &str,
+        files: Vec<String>,
+        token: &str,
+    ) -> Result<()> {
+        done(
+            self.ask(Request::RemoveFiles { name: name.into(), token: token.into(), files })
+                .await?,
+        )
     }
 
     /// Deletes a data set. Adopted files stay where they are.

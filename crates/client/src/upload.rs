@@ -37,6 +37,31 @@ impl Client {
         copies: u8,
         token: &str,
     ) -> Result<()> {
+        self.upload(name, files, block_bytes, copies, token, None).await
+    }
+
+    /// Uploads files as [`Client::put`] does, and then adds them to the data set `name` in one step
+    /// with the rest of the `edit`.
+    pub async fn add(
+        &mut self,
+        name: &str,
+        files: &[LocalFile],
+        block_bytes: Option<u64>,
+        edit: Edit,
+        token: &str,
+    ) -> Result<()> {
+        self.upload(name, files, block_bytes, DEFAULT_COPIES, token, Some(edit)).await
+    }
+
+    async fn upload(
+        &mut self,
+        name: &str,
+        files: &[LocalFile],
+        block_bytes: Option<u64>,
+        copies: u8,
+        token: &str,
+        edit: Option<Edit>,
+    ) -> Result<()> {
         let names = names(files)?;
         let total_bytes = files.iter().map(|file| file.bytes).sum();
         let block_bytes = match block_bytes {
@@ -64,6 +89,7 @@ impl Client {
             files: listing,
             block_bytes,
             copies,
+            edit,
         };
         let items = Arc::new(UploadItems(upload.clone()));
         let call = self.call_with(|| request.clone(), Deadline::SinceContact, Some(items));

@@ -79,7 +79,7 @@ async fn only_a_change_that_was_sent_has_an_unknown_outcome() {
 #[tokio::test]
 async fn a_request_is_repeated_unchanged_until_it_is_answered() {
     let (mut client, heard) = leader(vec![None, later(), None, Some(Ok(Reply::Done))]).await;
-    client.adopt("reads", "/scratch", AdoptOptions::default(), "token").await.unwrap();
+    client.adopt("reads", "/scratch", AdoptOptions::default(), None, "token").await.unwrap();
     let heard = heard.lock().unwrap();
     assert!(heard.len() == 4 && heard.iter().all(|request| *request == heard[0]));
 }

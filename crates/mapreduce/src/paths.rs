@@ -50,6 +50,13 @@ impl Host {
         Err(Failure::Fatal(format!("{shown} {problem}")))
     }
 
+    /// Whether `path` leads to a place that the job may read, and nothing is there.
+    pub fn is_missing(&self, path: &Path) -> bool {
+        let mut real = PathBuf::new();
+        let found = self.resolve(path, &mut real);
+        found.is_err_and(|error| error.kind() == io::ErrorKind::NotFound) && self.is_shared(&real)
+    }
+
     /// Finds the open folder and the name in it that `path` leads to. Whether or not that succeeds,
     /// `real` is left at the last place that was looked at, and has no links.
     fn resolve(&self, path: &Path, real: &mut PathBuf) -> io::Result<(OwnedFd, OsString)> {

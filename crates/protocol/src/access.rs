@@ -69,6 +69,8 @@ pub enum Action {
     Read,
     /// Makes a data set.
     Write,
+    /// Adds, replaces or removes files of a data set.
+    Edit,
     /// Lets others use it.
     Share,
     /// Undoes that.

@@ -5,7 +5,7 @@ use crate::{BlobId, ContentHash};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// A named, immutable set of files.
+/// A named set of files. No file ever changes, but the set can be [edited](crate::Edit).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Dataset {
     /// Its name in the catalog. The output of job 7 is `job-7`.

@@ -5,7 +5,7 @@ use crate::{
     JobTrace, Program, Purpose, Serial, Sharing, Term, UploadFile,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,11 +31,22 @@ pub enum Request {
     Dataset(String),
     /// Upload files. Transfers follow on this session, and [`Reply::Done`] once every block is
     /// synced on `copies` machines. A repeat has the same `token`, and files of the same content.
-    Put { name: String, token: String, files: Vec<UploadFile>, block_bytes: u64, copies: u8 },
+    /// With an `edit`, they are added to a data set that exists, and get as many copies as it has.
+    Put {
+        name: String,
+        token: String,
+        files: Vec<UploadFile>,
+        block_bytes: u64,
+        copies: u8,
+        edit: Option<Edit>,
+    },
     /// Make a data set of what the workers have in `folder`, which is absolute or below one of
     /// their roots. Answered by [`Reply::Done`]. A repeat has the same `token` and `folder`, and
-    /// finds the same files there.
-    Adopt { name: String, token: String, folder: String, options: AdoptOptions },
+    /// finds the same files there. With an `edit`, they are added to a data set that exists.
+    Adopt { name: String, token: String, folder: String, options: AdoptOptions, edit: Option<Edit> },
+    /// Take these files out of a data set, all or none. Answered by [`Reply::Done`]. A repeat has the
+    /// same `token`.
+    RemoveFiles { name: String, token: String, files: Vec<String> },
     /// Send these blobs by transfers on this session. Answered by [`Reply::Done`] when all are
     /// stored.
     Fetch(Vec<BlobId>),
@@ -70,9 +81,22 @@ pub enum Request {
     Export(crate::Export),
 }
 
-/// The checks that an adoption is told to skip.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// What else happens to a data set in the one step in which it gains some files. Jobs that were
+/// accepted before that step read the data set as it was.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Edit {
+    /// The names of the files that it loses. It must have each of them.
+    pub remove: Vec<String>,
+    /// Whether a new file may take the place of one that has its name and other content.
+    pub replace: bool,
+}
+
+/// Which files an adoption takes, and the checks that it is told to skip.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AdoptOptions {
+    /// The paths of the files below the folder, or none for all that are there. Each must be found,
+    /// so nothing can be left out, and it does not matter which other workers are down.
+    pub only: Arc<BTreeSet<String>>,
     /// Go ahead although workers are down, and leave out the files that only they have.
     pub allow_absent: bool,
     /// Do not hash whole files. Files of one name are then taken for copies if their lengths and

@@ -56,6 +56,7 @@ pub(crate) struct Checker {
     /// The lengths of the files that a job reads, unless it is among the others.
     pub input: Vec<u64>,
     pub other_inputs: BTreeMap<JobId, Vec<u64>>,
+    pub versions: crate::edits::Versions,
     pub ended: BTreeSet<JobId>,
     /// The attachments of each job that any worker has been told of.
     pub attachments: BTreeMap<JobId, Vec<Attachment>>,
@@ -137,6 +138,7 @@ impl World {
     }
 
     pub fn check_change(&mut self, change: &Change) {
+        self.follow_versions(change);
         let (name, files) = match change {
             Change::End { job, ending, .. } if self.checker.ended.insert(*job) => match ending {
                 Ending::Committed(parts) => {

@@ -54,7 +54,12 @@ pub(crate) fn put(name: &str, files: Vec<(String, u64)>, block_bytes: u64) -> Re
         files,
         block_bytes,
         copies: DEFAULT_COPIES,
+        edit: None,
     }
+}
+
+fn is_edit(request: &Request) -> bool {
+    matches!(request, Request::Put { edit: Some(_), .. } | Request::RemoveFiles { .. })
 }
 
 /// A job that leaves every choice to the planner.
@@ -114,6 +119,16 @@ impl World {
                 if !client.attachments.is_empty() && client.status.is_none() =>
             {
                 client.attachments.iter().for_each(|put| client.script.push_front(put.clone()));
+                return self.ask(node);
+            }
+            // The first try took effect, and the data set was edited before the second.
+            Err(Refusal { code: RefusalCode::Conflict, reason, .. })
+                if self.has_edits
+                    && reason.contains("this token")
+                    && !client.script.front().is_some_and(is_edit) =>
+            {
+                self.marks.note("repeat came after an edit");
+                client.script.pop_front();
                 return self.ask(node);
             }
             Err(refusal) => panic!("a sound request was refused for good: {refusal}"),

@@ -15,6 +15,7 @@ pub mod bound;
 mod check;
 mod client;
 mod consensus;
+mod edits;
 mod export;
 #[cfg(test)]
 mod fair_share;
@@ -38,8 +39,8 @@ pub use check::Marks;
 pub use consensus::LeaderWork;
 pub use nightly::{Cores, NightlyJob, NightlyResult};
 pub use randomized::{
-    run_with_attachments, run_with_corruption, run_with_edge_cases, run_with_exports,
-    run_with_faults, run_with_lost_history, run_with_stages, run_with_upgrade,
+    run_with_attachments, run_with_corruption, run_with_edge_cases, run_with_edits,
+    run_with_exports, run_with_faults, run_with_lost_history, run_with_stages, run_with_upgrade,
 };
 pub use sickness::Sickness;
 pub use stages::{Speedups, StagedWork};

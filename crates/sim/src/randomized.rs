@@ -98,6 +98,16 @@ pub fn run_with_exports(seed: u64) -> Marks {
     inject_faults_and_check(world, workers)
 }
 
+/// A run in which the jobs' data sets gain and lose files, before, while and after they are read.
+///
+/// # Panics
+/// If a promise is broken, or a job reads another version than the one that it was accepted with.
+pub fn run_with_edits(seed: u64) -> Marks {
+    let (mut world, workers) = cluster(seed);
+    world.edit_every_dataset();
+    inject_faults_and_check(world, workers)
+}
+
 fn add_edge_cases(world: &mut World) {
     world.has_edge_cases = true;
     let mut requests = vec![Request::Configure(Setting::Drain("w0".into(), true))];

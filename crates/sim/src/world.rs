@@ -32,6 +32,7 @@ pub(crate) struct World {
     pub faults_enabled: bool,
     /// Whether this is a [`run_with_edge_cases`](crate::run_with_edge_cases).
     pub has_edge_cases: bool,
+    pub has_edits: bool,
     /// Whether the leader checks its tables after every event, which a full-size job cannot afford.
     pub checks_invariants: bool,
     pub nodes: Vec<Node>,
@@ -112,6 +113,7 @@ impl World {
             workload,
             faults_enabled: false,
             has_edge_cases: false,
+            has_edits: false,
             checks_invariants: true,
             nodes: Vec::new(),
             sessions: Vec::new(),

@@ -1,6 +1,6 @@
 //! Ten thousand randomized runs of each kind. To replay one with every event shown (add
-//! `EDGE_CASES=1`, `CORRUPTION=1`, `STAGES=1`, `ATTACHMENTS=1`, `LOST_HISTORY=1`, `UPGRADE=1` or
-//! `EXPORTS=1` for one of the other kinds):
+//! `EDGE_CASES=1`, `CORRUPTION=1`, `STAGES=1`, `ATTACHMENTS=1`, `LOST_HISTORY=1`, `UPGRADE=1`,
+//! `EXPORTS=1` or `EDITS=1` for one of the other kinds):
 //!
 //! ```text
 //! SEED=17 cargo test --release -p sluice-sim --test randomized replays -- --nocapture
@@ -8,8 +8,8 @@
 
 use rayon::prelude::*;
 use sluice_sim::{
-    Marks, run_with_attachments, run_with_corruption, run_with_edge_cases, run_with_exports,
-    run_with_faults, run_with_lost_history, run_with_stages, run_with_upgrade,
+    Marks, run_with_attachments, run_with_corruption, run_with_edge_cases, run_with_edits,
+    run_with_exports, run_with_faults, run_with_lost_history, run_with_stages, run_with_upgrade,
 };
 use std::collections::BTreeMap;
 
@@ -130,6 +130,11 @@ fn every_promise_holds_when_workers_deliver_the_output() {
 }
 
 #[test]
+fn every_promise_holds_when_data_sets_are_edited() {
+    check_all_seeds(run_with_edits, &["data set edited beside a job", "repeat came after an edit"]);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let simulate = match (setting("EDGE_CASES"), setting("CORRUPTION")) {
         (Some(_), _) => run_with_edge_cases,
@@ -139,6 +144,7 @@ fn a_seed_replays_exactly() {
         _ if setting("LOST_HISTORY").is_some() => run_with_lost_history,
         _ if setting("UPGRADE").is_some() => run_with_upgrade,
         _ if setting("EXPORTS").is_some() => run_with_exports,
+        _ if setting("EDITS").is_some() => run_with_edits,
         _ => run_with_faults,
     };
     match setting("SEED") {

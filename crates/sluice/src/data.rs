@@ -1,17 +1,19 @@
 //! `sluice data`: the catalog of data sets.
 
 use crate::global::Global;
+use crate::input_args::read_list;
 use crate::job_args::{OutputArgs, copies, nonzero_bytes};
 use crate::outcome::{Outcome, say};
 use crate::show;
 use anyhow::Result;
 use serde_json::json;
-use sluice_client::{LocalFile, new_token};
+use sluice_client::{Client, LocalFile, new_token};
 use sluice_mapreduce::Registry;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{AdoptOptions, DEFAULT_COPIES};
+use sluice_protocol::{AdoptOptions, DEFAULT_COPIES, Edit};
 use std::convert::Infallible;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -37,8 +39,9 @@ pub enum Command {
     },
     /// Make a data set of files that already lie on the workers' disks, without copying them
     ///
-    /// Every worker reads and hashes its files, and files of one name must be identical. It is
-    /// refused while a worker is down, since files that only that one has would be left out.
+    /// Every worker reads and hashes its files, and files of one name must be identical. If you
+    /// name the files, each must be found. Otherwise it takes all, and is refused while a worker is
+    /// down, since files that only that one has would be left out.
     #[command(after_help = "Example:\n  sluice data adopt cohort /scratch/reads")]
     Adopt {
         /// The new data set's name
@@ -46,14 +49,55 @@ pub enum Command {
         name: String,
         /// The folder on the workers: absolute, or relative to their roots
         folder: String,
-        /// Do without the workers that are down, and the files that only they have
+        #[command(flatten)]
+        files: FileArgs,
+        #[command(flatten)]
+        checks: AdoptArgs,
+        /// Requests with one token are one request, so a retry is safe [default: a new one]
         #[arg(long)]
-        allow_absent: bool,
-        /// Do not read the files, but compare only their lengths and their first and last 4 KiB.
-        /// RISK: if files of one name differ elsewhere, or one is later changed but keeps its
-        /// length and time of writing, jobs read a mixture and give wrong answers without an error
+        token: Option<String>,
+    },
+    /// Add files to a data set, or replace some, in one step
+    ///
+    /// Jobs that have already been submitted read the data set as it was.
+    #[command(after_help = "Examples:
+  sluice data add cohort new/*.bam --remove withdrawn.bam
+  sluice data add cohort --adopt /scratch/reads S401.bam S402.bam")]
+    #[command(mut_arg("allow_absent", |arg| arg.requires("adopt")))]
+    #[command(mut_arg("trust_copies", |arg| arg.requires("adopt")))]
+    Add {
+        /// The data set
+        #[arg(value_parser = bare_name)]
+        name: String,
+        #[command(flatten)]
+        files: FileArgs,
+        /// Upload nothing, but adopt the files from this folder on the workers
+        #[arg(long, value_name = "FOLDER", required_unless_present_any = ["files", "input_list"])]
+        adopt: Option<String>,
+        /// Let a file take the place of one that has its name and other content
         #[arg(long)]
-        trust_copies: bool,
+        replace: bool,
+        /// Take this file out in the same step
+        #[arg(long, value_name = "FILE")]
+        remove: Vec<String>,
+        /// The size of the blocks that are spread over the workers [default: the cluster's choice]
+        #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes, conflicts_with = "adopt")]
+        block_size: Option<u64>,
+        #[command(flatten)]
+        checks: AdoptArgs,
+        /// Requests with one token are one request, so a retry is safe [default: a new one]
+        #[arg(long)]
+        token: Option<String>,
+    },
+    /// Take files out of a data set, in one step. Adopted files stay where they are
+    #[command(after_help = "Example:\n  sluice data drop cohort S017.bam S018.bam")]
+    Drop {
+        /// The data set
+        #[arg(value_parser = bare_name)]
+        name: String,
+        /// The files, as `sluice data ls NAME` calls them
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<String>,
         /// Requests with one token are one request, so a retry is safe [default: a new one]
         #[arg(long)]
         token: Option<String>,
@@ -69,7 +113,11 @@ pub enum Command {
         output: OutputArgs,
     },
     /// List the data sets, and the outputs of jobs
-    Ls,
+    Ls {
+        /// List the files of this data set instead
+        #[arg(value_parser = bare_name)]
+        name: Option<String>,
+    },
     /// Delete a data set or a job's output. Adopted files stay where they are
     #[command(after_help = "Example:\n  sluice data rm job-7")]
     Rm {
@@ -79,17 +127,50 @@ pub enum Command {
     },
 }
 
+#[derive(clap::Args)]
+pub struct FileArgs {
+    /// The files. Those to adopt are named by their paths below the folder [default: all there]
+    #[arg(value_name = "FILE")]
+    files: Vec<PathBuf>,
+    /// A text file that names more of them, one on each line
+    #[arg(long, value_name = "FILE")]
+    input_list: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct AdoptArgs {
+    /// Do without the workers that are down, and the files that only they have
+    #[arg(long, conflicts_with_all = ["files", "input_list"])]
+    allow_absent: bool,
+    /// Do not read the files, but compare only their lengths and their first and last 4 KiB.
+    /// RISK: if files of one name differ elsewhere, or one is later changed but keeps its
+    /// length and time of writing, jobs read a mixture and give wrong answers without an error
+    #[arg(long)]
+    trust_copies: bool,
+}
+
+impl FileArgs {
+    fn paths(mut self) -> Result<Vec<PathBuf>> {
+        self.files
+            .extend(self.input_list.as_deref().map(read_list).transpose()?.unwrap_or_default());
+        Ok(self.files)
+    }
+}
+
+impl AdoptArgs {
+    fn options(self, files: FileArgs) -> Result<AdoptOptions> {
+        let name = |path: PathBuf| path.strip_prefix(".").unwrap_or(&path).display().to_string();
+        let only = Arc::new(files.paths()?.into_iter().map(name).collect());
+        Ok(AdoptOptions { only, allow_absent: self.allow_absent, trust_copies: self.trust_copies })
+    }
+}
+
 fn bare_name(text: &str) -> Result<String, Infallible> {
     Ok(text.strip_prefix("data:").unwrap_or(text).into())
 }
 
 pub async fn run(global: &Global, command: Command, registry: &Registry) -> Result<Outcome> {
     let mut client = global.client()?;
-    let made = |name: &str, files: u64, bytes: u64| {
-        let text =
-            format!("data:{name} holds {} in {}", show_bytes(bytes), show::count(files, "file"));
-        Outcome::new(json!({ "name": name, "files": files, "bytes": bytes }), text)
-    };
     Ok(match command {
         Command::Put { name, files, block_size, copies, token } => {
             let (files, token) = (LocalFile::list(&files)?, token.unwrap_or_else(new_token));
@@ -100,28 +181,29 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
                 Err(error) => Outcome::of_request(error.into(), &token),
             }
         }
-        Command::Adopt { name, folder, allow_absent, trust_copies, token } => {
-            let options = AdoptOptions { allow_absent, trust_copies };
+        Command::Adopt { name, folder, files, checks, token } => {
+            adopt(&mut client, &name, &folder, checks.options(files)?, None, token).await
+        }
+        Command::Add {
+            name, files, adopt: Some(folder), replace, remove, checks, token, ..
+        } => {
+            let edit = Some(Edit { remove, replace });
+            adopt(&mut client, &name, &folder, checks.options(files)?, edit, token).await
+        }
+        Command::Add { name, files, replace, remove, block_size, token, .. } => {
+            let (files, token) =
+                (LocalFile::list(&files.paths()?)?, token.unwrap_or_else(new_token));
+            match client.add(&name, &files, block_size, Edit { remove, replace }, &token).await {
+                Ok(()) => describe(&mut client, &name).await,
+                Err(error) => Outcome::of_request(error.into(), &token),
+            }
+        }
+        Command::Drop { name, files, token } => {
             let token = token.unwrap_or_else(new_token);
-            if let Err(error) = client.adopt(&name, &folder, options, &token).await {
-                return Ok(Outcome::of_request(error.into(), &token));
+            match client.remove_files(&name, files, &token).await {
+                Ok(()) => describe(&mut client, &name).await,
+                Err(error) => Outcome::of_request(error.into(), &token),
             }
-            // It is adopted, whether or not more can be learned.
-            let workers = client.cluster().await.map(|cluster| cluster.workers).unwrap_or_default();
-            let down: Vec<_> = workers.into_iter().filter(|it| !it.up).map(|it| it.name).collect();
-            if allow_absent && !down.is_empty() {
-                say(format_args!(
-                    "warning: files that only these workers have are left out, as they are down: \
-                     {}",
-                    down.join(", ")
-                ));
-            }
-            let datasets = client.datasets().await.unwrap_or_default();
-            let outcome = match datasets.iter().find(|dataset| dataset.name == name) {
-                Some(dataset) => made(&name, dataset.files, dataset.bytes),
-                None => Outcome::new(json!({ "name": name }), format!("data:{name} is adopted")),
-            };
-            outcome.with("workers_down", down)
         }
         Command::Get { name, output } => {
             let destination = output.required()?;
@@ -132,7 +214,12 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
                 format!("data:{name} is in {folder}"),
             )
         }
-        Command::Ls => {
+        Command::Ls { name: Some(name) } => {
+            let files = client.dataset(&name).await?.0.files;
+            let list = files.iter().map(|it| json!({ "name": it.name, "bytes": it.bytes }));
+            Outcome::new(json!({ "files": Vec::from_iter(list) }), show::files(&files))
+        }
+        Command::Ls { name: None } => {
             let datasets = client.datasets().await?;
             Outcome::new(json!({ "datasets": datasets }), show::datasets(&datasets))
         }
@@ -141,4 +228,40 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
             Outcome::done(format!("data:{name} is removed"))
         }
     })
+}
+
+async fn adopt(
+    client: &mut Client,
+    name: &str,
+    folder: &str,
+    options: AdoptOptions,
+    edit: Option<Edit>,
+    token: Option<String>,
+) -> Outcome {
+    let (token, allow_absent) = (token.unwrap_or_else(new_token), options.allow_absent);
+    if let Err(error) = client.adopt(name, folder, options, edit, &token).await {
+        return Outcome::of_request(error.into(), &token);
+    }
+    let workers = client.cluster().await.map(|cluster| cluster.workers).unwrap_or_default();
+    let down: Vec<_> = workers.into_iter().filter(|it| !it.up).map(|it| it.name).collect();
+    if allow_absent && !down.is_empty() {
+        say(format_args!(
+            "warning: files that only these workers have are left out, as they are down: {}",
+            down.join(", ")
+        ));
+    }
+    describe(client, name).await.with("workers_down", down)
+}
+
+/// What a data set now holds. The request has succeeded, whether or not this can be learned.
+async fn describe(client: &mut Client, name: &str) -> Outcome {
+    match client.datasets().await.unwrap_or_default().iter().find(|it| it.name == name) {
+        Some(dataset) => made(name, dataset.files, dataset.bytes),
+        None => Outcome::new(json!({ "name": name }), format!("data:{name} is ready")),
+    }
+}
+
+fn made(name: &str, files: u64, bytes: u64) -> Outcome {
+    let text = format!("data:{name} holds {} in {}", show_bytes(bytes), show::count(files, "file"));
+    Outcome::new(json!({ "name": name, "files": files, "bytes": bytes }), text)
 }

@@ -26,7 +26,7 @@ pub fn expand(
 }
 
 /// As with `samtools mpileup --bam-list`, a relative path starts from the current folder.
-fn read_list(list: &Path) -> Result<Vec<PathBuf>> {
+pub fn read_list(list: &Path) -> Result<Vec<PathBuf>> {
     let name = list.display();
     let text = fs::read_to_string(list)
         .with_context(|| format!("cannot read {name}; give --input-list a text file of paths"))?;

@@ -211,6 +211,18 @@ pub fn datasets(datasets: &[DatasetSummary]) -> String {
     headed(["NAME", "OWNER", "FILES", "SIZE", "COPIES"], rows)
 }
 
+pub fn files(files: &[DataFile]) -> String {
+    let rows = files.iter().map(|DataFile { name, bytes, location, .. }| {
+        let place = match location {
+            Location::Adopted(copies) => Vec::from_iter(copies.iter().map(|it| &*it.0)).join(" "),
+            Location::Blocks(blocks) => count(blocks.len() as u64, "block"),
+            Location::Shared(file) => file.path.clone(),
+        };
+        [name.clone(), show_bytes(*bytes), place]
+    });
+    headed(["NAME", "SIZE", "WHERE"], rows)
+}
+
 pub fn nodes(cluster: &ClusterStatus) -> String {
     let rows = by_name(&cluster.workers, |worker| &worker.name).map(|worker| {
         let state = match worker {

@@ -14,6 +14,7 @@ use sluice_protocol::{
 };
 use sluice_wire::Uplink;
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
@@ -82,6 +83,8 @@ impl Listing {
         is_wanted: &(dyn Fn() -> bool + Sync),
     ) -> Result<Vec<FoundFile>> {
         let mut files = walk(&self.host, &self.folder)?;
+        let only = &self.options.only;
+        files.retain(|file| only.is_empty() || only.contains(&file.name));
         // The largest first, so that the threads end at about the same time.
         files.sort_by_key(|file| Reverse(file.bytes));
         progress.total_bytes.store(files.iter().map(|file| file.bytes).sum(), Relaxed);
@@ -130,7 +133,7 @@ fn hash_ends(file: &File, bytes: u64) -> std::io::Result<ContentHash> {
     Ok(ContentHash::of(&ends))
 }
 
-/// The files below `folder`, not yet hashed. It is absolute, or below the first root that has it.
+/// The files below `folder`, not yet hashed. It is absolute, or below the one root that has it.
 fn walk(host: &Host, folder: &str) -> Result<Vec<FoundFile>> {
     if Path::new(folder).components().any(|step| step == Component::ParentDir) {
         return Err(Failure::Fatal(format!("{folder}: name the folder without `..`")));
@@ -163,16 +166,28 @@ fn walk(host: &Host, folder: &str) -> Result<Vec<FoundFile>> {
 /// Where `folder` is on this worker. Roots in which it would not be shared are passed over, unless
 /// that is all of them.
 fn find(host: &Host, folder: &str) -> Result<Option<PathBuf>> {
-    let (mut refusal, mut is_missing) = (None, false);
+    let (mut found, mut refusal, mut is_missing) = (BTreeSet::new(), None, false);
     // Joining an absolute path gives that path.
     for path in host.roots.iter().map(|root| root.join(folder)) {
         match host.admit(&path) {
-            Err(Failure::Input(_)) => is_missing = true,
-            Err(failure) if !host.is_shared(&path) => refusal = refusal.or(Some(failure)),
-            found => return found.map(Some),
+            Ok(real) => _ = found.insert(real),
+            // Any other error, such as that of a stale mount, may be hiding files.
+            Err(Failure::Input(_)) if host.is_missing(&path) => is_missing = true,
+            Err(failure @ Failure::Fatal(_)) if !host.is_shared(&path) => {
+                refusal = refusal.or(Some(failure))
+            }
+            Err(failure) => return Err(failure),
         }
     }
-    refusal.filter(|_| !is_missing).map_or(Ok(None), Err)
+    match (found.pop_first(), found.first()) {
+        (Some(one), Some(other)) => Err(Failure::Fatal(format!(
+            "{folder} could be {} or {}; adopt one by its absolute path, and add the other",
+            one.display(),
+            other.display()
+        ))),
+        (None, _) => refusal.filter(|_| !is_missing).map_or(Ok(None), Err),
+        (one, None) => Ok(one),
+    }
 }
 
 fn is_index(path: &Path) -> bool {

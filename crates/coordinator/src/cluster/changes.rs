@@ -5,7 +5,7 @@ use super::quota::cost_of_audit;
 use super::{Cluster, Command, RequestId};
 use crate::meta::access::{Facts, authorize, listing_entry, output_entry};
 use crate::meta::limits::shorten;
-use crate::meta::{Change, Ending, MetaState, Origin, output_name};
+use crate::meta::{Change, Ending, Entry, Origin, dataset_names, output_name};
 use sluice_protocol::{Action, AuditEntry, Refusal, Request, Resource, Setting};
 
 impl Cluster {
@@ -75,7 +75,9 @@ impl Cluster {
         self.apply_to_meta(change);
         match change {
             Change::Configure(setting) => self.configure(setting),
-            Change::Add { .. } if let Some(id) = request_id => self.replicas.release(id.flow()),
+            Change::Add { .. } | Change::Edit(_) if let Some(id) = request_id => {
+                self.replicas.release(id.flow())
+            }
             Change::EndUpload(first) => self.upload_ended(*first),
             Change::Revoke(_) if let Some(message) = self.meta.revocations_for_workers() => {
                 self.workers.ids().for_each(|worker| self.send(worker, message.clone()));
@@ -89,22 +91,25 @@ impl Cluster {
     /// Changes the metadata, and keeps the list of copies in step with its catalog.
     fn apply_to_meta(&mut self, change: &Change) {
         let touched = match change {
-            Change::Add { dataset, .. } => dataset.name.clone(),
-            Change::End { job, .. } => output_name(*job),
-            Change::Remove(name) => name.clone(),
-            _ => return self.meta.apply(change),
+            Change::Add { dataset, .. } => vec![dataset.name.clone()],
+            Change::Edit(edit) => vec![edit.added.name.clone()],
+            Change::Remove(name) => vec![name.clone()],
+            // A job may have been the last to read some files.
+            Change::End { job, .. } if let Some(record) = self.meta.jobs.get(job) => {
+                let has_retired = |it: &Entry| it.retired_files().next().is_some();
+                let inputs = dataset_names(&record.spec.inputs)
+                    .filter(|name| self.meta.datasets.get(*name).is_some_and(has_retired));
+                inputs.cloned().chain([output_name(*job)]).collect()
+            }
+            _ => Vec::new(),
         };
-        let dataset =
-            |meta: &MetaState| meta.datasets.get(&touched).map(|entry| entry.dataset.clone());
-        let before = dataset(&self.meta);
+        let before = Vec::from_iter(touched.iter().map(|it| self.meta.datasets.get(it).cloned()));
         self.meta.apply(change);
-        match (before, dataset(&self.meta)) {
-            (None, Some(added)) => {
-                self.replicas.add_dataset(&added, &mut self.workers);
+        for (name, before) in touched.iter().zip(before) {
+            let after = self.meta.datasets.get(name);
+            if self.replicas.follow(before.as_ref(), after, &mut self.workers) {
                 self.repair.review_soon(self.now);
             }
-            (Some(removed), None) => self.replicas.remove_dataset(&removed),
-            _ => {}
         }
     }
 

@@ -143,7 +143,9 @@ impl Cluster {
             SlotTable::new(admission, settings.slots, settings.port_rate, first_id, now);
         table.open(Flow::Repair, "", 0);
         let (mut workers, mut replicas) = (WorkerRegistry::default(), Replicas::default());
-        meta.datasets.values().for_each(|entry| replicas.add_dataset(&entry.dataset, &mut workers));
+        meta.datasets
+            .values()
+            .for_each(|entry| _ = replicas.follow(None, Some(entry), &mut workers));
         for name in &meta.draining {
             let worker = workers.named(name);
             workers[worker].draining = true;

@@ -129,7 +129,10 @@ pub(crate) fn cost_of_audit(entries: usize) -> Duration {
 pub(crate) fn cost_of_request(request: &Request) -> Duration {
     let fixed = match request {
         Request::Adopt { .. } => COST_PER_ADOPTION,
-        Request::Submit(_) | Request::Put { .. } | Request::Remove(_) => COST_PER_CHANGE,
+        Request::Submit(_)
+        | Request::Put { .. }
+        | Request::Remove(_)
+        | Request::RemoveFiles { .. } => COST_PER_CHANGE,
         _ => Duration::ZERO,
     };
     fixed + cost_of_bytes(size_of(request))
@@ -160,7 +163,8 @@ impl Footprint {
             if let Origin::Job { program, .. } = &entry.origin {
                 footprint.bytes += size_of(program);
             }
-            footprint.bytes += ENTRY_BYTES + entry.dataset.files.iter().map(weigh).sum::<u64>();
+            footprint.bytes += ENTRY_BYTES + entry.kept_files().map(weigh).sum::<u64>();
+            footprint.bytes += 2 * ITEM_BYTES * entry.edits() as u64;
             footprint.files += entry.dataset.files.len() as u64;
         }
         footprint

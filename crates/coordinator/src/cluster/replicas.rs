@@ -11,13 +11,11 @@
 use crate::cluster::Cluster;
 use crate::cluster::workers::WorkerRegistry;
 use crate::meta::access::DatasetNames;
-use crate::meta::blocks;
+use crate::meta::{Entry, blocks};
 use crate::network::{Flow, NodeId};
 use rand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
-use sluice_protocol::{
-    BlobId, ContentHash, DEFAULT_COPIES, Dataset, FromLeader, Item, Purpose, Refusal,
-};
+use sluice_protocol::{BlobId, ContentHash, DEFAULT_COPIES, FromLeader, Item, Purpose, Refusal};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -98,7 +96,7 @@ impl Replicas {
         for id in blobs {
             let name = self.blobs.get(id).and_then(|blob| blob.dataset.clone());
             names.insert(name.ok_or_else(|| {
-                Refusal::not_found("the data set was removed while it was being fetched")
+                Refusal::not_found("the data set was removed or edited while it was being fetched")
             })?);
         }
         Ok(names)
@@ -150,32 +148,43 @@ impl Replicas {
         }
     }
 
-    /// Registers a data set of the catalog. The catalog's holders are believed only for workers
-    /// that are down, since the others report for themselves.
-    pub fn add_dataset(&mut self, dataset: &Dataset, workers: &mut WorkerRegistry) {
-        let dataset_name = Arc::<str>::from(dataset.name.as_str());
-        for (file, block) in blocks(dataset) {
-            for name in &block.holders {
-                let holder = workers.named(name);
-                if !workers[holder].up {
-                    self.add(block.blob, holder);
+    /// Follows a change to a data set of the catalog, and returns whether it has gained blobs. The
+    /// catalog's holders are believed only for workers that are down, since the others report for
+    /// themselves.
+    pub fn follow(
+        &mut self,
+        before: Option<&Entry>,
+        after: Option<&Entry>,
+        workers: &mut WorkerRegistry,
+    ) -> bool {
+        let had = blocks(before.into_iter().flat_map(Entry::kept_files));
+        let (mut gone, mut has_gained) = (FxHashSet::from_iter(had.map(|it| it.1.blob)), false);
+        if let Some(entry) = after {
+            let name = Arc::<str>::from(entry.dataset.name.as_str());
+            for (file, block) in blocks(entry.kept_files()).filter(|it| !gone.remove(&it.1.blob)) {
+                for name in &block.holders {
+                    let holder = workers.named(name);
+                    if !workers[holder].up {
+                        self.add(block.blob, holder);
+                    }
                 }
+                let blob = self.blobs.entry(block.blob).or_default();
+                blob.bytes = block.extents(file.bytes).iter().map(|it| it.end - it.start).sum();
+                (blob.hash, blob.copies) = (block.hash, entry.dataset.copies);
+                blob.dataset = Some(name.clone());
+                (blob.owner, blob.copying, has_gained) = (Some(Owner::Catalog), None, true);
             }
-            let blob = self.blobs.entry(block.blob).or_default();
-            blob.bytes =
-                block.extents(file.bytes).iter().map(|extent| extent.end - extent.start).sum();
-            (blob.hash, blob.copies) = (block.hash, dataset.copies);
-            blob.dataset = Some(dataset_name.clone());
-            (blob.owner, blob.copying) = (Some(Owner::Catalog), None);
+            // They are still kept and repaired, but no client may fetch them.
+            for (_, block) in blocks(entry.retired_files()) {
+                self.blobs.entry(block.blob).or_default().dataset = None;
+            }
         }
-    }
-
-    pub fn remove_dataset(&mut self, dataset: &Dataset) {
-        for (_, block) in blocks(dataset) {
-            let blob = self.blobs.entry(block.blob).or_default();
+        for id in gone {
+            let blob = self.blobs.entry(id).or_default();
             (blob.owner, blob.dataset) = (None, None);
-            self.unowned.insert(block.blob);
+            self.unowned.insert(id);
         }
+        has_gained
     }
 
     /// Replaces what is known of a worker with the inventory that it has just reported.

@@ -2,21 +2,27 @@
 //!
 //! Every worker hashes its files, and files of one name must agree. A repeated request lists the
 //! folder again, and succeeds only if it finds what the first one adopted.
+//!
+//! No file may be left out unnoticed. So either the request names the files, and each must be found
+//! on some worker, or else every worker must answer.
 
-use super::operation::{NewDataset, OperationResult, Success};
+use super::operation::{OperationResult, Success, Target};
+use crate::cluster::quota::cost_of_bytes;
+use crate::cluster::workers::WorkerInfo;
 use crate::cluster::{Cluster, RequestId};
 use crate::meta::Entry;
+use crate::meta::limits::size_of;
 use crate::network::NodeId;
 use crate::tuning::*;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A refusal names at most this many absent workers.
+/// A refusal names at most this many absent workers, or missing files.
 const MAX_NAMED: usize = 10;
 
 /// Every worker lists a folder, and the lists are joined by file name.
 pub(crate) struct Adoption {
-    dataset: NewDataset,
+    dataset: Target,
     folder: String,
     options: AdoptOptions,
     /// The folders that the workers were told they may look in.
@@ -36,7 +42,7 @@ pub(crate) struct Adoption {
 }
 
 impl Adoption {
-    pub fn new(dataset: NewDataset, folder: String, options: AdoptOptions) -> Adoption {
+    pub fn new(dataset: Target, folder: String, options: AdoptOptions) -> Adoption {
         Adoption {
             dataset,
             folder,
@@ -73,7 +79,10 @@ impl Adoption {
         self.progress.entry(worker).and_modify(|it| it.bytes = it.total_bytes);
         match files {
             Ok(files) => {
-                for file in files {
+                // A file that the edit takes out may well still lie in the folder.
+                let removed = self.dataset.edit.iter().flat_map(|(edit, _)| &edit.remove);
+                let removed = BTreeSet::from_iter(removed.filter(|_| self.options.only.is_empty()));
+                for file in files.iter().filter(|file| !removed.contains(&file.name)) {
                     self.found.entry(file.name.clone()).or_default().push((worker, file.clone()));
                 }
             }
@@ -106,19 +115,23 @@ impl Adoption {
         request_id: RequestId,
     ) -> Option<OperationResult> {
         self.report_progress(cluster, request_id);
-        let earlier = match cluster.meta().added_by(&self.dataset.name, &self.dataset.token) {
+        let earlier = match self.dataset.edit {
+            None => cluster.meta().added_by(&self.dataset.name, &self.dataset.token),
+            Some(_) => self.dataset.edited_before(cluster.meta()),
+        };
+        let earlier = match earlier {
             Ok(earlier) => earlier.cloned(),
             Err(refusal) => return Some(Err(refusal)),
         };
         self.is_repeat |= earlier.is_some();
+        // Otherwise only the workers that answer matter.
+        let needs_all = !self.is_repeat && self.options.only.is_empty();
         if self.number.is_none() && cluster.is_settled() && cluster.coming() == 0 {
-            if let Some(who) =
-                absent(cluster).filter(|_| !self.options.allow_absent && !self.is_repeat)
-            {
+            if let Some(who) = absent(cluster).filter(|_| needs_all && !self.options.allow_absent) {
                 let reason = format!(
-                    "files would be left out if only absent workers have them ({who}); start \
-                     those, \
-                     drain any that are gone for good, or give --allow-absent"
+                    "files would be left out if only absent workers have them ({who}); name the \
+                     files that you expect, start those workers, drain any that are gone for good, \
+                     or give --allow-absent"
                 );
                 return Some(Err(Refusal::unavailable(reason, SESSION_TIMEOUT)));
             }
@@ -132,14 +145,17 @@ impl Adoption {
             self.folders = cluster.caller(request_id).folders(cluster.meta());
             for worker in self.awaited.keys() {
                 let (folder, folders) = (self.folder.clone(), self.folders.clone());
-                cluster.send(*worker, FromLeader::List(number, folder, self.options, folders));
+                let options = self.options.clone();
+                cluster.send(*worker, FromLeader::List(number, folder, options, folders));
             }
+            let names_bytes = size_of(&self.options) * self.awaited.len() as u64;
+            cluster.charge(request_id.0, cost_of_bytes(names_bytes));
         }
-        if earlier.is_some() {
-            // The first request has taken effect, so a repeat does without workers that leave.
-            self.awaited.retain(|id, since| cluster.workers()[*id].since == *since);
-        } else if self.is_repeat {
+        if self.is_repeat && earlier.is_none() {
             return Some(Err(Refusal::conflict("the data set was removed meanwhile")));
+        }
+        if !needs_all {
+            self.awaited.retain(|id, since| cluster.workers()[*id].since == *since);
         }
         if let Some((worker, _)) =
             self.awaited.iter().find(|(id, since)| cluster.workers()[**id].since != **since)
@@ -152,22 +168,25 @@ impl Adoption {
             return None;
         }
         cluster.audit_listing(request_id, &self.folder, self.error.is_none());
-        if let Some(earlier) = earlier {
-            return Some(
-                self.check_repeat(cluster, &earlier).map(|()| Success::Reply(Reply::Done)),
-            );
-        }
-        Some(self.join(cluster).map_err(Refusal::failed).and_then(|files| self.dataset.add(files)))
+        Some(match (&self.error, earlier) {
+            (Some(error), _) => Err(Refusal::failed(error)),
+            (None, Some(earlier)) => {
+                self.check_repeat(cluster, &earlier).map(|()| Success::Reply(Reply::Done))
+            }
+            (None, None) => self.join(cluster).map(|it| Success::Change(self.dataset.change(it))),
+        })
+    }
+
+    fn has_answered(&self, cluster: &Cluster, worker: &str) -> bool {
+        cluster.workers().find(worker).is_some_and(|id| self.answered.contains(&id))
     }
 
     /// Checks that the workers that answered found the files of the `earlier` request, and no more.
     fn check_repeat(&self, cluster: &Cluster, earlier: &Entry) -> Result<(), Refusal> {
-        let has_answered =
-            |name: &str| cluster.workers().find(name).is_some_and(|id| self.answered.contains(&id));
         let is_as_adopted = |file: &DataFile| {
             let Location::Adopted(copies) = &file.location else { return false };
             let Some(found) = self.found.get(&file.name) else {
-                return !copies.iter().all(|(worker, _)| has_answered(worker));
+                return !copies.iter().all(|(worker, _)| self.has_answered(cluster, worker));
             };
             let is_same = |found: &FoundFile, adopted: &PlainFile| match file.hash {
                 Some(hash) if !self.options.trust_copies => {
@@ -179,9 +198,14 @@ impl Adoption {
                 && found.iter().all(|(_, other)| other.hash == found[0].1.hash)
         };
         let files = &earlier.dataset.files;
-        let found_again = files.iter().filter(|file| self.found.contains_key(&file.name)).count();
-        if let Some(error) = &self.error {
-            Err(Refusal::failed(error))
+        let is_found = |file: &&DataFile| self.found.contains_key(&file.name);
+        let found_again = files.iter().filter(is_found).count();
+        if self.dataset.edit.is_some() {
+            // The data set has other files too, and the token has shown that this is the same request.
+            let is_same = files.iter().filter(is_found).all(is_as_adopted);
+            (is_same && found_again == self.found.len())
+                .then_some(())
+                .ok_or(earlier.edit_conflict())
         } else if found_again < self.found.len() || !files.iter().all(is_as_adopted) {
             Err(earlier.token_conflict())
         } else if found_again == 0 {
@@ -193,13 +217,34 @@ impl Adoption {
         }
     }
 
-    fn join(&self, cluster: &Cluster) -> Result<Vec<DataFile>, String> {
-        if let Some(error) = &self.error {
-            return Err(error.clone());
+    /// Refuses to go on without a file that the request names.
+    fn check_complete(&self, cluster: &Cluster) -> Result<(), Refusal> {
+        let (folder, only) = (&self.folder, &self.options.only);
+        let missing = Vec::from_iter(only.iter().filter(|name| !self.found.contains_key(*name)));
+        if missing.is_empty() {
+            let nothing = || Refusal::failed(format!("no worker has any files in {folder}"));
+            return if self.found.is_empty() { Err(nothing()) } else { Ok(()) };
         }
-        if self.found.is_empty() {
-            return Err(format!("no worker has any files in {}", self.folder));
-        }
+        let missing = list(missing.into_iter());
+        // One that has left and come back has not answered either.
+        let is_silent =
+            |(id, worker): (NodeId, &WorkerInfo)| worker.up && !self.answered.contains(&id);
+        let silent =
+            || cluster.workers().iter().find(|it| is_silent(*it)).map(|it| it.1.name.clone());
+        Err(match absent(cluster).or_else(silent) {
+            Some(who) => Refusal::unavailable(
+                format!("no worker that answered has {missing} in {folder}; absent are {who}"),
+                SESSION_TIMEOUT,
+            ),
+            None => Refusal::not_found(format!("no worker has {missing} in {folder}")),
+        })
+    }
+
+    fn join(&self, cluster: &Cluster) -> Result<Vec<DataFile>, Refusal> {
+        self.check_complete(cluster)?;
+        let present = cluster.meta().datasets.get(&self.dataset.name).into_iter();
+        let present = present.flat_map(|entry| &entry.dataset.files).map(|it| (&it.name, it));
+        let present = BTreeMap::from_iter(present);
         let worker = |id: &NodeId| cluster.workers()[*id].name.clone();
         let mut files = Vec::new();
         for (name, replicas) in &self.found {
@@ -207,12 +252,20 @@ impl Adoption {
             let differs = |copy: &FoundFile| (copy.bytes, copy.hash) != (first.bytes, first.hash);
             if let Some((holder, _)) = replicas.iter().find(|(_, copy)| differs(copy)) {
                 let (one, other) = (worker(first_holder), worker(holder));
-                return Err(format!(
+                return Err(Refusal::failed(format!(
                     "{name} differs between {one} and {other}; rename one, or make them the same"
-                ));
+                )));
             }
-            let held =
-                replicas.iter().map(|(holder, copy)| (worker(holder), copy.file.clone())).collect();
+            let held = replicas.iter().map(|(holder, copy)| (worker(holder), copy.file.clone()));
+            let mut held = Vec::from_iter(held);
+            // A file that is adopted again keeps its copies on the workers that could not be asked.
+            if let Some(DataFile { hash, location: Location::Adopted(known), .. }) =
+                present.get(name)
+                && *hash == Some(first.hash)
+                && !self.options.trust_copies
+            {
+                held.extend(known.iter().filter(|it| !self.has_answered(cluster, &it.0)).cloned());
+            }
             files.push(DataFile {
                 name: name.clone(),
                 bytes: first.bytes,
@@ -234,8 +287,14 @@ fn absent(cluster: &Cluster) -> Option<String> {
     names.retain(|name| {
         !meta.draining.contains(*name) && workers.find(name).is_none_or(|id| !workers[id].up)
     });
-    let mut who: Vec<_> = names.iter().take(MAX_NAMED).map(|name| name.to_string()).collect();
-    who.extend((names.len() > MAX_NAMED).then(|| format!("{} more", names.len() - MAX_NAMED)));
+    let mut who = Vec::from_iter((!names.is_empty()).then(|| list(names.into_iter())));
     who.extend((unseen > 0).then(|| format!("{unseen} of --expect-workers that never joined")));
     (!who.is_empty()).then(|| who.join(", "))
+}
+
+/// Lists some names, or the first of them if they are many.
+fn list<'a>(mut names: impl Iterator<Item = &'a String>) -> String {
+    let mut listed = Vec::from_iter(names.by_ref().take(MAX_NAMED).cloned());
+    listed.extend(Some(names.count()).filter(|more| *more > 0).map(|more| format!("{more} more")));
+    listed.join(", ")
 }

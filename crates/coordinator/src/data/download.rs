@@ -43,7 +43,7 @@ impl Download {
         for blob in std::mem::take(&mut self.wanted) {
             let Some(item) = cluster.replicas().catalog_item(blob) else {
                 return Some(Err(Refusal::not_found(
-                    "the data set was removed while it was being fetched",
+                    "the data set was removed or edited while it was being fetched",
                 )));
             };
             let holders = cluster.replicas().holders(blob).to_vec();

@@ -9,5 +9,5 @@ mod upload;
 pub(crate) use adoption::Adoption;
 pub(crate) use download::Download;
 pub(crate) use export::RunningExport;
-pub(crate) use operation::{NewDataset, Operation, OperationResult, Success};
+pub(crate) use operation::{Operation, OperationResult, Success, Target};
 pub(crate) use upload::Upload;

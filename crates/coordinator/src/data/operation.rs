@@ -3,7 +3,7 @@
 
 use super::{Adoption, Download, RunningExport, Upload};
 use crate::cluster::{Cluster, RequestId};
-use crate::meta::Change;
+use crate::meta::{Change, DatasetEdit, Entry, MetaState};
 use crate::network::{Outcome, Route};
 use crate::transfers::switch_probe::Probe;
 use crate::tuning::*;
@@ -125,21 +125,33 @@ impl ClientReachability {
     }
 }
 
-/// The name that a new data set will get, and the request that asks for it.
-pub(crate) struct NewDataset {
+/// The data set that a request brings files to.
+pub(crate) struct Target {
     pub name: String,
     pub owner: String,
     pub token: String,
     pub copies: u8,
+    /// If the data set is not a new one: what else happens to it, and the hash of the request.
+    pub edit: Option<(Edit, ContentHash)>,
 }
 
-impl NewDataset {
-    pub(super) fn add(&self, files: Vec<DataFile>) -> OperationResult {
-        let dataset = Arc::new(Dataset { name: self.name.clone(), files, copies: self.copies });
-        Ok(Success::Change(Change::Add {
-            dataset,
-            owner: self.owner.clone(),
-            token: self.token.clone(),
-        }))
+impl Target {
+    /// The change that puts these files into it.
+    pub fn change(&self, files: Vec<DataFile>) -> Change {
+        let (owner, token) = (self.owner.clone(), self.token.clone());
+        let added = Dataset { name: self.name.clone(), files, copies: self.copies };
+        match self.edit.clone() {
+            None => Change::Add { dataset: Arc::new(added), owner, token },
+            Some((edit, request)) => {
+                Change::Edit(Arc::new(DatasetEdit { added, owner, edit, token, request }))
+            }
+        }
+    }
+
+    /// The data set, if this is an edit that has been made already.
+    pub fn edited_before<'a>(&self, meta: &'a MetaState) -> Result<Option<&'a Entry>, Refusal> {
+        let Some((_, request)) = self.edit else { return Ok(None) };
+        let entry = meta.editable(&self.name)?;
+        Ok(entry.has_had(&self.token, request)?.then_some(entry))
     }
 }

@@ -1,6 +1,6 @@
 //! Uploads. A data set is proposed only when all of its blocks have all their copies at once.
 
-use super::operation::{ClientReachability, NewDataset, OperationResult};
+use super::operation::{ClientReachability, OperationResult, Success, Target};
 use crate::cluster::{Cluster, RequestId};
 use crate::meta::{PendingUpload, hash_of};
 use crate::tuning::*;
@@ -13,7 +13,7 @@ const MAX_BLOCKS_UNDER_WAY: u64 = 4 * MAX_DATASET_BLOCKS;
 
 /// Each block goes from the client to one worker, and from there to the others.
 pub(crate) struct Upload {
-    dataset: NewDataset,
+    dataset: Target,
     pub pending: PendingUpload,
     /// An earlier session began it, so workers may hold blocks that this one has not sent.
     is_resumed: bool,
@@ -29,7 +29,7 @@ pub(crate) struct Upload {
 impl Upload {
     pub fn new(
         cluster: &mut Cluster,
-        dataset: NewDataset,
+        dataset: Target,
         files: Vec<UploadFile>,
         block_bytes: u64,
         blocks_under_way: u64,
@@ -56,8 +56,8 @@ impl Upload {
             let reason = "too many large uploads are under way; wait for one to end";
             return Err(Refusal::overloaded(reason, Duration::from_secs(10)));
         }
-        let request =
-            hash_of(&(&dataset.name, &dataset.token, &files, block_bytes, dataset.copies));
+        let Target { name, token, copies, edit, .. } = &dataset;
+        let request = hash_of(&(name, token, &files, block_bytes, copies, edit));
         let (pending, is_resumed) = cluster.begin_upload(&dataset.owner, request, count);
         let mut blocks = Vec::new();
         for (index, file) in (0..).zip(&files) {
@@ -118,7 +118,7 @@ impl Upload {
                 .extend((0..self.blocks.len()).filter(|index| !is_safe(cluster, *index)));
         }
         if self.under_replicated.is_empty() {
-            return Some(self.dataset.add(self.listing(cluster)));
+            return Some(Ok(Success::Change(self.dataset.change(self.listing(cluster)))));
         }
         for index in window(&self.under_replicated) {
             if self.push(cluster, request_id, index) {

@@ -11,6 +11,7 @@ impl Leader {
         match change {
             Change::Configure(Setting::Drain(..)) => self.jobs.reconsider(),
             Change::Add { dataset, .. } => self.end_uploads_of(dataset, &verdict),
+            Change::Edit(edit) => self.end_uploads_of(&edit.added, &verdict),
             // A job may have been allowed just before its input was unshared, and come after.
             Change::Unshare(_) | Change::Submit { .. } => self.must_review_rights = true,
             Change::Audit(_) => {

@@ -3,14 +3,17 @@
 use super::Leader;
 use crate::cluster::RequestId;
 use crate::cluster::quota::{cost_of_items, cost_of_request};
-use crate::data::{Adoption, Download, NewDataset, Operation, RunningExport, Upload};
+use crate::data::{Adoption, Download, Operation, RunningExport, Target, Upload};
 use crate::job::forecast;
 use crate::meta::access::Caller;
 use crate::meta::attachments;
 use crate::meta::limits::{check_job, check_name, check_request, size_of};
-use crate::meta::{Change, Ending, Entry, MetaState, Origin, identity, output_name};
+use crate::meta::{
+    Change, Ending, Entry, MetaState, Origin, blocks, hash_of, identity, output_name,
+};
 use crate::network::{Flow, NodeId};
 use crate::transfers::switch_probe::Probe;
+use serde::Serialize;
 use sluice_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
@@ -97,14 +100,24 @@ impl Leader {
                 };
                 Reply::Dataset(Dataset::clone(dataset), program)
             }
-            Request::Put { name, token, files, block_bytes, copies } => {
+            Request::Put { name, token, files, block_bytes, copies, edit } => {
                 attachments::check_name(&name, &user, &files)?;
-                if let Some(earlier) = meta.added_by(&name, &token)? {
-                    let files = identity(files.iter().map(|file| (&file.name, file.hash)));
-                    let is_repeat = files == earlier.identity && copies == earlier.dataset.copies;
+                let contents = || files.iter().map(|file| (&file.name, file.hash));
+                let dataset = if let Some(edit) = edit {
+                    let dataset = to_edit(meta, name, token, edit.clone(), &identity(contents()))?;
+                    if dataset.edited_before(meta)?.is_some() {
+                        return Ok(Some(Reply::Done));
+                    }
+                    // The edit is judged again when it is made, but nothing need be sent in vain.
+                    meta.entry(&dataset.name)?.displaced_by(&edit, contents())?;
+                    dataset
+                } else if let Some(earlier) = meta.added_by(&name, &token)? {
+                    let is_repeat = identity(contents()) == earlier.identity
+                        && copies == earlier.dataset.copies;
                     return is_repeat.then_some(Some(Reply::Done)).ok_or(earlier.token_conflict());
-                }
-                let dataset = NewDataset { copies, ..new_dataset(name, &user, token)? };
+                } else {
+                    Target { copies, ..new_dataset(name, &user, token)? }
+                };
                 self.cluster.check_footprint(request_id.0)?;
                 // The user's own blocks count twice, so that one user cannot use up the allowance.
                 let all = self.operations.values().chain(self.operations_of(&user));
@@ -113,10 +126,19 @@ impl Leader {
                     Upload::new(&mut self.cluster, dataset, files, block_bytes, under_way)?;
                 return self.start_operation(request_id, &user, Operation::Upload(upload));
             }
-            Request::Adopt { name, token, folder, options } => {
+            Request::Adopt { name, token, folder, options, edit } => {
+                let dataset = match edit {
+                    Some(edit) => to_edit(meta, name, token, edit, &(&folder, &options))?,
+                    None => new_dataset(name, &user, token)?,
+                };
                 self.cluster.check_footprint(request_id.0)?;
-                let adoption = Adoption::new(new_dataset(name, &user, token)?, folder, options);
+                let adoption = Adoption::new(dataset, folder, options);
                 return self.start_operation(request_id, &user, Operation::Adoption(adoption));
+            }
+            Request::RemoveFiles { name, token, files } => {
+                let dataset =
+                    to_edit(meta, name, token, Edit { remove: files, replace: false }, &())?;
+                return self.change(request_id, dataset.change(Vec::new()));
             }
             Request::Fetch(blobs) => {
                 let download = Download::new(&self.cluster, blobs)?;
@@ -175,6 +197,13 @@ impl Leader {
             Request::Cluster | Request::Datasets => self.cluster.replicas().len() / 4,
             Request::Jobs | Request::Sharings | Request::Dataset(_) => {
                 self.cluster.meta().jobs.len()
+            }
+            // An edit goes over the data set's blocks and names a few times.
+            Request::Put { name, edit: Some(_), .. }
+            | Request::Adopt { name, edit: Some(_), .. }
+            | Request::RemoveFiles { name, .. } => {
+                let entry = self.cluster.meta().datasets.get(name);
+                entry.map_or(0, |it| blocks(it.kept_files()).count() + 4 * it.dataset.files.len())
             }
             Request::Audit { .. } => self.cluster.meta().audit.len() as usize,
             _ => 0,
@@ -355,7 +384,7 @@ impl Leader {
         };
         !self.jobs.depend_on(worker)
             && replicas.held_by(worker).all(|(blob, _)| replicas.is_safe(blob, workers))
-            && !meta.datasets.values().flat_map(|entry| &entry.dataset.files).any(goes_with_it)
+            && !meta.datasets.values().flat_map(Entry::kept_files).any(goes_with_it)
     }
 
     fn cluster_status(&self) -> ClusterStatus {
@@ -393,7 +422,7 @@ impl Leader {
     }
 }
 
-fn new_dataset(name: String, owner: &str, token: String) -> Result<NewDataset, Refusal> {
+fn new_dataset(name: String, owner: &str, token: String) -> Result<Target, Refusal> {
     check_name("a token", &token)?;
     let plain = name.chars().all(|letter| letter.is_ascii_alphanumeric() || "._-".contains(letter));
     if !plain
@@ -405,5 +434,25 @@ fn new_dataset(name: String, owner: &str, token: String) -> Result<NewDataset, R
                     and begin with a letter or digit but not with `job-`";
         return Err(Refusal::invalid(format!("`{name}` cannot name a data set: {rule}")));
     }
-    Ok(NewDataset { name, owner: owner.to_owned(), token, copies: DEFAULT_COPIES })
+    Ok(Target { name, owner: owner.to_owned(), token, copies: DEFAULT_COPIES, edit: None })
+}
+
+/// The target of an edit. `added` stands for the files that the request brings.
+fn to_edit(
+    meta: &MetaState,
+    name: String,
+    token: String,
+    edit: Edit,
+    added: &impl Serialize,
+) -> Result<Target, Refusal> {
+    check_name("a token", &token)?;
+    let Entry { dataset, owner, .. } = meta.editable(&name)?;
+    let request = hash_of(&(&edit, added));
+    Ok(Target {
+        name,
+        owner: owner.clone(),
+        token,
+        copies: dataset.copies,
+        edit: Some((edit, request)),
+    })
 }

@@ -6,15 +6,15 @@
 //! | inspect | whoever may read it, and the group `monitors` |
 //! | list, read | the owner, and those with whom it is shared |
 //! | write | anyone, unless another user has a data set of that name |
-//! | share, unshare, remove, cancel | the owner; folders and groups have none |
+//! | edit, share, unshare, remove, cancel | the owner; folders and groups have none |
 //! | administer | nobody else |
 //!
 //! Only a worker can tell where a path leads once its links are resolved. So the leader does not
 //! judge paths, but sends the user's [folders](Caller::folders) with each job and adoption, and the
 //! worker opens nothing outside them.
 
-use crate::meta::output_name;
 use crate::meta::{Change, MetaState};
+use crate::meta::{dataset_names, output_name};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -258,6 +258,12 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         detail,
     };
     let administer = |detail| Use { action: Action::Administer, object: Object::Cluster, detail };
+    let of_edit = |name: &str, addition: String, remove: &[String]| {
+        let removal =
+            (!remove.is_empty()).then(|| format!("removal of {}", some_of(remove.iter())));
+        let details = Some(addition).filter(|it| !it.is_empty()).into_iter().chain(removal);
+        of(Action::Edit, Resource::in_catalog(name), &Vec::from_iter(details).join("; "))
+    };
     let of_sharing = |action, Sharing { resource, with }: &Sharing| {
         let with = Vec::from_iter(with.iter().take(MAX_PRINCIPALS).map(Principal::to_string));
         of(action, resource.clone(), &with.join(" "))
@@ -278,6 +284,14 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         }
         Request::Cancel(job) => vec![of(Action::Cancel, Resource::Job(*job), "")],
         Request::Dataset(name) => vec![of(Action::List, Resource::in_catalog(name), "")],
+        Request::Put { name, files, edit: Some(Edit { remove, .. }), .. } => {
+            let files = files.iter().map(|file| &file.name);
+            vec![of_edit(name, format!("upload of {}", some_of(files)), remove)]
+        }
+        Request::Adopt { name, folder, edit: Some(Edit { remove, .. }), .. } => {
+            vec![of_edit(name, format!("adoption of {folder}"), remove)]
+        }
+        Request::RemoveFiles { name, files, .. } => vec![of_edit(name, String::new(), files)],
         Request::Put { name, .. } => {
             vec![of(Action::Write, Resource::Dataset(name.clone()), "upload")]
         }
@@ -321,11 +335,17 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
     })
 }
 
+/// The first few of some names, and how many more there are.
+fn some_of<'a>(mut names: impl Iterator<Item = &'a String>) -> String {
+    let first = Vec::from_iter(names.by_ref().take(3).map(|name| format!("{name:.40}"))).join(", ");
+    match names.count() {
+        0 => first,
+        more => format!("{first} and {more} more"),
+    }
+}
+
 fn datasets_of(spec: &JobSpec) -> impl Iterator<Item = Resource> {
-    spec.inputs.iter().filter_map(|input| match input {
-        Input::Dataset(name) => Some(Resource::in_catalog(name)),
-        Input::File(_) => None,
-    })
+    dataset_names(&spec.inputs).map(|name| Resource::in_catalog(name))
 }
 
 /// The longest path that a job's files on shared storage have in common, and their number.

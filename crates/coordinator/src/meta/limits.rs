@@ -23,6 +23,10 @@ const MAX_MESSAGE_BYTES: usize = 8 << 10;
 pub(crate) const MAX_MACHINES: usize = 1 << 14;
 /// A client that uploads a block holds a slot until all of it is sent.
 const MAX_BLOCK_BYTES: u64 = 1 << 30;
+/// The names of the files that an adoption is to find go to every worker, on the control port.
+const MAX_NAMED_FILES_BYTES: u64 = 1 << 20;
+/// A repeat of an edit is recognized for as long as fewer than this many have followed it.
+pub(crate) const MAX_REMEMBERED_EDITS: usize = 1000;
 const MAX_ATTACHMENTS: usize = 8;
 const MAX_STAGES: u32 = 8;
 const MAX_WAVES: u32 = 64;
@@ -69,6 +73,12 @@ pub(crate) fn check_request(request: &Request) -> Result<(), Refusal> {
         }
         Request::Put { copies, .. } if let Err(refusal) = check_copies(*copies) => Err(refusal),
         Request::Put { files, .. } => files.iter().try_for_each(|file| check_path(&file.name)),
+        Request::Adopt { options, .. } if size_of(options) > MAX_NAMED_FILES_BYTES => {
+            let limit = show_bytes(MAX_NAMED_FILES_BYTES);
+            Err(Refusal::too_large(format!(
+                "the names of the files may take {limit} at most; add them in parts"
+            )))
+        }
         Request::Adopt { folder, .. } => check_path(folder),
         Request::Share(sharing) | Request::Unshare(sharing) => check_sharing(sharing),
         Request::Export(export) => check_export(export),

@@ -8,7 +8,10 @@ pub(crate) mod access;
 pub(crate) mod attachments;
 mod audit;
 pub(crate) mod backup;
+mod edits;
 pub(crate) mod limits;
+
+pub use edits::DatasetEdit;
 
 use crate::meta::access::{AccessLists, output_entry};
 use crate::meta::audit::AuditLog;
@@ -85,6 +88,7 @@ pub(crate) struct Entry {
     pub identity: ContentHash,
     pub owner: String,
     pub origin: Origin,
+    history: edits::History,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,6 +127,8 @@ pub enum Change {
     End { job: JobId, ending: Ending, report: Box<JobReport>, unix_ms: u64 },
     /// Adds a data set, unless its name is taken.
     Add { dataset: Arc<Dataset>, owner: String, token: String },
+    /// Edits a data set, unless the same request has done so.
+    Edit(Arc<DatasetEdit>),
     /// Removes a data set, unless a job has yet to read it or it is an attachment in use.
     Remove(String),
     /// Records which workers now hold these blobs.
@@ -185,14 +191,15 @@ fn dataset_identity(dataset: &Dataset) -> ContentHash {
 
 impl Entry {
     fn new(dataset: Arc<Dataset>, owner: &str, origin: Origin) -> Entry {
-        Entry { identity: dataset_identity(&dataset), dataset, owner: owner.into(), origin }
+        let (identity, history) = (dataset_identity(&dataset), Default::default());
+        Entry { identity, dataset, owner: owner.into(), origin, history }
     }
 
     /// Refuses a request that has the token of the one that added this data set, but other files.
     pub fn token_conflict(&self) -> Refusal {
         Refusal::conflict(format!(
-            "a data set {} exists, and this token added it with other files or copies; remove it \
-             or choose another name",
+            "a data set {} exists, and this token added it with other files or copies, or it has \
+             been edited since; remove it or choose another name",
             self.dataset.name
         ))
     }
@@ -276,6 +283,7 @@ impl MetaState {
                 let entry = Entry::new(dataset.clone(), owner, origin);
                 self.datasets.entry(dataset.name.clone()).or_insert(entry);
             }
+            Change::Edit(edit) => self.edit(edit),
             Change::Remove(name) => self.remove(name),
             Change::Revoke(all) => self.revoked.extend(all.iter().map(|it| (it.serial, it.role))),
             Change::Share(sharing) => self.access.share(sharing),
@@ -321,15 +329,10 @@ impl MetaState {
             {
                 Err(Refusal::conflict(format!("job {job} or its output needs {name}")))
             }
-            Change::Remove(name) => {
-                let input = Input::Dataset(name.clone());
-                match self.jobs.iter().find(|(_, job)| job.spec.inputs.contains(&input)) {
-                    Some((job, _)) => Err(Refusal::conflict(format!(
-                        "job {job} reads {name}; wait for it or cancel it"
-                    ))),
-                    None => Ok(()),
-                }
+            Change::Remove(name) if let Some(job) = self.first_reader(name) => {
+                Err(Refusal::conflict(format!("job {job} reads {name}; wait for it or cancel it")))
             }
+            Change::Edit(edit) => self.check_edit(edit),
             Change::Share(sharing) => match &sharing.resource {
                 Resource::Dataset(name) if !self.datasets.contains_key(name) => {
                     Err(MetaState::no_dataset(name))
@@ -350,7 +353,7 @@ impl MetaState {
     }
 
     /// The job that an earlier submission of this spec became.
-    pub(crate) fn job_of(&self, spec: &JobSpec) -> Option<JobId> {
+    pub fn job_of(&self, spec: &JobSpec) -> Option<JobId> {
         let same =
             |record: &JobRecord| record.spec.token == spec.token && record.spec.user == spec.user;
         self.jobs.iter().rev().find(|(_, record)| same(record)).map(|(job, _)| *job)
@@ -371,10 +374,7 @@ impl MetaState {
     }
 
     fn fingerprint(&self, JobSpec { program, inputs, copies, .. }: &JobSpec) -> Fingerprint {
-        let datasets = inputs.iter().filter_map(|input| match input {
-            Input::Dataset(name) => Some(self.datasets.get(name).map(|entry| entry.identity)),
-            Input::File(_) => None,
-        });
+        let datasets = dataset_names(inputs).map(|it| self.datasets.get(it).map(|it| it.identity));
         let program = Program { folders: None, ..program.clone() };
         Fingerprint { request: hash_of(&(program, inputs, copies)), datasets: datasets.collect() }
     }
@@ -407,29 +407,42 @@ impl MetaState {
         Refusal::not_found(format!("there is no job {job}; `sluice jobs` lists them"))
     }
 
-    /// A job's input, in the order by which splits name their files.
-    pub(crate) fn input_of<'a>(
-        &'a self,
-        _: JobId,
-        spec: &'a JobSpec,
-    ) -> Result<Vec<&'a DataFile>, Refusal> {
-        self.files(spec)
+    /// The oldest unfinished job that reads a data set.
+    fn first_reader(&self, name: &str) -> Option<JobId> {
+        let input = Input::Dataset(name.into());
+        self.jobs.iter().find(|(_, job)| job.spec.inputs.contains(&input)).map(|(job, _)| *job)
     }
 
     /// The files that a job would read if it were accepted now.
     pub(crate) fn files<'a>(&'a self, spec: &'a JobSpec) -> Result<Vec<&'a DataFile>, Refusal> {
+        self.files_for(None, spec)
+    }
+
+    /// A job's input as it was when the job was accepted, in the order by which splits name their
+    /// files. A forecast's job has not been accepted.
+    pub(crate) fn input_of<'a>(
+        &'a self,
+        job: JobId,
+        spec: &'a JobSpec,
+    ) -> Result<Vec<&'a DataFile>, Refusal> {
+        self.files_for(self.jobs.contains_key(&job).then_some(job), spec)
+    }
+
+    fn files_for<'a>(
+        &'a self,
+        job: Option<JobId>,
+        spec: &'a JobSpec,
+    ) -> Result<Vec<&'a DataFile>, Refusal> {
         let (mut files, mut seen) = (Vec::new(), BTreeSet::new());
         for input in &spec.inputs {
             let (name, more) = match input {
                 Input::File(file @ DataFile { location: Location::Shared(_), .. }) => {
-                    (file.name.clone(), std::slice::from_ref(file))
+                    (file.name.clone(), vec![file])
                 }
                 Input::File(file) => {
                     return Err(Refusal::invalid(format!("{} is not a shared file", file.name)));
                 }
-                Input::Dataset(name) => {
-                    (format!("data:{name}"), &self.entry(name)?.dataset.files[..])
-                }
+                Input::Dataset(name) => (format!("data:{name}"), self.entry(name)?.files_for(job)),
             };
             if let Some(name) = seen.replace(name) {
                 return Err(Refusal::invalid(format!(
@@ -488,7 +501,8 @@ impl MetaState {
         record.plan = None;
         // The large fields are no longer needed, and dropping the inputs lets them be removed.
         let spec = Arc::make_mut(&mut record.spec);
-        (spec.inputs, spec.bound_hints, spec.program.folders) = Default::default();
+        (spec.bound_hints, spec.program.folders) = Default::default();
+        let inputs = std::mem::take(&mut spec.inputs);
         let options = std::mem::take(&mut spec.program.options);
         if let Ending::Committed(parts) = ending {
             let program = Program { options, ..spec.program.clone() };
@@ -501,15 +515,20 @@ impl MetaState {
             self.audit.append(output_entry(job, &entry.owner, Action::Write, committed_unix_ms));
             self.datasets.insert(output_name(job), entry);
         }
+        dataset_names(&inputs).for_each(|name| self.forget_old_versions(name));
     }
 
     fn remove(&mut self, name: &str) {
         let Some(entry) = self.datasets.remove(name) else { return };
         self.access.forget(&Resource::Dataset(name.into()));
+        self.note_removed(&entry.dataset.files);
+    }
+
+    fn note_removed(&mut self, files: &[DataFile]) {
         while self.removed_blobs.len() > REMEMBERED_REMOVALS {
             self.removed_blobs.pop_first();
         }
-        let mut ids = Vec::from_iter(blocks(&entry.dataset).map(|(_, block)| block.blob.0));
+        let mut ids = Vec::from_iter(blocks(files).map(|(_, block)| block.blob.0));
         ids.sort_unstable();
         for run in ids.chunk_by(|id, next| id + 1 == *next) {
             self.removed_blobs.insert(run[0], run[0] + run.len() as u64);
@@ -524,10 +543,10 @@ impl MetaState {
     fn record_holders(&mut self, moves: &[(BlobId, Vec<String>)]) {
         let moves: FxHashMap<_, _> = moves.iter().map(|(blob, holders)| (*blob, holders)).collect();
         for entry in self.datasets.values_mut() {
-            if !blocks(&entry.dataset).any(|(_, block)| moves.contains_key(&block.blob)) {
+            if !blocks(entry.kept_files()).any(|(_, block)| moves.contains_key(&block.blob)) {
                 continue;
             }
-            for file in &mut Arc::make_mut(&mut entry.dataset).files {
+            for file in entry.kept_files_mut() {
                 let Location::Blocks(blocks) = &mut file.location else { continue };
                 for block in blocks {
                     if let Some(holders) = moves.get(&block.blob) {
@@ -539,9 +558,16 @@ impl MetaState {
     }
 }
 
-/// Every block of a data set, with its file.
-pub(crate) fn blocks(dataset: &Dataset) -> impl Iterator<Item = (&DataFile, &Block)> {
-    dataset.files.iter().flat_map(|file| {
+/// The data sets among a job's inputs.
+pub(crate) fn dataset_names(inputs: &[Input]) -> impl Iterator<Item = &String> {
+    inputs.iter().filter_map(|it| if let Input::Dataset(name) = it { Some(name) } else { None })
+}
+
+/// Every block of some files, with its file.
+pub(crate) fn blocks<'a>(
+    files: impl IntoIterator<Item = &'a DataFile>,
+) -> impl Iterator<Item = (&'a DataFile, &'a Block)> {
+    files.into_iter().flat_map(|file| {
         let blocks = if let Location::Blocks(blocks) = &file.location { &blocks[..] } else { &[] };
         blocks.iter().map(move |block| (file, block))
     })

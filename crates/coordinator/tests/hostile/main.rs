@@ -96,6 +96,7 @@ fn put(name: &str, sizes: &[u64], block_bytes: u64) -> Request {
         files,
         block_bytes,
         copies: DEFAULT_COPIES,
+        edit: None,
     }
 }
 

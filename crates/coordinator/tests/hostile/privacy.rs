@@ -1,7 +1,7 @@
 //! Bob writes his own client, and tries to get at what is Ada's.
 
 use super::{CLIENT as ADA, OTHER_CLIENT as BOB, Scenario, WORKER, hello, inventory, put, spec};
-use sluice_coordinator::{Change, Command, Ending, Event, SessionId};
+use sluice_coordinator::{Change, Command, DatasetEdit, Ending, Event, SessionId};
 use sluice_protocol::RefusalCode::{Conflict, Forbidden, Invalid, NotFound};
 use sluice_protocol::*;
 use std::sync::Arc;
@@ -113,6 +113,13 @@ fn reads_of_the_genome() -> Vec<Request> {
     ]
 }
 
+fn as_edit(mut request: Request) -> Request {
+    if let Request::Put { edit, .. } | Request::Adopt { edit, .. } = &mut request {
+        *edit = Some(Edit::default());
+    }
+    request
+}
+
 fn changes() -> Vec<Request> {
     vec![
         Request::Backup { offset: 0 },
@@ -120,6 +127,15 @@ fn changes() -> Vec<Request> {
         Request::Cancel(JobId(1)),
         Request::Remove("genome".into()),
         Request::Remove("job-1".into()),
+        Request::RemoveFiles { name: "genome".into(), token: "t".into(), files: vec!["f".into()] },
+        as_edit(put("genome", &[1], 1)),
+        as_edit(Request::Adopt {
+            name: "genome".into(),
+            token: "t".into(),
+            folder: "/".into(),
+            options: AdoptOptions::default(),
+            edit: None,
+        }),
         Request::Share(sharing(genome(), "eve")),
         Request::Share(sharing(Resource::Job(JobId(1)), "eve")),
         Request::Unshare(sharing(genome(), "bob")),
@@ -358,4 +374,29 @@ fn an_export_reads_only_its_own_jobs_parts_each_once_and_few_run_together() {
     }
     let codes = [(); 17].map(|()| scenario.code(ADA, Request::Export(select())));
     assert_eq!(codes[15..], [None, Some(RefusalCode::Overloaded)]);
+}
+
+#[test]
+fn a_file_that_was_taken_out_cannot_be_fetched_though_a_job_keeps_it() {
+    let mut scenario = scenario();
+    scenario.ok(ADA, Request::Submit(JobSpec { token: "again".into(), ..reading("genome") }));
+    let edit = |owner: &str| {
+        let added = Dataset { name: "genome".into(), files: vec![file(BlobId(503))], copies: 2 };
+        let (edit, request) = (Edit { remove: Vec::new(), replace: true }, ContentHash::default());
+        let edit = DatasetEdit { added, owner: owner.into(), edit, token: "t".into(), request };
+        Event::Applied(Change::Edit(Arc::new(edit)))
+    };
+    // This one was allowed while an earlier data set of that name was Bob's.
+    scenario.happen(edit("bob"));
+    assert_eq!(scenario.code(ADA, Request::Fetch(vec![BlobId(503)])), Some(NotFound));
+    scenario.happen(edit("ada"));
+    assert_eq!(scenario.code(ADA, Request::Fetch(vec![GENOME])), Some(NotFound));
+
+    let is_deleted = |scenario: &mut Scenario| {
+        let deletes = |it: &Command| matches!(it, Command::Send(_, FromLeader::Delete(_)));
+        scenario.happen(Event::Tick).iter().any(deletes)
+    };
+    assert!(!is_deleted(&mut scenario));
+    scenario.ok(ADA, Request::Cancel(JobId(2)));
+    assert!(is_deleted(&mut scenario));
 }

@@ -8,6 +8,7 @@ use anyhow::Result;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 use sluice_protocol::{JobId, JobState};
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -67,6 +68,64 @@ impl<'a> Analyst<'a> {
         Ok(())
     }
 
+    /// Edits a data set into a job's input, submits the job, and at once edits the input away again.
+    /// The job's output shows which version it read.
+    pub fn curate(mut self) -> Result<()> {
+        let corpus = &self.client.arena.corpus;
+        while !self.client.arena.is_ending() {
+            let work = *[Work::Sort, Work::Wordcount, Work::Staged]
+                .choose(&mut self.random)
+                .expect("there are some");
+            let (all, is_adopted) = (corpus.files(work), self.random.random_bool(0.4));
+            let (first, rest) = all.split_at(2);
+            // An impostor has the name of the second file, and the content of the first.
+            let scratch = tempfile::tempdir_in(&self.client.arena.scratch)?;
+            let impostor = scratch.path().join(names(first)[1].as_str());
+            std::fs::copy(&first[0], &impostor)?;
+            let wrong = [first[0].clone(), impostor];
+
+            let name = self.new_name(if is_adopted { "adopted" } else { "put" });
+            let (begin, more, addition) = if is_adopted {
+                let folder = Corpus::folder(work);
+                let addition = [names(rest), vec![format!("--adopt={folder}")]].concat();
+                (Ask::Adopt(name.clone()), [vec![folder], names(first)].concat(), addition)
+            } else {
+                let put = Ask::Put { name: name.clone(), files: digest_of_files(&wrong)? };
+                (put, paths(&wrong), [paths(&all[1..]), vec!["--replace".into()]].concat())
+            };
+            let Answer::Done = self.client.insist(&begin, &more)? else { continue };
+            let edit = |analyst: &mut Self, adds, more: &[String], after: &[PathBuf]| {
+                let files = (!is_adopted).then(|| digest_of_files(after)).transpose()?;
+                let ask =
+                    Ask::Edit { name: name.clone(), token: analyst.new_name("edit"), adds, files };
+                // Even an answered edit is repeated, as if the answer had been lost.
+                analyst.client.insist(&ask, more).and_then(|_| analyst.client.insist(&ask, more))
+            };
+            let Answer::Done = edit(&mut self, true, &addition, all)? else { continue };
+            let job = self.submit(work, vec![format!("data:{name}")])?;
+            edit(&mut self, false, &names(rest), first)?;
+            if !is_adopted {
+                edit(
+                    &mut self,
+                    true,
+                    &[paths(&wrong[1..]), vec!["--replace".into()]].concat(),
+                    &wrong,
+                )?;
+            }
+            if let Some(job) = job
+                && self.follow(job)? == Some(JobState::Committed)
+            {
+                self.read_and_remove(output_of(job))?;
+            }
+            if is_adopted {
+                drop(self.client.insist(&Ask::Remove(name), &[])?)
+            } else {
+                self.read_and_remove(name)?
+            }
+        }
+        Ok(())
+    }
+
     /// What cannot be read is left for the audit to find.
     fn read_and_remove(&self, name: String) -> Result<()> {
         if let Answer::Done = self.client.read(&name)? {
@@ -83,7 +142,7 @@ impl<'a> Analyst<'a> {
     /// The request that made a data set, if one was made, and the job's input on the command line.
     fn bring_input(&mut self, work: Work) -> Result<Option<(Option<Ask>, Vec<String>)>> {
         let files = self.client.arena.corpus.files(work);
-        let mut paths: Vec<_> = files.iter().map(|file| file.display().to_string()).collect();
+        let mut paths = paths(files);
         let name;
         let (ask, more) = match self.random.random_range(0..3) {
             0 => return Ok(Some((None, paths))),
@@ -152,4 +211,12 @@ impl<'a> Analyst<'a> {
         }
         Ok(None)
     }
+}
+
+fn paths(files: &[PathBuf]) -> Vec<String> {
+    files.iter().map(|file| file.display().to_string()).collect()
+}
+
+fn names(files: &[PathBuf]) -> Vec<String> {
+    files.iter().map(|file| file.file_name().unwrap_or_default().display().to_string()).collect()
 }

@@ -215,12 +215,12 @@ impl<'a> Checker<'a> {
 
     fn folder_is_right(&mut self, call: &Call) {
         let Ask::Get(name) = &call.ask else { return };
-        let uploaded = self.history.calls.iter().find_map(|call| match &call.ask {
-            Ask::Put { name: put, files } if put == name => Some(files),
-            _ => None,
-        });
+        // Only one client edits a data set, and it ends each edit before it goes on.
+        let mut earlier = self.history.calls.iter().filter(|it| it.span.start < call.span.start);
+        let uploaded =
+            earlier.rfind(|it| it.ask.makes(name).is_some()).and_then(|it| it.ask.makes(name));
         let work = self.works.get(name).copied();
-        let expected = uploaded.or(work.and_then(|work| self.history.outputs.get(&work))).copied();
+        let expected = uploaded.or(work.and_then(|work| self.history.outputs.get(&work).copied()));
         let is_committed = |(id, state): (&JobId, &JobState)| {
             output_of(*id) == *name && *state == JobState::Committed
         };

@@ -95,6 +95,9 @@ impl Client<'_> {
             Ask::Jobs => line(&["jobs"]),
             Ask::Put { name, .. } => line(&["data", "put", name, "--token", name]),
             Ask::Adopt(name) => line(&["data", "adopt", name, "--token", name]),
+            Ask::Edit { name, token, adds, .. } => {
+                line(&["data", if *adds { "add" } else { "drop" }, name, "--token", token])
+            }
             Ask::Get(name) if name.starts_with("job-") => line(&["fetch", name, "-o", folder]),
             Ask::Get(name) => line(&["data", "get", name, "-o", folder]),
             Ask::Remove(name) => line(&["data", "rm", name]),

@@ -85,11 +85,29 @@ pub enum Ask {
         files: Digest,
     },
     Adopt(String),
+    /// A `data add` or `data drop`, and what the data set has after it, unless that is adopted.
+    Edit {
+        name: String,
+        token: String,
+        adds: bool,
+        files: Option<Digest>,
+    },
     /// A data set, or the output of a job.
     Get(String),
     Remove(String),
     Catalog,
     Nodes,
+}
+
+impl Ask {
+    /// What this leaves in the data set of that name, if it writes it.
+    pub fn makes(&self, dataset: &str) -> Option<Digest> {
+        match self {
+            Ask::Put { name, files } if name == dataset => Some(*files),
+            Ask::Edit { name, files, .. } if name == dataset => *files,
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -63,6 +63,9 @@ pub struct Options {
     /// Clients that work at once. There is room for the jobs of only two thirds of them
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(3..))]
     analysts: u16,
+    /// Further clients, which edit data sets while their jobs read them
+    #[arg(long, default_value_t = 0)]
+    curators: u16,
     /// The size of one job's input
     #[arg(long, default_value = "1MB", value_parser = parse_bytes)]
     size: u64,
@@ -183,8 +186,9 @@ impl Options {
         for (worker, speed) in shape.workers.iter_mut().zip([1, 2, 4].into_iter().cycle()) {
             (worker.read_rate, worker.memory_bytes) = (Some(speed * PORT_RATE), Some(128 << 20));
         }
-        // After the analysts' clients come the hauler's and the nemesis's own.
-        (shape.schedulers, shape.clients) = (self.schedulers, usize::from(self.analysts) + 2);
+        // After the analysts' clients come the hauler's, the nemesis's own, and the curators'.
+        (shape.schedulers, shape.clients) =
+            (self.schedulers, usize::from(self.analysts + self.curators) + 2);
         shape.tls = !self.plaintext;
         let queued = usize::from(self.analysts).div_ceil(6);
         shape.scheduler_flags =
@@ -219,6 +223,10 @@ impl Options {
             let mut analysts: Vec<_> =
                 analysts.map(|analyst| scope.spawn(|| analyst.work())).collect();
             analysts.push(scope.spawn(move || Analyst::new(hauler, hauler_random).haul()));
+            for number in usize::from(self.analysts) + 2..arena.lab.shape().clients {
+                let (client, random) = role(number);
+                analysts.push(scope.spawn(move || Analyst::new(client, random).curate()));
+            }
             let mut nemesis = Nemesis::new(own_client, own_random);
             // A cluster that gets nothing done must not keep the test going for ever.
             let mut rounds =
@@ -267,6 +275,7 @@ impl Options {
             "faults_missed": missed.len(),
             "jobs_by_end": count_each(history.states().into_values()),
             "committed": count_each(history.committed()),
+            "edits": history.calls.iter().filter(|call| matches!((&call.ask, &call.answer), (Ask::Edit { .. }, Answer::Done))).count(),
             "calls": history.calls.len(),
             "folders_compared": history.calls.iter().filter(|call| call.folder.is_some()).count(),
             "unknown_outcomes": answers().filter(|it| matches!(it, Answer::Unknown(_))).count(),

@@ -17,6 +17,15 @@ fn a_short_torture_breaks_no_promise() {
     }
 }
 
+#[test]
+fn a_short_torture_breaks_no_promise_while_data_sets_are_edited() {
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_sluice-lab"));
+    lab.args(["torture", "--json", "--analysts=4", "--curators=3"]);
+    let figures: Value = serde_json::from_str(&sluice_testing::printed_by(&mut lab)).unwrap();
+    assert_eq!(figures["violations"], 0);
+    assert!(figures["edits"].as_u64() > Some(10), "too little was edited: {figures}");
+}
+
 /// `scripts/mutation-tests.sh` takes too long to run here, but its patches must not go out of date.
 #[test]
 fn every_mutation_still_applies() {

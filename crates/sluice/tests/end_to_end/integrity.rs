@@ -9,7 +9,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-fn write(sandbox: &Sandbox, name: &str, content: impl AsRef<[u8]>) {
+pub fn write(sandbox: &Sandbox, name: &str, content: impl AsRef<[u8]>) {
     let path = sandbox.path(name);
     fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, content)).unwrap();
 }
@@ -30,7 +30,7 @@ fn copy_schedulers(sandbox: &Sandbox, from: &str, to: &str) {
     }
 }
 
-fn blobs(sandbox: &Sandbox) -> Vec<PathBuf> {
+pub fn blobs(sandbox: &Sandbox) -> Vec<PathBuf> {
     let of_worker = |worker| {
         let folder = format!("cluster/worker-{worker}/blobs");
         sandbox.names(&folder).into_iter().map(move |name| sandbox.path(&folder).join(name))
@@ -43,7 +43,7 @@ fn set_aside(sandbox: &Sandbox) -> usize {
 }
 
 /// A cluster whose workers each have a folder of their own, `root-N`, as their only root.
-fn cluster_with_own_disks() -> Sandbox {
+pub fn cluster_with_own_disks() -> Sandbox {
     let sandbox = Sandbox::new();
     sandbox.up("--threads 2 --workers 2 --schedulers 1");
     sandbox.signal("worker", Signal::KILL);

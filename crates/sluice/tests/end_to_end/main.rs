@@ -6,6 +6,7 @@ mod credentials;
 mod dashboard;
 mod delivery;
 mod documents;
+mod edits;
 mod http_api;
 mod inputs;
 mod integrity;

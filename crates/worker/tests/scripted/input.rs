@@ -76,7 +76,10 @@ async fn a_listing_has_the_data_files_and_nothing_from_beyond_the_roots() {
     assert_eq!(leader.list(rig.path("reads").to_str().unwrap()).await.as_ref(), Ok(&found));
     assert_eq!(leader.list(".").await.unwrap().len(), 3, "the worker's own folder is left out");
 
-    for folder in ["reads/..", "/", "dir"] {
+    assert_eq!(leader.list("missing").await, Ok(Vec::new()));
+    // A folder that cannot be looked at is not taken for one that is missing.
+    symlink("loop", rig.path("loop")).unwrap();
+    for folder in ["reads/..", "/", "dir", "loop"] {
         assert!(leader.list(folder).await.is_err(), "{folder} was listed");
     }
     symlink("/etc", rig.path("reads/way-out")).unwrap();

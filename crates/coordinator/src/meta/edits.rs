@@ -1,0 +1,203 @@
+//! Edits of data sets, and the earlier versions that unfinished jobs read.
+//!
+//! An edit is one entry of the log, so it takes effect whole or not at all, and before or after each
+//! submission. A job reads its data sets as they were when it was accepted, under every leader. The
+//! catalog holds only the newest list of files, and with it what is needed to undo each edit that
+//! came after an unfinished job. When that job ends, the files that the edits took out are let go.
+
+use super::limits::MAX_REMEMBERED_EDITS;
+use super::{Entry, MetaState, Origin, dataset_identity, hash_of};
+use serde::{Deserialize, Serialize};
+use sluice_protocol::*;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+/// A request to edit a data set.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DatasetEdit {
+    /// The data set's name and its copies, with the files that it gains.
+    pub added: Dataset,
+    /// Whose it was when the request was allowed.
+    pub owner: String,
+    /// What else happens to it.
+    pub edit: Edit,
+    /// Requests with one token are one edit.
+    pub token: String,
+    /// A hash of the request, which tells a repeat from another use of the token.
+    pub request: ContentHash,
+}
+
+/// What is remembered of a data set's edits, the oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct History {
+    /// The hashes of the token and of the request of each of the latest.
+    made: VecDeque<(ContentHash, ContentHash)>,
+    undo: VecDeque<Undo>,
+}
+
+/// An edit takes some files out of the list, and appends the new ones.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Undo {
+    /// The last job that was accepted before it.
+    last_job: JobId,
+    /// With their places in the list, in ascending order.
+    removed: Vec<(usize, DataFile)>,
+    added: usize,
+}
+
+impl Entry {
+    /// The files that only unfinished jobs still have.
+    pub fn retired_files(&self) -> impl Iterator<Item = &DataFile> {
+        self.history.undo.iter().flat_map(|undo| &undo.removed).map(|(_, file)| file)
+    }
+
+    /// Every file that has to be kept for it.
+    pub fn kept_files(&self) -> impl Iterator<Item = &DataFile> {
+        self.dataset.files.iter().chain(self.retired_files())
+    }
+
+    pub(super) fn kept_files_mut(&mut self) -> impl Iterator<Item = &mut DataFile> {
+        let retired = self.history.undo.iter_mut().flat_map(|undo| &mut undo.removed);
+        Arc::make_mut(&mut self.dataset).files.iter_mut().chain(retired.map(|(_, file)| file))
+    }
+
+    /// How many of its edits are remembered.
+    pub fn edits(&self) -> usize {
+        self.history.made.len() + self.history.undo.len()
+    }
+
+    /// Its files as they were when this unfinished job was accepted, or else as they are.
+    pub(super) fn files_for(&self, job: Option<JobId>) -> Vec<&DataFile> {
+        let mut files = Vec::from_iter(&self.dataset.files);
+        let is_later = |undo: &&Undo| job.is_some_and(|job| job <= undo.last_job);
+        for Undo { removed, added, .. } in self.history.undo.iter().rev().take_while(is_later) {
+            files.truncate(files.len() - added);
+            let mut kept = std::mem::take(&mut files).into_iter();
+            for (place, file) in removed {
+                let before = kept.by_ref().take(place - files.len());
+                files.extend(before.chain([file]));
+            }
+            files.extend(kept);
+        }
+        files
+    }
+
+    /// Whether this request has been carried out. It is refused if another has used its token.
+    pub fn has_had(&self, token: &str, request: ContentHash) -> Result<bool, Refusal> {
+        let token = hash_of(&token);
+        match self.history.made.iter().find(|(other, _)| *other == token) {
+            Some((_, earlier)) if *earlier != request => Err(self.edit_conflict()),
+            earlier => Ok(earlier.is_some()),
+        }
+    }
+
+    pub fn edit_conflict(&self) -> Refusal {
+        Refusal::conflict(format!(
+            "this token has already edited {}, with other files; use a new token",
+            self.dataset.name
+        ))
+    }
+
+    /// The names of the files that an edit takes out, given the names and the identities of those
+    /// that it brings. A file may always take the place of one with the same content.
+    pub fn displaced_by<'a>(
+        &self,
+        edit: &'a Edit,
+        added: impl Iterator<Item = (&'a String, ContentHash)>,
+    ) -> Result<BTreeSet<&'a String>, Refusal> {
+        let Dataset { name, files, .. } = &*self.dataset;
+        let present = BTreeMap::from_iter(files.iter().map(|file| (&file.name, file)));
+        let mut displaced = BTreeSet::from_iter(&edit.remove);
+        if let Some(file) = displaced.iter().find(|file| !present.contains_key(*file)) {
+            let reason = format!("{name} has no file {file}; `sluice data ls {name}` lists them");
+            return Err(Refusal::not_found(reason));
+        }
+        for (file, identity) in added {
+            let Some(old) = present.get(file) else { continue };
+            if displaced.insert(file) && !edit.replace && old.identity() != identity {
+                let reason = format!("{name} has another file called {file}; give --replace");
+                return Err(Refusal::conflict(reason));
+            }
+        }
+        Ok(displaced)
+    }
+}
+
+impl DatasetEdit {
+    fn displaced(&self, entry: &Entry) -> Result<BTreeSet<&String>, Refusal> {
+        let added = self.added.files.iter().map(|file| (&file.name, file.identity()));
+        entry.displaced_by(&self.edit, added)
+    }
+}
+
+impl MetaState {
+    /// The data set of this name, unless it is a job's output or an attachment.
+    pub(crate) fn editable(&self, name: &str) -> Result<&Entry, Refusal> {
+        let entry = self.entry(name)?;
+        if matches!(entry.origin, Origin::Job { .. }) || Attachment::is_dataset(name) {
+            return Err(Refusal::invalid(format!("{name} belongs to a job, and cannot be edited")));
+        }
+        Ok(entry)
+    }
+
+    pub(super) fn check_edit(&self, edit: &DatasetEdit) -> Result<(), Refusal> {
+        let Dataset { name, files: added, copies } = &edit.added;
+        let entry = self.editable(name)?;
+        if entry.owner != edit.owner || entry.dataset.copies != *copies {
+            return Err(Refusal::conflict(format!("{name} was removed and made anew meanwhile")));
+        }
+        if entry.has_had(&edit.token, edit.request)? {
+            return Ok(());
+        }
+        let displaced = edit.displaced(entry)?;
+        let staying = entry.dataset.files.iter().filter(|file| !displaced.contains(&file.name));
+        let size = |file: &DataFile| match &file.location {
+            Location::Blocks(blocks) => blocks.len() as u64,
+            _ => 1,
+        };
+        match staying.chain(added).map(size).sum() {
+            0 => Err(Refusal::invalid(format!("{name} would be empty; use `sluice data rm`"))),
+            1..=MAX_DATASET_BLOCKS => Ok(()),
+            _ => Err(Refusal::too_large(format!(
+                "a data set has {MAX_DATASET_BLOCKS} blocks and adopted files at most"
+            ))),
+        }
+    }
+
+    /// Makes an edit that has passed its check, unless it is a repeat.
+    pub(super) fn edit(&mut self, edit: &DatasetEdit) {
+        let Dataset { name, files: added, .. } = &edit.added;
+        let Some(entry) = self.datasets.get_mut(name) else { return };
+        let (Ok(false), Ok(displaced)) =
+            (entry.has_had(&edit.token, edit.request), edit.displaced(entry))
+        else {
+            return;
+        };
+        let files = &mut Arc::make_mut(&mut entry.dataset).files;
+        let (removed, staying): (Vec<_>, Vec<_>) =
+            files.drain(..).enumerate().partition(|(_, file)| displaced.contains(&file.name));
+        files.extend(staying.into_iter().map(|(_, file)| file).chain(added.iter().cloned()));
+        entry.identity = dataset_identity(&entry.dataset);
+
+        let History { made, undo } = &mut entry.history;
+        undo.push_back(Undo { last_job: JobId(self.last_job), removed, added: added.len() });
+        made.push_back((hash_of(&edit.token), edit.request));
+        made.drain(..made.len().saturating_sub(MAX_REMEMBERED_EDITS));
+        self.forget_old_versions(name);
+    }
+
+    /// Lets go of the versions of a data set that are older than its oldest unfinished reader.
+    pub(super) fn forget_old_versions(&mut self, name: &str) {
+        if self.datasets.get(name).is_none_or(|entry| entry.history.undo.is_empty()) {
+            return;
+        }
+        let reader = self.first_reader(name);
+        let Some(Entry { history: History { undo, .. }, .. }) = self.datasets.get_mut(name) else {
+            return;
+        };
+        let unneeded = undo.partition_point(|it| reader.is_none_or(|job| job > it.last_job));
+        let files = undo.drain(..unneeded).flat_map(|it| it.removed).map(|(_, file)| file);
+        let files = Vec::from_iter(files);
+        self.note_removed(&files);
+    }
+}

@@ -1,0 +1,94 @@
+//! Data sets that gain and lose files.
+
+use crate::integrity::{blobs, cluster_with_own_disks, write};
+use crate::sandbox::{Sandbox, until};
+use sluice::local_cluster::Signal;
+
+/// The words in the data set `text`, each of which is in it once.
+fn words(sandbox: &Sandbox) -> String {
+    sandbox.ok("run wordcount -o out --overwrite data:text");
+    String::from_utf8(sandbox.parts("out")).unwrap().replace("\t1\n", " ")
+}
+
+#[test]
+fn an_edit_is_made_whole_and_once_or_not_at_all() {
+    let sandbox = Sandbox::new();
+    sandbox.up("--threads 1 --schedulers 1");
+    for (name, word) in [("a", "a"), ("b", "b"), ("c", "c"), ("newer/b", "B"), ("d", "d")] {
+        write(&sandbox, name, word);
+    }
+    sandbox.ok("data put text a b");
+    sandbox.fails("data add text c newer/b", "--replace");
+    sandbox.fails("data add text c --remove typo", "has no file typo");
+    sandbox.fails("data drop text a b", "would be empty");
+    sandbox.fails("data add nothing c", "no data set");
+    assert_eq!(words(&sandbox), "a b ");
+    sandbox.fails("data add job-1 c", "cannot be edited");
+
+    let edit = "data add text c newer/b --replace --remove a --token first";
+    assert_eq!(sandbox.ok(edit)["files"], 2);
+    assert_eq!(words(&sandbox), "B c ");
+    sandbox.ok("data drop text c");
+    sandbox.ok(edit);
+    sandbox.fails("data add text d --token first", "use a new token");
+    assert_eq!(sandbox.ok("data ls text")["files"][0]["name"], "b");
+    assert_eq!(words(&sandbox), "B ");
+    assert!(sandbox.ok("audit").to_string().contains("upload of c, b; removal of a"));
+}
+
+#[test]
+fn a_job_keeps_its_version_under_a_new_leader_and_then_the_old_files_go() {
+    let sandbox = Sandbox::new();
+    sandbox.up("--threads 1");
+    for name in ["a", "b"] {
+        write(&sandbox, name, name);
+    }
+    sandbox.ok("data put text a");
+    let old_blobs = blobs(&sandbox);
+    sandbox.ok("data add text b");
+    sandbox.signal("worker", Signal::KILL);
+    sandbox.ok("submit wordcount data:text");
+    sandbox.ok("data drop text a");
+    sandbox.signal(&sandbox.leader(), Signal::KILL);
+    sandbox.restart();
+    sandbox.ok("wait 1 -o first");
+    assert_eq!(sandbox.parts("first"), b"a\t1\nb\t1\n");
+    until("the old block is gone", || blobs(&sandbox).iter().all(|it| !old_blobs.contains(it)));
+    assert_eq!(words(&sandbox), "b ");
+}
+
+#[test]
+fn named_files_are_adopted_while_an_unrelated_worker_is_down_and_none_is_left_out() {
+    let sandbox = cluster_with_own_disks();
+    for (worker, name) in [(1, "a"), (1, "b"), (1, "both"), (2, "both"), (2, "c")] {
+        write(&sandbox, &format!("root-{worker}/reads/{name}"), name);
+    }
+    sandbox.ok("data adopt text reads both");
+    sandbox.fails("data add text --adopt reads a typo", "no worker has typo");
+    sandbox.signal("worker-2", Signal::KILL);
+    until("it has left", || sandbox.workers_up() == 1);
+    sandbox.exits(3, "data add text --adopt reads --timeout 1s", "name the files");
+    sandbox.exits(3, "data add text --adopt reads a c --timeout 1s", "has c in reads");
+    assert_eq!(sandbox.ok("data add text --adopt reads a both --token t")["files"], 2);
+    assert_eq!(sandbox.ok("data adopt other reads b")["files"], 1);
+
+    sandbox.restart();
+    sandbox.ok("data drop text a");
+    assert_eq!(sandbox.ok("data ls")["datasets"][1]["copies"], 2, "a copy was forgotten");
+    sandbox.ok("data add text --adopt reads --remove both");
+    assert_eq!(words(&sandbox), "a b c ");
+    write(&sandbox, "root-1/reads/a", "A");
+    sandbox.fails("data add text --adopt reads a both --token t", "use a new token");
+    sandbox.fails("data add text --adopt reads a", "--replace");
+    sandbox.ok("data add text --adopt reads a --replace");
+    assert_eq!(words(&sandbox), "A b c ");
+}
+
+#[test]
+fn a_folder_that_is_below_two_roots_is_not_adopted_in_part() {
+    let sandbox = cluster_with_own_disks();
+    write(&sandbox, "root-1/reads/a", "a");
+    write(&sandbox, "root-2/reads/b", "b");
+    sandbox.reconfigure_workers(r#"s|"\([^"]*root-\)[12]"|"\11", "\12"|"#);
+    sandbox.fails("data adopt text reads", "by its absolute path");
+}
