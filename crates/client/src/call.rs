@@ -268,6 +268,7 @@ fn changes_something(request: &Request) -> bool {
         | Dataset(_)
         | Fetch(_)
         | Export(_)
+        | RenderAhead { .. }
         | Probe
         | Backup { .. }
         | Sharings

@@ -79,6 +79,9 @@ pub enum Request {
     /// Run tasks on the holders of an output's parts. Each result arrives as a
     /// [`FromLeader::Exported`](crate::FromLeader::Exported), and [`Reply::Done`] after the last.
     Export(crate::Export),
+    /// Have a running `job`'s parts rendered in this output `format` as they are made, for an export
+    /// that will follow its commit. It is only a hint, and is answered at once by [`Reply::Done`].
+    RenderAhead { job: JobId, format: String },
 }
 
 /// What else happens to a data set in the one step in which it gains some files. Jobs that were

@@ -18,6 +18,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_protocol::{BlobId, ContentHash, DEFAULT_COPIES, FromLeader, Item, Purpose, Refusal};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 #[derive(Default)]
 pub(crate) struct Replicas {
@@ -54,6 +55,15 @@ struct Blob {
     copying: Option<NodeId>,
     /// A job of this leader's has claimed it as a part, so it can be computed again.
     is_part: bool,
+    renderer: Option<Renderer>,
+}
+
+/// The worker that probably has a part's rendering.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Renderer {
+    pub worker: NodeId,
+    /// How long that took to make, unless it is still being made.
+    pub took: Option<Duration>,
 }
 
 /// Why a blob is kept. One without an owner is deleted or set aside, unless it belongs to a pending
@@ -134,6 +144,20 @@ impl Replicas {
 
     pub fn is_copying(&self, blob: BlobId) -> bool {
         self.blobs.get(&blob).is_some_and(|blob| blob.copying.is_some())
+    }
+
+    /// The blobs that a flow keeps, in ascending order.
+    pub fn kept_for(&self, flow: Flow) -> Vec<BlobId> {
+        let kept = self.blobs.iter().filter(|(_, blob)| blob.owner == Some(Owner::Flow(flow)));
+        BTreeSet::from_iter(kept.map(|(id, _)| *id)).into_iter().collect()
+    }
+
+    pub fn hash_if_kept_for(&self, id: BlobId, flow: Flow) -> Option<ContentHash> {
+        self.blobs.get(&id).filter(|blob| blob.owner == Some(Owner::Flow(flow))).map(|it| it.hash)
+    }
+
+    pub fn renderer(&self, id: BlobId) -> Option<Renderer> {
+        self.blobs.get(&id)?.renderer
     }
 
     /// Releases the blobs that a flow owns and that no data set has taken over.
@@ -249,6 +273,11 @@ impl Replicas {
 }
 
 impl Cluster {
+    /// Notes which worker has a part's rendering.
+    pub fn set_renderer(&mut self, part: BlobId, renderer: Option<Renderer>) {
+        self.replicas.blobs.entry(part).and_modify(|blob| blob.renderer = renderer);
+    }
+
     /// Keeps a blob for a flow, unless a data set has it.
     pub fn keep_blob(&mut self, id: BlobId, bytes: u64, hash: ContentHash, flow: Flow) {
         let blob = self.replicas.blobs.entry(id).or_default();

@@ -36,6 +36,7 @@ impl Leader {
         self.loans.borrower_left(cluster, node);
         if cluster.workers().is_worker(node) {
             self.jobs.worker_left(cluster, node);
+            self.render_ahead.worker_left(cluster, node);
         } else {
             self.watchers.retain(|(request_id, ..)| request_id.0 != node);
             self.end_operations_of(node);
@@ -67,6 +68,7 @@ impl Leader {
             }
             ToLeader::Reduced(job, part) if is_worker => {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::Reduced(part));
+                self.render_ahead.part_made(cluster, job, part.blob);
             }
             ToLeader::Failed(job, task, failure) if is_worker => {
                 if let Failure::LacksFile(hash, why) = &failure {
