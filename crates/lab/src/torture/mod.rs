@@ -28,7 +28,7 @@ use check::Limits;
 use client::Client;
 use corpus::{Corpus, Work};
 use harm::Harm;
-use history::{Answer, History, Job, Recorder};
+use history::{Answer, Ask, History, Job, Recorder};
 use nemesis::Nemesis;
 use rand::{SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
