@@ -91,7 +91,7 @@ class Client(unittest.TestCase):
         self.cluster.add("words", ["b", "c"], remove=["a"])
         self.cluster.drop("words", "b")
         self.assertEqual(self.cluster.files("words"), ["c"])
-        self.assertEqual(rows(self.cluster.submit("wordcount", words).to_arrow()), [(b"c", 1)])
+        self.assertEqual(rows(self.cluster.submit("wordcount", words).to_arrow()), [("c", 1)])
 
     def test_kmers_are_text_even_if_there_are_none(self):
         Path("reads.fa").write_text(">read\nAAAAC\n")
