@@ -132,3 +132,24 @@ fn three_copies_survive_two_machines_that_are_lost_four_seconds_apart() {
     // On an overloaded host the repair may have won the race, so this is not asserted.
     println!("the data set with two copies now has {}", copies(&sandbox, "two"));
 }
+
+#[test]
+fn a_backup_has_a_data_set_as_it_was_between_two_edits() {
+    let sandbox = Sandbox::new();
+    sandbox.up("--threads 1");
+    let [_, kept, _] = ["dropped", "kept", "newer"].map(|name| write_words(&sandbox, name, 100));
+    sandbox.ok("data put text dropped kept");
+    sandbox.signal("worker", Signal::KILL);
+    sandbox.ok("submit wordcount data:text");
+    // The backup still has this file, for the job that the restore will fail.
+    sandbox.ok("data drop text dropped --token first");
+    sandbox.ok("admin backup older");
+    sandbox.restart();
+    sandbox.ok("data add text newer");
+    wipe_and_restore(&sandbox, "older");
+
+    sandbox.ok("data drop text dropped --token first");
+    sandbox.ok("run wordcount -o out data:text");
+    assert!(sandbox.parts("out") == kept);
+    until("the newer file is set aside", || set_aside(&sandbox) >= 2);
+}
