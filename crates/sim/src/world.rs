@@ -34,6 +34,7 @@ pub(crate) struct World {
     pub kills_after_stage_maps: u32,
     /// Whether this is a [`run_with_edge_cases`](crate::run_with_edge_cases).
     pub has_edge_cases: bool,
+    pub has_edits: bool,
     /// Whether the leader checks its tables after every event, which a full-size job cannot afford.
     pub checks_invariants: bool,
     pub nodes: Vec<Node>,
@@ -115,6 +116,7 @@ impl World {
             faults_enabled: false,
             kills_after_stage_maps: 0,
             has_edge_cases: false,
+            has_edits: false,
             checks_invariants: true,
             nodes: Vec::new(),
             sessions: Vec::new(),
