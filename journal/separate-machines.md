@@ -156,3 +156,42 @@ A shorter pass at `d94a712`, with the same clients, for five minutes. Ports were
 
 Nothing was wrong or lost, and no command failed. All 340 jobs committed, each once, and all 370 uploads were confirmed. All 522 reads during the faults were right, and so were all 710
 outputs and uploads at the end, when each had two copies. An unsynced file was again gone or empty on every machine.
+
+## Two stages on 192 machines
+
+**The problem.** With two stages, 192 machines had needed 1.7 to 1.8 times the time of their maps, where one host needed
+1.2. We repeated that run as the changes to [the layout](layout.md), [the parts](compact-parts.md) and
+[unsorted reads](unsorted-reads.md) came in.
+
+Each worker was a virtual machine with one thread and a port of 160 Mbit/s, and there were 24 slots, three schedulers
+and TLS. The input was 594 GB of 576 distinct samples in 953 files, with two copies of each. A third of the samples
+were in lanes, and one in twenty was unsorted. The result, 1.7 GB of VCF with 919,295 rows, was delivered to an S3 store on
+six further machines, whose traffic was not capped. All workers were up from the start. There was no shared core and
+no meter, so **these runs say nothing about the peak.** The clusters ran on the same machines and took turns.
+
+| engine | first wave mapped, s | all mapped, s | committed, s | delivered, s |
+|---|---|---|---|---|
+| `ddf294e`, five runs | 17.7 to 20.3 | 19.4 to 21.2 | 30.3, 30.5, 31.3, 31.2, 32.3 | 41.7, 39.6, 41.5, 42.4, 43.1 |
+| with the layout and compact parts (`1ba6dbb`) | 16.6 to 20.6 | 19.3 to 22.8 | 27.8, 26.9, 23.2 | 37.5, 36.7, 32.1 |
+| with all of those below | 7.7 to 10.4 | 16.9 to 18.4 | 19.5, 18.6, 19.3, 20.1 | **23.1, 23.4, 23.7, 24.9** |
+
+The last row's program had the changes of `91ee002`, `d4cc4a5`, `3d3f13b`, `6499c2c` and `5d35eef`: cheaper unsorted reads,
+indexed pileups, the deflater for wide rows, uploads without a round of gathering, and less control traffic. They were
+not timed apart.
+
+Its mapping needed 16.8, 16.5, 17.1 and 17.8 s by the engine's own report, which takes the speeds that it measured. So the
+commit came at 1.13 to 1.16 times that, and the delivery at **1.37 to 1.42, which misses the target of 1.30.** By the same
+measure `ddf294e` took 1.54 to 1.78 and 2.12 to 2.36. The first run of each had no speeds from an earlier job.
+
+**The layout alone gained little, which we had not expected.** In the second row most waves closed at one instant, shortly
+before the maps ended. An unsorted file of 1 GB took two holders 12 s, and among 48 such files some pair held two. No order of
+work can help that, and no wave can close before it. Only cheaper unsorted reads brought the overlap back.
+
+**What is left** is the delivery: 3.6 to 4.8 s from the commit until the object is whole, with the start of the command. Nothing may be
+written to the store before the commit, and then 1.7 GB go to six machines. Most parts are under 5 MiB, so they pass through
+the store [two or three times](compact-parts.md#s3). We did not trace those seconds.
+
+**Checks.** Twelve of the thirteen outputs were read back, and all had the same text after their `##` lines. In two, three samples'
+151,891 expected rows were compared with the generator's own counts, and none was missing or wrong. In one further run of the last
+program a worker lost its power at 16.8 s, when about 95% was mapped. The job mapped 769 MB again, committed at 20.9 s, was
+delivered at 25.1 s, and had the same text. It is one of the thirteen.
