@@ -184,12 +184,13 @@ commit came at 1.13 to 1.16 times that, and the delivery at **1.37 to 1.42, whic
 measure `ddf294e` took 1.54 to 1.78 and 2.12 to 2.36. The first run of each had no speeds from an earlier job.
 
 **The layout alone gained little, which we had not expected.** In the second row most waves closed at one instant, shortly
-before the maps ended. An unsorted file of 1 GB took two holders 12 s, and among 48 such files some pair held two. No order of
+before the maps ended. By arithmetic a large unsorted file took its two holders 12 s, and some pair held two. No order of
 work can help that, and no wave can close before it. Only cheaper unsorted reads brought the overlap back.
 
-**What is left** is the delivery: 3.6 to 4.8 s from the commit until the object is whole, with the start of the command. Nothing may be
-written to the store before the commit, and then 1.7 GB go to six machines. Most parts are under 5 MiB, so they pass through
-the store [two or three times](compact-parts.md#s3). We did not trace those seconds.
+**What is left** is the delivery: 3.6 to 4.8 s from the commit until the object is whole, with the start of the command. Nothing is
+written to the store before the commit, and then 1.7 GB go to six machines. Many parts are under 5 MiB, so they pass through
+the store [two or three times](compact-parts.md#s3). We did not trace those seconds. An upload is invisible until it is
+completed, and its chunks need numbers but no offsets, so finished waves could be uploaded before the commit. That is not built.
 
 **Checks.** Twelve of the thirteen outputs were read back, and all had the same text after their `##` lines. In two, three samples'
 151,891 expected rows were compared with the generator's own counts, and none was missing or wrong. In one further run of the last
