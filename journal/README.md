@@ -14,6 +14,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [Hot sites, and cuts inside a window](hot-sites.md)
 - [Convoys](convoys.md): a hand-over without the leader, and why it gained nothing at first
 - [Kept connections](kept-connections.md): a handshake of 108 bytes, and why a connection must rest
+- [What a small transfer costs](control-traffic.md): compressed sessions, their own threads, and no gain in time
 - [Large options as attachments](attachments.md), and how a broadcast spreads
 - [A reference of human size](human-reference.md): packing it once, sending it on demand, and sparse reads
 - [Probing the switch](probing-the-switch.md)
@@ -30,6 +31,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [Two schedulers with one id](two-with-one-id.md), and [a split that kills its worker](deadly-splits.md)
 - [Tasks in processes of their own](executors.md), so that no job can stop the others
 - [Knowing what was read: tokens, hashes and rollbacks](identity-of-data.md)
+- [Editing data sets](editing-data-sets.md) while jobs read them
 - [What a worker keeps on disk](store.md), and [resuming an upload](resuming-uploads.md)
 - [The torture test](torture.md), [fuzzing](fuzzing.md), [a review](review.md) and [the independent check](independent-check.md)
 - [A plain model of the counting rules](plain-model.md), and the wrong answer that called for it
@@ -40,8 +42,10 @@ what was true when they were written; [the documents](../README.md#documents) de
 
 **The jobs**
 - [What the mappers of `variants` send](pileups.md), and [crowded windows](crowded-windows.md)
+- [From a worker's last map to the commit](end-of-a-job.md)
 - [Sites first](sites-first.md): sending only the counts that get a row
 - [The layout of waves and reducers](layout.md): many narrow waves, each with reducers of its own
+- [Unsorted reads](unsorted-reads.md), and [answering without decoding](looking-up-pileups.md)
 - [One stage or two](one-stage-or-two.md): whether any job became slower, and a gain that the planner misses
 - [Reading BAM and CRAM](reading-alignments.md), and [splitting text](splitting-text.md)
 - [CRAM at the speed of samtools](cram-speed.md)

@@ -65,6 +65,17 @@ receivers have many other senders gained 0.03 on `congested-400`.
 
 All holders now map an unsorted file first, whatever their shares of it, which gained 0.02 to 0.03 on the 192 machines.
 
+## Smaller parts
+
+With three reducers in a wave, one hot site could make a part of 1 MB, whose copy ended the job. Dividing each reducer's
+range into parts of 0.1 s, where it was 0.3, took `congested` from 1.070 to 1.056 over twelve seeds.
+
+## Control traffic
+
+The control bytes of `congested-400` go with the number of transfers. The planner chooses about 59,000, and the target of
+35 MB would need fewer than 40,000. In the simulator that takes 1.34 to 1.38 times Tm, where 59,000 take 1.27. We kept the
+time, and miss that target.
+
 ## Tried, and not kept
 
 | | |

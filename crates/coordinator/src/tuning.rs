@@ -113,7 +113,7 @@ pub const MIN_MEASURED_INPUT_BYTES: u64 = 10 << 20;
 pub const STAGED_MARGIN: f64 = 1.03;
 /// A thread reads this many bytes of map output in a stage's map, in the time that it maps a byte
 /// of input.
-pub const STAGE_MAP_SPEED_RATIO: f64 = 0.8;
+pub const STAGE_MAP_SPEED_RATIO: f64 = 1.1;
 /// A thread reduces this many bytes of an early stage in that time.
 pub const EARLY_REDUCE_SPEED_RATIO: f64 = 0.2;
 /// A thread writes this many bytes of output in that time.
@@ -223,6 +223,8 @@ pub const MAX_CHAINED_AT_SENDER: usize = 2;
 /// the leader. Longer transfers gain little from a fast hand-off, and a chained transfer reserves
 /// its sender's port while it waits.
 pub const CHAIN_QUEUED_MS: u64 = 150;
+/// One slot in this many is given only to transfers that have shown that they can connect.
+pub const SPARE_SLOT_IN: u32 = 8;
 /// After this long a chain gives up its slot, for other receivers and for transfers that cannot be
 /// chained.
 pub const CHAIN_TURN_MS: u64 = 500;

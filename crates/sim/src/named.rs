@@ -118,7 +118,7 @@ impl NightlyJob {
             }),
             rendering_work: RENDERING_S / CELL_BYTES * MAP_SPEED,
             unsorted_every: 20,
-            unsorted_slowdown: 1.6,
+            unsorted_slowdown: 1.5,
             overstated: 1.0,
             forced_plan: (None, None),
         }

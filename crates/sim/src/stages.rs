@@ -58,7 +58,7 @@ impl Speedups {
     pub const MEASURED: Speedups = Speedups {
         early_map: 440e6 / MAP_SPEED,
         early_reduce: 35e6 / MAP_SPEED,
-        last_map: 160e6 / MAP_SPEED,
+        last_map: 185e6 / MAP_SPEED,
         output: 10e6 / MAP_SPEED,
     };
     /// For the fault tests, whose jobs shuffle about as much as they read.

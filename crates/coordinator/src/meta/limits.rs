@@ -7,8 +7,7 @@ use serde::Serialize;
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{DEFAULT_COPIES, Legend, MAX_COPIES};
 use sluice_protocol::{
-    DataFile, Export, ExportStep, Input, JobSpec, Location, Principal, Program, Refusal, Request,
-    Sharing,
+    DataFile, Export, Input, JobSpec, Location, Principal, Program, Refusal, Request, Sharing,
 };
 use std::collections::BTreeSet;
 
@@ -23,6 +22,10 @@ const MAX_MESSAGE_BYTES: usize = 8 << 10;
 pub(crate) const MAX_MACHINES: usize = 1 << 14;
 /// A client that uploads a block holds a slot until all of it is sent.
 const MAX_BLOCK_BYTES: u64 = 1 << 30;
+/// The names of the files that an adoption is to find go to every worker, on the control port.
+const MAX_NAMED_FILES_BYTES: u64 = 1 << 20;
+/// A repeat of an edit is recognized for as long as fewer than this many have followed it.
+pub(crate) const MAX_REMEMBERED_EDITS: usize = 1000;
 const MAX_ATTACHMENTS: usize = 8;
 const MAX_STAGES: u32 = 8;
 const MAX_WAVES: u32 = 64;
@@ -76,6 +79,12 @@ pub(crate) fn check_request(request: &Request) -> Result<(), Refusal> {
         }
         Request::Put { copies, .. } if let Err(refusal) = check_copies(*copies) => Err(refusal),
         Request::Put { files, .. } => files.iter().try_for_each(|file| check_path(&file.name)),
+        Request::Adopt { options, .. } if size_of(options) > MAX_NAMED_FILES_BYTES => {
+            let limit = show_bytes(MAX_NAMED_FILES_BYTES);
+            Err(Refusal::too_large(format!(
+                "the names of the files may take {limit} at most; add them in parts"
+            )))
+        }
         Request::Adopt { folder, .. } => check_path(folder),
         Request::Share(sharing) | Request::Unshare(sharing) => check_sharing(sharing),
         Request::RenderAhead { format, .. } => check_name("a format's name", format),
@@ -109,9 +118,8 @@ fn check_export(Export { destination, setup, tasks, .. }: &Export) -> Result<(),
         return Err(Refusal::invalid("an export may write only to the destination that it names"));
     }
     // So one request costs the workers no more time and space than its output does.
-    let mut readers = tasks.iter().filter(|task| !matches!(task.step, ExportStep::Gather { .. }));
     let mut parts = BTreeSet::new();
-    if !readers.all(|task| parts.insert(task.part)) {
+    if !tasks.iter().all(|task| parts.insert(task.part)) {
         return Err(Refusal::invalid("an export may read each part only once"));
     }
     Ok(())

@@ -1,7 +1,7 @@
 //! Bob writes his own client, and tries to get at what is Ada's.
 
 use super::{CLIENT as ADA, OTHER_CLIENT as BOB, Scenario, WORKER, hello, inventory, put, spec};
-use sluice_coordinator::{Change, Command, Ending, Event, SessionId};
+use sluice_coordinator::{Change, Command, DatasetEdit, Ending, Event, SessionId};
 use sluice_protocol::RefusalCode::{Conflict, Forbidden, Invalid, NotFound};
 use sluice_protocol::*;
 use std::sync::Arc;
@@ -114,6 +114,13 @@ fn reads_of_the_genome() -> Vec<Request> {
     ]
 }
 
+fn as_edit(mut request: Request) -> Request {
+    if let Request::Put { edit, .. } | Request::Adopt { edit, .. } = &mut request {
+        *edit = Some(Edit::default());
+    }
+    request
+}
+
 fn changes() -> Vec<Request> {
     vec![
         Request::Backup { offset: 0 },
@@ -121,6 +128,15 @@ fn changes() -> Vec<Request> {
         Request::Cancel(JobId(1)),
         Request::Remove("genome".into()),
         Request::Remove("job-1".into()),
+        Request::RemoveFiles { name: "genome".into(), token: "t".into(), files: vec!["f".into()] },
+        as_edit(put("genome", &[1], 1)),
+        as_edit(Request::Adopt {
+            name: "genome".into(),
+            token: "t".into(),
+            folder: "/".into(),
+            options: AdoptOptions::default(),
+            edit: None,
+        }),
         Request::Share(sharing(genome(), "eve")),
         Request::Share(sharing(Resource::Job(JobId(1)), "eve")),
         Request::Unshare(sharing(genome(), "bob")),
@@ -359,4 +375,76 @@ fn an_export_reads_only_its_own_jobs_parts_each_once_and_few_run_together() {
     }
     let codes = [(); 17].map(|()| scenario.code(ADA, Request::Export(select())));
     assert_eq!(codes[15..], [None, Some(RefusalCode::Overloaded)]);
+}
+
+#[test]
+fn a_rendering_is_waited_for_as_long_as_it_took_and_is_not_left_behind() {
+    const RENDERER: SessionId = SessionId(2);
+    const OTHER: SessionId = SessionId(3);
+    let (mut scenario, parts) = (scenario(), [BlobId(600), BlobId(601)]);
+    scenario.ok(ADA, Request::Submit(JobSpec { token: "second".into(), ..reading("genome") }));
+    let (ending, report) = (Ending::Committed(parts.map(file).into()), Box::default());
+    scenario.happen(Event::Applied(Change::End { job: JobId(2), ending, report, unix_ms: 0 }));
+    let joins = |session, name: &str| {
+        let inventory = Inventory { blobs: parts.into(), ..inventory(name) };
+        Event::Opened(session, hello(name, name, Some(inventory)), Role::Worker)
+    };
+    let asks = |number, step: ExportStep| {
+        let task = |part| ExportTask { id: part, part, step: step.clone() };
+        let (dataset, tasks) = ("job-2".into(), vec![task(0), task(1)]);
+        let both = Export { dataset, tasks, ..export(Some("/data/out"), Vec::new()) };
+        Event::Received(ADA, ToLeader::Request(number, Request::Export(both)))
+    };
+    let orders = |commands: Vec<Command>| {
+        Vec::from_iter(commands.into_iter().filter_map(|command| match command {
+            Command::Send(to, FromLeader::Export(order)) => Some((to, order.number)),
+            _ => None,
+        }))
+    };
+    scenario.happen(joins(RENDERER, "r"));
+    let mut commands = scenario.happen(asks(98, ExportStep::Render));
+    for _ in parts {
+        scenario.now = scenario.now + Duration::from_millis(500);
+        let report =
+            ToLeader::Exported(orders(commands)[0].1, Ok(Exported::Rendered(Rendering::default())));
+        commands = scenario.happen(Event::Received(RENDERER, report));
+    }
+    scenario.happen(joins(OTHER, "o"));
+
+    // The first part takes the renderer's one thread.
+    let target = Target::File(Secret("/data/.sluice-x/part".into()));
+    let write = ExportStep::Write { target, offset: 0, ends_file: true, expected: None };
+    let at_once = orders(scenario.happen(asks(99, write)));
+    assert!(matches!(at_once[..], [(RENDERER, _)]), "{at_once:?}");
+    scenario.now = scenario.now + Duration::from_millis(500);
+    let [(OTHER, number)] = orders(scenario.happen(Event::Tick))[..] else { panic!() };
+    let written = ToLeader::Exported(number, Ok(Exported::Written(Written::default())));
+    let commands = scenario.happen(Event::Received(OTHER, written));
+    let notice = Command::Send(RENDERER, FromLeader::Delivered(parts[1]));
+    assert!(commands.contains(&notice), "{commands:?}");
+}
+
+#[test]
+fn a_file_that_was_taken_out_cannot_be_fetched_though_a_job_keeps_it() {
+    let mut scenario = scenario();
+    scenario.ok(ADA, Request::Submit(JobSpec { token: "again".into(), ..reading("genome") }));
+    let edit = |owner: &str| {
+        let added = Dataset { name: "genome".into(), files: vec![file(BlobId(503))], copies: 2 };
+        let (edit, request) = (Edit { remove: Vec::new(), replace: true }, ContentHash::default());
+        let edit = DatasetEdit { added, owner: owner.into(), edit, token: "t".into(), request };
+        Event::Applied(Change::Edit(Arc::new(edit)))
+    };
+    // This one was allowed while an earlier data set of that name was Bob's.
+    scenario.happen(edit("bob"));
+    assert_eq!(scenario.code(ADA, Request::Fetch(vec![BlobId(503)])), Some(NotFound));
+    scenario.happen(edit("ada"));
+    assert_eq!(scenario.code(ADA, Request::Fetch(vec![GENOME])), Some(NotFound));
+
+    let is_deleted = |scenario: &mut Scenario| {
+        let deletes = |it: &Command| matches!(it, Command::Send(_, FromLeader::Delete(_)));
+        scenario.happen(Event::Tick).iter().any(deletes)
+    };
+    assert!(!is_deleted(&mut scenario));
+    scenario.ok(ADA, Request::Cancel(JobId(2)));
+    assert!(is_deleted(&mut scenario));
 }
