@@ -83,8 +83,7 @@ pub fn parse(bytes: &[u8]) -> Result<Read<'_>, &'static str> {
     while !tags.is_empty() {
         let (&[first, second, kind], rest) = tags.split_first_chunk().ok_or(BAD_TAGS)?;
         let value;
-        // What follows the record lets whole words be searched. The split checks the length.
-        (value, tags) = value_bytes(kind, &bytes[fixed.record_bytes() - rest.len()..])
+        (value, tags) = value_bytes(kind, rest)
             .and_then(|length| rest.split_at_checked(length))
             .ok_or(BAD_TAGS)?;
         match (&[first, second, kind], value) {
@@ -116,40 +115,11 @@ fn value_bytes(kind: u8, bytes: &[u8]) -> Option<usize> {
         _ => None,
     };
     match kind {
-        b'Z' | b'H' => Some(first_zero(bytes)? + 1),
+        b'Z' | b'H' => Some(memchr::memchr(0, bytes)? + 1),
         b'B' => {
             let (kind, rest) = bytes.split_first()?;
             Some(5 + number_bytes(*kind)? * u32::from_le_bytes(*rest.first_chunk()?) as usize)
         }
         _ => number_bytes(kind),
-    }
-}
-
-/// Most strings in tags are so short that calling `memchr` would cost more than the search.
-#[inline]
-fn first_zero(bytes: &[u8]) -> Option<usize> {
-    const ONES: u128 = u128::MAX / 0xff;
-    let word = bytes.first_chunk().map_or(u128::MAX, |start| u128::from_le_bytes(*start));
-    // The lowest bit that this sets is in the first zero.
-    match word.wrapping_sub(ONES) & !word & ONES << 7 {
-        0 => memchr::memchr(0, bytes),
-        zeros => Some(zeros.trailing_zeros() as usize / 8),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_first_zero_is_found_among_any_bytes() {
-        for (filler, length) in (1..=u8::MAX).flat_map(|byte| (0..40).map(move |it| (byte, it))) {
-            let mut bytes = vec![filler; length];
-            assert_eq!(first_zero(&bytes), None);
-            for place in (0..length).rev() {
-                bytes[place] = 0;
-                assert_eq!(first_zero(&bytes), Some(place));
-            }
-        }
     }
 }

@@ -14,9 +14,6 @@ pub struct SplitReader<'a> {
     pub split: &'a InputSplit<'a>,
     /// Whether to read ahead, which never goes past the split's end.
     pub reads_ahead: bool,
-    /// The largest header or record that a mapper will hold. A damaged length must not exhaust its
-    /// memory. The limit is the whole process's memory, so it does not depend on the threads.
-    pub max_record_bytes: usize,
     /// The file's bytes from `start` on are in `buffer[..filled]`.
     start: u64,
     buffer: Vec<u8>,
@@ -30,7 +27,6 @@ impl<'a> SplitReader<'a> {
         SplitReader {
             split,
             reads_ahead: false,
-            max_record_bytes: split.workspace.pool.total_bytes().max(32 << 20),
             start: 0,
             buffer: Vec::new(),
             filled: 0,
@@ -77,10 +73,16 @@ impl<'a> SplitReader<'a> {
         &self.buffer[(offset - self.start) as usize..self.filled]
     }
 
+    /// The largest header or record that a mapper will hold. A damaged length must not exhaust its
+    /// memory. The limit is the whole process's memory, so it does not depend on the threads.
+    pub fn max_record_bytes(&self) -> usize {
+        self.split.workspace.pool.total_bytes().max(32 << 20)
+    }
+
     /// Makes room for a record of this size, or fails if it is too large.
     #[inline]
     pub fn admit(&self, place: impl Display, bytes: usize) -> Result<()> {
-        if bytes > self.max_record_bytes {
+        if bytes > self.max_record_bytes() {
             let problem =
                 format!("a record claims {bytes} bytes, which is more than a mapper may hold");
             return Err(self.bad_input(place, &problem, "if the file is sound, raise --memory"));

@@ -84,7 +84,7 @@ pub fn map(
 fn find_container(file: &mut SplitReader<'_>) -> Result<u64> {
     const STEP_BYTES: usize = 16 << 10;
     let (range, file_bytes) = (file.split.range.clone(), file.split.file_bytes);
-    let max_bytes = file_bytes.min(file.max_record_bytes as u64);
+    let max_bytes = file_bytes.min(file.max_record_bytes() as u64);
     for offset in (range.start..file_bytes).step_by(STEP_BYTES) {
         if offset > range.end + MAX_OVERSCAN_BYTES {
             return Err(corrupt(file, offset));
@@ -134,7 +134,7 @@ pub fn read_header(job: &Counting, file: &mut SplitReader<'_>) -> Result<Header>
         ));
     }
     let (container, max_bytes) =
-        (container_at(file, FILE_DEFINITION_BYTES)?, file.max_record_bytes);
+        (container_at(file, FILE_DEFINITION_BYTES)?, file.max_record_bytes());
     let body =
         &file.read_exact(FILE_DEFINITION_BYTES, container.bytes())?[container.header_bytes..];
     let content = Block::header(&mut Cursor(body), max_bytes).unwrap_or_default();
@@ -163,7 +163,7 @@ impl ContainerReader<'_> {
         }
         file.read_exact(offset, container.bytes())?;
         let body = &file.last_read(offset)[container.header_bytes..container.bytes()];
-        let (corrupt, max_bytes) = (|| corrupt(file, offset), file.max_record_bytes);
+        let (corrupt, max_bytes) = (|| corrupt(file, offset), file.max_record_bytes());
         let compression = Block::header(&mut Cursor(body), max_bytes)
             .and_then(|bytes| CompressionHeader::parse(&bytes));
         let compression = compression.ok_or_else(corrupt)?;
