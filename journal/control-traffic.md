@@ -29,7 +29,8 @@ A profile of the leader showed 43% of its time in the kernel, and no function of
   The first version did so for any pair. A test then showed that a pair with no route held its ports for a grace period of two seconds, and not for a quarter of one. Now both ports'
   last transfers must have got through.
 - **A receiver reports a well-supplied chain in batches.** When round trips are long, few transfers wait in the chain, and so nothing is held back.
-- **Lone control packets are resent at even intervals** (`TCP_THIN_LINEAR_TIMEOUTS`), since four doubled timeouts outlast a session. We did not measure this apart.
+- **Lone control packets are resent at even intervals** (`TCP_THIN_LINEAR_TIMEOUTS`), since four doubled timeouts outlast a session. With a fifth of
+  their packets lost for a minute, 20 idle workers lost five sessions before and none after, in one run each. A healthy worker was dropped in none of our runs with control through the switch, before or after.
 
 ## What it gained
 

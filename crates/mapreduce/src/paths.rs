@@ -9,6 +9,7 @@ use crate::{Failure, Host, Result};
 use rustix::fs::{Mode, OFlags, openat, readlinkat};
 use rustix::io::Errno;
 use std::ffi::OsString;
+use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStringExt;
@@ -21,6 +22,11 @@ impl Host {
     /// Resolves `path`, links and all, and refuses it unless the job may read it.
     pub fn admit(&self, path: &Path) -> Result<PathBuf> {
         self.open(path, OFlags::PATH).map(|(real, _)| real)
+    }
+
+    /// Opens what `path` leads to for reading. It does not wait, even for a named pipe's writer.
+    pub fn open_to_read(&self, path: &Path) -> Result<(PathBuf, File)> {
+        self.open(path, OFlags::RDONLY | OFlags::NONBLOCK).map(|(real, it)| (real, it.into()))
     }
 
     /// Like [`admit`](Self::admit), and also opens what the path leads to.

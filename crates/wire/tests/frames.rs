@@ -68,6 +68,12 @@ fn opening(claimed_bytes: usize, body: &[u8]) -> Vec<u8> {
 }
 
 #[tokio::test]
+async fn a_lost_control_packet_is_resent_at_even_intervals() {
+    let (_bare, stream) = connection().await;
+    assert!(socket2::SockRef::from(stream.tcp()).tcp_thin_linear_timeouts().unwrap());
+}
+
+#[tokio::test]
 async fn compressed_messages_arrive_whole_and_cannot_swell_past_the_limit() {
     let (near, far) = connection().await;
     let (near, _) = Security::plaintext(false).accept(near).await.unwrap();

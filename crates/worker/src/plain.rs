@@ -126,8 +126,7 @@ fn open_without_waiting(path: &Path) -> io::Result<File> {
 
 /// Opens a regular file under the roots.
 pub fn open_regular(host: &Host, path: &Path) -> Result<(File, Metadata)> {
-    // Without `NONBLOCK`, opening a named pipe would wait for a writer.
-    let file = File::from(host.open(path, OFlags::RDONLY | OFlags::NONBLOCK)?.1);
+    let (_, file) = host.open_to_read(path)?;
     match file.metadata().map_err(|error| unreadable(path, error))? {
         metadata if metadata.is_file() => Ok((file, metadata)),
         _ => Err(Failure::Fatal(format!("{} is not a regular file", path.display()))),

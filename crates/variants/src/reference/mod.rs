@@ -17,7 +17,7 @@ use crate::names::NameIndex;
 use md5::{Digest, Md5};
 use packed::{LastBlock, Packed, Packer, Storage};
 use sluice_mapreduce::{Cache, ContentHash, Failure, Host, Result, disk};
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -44,8 +44,18 @@ impl Reference {
     /// Opens whatever the FASTA file at `path` holds now. It is read only if `cache` has not seen
     /// it in this state.
     pub fn of_fasta(path: &Path, cache: Option<&Cache>) -> Result<Reference> {
+        // Opening a named pipe would wait for a writer.
+        let open = || check_regular(path.metadata()).and_then(|_| File::open(path));
+        Reference::of_opened(&|| Ok((path.to_owned(), open().map_err(unreadable(path))?)), cache)
+    }
+
+    fn of_opened(
+        open: &dyn Fn() -> Result<(PathBuf, File)>,
+        cache: Option<&Cache>,
+    ) -> Result<Reference> {
         let attempt = || {
-            let (hash, storage) = pack(path, cache)?;
+            let (path, file) = &open()?;
+            let (hash, storage) = pack(path, file, cache)?;
             Ok(Reference::new(path, hash, storage, cache))
         };
         // A damaged copy is out of the cache after the first attempt.
@@ -59,7 +69,7 @@ impl Reference {
         if let Some(file) = host.received(hash) {
             return Reference::new(path, hash, Storage::File(file), cache);
         }
-        match host.admit(path).and_then(|real| Reference::of_fasta(&real, cache)) {
+        match Reference::of_opened(&|| host.open_to_read(path), cache) {
             Ok(found) if found.hash == hash => Ok(found),
             Ok(_) => Err(Failure::Fatal(format!(
                 "{}: this reference differs from the one that the job was submitted with",
@@ -185,19 +195,12 @@ pub fn normalize_base(letter: u8) -> u8 {
 }
 
 /// The packed form of a FASTA file, and its hash.
-fn pack(path: &Path, cache: Option<&Cache>) -> Result<(ContentHash, Storage)> {
+fn pack(path: &Path, file: &File, cache: Option<&Cache>) -> Result<(ContentHash, Storage)> {
     let shown = path.display();
-    let unreadable =
-        |error| Failure::Fatal(format!("{shown}: {error}; check the file given as --reference"));
-    // Opening a named pipe would wait for a writer.
-    let metadata = path.metadata().map_err(unreadable)?;
-    if !metadata.is_file() {
-        return Err(unreadable(io::Error::other("it is not a regular file")));
-    }
-    let file = File::open(path).map_err(unreadable)?;
+    let metadata = check_regular(file.metadata()).map_err(unreadable(path))?;
     let mut write = |out: &mut dyn Write| {
         let mut packer = Packer::new(out);
-        fasta::read(&file, &mut packer).map_err(|problem| {
+        fasta::read(file, &mut packer).map_err(|problem| {
             let advice = "give --reference a FASTA file with even lines, plain or from bgzip";
             Failure::Fatal(format!("{shown}: {problem}; {advice}"))
         })?;
@@ -206,13 +209,13 @@ fn pack(path: &Path, cache: Option<&Cache>) -> Result<(ContentHash, Storage)> {
             Failure::Disk(format!("cannot write a packed copy of {shown}: {error}; {advice}"))
         })
     };
-    if metadata.len() <= MAX_UNCACHED_BYTES && !fasta::is_bgzipped(&file) {
+    if metadata.len() <= MAX_UNCACHED_BYTES && !fasta::is_bgzipped(file) {
         let mut bytes = Vec::new();
         write(&mut bytes)?;
         return Ok((ContentHash::of(&bytes), Storage::Memory(bytes)));
     }
     let (hash, packed) = match cache {
-        Some(cache) => cache.derive(packed::RECIPE, (path, &file), &mut write)?,
+        Some(cache) => cache.derive(packed::RECIPE, (path, file), &mut write)?,
         None => {
             // The open file outlives its folder.
             let folder = tempfile::tempdir().map_err(disk(&std::env::temp_dir()))?;
@@ -223,6 +226,15 @@ fn pack(path: &Path, cache: Option<&Cache>) -> Result<(ContentHash, Storage)> {
     Ok((hash, Storage::File(packed)))
 }
 
+fn check_regular(metadata: io::Result<Metadata>) -> io::Result<Metadata> {
+    Some(metadata?).filter(Metadata::is_file).ok_or(io::Error::other("it is not a regular file"))
+}
+
+fn unreadable(path: &Path) -> impl Fn(io::Error) -> Failure {
+    let shown = path.display();
+    move |error| Failure::Fatal(format!("{shown}: {error}; check the file given as --reference"))
+}
+
 /// Takes a damaged copy out of the cache, so that the next attempt makes a new one.
 fn discard(path: &Path, hash: ContentHash, cache: Option<&Cache>, error: io::Error) -> Failure {
     cache.inspect(|cache| cache.remove(hash));
@@ -230,4 +242,34 @@ fn discard(path: &Path, hash: ContentHash, cache: Option<&Cache>, error: io::Err
     Failure::Retryable(format!(
         "the packed copy of {path} was damaged ({error}) and has been dropped; try again"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+
+    #[test]
+    fn a_link_that_is_swapped_in_does_not_lead_to_a_reference_that_is_not_shared() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name| folder.path().canonicalize().unwrap().join(name);
+        fs::create_dir(path("eve")).unwrap();
+        fs::write(path("secret.fa"), ">secret\nACGT\n").unwrap();
+        let secret = Reference::of_fasta(&path("secret.fa"), None).unwrap().hash();
+        let host =
+            Host { roots: vec![path("")], shared: Some(vec![path("eve")]), ..Host::default() };
+        let (next, hers) = (path("eve/next"), path("eve/hers.fa"));
+        std::thread::scope(|scope| {
+            let swapping = scope.spawn(|| {
+                for _ in 0..20_000 {
+                    fs::write(&next, ">own\nA\n").and_then(|()| fs::rename(&next, &hers)).unwrap();
+                    std::os::unix::fs::symlink("../secret.fa", &next).unwrap();
+                    fs::rename(&next, &hers).unwrap();
+                }
+            });
+            while !swapping.is_finished() {
+                assert!(Reference::open(&hers, secret, &host).is_err());
+            }
+        });
+    }
 }
