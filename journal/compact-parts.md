@@ -20,11 +20,11 @@ are in bytes a cell, with the rows' alleles and the samples' names, on synthetic
 
 | cohort | rows | compact | VCF, by libdeflate at level 6 |
 |---|---|---|---|
-| 1,200 genomes | 2,028 | 0.98 | 3.06 |
-| 400 genomes | 1,944 | 1.06 | 3.34 |
-| 40 exomes | 9,667 | 1.16 | 3.08 |
-| 20 nanopore genomes | 3,377 | 1.67 | 5.04 |
-| 8 genomes | 9,500 | 2.21 | 6.93 |
+| 1,200 genomes | 2,028 | 0.96 | 3.06 |
+| 400 genomes | 1,944 | 1.04 | 3.34 |
+| 40 exomes | 9,667 | 1.14 | 3.08 |
+| 20 nanopore genomes | 3,377 | 1.63 | 5.04 |
+| 8 genomes | 9,500 | 2.18 | 6.93 |
 
 With `--genotypes` the VCF of the first has 4.62 bytes a cell, and the part is the same.
 
@@ -42,6 +42,32 @@ samples. Which ones is stored outside the coded streams. So new samples are one 
 samples at new rows are another, and the old sheet is copied as it is. Removing a sample means coding
 its sheets again, which it should, since her counts must then be gone.
 
+## Compressing the VCF
+
+Once rendering was a step of its own, a profile showed that it was mostly deflate. These times are
+nanoseconds of one thread for each cell of the 1,200 genomes, the best of eight runs on a busy machine,
+so only their proportions count. Writing a part takes 18, decoding it 10, and making the text 8.
+
+| compressor | bytes a cell | time to compress |
+|---|---|---|
+| libdeflate, level 1 | 4.37 | 51 |
+| level 3 | 3.30 | 89 |
+| level 6, as before | 3.06 | 171 |
+| **ours, by fields** | 3.09 | 40 |
+
+(The libdeflate rows are single runs.) A wide row repeats whole cells, so our encoder cuts the text at
+its tabs and looks each field up once. Only a new field is searched for shorter matches. Rendering as
+a whole fell from 212 to 58.
+
+We first allowed matches of four bytes, as a general encoder does. The file was then 2% larger and no
+faster to make, since a digit costs only three or four bits as a literal. For the same reason zstd
+codes the counts 2% smaller when it is told to ignore matches under seven bytes.
+
+The gain has a price. The file of 400 genomes is 3% larger than at level 6, and with `--genotypes` the
+two files are 6 and 7% larger, for a rendering that is 2.6 times as fast. With 40 samples, or with
+`--terse`, it was a fifth larger. So those cases keep libdeflate: the first are small, and the second
+is asked for to save space.
+
 ## Rendering
 
 The VCF is one file, and a part's offset in it is not known until all parts before it are rendered.
@@ -53,8 +79,10 @@ The VCF is one file, and a part's offset in it is not known until all parts befo
 | **Render onto the holder's disk, then copy** | Chosen. The first half can begin before the commit, since nothing leaves the worker. |
 
 A rendering is a cache and nothing else. The order to write carries the length and the hash that the
-first round reported. A holder that lacks the rendering, or finds it damaged, renders straight into the
-file, and may not write past that length. A disk without room only measures in the first round.
+first round reported. A holder that lacks the rendering makes it and compares it before it writes a
+byte. We first let it render straight into the file and compare afterwards. But if two builds of a
+compressor ever differed, a slow second try could then have spoiled what the first had written. A disk
+without room only measures, and renders again to write.
 
 **Who renders ahead** is decided outside the job's scheduler, and is not logged. A waiting client
 asks for it every few seconds, so a new leader needs to know nothing, and a job that nobody waits for
@@ -67,3 +95,46 @@ That is the rule for renting or buying skis, and costs at most twice the better 
 At first the rendering then stayed on the first holder until it expired. A fault test that waits for
 the workers' scratch folders to be empty found that. The leader now tells the other holders when a
 part has been written.
+
+## S3
+
+An upload used to be cut on a fixed grid, because the lengths of converted parts were not known. Each
+part uploaded the chunks that lay within it, and stored its two ends as objects. A further round read
+those and uploaded them again. So every part sent about one chunk through the store three times, and
+a part shorter than a chunk all of its bytes.
+
+Now every length is known first, and chunks end where parts do. A part that is long enough uploads its
+own chunks and nothing else. A short one is stored as an object, and the next part that brings the
+total to a chunk's length reads those and uploads them with its own bytes. By arithmetic, the bytes
+that pass to or from the store, for each byte of output and with chunks of 5 MiB, are:
+
+| each part | the grid | now |
+|---|---|---|
+| 50 MiB | 1.2 | 1 |
+| 6 MiB | 2.7 | 1 |
+| 3 MiB | 3 | 2 |
+| 0.5 MiB | 3 | 2.8 |
+
+There is no step that only gathers, and an output without short parts is written in one round. A
+worker also reads the objects side by side, and looks for an upload's ticket only once.
+
+## Checked
+
+A single machine now writes the compact form and reads it back, which is work that it could skip. We
+kept the one path, and counted the instructions of whole runs before and after:
+
+| cohort | before | after |
+|---|---|---|
+| 400 samples, 482 MB | 33.71 billion | 33.41 billion |
+| 8 samples, 186 MB | 12.58 billion | 12.63 billion |
+
+The text was the same in both. On a cluster, the first cohort's committed output fell from 1,197,937
+bytes to 381,884. Outputs that the earlier program had committed were then fetched with the new one on
+the same disks: the VCF, its index, the Parquet files and a selection were the same to the byte.
+
+## Not known
+
+No time here was taken on a quiet machine, and the new way of uploading to S3 has not been timed at
+all. Parquet and selections are still made from rendered text, which they parse again. Reading the
+counts directly would be faster, but would repeat what the options for the text decide. Nothing adds
+sheets yet: only a test builds a block that has several.

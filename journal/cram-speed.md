@@ -2,7 +2,7 @@
 
 **The problem.** Archives hold CRAM, and counting version 3.1 cost us up to five times what samtools needs to decode it. The
 target is no more CPU than samtools, for binned qualities, 40 levels and nanopore reads. **It is met for short reads, and missed for
-nanopore reads by 10 to 22%.**
+nanopore reads by 10 to 31%,** by the machine.
 
 ## What is measured
 
@@ -47,6 +47,29 @@ need no allocation. Nanopore reads in BAM gain too: 0.90 of the old time, in eig
 
 What is left is spread thin. The codecs take a quarter, as long as they take in samtools. Rebuilding reads takes a sixth, the kernel
 a fifth, and coding and decoding pileups a sixth. samtools does neither of the last two.
+
+## The quality codec
+
+htsjdk 5 writes qualities with fqzcomp by default, in slices of 10,000 reads. Its models take 68 MB, and since we had turned
+htscodecs' cache off, the kernel cleared that much for each slice. A split now keeps the memory for its slices, in huge pages.
+The codec sets every model before it reads one, so nothing leaks from stream to stream.
+
+| CPU seconds on one core | ours | of that in the kernel | samtools | ratio |
+|---|---|---|---|---|
+| htsjdk 5, before; one run on a busy machine | 9.9 | 5.3 | 6.5 | 1.5 |
+| htsjdk 5, after; medians of four on a quiet machine | 5.13 | 0.04 | 7.03 | 0.73 |
+| nanopore 3.0, the same | 4.79 | 0.17 | 3.79 | 1.26 |
+| nanopore 3.1, the same | 3.86 | 0.15 | 2.94 | 1.31 |
+
+Clang's build of the same program took 4.18 s for version 3.0, which is 1.10 times samtools. GCC had judged the inner loop of rANS 4x8 unlikely, and left two calls in it.
+With those inlined, it decodes a quality in 2.6 ns instead of 3.1 (the best of 40 passes over 5 MB). Raising GCC's limits on inlining had changed nothing.
+
+**Nanopore reads in version 3.1 stay over the target.** In their profile no line of ours takes 2%. The codecs take 25%, as in samtools; rebuilding
+reads 12%; the kernel 20%; and building, coding and decoding pileups over 20%. Two larger changes might close the gap, and neither is built. Counting straight from a
+record's differences would skip rebuilding the read and comparing it again, but would be a second copy of the counting rules. Decoding two slices'
+qualities in one loop would hide the latency of rANS, but needs a decoder of our own.
+
+The newest `hts-sys`, 2.2.1, still has htscodecs 1.6.0, and `htscodecs-sys` is older still.
 
 ## Memory
 

@@ -5,7 +5,7 @@
 //! parts of any job, read in order, are sorted.
 
 use crate::{
-    Cache, ContentHash, Failure, OnDemand, OutputFormat, PartitionBounds, PlainParts,
+    Cache, ContentHash, Failure, Legend, OnDemand, OutputFormat, PartitionBounds, PlainParts,
     RecordBoundaries, Selectivity, Staged, Workspace,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -28,6 +28,9 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
     const REVISION: u32 = 1;
     /// The extensions of the files that the job takes from a folder. If empty, it takes all files.
     const EXTENSIONS: &'static [&'static str] = &[];
+    /// What takes long to prepare on a machine that has not seen it, such as "the reference". The
+    /// user is told so while she waits.
+    const PREPARATION: &'static str = "";
 
     /// Runs once, at the client: checks the options, makes paths absolute and reads small files
     /// into them.
@@ -125,6 +128,12 @@ pub trait Job: Send + Sync {
         Ok(())
     }
 
+    /// Makes a combined value smaller before it is written. A job whose values are costly to add up
+    /// can leave that to this method, which is called once, and not at all for a reducer's input.
+    fn compact(&self, _key: &[u8], _value: &mut Vec<u8>) -> Result<()> {
+        Ok(())
+    }
+
     /// The prefix of `key` that decides its partition. Keys of one group reach one reducer, unless
     /// the job has a [`Job::skew_splitter`].
     fn group<'k>(&self, key: &'k [u8]) -> &'k [u8] {
@@ -146,6 +155,11 @@ pub trait Job: Send + Sync {
     /// beforehand.
     fn bound_hints(&self) -> Vec<Vec<u8>> {
         Vec::new()
+    }
+
+    /// The job's own names for its stages and its keys, which its progress is shown in.
+    fn legend(&self) -> Legend {
+        Legend::default()
     }
 
     /// Large files that workers usually have already. Runs at the client, and must leave each file

@@ -3,6 +3,7 @@
 //! Each test holds a worker in one phase, checks that the job is there, and kills it with SIGKILL.
 //! The cluster's nodes and clients are this same binary, whose `variants` can be held at gates.
 
+mod crashing;
 #[path = "../sandbox/mod.rs"]
 mod sandbox;
 mod trap;
@@ -17,7 +18,7 @@ use trap::{Gate, Gated, POISON_AT, Tripwire};
 fn main() -> ExitCode {
     let arguments: Vec<_> = std::env::args().collect();
     if arguments.iter().any(|word| ["--json", "--config", "executor"].contains(&&**word)) {
-        return sluice::main(sluice::registry().with::<Gated>());
+        return sluice::main(sluice::registry().with::<Gated>().with::<crashing::Crashing>());
     }
     let tests = [
         ("while_it_maps", while_it_maps as fn(Scenario)),
@@ -28,11 +29,13 @@ fn main() -> ExitCode {
             "and_a_bad_file_fails_the_job_before_any_map",
             and_a_bad_file_fails_the_job_before_any_map,
         ),
+        ("and_so_does_one_in_any_other_task", and_so_does_one_in_any_other_task),
         ("in_a_shuffle_transfer", in_a_shuffle_transfer),
         ("while_it_reduces", while_it_reduces),
         ("while_a_part_is_copied", while_a_part_is_copied),
         ("just_after_the_commit", just_after_the_commit),
         ("while_the_output_is_fetched", while_the_output_is_fetched),
+        ("and_nobody_can_repeat_its_rendering", and_nobody_can_repeat_its_rendering),
     ];
     let trials = tests.map(|(name, test)| {
         Trial::test(name, move || {
@@ -132,6 +135,23 @@ fn but_a_crash_fails_only_its_job(scenario: Scenario) {
     scenario.ends_well(sandbox.start(&format!("run {VARIANTS} -o out data:cohort")));
 }
 
+fn and_so_does_one_in_any_other_task(Scenario { sandbox, .. }: Scenario) {
+    for (task, stages, doing) in [
+        ("flush", 1, "merging map output"),
+        ("reduce", 1, "reducing partition"),
+        ("stage-map", 2, "stage 0"),
+        ("stage-reduce", 2, "reducing partition"),
+        ("finish", 2, "reducing partition"),
+    ] {
+        let plan = format!("--stages {stages} --split-size 200kB --strategy one-installment");
+        let line = format!("run crashing --crash-in {task} {plan} data:cohort");
+        let reason = sandbox.fails(&line, "crashed with signal 6")["error"].to_string();
+        assert!(reason.contains(doing), "{task}: {reason}");
+    }
+    assert!(sandbox.cluster().nodes().iter().all(|node| node.is_alive()));
+    sandbox.ok("run crashing --crash-in nothing --stages 2 data:cohort");
+}
+
 /// No worker dies here, but this needs the same gates.
 fn and_a_bad_file_fails_the_job_before_any_map(Scenario { sandbox, .. }: Scenario) {
     let _gate = Gate::close(&sandbox, "start");
@@ -221,5 +241,16 @@ fn while_the_output_is_fetched(scenario: Scenario) {
     scenario.sandbox.signal(&tripwire.caught(), Signal::KILL);
     assert!(!scenario.sandbox.path("out").exists());
     tripwire.arm(false);
+    scenario.ends_well(fetch);
+}
+
+/// The workers measure the parts, but the client has to write them, and gets other bytes.
+fn and_nobody_can_repeat_its_rendering(scenario: Scenario) {
+    let sandbox = &scenario.sandbox;
+    sandbox.ok(&format!("run {VARIANTS} --reducers 4 cohort/*.bam"));
+    std::fs::write(sandbox.path("cluster/other-compressor"), "").unwrap();
+    sandbox.reconfigure_workers("s/^root = .*/root = []/");
+    let mut fetch = sandbox.start("fetch 1 -o out");
+    fetch.until_it_says("render the output differently");
     scenario.ends_well(fetch);
 }
