@@ -24,7 +24,7 @@ A profile of the leader showed 43% of its time in the kernel, and no function of
 
 - **A worker's session is one zstd stream.** Replaying the record gave 21.9 MB plain, 14.6 with zstd and a window of 32 kB, and 13.4 with
   deflate, whose state is larger. Shrinking each message by hand would have left about 17, and would have had to be kept up. Tickets are 3.5 MB of the rest.
-- **Sessions have threads of their own,** and the leader hands each all its messages of one round together.
+- **Sessions have threads of their own,** if there are cores for them, and the leader hands each all its messages of one round together.
 - **A short transfer that finds an idle slot is granted with its order,** and waits for a clear-to-send like any chained one. That saves `Ready`, a round trip and three packets.
   The first version did so for any pair. A test then showed that a pair with no route held its ports for a grace period of two seconds, and not for a quarter of one. Now both ports'
   last transfers must have got through.
@@ -44,7 +44,23 @@ One run each, alternating, on a quiet 32-core machine, with every answer right a
 
 **No job got faster, and the target of 35 MB is missed.** It was a wrong guess that these slots waited for the leader: at 0.6 Mbit/s a transfer of 500 bytes needs
 8 ms of its port. What did change is the room on the leader's own thread. For 40,000 tiny transfers it used 1.1 to 1.3 s in place of 3.6 to 3.8, on a busy machine.
-The process as a whole uses half as much CPU again, and 0.2 MB more memory for each worker.
+The process as a whole used half as much CPU again, and 0.2 MB more memory for each worker.
+
+A quarter of that CPU was zstd, and the rest was the waking of threads: there were five times as many context switches. These figures are from `exchange` with 130 workers and
+transfers of 500 bytes. All five builds ran at the same time on a busy machine, twice, and their shuffles all took 10.2 to 11.2 s.
+
+| sessions run on | leader's CPU, s |
+|---|---|
+| the leader's thread, not compressed (before) | 2.9, 3.0 |
+| the leader's thread (chosen for one or two cores) | 3.2, 3.4 |
+| one other thread (for three cores) | 3.8, 4.0 |
+| two threads, each with its own sessions (for more) | 4.1, 4.2 |
+| a pool of three (as in the table above) | 4.3, 4.3 |
+
+One other thread is about as busy as the leader's used to be, so it takes two to gain room.
+
+**Compression can leak.** Whoever can put text into a stream and see the sizes of its packets can test guesses at the rest. Tickets are random and used once. A delivery's
+orders hold secrets that last, so each is compressed by itself.
 
 ## Not built
 

@@ -76,7 +76,7 @@ impl Leadership {
     }
 
     /// Leads whenever it is elected, and serves the sessions on `threads`.
-    pub async fn run(&mut self, threads: &tokio::runtime::Handle) -> Result<Infallible> {
+    pub async fn run(&mut self, threads: &[&tokio::runtime::Handle]) -> Result<Infallible> {
         loop {
             let (leader_term, meta) = self.await_election().await?;
             let term = leader_term.term();
@@ -106,7 +106,7 @@ impl Leadership {
         &mut self,
         mut leader_term: LeaderTerm<ReplicatedMeta>,
         meta: MetaState,
-        threads: &tokio::runtime::Handle,
+        threads: &[&tokio::runtime::Handle],
     ) -> Result<io::Error> {
         self.security.revoke(meta.revoked());
         let leader = Leader::new(sluice_coordinator::LeaderInit {
@@ -150,7 +150,7 @@ impl Leadership {
                     let analyst = analyst.then(|| (hello.name.clone(), Arc::clone(&pacing)));
                     let (id, outgoing) = driver.open(hello, role);
                     let link = Link { id, to_driver: to_driver.clone(), analyst };
-                    sessions.spawn_on(link.serve(caller, outgoing), threads);
+                    sessions.spawn_on(link.serve(caller, outgoing), threads[id.0 as usize % threads.len()]);
                 }
                 _ = inbox.recv_many(&mut arrived, MESSAGES_PER_ROUND) => {
                     arrived.drain(..).for_each(|(id, arrival)| driver.arrived(id, arrival));

@@ -7,9 +7,9 @@
 //!                   └─ peers ───────► consensus
 //! ```
 //!
-//! The calling thread runs the driver and the leader, and makes no system call for a session.
-//! Sessions have threads of their own, which encrypt, compress and encode. So have TLS handshakes and
-//! Raft, so that many nodes reconnecting at once delay neither grants nor heartbeats.
+//! The calling thread runs the driver and the leader. On a machine of over two cores, sessions have
+//! threads of their own, which encode, compress, encrypt and write. TLS handshakes and Raft always
+//! have, so that many nodes reconnecting at once delay neither grants nor heartbeats.
 
 mod config;
 mod driver;
@@ -34,7 +34,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// A message costs its session about twice what it costs the leader, so more would be idle.
-const MAX_SESSION_THREADS: usize = 3;
+const MAX_SESSION_THREADS: usize = 2;
 
 /// Runs a scheduler until the process is told to end, or the scheduler fails.
 pub fn serve(config: Config, admission: fn() -> Box<dyn Admission>) -> Result<()> {
@@ -57,7 +57,8 @@ pub struct Scheduler {
     leadership: leadership::Leadership,
     network: Runtime,
     _raft: Runtime,
-    sessions: Runtime,
+    /// One thread each. A pool would wake its idle threads to share out every message.
+    sessions: Vec<Runtime>,
     _lock: File,
 }
 
@@ -78,7 +79,8 @@ impl Scheduler {
         let member = Arc::new(Member::open(consensus)?);
         let (network, raft) = (runtime("network", 2)?, runtime("raft", 2)?);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let sessions = runtime("sessions", (cores - 1).clamp(1, MAX_SESSION_THREADS))?;
+        let threads = cores.saturating_sub(2).min(MAX_SESSION_THREADS);
+        let sessions = (0..threads).map(|_| runtime("sessions", 1)).collect::<Result<_>>()?;
         network.spawn(leadership::follow_revocations(member.clone(), security.clone()));
         let leadership = leadership::Leadership::new(
             member,
@@ -115,9 +117,12 @@ impl Scheduler {
     /// Gives this thread to the scheduler until `stop` is ready, or the scheduler fails.
     pub fn run_until(mut self, stop: impl Future<Output = ()>) -> Result<()> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
+        let mut threads = Vec::from_iter(self.sessions.iter().map(Runtime::handle));
+        // Without a core to spare, another thread would only add the cost of waking it.
+        threads.extend(threads.is_empty().then(|| runtime.handle()));
         runtime.block_on(async {
             tokio::select! {
-                failure = self.leadership.run(self.sessions.handle()) => failure.map(|never| match never {}),
+                failure = self.leadership.run(&threads) => failure.map(|never| match never {}),
                 () = stop => Ok(()),
             }
         })

@@ -1,5 +1,5 @@
-//! Carries one session's messages to and from the [`Driver`](crate::driver::Driver), which runs on
-//! another thread.
+//! Carries one session's messages to and from the [`Driver`](crate::driver::Driver), which may
+//! run on another thread.
 //!
 //! An idle session needs no timer, and wakes its thread only for its heartbeats.
 
@@ -147,7 +147,11 @@ async fn write(
     while let Some(first) = outgoing.recv().await {
         let queued = std::iter::from_fn(|| outgoing.try_recv().ok());
         for message in [first].into_iter().chain(queued).take(MESSAGES_PER_WRITE) {
-            sender.feed(&message);
+            match message {
+                // These name the secret places to which an analyst's output is being written.
+                FromLeader::Export(_) => sender.feed_secret(&message),
+                _ => sender.feed(&message),
+            }
             unanswered.fetch_sub(matches!(message, FromLeader::Reply(..)).into(), Relaxed);
         }
         sender.flush_unless_stalled(WRITE_TIMEOUT).await?;

@@ -28,15 +28,19 @@ impl Compressor {
     }
 
     /// Replaces the bytes from `start` on by ones from which the other end can restore all of them.
-    pub fn compress(&mut self, buffer: &mut Vec<u8>, start: usize) -> io::Result<()> {
+    /// With `forget`, later bytes do not refer to these or to any before them.
+    pub fn compress(&mut self, buffer: &mut Vec<u8>, start: usize, forget: bool) -> io::Result<()> {
         let plain = buffer.split_off(start);
         let mut input = InBuffer::around(&plain);
         loop {
             buffer.reserve(plain.len() / 2 + 64);
             let mut output = OutBuffer::around_pos(buffer, buffer.len());
-            if input.pos() < plain.len() {
-                self.0.run(&mut input, &mut output)?;
-            } else if self.0.flush(&mut output)? == 0 {
+            let unfinished = match input.pos() < plain.len() {
+                true => self.0.run(&mut input, &mut output).map(|_| 1)?,
+                false if forget => self.0.finish(&mut output, false)?,
+                false => self.0.flush(&mut output)?,
+            };
+            if unfinished == 0 {
                 return Ok(());
             }
         }

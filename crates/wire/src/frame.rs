@@ -306,6 +306,14 @@ impl<Out: Serialize> Sender<Out> {
         }
     }
 
+    /// Like [`feed`](Self::feed), but compresses the message by itself. Whoever has a say in other
+    /// messages could otherwise test guesses at this one by watching the sizes of the packets.
+    pub fn feed_secret(&mut self, message: &Out) {
+        self.outbox.seal(true);
+        self.feed(message);
+        self.outbox.seal(true);
+    }
+
     /// Writes all that was fed. If the call is cancelled, the next one carries on.
     pub async fn flush(&mut self) -> io::Result<()> {
         self.outbox.flush().await
@@ -349,14 +357,20 @@ struct Outbox {
 }
 
 impl Outbox {
+    fn seal(&mut self, forget: bool) {
+        if let Some(compressor) = &mut self.compressor
+            && let Err(error) = compressor.compress(&mut self.buffer, self.sealed, forget)
+        {
+            self.failure = Some(error);
+        }
+        self.sealed = self.buffer.len();
+    }
+
     async fn flush(&mut self) -> io::Result<()> {
+        self.seal(false);
         if let Some(error) = &self.failure {
             return Err(io::Error::new(error.kind(), format!("cannot send a message: {error}")));
         }
-        if let Some(compressor) = &mut self.compressor {
-            compressor.compress(&mut self.buffer, self.sealed)?;
-        }
-        self.sealed = self.buffer.len();
         while self.sent < self.sealed {
             match self.write.write(&self.buffer[self.sent..]).await? {
                 0 => return Err(ErrorKind::WriteZero.into()),

@@ -68,6 +68,24 @@ fn opening(claimed_bytes: usize, body: &[u8]) -> Vec<u8> {
 }
 
 #[tokio::test]
+async fn a_right_guess_at_a_secret_is_no_shorter_than_a_wrong_one() {
+    let [secret, wrong]: [[u8; 32]; 2] = StdRng::seed_from_u64(1).random();
+    let mut sizes = HashSet::new();
+    for guess in [secret, wrong] {
+        let (mut bare, stream) = connection().await;
+        bare.write_all(&GREETING).await.unwrap();
+        let (mut receiver, mut sender) = framed::<(), _>(stream, 0).await.unwrap();
+        compress(&mut receiver, &mut sender).unwrap();
+        sender.send(&guess).await.unwrap();
+        sender.feed_secret(&secret);
+        sender.send(&guess).await.unwrap();
+        drop((receiver, sender));
+        sizes.insert(bare.read_to_end(&mut Vec::new()).await.unwrap());
+    }
+    assert_eq!(sizes.len(), 1);
+}
+
+#[tokio::test]
 async fn a_lost_control_packet_is_resent_at_even_intervals() {
     let (_bare, stream) = connection().await;
     assert!(socket2::SockRef::from(stream.tcp()).tcp_thin_linear_timeouts().unwrap());
@@ -89,6 +107,7 @@ async fn compressed_messages_arrive_whole_and_cannot_swell_past_the_limit() {
         compress(&mut unused, &mut sender).unwrap();
         for message in &messages {
             sender.send(message).await.unwrap();
+            sender.feed_secret(message);
         }
         sender.send(&vec![0; 32 << 20]).await.unwrap();
     };
@@ -96,7 +115,9 @@ async fn compressed_messages_arrive_whole_and_cannot_swell_past_the_limit() {
         assert_eq!(receiver.recv().await.unwrap(), [1]);
         compress(&mut receiver, &mut silent).unwrap();
         for message in &messages {
-            assert!(receiver.recv().await.unwrap() == *message);
+            for _ in 0..2 {
+                assert!(receiver.recv().await.unwrap() == *message);
+            }
         }
         assert!(receiver.recv().await.unwrap_err().to_string().contains("over the limit"));
         assert!(receiver.unfinished_bytes() < 4 << 20);
@@ -256,7 +277,8 @@ fn mutants_of_an_opening_never_panic_or_balloon() {
     });
     let hello =
         Hello { name: "w".into(), machine: "m".into(), cluster: Some(7), clock: Time(5), worker };
-    assert_eq!(fuzz(&[Opening::Session(hello), Opening::Peer]), 3);
+    let relay = Opening::Relay("ada".into(), Role::Client, Box::new(Request::Jobs));
+    assert_eq!(fuzz(&[Opening::Session(hello), Opening::Peer, relay]), 3);
 }
 
 #[test]
