@@ -116,6 +116,16 @@ pub fn run_with_exports(seed: u64) -> Marks {
     inject_faults_and_check(world, workers)
 }
 
+/// A run in which the jobs' data sets gain and lose files, before, while and after they are read.
+///
+/// # Panics
+/// If a promise is broken, or a job reads another version than the one that it was accepted with.
+pub fn run_with_edits(seed: u64) -> Marks {
+    let (mut world, workers) = cluster(seed);
+    world.edit_every_dataset();
+    inject_faults_and_check(world, workers)
+}
+
 /// A run in which the workers render the output, beginning before its commit, and then deliver it.
 ///
 /// # Panics
