@@ -59,6 +59,8 @@ transfers of 500 bytes. All five builds ran at the same time on a busy machine, 
 
 One other thread is about as busy as the leader's used to be, so it takes two to gain room.
 
+`failover` is no slower. With 60 workers and three seeds, each run beside the old build on a busy machine, the slots were full again after 3.65 to 3.68 s, against 3.69 to 3.85.
+
 **Compression can leak.** Whoever can put text into a stream and see the sizes of its packets can test guesses at the rest. Tickets are random and used once. A delivery's
 orders hold secrets that last, so each is compressed by itself.
 
