@@ -46,7 +46,15 @@ Four workers of two threads on a quiet 32-core machine, in three alternating run
 | memory of all four after the small jobs (proportional set size), MB | 34, 34, 37 | 44, 45, 45 |
 
 An executor takes about 1.2 MB. The last two timings led to two changes: parts no longer cross the socket, and each worker keeps
-one fresh executor ready.
+one fresh executor ready. Those two jobs were not timed again. With both changes, the lab's 100 workers used as much processor
+time as before, to within the noise of a busy machine. These are alternating runs, with every answer right.
+
+| CPU seconds of the lab's nodes | threads | executors |
+|---|---|---|
+| `congested-400 --workers 100 --size 1GB --map-time 12` | 31.9, 36.0, 35.3 | 33.9, 34.2, 36.6 |
+| `exchange --workers 100` | 46.7, 46.0, 41.4 | 43.9, 44.8, 45.5 |
+
+Input from S3, from storage behind the switch or from another worker still crosses the socket. That cost has not been measured.
 
 ## Making room for another analyst
 
