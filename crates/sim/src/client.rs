@@ -58,6 +58,15 @@ pub(crate) fn put(name: &str, files: Vec<(String, u64)>, block_bytes: u64) -> Re
     }
 }
 
+/// Files of these lengths on shared storage.
+pub(crate) fn shared_files(lengths: &[u64], path: &str) -> Vec<Input> {
+    let file = |(index, &bytes)| {
+        let location = Location::Shared(PlainFile { path: path.into(), ..PlainFile::default() });
+        Input::File(DataFile { name: format!("f{index}"), bytes, hash: None, location })
+    };
+    lengths.iter().enumerate().map(file).collect()
+}
+
 fn is_edit(request: &Request) -> bool {
     matches!(request, Request::Put { edit: Some(_), .. } | Request::RemoveFiles { .. })
 }

@@ -1,7 +1,7 @@
 //! Small jobs beside a large one, in a cluster where only the workers' threads are scarce.
 
-use crate::client::{Client, spec};
-use crate::worker::{Worker, Workload};
+use crate::client::{Client, shared_files, spec};
+use crate::worker::Workload;
 use crate::world::{Node, World, ms};
 use sluice_coordinator::Settings;
 use sluice_protocol::*;
@@ -18,11 +18,7 @@ fn idle_cluster(seed: u64, speed: f64) -> World {
         Workload { selectivity: 0.01, output: 0.1, merge_speedup: 8.0, ..Workload::default() };
     let mut world = World::new(seed, Settings::default(), workload);
     world.checks_invariants = false;
-    for index in 0..WORKERS {
-        world.add(Node::worker(index, index, Worker::new(speed / WORKERS as f64, 1)));
-        world.start(index);
-    }
-    world.elect();
+    world.start_cluster(WORKERS, speed / WORKERS as f64);
     world
 }
 
@@ -42,28 +38,21 @@ impl World {
 
     fn submit_as(&mut self, user: &str, work_s: f64, adjust: impl FnOnce(&mut JobSpec)) -> usize {
         let (token, bytes) = (self.nodes.len().to_string(), (work_s * SPEED) as u64);
-        let location = Location::Shared(PlainFile::default());
-        let mut spec = spec(
-            token,
-            vec![Input::File(DataFile { name: "f0".into(), bytes, hash: None, location })],
-        );
+        let mut spec = spec(token, shared_files(&[bytes], ""));
         adjust(&mut spec);
         let script = [Request::Submit(spec)];
         let client = self.add(Node::client(user, "desk", Client::new(script)));
         self.start(client);
         self.run(ms(60_000), |world| world.client(client).status.is_some());
-        let job = self.client(client).status.as_ref().expect("it was accepted").job;
+        let job = self.status(client).job;
         self.checker.other_inputs.insert(job, vec![bytes]);
         client
     }
 
     /// Runs until a client's job is committed, and returns how long that took.
     fn time_s(&mut self, client: usize) -> f64 {
-        assert!(
-            self.run(ms(3_600_000), |world| world.client(client).is_done()),
-            "it waits for ever"
-        );
-        self.client(client).status.as_ref().expect("it was answered").report.elapsed_s
+        assert!(self.answers_within(ms(3_600_000), &[client]), "it waits for ever");
+        self.status(client).report.elapsed_s
     }
 }
 

@@ -38,11 +38,7 @@ pub use benchmarks::Benchmark;
 pub use check::Marks;
 pub use consensus::LeaderWork;
 pub use nightly::{Cores, NightlyJob, NightlyResult};
-pub use randomized::{
-    run_with_attachments, run_with_corruption, run_with_edge_cases, run_with_edits,
-    run_with_exports, run_with_faults, run_with_lost_history, run_with_recomputation,
-    run_with_rendering, run_with_stages, run_with_upgrade,
-};
+pub use randomized::{Variation, run_with_faults};
 pub use sickness::Sickness;
 pub use stages::{Speedups, StagedWork};
 pub use transfers::Overheads;

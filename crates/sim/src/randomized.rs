@@ -2,7 +2,7 @@
 //! must finish, every promised blob must be back on two machines, and nothing else may be left.
 
 use crate::check::Marks;
-use crate::client::{Client, spec};
+use crate::client::{Client, shared_files, spec};
 use crate::stages::{Speedups, StagedWork};
 use crate::worker::{SHARED_PATH, Worker, Workload};
 use crate::world::{Node, OPERATOR, World, ms};
@@ -14,61 +14,71 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// What a randomized run has besides its faults.
+#[derive(Clone, Copy, Debug, serde::Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Variation {
+    /// Nothing.
+    Plain,
+    /// The first file cannot be split, the job's code sometimes fails, one worker cannot read shared
+    /// storage, and an operator drains a worker, changes the slots and removes outputs.
+    EdgeCases,
+    /// Every job has attachments. Half of the runs also have the edge cases.
+    Attachments,
+    /// The jobs have two or three stages and several waves, on input of which one file may be
+    /// unsorted or lie about its order. Some runs also have the edge cases, attachments or silent
+    /// corruption.
+    Stages,
+    /// The same with deterministic mappers, so that lost map outputs are recomputed and finished
+    /// waves are kept. More workers are killed, each soon after it has mapped a wave in a later stage.
+    Recomputation,
+    /// The clients have the workers deliver their output, or select from it.
+    Exports,
+    /// The workers render the output, beginning before its commit, and then deliver it.
+    Rendering,
+    /// The jobs' data sets gain and lose files, before, while and after they are read. A job must
+    /// read the version that it was accepted with.
+    Edits,
+    /// Bits flip in segments, and nobody knows until a merge reads them.
+    Corruption,
+    /// All schedulers are once rolled back, or restored from a backup. No blob that is newer than
+    /// the backup may be deleted.
+    LostHistory,
+    /// All workers except the last two may be replaced by a release whose job code counts
+    /// differently, and must then get no task. Uploads and jobs ask for three copies.
+    Upgrade,
+}
+
 /// Runs the cluster, the jobs and the faults that this seed determines.
 ///
 /// # Panics
 /// If a promise is broken.
-pub fn run_with_faults(seed: u64) -> Marks {
-    let (world, workers) = cluster(seed);
-    inject_faults_and_check(world, workers)
-}
-
-/// The same, but the first file cannot be split, the job's code sometimes fails, one worker cannot
-/// read shared storage, and an operator drains a worker, changes the slots and removes outputs.
-///
-/// # Panics
-/// If a promise is broken.
-pub fn run_with_edge_cases(seed: u64) -> Marks {
+pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
     let (mut world, workers) = cluster(seed);
-    add_edge_cases(&mut world);
-    inject_faults_and_check(world, workers)
-}
-
-/// One of those two, in which every job has attachments.
-///
-/// # Panics
-/// If a promise is broken.
-pub fn run_with_attachments(seed: u64) -> Marks {
-    let (mut world, workers) = cluster(seed);
-    world.attach_to_every_job();
-    if world.rng.random() {
+    match variation {
+        Variation::Plain => {}
+        Variation::EdgeCases => add_edge_cases(&mut world),
+        Variation::Attachments => world.attach_to_every_job(),
+        Variation::Stages => add_stages(&mut world, workers, false),
+        Variation::Recomputation => {
+            world.workload.files_per_sample = world.workload.files_per_sample.max(1);
+            world.kills_after_stage_maps = world.rng.random_range(0..6);
+            add_stages(&mut world, workers, true);
+        }
+        Variation::Exports | Variation::Rendering => {
+            for client in world.nodes.iter_mut().flat_map(|node| &mut node.client) {
+                client.delivery.uses_workers = true;
+                client.delivery.renders = matches!(variation, Variation::Rendering);
+            }
+        }
+        Variation::Edits => world.edit_every_dataset(),
+        Variation::Corruption => corrupt_segments(&mut world, workers),
+        Variation::LostHistory => world.lose_history_once(),
+        Variation::Upgrade => upgrade_workers(&mut world, workers),
+    }
+    if matches!(variation, Variation::Attachments | Variation::Exports) && world.rng.random() {
         add_edge_cases(&mut world);
     }
-    inject_faults_and_check(world, workers)
-}
-
-/// A run in which the jobs have two or three stages and several waves, on input of which one file
-/// may be unsorted or lie about its order. Some runs also have the edge cases, attachments or
-/// silent corruption.
-///
-/// # Panics
-/// If a promise is broken.
-pub fn run_with_stages(seed: u64) -> Marks {
-    let (mut world, workers) = cluster(seed);
-    add_stages(&mut world, workers, false);
-    inject_faults_and_check(world, workers)
-}
-
-/// The same with deterministic mappers, so that lost map outputs are recomputed and finished waves
-/// are kept. More workers are killed, each soon after it has mapped a wave in a later stage.
-///
-/// # Panics
-/// If a promise is broken.
-pub fn run_with_recomputation(seed: u64) -> Marks {
-    let (mut world, workers) = cluster(seed);
-    world.workload.files_per_sample = world.workload.files_per_sample.max(1);
-    world.kills_after_stage_maps = world.rng.random_range(0..6);
-    add_stages(&mut world, workers, true);
     inject_faults_and_check(world, workers)
 }
 
@@ -102,42 +112,6 @@ fn add_stages(world: &mut World, workers: usize, is_deterministic: bool) {
     }
 }
 
-/// A run in which the clients have the workers deliver their output, or select from it.
-///
-/// # Panics
-/// If a promise is broken.
-pub fn run_with_exports(seed: u64) -> Marks {
-    let (mut world, workers) = cluster(seed);
-    let clients = world.nodes.iter_mut().filter_map(|node| node.client.as_mut());
-    clients.for_each(|client| client.delivery.uses_workers = true);
-    if world.rng.random() {
-        add_edge_cases(&mut world);
-    }
-    inject_faults_and_check(world, workers)
-}
-
-/// A run in which the jobs' data sets gain and lose files, before, while and after they are read.
-///
-/// # Panics
-/// If a promise is broken, or a job reads another version than the one that it was accepted with.
-pub fn run_with_edits(seed: u64) -> Marks {
-    let (mut world, workers) = cluster(seed);
-    world.edit_every_dataset();
-    inject_faults_and_check(world, workers)
-}
-
-/// A run in which the workers render the output, beginning before its commit, and then deliver it.
-///
-/// # Panics
-/// If a promise is broken.
-pub fn run_with_rendering(seed: u64) -> Marks {
-    let (mut world, workers) = cluster(seed);
-    for client in world.nodes.iter_mut().filter_map(|node| node.client.as_mut()) {
-        (client.delivery.uses_workers, client.delivery.renders) = (true, true);
-    }
-    inject_faults_and_check(world, workers)
-}
-
 fn add_edge_cases(world: &mut World) {
     world.has_edge_cases = true;
     let mut requests = vec![Request::Configure(Setting::Drain("w0".into(), true))];
@@ -157,17 +131,6 @@ fn add_edge_cases(world: &mut World) {
     }
 }
 
-/// Like [`run_with_faults`], but bits also flip in segments, and nobody knows until a merge reads
-/// them.
-///
-/// # Panics
-/// If a promise is broken.
-pub fn run_with_corruption(seed: u64) -> Marks {
-    let (mut world, workers) = cluster(seed);
-    corrupt_segments(&mut world, workers);
-    inject_faults_and_check(world, workers)
-}
-
 fn corrupt_segments(world: &mut World, workers: usize) {
     for _ in 0..world.rng.random_range(1..20) {
         let (worker, delay) = (world.rng.random_range(0..workers), world.between(0, 40_000));
@@ -175,23 +138,7 @@ fn corrupt_segments(world: &mut World, workers: usize) {
     }
 }
 
-/// Like [`run_with_faults`], but all schedulers are once rolled back, or restored from a backup.
-///
-/// # Panics
-/// If a promise is broken, or a blob that is newer than the backup is deleted.
-pub fn run_with_lost_history(seed: u64) -> Marks {
-    let (mut world, workers) = cluster(seed);
-    world.lose_history_once();
-    inject_faults_and_check(world, workers)
-}
-
-/// Like [`run_with_faults`], but all workers except the last two may be replaced by a release whose
-/// job code counts differently. Uploads and jobs ask for three copies.
-///
-/// # Panics
-/// If a promise is broken, or such a worker is given a task.
-pub fn run_with_upgrade(seed: u64) -> Marks {
-    let (mut world, workers) = cluster(seed);
+fn upgrade_workers(world: &mut World, workers: usize) {
     for worker in 0..world.rng.random_range(1..workers - 1) {
         let (delay, outage) = (world.between(0, 15_000), world.between(50, 2000));
         world.after(delay, move |world| {
@@ -206,7 +153,6 @@ pub fn run_with_upgrade(seed: u64) -> Marks {
         }
     }
     world.checker.extra_copies = usize::from(MAX_COPIES - DEFAULT_COPIES);
-    inject_faults_and_check(world, workers)
 }
 
 /// Injects faults for a while, and then demands that every client ends and that nothing is left
@@ -290,17 +236,7 @@ fn client(world: &mut World, name: String, workers: usize) -> Client {
     let plain = PlainFile::default();
     let (mut script, mut inputs) = (Vec::new(), vec![Input::Dataset(name.clone())]);
     match world.rng.random_range(0..3) {
-        0 => {
-            let shared = |(name, bytes)| {
-                Input::File(DataFile {
-                    name,
-                    bytes,
-                    hash: None,
-                    location: Location::Shared(PlainFile { path: SHARED_PATH.into(), ..plain }),
-                })
-            };
-            inputs = files.into_iter().map(shared).collect();
-        }
+        0 => inputs = shared_files(&world.checker.input, SHARED_PATH),
         1 => {
             let block_bytes = world.rng.random_range(200_000..1_000_000);
             script.push(crate::client::put(&name, files, block_bytes));

@@ -1,7 +1,7 @@
 //! Situations that a randomized run never reaches, since its faults are all temporary and its jobs
 //! are few.
 
-use crate::client::{Client, spec};
+use crate::client::{Client, shared_files, spec};
 use crate::consensus::LeaderFault;
 use crate::stages::{Speedups, StagedWork};
 use crate::worker::{Worker, Workload};
@@ -16,17 +16,10 @@ const WORKERS: usize = 8;
 fn cluster(seed: u64) -> World {
     let workload =
         Workload { selectivity: 1.0, output: 1.0, merge_speedup: 2.0, ..Workload::default() };
-    let mut world = World::new(
-        seed,
-        Settings { slots: 2, port_rate: 625_000, ..Settings::default() },
-        workload,
-    );
+    let settings = Settings { slots: 2, port_rate: 625_000, ..Settings::default() };
+    let mut world = World::new(seed, settings, workload);
     world.checker.input = vec![1_200_000];
-    for index in 0..WORKERS {
-        world.add(Node::worker(index, index, Worker::new(50e6, 1)));
-        world.start(index);
-    }
-    world.elect();
+    world.start_cluster(WORKERS, 50e6);
     world
 }
 
@@ -57,6 +50,25 @@ fn both_plans(seeds: u64) -> impl Iterator<Item = (u64, World)> {
 }
 
 impl World {
+    /// Starts so many workers of one thread, and elects a leader.
+    pub(crate) fn start_cluster(&mut self, workers: usize, speed: f64) {
+        for index in 0..workers {
+            self.add(Node::worker(index, index, Worker::new(speed, 1)));
+            self.start(index);
+        }
+        self.elect();
+    }
+
+    /// What a client was last told of its job.
+    pub(crate) fn status(&self, client: usize) -> &JobStatus {
+        self.client(client).status.as_ref().expect("it was answered")
+    }
+
+    /// Runs until all of these clients have their last answers, and says whether they have.
+    pub(crate) fn answers_within(&mut self, limit: Duration, clients: &[usize]) -> bool {
+        self.run(limit, |world| clients.iter().all(|it| world.client(*it).is_done()))
+    }
+
     fn add_client(&mut self, user: &str, request: Request) -> usize {
         let machine = format!("desk{}", self.nodes.len());
         let node = self.add(Node::client(user, &machine, Client::new([request])));
@@ -65,11 +77,7 @@ impl World {
     }
 
     fn submit(&mut self, user: &str, priority: i32) -> usize {
-        let file = |(index, &bytes): (usize, &u64)| {
-            let location = Location::Shared(PlainFile::default());
-            Input::File(DataFile { name: format!("f{index}"), bytes, hash: None, location })
-        };
-        let files = self.checker.input.iter().enumerate().map(file).collect();
+        let files = shared_files(&self.checker.input, "");
         let (spec, staged) = (spec(self.nodes.len().to_string(), files), self.workload.staged);
         self.add_client(
             user,
@@ -89,8 +97,8 @@ impl World {
     #[track_caller]
     fn commits_within(&mut self, limit: Duration, client: usize, case: &str) {
         let stages = self.workload.staged.map_or(1, |work| work.stages as usize);
-        let ended = self.run(limit, |world| world.client(client).is_done());
-        let status = self.client(client).status.as_ref().expect("it was answered");
+        let ended = self.answers_within(limit, &[client]);
+        let status = self.status(client);
         let end = (ended, status.state, status.report.stages.len());
         assert_eq!(end, (true, JobState::Committed, stages), "{case}: {status:?}");
     }
@@ -104,10 +112,7 @@ impl World {
     /// Runs until a client has its last answer, and returns that if it was a refusal.
     fn refusal(&mut self, client: usize) -> Option<Refusal> {
         self.client_mut(client).gives_up = true;
-        assert!(
-            self.run(ms(3_600_000), |world| world.client(client).is_done()),
-            "it waits for ever"
-        );
+        assert!(self.answers_within(ms(3_600_000), &[client]), "it waits for ever");
         self.client(client).refusal.clone()
     }
 }
@@ -130,11 +135,9 @@ fn the_switch_is_shared_by_analyst_and_then_by_priority() {
         let mut world = cluster(seed);
         let jobs = [("ada", 7), ("ada", 7), ("ada", 7), ("bob", 0), ("bob", 1)];
         let mut clients = jobs.map(|(user, priority)| world.submit(user, priority));
-        assert!(
-            world.run(ms(600_000), |world| clients.iter().all(|it| world.client(*it).is_done()))
-        );
+        assert!(world.answers_within(ms(600_000), &clients));
         let end_s = |client: &usize| {
-            let status = world.client(*client).status.as_ref().expect("it was answered");
+            let status = world.status(*client);
             status.submitted_unix_ms as f64 / 1e3 + status.report.elapsed_s
         };
         let (ends, [.., second, first]) = (clients.each_ref().map(end_s), clients);
@@ -151,15 +154,10 @@ fn sorted_input_is_sampled_all_through_and_divided_evenly() {
         let mut world = cluster(seed);
         world.workload.files_per_sample = 1;
         world.checker.input = vec![72_000_000 / files; files as usize];
-        let file = |(index, &bytes): (usize, &u64)| {
-            let location = Location::Shared(PlainFile::default());
-            Input::File(DataFile { name: format!("f{index}"), bytes, hash: None, location })
-        };
-        let spec =
-            spec("sorted".into(), world.checker.input.iter().enumerate().map(file).collect());
+        let spec = spec("sorted".into(), shared_files(&world.checker.input, ""));
         let client = world.add_client("ada", Request::Submit(spec));
         assert_eq!(world.refusal(client), None);
-        let report = &world.client(client).status.as_ref().expect("it was answered").report;
+        let report = &world.status(client).report;
         let bytes = report.bytes.values().sum::<u64>();
         let over_bound = report.elapsed_s / (bytes as f64 / 1_250_000.0);
         assert!(over_bound < 1.25, "seed {seed}: {over_bound:.2} times the switch's time");
@@ -251,7 +249,7 @@ fn a_job_does_not_idle_after_a_disk_fills_or_map_outputs_rot() {
             false => (0..200).for_each(|_| world.corrupt_segment(node)),
         });
         let (mut idle, mut longest) = (0, 0);
-        while !world.run(ms(100), |world| world.client(client).is_done()) {
+        while !world.answers_within(ms(100), &[client]) {
             idle = if world.transfers.is_idle() { idle + 100 } else { 0 };
             longest = longest.max(idle);
             assert!(world.now < Time(0) + ms(600_000), "seed {seed} never ends");
@@ -284,12 +282,13 @@ fn a_split_that_takes_all_memory_fails_its_job_and_no_other() {
         let guilty = world.submit("ada", 0);
         assert!(world.run(ms(60_000), |world| world.client(guilty).status.is_some()));
         let innocent = world.submit("bob", 0);
-        let is_over =
-            |world: &World| [guilty, innocent].iter().all(|it| world.client(*it).is_done());
-        assert!(world.run(ms(600_000), is_over), "seed {seed} goes on for ever");
-        let status = |client| world.client(client).status.clone().expect("it was answered");
-        assert!(status(guilty).message.is_some_and(|why| why.contains("f0, bytes")), "seed {seed}");
-        assert_eq!(status(innocent).state, JobState::Committed);
+        assert!(
+            world.answers_within(ms(600_000), &[guilty, innocent]),
+            "seed {seed} goes on for ever"
+        );
+        let why = world.status(guilty).message.as_ref();
+        assert!(why.is_some_and(|why| why.contains("f0, bytes")), "seed {seed}");
+        assert_eq!(world.status(innocent).state, JobState::Committed);
     }
 }
 
@@ -301,7 +300,7 @@ fn a_job_whose_segments_are_always_corrupt_fails_and_says_why() {
         let client = world.submit("ada", 0);
         let ended = (0..600_000).any(|_| {
             (0..WORKERS).for_each(|node| world.corrupt_segment(node));
-            world.run(ms(1), |world| world.client(client).is_done())
+            world.answers_within(ms(1), &[client])
         });
         assert!(ended, "it retries for ever");
         let message = world.client(client).status.clone().and_then(|status| status.message);
@@ -313,7 +312,7 @@ fn a_job_whose_segments_are_always_corrupt_fails_and_says_why() {
 fn round_s(world: &mut World) -> f64 {
     let (began, name) = (world.now, format!("reads{}", world.nodes.len()));
     let clients = [world.submit("ada", 0), world.add_client("bob", put(&name))];
-    assert!(world.run(ms(600_000), |world| clients.iter().all(|it| world.client(*it).is_done())));
+    assert!(world.answers_within(ms(600_000), &clients));
     (world.now - began).as_secs_f64()
 }
 
@@ -394,7 +393,7 @@ fn a_job_ends_soon_after_two_halves_of_the_cluster_meet_again() {
     let mut waited = 0;
     for (seed, world) in both_plans(20) {
         let (mut world, client) = partitioned(world, WORKERS as u32, in_different_halves);
-        if !world.run(ms(100_000), |world| world.client(client).is_done()) {
+        if !world.answers_within(ms(100_000), &[client]) {
             waited += 1;
             world.transfers.blocked_pairs.clear();
             world.commits_within(ms(120_000), client, &format!("seed {seed}"));
@@ -416,7 +415,7 @@ fn an_upload_ends_though_no_session_and_no_leader_lasts_for_all_of_it() {
                 0 => world.disconnect(client),
                 _ => world.depose(LeaderFault::Killed, ms(1500)),
             }
-            world.run(ms(10_000), |world| world.client(client).is_done())
+            world.answers_within(ms(10_000), &[client])
         });
         assert!(ended && world.checker.promised.contains_key("reads"), "seed {seed}");
     }
@@ -462,7 +461,7 @@ fn a_job_that_is_soon_mapped_does_not_send_its_attachment_to_every_worker() {
     let mut world = cluster(0);
     let client = submit_with_attachment(&mut world);
     assert_eq!(world.refusal(client), None);
-    let report = &world.client(client).status.as_ref().expect("it was answered").report;
+    let report = &world.status(client).report;
     // The first two workers have it from the upload, and each sends it on once meanwhile.
     assert!(report.transfers[&Purpose::Broadcast] <= 3, "{:?}", report.transfers);
 }

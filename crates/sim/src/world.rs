@@ -32,7 +32,7 @@ pub(crate) struct World {
     pub faults_enabled: bool,
     /// How many more workers are to be killed soon after a later stage has run on them.
     pub kills_after_stage_maps: u32,
-    /// Whether this is a [`run_with_edge_cases`](crate::run_with_edge_cases).
+    /// Whether this run has the [edge cases](crate::Variation::EdgeCases).
     pub has_edge_cases: bool,
     pub has_edits: bool,
     /// Whether the leader checks its tables after every event, which a full-size job cannot afford.

@@ -1,17 +1,13 @@
-//! Ten thousand randomized runs of each kind. To replay one with every event shown (add
-//! `EDGE_CASES=1`, `CORRUPTION=1`, `STAGES=1`, `RECOMPUTATION=1`, `ATTACHMENTS=1`,
-//! `LOST_HISTORY=1`, `UPGRADE=1`, `EDITS=1` or `EXPORTS=1` for one of the other kinds):
+//! Ten thousand randomized runs of each [`Variation`]. To replay one with every event shown:
 //!
 //! ```text
-//! SEED=17 cargo test --release -p sluice-sim --test randomized replays -- --nocapture
+//! VARIATION=edge-cases SEED=17 cargo test --release -p sluice-sim --test randomized replays -- --nocapture
 //! ```
 
 use rayon::prelude::*;
-use sluice_sim::{
-    Marks, run_with_attachments, run_with_corruption, run_with_edge_cases, run_with_edits,
-    run_with_exports, run_with_faults, run_with_lost_history, run_with_recomputation,
-    run_with_rendering, run_with_stages, run_with_upgrade,
-};
+use serde::Deserialize;
+use serde::de::value::{Error, StrDeserializer};
+use sluice_sim::{Variation, run_with_faults};
 use std::collections::BTreeMap;
 
 fn setting(name: &str) -> Option<u64> {
@@ -19,11 +15,11 @@ fn setting(name: &str) -> Option<u64> {
 }
 
 /// Runs every seed, and insists that each of the `rare` things happened in some.
-fn check_all_seeds(simulate: fn(u64) -> Marks, rare: &[&str]) {
+fn check_all_seeds(variation: Variation, rare: &[&str]) {
     let seeds = 0..setting("SEEDS").unwrap_or(10_000);
     let runs: Vec<_> = seeds
         .into_par_iter()
-        .map(|seed| (seed, std::panic::catch_unwind(|| simulate(seed))))
+        .map(|seed| (seed, std::panic::catch_unwind(|| run_with_faults(variation, seed))))
         .collect();
     let failed: Vec<_> =
         runs.iter().filter(|(_, run)| run.is_err()).map(|(seed, _)| seed).collect();
@@ -62,13 +58,13 @@ fn every_promise_holds_and_every_job_ends() {
         "everything killed",
         "job cancelled",
     ];
-    check_all_seeds(run_with_faults, &rare);
+    check_all_seeds(Variation::Plain, &rare);
 }
 
 #[test]
 fn every_promise_holds_with_difficult_input_and_a_busy_operator() {
     check_all_seeds(
-        run_with_edge_cases,
+        Variation::EdgeCases,
         &[
             "file could not be split",
             "mount was stale",
@@ -81,13 +77,16 @@ fn every_promise_holds_with_difficult_input_and_a_busy_operator() {
 
 #[test]
 fn every_promise_holds_when_segments_are_silently_corrupted() {
-    check_all_seeds(run_with_corruption, &["corrupt segment was sent", "segments were pre-merged"]);
+    check_all_seeds(
+        Variation::Corruption,
+        &["corrupt segment was sent", "segments were pre-merged"],
+    );
 }
 
 #[test]
 fn every_promise_holds_when_jobs_have_stages() {
     check_all_seeds(
-        run_with_stages,
+        Variation::Stages,
         &[
             "staged job committed",
             "later stage ran during the maps",
@@ -101,13 +100,13 @@ fn every_promise_holds_when_jobs_have_stages() {
 fn every_promise_holds_when_lost_map_outputs_are_recomputed() {
     let rare =
         ["a split was used from two map outputs", "wrong guess broke a map", "leader killed"];
-    check_all_seeds(run_with_recomputation, &rare);
+    check_all_seeds(Variation::Recomputation, &rare);
 }
 
 #[test]
 fn every_promise_holds_when_jobs_have_attachments() {
     check_all_seeds(
-        run_with_attachments,
+        Variation::Attachments,
         &["attachment removed", "task found an attachment damaged"],
     );
 }
@@ -115,18 +114,18 @@ fn every_promise_holds_when_jobs_have_attachments() {
 #[test]
 fn every_promise_holds_when_the_schedulers_lose_their_history() {
     let rare = ["schedulers rolled back", "schedulers restored", "data set forgotten"];
-    check_all_seeds(run_with_lost_history, &rare);
+    check_all_seeds(Variation::LostHistory, &rare);
 }
 
 #[test]
 fn every_promise_holds_with_two_revisions_of_the_code_and_three_copies() {
-    check_all_seeds(run_with_upgrade, &["remote read"]);
+    check_all_seeds(Variation::Upgrade, &["remote read"]);
 }
 
 #[test]
 fn every_promise_holds_when_workers_deliver_the_output() {
     check_all_seeds(
-        run_with_exports,
+        Variation::Exports,
         &[
             "worker delivered a part",
             "worker selected from a part",
@@ -139,13 +138,16 @@ fn every_promise_holds_when_workers_deliver_the_output() {
 
 #[test]
 fn every_promise_holds_when_data_sets_are_edited() {
-    check_all_seeds(run_with_edits, &["data set edited beside a job", "repeat came after an edit"]);
+    check_all_seeds(
+        Variation::Edits,
+        &["data set edited beside a job", "repeat came after an edit"],
+    );
 }
 
 #[test]
 fn every_promise_holds_when_parts_are_rendered_before_the_commit() {
     check_all_seeds(
-        run_with_rendering,
+        Variation::Rendering,
         &[
             "worker rendered a part before its commit",
             "worker rendered a part for an export",
@@ -157,19 +159,9 @@ fn every_promise_holds_when_parts_are_rendered_before_the_commit() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    let simulate = match (setting("EDGE_CASES"), setting("CORRUPTION")) {
-        (Some(_), _) => run_with_edge_cases,
-        (_, Some(_)) => run_with_corruption,
-        _ if setting("ATTACHMENTS").is_some() => run_with_attachments,
-        _ if setting("STAGES").is_some() => run_with_stages,
-        _ if setting("RECOMPUTATION").is_some() => run_with_recomputation,
-        _ if setting("LOST_HISTORY").is_some() => run_with_lost_history,
-        _ if setting("UPGRADE").is_some() => run_with_upgrade,
-        _ if setting("EXPORTS").is_some() => run_with_exports,
-        _ if setting("EDITS").is_some() => run_with_edits,
-        _ if setting("RENDERING").is_some() => run_with_rendering,
-        _ => run_with_faults,
-    };
+    let name = std::env::var("VARIATION").unwrap_or("plain".into());
+    let variation = Variation::deserialize(StrDeserializer::<Error>::new(&name)).unwrap();
+    let simulate = |seed| run_with_faults(variation, seed);
     match setting("SEED") {
         Some(seed) => {
             let events = tracing_subscriber::fmt()
