@@ -251,9 +251,8 @@ fn another_version_of_spark_and_a_missing_credential_are_refused_at_the_start() 
 #[test]
 fn the_rival_counts_right() {
     let _host = HOST.lock();
-    let output = Command::new(env!("CARGO_BIN_EXE_sluice-lab"))
-        .args("bench spark --untimed --workers 2 --size 20MB --samples 4 --spark-runs 1".split(' '))
-        .output()
-        .unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let line = "bench spark --untimed --workers 2 --size 20MB --samples 4 --spark-runs 1";
+    sluice_testing::printed_by(
+        Command::new(env!("CARGO_BIN_EXE_sluice-lab")).args(line.split(' ')),
+    );
 }

@@ -7,7 +7,7 @@ use std::ops::{AddAssign, Range};
 use std::time::Duration;
 
 /// A byte range of one input file. It owns the records that begin inside it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Split {
     /// The file, by its place in the job's input.
     pub file: u32,
@@ -145,7 +145,7 @@ pub enum Precedence {
 }
 
 /// A split was mapped.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Mapped {
     /// The try.
     pub attempt: AttemptId,
@@ -185,7 +185,7 @@ pub struct SkewSample {
 }
 
 /// The runs of some attempts, merged and cut into one segment for each partition that has records.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MapOutput {
     /// Its name.
     pub id: MapOutputId,
@@ -219,7 +219,7 @@ pub struct Segment {
 }
 
 /// Merge exactly these segments, reduce them, and sync the result as a blob.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ReduceTask {
     /// The partition.
     pub partition: Partition,
@@ -236,7 +236,7 @@ pub struct ReduceTask {
 }
 
 /// One partition's output, synced on the worker that made it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     /// The partition.
     pub partition: Partition,
@@ -310,7 +310,7 @@ impl Failure {
 }
 
 /// All that a worker holds for one job, or is making.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct JobHoldings {
     /// The job.
     pub job: JobId,

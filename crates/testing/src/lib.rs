@@ -1,7 +1,9 @@
 //! What the test suites share. Every function here panics if it fails.
 
+mod allocator;
 mod terminal;
 
+pub use allocator::ReportingAllocator;
 pub use terminal::{Running, Terminal};
 
 use std::io::Write;

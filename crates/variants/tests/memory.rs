@@ -4,8 +4,8 @@
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use sluice_mapreduce::*;
 use sluice_protocol::MapOutputId;
+use sluice_testing::ReportingAllocator;
 use sluice_variants::Variants;
-use std::alloc::{GlobalAlloc, Layout, System};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -14,25 +14,11 @@ const BUDGET: usize = 12 << 20;
 static HELD: AtomicUsize = AtomicUsize::new(0);
 static PEAK: AtomicUsize = AtomicUsize::new(0);
 
-struct Counting;
-
 #[global_allocator]
-static ALLOCATOR: Counting = Counting;
-
-// SAFETY: every call is passed on to the system's allocator as it is.
-unsafe impl GlobalAlloc for Counting {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        PEAK.fetch_max(HELD.fetch_add(layout.size(), Relaxed) + layout.size(), Relaxed);
-        // SAFETY: as above.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        HELD.fetch_sub(layout.size(), Relaxed);
-        // SAFETY: as above.
-        unsafe { System.dealloc(pointer, layout) }
-    }
-}
+static ALLOCATOR: ReportingAllocator = ReportingAllocator(|change| {
+    let before = HELD.fetch_add(change as usize, Relaxed);
+    PEAK.fetch_max(before.wrapping_add_signed(change), Relaxed);
+});
 
 /// Opens a job that gives every allele a row, for the reference `ref.fa` in the folder.
 fn open(folder: &Path) -> Box<dyn Job> {

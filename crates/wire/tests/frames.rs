@@ -4,10 +4,10 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use sluice_protocol::encoding::{Versions, decode, since};
 use sluice_protocol::*;
+use sluice_testing::ReportingAllocator;
 use sluice_wire::{
     GREETING, MAX_FRAME_BYTES, Opening, Receiver, Security, Stream, compress, framed, framed_with,
 };
-use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::collections::HashSet;
 use std::fmt::Debug;
@@ -23,24 +23,10 @@ thread_local! {
 }
 
 /// Adds up what each thread asks for.
-struct Counting;
-
-// SAFETY: both calls are passed on to the system's allocator unchanged.
-unsafe impl GlobalAlloc for Counting {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get() + layout.size());
-        // SAFETY: the caller's promises hold for this call too.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        // SAFETY: as above.
-        unsafe { System.dealloc(pointer, layout) }
-    }
-}
-
 #[global_allocator]
-static ALLOCATOR: Counting = Counting;
+static ALLOCATOR: ReportingAllocator = ReportingAllocator(|change| {
+    ALLOCATED_BYTES.set(ALLOCATED_BYTES.get() + change.max(0) as usize)
+});
 
 /// A bare socket, and the stream that it is connected to.
 async fn connection() -> (TcpStream, Stream) {

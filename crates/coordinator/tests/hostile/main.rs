@@ -191,27 +191,9 @@ fn a_map_output_that_claims_bytes_twice_is_not_taken() {
         watermark: None,
     };
     let splits = vec![split(1, 0..60), split(2, 40..100)];
-    let flushed = vec![MapOutput {
-        id: MapOutputId(3),
-        splits,
-        segments: vec![],
-        accumulators: Accumulators::default(),
-    }];
-    let (busy, mapped, received, parts) = Default::default();
-    let commands = scenario.join(
-        WORKER,
-        "m:7401",
-        vec![JobHoldings {
-            job: JobId(1),
-            plan: None,
-            busy,
-            mapped,
-            flushed,
-            staged: vec![],
-            received,
-            parts,
-        }],
-    );
+    let flushed = vec![MapOutput { id: MapOutputId(3), splits, ..MapOutput::default() }];
+    let holdings = JobHoldings { job: JobId(1), flushed, ..JobHoldings::default() };
+    let commands = scenario.join(WORKER, "m:7401", vec![holdings]);
     let maps_all = |command: &Command| match command {
         Command::Send(_, FromLeader::Map(_, task)) => task.split.range == (0..100),
         _ => false,

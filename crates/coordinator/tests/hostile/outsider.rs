@@ -23,19 +23,7 @@ fn answer(order: FromLeader, runs: &mut BTreeMap<AttemptId, FlushedSplit>) -> Op
                 attempt,
                 FlushedSplit { attempt, split: split.clone(), boundaries, watermark },
             );
-            let (run_bytes, watermark, took, reading, sample, skew_sample) = Default::default();
-            let mapped = Mapped {
-                attempt,
-                split,
-                boundaries,
-                run_bytes,
-                watermark,
-                took,
-                reading,
-                sample,
-                skew_sample,
-            };
-            Some(ToLeader::Mapped(job, mapped))
+            Some(ToLeader::Mapped(job, Mapped { attempt, split, boundaries, ..Mapped::default() }))
         }
         FromLeader::Flush(job, id, attempts) => {
             let splits = attempts.iter().map(|attempt| runs[attempt].clone()).collect();

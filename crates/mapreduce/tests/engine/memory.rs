@@ -2,7 +2,7 @@
 
 use crate::pairs::{Bench, Pairs, decode};
 use sluice_mapreduce::*;
-use std::alloc::{GlobalAlloc, Layout, System};
+use sluice_testing::ReportingAllocator;
 use std::cell::Cell;
 use std::io::Write;
 
@@ -10,32 +10,13 @@ thread_local! {
     static HELD_AND_PEAK: Cell<(isize, isize)> = const { Cell::new((0, 0)) };
 }
 
-struct Counting;
-
 #[global_allocator]
-static ALLOCATOR: Counting = Counting;
-
-fn record(change: isize) {
+static ALLOCATOR: ReportingAllocator = ReportingAllocator(|change| {
     let (held, peak) = HELD_AND_PEAK.get();
     HELD_AND_PEAK.set((held + change, peak.max(held + change)));
-}
+});
 
-// SAFETY: every call is passed on to the system's allocator as it is.
-unsafe impl GlobalAlloc for Counting {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        record(layout.size() as isize);
-        // SAFETY: as above.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        record(-(layout.size() as isize));
-        // SAFETY: as above.
-        unsafe { System.dealloc(pointer, layout) }
-    }
-}
-
-/// The most that `work` held at once. Growing a vector counts both the old and the new.
+/// The most that `work` held at once.
 pub fn peak_bytes<T>(work: impl FnOnce() -> T) -> (usize, T) {
     HELD_AND_PEAK.set((0, 0));
     let result = work();

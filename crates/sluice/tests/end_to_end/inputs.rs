@@ -2,7 +2,6 @@
 
 use crate::sandbox::{Sandbox, VARIANTS};
 use std::fs;
-use std::process::Command;
 
 #[test]
 fn a_folder_or_a_list_gives_what_its_files_give() {
@@ -12,8 +11,7 @@ fn a_folder_or_a_list_gives_what_its_files_give() {
     fs::write(sandbox.path("cohort/.partial.bam"), "not yet whole").unwrap();
     let script =
         "ls cohort/*.bam > list && samtools samples -h $(cat list) | grep -v '^#' | cut -f1";
-    let samples = Command::new("sh").args(["-c", script]).current_dir(sandbox.path(".")).output();
-    let samples = String::from_utf8(samples.unwrap().stdout).unwrap();
+    let samples = sandbox.shell(script);
     let columns = format!("\tFORMAT\t{}\n", Vec::from_iter(samples.lines()).join("\t"));
     assert!(String::from_utf8_lossy(&expected).contains(&columns), "samtools finds {samples}");
 

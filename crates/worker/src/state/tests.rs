@@ -98,15 +98,7 @@ impl Driver {
     }
 
     fn reduce(&mut self, blob: u64) {
-        let (map_outputs, labels) = Default::default();
-        let task = ReduceTask {
-            partition: 0,
-            map_outputs,
-            labels,
-            broadcast: None,
-            blob: BlobId(blob),
-            digest: 0,
-        };
+        let task = ReduceTask { blob: BlobId(blob), ..ReduceTask::default() };
         self.obey(FromLeader::Reduce(JOB, task));
     }
 
@@ -125,19 +117,7 @@ impl Driver {
         let product = match work {
             Work::Check(_) => Product::Checked(Vec::new()),
             Work::Map(MapTask { attempt, split, .. }) => {
-                let (boundaries, run_bytes, took, reading, sample, skew_sample) =
-                    Default::default();
-                let mapped = Mapped {
-                    watermark: None,
-                    attempt,
-                    split,
-                    boundaries,
-                    run_bytes,
-                    took,
-                    reading,
-                    sample,
-                    skew_sample,
-                };
+                let mapped = Mapped { attempt, split, ..Mapped::default() };
                 let accumulators = Accumulators::default();
                 Product::Run(Box::new(MappedRun { mapped, run: (), accumulators }))
             }
@@ -147,10 +127,9 @@ impl Driver {
                 Product::Part(Part {
                     partition,
                     blob,
-                    bytes: 0,
-                    hash: ContentHash::default(),
                     totals: records(0),
                     digest,
+                    ..Part::default()
                 })
             }
             Work::Stage(task) => Product::Staged(task.done(records(0), Vec::new()), "staged"),

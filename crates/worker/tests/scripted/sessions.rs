@@ -50,16 +50,8 @@ async fn a_new_leader_is_told_everything_and_a_restart_keeps_only_blobs() {
     drop(leader);
 
     let mut leader = rig.session().await;
-    let held = JobHoldings {
-        job: JOB,
-        plan: Some(leader.inventory.jobs[0].plan.expect("it was told the plan")),
-        busy: vec![],
-        mapped,
-        flushed,
-        staged: vec![],
-        received: vec![],
-        parts,
-    };
+    let plan = Some(leader.inventory.jobs[0].plan.expect("it was told the plan"));
+    let held = JobHoldings { job: JOB, plan, mapped, flushed, parts, ..JobHoldings::default() };
     assert_eq!((&leader.inventory.jobs, &leader.inventory.blobs), (&vec![held], &vec![BlobId(20)]));
     leader.flush(11, &[2]).await.unwrap();
 
