@@ -25,9 +25,7 @@ fn workspace() -> Workspace {
 
 /// The program of a command line such as `kmers -k 3`.
 pub fn program(line: &[&str]) -> Program {
-    let command =
-        registry().commands().into_iter().find(|command| command.get_name() == line[0]).unwrap();
-    registry().prepare(line[0], &command.get_matches_from(line)).unwrap()
+    registry().prepare_line(line, &[]).unwrap()
 }
 
 /// A fresh job, which remembers nothing of earlier inputs.
@@ -43,18 +41,8 @@ pub fn part(
     extents: impl Iterator<Item = Extent>,
 ) -> Result<Vec<u8>> {
     let segments: Vec<_> = (0..).map(MapOutputId).zip(extents).collect();
-    let mut part = Vec::new();
-    reduce(
-        job,
-        &PartitionContext {
-            index: 0,
-            bounds: &Default::default(),
-            labels: &accumulators.labels,
-            workspace: &workspace(),
-        },
-        &segments,
-        &mut part,
-    )?;
+    let (mut part, workspace) = (Vec::new(), &workspace());
+    reduce(job, &PartitionContext::sole(&accumulators.labels, workspace), &segments, &mut part)?;
     Ok(part)
 }
 
@@ -98,19 +86,7 @@ fn map_range(
     range: Range<u64>,
     first: Option<u64>,
 ) -> Result<MapResult> {
-    let (file_bytes, workspace) = (file.len() as u64, &workspace());
-    let split =
-        InputSplit { name: "fuzz", file: &InMemory(file), file_bytes, range, first, workspace };
+    let (file_bytes, file, workspace) = (file.len() as u64, file.to_vec(), &workspace());
+    let split = InputSplit { name: "fuzz", file: &file, file_bytes, range, first, workspace };
     map(job, &split, Some(&PartitionBounds::default()))
-}
-
-struct InMemory<'a>(&'a [u8]);
-
-impl ReadAt for InMemory<'_> {
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
-        let rest = self.0.get(offset as usize..).unwrap_or_default();
-        let count = rest.len().min(buffer.len());
-        buffer[..count].copy_from_slice(&rest[..count]);
-        Ok(count)
-    }
 }

@@ -74,7 +74,7 @@ impl Client {
     ) -> Result<()> {
         let private = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir();
         let scratch = private.map_err(at(&std::env::temp_dir()))?;
-        let host = Host { folder: scratch.path().into(), ..crate::destination::own_host() };
+        let host = Host { folder: scratch.path().into(), ..Host::of_user() };
         let (output, parts) = self.select(name, selection, registry, host).await?;
         blocking(move || {
             let print = |part: &PathBuf| {

@@ -132,16 +132,6 @@ pub struct StagingFolder {
     s3: Option<S3Output>,
 }
 
-/// On its user's own machine, a job may do all that the user may.
-pub(crate) fn own_host() -> Host {
-    Host {
-        roots: vec!["/".into()],
-        allow_programs: true,
-        cache: sluice_mapreduce::Cache::of_user(),
-        ..Host::default()
-    }
-}
-
 impl StagingFolder {
     /// The folder that will be published.
     pub fn folder(&self) -> PathBuf {
@@ -155,7 +145,7 @@ impl StagingFolder {
 
     /// What a job may do on its user's own machine.
     pub fn host(&self) -> Host {
-        Host { folder: self.secret.join("job"), ..own_host() }
+        Host { folder: self.secret.join("job"), ..Host::of_user() }
     }
 
     /// Makes empty files for the workers to fill, given their names. What a part becomes in an

@@ -79,6 +79,12 @@ pub struct Host {
 }
 
 impl Host {
+    /// The user's own machine, where a job may do all that the user may.
+    pub fn of_user() -> Host {
+        let (roots, cache) = (vec!["/".into()], Cache::of_user());
+        Host { roots, allow_programs: true, cache, ..Host::default() }
+    }
+
     /// Opens one of the job's [on-demand files](Job::on_demand), if this worker has been sent it
     /// for this or an earlier job of the same user.
     pub fn received(&self, hash: ContentHash) -> Option<std::fs::File> {
@@ -266,6 +272,13 @@ pub struct PartitionContext<'a> {
     pub labels: &'a BTreeSet<String>,
     /// What the job's own code may use.
     pub workspace: &'a Workspace,
+}
+
+impl<'a> PartitionContext<'a> {
+    /// The one partition of keys that are not divided.
+    pub fn sole(labels: &'a BTreeSet<String>, workspace: &'a Workspace) -> Self {
+        PartitionContext { index: 0, bounds: &crate::run::UNPARTITIONED, labels, workspace }
+    }
 }
 
 /// Records, ascending by key. If the job combines, each key comes once; if not, its values ascend

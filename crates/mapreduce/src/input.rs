@@ -3,7 +3,7 @@
 //! Bytes beyond a split may be slow to come by, so these read in large steps up to the split's end,
 //! and from there in steps that start small.
 
-use crate::{Failure, InputSplit, ReadAt, RecordBoundaries, Result};
+use crate::{Failure, InputSplit, ReadAt, RecordBoundaries, Result, Workspace};
 use std::io::{self, BufRead, Read};
 
 const STEP_BYTES: u64 = 256 << 10;
@@ -182,7 +182,17 @@ impl<'a> Lines<'a> {
     }
 }
 
-impl InputSplit<'_> {
+impl<'a> InputSplit<'a> {
+    /// A whole file as one split.
+    pub fn whole(
+        name: &'a str,
+        file: &'a dyn ReadAt,
+        bytes: u64,
+        workspace: &'a Workspace,
+    ) -> Self {
+        InputSplit { name, file, file_bytes: bytes, range: 0..bytes, first: None, workspace }
+    }
+
     /// The record boundaries of a mapper that never guesses, such as one that reads [`Lines`]. Any
     /// split can tell from the bytes alone which records are its own, so the split's offsets serve
     /// as its boundaries.

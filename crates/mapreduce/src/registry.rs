@@ -76,19 +76,16 @@ impl Registry {
         self.entries.iter().map(|entry| (entry.name.to_owned(), entry.revision)).collect()
     }
 
-    /// Turns what one of [`Registry::commands`] parsed into what is sent to the workers.
-    pub fn prepare(&self, kind: &str, matches: &ArgMatches) -> Result<Program> {
-        self.prepare_for(kind, matches, &[])
+    /// [Prepares](Registry::prepare) a job from its command line, such as `["kmers", "-k", "3"]`.
+    pub fn prepare_line(&self, line: &[&str], files: &[PathBuf]) -> Result<Program> {
+        let kind = line.first().copied().unwrap_or_default();
+        let matches = (self.find(kind)?.command)().try_get_matches_from(line);
+        self.prepare(kind, &matches.map_err(|error| Failure::Fatal(error.to_string()))?, files)
     }
 
-    /// As [`Registry::prepare`], and lets the job factory [inspect](JobFactory::inspect_inputs) the
-    /// files that it will read.
-    pub fn prepare_for(
-        &self,
-        kind: &str,
-        matches: &ArgMatches,
-        files: &[PathBuf],
-    ) -> Result<Program> {
+    /// Turns what one of [`Registry::commands`] parsed into what is sent to the workers. The job
+    /// factory may [inspect](JobFactory::inspect_inputs) the files that it will read.
+    pub fn prepare(&self, kind: &str, matches: &ArgMatches, files: &[PathBuf]) -> Result<Program> {
         let entry = self.find(kind)?;
         let options = catching_panics(|| (entry.prepare)(matches, files))?;
         Ok(Program { revision: entry.revision, ..Program::new(kind, options) })

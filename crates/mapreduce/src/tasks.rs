@@ -18,11 +18,11 @@ use std::collections::BTreeSet;
 use std::io::{BufWriter, Write};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-/// The result of mapping a split.
-#[derive(Debug)]
-pub struct MapResult {
+/// The result of mapping a split. To reach another process, its run is [detached](Run::detach).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MapResult<R = Run> {
     /// Its records.
-    pub run: Run,
+    pub run: R,
     /// Where they began and ended.
     pub boundaries: RecordBoundaries,
     /// What else the mapper learned.

@@ -6,7 +6,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgMatches, Args, FromArgMatches, value_parser};
 use serde::Deserialize;
 use sluice_client::Destination;
-use sluice_mapreduce::{Cache, Host, OutputFormat, Registry};
+use sluice_mapreduce::{Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
 use sluice_protocol::{DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, OnDemand, Program, Strategy};
 use std::path::PathBuf;
@@ -131,7 +131,7 @@ impl Submission {
             }
             _ => None,
         });
-        let prepare = || registry.prepare_for(kind, matches, &Vec::from_iter(files));
+        let prepare = || registry.prepare(kind, matches, &Vec::from_iter(files));
         let program = progress::preparing(registry.preparation(kind)?, prepare)?;
         Ok(Submission { program, args, inputs, matches: matches.clone() })
     }
@@ -163,15 +163,7 @@ impl Submission {
         registry: &Registry,
     ) -> Result<(JobSpec, Box<dyn OutputFormat>)> {
         let folder = tempfile::tempdir().context("cannot make a temporary folder; set TMPDIR")?;
-        let host = Host {
-            roots: vec!["/".into()],
-            shared: None,
-            private: Vec::new(),
-            allow_programs: true,
-            folder: folder.path().into(),
-            cache: Cache::of_user(),
-            on_demand: Vec::new(),
-        };
+        let host = Host { folder: folder.path().into(), ..Host::of_user() };
         let job = registry.open(&self.program, &host)?;
         let on_demand = |hash| OnDemand { hash, dataset: String::new() };
         self.program.on_demand = job.on_demand().into_iter().map(on_demand).collect();

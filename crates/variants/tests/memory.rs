@@ -23,14 +23,9 @@ static ALLOCATOR: ReportingAllocator = ReportingAllocator(|change| {
 /// Opens a job that gives every allele a row, for the reference `ref.fa` in the folder.
 fn open(folder: &Path) -> Box<dyn Job> {
     let registry = Registry::default().with::<Variants>();
-    let words = [
-        "variants".into(),
-        "--min-alt-reads=1".into(),
-        "--reference".into(),
-        folder.join("ref.fa"),
-    ];
-    let options = registry.commands().remove(0).get_matches_from(words);
-    let program = registry.prepare_for("variants", &options, &[]).unwrap();
+    let reference = folder.join("ref.fa");
+    let line = ["variants", "--min-alt-reads=1", "--reference", reference.to_str().unwrap()];
+    let program = registry.prepare_line(&line, &[]).unwrap();
     // With a cache, the reference is read from a file.
     let cache = Cache::open(&folder.join("cache")).ok();
     registry.open(&program, &Host { roots: vec![folder.into()], cache, ..Host::default() }).unwrap()
@@ -62,15 +57,13 @@ fn count_one_window(samples: usize, reads: impl Iterator<Item = (usize, String)>
     }));
     let (job, file) = (&*open(folder.path()), &sam.into_bytes());
     let workspace = &Workspace::new(path(""), BUDGET);
-    let (file_bytes, bounds) = (file.len() as u64, &PartitionBounds::default());
-    let split =
-        InputSplit { name: "s", file, file_bytes, range: 0..file_bytes, first: None, workspace };
+    let split = InputSplit::whole("s", file, file.len() as u64, workspace);
+    let bounds = &PartitionBounds::default();
     let mapped = map(job, &split, Some(bounds)).unwrap();
 
     let (before, read_before) = (HELD.load(Relaxed), bytes_read_by_this_thread());
     PEAK.store(before, Relaxed);
-    let partition =
-        &PartitionContext { index: 0, bounds, labels: &mapped.accumulators.labels, workspace };
+    let partition = &PartitionContext::sole(&mapped.accumulators.labels, workspace);
     let input = |run: &Run, broadcast: Option<&Run>| {
         let segment = |run: &Run| (MapOutputId(0), run.extent(0).unwrap());
         StageInput { partition: 0, segments: vec![segment(run)], broadcast: broadcast.map(segment) }
@@ -113,10 +106,8 @@ fn map_unsorted(reads: usize) -> (usize, usize) {
     let (job, file) = (&*open(folder.path()), &sam.into_bytes());
     // This packs the reference.
     job.bound_hints();
-    let (workspace, file_bytes) =
-        (&Workspace::new(folder.path().into(), BUDGET), file.len() as u64);
-    let split =
-        InputSplit { name: "s", file, file_bytes, range: 0..file_bytes, first: None, workspace };
+    let workspace = &Workspace::new(folder.path().into(), BUDGET);
+    let split = InputSplit::whole("s", file, file.len() as u64, workspace);
 
     let (before, read_before) = (HELD.load(Relaxed), bytes_read_by_this_thread());
     PEAK.store(before, Relaxed);

@@ -3,7 +3,7 @@
 
 use crate::attachments::with_options;
 use crate::context::JobContext;
-use crate::executor::{Call, Executor, InputFile, MappedSplit, Services};
+use crate::executor::{Call, Executor, InputFile, Services};
 use crate::input::Input;
 use crate::lock;
 use crate::pieces::divide;
@@ -11,12 +11,14 @@ use crate::pool::TaskThread;
 use crate::state::{Flush, MappedRun, MergeInputs, OpenJob, PremergedRun, Product, Work};
 use crate::worker::Worker;
 use serde::de::DeserializeOwned;
-use sluice_mapreduce::{DetachedRun, Extent, FlushInput, Result, Run, StageInput, catching_panics};
+use sluice_mapreduce::{
+    DetachedRun, Extent, FlushInput, MapResult, Result, Run, StageInput, catching_panics,
+};
 use sluice_protocol::*;
 use sluice_store::{Draft, Store};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// A pre-merged run is made only if the disk has room for this many of its size, so that it never
 /// takes room that the job needs.
@@ -79,8 +81,9 @@ impl Runner<'_> {
         let (began, paused_before) = (Instant::now(), self.thread.paused_for());
         let MapTask { attempt, ref split, ref name, file_bytes, ref source, first, .. } = *task;
         let call = |file| Call::Map { file, range: split.range.clone(), first };
-        let MappedSplit { run, boundaries, accumulators, sample, skew_sample, watermark, reading } =
+        let (result, reading): (_, Duration) =
             self.read(split.file, name, file_bytes, source, call)?;
+        let MapResult { run, boundaries, accumulators, sample, skew_sample, watermark } = result;
         let (run, elapsed) = (self.keep(run)?, began.elapsed());
         let took = elapsed.saturating_sub(self.thread.paused_for().saturating_sub(paused_before));
         let mapped = Mapped {

@@ -107,12 +107,8 @@ impl Job for Streaming {
             map(&step, split, Some(&PartitionBounds::default()))?;
         accumulators.counters.iter().for_each(|(counter, amount)| out.count(counter, *amount));
         let segments = Vec::from_iter(run.extent(0).map(|extent| (MapOutputId(0), extent)));
-        let partition = PartitionContext {
-            index: 0,
-            bounds: &Default::default(),
-            labels: &BTreeSet::new(),
-            workspace: split.workspace,
-        };
+        let labels = BTreeSet::new();
+        let partition = PartitionContext::sole(&labels, split.workspace);
         let mut emitter = Emitter { out, unfinished: Vec::new() };
         reduce(&step, &partition, &segments, &mut emitter).map_err(|failure| match failure {
             Failure::LostSegment(_) => disk(run.path())(io::ErrorKind::InvalidData.into()),

@@ -14,15 +14,8 @@ pub struct Fixture {
 impl Fixture {
     pub fn new() -> Self {
         let folder = TempDir::new().unwrap();
-        let host = Host {
-            cache: None,
-            on_demand: Vec::new(),
-            roots: vec![],
-            shared: None,
-            private: vec![],
-            allow_programs: true,
-            folder: folder.path().join("job"),
-        };
+        let host =
+            Host { allow_programs: true, folder: folder.path().join("job"), ..Host::default() };
         Fixture { folder, host, memory_bytes: 32 << 20 }
     }
 
@@ -48,13 +41,7 @@ impl Fixture {
 
     pub fn open(&self, arguments: &[&str]) -> Result<Box<dyn Job>> {
         let registry = sluice_jobs::registry();
-        let command = registry
-            .commands()
-            .into_iter()
-            .find(|command| command.get_name() == arguments[0])
-            .unwrap();
-        let matches = command.try_get_matches_from(arguments).unwrap();
-        registry.open(&registry.prepare(arguments[0], &matches)?, &self.host)
+        registry.open(&registry.prepare_line(arguments, &[])?, &self.host)
     }
 
     /// The job's output files, joined in order of their names.

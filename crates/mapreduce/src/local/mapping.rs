@@ -56,9 +56,8 @@ impl Executor<'_> {
     }
 
     fn check_input(&self, file: &InputFile) -> Result<()> {
-        let (name, file_bytes, workspace) = (&file.name, file.bytes, self.workspace());
-        let (file, range) = (&file.open()?, 0..file_bytes);
-        let whole = InputSplit { name, file, file_bytes, range, first: None, workspace };
+        let opened = file.open()?;
+        let whole = InputSplit::whole(&file.name, &opened, file.bytes, self.workspace());
         retrying(|| catching_panics(|| self.job.check_input(&whole)))
     }
 

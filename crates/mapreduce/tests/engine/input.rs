@@ -23,14 +23,8 @@ impl ReadAt for Watched {
 
 fn lines(file: &Watched, range: Range<u64>) -> Vec<Vec<u8>> {
     let workspace = &Workspace::new("unused".into(), 0);
-    let split = InputSplit {
-        name: "text",
-        file,
-        file_bytes: file.text.len() as u64,
-        range,
-        first: None,
-        workspace,
-    };
+    let whole = InputSplit::whole("text", file, file.text.len() as u64, workspace);
+    let split = InputSplit { range, ..whole };
     let mut lines = Lines::new(&split);
     std::iter::from_fn(|| lines.next_line().unwrap().map(Vec::from)).collect()
 }

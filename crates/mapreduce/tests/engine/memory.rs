@@ -70,12 +70,8 @@ fn any_number_of_segments_of_any_size_are_merged_within_the_budget() {
     {
         let run = bench.map(&flood, &[], None).unwrap().run;
         let segments = vec![(sluice_protocol::MapOutputId(0), run.extent(0).unwrap()); copies];
-        let partition = PartitionContext {
-            index: 0,
-            bounds: &Default::default(),
-            labels: &Default::default(),
-            workspace: &bench.workspace,
-        };
+        let labels = &Default::default();
+        let partition = PartitionContext::sole(labels, &bench.workspace);
         let (peak, totals) =
             peak_bytes(|| reduce(&flood, &partition, &segments, &mut Vec::new()).unwrap());
         assert_eq!(totals.checksum, run.segments()[0].totals.checksum.wrapping_mul(copies as u64));

@@ -79,20 +79,8 @@ impl Bench {
         pairs: &[Pair],
         bounds: Option<&PartitionBounds>,
     ) -> Result<MapResult> {
-        let (file, workspace) = (&encode(pairs), &self.workspace);
-        let file_bytes = file.len() as u64;
-        map(
-            job,
-            &InputSplit {
-                name: "pairs",
-                file,
-                file_bytes,
-                range: 0..file_bytes,
-                first: None,
-                workspace,
-            },
-            bounds,
-        )
+        let file = &encode(pairs);
+        map(job, &InputSplit::whole("pairs", file, file.len() as u64, &self.workspace), bounds)
     }
 
     /// The segments are numbered from 0.
@@ -103,13 +91,7 @@ impl Bench {
         out: &mut dyn Write,
     ) -> Result<RecordTotals> {
         let segments: Vec<_> = (0..).map(MapOutputId).zip(extents).collect();
-        let partition = PartitionContext {
-            index: 0,
-            bounds: &Default::default(),
-            labels: &BTreeSet::new(),
-            workspace: &self.workspace,
-        };
-        reduce(job, &partition, &segments, out)
+        reduce(job, &PartitionContext::sole(&BTreeSet::new(), &self.workspace), &segments, out)
     }
 
     pub fn files(&self) -> usize {

@@ -167,11 +167,8 @@ fn totals(runs: &[Run], partition: Option<u32>) -> RecordTotals {
 
 fn map_log(bench: &Bench, readings: &[[u8; 4]], bounds: Option<&PartitionBounds>) -> MapResult {
     let line = |reading: &[u8; 4]| format!("{:x}\n", u32::from_be_bytes(*reading));
-    let (file, workspace) =
-        (&String::from_iter(readings.iter().map(line)).into_bytes(), &bench.workspace);
-    let file_bytes = file.len() as u64;
-    let split =
-        InputSplit { name: "log", file, file_bytes, range: 0..file_bytes, first: None, workspace };
+    let file = &String::from_iter(readings.iter().map(line)).into_bytes();
+    let split = InputSplit::whole("log", file, file.len() as u64, &bench.workspace);
     map(&DailyMedian, &split, bounds).unwrap()
 }
 

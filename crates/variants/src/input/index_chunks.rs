@@ -85,14 +85,8 @@ fn query_index(
     let metadata = file.0.metadata().ok()?;
     let index = read_index(path, metadata.modified().ok()?)?;
     let workspace = &Workspace::new(PathBuf::new(), 0);
-    let split = InputSplit {
-        name: "",
-        file: &file,
-        file_bytes: metadata.len(),
-        range: 0..0,
-        first: None,
-        workspace,
-    };
+    let split =
+        InputSplit { range: 0..0, ..InputSplit::whole("", &file, metadata.len(), workspace) };
     let (_, contigs) = read_header(&mut BgzfReader::new(SplitReader::new(&split))).ok()?;
 
     let mut chunks = Vec::new();

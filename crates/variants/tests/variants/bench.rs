@@ -128,15 +128,9 @@ impl Bench {
     ) -> Result<Box<dyn Job>> {
         let registry = Registry::default().with::<Variants>();
         let line = format!("variants --reference @ref.fa {options}");
-        let words = line
-            .split_whitespace()
-            .map(|word| word.strip_prefix('@').map_or(word.into(), |name| self.path(name)));
+        let line = line.replace('@', &self.path("").to_string_lossy());
         let files: Vec<_> = files.iter().map(|name| self.path(name)).collect();
-        let program = registry.prepare_for(
-            "variants",
-            &registry.commands().remove(0).get_matches_from(words),
-            &files,
-        )?;
+        let program = registry.prepare_line(&Vec::from_iter(line.split_whitespace()), &files)?;
         meanwhile();
         registry.open(
             &program,

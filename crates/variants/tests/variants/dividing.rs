@@ -3,7 +3,6 @@
 use crate::awkward::Awkward;
 use crate::bench::{Bench, assert_same_lines, bench};
 use crate::mpileup::{DEFAULTS, Rules, check};
-use crate::splitting::Metered;
 use parquet::file::reader::SerializedFileReader;
 use rand::{Rng, rngs::StdRng};
 use sluice_mapreduce::{
@@ -51,16 +50,8 @@ fn map_file(
     bounds: Option<&PartitionBounds>,
 ) -> MapResult {
     let workspace = &Workspace::new(bench.path(""), bench.memory_bytes);
-    let (file, name) = (&Metered::new(bench.read(name)), &bench.path(name).display().to_string());
-    let split = InputSplit {
-        name,
-        file,
-        file_bytes: file.bytes(),
-        range: 0..file.bytes(),
-        first: None,
-        workspace,
-    };
-    map(job, &split, bounds).unwrap()
+    let (file, name) = (&bench.read(name), &bench.path(name).display().to_string());
+    map(job, &InputSplit::whole(name, file, file.len() as u64, workspace), bounds).unwrap()
 }
 
 /// Runs the job under awkward partition bounds. One file is mapped before they are known, one

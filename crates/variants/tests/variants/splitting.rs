@@ -12,9 +12,7 @@ pub struct Metered(Vec<u8>, AtomicUsize);
 
 impl ReadAt for Metered {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
-        let read =
-            std::io::Read::read(&mut self.0.get(offset as usize..).unwrap_or_default(), buffer)
-                .unwrap();
+        let read = self.0.read_at(offset, buffer)?;
         self.1.fetch_add(read, Ordering::Relaxed);
         Ok(read)
     }

@@ -1,7 +1,7 @@
 //! The executor's side: a process that does as its worker says, until that hangs up.
 
 use super::channel::Channel;
-use super::{Call, Greeting, InputFile, MAX_READ_BYTES, MappedSplit, Order, Request};
+use super::{Call, Greeting, InputFile, MAX_READ_BYTES, Order, Request};
 use crate::budget::{Budget, tune_allocator};
 use crate::input::ShortcutReader;
 use crate::lock;
@@ -106,15 +106,10 @@ impl OpenJob {
                 let MapResult { run, boundaries, accumulators, sample, skew_sample, watermark } =
                     map(code, &file.split(range, first, workspace), self.bounds.as_deref())?;
                 let (run, reading) = (run.detach(), *lock(&file.reading));
-                Ok(MappedSplit {
-                    run,
-                    boundaries,
-                    accumulators,
-                    sample,
-                    skew_sample,
-                    watermark,
+                Ok((
+                    MapResult { run, boundaries, accumulators, sample, skew_sample, watermark },
                     reading,
-                })
+                ))
             }),
             Call::Repartition(extents) => {
                 worker.answer(|| repartition(code, extents, bounds(), workspace).map(Run::detach))

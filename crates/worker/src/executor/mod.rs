@@ -27,13 +27,12 @@ pub use parent::{Executor, Services, kill_tree, process_tree};
 
 use crate::input::Shortcut;
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{DetachedRun, Extent, FlushInput, Host, StageInput};
+use sluice_mapreduce::{Extent, FlushInput, Host, StageInput};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 /// The first message to an executor.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -71,11 +70,11 @@ enum Order {
 pub enum Call {
     /// `()`
     Check(InputFile),
-    /// [`MappedSplit`]
+    /// `(MapResult<DetachedRun>, Duration)`: the result, and how long the mapper waited for input.
     Map { file: InputFile, range: Range<u64>, first: Option<u64> },
-    /// [`DetachedRun`]
+    /// `DetachedRun`
     Repartition(Vec<Extent>),
-    /// [`DetachedRun`]
+    /// `DetachedRun`
     MergePartitions(Vec<FlushInput>),
     /// `(DetachedRun, RecordTotals)`
     MergeAhead(Vec<(MapOutputId, Extent)>),
@@ -93,19 +92,6 @@ pub struct InputFile {
     pub name: String,
     pub bytes: u64,
     pub shortcut: Option<Shortcut>,
-}
-
-/// A [`sluice_mapreduce::MapResult`], on its way to the worker.
-#[derive(Serialize, Deserialize)]
-pub struct MappedSplit {
-    pub run: DetachedRun,
-    pub boundaries: RecordBoundaries,
-    pub accumulators: Accumulators,
-    pub sample: Vec<Vec<u8>>,
-    pub skew_sample: SkewSample,
-    pub watermark: Option<Vec<u8>>,
-    /// How long the mapper waited for its input.
-    pub reading: Duration,
 }
 
 /// From an executor to its worker, during a call.
