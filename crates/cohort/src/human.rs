@@ -31,7 +31,7 @@ const PIECE_BASES: usize = 16_000 * FASTA_LINE;
 const GAP_EVERY: usize = 20;
 
 /// Which parts of the genome are sequenced, and how deeply.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Assay {
     /// 40,000 bases of a whole genome at 500×, with 2% of the reads off target.
     Panel,

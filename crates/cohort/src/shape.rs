@@ -29,7 +29,7 @@ pub struct Shape {
 }
 
 /// How the samples differ from the reference.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Population {
     /// People from a population that has always had the same size.
     Steady,
@@ -41,7 +41,7 @@ pub enum Population {
 }
 
 /// What kind of reads there are.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Platform {
     /// Pairs of 150 bases, with qualities in the eight bins of a HiSeq X.
     Binned,

@@ -8,16 +8,12 @@ use super::one_machine::{Runner, cpu_for_each, measure};
 use super::trial::sizes;
 use super::{Figures, Options};
 use anyhow::Result;
+use clap::ValueEnum;
 use rayon::prelude::*;
 use serde_json::json;
 use sluice_cohort::{Cohort, Platform, Shape};
 use std::path::{Path, PathBuf};
 
-const PLATFORMS: [(&str, Platform); 3] = [
-    ("binned", Platform::Binned),
-    ("unbinned", Platform::Unbinned),
-    ("nanopore", Platform::Nanopore),
-];
 const VERSIONS: [&str; 2] = ["3.0", "3.1"];
 /// No read has this mapping quality, so each is decoded and then dropped.
 const DECODE: [&str; 6] = ["samtools", "view", "-q", "255", "--input-fmt-option", "decode_md=0"];
@@ -28,7 +24,8 @@ pub(super) fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let (bytes, samples) = (options.size.unwrap_or(400_000_000), options.samples.unwrap_or(4));
     let mut runner = Runner::new(options, scratch)?;
     let (mut figures, mut worst) = (Figures::default(), 0f64);
-    for (name, platform) in PLATFORMS {
+    for &platform in Platform::value_variants() {
+        let name = format!("{platform:?}").to_lowercase();
         let shape = Shape { platform, ..Shape::new(bytes, samples, options.seed) };
         let cohort = options.cohort(scratch, shape)?;
         let reference = cohort.reference.display().to_string();

@@ -1,7 +1,6 @@
 //! `sluice-lab cohort`: made-up reads to try things on.
 
 use anyhow::{Result, ensure};
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use sluice_cohort::{Assay, Cohort, Human, Platform, Population, Shape};
 use sluice_protocol::units::{parse_bytes, show_bytes};
 use std::path::PathBuf;
@@ -25,7 +24,7 @@ pub struct Generate {
     #[command(flatten)]
     variation: Variation,
     /// Sequence sparsely on a reference of human size, which decides the size of the files.
-    #[arg(long, value_name = "ASSAY", value_parser = assay())]
+    #[arg(long, value_name = "ASSAY")]
     #[arg(conflicts_with_all = ["size", "Variation"])]
     human: Option<Assay>,
     /// The length of that reference, such as 100MB for a hundred million bases [default: 3.1GB].
@@ -51,14 +50,14 @@ pub struct Variation {
     /// How many files are unsorted under a header that says they are sorted.
     #[arg(long, help_heading = "Cohort", value_name = "N")]
     mislabeled: Option<usize>,
-    /// People (`steady`), people with mostly rare alleles (`grown`), or strains that are 2% apart.
-    #[arg(long, help_heading = "Cohort", value_parser = population())]
+    /// How the samples differ from the reference.
+    #[arg(long, help_heading = "Cohort")]
     population: Option<Population>,
     /// Sequence short targets at 100×, and the rest of a longer genome thinly.
     #[arg(long, help_heading = "Cohort")]
     exome: bool,
-    /// Short reads with 8 levels of quality (`binned`) or with 40 (`unbinned`), or long noisy ones.
-    #[arg(long, help_heading = "Cohort", value_parser = platform())]
+    /// What kind of reads there are.
+    #[arg(long, help_heading = "Cohort")]
     platform: Option<Platform>,
     /// The job's option of this name, which the expected answer must follow [default: 3].
     #[arg(long, help_heading = "Cohort", value_name = "N")]
@@ -85,30 +84,6 @@ impl Variation {
 
 fn parse_share(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).ok_or("give a number from 0 to 1")
-}
-
-fn population() -> impl TypedValueParser<Value = Population> {
-    PossibleValuesParser::new(["steady", "grown", "strains"]).map(|name| match name.as_str() {
-        "steady" => Population::Steady,
-        "grown" => Population::Grown,
-        _ => Population::Strains,
-    })
-}
-
-fn platform() -> impl TypedValueParser<Value = Platform> {
-    PossibleValuesParser::new(["binned", "unbinned", "nanopore"]).map(|name| match name.as_str() {
-        "binned" => Platform::Binned,
-        "unbinned" => Platform::Unbinned,
-        _ => Platform::Nanopore,
-    })
-}
-
-fn assay() -> impl TypedValueParser<Value = Assay> {
-    PossibleValuesParser::new(["panel", "exome", "low-pass"]).map(|name| match name.as_str() {
-        "panel" => Assay::Panel,
-        "exome" => Assay::Exome,
-        _ => Assay::LowPass,
-    })
 }
 
 impl Generate {
