@@ -41,6 +41,14 @@ fn once_a_wave_is_reduced_a_wrong_first_guess_no_longer_spoils_the_estimate() {
 }
 
 #[test]
+fn on_separate_machines_most_of_them_reduce_and_the_job_ends_soon_after_its_maps() {
+    for seed in 1..=3 {
+        let it = NightlyJob::named("machines-64").unwrap().run(seed);
+        assert!(it.delivered_s < 1.2 * it.map_bound_s && it.report.reducers > 32, "{it:?}");
+    }
+}
+
+#[test]
 fn a_worker_that_is_lost_late_undoes_the_finished_waves_only_if_its_mapper_is_not_deterministic() {
     let copied_per_byte = |is_deterministic, seed| {
         let staged = congested().staged.map(|work| StagedWork { is_deterministic, ..work });
