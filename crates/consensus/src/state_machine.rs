@@ -3,8 +3,9 @@
 //! The state lives in memory only. After a start it is rebuilt from the last snapshot and the log.
 //!
 //! Each batch of changes and each snapshot begins with the version of its encoding. The *log
-//! version* is the highest that has been applied. Snapshots are written in it, so a member that can
-//! read the log can also read any other member's snapshot.
+//! version* is the highest that has been applied, or else the oldest that the member speaks.
+//! Snapshots are written in it, so a member that can read the log can also read any other
+//! member's snapshot.
 
 use crate::raft::{Entry, LogId, Snapshot, SnapshotMeta, Types};
 use crate::store::{LogStore, Write};
@@ -153,8 +154,9 @@ impl<S: State> RaftStateMachine<Types> for StateMachine<S> {
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, bytes: Bytes) -> io::Result<()> {
         let (meta, snapshot) = (meta.clone(), (meta.clone(), bytes.clone()));
         self.run_blocking(move |machine| {
-            let (log_version, (state, unfinished)): (_, SnapshotContent<S>) =
+            let (log_version, (state, unfinished)): (Version, SnapshotContent<S>) =
                 decode(machine.versions, &bytes)?;
+            let log_version = log_version.max(machine.versions.oldest);
             *machine.lock() = Applied { meta, state, log_version, unfinished, listener: None };
             Ok(())
         })

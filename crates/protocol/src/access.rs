@@ -69,8 +69,6 @@ pub enum Action {
     Read,
     /// Makes a data set.
     Write,
-    /// Adds, replaces or removes files of a data set.
-    Edit,
     /// Lets others use it.
     Share,
     /// Undoes that.
@@ -81,6 +79,8 @@ pub enum Action {
     Cancel,
     /// Changes or measures the cluster.
     Administer,
+    /// Adds, replaces or removes files of a data set.
+    Edit,
 }
 
 /// One entry of the audit log.

@@ -35,7 +35,7 @@ use std::io::{self, ErrorKind};
 /// A version of the encoding. Version 2 and earlier had no negotiation, and are not supported.
 pub type Version = u8;
 
-/// The versions that one build can read and write.
+/// The versions that one build speaks and writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Versions {
     /// The oldest.
@@ -46,7 +46,10 @@ pub struct Versions {
 
 impl Versions {
     /// Those of this build.
-    pub const SUPPORTED: Versions = Versions { oldest: 3, newest: 3 };
+    pub const SUPPORTED: Versions = Versions { oldest: 4, newest: 4 };
+
+    /// The oldest version in which stored bytes can still be read, though no connection uses it.
+    pub const OLDEST_STORED: Version = 3;
 
     /// The newest version that both sides speak. The error says which side to upgrade.
     pub fn negotiate(self, theirs: Versions) -> io::Result<Version> {
@@ -63,10 +66,11 @@ impl Versions {
     /// Decodes what [`encode_versioned`] wrote, and also returns its version.
     pub fn decode_versioned<T: DeserializeOwned>(self, bytes: &[u8]) -> io::Result<(Version, T)> {
         let (&version, body) = bytes.split_first().ok_or_else(|| malformed("it is empty"))?;
-        if !(self.oldest..=self.newest).contains(&version) {
+        let readable = Versions { oldest: Versions::OLDEST_STORED, ..self };
+        if !(readable.oldest..=readable.newest).contains(&version) {
             let age = if version > self.newest { "a newer" } else { "an older" };
             return Err(unsupported(format!(
-                "it was written in version {version}, and this program reads {self}; \
+                "it was written in version {version}, and this program reads {readable}; \
                  run {age} release of Sluice"
             )));
         }

@@ -1,5 +1,6 @@
 //! Jobs, as clients describe them and as they are told about them.
 
+use crate::encoding::since;
 use crate::{Block, ContentHash, DataFile, Diagnosis, JobId, Purpose};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -21,7 +22,7 @@ pub struct Program {
     pub folders: Option<Vec<String>>,
     /// Whose job it is, so that a worker can keep one user's tasks from holding up another's. The
     /// leader fills this in too.
-    #[serde(default)]
+    #[serde(default, with = "since::OptionalField::<4>")]
     pub user: String,
     /// Files that reach a worker through slots only if one of its tasks finds that it lacks them.
     #[serde(default)]
@@ -179,6 +180,7 @@ pub struct StagedCost {
     /// Whether mapping the same split always makes the same records. A lost map output can then be
     /// made again for the waves that still need it, and the others are kept. A job that says so
     /// falsely may get a wrong answer after a fault.
+    #[serde(with = "since::OptionalField::<4>")]
     pub is_deterministic: bool,
 }
 
@@ -224,7 +226,7 @@ pub struct JobSpec {
     /// How many machines must hold each part of the output.
     pub copies: u8,
     /// How to speak of its progress.
-    #[serde(default)]
+    #[serde(default, with = "since::OptionalField::<4>")]
     pub legend: Box<crate::Legend>,
 }
 

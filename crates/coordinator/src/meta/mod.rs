@@ -18,6 +18,7 @@ use crate::meta::audit::AuditLog;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::{at_version, since};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -88,6 +89,7 @@ pub(crate) struct Entry {
     pub identity: ContentHash,
     pub owner: String,
     pub origin: Origin,
+    #[serde(with = "since::Field::<4>")]
     history: edits::History,
 }
 
@@ -127,8 +129,6 @@ pub enum Change {
     End { job: JobId, ending: Ending, report: Box<JobReport>, unix_ms: u64 },
     /// Adds a data set, unless its name is taken.
     Add { dataset: Arc<Dataset>, owner: String, token: String },
-    /// Edits a data set, unless the same request has done so.
-    Edit(Arc<DatasetEdit>),
     /// Removes a data set, unless a job has yet to read it or it is an attachment in use.
     Remove(String),
     /// Records which workers now hold these blobs.
@@ -159,6 +159,9 @@ pub enum Change {
     Audit(Vec<AuditEntry>),
     /// Revokes credentials.
     Revoke(Vec<Credential>),
+    /// Edits a data set, unless the same request has done so.
+    #[serde(with = "since::Variant::<4>")]
+    Edit(Arc<DatasetEdit>),
 }
 
 /// How a job ends.
@@ -376,7 +379,9 @@ impl MetaState {
     fn fingerprint(&self, JobSpec { program, inputs, copies, .. }: &JobSpec) -> Fingerprint {
         let datasets = dataset_names(inputs).map(|it| self.datasets.get(it).map(|it| it.identity));
         let program = Program { folders: None, ..program.clone() };
-        Fingerprint { request: hash_of(&(program, inputs, copies)), datasets: datasets.collect() }
+        // It is stored, so it must come out the same in every release.
+        let request = at_version(3, || hash_of(&(program, inputs, copies)));
+        Fingerprint { request, datasets: datasets.collect() }
     }
 
     /// The data set that an earlier request with this token added, or a refusal if another request

@@ -23,10 +23,28 @@ fn all_lines(version: Version) -> Vec<String> {
         lines::<encoded::Greeting>("PeerGreeting", version),
         lines::<encoded::Call>("PeerCall", version),
         lines::<encoded::Reply>("PeerReply", version),
-        lines::<encoded::Batch<Change>>("LogBatch", version),
-        lines::<encoded::Snapshot<MetaState>>("Snapshot", version),
+        stored_lines(version),
     ]
     .concat()
+}
+
+fn stored_lines(version: Version) -> Vec<String> {
+    let log = lines::<encoded::Batch<Change>>("LogBatch", version);
+    [log, lines::<encoded::Snapshot<MetaState>>("Snapshot", version)].concat()
+}
+
+/// Such a version is never written, so variants may be added after those that it had.
+#[test]
+fn what_was_stored_in_a_version_that_is_no_longer_spoken_still_means_the_same() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/released");
+    for version in Versions::OLDEST_STORED..Versions::SUPPORTED.oldest {
+        let pinned = fs::read_to_string(folder.join(format!("{version}.txt"))).unwrap();
+        let is_stored = |line: &&str| line.starts_with("LogBatch") || line.starts_with("Snapshot");
+        let now = stored_lines(version);
+        for line in pinned.lines().filter(is_stored) {
+            assert!(now.iter().any(|it| it == line), "version {version} has lost: {line}");
+        }
+    }
 }
 
 /// The lines that only one side has, as in a diff.

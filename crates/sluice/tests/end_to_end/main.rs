@@ -13,6 +13,7 @@ mod integrity;
 mod isolation;
 mod job_kinds;
 mod lost_schedulers;
+mod old_disks;
 mod output_folder;
 mod privacy;
 mod progress;

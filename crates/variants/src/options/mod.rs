@@ -65,6 +65,7 @@ pub struct Variants {
 
     /// Where all of a sample's reads support the reference, write only its depth and any genotype
     #[arg(long)]
+    #[serde(default)]
     pub(crate) terse: bool,
 
     /// What to write
@@ -73,6 +74,10 @@ pub struct Variants {
 
     #[arg(skip)]
     pub(crate) prepared: Compressed<Prepared>,
+
+    #[arg(skip)]
+    #[serde(default)]
+    pub(crate) style: Compressed<Style>,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum, Serialize, Deserialize)]
@@ -85,6 +90,9 @@ pub enum Format {
 
 /// What the client made of the files that the options name. Of those, a worker reads only the
 /// reference.
+///
+/// The options are stored with an output, and are read again to fetch it. So these fields must stay
+/// as they are, and a new field of [`Variants`] needs a default.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Prepared {
     pub reference: ContentHash,
@@ -92,7 +100,6 @@ pub struct Prepared {
     pub regions: Option<Regions>,
     pub sites: Sites,
     pub index_chunks: IndexChunks,
-    pub style: Style,
 }
 
 impl Variants {
@@ -120,7 +127,7 @@ impl JobFactory for Variants {
         self.reference = std::path::absolute(&self.reference)
             .map_err(|error| Failure::Input(format!("--reference: {error}; name a FASTA file")))?;
         let reference = Reference::of_fasta(&self.reference, Cache::of_user().as_ref())?;
-        self.prepared.0.style = self.read_style(&reference)?;
+        self.style.0 = self.read_style(&reference)?;
         let prepared = &mut self.prepared.0;
         prepared.reference = reference.hash();
         prepared.sheet = self.sample_sheet.as_deref().map(SampleSheet::read).transpose()?;

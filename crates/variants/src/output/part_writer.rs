@@ -29,7 +29,7 @@ impl<'a> PartWriter<'a> {
         }
         let text_bytes = text.finish().map_err(unwritable)?;
         let samples = partition.labels.iter().cloned().collect();
-        let out = compact::Writer::new(out, text_bytes, samples, options.prepared.0.style.clone());
+        let out = compact::Writer::new(out, text_bytes, samples, options.style.0.clone());
         Ok(PartWriter { options, reference, out })
     }
 

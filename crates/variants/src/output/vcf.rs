@@ -99,7 +99,7 @@ pub fn header(
 /// since their paths differ from one cluster to the next.
 fn provenance(options: &Variants, text: &mut Vec<u8>) -> io::Result<()> {
     let Variants { pileup, thresholds, only_sites, genotypes, terse, prepared, .. } = options;
-    let Prepared { reference, regions, sites, style, .. } = &prepared.0;
+    let (Prepared { reference, regions, sites, .. }, style) = (&prepared.0, &options.style.0);
     writeln!(text, "##reference=checksum:{reference}")?;
     let only_sites = if *only_sites { " --only-sites" } else { "" };
     let genotypes = if *genotypes { " --genotypes" } else { "" };
