@@ -32,10 +32,29 @@ wave other segments, and so made all of its parts stale. Now a part whose digest
 sealed with its wave's version, which grows with any change to the sources other than a replacement. This needs none
 of what sealing whole waves would have, since recomputation has already settled which records are repeats.
 
+## What it gains
+
+The time to delivery, when the fastest reducer is lost with 98% mapped, divided by that of the undisturbed run. The first two rows
+are from one build of the simulator, with and without the claim that the mapper is deterministic, and before parts were sealed.
+
+| | `lab-congested`, six seeds | `machines-64`, three seeds | `customer`, three seeds |
+|---|---|---|---|
+| invalidating | 1.09 to 1.18 | 1.00, 1.19, 1.32 | 1.14, 1.16, 1.20 |
+| recomputing | 1.00 to 1.07 | 1.00, 1.13, 1.27 | 1.02, 1.06, 1.11 |
+| that, with sealed parts, on a later build | 1.01 to 1.08 | 1.02, 1.08, 1.28 | 1.02, 1.02, 1.10 |
+
+Invalidating copied the output 1.8 to 1.9 times in `lab-congested` and `customer`, and it is now copied at most 1.07 times. Sealing
+saves copies, and no time that these runs can show. One run of `congested-loss-late` on a quiet 32-core machine, with recomputation
+and before sealing, gave 1.061.
+
+Little can be kept if little is finished. In the worst run of `machines-64` no wave had been reduced when the worker was lost, so all
+of its input was mapped again, by the few workers that had the other copies. Recomputation alone also gained little at first, since
+the copies came last and every wave still needed the lost reducer's parts. It pays now that [waves are copied early](layout.md).
+
 ## Checks
 
 The simulator has a new kind of randomized run, with more workers lost just after a later stage has run on them.
 Its check follows splits instead of map outputs: each must be used exactly once in each of its partitions. In
-3,000 seeds a split was used from two map outputs 2,365 times. If replacements are read where the original was
+40,000 seeds a split was used from two map outputs 31,235 times. If replacements are read where the original was
 too, 418 of 1,000 seeds fail (`scripts/mutations/replacement-read-twice.patch`). If a replacement may begin at
 another record, 2 do. If a seal never expires, 41 do (`sealed-for-ever.patch`).

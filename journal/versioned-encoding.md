@@ -36,3 +36,17 @@ to mark a field would be a silent disaster in this format, which is why the gold
 `serde-reflection`, but it names types without their parameters, and the protocol has several different `Result`s. So a small deserializer
 invents a value for each variant from the derived code itself. Each line shows the field names as well as the bytes, because swapping
 two fields of one type changes no sample's bytes.
+
+## The first real change of version
+
+Version 3 counted as unreleased, so several changes added fields and variants to stored types without marking them. A cluster
+that had been written a few hours earlier then no longer decoded, although old outputs were meant to stay fetchable. The test of
+that had made its own old parts, and never started from an old disk.
+
+Speaking both versions would have meant marking every new message, for a rolling upgrade from a build that was never released.
+So connections need version 4, and only stored bytes may still be of version 3. Four fields are marked, and two variants moved to
+the ends of their enums. A test checks that every stored line of version 3's golden file is still produced.
+
+That was not enough. A fixture written by the old program showed that its outputs still could not be fetched, because a job's
+options are stored with its output and opened again to learn the format. `variants` had added a field to a part of them that is in
+postcard, which no golden file covers. Only the fixture guards that, so it has a job with a sheet, regions, sites and genotypes.
