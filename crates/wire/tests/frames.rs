@@ -250,7 +250,9 @@ fn mutants_of_an_opening_never_panic_or_balloon() {
     });
     let hello =
         Hello { name: "w".into(), machine: "m".into(), cluster: Some(7), clock: Time(5), worker };
-    assert_eq!(fuzz(&[Opening::Session(hello), Opening::Peer]), 3);
+    let spec = JobSpec::new("t", Program::new("sort", ""), vec![Input::Dataset("d".into())]);
+    let relay = Opening::Relay("ada".into(), Role::Client, Request::Submit(spec).into());
+    assert_eq!(fuzz(&[Opening::Session(hello), Opening::Peer, relay]), 3);
 }
 
 #[test]
