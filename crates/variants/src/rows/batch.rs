@@ -12,8 +12,11 @@ use sluice_mapreduce::Result;
 use smallvec::SmallVec;
 
 const MAX_ALLELES: usize = 4096;
-/// The carriers of these are held in memory, and each may have as many as a row has columns.
-const MAX_LONG_INDELS: usize = 32;
+/// The carriers of long indels are held in memory, and each may have as many as a row has columns.
+/// Rare ones take little room, and small batches of them would only lengthen the broadcast.
+const MAX_COMMON_INDELS: usize = 32;
+/// An indel with fewer carriers counts as that fraction of a common one.
+const COMMON_CARRIERS: usize = 128;
 const MAX_INSERTED_LETTERS: usize = 256 << 10;
 
 /// The samples that have reads for a long indel, in the order of their names.
@@ -52,6 +55,8 @@ pub struct Batch {
     pub alleles: Vec<Allele>,
     /// The long indels, by their index in `alleles`.
     long_indels: Vec<(usize, Carriers)>,
+    /// Their carriers, up to [`COMMON_CARRIERS`] of each.
+    carriers: usize,
     inserted_letters: usize,
 }
 
@@ -62,6 +67,11 @@ impl Batch {
             self.inserted_letters += letters.len();
         }
         if allele.change.is_long() {
+            self.carriers += match carriers.0.len() {
+                // The carriers of a given site may not be known until it is counted.
+                0 => COMMON_CARRIERS,
+                known => known.min(COMMON_CARRIERS),
+            };
             self.long_indels.push((self.alleles.len(), carriers));
         }
         self.alleles.push(allele);
@@ -69,7 +79,7 @@ impl Batch {
 
     pub fn is_full(&self) -> bool {
         self.alleles.len() >= MAX_ALLELES
-            || self.long_indels.len() >= MAX_LONG_INDELS
+            || self.carriers >= MAX_COMMON_INDELS * COMMON_CARRIERS
             || self.inserted_letters >= MAX_INSERTED_LETTERS
     }
 
@@ -100,5 +110,22 @@ impl Batch {
             .all(|(_, carriers)| carriers.is_empty())
             .then_some(())
             .ok_or_else(undecodable)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_holds_many_rare_indels_but_few_that_may_be_common() {
+        for (carriers, indels) in [(1, 4096), (8, 512), (128, 32), (10_000, 32), (0, 32)] {
+            let mut batch = Batch::default();
+            while !batch.is_full() {
+                let allele = Allele { offset: 0, change: Change::Deletion(100) };
+                batch.push(allele, Carriers(vec![Default::default(); carriers]));
+            }
+            assert_eq!(batch.alleles.len(), indels, "with {carriers} carriers");
+        }
     }
 }
