@@ -36,10 +36,14 @@ the search for rows in either plan, the counting in one stage, and the answers.
 | Send each long indel's answer as a record of its own | Not built. By arithmetic it adds about 2% to the answers of an ordinary cohort. |
 | **Sort long indels by allele, after the window's pileups** | Chosen. The engine's own sort puts them in the order of the output, so they are read once. |
 
-A batch now holds the samples that carry its long indels, so it may have only 32 of those. Short alleles are no longer
+A batch now holds the samples that carry its long indels, so it may have only 32 common ones. Short alleles are no longer
 capped by the budget, which removed the repeated passes altogether. The price is that the distinct short alleles of one
 window are held whole: at most 587,000, at about 100 bytes each. Both plans now share the code in `rows/`.
 
 The test counts the bytes that the tasks read from files, since what does not fit in memory must be read again each
 time it is looked at. Before, 100,000 insertions took 263 MB and 400,000 took 4,437 MB. On two workers of a busy
 machine, the 3.5 million now take 5 s in one stage and 10 s in two. Neither had ended after 60 s before.
+
+At first the limit of 32 held for rare indels too. Each batch has its own key, and its code starts from a guess that the
+alleles are far apart. So the broadcast of `skew --keys site` grew from 251 kB to 308 kB, and the job took up to 6%
+longer. An indel with fewer than 128 carriers now counts as that fraction of a common one, which gives the old size back.
