@@ -5,7 +5,7 @@ import json
 import sys
 from pathlib import Path
 
-from . import judge, recorder
+from . import aimed, judge, recorder
 from .record import Record
 
 
@@ -28,13 +28,17 @@ def parse(arguments):
         "--read-rate", default="1MB/s", help="the slowest disks' speed; others are 2 and 4 times it"
     )
     add("--scale", type=int, default=1, help="the input's size, in units of about 1 MB a job")
+    add("--aim-at", choices=aimed.MOMENTS, help="strike `variants` jobs only at such moments")
     return parser.parse_args(arguments)
 
 
 def main():
     options = parse(sys.argv[1:])
     if not options.folder.exists():
-        recorder.record(options)
+        if options.aim_at:
+            aimed.record(options)
+        else:
+            recorder.record(options)
     record = Record.load(options.folder)
     violations = judge.violations(record)
     print(json.dumps(judge.summary(record) | {"violations": violations}, indent=2))

@@ -9,6 +9,8 @@ from typing import NamedTuple
 
 DATA_PORT = 7401
 FULL_PACKET_BYTES = 1514
+# The longest signals that can share a packet. Any larger packet belongs to a transfer.
+SIGNAL_BYTES = 67
 NANOSECOND_PCAP = b"\x4d\x3c\xb2\xa1"
 
 
@@ -56,11 +58,11 @@ def transfers(packets, port_bytes_per_s) -> list[Transfer]:
     found = []
     for flow in flows(packets):
         for burst in bursts(with_new_payload(flow), longest_gap_ns):
-            # Small packets at the start of a burst are a request or a handshake, up to 4 KiB.
+            # Tiny packets at the start of a burst are a request or a handshake, up to 4 KiB.
             sent = 0
             for packet in burst:
                 sent += packet.payload_bytes
-                if packet.payload_bytes >= 1000 or sent > 4096:
+                if packet.payload_bytes > SIGNAL_BYTES or sent > 4096:
                     ends = packet.sender, packet.receiver
                     found.append(Transfer(packet.time_ns, burst[-1].time_ns, *ends))
                     break

@@ -63,13 +63,16 @@ class Lab:
         done = self.command("fault", *words, check=False)
         self.note(Fault(list(words), self.now(), hit=done.returncode == 0))
 
-    def call(self, *words, subject=None, read=None, kill_after_s=None) -> Call:
-        """Runs `sluice` as a client. With `read`, it is given `-o`, and the folder is digested."""
+    def call(self, *words, subject=None, read=None, kill_after_s=None, bucket=None) -> Call:
+        """Runs `sluice` as a client. With `read`, it is given `-o`, and the folder is digested.
+
+        With a `bucket`, the output goes there, and is copied to that folder if it is marked whole.
+        """
         words = [*map(str, words), "--json"]
         output = self.folder / self.unique("call") / "output"
         if read:
             output.parent.mkdir()
-            words += ["-o", str(output)]
+            words += ["-o", bucket.url(output) if bucket else str(output)]
         limit = [
             "timeout",
             "--foreground",
@@ -86,6 +89,8 @@ class Lab:
         call.subject = subject
         if subject and call.get("job") and "--regions" not in words:
             self.jobs[call.get("job")] = subject
+        if bucket:
+            bucket.take(output)
         if output.exists():
             try:
                 call.digest = self._keep(read(output))
@@ -103,11 +108,11 @@ class Lab:
             time.sleep(1)
         return call
 
-    def wait_until(self, condition):
+    def wait_until(self, condition, every_s=0.5):
         """Gives up silently, since the judge will see in the record what did not come true."""
         deadline = self.now() + TIMEOUT_S
         while not condition() and self.now() < deadline:
-            time.sleep(0.5)
+            time.sleep(every_s)
 
     def all_up(self, role):
         nodes = self.call("nodes").get(role, [])

@@ -15,10 +15,15 @@ def record(options):
     """Writes a record to `options.folder`, which must not exist."""
     options.folder.mkdir(parents=True)
     jobs = workloads.make(options.folder / "input", options.seed, options.scale)
+    record_load(options, jobs, load)
+
+
+def record_load(options, jobs, load, *flags):
+    """Starts a lab with these further flags, has `load` run the jobs, and audits what is left."""
     lab = Lab(options.programs, options.folder, options.workers, options.schedulers)
     for workload in jobs + [workload.piece for workload in jobs if workload.piece]:
         lab.expect(workload.name, workload.answer)
-    start(lab, options)
+    start(lab, options, flags)
     try:
         adopt(lab, jobs[0].files)
         load(lab, jobs, options)
@@ -33,7 +38,7 @@ def record(options):
         lab.command("down")
 
 
-def start(lab, options):
+def start(lab, options, flags):
     # There is room for the jobs of only some of the analysts, so others are queued or refused.
     max_running, max_queued = max(options.analysts // 2, 1), max(options.analysts // 4, 1)
     lab.note(Setup(options.seed, options.slots, options.port_kbit * 125, max_running, max_queued))
@@ -50,6 +55,7 @@ def start(lab, options):
         f"--scheduler-flag=--max-running={max_running}",
         f"--scheduler-flag=--max-queued={max_queued}",
         "--worker-flag=--allow-stream",
+        *flags,
     )
 
 

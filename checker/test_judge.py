@@ -145,7 +145,7 @@ class Recount(unittest.TestCase):
         self.assertEqual(self.spans_ms(stream("a", "b", 0, gap_ms=16)), [(0, 0), (16, 16)])
 
     def test_a_handshake_is_left_out(self):
-        self.assertEqual(self.spans_ms(stream("a", "b", 0, sizes=[300, 900, 1448, 5])), [(2, 3)])
+        self.assertEqual(self.spans_ms(stream("a", "b", 0, sizes=[60, 19, 68, 5])), [(2, 3)])
 
     def test_a_packet_sent_again_counts_only_if_it_fills_a_hole(self):
         first, second, third = stream("a", "b", 0, sizes=[1448] * 3)
