@@ -4,7 +4,6 @@ Each analyst runs one job after another, watches its status, and strikes when th
 The record and the judge are those of any other run.
 """
 
-import gzip
 import hashlib
 import itertools
 import os
@@ -119,7 +118,7 @@ def on_one_machine(options, job):
 def read_vcf(folder):
     vcf = folder / "variants.vcf.gz"
     subprocess.run(["bgzip", "-t", vcf], check=True)
-    text = gzip.decompress(vcf.read_bytes())
+    text = subprocess.check_output(["bgzip", "-dc", vcf])
     contigs = subprocess.check_output(["tabix", "-l", vcf]).split()
     if subprocess.check_output(["tabix", "-h", vcf, *contigs]) != text:
         raise ValueError("the index does not find the file's rows")

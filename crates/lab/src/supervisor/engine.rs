@@ -95,8 +95,10 @@ pub fn command(layout: &Layout, shape: &Shape, node: Node) -> Result<Command> {
         true => ("--credential", text(&credential(layout, node))),
         false => ("--plaintext", String::new()),
     });
-    flags
-        .retain(|(name, _)| !extra_flags.iter().any(|extra| extra.split('=').next() == Some(name)));
+    // An extra flag replaces the lab's own, but a root on S3 leaves the worker its folders.
+    for extra in extra_flags.iter().filter(|extra| !extra.starts_with("--root=s3://")) {
+        flags.retain(|(name, _)| extra.split('=').next() != Some(name));
+    }
 
     let words = match own_program {
         Some(words) => words.to_vec(),
