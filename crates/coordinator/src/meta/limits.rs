@@ -5,10 +5,9 @@
 use crate::meta::MetaState;
 use serde::Serialize;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{DEFAULT_COPIES, MAX_COPIES};
+use sluice_protocol::{DEFAULT_COPIES, Legend, MAX_COPIES};
 use sluice_protocol::{
-    DataFile, Export, ExportStep, Input, JobSpec, Location, Principal, Program, Refusal, Request,
-    Sharing,
+    DataFile, Export, Input, JobSpec, Location, Principal, Program, Refusal, Request, Sharing,
 };
 use std::collections::BTreeSet;
 
@@ -62,6 +61,13 @@ pub(crate) fn plan_size(files: &[&DataFile]) -> u64 {
 /// Checks the paths and sizes in a request, which needs no knowledge of the cluster.
 pub(crate) fn check_request(request: &Request) -> Result<(), Refusal> {
     match request {
+        Request::Submit(spec) | Request::Plan(spec) if !spec.legend.is_plausible() => {
+            Err(Refusal::too_large(format!(
+                "a job's legend has at most {} names, of {} printable bytes each",
+                Legend::MAX_NAMES,
+                Legend::MAX_NAME_BYTES
+            )))
+        }
         Request::Submit(spec) | Request::Plan(spec) => spec.inputs.iter().try_for_each(check_input),
         Request::Put { block_bytes: bytes, .. } if *bytes > MAX_BLOCK_BYTES => {
             let limit = show_bytes(MAX_BLOCK_BYTES);
@@ -102,9 +108,8 @@ fn check_export(Export { destination, setup, tasks, .. }: &Export) -> Result<(),
         return Err(Refusal::invalid("an export may write only to the destination that it names"));
     }
     // So one request costs the workers no more time and space than its output does.
-    let mut readers = tasks.iter().filter(|task| !matches!(task.step, ExportStep::Gather { .. }));
     let mut parts = BTreeSet::new();
-    if !readers.all(|task| parts.insert(task.part)) {
+    if !tasks.iter().all(|task| parts.insert(task.part)) {
         return Err(Refusal::invalid("an export may read each part only once"));
     }
     Ok(())

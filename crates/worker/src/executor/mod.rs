@@ -8,13 +8,13 @@
 //! worker                                   executor
 //!   │── Order::Open, Order::Bounds ──────────►│  once for each job
 //!   │── Order::Call ─────────────────────────►│
-//!   │◄─ Request::Read, Write, Borrow, Repay ──│  any number of times
+//!   │◄─ Request::Read, Grow, Borrow, Repay ───│  any number of times
 //!   │◄─ Request::Return ──────────────────────│
 //! ```
 //!
-//! An executor reads and writes runs and segments by itself, and reads input by a
-//! [shortcut](crate::input::Shortcut) where it has one. The worker keeps all that tasks share or
-//! that must be durable: the store of blobs, the slots for shared storage, and the loans of memory.
+//! An executor reads and writes runs, segments and parts by itself, and reads input by a
+//! [shortcut](crate::input::Shortcut) where it has one. The worker keeps all that tasks share: the
+//! store of blobs, the slots for shared storage, and the loans of memory.
 //!
 //! This contains faults, not attacks: an executor has all the rights of its worker.
 
@@ -27,7 +27,7 @@ pub use parent::{Executor, Services, kill_tree, process_tree};
 
 use crate::input::Shortcut;
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{DetachedRun, Extent, Host, StageInput};
+use sluice_mapreduce::{DetachedRun, Extent, FlushInput, Host, StageInput};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -74,15 +74,17 @@ pub enum Call {
     /// [`MappedSplit`]
     Map { file: InputFile, range: Range<u64>, first: Option<u64> },
     /// [`DetachedRun`]
-    Flush(Vec<DetachedRun>),
+    Repartition(Vec<Extent>),
+    /// [`DetachedRun`]
+    MergePartitions(Vec<FlushInput>),
     /// `(DetachedRun, RecordTotals)`
     MergeAhead(Vec<(MapOutputId, Extent)>),
     /// `(DetachedRun, RecordTotals)`
     StageMap { stage: u32, inputs: Vec<StageInput> },
     /// `(DetachedRun, RecordTotals)`
     StageReduce { stage: u32, input: StageInput },
-    /// [`RecordTotals`]
-    Reduce { is_staged: bool, input: StageInput, labels: BTreeSet<String> },
+    /// `(RecordTotals, u64, ContentHash)`: what was read, and the part's length and hash.
+    Reduce { is_staged: bool, input: StageInput, labels: BTreeSet<String>, part: (BlobId, PathBuf) },
 }
 
 /// The file that a call reads.
@@ -111,8 +113,8 @@ pub struct MappedSplit {
 enum Request {
     /// Read input. The answer is a `Result<(), Failure>`, with the bytes as its payload.
     Read { offset: u64, bytes: u32 },
-    /// Append the payload to the part. There is no answer: after a failure the executor is killed.
-    Write,
+    /// Check that the disk has room for the part to grow. The answer is a `Result<(), Failure>`.
+    Grow(u64),
     /// Lend so much memory. The answer is `()`, and may take long.
     Borrow(usize),
     /// The loan is no longer needed.

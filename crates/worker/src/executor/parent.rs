@@ -9,15 +9,21 @@ use serde::de::DeserializeOwned;
 use sluice_mapreduce::{Host, MemoryLoan, MemoryPool, Result, TempFolder, disk};
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{Failure, PartitionBounds, Program};
+use sluice_store::Store;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 use std::{fs, io};
 
 /// No more processes than this are looked for below an executor.
 const MAX_DESCENDANTS: usize = 1024;
+
+/// Whoever kills a whole node may reach an executor before its worker. That must not use up one of
+/// the task's tries, so the worker waits this long to see whether it is next.
+const KILLED_GRACE: Duration = Duration::from_secs(2);
 
 /// A running executor. Dropping this kills it, and removes the files that it was still writing.
 pub struct Executor {
@@ -39,7 +45,7 @@ struct OpenJob {
 pub struct Services<'a> {
     #[expect(clippy::type_complexity, reason = "it is `ReadAt::read_at`")]
     pub read: Option<&'a dyn Fn(u64, &mut [u8]) -> Result<usize>>,
-    pub write: Option<&'a mut sluice_store::BlobWriter>,
+    pub store: Option<&'a Store>,
     pub memory: Option<Arc<dyn MemoryPool>>,
 }
 
@@ -124,14 +130,14 @@ impl Executor {
     }
 
     /// Answers the executor's requests until it returns.
-    fn serve<T: DeserializeOwned>(&mut self, mut services: Services<'_>) -> Result<T> {
+    fn serve<T: DeserializeOwned>(&mut self, services: Services<'_>) -> Result<T> {
         let (mut input, mut _loan) = (Vec::new(), None);
         let broken = loop {
             let (request, payload) = match self.channel.receive() {
                 Ok(frame) => frame,
                 Err(error) => break error,
             };
-            let answered = match (request, &mut services) {
+            let answered = match (request, &services) {
                 (Request::Return, _) => match postcard::from_bytes(payload) {
                     Ok(result) => return result,
                     Err(error) => Err(io::Error::other(error)),
@@ -142,9 +148,8 @@ impl Executor {
                     let bytes = &input[..*read.as_ref().unwrap_or(&0)];
                     self.channel.send(&read.map(drop), bytes)
                 }
-                (Request::Write, Services { write: Some(part), .. }) => {
-                    part.append(payload).inspect_err(|_| _ = self.kill())?;
-                    Ok(())
+                (Request::Grow(bytes), Services { store: Some(store), .. }) => {
+                    self.channel.send(&store.check_room(bytes), &[])
                 }
                 (Request::Borrow(bytes), Services { memory: Some(pool), .. }) => {
                     _loan = None;
@@ -164,21 +169,19 @@ impl Executor {
         Err(self.post_mortem(broken))
     }
 
-    /// Kills the executor unless it has ended, and returns the signal or the status that it ended
-    /// with.
-    fn kill(&self) -> (Option<i32>, Option<i32>) {
-        kill_tree(self.pid());
-        let options = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
-        let ended = rustix::io::retry_on_intr(|| waitid(WaitId::Pid(self.pid()), options));
-        ended.ok().flatten().map_or((None, None), |it| (it.terminating_signal(), it.exit_status()))
-    }
-
     /// Says why an executor has stopped making sense. It is dead afterwards.
     fn post_mortem(&self, error: io::Error) -> Failure {
         let limit = show_bytes(self.budget.executor_limit_bytes());
-        let how = match self.kill() {
+        kill_tree(self.pid());
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        let ended = rustix::io::retry_on_intr(|| waitid(WaitId::Pid(self.pid()), options));
+        let ended = ended.ok().flatten().map(|it| (it.terminating_signal(), it.exit_status()));
+        let how = match ended.unwrap_or_default() {
             _ if error.kind() == io::ErrorKind::Other => format!("broke down: {error}"),
-            (Some(libc::SIGKILL), _) => "was killed, perhaps by a kernel that lacks memory".into(),
+            (Some(libc::SIGKILL), _) => {
+                std::thread::sleep(KILLED_GRACE);
+                "was killed, perhaps by a kernel that lacks memory".into()
+            }
             (Some(libc::SIGABRT), _) => {
                 format!("crashed with signal 6, as it does if it asks for over {limit} of memory")
             }

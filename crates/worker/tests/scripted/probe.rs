@@ -1,5 +1,6 @@
 //! A job that prints its input's lines in order, and that a test can hold up at a [`Gate`].
 
+use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::*;
 use std::fs;
@@ -26,6 +27,7 @@ impl Job for Probe {
             match line {
                 b"panic" => panic!("as it was told to"),
                 b"abort" => std::process::abort(),
+                b"killed" => kill_process(getpid(), Signal::KILL).unwrap(),
                 b"exit" => std::process::exit(0),
                 b"hoard" => drop(std::hint::black_box(Vec::<u8>::with_capacity(6 << 30))),
                 b"borrow" => std::mem::forget(split.workspace.borrow(1 << 40)),
@@ -43,6 +45,7 @@ impl Job for Probe {
 
     fn combine(&self, key: &[u8], _: &mut Vec<u8>, _: &[u8]) -> Result<()> {
         wait_at("flush", key);
+        wait_at("combine", key);
         if key.starts_with(b"flush ") {
             Err(Failure::Retryable("the flush fails".into()))
         } else {
@@ -71,13 +74,13 @@ impl Job for Probe {
     }
 }
 
-/// A line `PHASE PATH` holds that phase up until the gate at `PATH` is open. The waiting is left to
+/// A line that ends in `PHASE PATH` holds that phase up until the gate at `PATH` is open. The waiting is left to
 /// another program, which tells the gate its process id.
 fn wait_at(phase: &str, line: &[u8]) {
     const WAIT: &str = "echo $$ >$0.pid; : >$0.reached
         while [ -e $0.reached ] && [ ! -e $0.open ]; do sleep 0.01; done";
     if let Some((word, path)) = String::from_utf8_lossy(line).split_once(' ')
-        && word == phase
+        && word.ends_with(phase)
     {
         Command::new("sh").args(["-c", WAIT, path]).status().unwrap();
     }
