@@ -20,6 +20,7 @@ def parse(arguments):
     add("--seconds", type=float, default=120, help="for how long new jobs and faults begin")
     add("--programs", type=path, default=Path(__file__).resolve().parents[1] / "target/release")
     add("--workers", type=int, default=8)
+    add("--threads", type=int, default=1, help="of each worker")
     add("--schedulers", type=int, default=3, choices=[3, 5])
     add("--analysts", type=int, default=8)
     add("--slots", type=int, default=3)

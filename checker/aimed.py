@@ -183,6 +183,7 @@ def load(lab, jobs, options):
             with ration:
                 del unfinished[token]
             if number:
+                lab.call("fetch", number, **fetching, kill_after_s=round(random.uniform(0.05, 1), 2))
                 # This delivery renders after the commit, so a fault can meet that as well.
                 way = ["--download"] * (random.random() < 0.2)
                 fetch = pool.submit(lab.insist, "fetch", number, *way, **fetching)

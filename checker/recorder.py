@@ -45,6 +45,7 @@ def start(lab, options, flags):
     lab.command(
         "up",
         f"--workers={options.workers}",
+        f"--threads={options.threads}",
         f"--schedulers={options.schedulers}",
         f"--clients={options.analysts + 4}",
         f"--slots={options.slots}",
