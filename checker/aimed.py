@@ -183,7 +183,8 @@ def load(lab, jobs, options):
             with ration:
                 del unfinished[token]
             if number:
-                lab.call("fetch", number, **fetching, kill_after_s=round(random.uniform(0.05, 1), 2))
+                life_s = round(random.uniform(0.05, 1), 2)
+                lab.call("fetch", number, **fetching, kill_after_s=life_s)
                 # This delivery renders after the commit, so a fault can meet that as well.
                 way = ["--download"] * (random.random() < 0.2)
                 fetch = pool.submit(lab.insist, "fetch", number, *way, **fetching)
@@ -206,7 +207,8 @@ def load(lab, jobs, options):
 def await_moment(lab, job, has_come):
     def is_time():
         status = lab.call("status", job)
-        return status.status == 0 and (status.get("state") in ENDS or has_come(status.get("report")))
+        report = status.get("report")
+        return status.get("state") in ENDS or (report and has_come(report))
 
     lab.wait_until(is_time, every_s=0.05)
 
