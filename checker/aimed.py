@@ -12,7 +12,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from random import Random
 
@@ -159,6 +159,7 @@ def load(lab, jobs, options):
 
     blows = [any_worker(it) for it in (faults.kill, faults.kill, faults.pause, faults.cut_off)]
     blows += [any_worker(faults.fill_disk), any_worker(damage_scratch), executors]
+    blows += [any_worker(pause_executors)]
     blows += [first_worker(faults.wipe), first_worker(faults.roll_back)]
     blows += [the_leader(it) for it in (faults.kill, faults.pause, faults.cut_off)]
 
@@ -220,13 +221,41 @@ def damage_scratch(lab, random, worker):
 
 
 def kill_executors(lab, worker):
-    """Kills the children of this worker's process, which is known by its folder."""
-    disk, killed = bytes(lab.node_folder(worker) / "disk"), 0
+    with processes_of(lab, worker) as (_, executors):
+        send(lab, "kill-executors", worker, signal.SIGKILL, executors)
+
+
+def pause_executors(lab, random, worker):
+    """Half of the time the worker also dies, and they wake, if they can, beside its successor."""
+    with processes_of(lab, worker) as (parent, executors):
+        send(lab, "pause-executors", worker, signal.SIGSTOP, executors)
+        if random.random() < 0.5:
+            send(lab, "kill-worker-alone", worker, signal.SIGKILL, parent)
+            time.sleep(0.3)
+            lab.fault("restart", worker)
+        time.sleep(random.uniform(0.3, 6))
+        send(lab, "resume-executors", worker, signal.SIGCONT, executors)
+
+
+@contextmanager
+def processes_of(lab, worker):
+    """Handles of this worker's process, which is known by its folder, and of its children."""
+    disk, parents, children = bytes(lab.node_folder(worker) / "disk"), [], []
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
             if disk in (process / "cmdline").read_bytes().split(b"\0"):
-                for children in process.glob("task/*/children"):
-                    for child in children.read_text().split():
-                        os.kill(int(child), signal.SIGKILL)
-                        killed += 1
-    lab.note(Fault(["kill-executors", worker], lab.now(), hit=killed > 0))
+                parents.append(os.pidfd_open(int(process.name)))
+                for listing in process.glob("task/*/children"):
+                    children.extend(os.pidfd_open(int(id)) for id in listing.read_text().split())
+    yield parents, children
+    for handle in parents + children:
+        os.close(handle)
+
+
+def send(lab, name, worker, number, handles):
+    hit = False
+    for handle in handles:
+        with suppress(ProcessLookupError):
+            signal.pidfd_send_signal(handle, number)
+            hit = True
+    lab.note(Fault([name, worker], lab.now(), hit))
