@@ -28,7 +28,7 @@ const LAB: Overheads = Overheads {
     round_trip: Duration::from_micros(600),
     transfer_bytes: 84,
     handshake: Duration::from_micros(500),
-    leader_message: Duration::from_micros(30),
+    leader_message: Duration::from_micros(7),
 };
 
 struct Cohort {
@@ -118,6 +118,7 @@ impl NightlyJob {
             }),
             rendering_work: RENDERING_S / CELL_BYTES * MAP_SPEED,
             unsorted_every: 20,
+            unsorted_slowdown: 1.5,
             overstated: 1.0,
             forced_plan: (None, None),
         }
@@ -132,6 +133,8 @@ impl NightlyJob {
             stagger: ms(800_000) / workers,
             mean_speed: 163e6,
             cores: Cores::Mixed(MAP_SPEED),
+            // A larger genome gains less from sorting reads in memory (`journal/unsorted-reads.md`).
+            unsorted_slowdown: 3.3,
             ..Self::on_cohort(workers, Cohort { rows, ..cohort }, 1.0 / 12.0)
         }
     }
