@@ -296,3 +296,49 @@ workload that maps for longer, and should count such commits and demand some.
 | The simulator's timing model, and the speeds in `diagnosis.rs` | Yes. A core there is twelve times as fast as a map, and the speed-ups were divided by twelve. No assertion, seed or fault rate was eased. |
 | The simulator lets a resumed upload take back its forgotten blobs | Yes. They then fall under P3. But after a rollback it also exempts every newer job output. That showed an exception to "destroys nothing", which [the guarantees](../docs/guarantees.md) now state. |
 | A benchmark finds its victim in the job's trace if the meter cannot | Nearly. The assertions are the same, and the fault must still precede the commit. But such a victim need only have received some of the shuffle, and not over a quarter of the most that any did. |
+
+# The check of recomputation, executors and rendering
+
+By a reader who wrote none of the engine, on a busy 32-core machine, with TLS. Each seed was new and was run once.
+**There was no violation,** and in every run the peak of transfers equalled the slots.
+
+The last check asked for jobs that map for longer, and for S3. So the checker now has
+[aimed runs](../checker/README.md), which watch a `variants` job and strike at a chosen moment. Its recount of the packets also
+follows the meter's new rule: a transfer begins with any packet of over 67 bytes, where it used to need 1,000.
+
+| promise, besides [the standing ones](../checker/README.md#what-is-promised) | how |
+|---|---|
+| A worker or a leader that is lost after some waves are finished changes no byte of the text | aimed at waves |
+| An executor that is killed up to three times, paused, or orphaned by its worker, costs only time | both aimed runs |
+| A rendering that is lost or damaged is made again; `bgzip -t` passes, and the index finds every row | aimed at delivery |
+| On S3 the output is whole if `_SUCCESS` exists, also if the client is killed | the same, with a VCF of 15 MB |
+| A job reads its data set as it was when the job was accepted, and a repeated edit takes effect once | `torture --curators 3` |
+
+| engine | run | seeds | faults | jobs | committed | folders compared |
+|---|---|---|---|---|---|---|
+| `f381514`, `ced3059`, `5df8c90` | aimed at waves, 8 or 20 workers | 8104, 8112, 8113, 8121 | 590 | 136 | 136 | 331 |
+| the same | aimed at delivery | 8105, 8107, 8111, 8122 | 486 | 86 | 86 | 199 |
+| `ced3059` | random, 24 workers and five schedulers | 8114 | 447 | 168 | 146 | 466 |
+| `f381514`, `92a6fcb` | `torture`, the second with curators and 230 edits | 8103, 8115 | 212 | 222 | 180 | 620 |
+
+The checker counts a remedy as a fault too. Of the 136 jobs in the first row, 123 were seen with the first wave reduced and the last
+not yet mapped, and 82 mapped some input again. In the second row, 92 folders were on S3, and 113 deliveries met a fault after their commit.
+
+**It can fail.** With `scripts/mutations/replacement-read-twice.patch`, 6 of 28 jobs were wrong (seed 8106).
+Seeds 8101 and 8102 were given up: the check's own flag had replaced the workers' roots, so no job could read its input.
+
+**Not checked here:** rights on S3 and two deliveries to one prefix, Parquet, CRAM, limits on memory, endless tasks, control traffic on slow
+links, and loss of power. With options other than the defaults, an aimed run's right answer is the engine's own on one machine.
+
+| changed test | as strict? |
+|---|---|
+| The store's crash test no longer looks at the scratch folder | Yes. The worker now empties it. `isolation` kills a worker that has files there, and demands that they go. |
+| `but_a_crash_fails_only_its_job`, `and_so_does_one_in_any_other_task` | Stricter: no worker may die, and five more kinds of task crash. |
+| The simulator's split that takes all memory, and its removed test of deaths in a reduce | Yes. What was dropped limited and blamed workers' deaths, which a task no longer causes. Real processes now run out of memory in a map and crash in a reduce. |
+| `a_stopped_task_frees_its_thread_and_is_never_heard_of` | Stricter: the task must end while its gate stays shut. |
+| `survival` and `operating` on the shared driver | Yes. Limits, workloads and seeds are the same, and they poll more often. `survival` now checks exit statuses, and `operating`'s commands have a limit. |
+| Copies of output leave a slot for a reducer | It is exact for the new rule, which protects only an idle reducer. That rule is about speed, not safety. |
+| The torture's `folder_is_right` | Yes. It still accepts one content only, and the same as before for a data set that is never edited. |
+| `slow_links` with 8,000 distinct files for 3,000 equal ones | Yes. Compression had shrunk the message. The hashes alone now need 5 s, and the test still demands that the session's timeout pass. |
+| The meter's tests, and the endless jobs of `isolation` | Stricter: an overlap of ten bytes must be seen, and the endless job looks like the smaller one. |
+| The simulator's check of P1 | Unchanged for the old runs. The new runs with recomputation follow each split instead of each map output. |
