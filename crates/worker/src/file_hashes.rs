@@ -15,6 +15,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 const MAX_CACHED: usize = 100_000;
+/// A file that is touched during each of so many passes is given up.
+const MAX_PASSES: usize = 5;
 const READ_BYTES: usize = 256 << 10;
 /// The kernel stamps files by a clock that ticks every 10 ms at worst. A second write within one
 /// tick would leave the stamp as it is, so a file is not read until its stamp is this old.
@@ -42,11 +44,38 @@ impl Stamp {
             inode: (file.dev(), file.ino()),
         }
     }
+
+    fn of_open(file: &File, path: &Path) -> Result<Stamp> {
+        file.metadata().map(|it| Stamp::of(&it)).map_err(|error| unreadable(path, error))
+    }
 }
 
-/// The hash of `file`, which must keep its `stamp` meanwhile. `progress` is told of each further
-/// amount of bytes that is done.
-pub fn hash(file: &File, stamp: Stamp, path: &Path, progress: &dyn Fn(u64)) -> Result<ContentHash> {
+/// The hash of `file`, and the stamp that goes with it. `progress` is told of each further amount
+/// of bytes that is done.
+///
+/// A file that is touched meanwhile, as by a `chmod` or a new hard link, is read again. One that is
+/// being written is refused.
+pub fn hash(file: &File, path: &Path, mut progress: &dyn Fn(u64)) -> Result<(Stamp, ContentHash)> {
+    let first = Stamp::of_open(file, path)?;
+    let mut stamp = first;
+    for _ in 0..MAX_PASSES {
+        if let Some(hash) = hash_if_untouched(file, stamp, path, progress)? {
+            return Ok((stamp, hash));
+        }
+        (stamp, progress) = (Stamp::of_open(file, path)?, &drop);
+        if (stamp.bytes, stamp.modified_ns) != (first.bytes, first.modified_ns) {
+            break;
+        }
+    }
+    Err(Failure::Fatal(format!("{} has changed while it was being hashed", path.display())))
+}
+
+fn hash_if_untouched(
+    file: &File,
+    stamp: Stamp,
+    path: &Path,
+    progress: &dyn Fn(u64),
+) -> Result<Option<ContentHash>> {
     let entry = {
         let mut cache = lock(&CACHE);
         if cache.len() >= MAX_CACHED && !cache.contains_key(&stamp) {
@@ -57,7 +86,7 @@ pub fn hash(file: &File, stamp: Stamp, path: &Path, progress: &dyn Fn(u64)) -> R
     let mut entry = lock(&entry);
     if let Some(hash) = *entry {
         progress(stamp.bytes);
-        return Ok(hash);
+        return Ok(Some(hash));
     }
     let changed = SystemTime::UNIX_EPOCH + Duration::from_nanos(stamp.changed_ns.max(0) as u64);
     std::thread::sleep(STAMP_RESOLUTION.saturating_sub(changed.elapsed().unwrap_or_default()));
@@ -69,9 +98,37 @@ pub fn hash(file: &File, stamp: Stamp, path: &Path, progress: &dyn Fn(u64)) -> R
         hasher.update(buffer);
         progress(buffer.len() as u64);
     }
-    if Stamp::of(&file.metadata().map_err(|error| unreadable(path, error))?) != stamp {
-        let shown = path.display();
-        return Err(Failure::Fatal(format!("{shown} has changed while it was being hashed")));
+    *entry = (Stamp::of_open(file, path)? == stamp).then(|| hasher.finish());
+    Ok(*entry)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+
+    /// Hashes a file, and does something to it just after it has been read.
+    fn hash_during(disturb: impl Fn(&Path)) -> Result<ContentHash> {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("reads");
+        fs::write(&path, "ACGT").unwrap();
+        let file = File::open(&path).unwrap();
+        let (stamp, hash) = hash(&file, &path, &|_| disturb(&path))?;
+        assert!(stamp == Stamp::of(&file.metadata().unwrap()));
+        Ok(hash)
     }
-    Ok(*entry.insert(hasher.finish()))
+
+    #[test]
+    fn a_file_that_is_touched_is_hashed_again_and_one_that_is_written_is_refused() {
+        let link = |path: &Path| fs::hard_link(path, path.with_extension("backup")).unwrap();
+        assert_eq!(hash_during(link), Ok(ContentHash::of(b"ACGT")));
+        assert!(hash_during(|path| fs::write(path, "TTTT").unwrap()).is_err());
+
+        let forge = |path: &Path| {
+            let modified = fs::metadata(path).unwrap().modified().unwrap();
+            fs::write(path, "TTTT").unwrap();
+            File::open(path).unwrap().set_modified(modified).unwrap();
+        };
+        assert_eq!(hash_during(forge), Ok(ContentHash::of(b"TTTT")));
+    }
 }

@@ -110,13 +110,12 @@ impl Listing {
     fn hash(&self, found: &mut FoundFile, progress: &Progress) -> Result<()> {
         let path = Path::new(&found.file.path);
         let (file, metadata) = open_regular(&self.host, path)?;
-        let stamp = Stamp::of(&metadata);
-        found.hash = if self.options.trust_copies {
-            hash_ends(&file, stamp.bytes).map_err(|error| unreadable(path, error))?
+        let stamp;
+        (stamp, found.hash) = if self.options.trust_copies {
+            let hash = hash_ends(&file, metadata.len()).map_err(|error| unreadable(path, error))?;
+            (Stamp::of(&metadata), hash)
         } else {
-            file_hashes::hash(&file, stamp, path, &|more| {
-                _ = progress.bytes.fetch_add(more, Relaxed)
-            })?
+            file_hashes::hash(&file, path, &|more| _ = progress.bytes.fetch_add(more, Relaxed))?
         };
         found.bytes = stamp.bytes;
         (found.file.modified_ns, found.file.changed_ns) = (stamp.modified_ns, stamp.changed_ns);

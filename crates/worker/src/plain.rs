@@ -50,16 +50,15 @@ impl Plain {
         let path = PathBuf::from(&listed.path);
         let (file, metadata) = open_regular(host, &path)?;
         let stamp = Stamp::of(&metadata);
-        let plain =
-            Plain { host: host.clone(), file, path, bytes, expected: Expected::Stamp(stamp) };
         let is_untouched =
             (stamp.modified_ns, stamp.changed_ns) == (listed.modified_ns, listed.changed_ns);
-        let hash_now = || file_hashes::hash(&plain.file, stamp, &plain.path, &drop);
-        if stamp.bytes == bytes && (is_untouched || hash_now()? == hash) {
-            Ok(plain)
-        } else {
-            Err(plain.changed())
-        }
+        let (stamp, found) = match is_untouched || stamp.bytes != bytes {
+            true => (stamp, hash),
+            false => file_hashes::hash(&file, &path, &drop)?,
+        };
+        let plain =
+            Plain { host: host.clone(), file, path, bytes, expected: Expected::Stamp(stamp) };
+        if (stamp.bytes, found) == (bytes, hash) { Ok(plain) } else { Err(plain.changed()) }
     }
 
     pub fn identity(&self) -> Option<FileIdentity> {
