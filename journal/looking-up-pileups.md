@@ -22,16 +22,19 @@ sample comes in fewer pieces than `--min-alt-reads`, they cannot make a row by t
 only if another allele falls short. That costs no bytes. We did not reduce the input as it arrives: a piece may be
 withdrawn after a fault, and the lists of a sample in three lanes must be kept until the last has come anyway.
 
-Milliseconds on one thread, by the example `time_tasks`: the least of ten runs on a busy machine, before → after.
+Milliseconds on one thread, by the example `time_tasks`, before → after. The first three rows are medians of three
+alternating runs on a quiet 32-core machine. The last two are the least of ten runs on a busy one.
 
-| input | first stage's map | its reduce | answers | pileups' bytes |
-|---|---|---|---|---|
-| 160 samples as delivered, 408 MB, 50 workers | 34 → 34 | 22 → 14 | 184 → 88 | +4.3% |
-| 8 samples, 228 MB | 14 → 17 | 10 → 4 | 70 → 32 | +1.0% |
-| one sample at 5× on 48 Mb | 51 → 24 | 48 → 19 | 82 → 44 | +4.8% |
-| 30 exomes | 25 → 21 | 9 → 5 | 69 → 63 | +2.7% |
-| 20 samples of nanopore reads | 102 → 99 | 68 → 5 | 81 → 81 | +1.2% |
+| input | first stage's map | its reduce | answers | reduce in one stage | pileups' bytes |
+|---|---|---|---|---|---|
+| 160 samples as delivered, 400 MB, 50 workers | 41 → 41 | 26 → 16 | 216 → 123 | 333 → 101 | +4.4% |
+| one sample at 30× on 36 Mb | 64 → 67 | 62 → 22 | 228 → 137 | 242 → 140 | −2.1% |
+| the same, unsorted | 86 → 66 | 64 → 23 | 604 → 131 | 632 → 139 | −16% |
+| 30 exomes | 25 → 21 | 9 → 5 | 69 → 63 | | +2.7% |
+| 20 samples of nanopore reads | 102 → 99 | 68 → 5 | 81 → 81 | | +1.2% |
 
-**We had aimed for four times as fast.** Coding the answers was a sixth of the old time and is unchanged. Of the
-rest, the holes and the ends of reads now take about the same. Exomes and nanopore reads gain little, because their
+The first row's maps took 2.79 s before and 2.76 after, and the second's 3.72 and 3.87.
+
+**We had aimed for four times as fast, and answers are 1.7 times.** Coding them was a sixth of the old time and is
+unchanged. Of the rest, the holes and the ends of reads now take about the same. Exomes and nanopore reads gain little, because their
 columns are too deep for the new code, or their time goes to indels.

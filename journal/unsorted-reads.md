@@ -19,14 +19,20 @@ A waiting read has no name and no tags, and one bit for each quality, so it take
 backlog holds 15 reads for each window of the genome, or a sixth of the thread's memory if that is less. Sorted reads
 never enter it.
 
-Seconds to map on one thread with 64 MiB, by the example `time_tasks`. There were two runs of each, side by side on a
-busy machine, so read them as ±20%.
+CPU seconds, as the medians of three alternating runs on a quiet 32-core machine. The first two rows are the example
+`time_tasks` with 512 MiB and splits of 128 MB. The others are `sluice run` on the data of `bench kernel`.
 
-| reads | genome | `bgzip -t` | before | after | the same reads, sorted |
-|---|---|---|---|---|---|
-| 2.8 million | 1.9 Mb | 1.64 | 1.95, 2.19 | 2.15, 2.92 | 1.38, 1.83 |
-| 1.5 million | 48 Mb | 0.82 | 3.25, 3.42 | 1.35, 1.40 | 0.84, 0.87 |
-| 0.5× | 400 Mb | 0.69 | 4.07, 4.58 | 3.07, 3.26 | 0.93 |
+| | `bgzip -t` | before | after |
+|---|---|---|---|
+| one sample at 30× on 36 Mb, unsorted: map, and flush | 4.3 | 13.7 + 1.4 | 6.7 + 1.1 |
+| the same reads, sorted | | 3.7 | 3.9 |
+| 32 samples on 1.9 Mb, unsorted, 16 cores | 7.5 | 15.8 (14.1 to 16.4) | 14.3 (14.1 to 14.5) |
+| the same reads, sorted | 5.1 | 9.1 | 9.2 |
+
+So on the larger genome unsorted reads now take twice what sorted ones do, where they took four times. We had aimed for
+1.7 times `bgzip -t`, and reached 1.8 and 1.9. On 16 cores sorted reads take 1.8 too, so the rest must come from what
+both have in common. With a genome of 400 Mb and 64 MiB, a map only went from 4.3 s to 3.2, where `bgzip -t` takes 0.7
+(two runs on a busy machine).
 
 **Wrong guesses.**
 - With sorted batches we let the cache of pages grow as before, since for a small genome it then holds everything.

@@ -336,7 +336,6 @@ pub fn write_reads(sandbox: &Sandbox, genome: &Genome, stem: &str, rng: &mut Std
     fs::write(sandbox.path(if extension == "sam" { &path } else { "case/draft" }), &text).unwrap();
     let convert = match extension {
         "sam" => return SamFile::parse(&name, &text),
-        "bam" if is_sorted && rng.random() => "-b --write-index".into(),
         "bam" => pick(rng, &["-b", "-u"]).into(),
         _ => format!(
             "-T case/ref.fa -O cram,version={},seqs_per_slice={}",
@@ -344,8 +343,11 @@ pub fn write_reads(sandbox: &Sandbox, genome: &Genome, stem: &str, rng: &mut Std
             pick(rng, &[7, 100])
         ),
     };
-    let text = sandbox.shell(&format!(
-        "samtools view {convert} -o {path} case/draft; samtools view -h -T case/ref.fa {path}"
-    ));
+    sandbox.shell(&format!("samtools view {convert} -o {path} case/draft"));
+    // A CSI index could not hold the reads that run far past their contig's end.
+    if extension == "bam" && is_sorted && rng.random() {
+        sandbox.shell(&format!("samtools index -b {path}"));
+    }
+    let text = sandbox.shell(&format!("samtools view -h -T case/ref.fa {path}"));
     SamFile::parse(&name, &text)
 }
