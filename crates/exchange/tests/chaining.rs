@@ -15,9 +15,7 @@ const CHAINED: TransferId = TransferId(2);
 /// of a chained transfer.
 async fn chain(until: Time) -> (Node, Caller, Caller) {
     let mut receiver = Node::new();
-    receiver.prepare(ID, End::Receiver, None, &[blob(1, 1000)]);
-    let mut ahead = call(&receiver, ID, TICKET).await;
-    assert_eq!(receiver.event().await, Ready);
+    let mut ahead = receiver.expect(&[blob(1, 1000)]).await;
     receiver.grant(ID, until);
     say(&mut ahead, packed(&[blob(1, 1000)]).split_last().unwrap().1).await;
     receiver.prepare_behind(Some(ID), CHAINED, End::Receiver, None, &[blob(2, 1000)]);
@@ -122,9 +120,7 @@ async fn a_chained_transfer_that_is_prepared_after_the_one_ahead_has_drained_sta
 #[tokio::test]
 async fn a_chained_transfer_whose_turn_is_too_long_in_coming_is_skipped_and_never_cleared_to_send()
 {
-    let mut receiver = Node::new();
-    receiver
-        .new_session(SocketLimits { progress_every: Duration::from_millis(50), ..SOCKET_LIMITS });
+    let mut receiver = Node::with(reporting_every(50));
     for (ahead, id) in [(None, ID), (Some(ID), CHAINED)] {
         receiver.prepare_behind(ahead, id, End::Receiver, None, &[blob(id.0, 1000)]);
         receiver.grant(id, far_future());
@@ -140,9 +136,7 @@ async fn a_chained_transfer_whose_turn_is_too_long_in_coming_is_skipped_and_neve
 
 #[tokio::test]
 async fn those_behind_a_skipped_chained_transfer_do_not_wait_out_their_own_time() {
-    let mut receiver = Node::new();
-    receiver
-        .new_session(SocketLimits { progress_every: Duration::from_millis(100), ..SOCKET_LIMITS });
+    let mut receiver = Node::with(reporting_every(100));
     receiver.prepare_behind(Some(ID), CHAINED, End::Receiver, None, &[blob(2, 1000)]);
     assert_eq!(receiver.next().await, (CHAINED, Skipped));
     // The time of one that is prepared before them would run out before theirs.
@@ -181,7 +175,7 @@ async fn a_sender_starts_its_next_transfer_with_the_receipt_for_the_last_and_not
 
 #[tokio::test]
 async fn a_sender_skips_a_transfer_whose_turn_is_too_long_in_coming() {
-    let limits = SocketLimits { progress_every: Duration::from_millis(200), ..SOCKET_LIMITS };
+    let limits = reporting_every(200);
     let (mut sender, mut ahead, mut chained) = chain_at_the_sender(limits).await;
     while sender.next().await != (CHAINED, Skipped) {}
     say(&mut ahead, b"ok").await;
@@ -200,9 +194,7 @@ async fn a_transfer_that_is_chained_behind_nothing_needs_no_further_word_from_th
 
 #[tokio::test]
 async fn a_transfer_that_is_chained_behind_nothing_is_skipped_if_its_sender_does_not_call() {
-    let mut receiver = Node::new();
-    receiver
-        .new_session(SocketLimits { progress_every: Duration::from_millis(50), ..SOCKET_LIMITS });
+    let mut receiver = Node::with(reporting_every(50));
     receiver.prepare_in_chain(Some(None), ID, End::Receiver, None, &[blob(1, 1000)]);
     receiver.grant(ID, far_future());
     assert_eq!(receiver.event().await, Skipped);

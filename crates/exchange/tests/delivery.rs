@@ -119,11 +119,8 @@ async fn the_slot_is_freed_while_the_disk_hangs() {
 #[tokio::test]
 async fn progress_counts_the_bytes_so_far() {
     let (mut receiver, items) = (Node::new(), [blob(1, 5000)]);
-    receiver
-        .new_session(SocketLimits { progress_every: Duration::from_millis(2), ..SOCKET_LIMITS });
-    receiver.prepare(ID, End::Receiver, None, &items);
-    let mut stream = call(&receiver, ID, TICKET).await;
-    assert_eq!(receiver.event().await, Ready);
+    receiver.new_session(reporting_every(2));
+    let mut stream = receiver.expect(&items).await;
     receiver.grant(ID, far_future());
     assert_eq!(receiver.event().await, Progress(0));
     stream.write_all(&packed(&items)[..1234]).await.unwrap();
@@ -137,10 +134,7 @@ async fn an_end_that_waits_for_its_disk_keeps_saying_so() {
     for slow in [End::Sender, End::Receiver] {
         let (mut sender, mut receiver) = (Node::new(), Node::new());
         let node = if slow == End::Sender { &mut sender } else { &mut receiver };
-        node.new_session(SocketLimits {
-            progress_every: Duration::from_millis(2),
-            ..SOCKET_LIMITS
-        });
+        node.new_session(reporting_every(2));
         let (store, items) = (node.store.clone(), [blob(1, 20 * CHUNK)]);
         let _hung = store.stall.lock();
         sender.prepare(ID, End::Sender, Some(&receiver.address), &items);
@@ -159,9 +153,7 @@ async fn an_end_that_waits_for_its_disk_keeps_saying_so() {
 #[tokio::test]
 async fn only_the_receipt_follows_the_last_byte() {
     let (mut node, items) = (Node::new(), [blob(1, 15_000)]);
-    node.prepare(ID, End::Receiver, None, &items);
-    let mut stream = call(&node, ID, TICKET).await;
-    assert_eq!(node.event().await, Ready);
+    let mut stream = node.expect(&items).await;
     node.grant(ID, far_future());
     stream.write_all(&packed(&items)).await.unwrap();
     assert_eq!(stream.read_to_end().await, (b"ok".into(), std::io::ErrorKind::ConnectionReset));
@@ -241,9 +233,7 @@ async fn every_flipped_bit_is_caught_and_nothing_damaged_is_kept() {
 #[tokio::test]
 async fn a_transfer_that_is_cut_short_keeps_nothing() {
     let (mut receiver, items) = (Node::new(), [blob(1, 2 * CHUNK)]);
-    receiver.prepare(ID, End::Receiver, None, &items);
-    let mut stream = call(&receiver, ID, TICKET).await;
-    assert_eq!(receiver.event().await, Ready);
+    let mut stream = receiver.expect(&items).await;
     receiver.grant(ID, far_future());
     stream.write_all(packed(&items).split_last().unwrap().1).await.unwrap();
     drop(stream);

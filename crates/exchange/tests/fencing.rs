@@ -64,9 +64,7 @@ async fn a_grant_that_comes_too_late_moves_nothing_and_cannot_be_extended() {
     assert!(sender.broken().await.contains("lease"));
 
     let mut receiver = Node::new();
-    receiver.prepare(ID, End::Receiver, None, &items);
-    let mut stream = call(&receiver, ID, TICKET).await;
-    assert_eq!(receiver.event().await, Ready);
+    let mut stream = receiver.expect(&items).await;
     stream.write_all(&packed(&items)).await.unwrap();
     a_while().await;
     receiver.grant(ID, now());
@@ -102,9 +100,7 @@ async fn bytes_in_the_senders_kernel_die_with_the_lease() {
 #[tokio::test]
 async fn a_receiver_ends_the_lease_of_a_sender_that_does_not() {
     let mut receiver = Node::new();
-    receiver.prepare(ID, End::Receiver, None, &[blob(1, ENDLESS)]);
-    let mut stream = call(&receiver, ID, TICKET).await;
-    assert_eq!(receiver.event().await, Ready);
+    let mut stream = receiver.expect(&[blob(1, ENDLESS)]).await;
     receiver.grant(ID, now() + SHORT_LEASE);
     while stream.write_all(&[0; 1000]).await.is_ok() {
         tokio::time::sleep(Duration::from_millis(1)).await;
@@ -136,8 +132,7 @@ fn queued_for((here, there): (u16, u16)) -> u32 {
 #[tokio::test]
 async fn the_senders_kernel_holds_no_more_than_the_socket_limits_allow() {
     for send_buffer_bytes in [16 << 10, 100_000, 256 << 10, 1 << 20] {
-        let mut sender = Node::new();
-        sender.new_session(SocketLimits { send_buffer_bytes, ..SOCKET_LIMITS });
+        let sender = Node::with(SocketLimits { send_buffer_bytes, ..SOCKET_LIMITS });
         sender.prepare(ID, End::Sender, None, &[blob(1, ENDLESS)]);
         let mut stream = call(&sender, ID, TICKET).await;
         sender.grant(ID, far_future());
@@ -160,8 +155,7 @@ async fn the_senders_kernel_holds_no_more_than_the_socket_limits_allow() {
 
 #[tokio::test]
 async fn the_kernel_gives_up_on_bytes_that_are_not_taken() {
-    let mut sender = Node::new();
-    sender.new_session(SocketLimits { user_timeout: SHORT_LEASE, ..SOCKET_LIMITS });
+    let mut sender = Node::with(SocketLimits { user_timeout: SHORT_LEASE, ..SOCKET_LIMITS });
     sender.prepare(ID, End::Sender, None, &[blob(1, ENDLESS)]);
     let _never_read = call(&sender, ID, TICKET).await;
     sender.grant(ID, far_future());
@@ -172,8 +166,7 @@ async fn the_kernel_gives_up_on_bytes_that_are_not_taken() {
 /// timeout.
 #[tokio::test]
 async fn a_sender_that_has_written_everything_still_says_when_its_kernel_gives_up() {
-    let mut sender = Node::new();
-    sender.new_session(SocketLimits { user_timeout: SHORT_LEASE, ..SOCKET_LIMITS });
+    let mut sender = Node::with(SocketLimits { user_timeout: SHORT_LEASE, ..SOCKET_LIMITS });
     sender.prepare(ID, End::Sender, None, &[blob(1, 200_000)]);
     let _never_read = call(&sender, ID, TICKET).await;
     sender.grant(ID, far_future());
@@ -267,9 +260,7 @@ async fn calls_without_a_transfer_are_bounded_in_number() {
     for _ in 0..LIMIT {
         strangers.push(call(&receiver, TransferId(99), TICKET).await);
     }
-    receiver.prepare(ID, End::Receiver, None, &[blob(1, 10)]);
-    let _rightful = call(&receiver, ID, TICKET).await;
-    assert_eq!(receiver.event().await, Ready);
+    let _rightful = receiver.expect(&[blob(1, 10)]).await;
     assert!(!strangers[0].is_silent().await, "the oldest made room");
 }
 

@@ -131,7 +131,7 @@ fn every_node_is_replaced_while_jobs_run() {
 fn workers_that_count_differently_never_share_a_job() {
     let cluster = Cluster::up("--threads 1 --workers 3 --schedulers 1");
     let sandbox = &cluster.sandbox;
-    fs::write(sandbox.path("text"), "Word word ".repeat(100_000)).unwrap();
+    sandbox.write("text", "Word word ".repeat(100_000));
     sandbox.ok("data put text --block-size 50kB text");
     let count = |client: &Path, expected: &[u8]| {
         cluster.point("client", client);

@@ -49,6 +49,12 @@ impl Terminal {
         self.folder.path().join(name)
     }
 
+    /// Writes a file in the folder, and any folders that it needs.
+    pub fn write(&self, name: &str, content: impl AsRef<[u8]>) {
+        let path = self.path(name);
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, content)).unwrap();
+    }
+
     /// The names in a folder, hidden ones too, in order.
     pub fn names(&self, folder: &str) -> Vec<String> {
         let entries = fs::read_dir(self.path(folder)).unwrap();

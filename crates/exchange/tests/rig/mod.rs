@@ -26,6 +26,10 @@ pub const SOCKET_LIMITS: SocketLimits = SocketLimits {
 /// Only a hung test waits this long.
 const HUNG: Duration = Duration::from_secs(60);
 
+pub fn reporting_every(milliseconds: u64) -> SocketLimits {
+    SocketLimits { progress_every: Duration::from_millis(milliseconds), ..SOCKET_LIMITS }
+}
+
 pub fn far_future() -> Time {
     now() + Duration::from_secs(3600)
 }
@@ -143,6 +147,21 @@ impl Node {
         let (uplink, ups) = Uplink::channel();
         exchange.attach(uplink, SOCKET_LIMITS);
         Node { exchange, store, address, ups, peer: None, chains_at: End::Receiver }
+    }
+
+    /// A node whose session has other limits.
+    pub fn with(socket_limits: SocketLimits) -> Node {
+        let mut node = Node::new();
+        node.new_session(socket_limits);
+        node
+    }
+
+    /// Prepares to receive `items`, and returns the test's connection once the node is ready.
+    pub async fn expect(&mut self, items: &[Item]) -> Caller {
+        self.prepare(ID, End::Receiver, None, items);
+        let caller = call(self, ID, TICKET).await;
+        assert_eq!(self.event().await, TransferEvent::Ready);
+        caller
     }
 
     pub fn new_session(&mut self, socket_limits: SocketLimits) {

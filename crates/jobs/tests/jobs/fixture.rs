@@ -61,20 +61,11 @@ impl Fixture {
 
     /// Whether the job maps the second half of a file by itself.
     pub fn is_divisible(&self, arguments: &[&str], file: Vec<u8>) -> bool {
-        struct Discard;
-        impl Emit for Discard {
-            fn emit(&mut self, _: &[u8], _: &[u8]) -> Result<()> {
-                Ok(())
-            }
-            fn count(&mut self, _: &str, _: u64) {}
-            fn label(&mut self, _: &str) {}
-            fn advance(&mut self, _: &[u8]) {}
-        }
         let workspace = &Workspace::new(self.folder.path().into(), self.memory_bytes);
         let (file_bytes, range) = (file.len() as u64, file.len() as u64 / 2..file.len() as u64);
         let split =
             InputSplit { name: "half", file: &file, file_bytes, range, first: None, workspace };
-        self.open(arguments).unwrap().map(&split, &mut Discard) != Err(Failure::Indivisible)
+        map(&*self.open(arguments).unwrap(), &split, None).err() != Some(Failure::Indivisible)
     }
 
     #[track_caller]

@@ -9,7 +9,7 @@ use std::time::Duration;
 /// Writes a file of `count` different words, and returns what `wordcount` makes of it.
 fn write_words(sandbox: &Sandbox, name: &str, count: usize) -> Vec<u8> {
     let words = || (0..count).map(|index| format!("{name}{index:07}"));
-    fs::write(sandbox.path(name), String::from_iter(words().map(|word| word + "\n"))).unwrap();
+    sandbox.write(name, String::from_iter(words().map(|word| word + "\n")));
     String::from_iter(words().map(|word| word + "\t1\n")).into_bytes()
 }
 
@@ -17,14 +17,6 @@ fn write_words(sandbox: &Sandbox, name: &str, count: usize) -> Vec<u8> {
 fn reads_back(sandbox: &Sandbox, dataset: &str, expected: &[u8]) {
     sandbox.ok(&format!("data get {dataset} -o copy --overwrite"));
     assert!(sandbox.parts("copy") == expected, "{dataset} differs");
-}
-
-fn blobs(sandbox: &Sandbox) -> usize {
-    (1..=3).map(|worker| sandbox.names(&format!("cluster/worker-{worker}/blobs")).len()).sum()
-}
-
-fn set_aside(sandbox: &Sandbox) -> usize {
-    sandbox.nodes().workers.iter().map(|worker| worker.set_aside_blobs as usize).sum()
 }
 
 /// Destroys every scheduler's disk, and starts them again from a backup. The workers keep running.
@@ -54,7 +46,7 @@ fn a_backup_brings_back_all_that_it_knew_and_destroys_nothing_newer() {
     let text = |name| fs::read(sandbox.path(name)).unwrap();
     sandbox.ok("data put old --block-size 100kB old");
     sandbox.ok("run wordcount --token first data:old");
-    let known_blobs = blobs(&sandbox);
+    let known_blobs = sandbox.blobs().len();
     sandbox.signal("worker", Signal::STOP);
     sandbox.ok("submit wordcount data:old");
     sandbox.ok("admin backup older");
@@ -65,7 +57,7 @@ fn a_backup_brings_back_all_that_it_knew_and_destroys_nothing_newer() {
     sandbox.ok("admin backup newer");
     sandbox.ok("credentials issue cluster/credentials --user ada");
     sandbox.fails("admin backup hers --credential cluster/credentials/client-ada.pem", "operator");
-    let all_blobs = blobs(&sandbox);
+    let all_blobs = sandbox.blobs().len();
 
     wipe_and_restore(&sandbox, "older");
     assert!(sandbox.nodes().term < term, "the test did not make the term go back");
@@ -78,8 +70,8 @@ fn a_backup_brings_back_all_that_it_knew_and_destroys_nothing_newer() {
     assert!(job > 3 && sandbox.parts("out") == new);
     // Once this output is gone, the leader has had its chance to delete the newer blobs too.
     sandbox.ok(&format!("data rm job-{job}"));
-    until("the removed blobs are gone", || blobs(&sandbox) <= all_blobs);
-    assert_eq!((blobs(&sandbox), set_aside(&sandbox)), (all_blobs, all_blobs - known_blobs));
+    until("the removed blobs are gone", || sandbox.blobs().len() <= all_blobs);
+    assert_eq!((sandbox.blobs().len(), sandbox.set_aside()), (all_blobs, all_blobs - known_blobs));
 
     // The setting that was left behind must not undo later changes at the next start.
     sandbox.ok("admin slots 7");
@@ -91,7 +83,7 @@ fn a_backup_brings_back_all_that_it_knew_and_destroys_nothing_newer() {
     reads_back(&sandbox, "new", &text("new"));
     reads_back(&sandbox, "job-2", &old);
     reads_back(&sandbox, "job-3", &new);
-    assert_eq!(set_aside(&sandbox), 0);
+    assert_eq!(sandbox.set_aside(), 0);
 }
 
 fn copies(sandbox: &Sandbox, name: &str) -> Value {
@@ -151,5 +143,5 @@ fn a_backup_has_a_data_set_as_it_was_between_two_edits() {
     sandbox.ok("data drop text dropped --token first");
     sandbox.ok("run wordcount -o out data:text");
     assert!(sandbox.parts("out") == kept);
-    until("the newer file is set aside", || set_aside(&sandbox) >= 2);
+    until("the newer file is set aside", || sandbox.set_aside() >= 2);
 }

@@ -21,7 +21,7 @@ fn down_leaves_nothing_and_spares_other_clusters() {
 #[test]
 fn a_folder_with_other_things_in_it_is_never_taken_or_deleted() {
     let sandbox = Sandbox::new();
-    fs::write(sandbox.path("thesis"), "").unwrap();
+    sandbox.write("thesis", "");
     sandbox.fails("cluster up --dir .", "not empty");
     sandbox.fails("cluster down --dir .", "no cluster");
     sandbox.fails("cluster up --dir cluster --memory 1kB", "memory");
@@ -31,7 +31,7 @@ fn a_folder_with_other_things_in_it_is_never_taken_or_deleted() {
 #[test]
 fn an_analyst_runs_jobs_and_only_an_operator_changes_the_cluster() {
     let sandbox = Sandbox::new();
-    fs::write(sandbox.path("text"), "words").unwrap();
+    sandbox.write("text", "words");
     sandbox.up("--threads 1");
     sandbox.ok("credentials issue cluster/credentials --user ada");
     sandbox.ok("share / ada");
@@ -55,7 +55,7 @@ fn an_analyst_runs_jobs_and_only_an_operator_changes_the_cluster() {
 #[test]
 fn a_drained_worker_can_go_without_costing_a_copy() {
     let sandbox = Sandbox::new();
-    fs::write(sandbox.path("text"), "word ".repeat(400_000)).unwrap();
+    sandbox.write("text", "word ".repeat(400_000));
     sandbox.up("--threads 1");
     sandbox.ok("data put text --block-size 100kB text");
     let holder =
@@ -76,9 +76,7 @@ fn a_drained_worker_can_go_without_costing_a_copy() {
 #[test]
 fn an_adoption_waits_for_a_worker_that_this_leader_has_never_seen() {
     let sandbox = Sandbox::new();
-    fs::create_dir(sandbox.path("texts"))
-        .and_then(|()| fs::write(sandbox.path("texts/one"), "word"))
-        .unwrap();
+    fs::create_dir(sandbox.path("texts")).and_then(|()| sandbox.write("texts/one", "word"));
     sandbox.up("--threads 1");
     // Its commit follows those that name the workers.
     sandbox.ok("admin slots 7");

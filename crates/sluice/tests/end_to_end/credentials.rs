@@ -10,7 +10,7 @@ const ADA: &str = "--credential cluster/credentials/client-ada.pem";
 #[test]
 fn an_expired_credential_ends_its_session_and_a_renewed_one_is_the_same_user() {
     let sandbox = Sandbox::new();
-    fs::write(sandbox.path("text"), "word\n").unwrap();
+    sandbox.write("text", "word\n");
     sandbox.up("--threads 1 --workers 2");
     sandbox.signal("worker", Signal::KILL);
     sandbox.ok("credentials issue cluster/credentials --user ada");
@@ -53,7 +53,7 @@ fn a_revocation_holds_for_every_copy_and_outlasts_all_schedulers() {
 #[test]
 fn every_nodes_credential_is_replaced_without_a_restart() {
     let sandbox = Sandbox::new();
-    fs::write(sandbox.path("text"), "word\n").unwrap();
+    sandbox.write("text", "word\n");
     sandbox.up("--threads 1 --workers 2");
     sandbox.ok("data put text text");
     sandbox.ok("credentials renew cluster/credentials");

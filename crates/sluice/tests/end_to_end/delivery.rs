@@ -3,7 +3,6 @@
 use crate::sandbox::{PYTHON, Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
 use sluice_protocol::{JobState, Purpose};
-use std::fs;
 
 /// A cluster with a committed `variants` job of several parts, and the VCF that it must give.
 fn committed(sandbox: &Sandbox, options: &str) -> Vec<u8> {
@@ -146,7 +145,7 @@ chrom, pos = table.iloc[0, :2]
 near = (ds.field('chrom') == chrom) & (ds.field('pos') <= int(pos))
 assert len(files) >= 3 and sum(bool(file.subset(near).row_groups) for file in files) == 1
 print(table.to_csv(index=False, header=False), end='')";
-    fs::write(sandbox.path("read.py"), script).unwrap();
+    sandbox.write("read.py", script);
     let found = sandbox.shell(&format!("{PYTHON} read.py"));
     assert!(expected.lines().count() > 100);
     assert_eq!(found.lines().count(), expected.lines().count());
@@ -165,7 +164,7 @@ import duckdb
 table = duckdb.read_parquet('out/variants.parquet')
 for row in table.select('genotype, pl_het, pl_hom_ref, pl_hom_alt').fetchall():
     print('{} {} {},{}'.format(*row))";
-    fs::write(sandbox.path("read.py"), script).unwrap();
+    sandbox.write("read.py", script);
     let expected = sandbox.shell("sluice fetch 1 | bcftools query -f '[%GT None %PL\\n]'");
     assert!(sandbox.shell(&format!("{PYTHON} read.py")) == expected);
 }
@@ -189,7 +188,7 @@ fn a_piece_is_what_bcftools_cuts_from_the_whole_and_little_else_moves() {
     assert_eq!(rows(&format!("{fetch} -o piece >&2; {by_index}")), expected);
 
     let bed = format!("track\n{last} 4999 5500\n{first}\t999\t2000\tname\n{first} 7 7\n");
-    fs::write(sandbox.path("regions.bed"), bed).unwrap();
+    sandbox.write("regions.bed", bed);
     assert_eq!(rows("sluice fetch 1 --regions regions.bed --samples S003,S001"), expected);
 
     let moved = sandbox.moved(Purpose::Download);

@@ -1,6 +1,6 @@
 //! Data sets that gain and lose files.
 
-use crate::integrity::{blobs, cluster_with_own_disks, write};
+use crate::integrity::cluster_with_own_disks;
 use crate::sandbox::{Sandbox, until};
 use sluice::local_cluster::Signal;
 
@@ -15,7 +15,7 @@ fn an_edit_is_made_whole_and_once_or_not_at_all() {
     let sandbox = Sandbox::new();
     sandbox.up("--threads 1 --schedulers 1");
     for (name, word) in [("a", "a"), ("b", "b"), ("c", "c"), ("newer/b", "B"), ("d", "d")] {
-        write(&sandbox, name, word);
+        sandbox.write(name, word);
     }
     sandbox.ok("data put text a b");
     sandbox.fails("data add text c newer/b", "--replace");
@@ -41,10 +41,10 @@ fn a_job_keeps_its_version_under_a_new_leader_and_then_the_old_files_go() {
     let sandbox = Sandbox::new();
     sandbox.up("--threads 1");
     for name in ["a", "b"] {
-        write(&sandbox, name, name);
+        sandbox.write(name, name);
     }
     sandbox.ok("data put text a");
-    let old_blobs = blobs(&sandbox);
+    let old_blobs = sandbox.blobs();
     sandbox.ok("data add text b");
     sandbox.signal("worker", Signal::KILL);
     sandbox.ok("submit wordcount data:text");
@@ -53,7 +53,7 @@ fn a_job_keeps_its_version_under_a_new_leader_and_then_the_old_files_go() {
     sandbox.restart();
     sandbox.ok("wait 1 -o first");
     assert_eq!(sandbox.parts("first"), b"a\t1\nb\t1\n");
-    until("the old block is gone", || blobs(&sandbox).iter().all(|it| !old_blobs.contains(it)));
+    until("the old block is gone", || sandbox.blobs().iter().all(|it| !old_blobs.contains(it)));
     assert_eq!(words(&sandbox), "b ");
 }
 
@@ -61,7 +61,7 @@ fn a_job_keeps_its_version_under_a_new_leader_and_then_the_old_files_go() {
 fn named_files_are_adopted_while_an_unrelated_worker_is_down_and_none_is_left_out() {
     let sandbox = cluster_with_own_disks();
     for (worker, name) in [(1, "a"), (1, "b"), (1, "both"), (2, "both"), (2, "c")] {
-        write(&sandbox, &format!("root-{worker}/reads/{name}"), name);
+        sandbox.write(&format!("root-{worker}/reads/{name}"), name);
     }
     sandbox.ok("data adopt text reads both");
     sandbox.fails("data add text --adopt reads a typo", "no worker has typo");
@@ -77,7 +77,7 @@ fn named_files_are_adopted_while_an_unrelated_worker_is_down_and_none_is_left_ou
     assert_eq!(sandbox.ok("data ls")["datasets"][1]["copies"], 2, "a copy was forgotten");
     sandbox.ok("data add text --adopt reads --remove both");
     assert_eq!(words(&sandbox), "a b c ");
-    write(&sandbox, "root-1/reads/a", "A");
+    sandbox.write("root-1/reads/a", "A");
     sandbox.fails("data add text --adopt reads a both --token t", "use a new token");
     sandbox.fails("data add text --adopt reads a", "--replace");
     sandbox.ok("data add text --adopt reads a --replace");
@@ -87,8 +87,8 @@ fn named_files_are_adopted_while_an_unrelated_worker_is_down_and_none_is_left_ou
 #[test]
 fn a_folder_that_is_below_two_roots_is_not_adopted_in_part() {
     let sandbox = cluster_with_own_disks();
-    write(&sandbox, "root-1/reads/a", "a");
-    write(&sandbox, "root-2/reads/b", "b");
+    sandbox.write("root-1/reads/a", "a");
+    sandbox.write("root-2/reads/b", "b");
     sandbox.reconfigure_workers(r#"s|"\([^"]*root-\)[12]"|"\11", "\12"|"#);
     sandbox.fails("data adopt text reads", "by its absolute path");
 }

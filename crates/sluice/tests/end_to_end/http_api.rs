@@ -3,7 +3,6 @@
 use crate::sandbox::{Sandbox, until};
 use serde_json::Value;
 use sluice::local_cluster::Signal;
-use std::fs;
 use std::process::Command;
 
 /// Calls a scheduler, whose certificate curl checks, with a credential if one is named.
@@ -42,7 +41,7 @@ fn json(sandbox: &Sandbox, scheduler: usize, credential: &str, call: &str) -> Va
 /// Three schedulers, and the places of the leader and the two others.
 fn cluster(sandbox: &Sandbox) -> [usize; 3] {
     sandbox.up("--workers 2 --threads 1");
-    fs::write(sandbox.path("words.txt"), "to be or not to be\n".repeat(50_000)).unwrap();
+    sandbox.write("words.txt", "to be or not to be\n".repeat(50_000));
     let leader = sandbox.nodes().schedulers.iter().position(|scheduler| scheduler.leads).unwrap();
     [leader, (leader + 1) % 3, (leader + 2) % 3]
 }

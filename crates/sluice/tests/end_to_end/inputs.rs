@@ -8,7 +8,7 @@ fn a_folder_or_a_list_gives_what_its_files_give() {
     let sandbox = Sandbox::new();
     let expected = sandbox.cohort(2_000_000);
     // The folder also holds the reference, its index and a VCF.
-    fs::write(sandbox.path("cohort/.partial.bam"), "not yet whole").unwrap();
+    sandbox.write("cohort/.partial.bam", "not yet whole");
     let script =
         "ls cohort/*.bam > list && samtools samples -h $(cat list) | grep -v '^#' | cut -f1";
     let samples = sandbox.shell(script);
@@ -31,12 +31,12 @@ fn mistakes_in_folders_and_lists_are_refused() {
     let sandbox = Sandbox::new();
     fs::create_dir_all(sandbox.path("texts/deeper")).unwrap();
     sandbox.fails("run wordcount -o out texts", "holds no file");
-    fs::write(sandbox.path("texts/one"), "word").unwrap();
-    fs::write(sandbox.path("list"), "# Nothing yet.\n\n").unwrap();
+    sandbox.write("texts/one", "word");
+    sandbox.write("list", "# Nothing yet.\n\n");
     sandbox.fails("run wordcount -o out --input-list list", "names no input");
     sandbox.fails("run wordcount -o out --input-list lost", "lost");
 
-    fs::write(sandbox.path("list"), "texts/one\r\n").unwrap();
+    sandbox.write("list", "texts/one\r\n");
     sandbox.fails("run wordcount -o out --input-list list texts", "given twice");
     sandbox.fails("run wordcount -o texts --overwrite --input-list list", "holds texts/one");
     std::os::unix::fs::symlink("gone", sandbox.path("texts/two")).unwrap();

@@ -9,11 +9,6 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-pub fn write(sandbox: &Sandbox, name: &str, content: impl AsRef<[u8]>) {
-    let path = sandbox.path(name);
-    fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, content)).unwrap();
-}
-
 /// Overwrites some bytes of a file, and sets its time of writing back.
 fn tamper(path: &Path, offset: u64, bytes: &[u8]) {
     let file = File::options().write(true).open(path).unwrap();
@@ -28,18 +23,6 @@ fn copy_schedulers(sandbox: &Sandbox, from: &str, to: &str) {
         _ = fs::remove_dir_all(&to);
         assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
     }
-}
-
-pub fn blobs(sandbox: &Sandbox) -> Vec<PathBuf> {
-    let of_worker = |worker| {
-        let folder = format!("cluster/worker-{worker}/blobs");
-        sandbox.names(&folder).into_iter().map(move |name| sandbox.path(&folder).join(name))
-    };
-    (1..=3).flat_map(of_worker).collect()
-}
-
-fn set_aside(sandbox: &Sandbox) -> usize {
-    sandbox.nodes().workers.iter().map(|worker| worker.set_aside_blobs as usize).sum()
 }
 
 /// A cluster whose workers each have a folder of their own, `root-N`, as their only root.
@@ -63,7 +46,7 @@ fn a_jobs_token_is_bound_to_the_content_of_its_data_sets() {
     let sandbox = Sandbox::new();
     sandbox.up("--threads 1 --schedulers 1");
     let replace = |text: &str| {
-        write(&sandbox, "text", text);
+        sandbox.write("text", text);
         sandbox.ok("data put reads text");
     };
     let run = "run wordcount --token nightly -o out --overwrite data:reads";
@@ -82,7 +65,7 @@ fn a_jobs_token_is_bound_to_the_content_of_its_data_sets() {
 fn a_token_is_not_fooled_by_a_file_of_the_same_length_and_time() {
     let sandbox = Sandbox::new();
     sandbox.up("--threads 1 --schedulers 1");
-    write(&sandbox, "text", "old");
+    sandbox.write("text", "old");
     let lines = ["run wordcount --token nightly text", "data put reads --token nightly text"];
     lines.iter().chain(&lines).for_each(|line| drop(sandbox.ok(line)));
     tamper(&sandbox.path("text"), 0, b"new");
@@ -93,15 +76,15 @@ fn a_token_is_not_fooled_by_a_file_of_the_same_length_and_time() {
 fn an_adoptions_token_is_bound_to_its_folder_and_what_was_in_it() {
     let sandbox = Sandbox::new();
     sandbox.up("--threads 1 --schedulers 1");
-    write(&sandbox, "first/text", "old");
-    write(&sandbox, "second/text", "new");
+    sandbox.write("first/text", "old");
+    sandbox.write("second/text", "new");
     let adopt = |folder| format!("data adopt reads --token t {}", sandbox.path(folder).display());
     sandbox.ok(&adopt("first"));
     sandbox.fails(&adopt("second"), "other files");
     sandbox.fails(&adopt("missing"), "other files");
     sandbox.signal("worker-1", Signal::KILL);
     sandbox.ok(&adopt("first"));
-    write(&sandbox, "first/more", "words");
+    sandbox.write("first/more", "words");
     sandbox.fails(&adopt("first"), "other files");
     fs::remove_file(sandbox.path("first/more")).unwrap();
     tamper(&sandbox.path("first/text"), 0, b"new");
@@ -113,14 +96,14 @@ fn rolled_back_schedulers_reuse_no_id_and_destroy_nothing() {
     let sandbox = Sandbox::new();
     sandbox.up("--threads 1");
     let [first, second] = ["aaa ", "bbb "].map(|word| word.repeat(300_000));
-    write(&sandbox, "first", &first);
-    write(&sandbox, "second", &second);
+    sandbox.write("first", &first);
+    sandbox.write("second", &second);
     sandbox.signal("scheduler", Signal::KILL);
     copy_schedulers(&sandbox, "cluster", "older");
     sandbox.restart();
     sandbox.ok("data put first --block-size 100kB first");
     let lost_job = sandbox.ok("run wordcount data:first")["job"].clone();
-    let newer_blobs = blobs(&sandbox);
+    let newer_blobs = sandbox.blobs();
 
     let roll = |to: &str| {
         sandbox.signal("scheduler", Signal::KILL);
@@ -144,29 +127,29 @@ fn rolled_back_schedulers_reuse_no_id_and_destroy_nothing() {
     // Once these are gone, the leader has had its chance to delete the others too.
     sandbox.ok(&format!("data rm job-{job}"));
     sandbox.ok("data rm second");
-    until("the removed blobs are gone", || blobs(&sandbox).len() <= newer_blobs.len());
-    assert_eq!((blobs(&sandbox), set_aside(&sandbox)), (newer_blobs.clone(), newer_blobs.len()));
+    until("the removed blobs are gone", || sandbox.blobs().len() <= newer_blobs.len());
+    assert_eq!((sandbox.blobs(), sandbox.set_aside()), (newer_blobs.clone(), newer_blobs.len()));
 
     roll("newer");
     sandbox.ok("data get first -o recovered");
-    assert!(sandbox.parts("recovered") == first.as_bytes() && set_aside(&sandbox) == 0);
+    assert!(sandbox.parts("recovered") == first.as_bytes() && sandbox.set_aside() == 0);
 
     roll("older");
     sandbox.ok("admin purge");
-    until("they are purged", || blobs(&sandbox).is_empty());
+    until("they are purged", || sandbox.blobs().is_empty());
 }
 
 #[test]
 fn a_data_set_that_was_removed_is_deleted_even_by_a_worker_that_missed_a_cold_start() {
     let sandbox = Sandbox::new();
     sandbox.up("--threads 1 --schedulers 1");
-    write(&sandbox, "text", "word ".repeat(200_000));
+    sandbox.write("text", "word ".repeat(200_000));
     sandbox.ok("data put text --block-size 100kB text");
     sandbox.signal("worker", Signal::KILL);
     sandbox.ok("data rm text");
     sandbox.signal("scheduler", Signal::KILL);
     sandbox.restart();
-    until("its blobs are gone", || blobs(&sandbox).is_empty());
+    until("its blobs are gone", || sandbox.blobs().is_empty());
 }
 
 #[test]
@@ -174,7 +157,7 @@ fn an_intact_blob_with_other_content_is_never_read() {
     let sandbox = Sandbox::new();
     sandbox.up("--threads 1 --schedulers 1");
     let text = "aaa ".repeat(300_000);
-    write(&sandbox, "text", &text);
+    sandbox.write("text", &text);
     sandbox.ok("data put text --block-size 100kB text");
     // Each time, one worker's blobs are replaced by well-formed ones of the same ids and lengths.
     for line in ["data get text -o copy", "run wordcount --split-size 30kB -o out data:text"] {
@@ -198,7 +181,7 @@ fn an_intact_blob_with_other_content_is_never_read() {
 fn files_that_differ_only_in_the_middle_are_not_copies() {
     let sandbox = cluster_with_own_disks();
     for worker in 1..=2 {
-        write(&sandbox, &format!("root-{worker}/reads/text"), "aaa ".repeat(100_000));
+        sandbox.write(&format!("root-{worker}/reads/text"), "aaa ".repeat(100_000));
     }
     tamper(&sandbox.path("root-2/reads/text"), 200_000, b"bbb");
     sandbox.fails("data adopt reads reads", "text differs between");
@@ -208,7 +191,7 @@ fn files_that_differ_only_in_the_middle_are_not_copies() {
 #[test]
 fn an_adopted_file_may_be_touched_but_not_changed() {
     let sandbox = cluster_with_own_disks();
-    write(&sandbox, "root-1/reads/text", "aaa ".repeat(100_000));
+    sandbox.write("root-1/reads/text", "aaa ".repeat(100_000));
     sandbox.ok("data adopt reads reads");
     let path = sandbox.path("root-1/reads/text");
     fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).unwrap();

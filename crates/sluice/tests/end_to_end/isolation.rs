@@ -18,7 +18,7 @@ chmod 0 .
 /// A cluster of two workers with one thread each, whose user is not root.
 fn small_cluster() -> Sandbox {
     let sandbox = Sandbox::unprivileged();
-    fs::write(sandbox.path("line"), "word\n").unwrap();
+    sandbox.write("line", "word\n");
     sandbox.up("--schedulers 1 --workers 2 --threads 1 --allow-stream");
     sandbox
 }
@@ -31,7 +31,7 @@ fn until_nothing_is_left(sandbox: &Sandbox) {
 #[test]
 fn what_a_task_leaves_in_its_folder_is_removed() {
     let sandbox = small_cluster();
-    fs::write(sandbox.path("litter"), LITTER).unwrap();
+    sandbox.write("litter", LITTER);
     for cluster in ["cluster", ""] {
         let job = "stream --file litter --mapper litter --overwrite";
         sandbox.ok(&format!("run {job} --cluster={cluster} -o out line"));
@@ -44,7 +44,7 @@ fn what_a_task_leaves_in_its_folder_is_removed() {
 #[test]
 fn what_a_task_leaves_in_its_folder_does_not_keep_its_worker_from_starting() {
     let sandbox = small_cluster();
-    fs::write(sandbox.path("litter"), format!("{LITTER}sleep 600")).unwrap();
+    sandbox.write("litter", format!("{LITTER}sleep 600"));
     sandbox.ok("submit stream --file litter --mapper litter line");
     let littered = "find cluster -maxdepth 5 -name 'script-*' -perm 0 2>/dev/null || true";
     until("the mapper has littered", || !sandbox.shell(littered).is_empty());
@@ -99,7 +99,7 @@ fn outlast(sandbox: &Sandbox, harmless: &str, endless: &str, has_begun: fn(JobRe
 #[test]
 fn endless_input_holds_up_no_other_job_and_can_be_cancelled() {
     let sandbox = small_cluster();
-    fs::write(sandbox.path("endless.cram"), ENDLESS_CRAM).unwrap();
+    sandbox.write("endless.cram", ENDLESS_CRAM);
     sandbox.shell(
         r"printf '>one\nACGT\n' >reference.fa
         seq 500000 | sed 's/$/\t4\t*\t0\t0\t*\t*\t0\t0\tA\t*/; 1i@HD\tVN:1.6' >harmless.sam

@@ -67,7 +67,7 @@ fn wordcount_and_then_wordcount_of_its_output() {
     text.check(&sandbox.path("words")).unwrap();
 
     sandbox.ok("run wordcount -o again data:job-1");
-    fs::write(sandbox.path("words.tsv"), sandbox.parts("words")).unwrap();
+    sandbox.write("words.tsv", sandbox.parts("words"));
     sandbox.ok("run wordcount --cluster= -o expected words.tsv");
     assert!(sandbox.parts("again") == sandbox.parts("expected"));
 }
@@ -81,7 +81,7 @@ fn kmers() {
             (0..100).map(|_| ['A', 'C', 'G', 'T'][random.random_range(0..4)]).collect();
         format!("@read{number}\n{bases}\n+\n{}\n", "@".repeat(100))
     });
-    fs::write(sandbox.path("reads.fq"), reads.collect::<String>()).unwrap();
+    sandbox.write("reads.fq", reads.collect::<String>());
     sandbox.ok("run kmers -k 9 -o expected reads.fq");
     sandbox.up("--threads 2");
     sandbox.ok("data put reads --block-size 200kB reads.fq");
@@ -104,11 +104,10 @@ fn stream_runs_only_where_it_is_allowed() {
         ),
     ];
     for (name, script) in scripts {
-        fs::write(sandbox.path(name), format!("#!/bin/sh\n{script}\n")).unwrap();
+        sandbox.write(name, format!("#!/bin/sh\n{script}\n"));
         fs::set_permissions(sandbox.path(name), fs::Permissions::from_mode(0o755)).unwrap();
     }
-    fs::write(sandbox.path("numbers"), (1..=30_000).map(|n| format!("{n}\n")).collect::<String>())
-        .unwrap();
+    sandbox.write("numbers", (1..=30_000).map(|n| format!("{n}\n")).collect::<String>());
     let run = "run stream --file map --file sum --mapper ./map --reducer ./sum --split-size 20kB \
                -o sums numbers";
 
@@ -126,7 +125,7 @@ fn stream_runs_only_where_it_is_allowed() {
 #[test]
 fn stream_is_refused_where_no_sandbox_can_be_made() {
     let sandbox = Sandbox::new();
-    fs::write(sandbox.path("text"), "words\n").unwrap();
+    sandbox.write("text", "words\n");
     let without_namespaces = "--unshare-user --disable-userns --dev-bind / /";
     let without_bubblewrap = "--unshare-user --dev-bind / / --ro-bind /dev/null /usr/bin/bwrap";
     for machine in [without_namespaces, without_bubblewrap] {
@@ -147,9 +146,9 @@ fn stream_is_refused_where_no_sandbox_can_be_made() {
 #[test]
 fn stream_ships_a_large_file_to_mappers_and_reducers() {
     let sandbox = Sandbox::new();
-    fs::write(sandbox.path("table"), "x".repeat(3_000_000)).unwrap();
-    fs::write(sandbox.path("line"), "one\n").unwrap();
-    fs::write(sandbox.path("measure"), "#!/bin/sh\ncat\nwc -c < table\n").unwrap();
+    sandbox.write("table", "x".repeat(3_000_000));
+    sandbox.write("line", "one\n");
+    sandbox.write("measure", "#!/bin/sh\ncat\nwc -c < table\n");
     fs::set_permissions(sandbox.path("measure"), fs::Permissions::from_mode(0o755)).unwrap();
     sandbox.up("--threads 1 --allow-stream");
     let job = "stream --file table --file measure --mapper ./measure --reducer ./measure";

@@ -42,7 +42,7 @@ fn restart_without(sandbox: &Sandbox, lost: u64, restarted: u64, meanwhile: impl
 /// Loses the scheduler at this place from the leader, and restarts each of the others in turn.
 fn the_default_cluster_survives_losing(lost_place: usize) {
     let sandbox = Sandbox::new();
-    fs::write(sandbox.path("text"), "word word").unwrap();
+    sandbox.write("text", "word word");
     sandbox.ok("cluster up --dir cluster --workers 2 --threads 1");
     for (round, restarted_place) in (0..5).filter(|place| *place != lost_place).enumerate() {
         let ids = ids_from_the_leader(&sandbox);
@@ -82,7 +82,7 @@ fn any_follower_is_lost_and_any_other_scheduler_restarts() {
 #[test]
 fn a_cluster_of_three_says_whom_it_waits_for_and_the_advice_works() {
     let sandbox = Sandbox::new();
-    fs::write(sandbox.path("text"), "word").unwrap();
+    sandbox.write("text", "word");
     sandbox.up("--schedulers 3 --workers 2 --threads 1");
     sandbox.ok("data put kept text");
     let [_, lost, restarted] = ids_from_the_leader(&sandbox)[..] else { panic!("not three") };

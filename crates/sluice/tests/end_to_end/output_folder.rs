@@ -5,13 +5,13 @@ use crate::sandbox::{Sandbox, VARIANTS};
 use std::fs;
 
 fn is_never_overwritten_unasked(sandbox: &Sandbox) {
-    fs::write(sandbox.path("text"), "to be or not to be").unwrap();
+    sandbox.write("text", "to be or not to be");
     fs::create_dir(sandbox.path("out")).unwrap();
     sandbox.ok("run wordcount -o out text");
     let counts = b"be\t2\nnot\t1\nor\t1\nto\t2\n";
     assert_eq!(sandbox.parts("out"), counts);
 
-    fs::write(sandbox.path("out/precious"), "!").unwrap();
+    sandbox.write("out/precious", "!");
     sandbox.fails("run wordcount -o out text", "--overwrite");
     sandbox.fails("run wordcount -o out --overwrite missing", "missing");
     sandbox.fails("run wordcount -o out --overwrite out/precious", "holds out/precious");

@@ -119,7 +119,7 @@ fn an_owner_shares_and_unshares_and_the_audit_log_outlives_the_leader() {
 #[test]
 fn what_one_analysts_job_makes_of_its_input_does_not_change_anothers_plan() {
     let sandbox = two_analysts();
-    fs::write(sandbox.path("eve/text"), "word\n".repeat(4 << 20)).unwrap();
+    sandbox.write("eve/text", "word\n".repeat(4 << 20));
     let gammas = || {
         [(ADA, "ada"), (EVE, "eve")].map(|(credential, user)| {
             sandbox.ok(&format!("{credential} plan wordcount {user}/text"))["gamma"].clone()

@@ -1,7 +1,6 @@
 //! Progress in the job's own terms.
 
 use crate::sandbox::{Sandbox, VARIANTS};
-use std::fs;
 
 #[test]
 fn waves_are_ranges_of_the_genome_and_stages_have_names() {
@@ -27,6 +26,6 @@ fn a_long_preparation_is_announced() {
     sandbox.shell("mkfifo regions");
     let mut run = sandbox.start(&format!("run {VARIANTS} --regions regions -o out cohort"));
     run.until_it_says("preparing the reference");
-    fs::write(sandbox.path("regions"), "chr1 0 1000\n").unwrap();
+    sandbox.write("regions", "chr1 0 1000\n");
     run.ends_with(0);
 }

@@ -75,7 +75,7 @@ fn a_submitted_job_says_what_it_lacks_and_gets_it_under_a_new_leader_though_the_
     until("the job asks for its reference", || {
         sandbox.status(1).message.is_some_and(|message| message.contains("`sluice wait 1`"))
     });
-    fs::write(sandbox.path("cohort/reference.fa"), ">other\nACGT\n").unwrap();
+    sandbox.write("cohort/reference.fa", ">other\nACGT\n");
     sandbox.signal(&sandbox.leader(), Signal::KILL);
     sandbox.ok("wait 1 -o out");
     assert!(sandbox.vcf("out") == expected);

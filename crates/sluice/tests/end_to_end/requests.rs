@@ -9,7 +9,7 @@ const COUNTS: &[u8] = b"be\t2\nnot\t1\nor\t1\nto\t2\n";
 
 fn cluster_with_text() -> Sandbox {
     let sandbox = Sandbox::new();
-    fs::write(sandbox.path("text"), "to be or not to be").unwrap();
+    sandbox.write("text", "to be or not to be");
     sandbox.up("--threads 1");
     sandbox
 }
@@ -27,18 +27,18 @@ fn a_repeated_submission_is_one_job_even_under_a_new_leader() {
     sandbox.ok("run wordcount --token nightly -o out text");
     assert_eq!(sandbox.parts("out"), COUNTS);
 
-    fs::write(sandbox.path("text"), "another night's text").unwrap();
+    sandbox.write("text", "another night's text");
     sandbox.fails("run wordcount --token nightly -o stale text", "belongs to job 1");
 }
 
 #[test]
 fn an_upload_is_a_repeat_only_with_the_same_token_and_the_same_files() {
     let sandbox = cluster_with_text();
-    fs::write(sandbox.path("other"), "words").unwrap();
+    sandbox.write("other", "words");
     sandbox.ok("data put set --token nightly text other");
     sandbox.ok("data put set --token nightly other text");
     sandbox.fails("data put set --token nightly text", "exists");
-    fs::write(sandbox.path("other"), "sword").unwrap();
+    sandbox.write("other", "sword");
     sandbox.fails("data put set --token nightly text other", "exists");
 }
 
@@ -101,7 +101,7 @@ fn without_a_quorum_a_submission_is_refused_and_a_run_waits() {
 fn an_upload_and_a_download_outlast_a_change_of_leader() {
     let sandbox = cluster_with_text();
     let content: Vec<u8> = (0..5_000_000).map(|_| rand::random()).collect();
-    fs::write(sandbox.path("noise"), &content).unwrap();
+    sandbox.write("noise", &content);
     for line in ["data put noise --block-size 100kB noise", "data get noise -o copy"] {
         // With the workers stopped, the request cannot finish under the first leader.
         sandbox.signal("worker", Signal::STOP);
@@ -133,10 +133,10 @@ fn a_plan_shares_out_all_of_the_input_and_runs_nothing() {
 
     assert_eq!(plan["measured"], false);
     // So small a job times little but its own start.
-    fs::write(sandbox.path("few"), "word\n".repeat(10_000)).unwrap();
+    sandbox.write("few", "word\n".repeat(10_000));
     sandbox.ok("run wordcount few");
     assert_eq!(sandbox.ok("plan wordcount large")["measured"], false);
-    fs::write(sandbox.path("words"), "word ".repeat(1 << 20)).unwrap();
+    sandbox.write("words", "word ".repeat(1 << 20));
     sandbox.ok("run wordcount words");
     assert_eq!(sandbox.ok("plan wordcount large")["measured"], true);
 }

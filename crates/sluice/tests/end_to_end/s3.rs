@@ -35,9 +35,8 @@ impl Server {
             serde_json::json!({ "name": name, "credentials": credentials, "actions": actions })
         };
         let users = [user("analyst", &["Admin"]), user("reader", &["Read", "List"])];
-        fs::create_dir(sandbox.path("s3")).unwrap();
         let config = serde_json::json!({ "identities": users }).to_string();
-        fs::write(sandbox.path("s3/users.json"), config).unwrap();
+        sandbox.write("s3/users.json", config);
         let services = ["master", "volume", "filer", "s3"];
         let flags =
             services.iter().flat_map(|it| [format!("{it}.port"), format!("{it}.port.grpc")]);
@@ -101,7 +100,7 @@ fn a_job_reads_and_writes_s3_and_tells_no_secrets() {
     let mut sandbox = Sandbox::new();
     let _server = Server::start(&mut sandbox);
     // So many rows that the upload has several chunks.
-    fs::write(sandbox.path("noise.py"), NOISE).unwrap();
+    sandbox.write("noise.py", NOISE);
     sandbox.shell("mkdir cohort; cd cohort; python3 ../noise.py");
     let dense = "--min-alt-reads 1";
     sandbox.ok(&format!("run {VARIANTS} {dense} -o dense cohort/*.sam"));

@@ -126,7 +126,7 @@ fn with_records_longer_than_a_block_and_its_margins() {
     let sandbox = Sandbox::new();
     let words =
         (0..12).map(|line| format!("{} short\n", ["x", "y", "z"][line % 3].repeat(700_000)));
-    fs::write(sandbox.path("long.txt"), words.collect::<String>()).unwrap();
+    sandbox.write("long.txt", words.collect::<String>());
     sandbox.up("--workers 5 --threads 2");
     sandbox.ok("data put long --block-size 100kB long.txt");
     let status = sandbox.ok("run wordcount -o words data:long");

@@ -2,19 +2,17 @@
 //! verdict here depends on the machine's speed. The simulator's tests have those that do.
 
 use crate::sandbox::{Sandbox, until};
-use std::fs;
 
 /// Submits a `stream` job over twenty files of numbers, and waits for its verdict.
 fn is_found_to_be(limit: &str, mapper: &str, reducer: &str) {
     let sandbox = Sandbox::new();
     sandbox.up("--workers 4 --threads 1 --schedulers 1 --allow-stream");
-    fs::create_dir(sandbox.path("input")).unwrap();
     for file in 0..20 {
         let numbers: String = (0..20_000).map(|line| format!("{}\n", line * 20 + file)).collect();
-        fs::write(sandbox.path(&format!("input/{file}.txt")), numbers).unwrap();
+        sandbox.write(&format!("input/{file}.txt"), numbers);
     }
-    fs::write(sandbox.path("map"), format!("#!/bin/sh\n{mapper}\n")).unwrap();
-    fs::write(sandbox.path("reduce"), format!("#!/bin/sh\n{reducer}\n")).unwrap();
+    sandbox.write("map", format!("#!/bin/sh\n{mapper}\n"));
+    sandbox.write("reduce", format!("#!/bin/sh\n{reducer}\n"));
     let scripts = "--file map --file reduce --mapper map --reducer reduce";
     sandbox.ok(&format!("submit stream {scripts} --reducers 4 --split-size 70kB input/*.txt"));
     until(&format!("the job is limited by {limit}"), || {

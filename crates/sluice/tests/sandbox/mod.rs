@@ -53,6 +53,19 @@ impl Sandbox {
         self.nodes().bytes.get(&purpose).copied().unwrap_or(0)
     }
 
+    /// The files of all blobs on the first three workers.
+    pub fn blobs(&self) -> Vec<PathBuf> {
+        let of_worker = |worker| {
+            let folder = format!("cluster/worker-{worker}/blobs");
+            self.names(&folder).into_iter().map(move |name| self.path(&folder).join(name))
+        };
+        (1..=3).flat_map(of_worker).collect()
+    }
+
+    pub fn set_aside(&self) -> usize {
+        self.nodes().workers.iter().map(|worker| worker.set_aside_blobs as usize).sum()
+    }
+
     /// Restarts the workers, with their settings changed by a `sed` script.
     pub fn reconfigure_workers(&self, edit: &str) {
         self.signal("worker", Signal::KILL);

@@ -171,18 +171,9 @@ fn line_after(part: PartBytes<'_>, offset: u64) -> io::Result<Option<Mark>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::output::format::tests::Counted;
     use rand::{Rng, SeedableRng, rngs::StdRng};
-    use sluice_mapreduce::ReadAt;
     use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-
-    struct Counted(Vec<u8>, AtomicU64);
-
-    impl ReadAt for Counted {
-        fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
-            let read = self.0.read_at(offset, buffer);
-            read.inspect(|bytes| _ = self.1.fetch_add(*bytes as u64, Relaxed))
-        }
-    }
 
     #[test]
     fn bisection_finds_what_a_scan_would_and_reads_far_less() {

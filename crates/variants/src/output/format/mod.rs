@@ -97,4 +97,4 @@ impl OutputFormat for Format {
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

@@ -100,7 +100,8 @@ fn a_wide_part_of_several_blocks_is_rendered_and_indexed_alike_on_any_threads() 
     assert!(index(rendered(Format::Vcf, &alone.0).1) == index(alone.1));
 }
 
-struct Counted(Vec<u8>, AtomicU64);
+/// A file in memory that counts the bytes that are read of it.
+pub struct Counted(pub Vec<u8>, pub AtomicU64);
 
 impl ReadAt for Counted {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> sluice_mapreduce::Result<usize> {
