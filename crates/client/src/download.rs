@@ -8,7 +8,7 @@ use crate::call::{Deadline, Observer};
 use crate::error::{Error, Result, at};
 use crate::requests::done;
 use crate::{Client, Notice};
-use sluice_exchange::{Incoming, ItemStore, Outgoing};
+use sluice_exchange::{Incoming, ItemStore};
 use sluice_mapreduce::disk;
 use sluice_protocol::{
     BlobId, ContentHash, ContentHasher, DataFile, Dataset, Failure, Item, Location, Request,
@@ -161,10 +161,6 @@ impl Download {
 struct DownloadItems(Arc<Download>);
 
 impl ItemStore for DownloadItems {
-    fn read(&self, _: &Item) -> std::result::Result<Box<dyn Outgoing>, Failure> {
-        Err(Failure::Fatal("this client offers nothing".into()))
-    }
-
     fn write(&self, item: &Item) -> std::result::Result<Box<dyn Incoming>, Failure> {
         let unwanted = || {
             self.0

@@ -5,7 +5,7 @@ use crate::error::{Error, Result, at};
 use crate::requests::done;
 use crate::{Client, Notice};
 use rayon::prelude::*;
-use sluice_exchange::{Incoming, ItemStore, Outgoing};
+use sluice_exchange::{Incoming, ItemStore};
 use sluice_mapreduce::{OutputFormat, PartFile, catching_panics, disk};
 use sluice_protocol::*;
 use sluice_storage::{Exporter, RenderingKey, Renderings, Writer};
@@ -252,10 +252,6 @@ impl Results {
 }
 
 impl ItemStore for Results {
-    fn read(&self, _: &Item) -> sluice_mapreduce::Result<Box<dyn Outgoing>> {
-        Err(Failure::Fatal("this client offers nothing".into()))
-    }
-
     fn write(&self, item: &Item) -> sluice_mapreduce::Result<Box<dyn Incoming>> {
         let task = self.state().awaited.iter().find(|(it, _)| it == item).map(|(_, task)| *task);
         let (Some(task), &Item::Blob { hash, .. }) = (task, item) else {

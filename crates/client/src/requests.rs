@@ -56,8 +56,7 @@ impl Client {
         let Program { kind, revision, .. } = &spec.program;
         let program = Program { revision: *revision, ..Program::new(kind, "") };
         let spec = JobSpec { program, ..spec.clone() };
-        let reply = self.call(Request::Plan(spec), Deadline::SinceStart).await?;
-        expect!(reply, Reply::Forecast(plan) => plan)
+        expect!(self.ask(Request::Plan(spec)).await?, Reply::Forecast(plan) => plan)
     }
 
     /// Where a job stands.
@@ -128,24 +127,22 @@ impl Client {
 
     /// Every job that the cluster remembers, oldest first.
     pub async fn jobs(&mut self) -> Result<Vec<JobStatus>> {
-        expect!(self.call(Request::Jobs, Deadline::SinceStart).await?, Reply::Jobs(jobs) => jobs)
+        expect!(self.ask(Request::Jobs).await?, Reply::Jobs(jobs) => jobs)
     }
 
     /// The workers and the slots.
     pub async fn cluster(&mut self) -> Result<ClusterStatus> {
-        let reply = self.call(Request::Cluster, Deadline::SinceStart).await?;
-        expect!(reply, Reply::Cluster(status) => status)
+        expect!(self.ask(Request::Cluster).await?, Reply::Cluster(status) => status)
     }
 
     /// The catalog.
     pub async fn datasets(&mut self) -> Result<Vec<DatasetSummary>> {
-        let reply = self.call(Request::Datasets, Deadline::SinceStart).await?;
-        expect!(reply, Reply::Datasets(all) => all)
+        expect!(self.ask(Request::Datasets).await?, Reply::Datasets(all) => all)
     }
 
     /// One data set and, if it is a job's output, the program that made it.
     pub async fn dataset(&mut self, name: &str) -> Result<(Dataset, Option<Program>)> {
-        let reply = self.call(Request::Dataset(name.into()), Deadline::SinceStart).await?;
+        let reply = self.ask(Request::Dataset(name.into())).await?;
         expect!(reply, Reply::Dataset(dataset, program) => (dataset, program))
     }
 
@@ -182,7 +179,7 @@ impl Client {
     /// Deletes a data set. Adopted files stay where they are.
     pub async fn remove(&mut self, name: &str) -> Result<()> {
         let existed = self.has(name).await?;
-        match self.call(Request::Remove(name.into()), Deadline::SinceStart).await {
+        match self.ask(Request::Remove(name.into())).await {
             // If the answer to the first try was lost, the second finds nothing to remove.
             Err(Error::Refused(refusal)) if existed => match self.has(name).await {
                 Ok(true) => Err(refusal.into()),
@@ -229,13 +226,13 @@ impl Client {
 
     /// Changes a setting of the running cluster.
     pub async fn configure(&mut self, setting: Setting) -> Result<()> {
-        done(self.call(Request::Configure(setting), Deadline::SinceStart).await?)
+        done(self.ask(Request::Configure(setting)).await?)
     }
 
     /// Deletes the blobs that are [set aside](WorkerStatus::set_aside_blobs) on the workers that
     /// are up.
     pub async fn purge(&mut self) -> Result<()> {
-        done(self.call(Request::Purge, Deadline::SinceStart).await?)
+        done(self.ask(Request::Purge).await?)
     }
 
     /// A backup of the schedulers' metadata, as the content of a file for `--restore`.

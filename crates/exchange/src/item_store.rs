@@ -5,8 +5,10 @@ use sluice_protocol::{Failure, Item};
 
 /// A node's items.
 pub trait ItemStore: Send + Sync + 'static {
-    /// Opens an item for sending.
-    fn read(&self, item: &Item) -> Result<Box<dyn Outgoing>, Failure>;
+    /// Opens an item for sending. By default the node only receives.
+    fn read(&self, _item: &Item) -> Result<Box<dyn Outgoing>, Failure> {
+        Err(Failure::Fatal("this client offers nothing".into()))
+    }
 
     /// Makes room for an item. A few of one transfer may be open at once.
     fn write(&self, item: &Item) -> Result<Box<dyn Incoming>, Failure>;

@@ -2,7 +2,7 @@
 
 use crate::scenario::Scenario;
 use sluice_client::{Client, Contact};
-use sluice_exchange::{Exchange, Incoming, ItemStore, Outgoing};
+use sluice_exchange::{Exchange, Incoming, ItemStore};
 use sluice_protocol::*;
 use sluice_wire::{Dialer, Security, now};
 use std::sync::Arc;
@@ -65,10 +65,6 @@ async fn download_and_lie() {
 struct Discard;
 
 impl ItemStore for Discard {
-    fn read(&self, _: &Item) -> Result<Box<dyn Outgoing>, Failure> {
-        unreachable!("this client only downloads")
-    }
-
     fn write(&self, _: &Item) -> Result<Box<dyn Incoming>, Failure> {
         Ok(Box::new(Discard))
     }
