@@ -138,9 +138,7 @@ fn it_needs_no_root() {
             return skip("this host allows no user namespaces");
         }
         // Copied by another process, as a file that this one has open for writing cannot be run.
-        assert!(
-            Command::new("cp").arg(SLUICE_LAB).arg(programs.path()).status().unwrap().success()
-        );
+        sluice_testing::printed_by(Command::new("cp").arg(SLUICE_LAB).arg(programs.path()));
         for folder in [programs.path(), site.dir.path()] {
             fs::set_permissions(folder, fs::Permissions::from_mode(0o777)).unwrap();
         }
@@ -169,9 +167,8 @@ fn a_folder_with_a_space_will_do_and_every_command_takes_json() {
         "fault heal --json",
         "down --json",
     ];
-    for output in lines.map(|words| site.lab(words).output().unwrap()) {
-        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap();
+    for words in lines {
+        serde_json::from_str::<serde_json::Value>(&said(site.lab(words))).unwrap();
     }
 }
 

@@ -2,7 +2,6 @@
 
 use crate::sandbox::{Sandbox, until};
 use sluice::local_cluster::Signal;
-use std::fs;
 use std::process::{Command, Stdio};
 
 #[test]
@@ -76,7 +75,7 @@ fn a_drained_worker_can_go_without_costing_a_copy() {
 #[test]
 fn an_adoption_waits_for_a_worker_that_this_leader_has_never_seen() {
     let sandbox = Sandbox::new();
-    fs::create_dir(sandbox.path("texts")).and_then(|()| sandbox.write("texts/one", "word"));
+    sandbox.write("texts/one", "word");
     sandbox.up("--threads 1");
     // Its commit follows those that name the workers.
     sandbox.ok("admin slots 7");

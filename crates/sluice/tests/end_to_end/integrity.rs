@@ -6,7 +6,7 @@ use sluice::local_cluster::Signal;
 use sluice_store::checked;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 
 /// Overwrites some bytes of a file, and sets its time of writing back.

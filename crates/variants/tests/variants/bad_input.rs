@@ -1,7 +1,9 @@
 //! Bad input fails the job with a message that names the file, the place and what to do.
 
 use crate::awkward::Awkward;
-use crate::bench::{SMALL_HEADER, SMALL_REFERENCE, assert_mentions, bench, blocks, sam_lines};
+use crate::bench::{
+    SMALL_HEADER, SMALL_REFERENCE, assert_mentions, bench, blocks, sam_lines, small_sam,
+};
 use sluice_mapreduce::{Failure, LocalOptions, Workspace, run_locally};
 
 const READ: &str = "0 one 1 4M ACGT IIII XZ:Z:text";
@@ -16,18 +18,18 @@ fn files_that_are_missing_empty_foreign_or_doubled_are_refused() {
     bench.shell(
         "bgzip < ref.fa > bgzip.bam; bgzip < empty.bam > marker.bam; ln -s good.bam link.bam",
     );
-    assert_mentions(&bench.refusal("", &["good.bam", "missing.bam"]), &["missing.bam"]);
-    assert_mentions(&bench.refusal("", &["good.bam", "empty.bam"]), &["empty.bam", "is empty"]);
-    assert_mentions(&bench.refusal("", &["good.bam", "link.bam"]), &["link.bam", "twice"]);
+    bench.refuses("", &["good.bam", "missing.bam"], &["missing.bam"]);
+    bench.refuses("", &["good.bam", "empty.bam"], &["empty.bam", "is empty"]);
+    bench.refuses("", &["good.bam", "link.bam"], &["link.bam", "twice"]);
     for foreign in ["fastq.bam", "gzip.bam", "bgzip.bam", "marker.bam", "ref.fa"] {
-        assert_mentions(&bench.refusal("", &[foreign]), &[foreign, "not a BAM"]);
+        bench.refuses("", &[foreign], &[foreign, "not a BAM"]);
     }
 }
 
 #[test]
 fn a_bad_header_or_end_in_the_last_file_is_found_before_any_split_is_mapped() {
     let bench = bench!();
-    bench.write("good.sam", SMALL_HEADER.to_owned() + &sam_lines(&[READ]));
+    bench.write("good.sam", small_sam(&[READ]));
     bench.shell(
         "for format in sam bam cram; do samtools view -h -T ref.fa -O $format good.sam | \
          head -c -1 > cut.$format; done; \
@@ -45,15 +47,12 @@ fn a_bad_header_or_end_in_the_last_file_is_found_before_any_split_is_mapped() {
 #[test]
 fn a_file_cut_anywhere_is_truncated() {
     let mut bench = bench!();
-    bench.bam("whole.bam", &(SMALL_HEADER.to_owned() + &sam_lines(&[READ; 3])));
+    bench.bam("whole.bam", &small_sam(&[READ; 3]));
     let whole = bench.read("whole.bam");
     for length in 4..whole.len() {
         bench.write("cut.bam", &whole[..length]);
         bench.split_bytes = [None, Some(50)][length % 2];
-        assert_mentions(
-            &bench.refusal("", &["cut.bam"]),
-            &["cut.bam", "byte ", "truncated", "restore"],
-        );
+        bench.refuses("", &["cut.bam"], &["cut.bam", "byte ", "truncated", "restore"]);
     }
 }
 
@@ -78,7 +77,7 @@ fn a_flipped_bit_is_found_whichever_split_it_is_in() {
 fn records_that_contradict_themselves_are_refused_even_if_a_filter_would_drop_them() {
     let bench = bench!();
     bench.bam("bare.bam", SMALL_HEADER);
-    bench.bam("s.bam", &(SMALL_HEADER.to_owned() + &sam_lines(&[READ])));
+    bench.bam("s.bam", &small_sam(&[READ]));
     let (record, good) = (bench.inflate("bare.bam").len(), bench.inflate("s.bam"));
     let damages: [(usize, &[u8], &str); 11] = [
         (0, &[10], "longer than the record"),
@@ -98,10 +97,7 @@ fn records_that_contradict_themselves_are_refused_even_if_a_filter_would_drop_th
         data[record + offset..][..bytes.len()].copy_from_slice(bytes);
         bench.write("s.bam", blocks(&data, 1, || 60_000));
         for options in ["", "--min-mapq 99"] {
-            assert_mentions(
-                &bench.refusal(options, &["s.bam"]),
-                &["s.bam", "block at byte 0", complaint],
-            );
+            bench.refuses(options, &["s.bam"], &["s.bam", "block at byte 0", complaint]);
         }
     }
 }
@@ -120,10 +116,7 @@ fn a_contig_must_match_the_reference_only_if_reads_are_on_it() {
         bench.bam("s.bam", &(header.clone() + &sam_lines(&["0 two 1 1M A I"])));
         bench.run("", &["s.bam"]).unwrap();
         bench.bam("s.bam", &(header + &sam_lines(&[&format!("0 {contig} 1 1M A I")])));
-        assert_mentions(
-            &bench.refusal("", &["s.bam"]),
-            &["s.bam", "read r", contig, complaint, "--reference"],
-        );
+        bench.refuses("", &["s.bam"], &["s.bam", "read r", contig, complaint, "--reference"]);
     }
     bench.write("ref.fa", SMALL_REFERENCE.to_lowercase());
     bench
@@ -165,7 +158,7 @@ fn a_bad_reference_is_refused_at_the_client() {
 #[test]
 fn a_worker_whose_reference_differs_by_one_base_refuses_to_count() {
     let bench = bench!();
-    bench.bam("s.bam", &(SMALL_HEADER.to_owned() + &sam_lines(&[READ])));
+    bench.bam("s.bam", &small_sam(&[READ]));
     let job = bench
         .job_after("", &[], || bench.write("ref.fa", SMALL_REFERENCE.replacen('A', "C", 1)))
         .unwrap();
@@ -178,7 +171,7 @@ fn a_worker_whose_reference_differs_by_one_base_refuses_to_count() {
 #[test]
 fn a_reference_outside_the_roots_is_refused() {
     let (bench, elsewhere) = (bench!(), bench!());
-    bench.bam("s.bam", &(SMALL_HEADER.to_owned() + &sam_lines(&[READ])));
+    bench.bam("s.bam", &small_sam(&[READ]));
     bench.shell(&format!("ln -sf {} ref.fa", elsewhere.path("ref.fa").display()));
-    assert_mentions(&bench.refusal("", &["s.bam"]), &["ref.fa", "roots"]);
+    bench.refuses("", &["s.bam"], &["ref.fa", "roots"]);
 }

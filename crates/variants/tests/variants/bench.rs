@@ -160,9 +160,11 @@ impl Bench {
         Ok(Output { vcf, accumulators: output.accumulators })
     }
 
-    /// The message of a run that must fail.
-    pub fn refusal(&self, options: &str, files: &[&str]) -> String {
-        self.run(options, files).err().expect("the job should have failed").to_string()
+    /// Checks that a run fails with a message that has all of these words.
+    #[track_caller]
+    pub fn refuses(&self, options: &str, files: &[&str], words: &[&str]) {
+        let failure = self.run(options, files).err().expect("the job should have failed");
+        assert_mentions(&failure.to_string(), words);
     }
 }
 
@@ -184,6 +186,11 @@ pub fn sam_lines(reads: &[&str]) -> String {
             + "\n"
     };
     reads.iter().map(line).collect()
+}
+
+/// A SAM file of [such reads](sam_lines) on the small reference.
+pub fn small_sam(reads: &[&str]) -> String {
+    SMALL_HEADER.to_owned() + &sam_lines(reads)
 }
 
 /// One BGZF block. At level 0 it holds `data` as it is.

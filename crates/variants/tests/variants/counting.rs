@@ -1,7 +1,7 @@
 //! The rules of `docs/counting.md`.
 
 use crate::awkward::Awkward;
-use crate::bench::{SMALL_HEADER, assert_same_lines, bench, blocks, sam_lines};
+use crate::bench::{SMALL_HEADER, assert_same_lines, bench, blocks, sam_lines, small_sam};
 use crate::mpileup::{DEFAULTS, Rules, check};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use sluice_cohort::{Cohort, Shape};
@@ -152,7 +152,7 @@ fn one_base_supports_an_snv_and_only_the_indel_directly_after_it() {
         "0 one 1 2M1I * *",
         "0 one 2 1I1M GC *",
     ];
-    bench.bam("s.bam", &(SMALL_HEADER.to_owned() + &sam_lines(&reads)));
+    bench.bam("s.bam", &small_sam(&reads));
     let rows = bench.run("--min-alt-reads 1 --min-baseq 0", &["s.bam"]).unwrap().rows();
     let expected = [
         "one 2 C CG 4:1,1:1,1:0,0",
@@ -172,8 +172,8 @@ fn long_indels_add_up_over_splits_and_meet_the_same_thresholds() {
         "0 one 1 1M35D1M AA *",
         "0 one 1 2M AC *",
     ];
-    bench.write("s.sam", SMALL_HEADER.to_owned() + &sam_lines(&reads).repeat(2));
-    bench.write("s2.sam", SMALL_HEADER.to_owned() + &sam_lines(&reads[1..]));
+    bench.write("s.sam", small_sam(&reads).repeat(2));
+    bench.write("s2.sam", small_sam(&reads[1..]));
     bench.split_bytes = Some(40);
     let rows = |options| bench.run(options, &["s.sam", "s2.sam"]).unwrap().rows();
     let insertion = "one 1 A AGGGGG 8:2,4:2,2:0,2 3:1,1:1,0:0,1";
@@ -186,10 +186,7 @@ fn long_indels_add_up_over_splits_and_meet_the_same_thresholds() {
 #[test]
 fn a_read_that_is_only_a_gap_adds_only_depth() {
     let bench = bench!();
-    bench.bam(
-        "s.bam",
-        &(SMALL_HEADER.to_owned() + &sam_lines(&["0 one 1 3N * *", "0 one 2 1M T *"])),
-    );
+    bench.bam("s.bam", &small_sam(&["0 one 1 3N * *", "0 one 2 1M T *"]));
     assert_eq!(
         bench.run("--min-alt-reads 1 --min-baseq 0", &["s.bam"]).unwrap().rows(),
         ["one 2 C T 2:0,1:0,1:0,0"]
@@ -233,7 +230,7 @@ fn the_report_says_what_each_filter_dropped() {
 #[test]
 fn any_layout_of_the_reference_will_do_and_a_stale_index_is_ignored() {
     let bench = bench!();
-    bench.bam("s.bam", &(SMALL_HEADER.to_owned() + &sam_lines(&["0 two 19 1M3D1M TA *"])));
+    bench.bam("s.bam", &small_sam(&["0 two 19 1M3D1M TA *"]));
     bench.shell("samtools faidx ref.fa");
     let layouts = [
         "cat",
@@ -257,7 +254,7 @@ fn reads_that_run_far_past_their_contig_count_as_in_samtools() {
         "16 one 3 4M1100000N4M1I2M GGGGAAAAAAA *",
         "0 one 38 4M70000D2M1030000D4M AAAAGGCCCC *",
     ];
-    bench.bam("s.bam", &(SMALL_HEADER.to_owned() + &sam_lines(&reads)));
+    bench.bam("s.bam", &small_sam(&reads));
     check(&bench, Rules { min_alt_reads: 1, ..DEFAULTS }, &["s.bam"]);
     let found = bench.shell("bcftools query -r one:1000000 -f '%POS ' out/variants.vcf.gz");
     assert_eq!(found, "4 70043 ");

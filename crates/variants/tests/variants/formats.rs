@@ -1,7 +1,7 @@
 //! SAM and CRAM in, and Parquet out.
 
 use crate::awkward::{Awkward, write_cram};
-use crate::bench::{SMALL_HEADER, assert_mentions, assert_same_lines, available, bench, sam_lines};
+use crate::bench::{SMALL_HEADER, assert_same_lines, available, bench, sam_lines, small_sam};
 use crate::mpileup::{DEFAULTS, Rules, check};
 use crate::splitting::Metered;
 use sluice_cohort::{Cohort, Platform, Shape};
@@ -28,7 +28,7 @@ fn sam_counts_as_in_samtools_at_any_split_size() {
 #[test]
 fn every_byte_of_a_sam_file_is_a_boundary() {
     let mut bench = bench!();
-    bench.write("s.sam", SMALL_HEADER.to_owned() + &sam_lines(&["0 one 1 1M C I"; 3]));
+    bench.write("s.sam", small_sam(&["0 one 1 1M C I"; 3]));
     bench.split_bytes = Some(1);
     assert_eq!(bench.run("", &["s.sam"]).unwrap().rows(), ["one 1 A C 3:0,3:0,3:0,0"]);
 }
@@ -50,7 +50,7 @@ fn bad_sam_is_refused() {
     ];
     for (line, complaint) in cases {
         bench.write("s.sam", SMALL_HEADER.to_owned() + &line);
-        assert_mentions(&bench.refusal("", &["s.sam"]), &["s.sam", "byte ", complaint]);
+        bench.refuses("", &["s.sam"], &["s.sam", "byte ", complaint]);
     }
 }
 
@@ -117,20 +117,20 @@ fn a_slice_larger_than_one_threads_memory_is_read_however_many_threads_there_are
     let mut bench = bench!();
     let (bases, qualities) = ("C".repeat(1_000_000), "I".repeat(1_000_000));
     let read = format!("0 one 1 1M999999S {bases} {qualities}");
-    bench.write("s.sam", SMALL_HEADER.to_owned() + &sam_lines(&[read.as_str(); 20]));
+    bench.write("s.sam", small_sam(&[read.as_str(); 20]));
     bench.shell("samtools view -T ref.fa -O cram,bases_per_slice=99000000 -o s.cram s.sam");
     bench.memory_bytes = 64 << 20;
     let rows = bench.run("", &["s.cram"]).unwrap().rows();
     assert_eq!(rows, ["one 1 A C 20:0,20:0,20:0,0"]);
     bench.memory_bytes = 32 << 20;
-    assert_mentions(&bench.refusal("", &["s.cram"]), &["s.cram", "raise --memory"]);
+    bench.refuses("", &["s.cram"], &["s.cram", "raise --memory"]);
 }
 
 #[test]
 fn a_split_inside_a_huge_container_does_not_scan_to_its_end() {
     let mut bench = bench!();
     let read = format!("0 one 1 1M999999S {} {}", "C".repeat(1_000_000), "I".repeat(1_000_000));
-    bench.write("s.sam", SMALL_HEADER.to_owned() + &sam_lines(&[read.as_str(); 4]));
+    bench.write("s.sam", small_sam(&[read.as_str(); 4]));
     bench.shell("samtools view -T ref.fa -O cram,level=0,bases_per_slice=99000000 -o s.cram s.sam");
     let (file, job) = (Metered::new(bench.read("s.cram")), bench.job("").unwrap());
     let outcome = file.map(&bench, &*job, "s.cram", 100_000..200_000, None);
@@ -142,10 +142,7 @@ fn a_split_inside_a_huge_container_does_not_scan_to_its_end() {
 #[test]
 fn a_read_in_cram_may_run_past_its_contig() {
     let bench = bench!();
-    bench.write(
-        "s.sam",
-        SMALL_HEADER.to_owned() + &sam_lines(&["0 one 1 1M A I", "0 one 39 4M GTNC IIII"]),
-    );
+    bench.write("s.sam", small_sam(&["0 one 1 1M A I", "0 one 39 4M GTNC IIII"]));
     bench.shell("samtools view -C -T ref.fa -o s.cram s.sam");
     assert_eq!(
         bench.run("--min-alt-reads 1", &["s.cram"]).unwrap().rows(),
@@ -158,22 +155,19 @@ fn bad_cram_is_refused() {
     let mut bench = bench!();
     bench.write("s.sam", Awkward::new(&bench, 60).sam(600));
     write_cram(&bench, "sort", "version=2.1");
-    assert_mentions(&bench.refusal("", &["s.cram"]), &["s.cram", "version 3"]);
+    bench.refuses("", &["s.cram"], &["s.cram", "version 3"]);
 
     write_cram(&bench, "sort", "seqs_per_slice=100");
     let whole = bench.read("s.cram");
     bench.split_bytes = Some(4000);
     for at in (2000..whole.len() - 40).step_by(whole.len() / 50) {
         bench.write("cut.cram", &whole[..at]);
-        assert_mentions(&bench.refusal("", &["cut.cram"]), &["cut.cram", "byte ", "truncated"]);
+        bench.refuses("", &["cut.cram"], &["cut.cram", "byte ", "truncated"]);
         bench.write("flipped.cram", [&whole[..at], &[whole[at] ^ 4], &whole[at + 1..]].concat());
-        assert_mentions(
-            &bench.refusal("", &["flipped.cram"]),
-            &["flipped.cram", "byte ", "corrupt"],
-        );
+        bench.refuses("", &["flipped.cram"], &["flipped.cram", "byte ", "corrupt"]);
     }
     bench.shell("sed -i 9y/ACGT/CGTA/ ref.fa");
-    assert_mentions(&bench.refusal("", &["s.cram"]), &["s.cram", "M5", "--reference"]);
+    bench.refuses("", &["s.cram"], &["s.cram", "M5", "--reference"]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! `--genotypes`: the model, its agreement with the truth, and the tools that read the result.
 
 use crate::awkward::Awkward;
-use crate::bench::{Bench, assert_mentions, assert_same_lines, available, bench, sam_lines};
+use crate::bench::{Bench, assert_same_lines, available, bench, sam_lines};
 use sluice_cohort::{Cohort, Shape};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -108,7 +108,7 @@ fn terse_cells_lose_only_what_their_depth_implies_and_are_still_read() {
         assert_ne!(whole, terse);
         assert_same_lines(terse.lines().map(String::from), expected);
     }
-    assert_mentions(&bench.refusal("--terse --format parquet", &[]), &["--terse", "VCF"]);
+    bench.refuses("--terse --format parquet", &[], &["--terse", "VCF"]);
 }
 
 /// Writes samples `a` to `d`. At each of the places they have 7 reads with a `C` and 3 with an `A`.
@@ -177,7 +177,7 @@ fn a_haploid_sample_has_the_likelihoods_of_the_two_homozygotes() {
         ("--ploidy-file", "Y 1 5 M 1", ["bad", "no contig Y"]),
     ] {
         bench.write("bad", text);
-        assert_mentions(&bench.refusal(&format!("--genotypes {option} @bad"), &files), &words);
+        bench.refuses(&format!("--genotypes {option} @bad"), &files, &words);
     }
 }
 
@@ -192,7 +192,7 @@ fn assert_tools_read_genotypes(bench: &Bench) {
         );
         assert_same_lines(found.lines(), expected.lines());
     }
-    if available(&format!("ls '{SGKIT}/installed'")) {
+    if available(&format!("'{SGKIT}/bin/python' -c 'import bio2zarr, sgkit'")) {
         let found = bench.shell(&format!(
             r#"'{SGKIT}/bin/python' -m bio2zarr vcf2zarr convert out/variants.vcf.gz out.vcz >&2
                '{SGKIT}/bin/python' -c 'import sgkit

@@ -1,7 +1,7 @@
 //! Spliced reads, the threshold over the cohort, flags by name, and the options in the header.
 
 use crate::awkward::Awkward;
-use crate::bench::{SMALL_HEADER, SMALL_REFERENCE, assert_same_lines, bench, sam_lines};
+use crate::bench::{SMALL_HEADER, SMALL_REFERENCE, assert_same_lines, bench, sam_lines, small_sam};
 use crate::mpileup::{DEFAULTS, Rules, check};
 
 #[test]
@@ -76,7 +76,7 @@ fn the_header_depends_on_what_files_hold_and_not_on_where_they_lie() {
         bench.write("ref.fa", reference);
         bench.write("r.bed", regions);
         bench.write("sites.vcf", sites);
-        bench.bam("s.bam", &(SMALL_HEADER.to_owned() + &sam_lines(&["0 one 1 1M C I"])));
+        bench.bam("s.bam", &small_sam(&["0 one 1 1M C I"]));
         bench.run("--regions @r.bed --sites @sites.vcf", &["s.bam"]).unwrap();
         Some(bench.shell("bcftools view -h --no-version out/variants.vcf.gz"))
     };
@@ -109,7 +109,7 @@ fn a_long_indel_is_not_measured_against_the_depth_of_another_sample() {
 fn reads_that_are_exactly_the_fraction_are_enough() {
     let bench = bench!();
     let reads = [vec!["0 one 1 1M C *"; 7], vec!["0 one 1 1M A *"; 18]].concat();
-    bench.write("s.sam", SMALL_HEADER.to_owned() + &sam_lines(&reads));
+    bench.write("s.sam", small_sam(&reads));
     let cohort = "--min-alt-reads 99 --min-cohort-alt-reads 1 --min-cohort-alt-fraction";
     for option in ["--min-alt-fraction", cohort] {
         let rows =

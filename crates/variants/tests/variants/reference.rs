@@ -1,6 +1,6 @@
 //! The packed reference that a machine keeps from one job to the next.
 
-use crate::bench::{Bench, assert_mentions, bench};
+use crate::bench::{Bench, bench};
 use sluice_cohort::{Assay, Cohort, Human};
 use sluice_mapreduce::Cache;
 use std::fs::File;
@@ -32,7 +32,7 @@ fn a_reference_that_changes_but_keeps_its_length_and_time_gives_no_old_answer() 
     let modified = fasta.metadata().unwrap().modified().unwrap();
     fasta.write_all_at(b"N", 10).unwrap();
     fasta.set_modified(modified).unwrap();
-    assert_mentions(&bench.refusal("", &["s.bam"]), &["chr1", "M5"]);
+    bench.refuses("", &["s.bam"], &["chr1", "M5"]);
 }
 
 #[test]
@@ -63,6 +63,6 @@ fn a_sparse_cram_is_checked_by_its_m5_or_else_by_its_slices() {
         cohort.truth.check(&bench.path("out/variants.vcf.gz")).unwrap();
     }
     bench.shell("sed -i 2000y/ACGT/CGTA/ ref.fa");
-    assert_mentions(&bench.refusal("", &["s.cram"]), &["s.cram", "M5"]);
-    assert_mentions(&bench.refusal("", &["bare.cram"]), &["bare.cram", "other bases"]);
+    bench.refuses("", &["s.cram"], &["s.cram", "M5"]);
+    bench.refuses("", &["bare.cram"], &["bare.cram", "other bases"]);
 }

@@ -1,7 +1,7 @@
 //! Sample sheets, regions and given sites.
 
 use crate::awkward::{Awkward, write_cram};
-use crate::bench::{Bench, SMALL_HEADER, assert_mentions, assert_same_lines, bench, sam_lines};
+use crate::bench::{Bench, SMALL_HEADER, assert_same_lines, bench, sam_lines, small_sam};
 use crate::splitting::Metered;
 use sluice_cohort::{Cohort, Shape};
 use std::collections::HashSet;
@@ -35,7 +35,7 @@ fn a_sample_sheet_names_files_and_read_groups() {
     ];
     for (sheet, complaint) in refusals {
         bench.write("sheet", sheet);
-        assert_mentions(&bench.refusal("--sample-sheet @sheet", &files), &["sheet", complaint]);
+        bench.refuses("--sample-sheet @sheet", &files, &["sheet", complaint]);
     }
 }
 
@@ -70,10 +70,7 @@ fn regions_keep_the_rows_that_bcftools_keeps_in_every_format() {
         [("chrlong\t1\t2\n", "no contig chrlong"), ("long\t2\t1\n", "not a region")]
     {
         bench.write("r.bed", bed);
-        assert_mentions(
-            &bench.refusal("--regions @r.bed", &["s.bam"]),
-            &["r.bed", "line 1", complaint],
-        );
+        bench.refuses("--regions @r.bed", &["s.bam"], &["r.bed", "line 1", complaint]);
     }
 }
 
@@ -109,7 +106,7 @@ fn region_strings_mean_what_they_mean_to_samtools() {
     }
     let rows = |regions| bench.run(&format!("--min-alt-reads 1 {regions}"), &["s.bam"]).unwrap();
     assert_eq!(rows("--regions @r.bed --regions tiny").vcf, rows("--regions tiny,long:51-90").vcf);
-    assert_mentions(&bench.refusal("--regions r.bde", &["s.bam"]), &["no such file", "no contig"]);
+    bench.refuses("--regions r.bde", &["s.bam"], &["no such file", "no contig"]);
 }
 
 #[test]
@@ -121,7 +118,7 @@ fn regions_do_not_hide_reads_on_a_contig_that_the_reference_lacks() {
          echo one 0 40 > r.bed",
     );
     for file in ["s.bam", "s.cram"] {
-        assert_mentions(&bench.refusal("--regions @r.bed", &[file]), &[file, "lacks"]);
+        bench.refuses("--regions @r.bed", &[file], &[file, "lacks"]);
     }
 }
 
@@ -169,7 +166,7 @@ fn given_sites_get_rows_whatever_their_counts() {
     let bench = bench!();
     let reads =
         ["0 one 1 3M ACT *", "0 one 1 3M ACT *", "16 one 1 3M ACT *", "0 one 1 1M2D1M AT *"];
-    bench.bam("s.bam", &(SMALL_HEADER.to_owned() + &sam_lines(&reads)));
+    bench.bam("s.bam", &small_sam(&reads));
     let sites = "##fileformat=VCFv4.2\ntwo\t6\t.\tC\tA\n\
                  one\t1\t.\tacg\tA,TCG,ACCG,*,<DEL>\t.\none\t1\t.\tA\tT\n";
     bench.write("sites.vcf", sites);
@@ -196,10 +193,7 @@ fn given_sites_get_rows_whatever_their_counts() {
         ("one 1", "VCF"),
     ] {
         bench.write("sites.vcf", site);
-        assert_mentions(
-            &bench.refusal("--sites @sites.vcf", &["s.bam"]),
-            &["sites.vcf", "line 1", complaint],
-        );
+        bench.refuses("--sites @sites.vcf", &["s.bam"], &["sites.vcf", "line 1", complaint]);
     }
 }
 

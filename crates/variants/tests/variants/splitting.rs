@@ -1,7 +1,9 @@
 //! However a file is cut, each record counts once.
 
 use crate::awkward::Awkward;
-use crate::bench::{Bench, SMALL_HEADER, assert_same_lines, bench, block, blocks, sam_lines};
+use crate::bench::{
+    Bench, SMALL_HEADER, assert_same_lines, bench, block, blocks, sam_lines, small_sam,
+};
 use rand::Rng;
 use sluice_mapreduce::{Failure, InputSplit, Job, ReadAt, RecordBoundaries, Result, Workspace};
 use std::ops::Range;
@@ -85,7 +87,7 @@ fn the_output_is_the_same_for_any_blocks_and_any_splits() {
 #[test]
 fn every_byte_of_a_small_file_is_a_boundary_that_chains_unaided() {
     let bench = bench!();
-    bench.bam("s.bam", &(SMALL_HEADER.to_owned() + &sam_lines(&["0 one 1 4M ACGT IIII"; 9])));
+    bench.bam("s.bam", &small_sam(&["0 one 1 4M ACGT IIII"; 9]));
     let mut sizes = [30, 0, 100, 0, 0, 52].into_iter().cycle();
     let file = Metered::new(blocks(&bench.inflate("s.bam"), 1, || sizes.next().unwrap()));
     for (guess, truth) in file.guesses(&bench, 1) {
@@ -97,7 +99,7 @@ fn every_byte_of_a_small_file_is_a_boundary_that_chains_unaided() {
 fn records_that_hold_records_and_blocks_fool_the_guess_but_not_the_job() {
     let mut bench = bench!();
     bench.bam("bare.bam", SMALL_HEADER);
-    bench.bam("decoy.bam", &(SMALL_HEADER.to_owned() + &sam_lines(&["0 two 1 4M TTTT IIII"; 20])));
+    bench.bam("decoy.bam", &small_sam(&["0 two 1 4M TTTT IIII"; 20]));
     let decoys = bench.inflate("decoy.bam")[bench.inflate("bare.bam").len()..].to_vec();
     let carrier = |cargo: &[u8]| {
         let numbers: String = cargo.iter().map(|byte| format!(",{byte}")).collect();

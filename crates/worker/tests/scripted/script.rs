@@ -261,14 +261,8 @@ impl Leader {
 
     pub fn begin_reduce(&self, blob: u64, partition: Partition, map_outputs: &[u64]) {
         let map_outputs = map_outputs.iter().copied().map(MapOutputId).collect();
-        let task = ReduceTask {
-            partition,
-            map_outputs,
-            labels: [].into(),
-            broadcast: None,
-            blob: BlobId(blob),
-            digest: 5,
-        };
+        let blob = BlobId(blob);
+        let task = ReduceTask { partition, map_outputs, blob, digest: 5, ..ReduceTask::default() };
         self.send(FromLeader::Reduce(JOB, task));
     }
 
