@@ -22,7 +22,7 @@ sample comes in fewer pieces than `--min-alt-reads`, they cannot make a row by t
 only if another allele falls short. That costs no bytes. We did not reduce the input as it arrives: a piece may be
 withdrawn after a fault, and the lists of a sample in three lanes must be kept until the last has come anyway.
 
-Milliseconds on one thread, by the example `time_tasks`: the least of ten runs on a busy machine, before → after.
+Milliseconds on one thread, by the example `time_tasks` of `cdbdc1d`: the least of ten runs on a busy machine, before → after.
 
 | input | first stage's map | its reduce | answers | pileups' bytes |
 |---|---|---|---|---|

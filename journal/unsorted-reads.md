@@ -19,7 +19,7 @@ A waiting read has no name and no tags, and one bit for each quality, so it take
 backlog holds 15 reads for each window of the genome, or a sixth of the thread's memory if that is less. Sorted reads
 never enter it.
 
-Seconds to map on one thread with 64 MiB, by the example `time_tasks`. There were two runs of each, side by side on a
+Seconds to map on one thread with 64 MiB, by the example `time_tasks` of `cdbdc1d`. There were two runs of each, side by side on a
 busy machine, so read them as ±20%.
 
 | reads | genome | `bgzip -t` | before | after | the same reads, sorted |
