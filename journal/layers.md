@@ -44,6 +44,9 @@ a pilot split and the sync timer.
   sessions. The lab's benchmarks now measure both on the real engine.
 - **Repeated set-up:** three ways to run `variants` in the benchmarks of one machine, and the tests'
   copies of a worker's inventory.
+- **In a last pass:** the simulator's eleven kinds of run, which were eleven functions, two of the tests'
+  three allocators, the executor's copy of `MapResult`, three of the four installers of Python packages,
+  and an example that timed tasks (`cdbdc1d`).
 
 ## What stayed
 
@@ -53,6 +56,9 @@ a pilot split and the sync timer.
   with only a name in common.
 - **Whether a worker seems hung** is still noted for each job. A task that hangs may be its job's
   fault, and must not count against the worker in other jobs for longer than its quarantine.
+- **Downloads and exports** keep their own loops. One orders transfers and the other races tasks.
+- **`kmers` keeps its reader of BGZF,** since sharing that of `variants` would save about ten lines.
+- **The rival strategies** are behind a trait, but [not in the lab](stages.md#one-type-for-a-stage-a-wave-and-an-attempt).
 
 ## How we know that nothing else changed
 
@@ -60,6 +66,15 @@ The simulator keeps a hash of every command and its time. It was the same before
 layering for 1,500 seeds of each of the eight kinds of run. The single delivery was a commit of its
 own, because it changes the commands of jobs with attachments.
 
-**A wrong guess.** We expected these changes to save about 400 lines. The single delivery saved 18,
-and the layering added about 400: the operations, the read-only views, the test, and
-the headers of new files.
+**A wrong guess.** We expected to save about 2,200 lines. By git's count, with tests and documents, we
+saved 46 before this table was written. The features of the same period added over 13,000.
+
+| change | added | removed | net |
+|---|---|---|---|
+| the layers: operations, read-only views, their test and the headers of new files | 2,272 | 1,803 | +469 |
+| the two loops, and the check of the leader's work | 297 | 67 | +230 |
+| the strategies' trait, and dividing the map stage's file | 780 | 664 | +116 |
+| one table of benchmarks (its files' share of `1089ffc`) | 150 | 54 | +96 |
+| one delivery of files; one type for a stage, a wave and an attempt | 1,852 | 1,899 | −47 |
+| one driver for the tests; one harness for benchmarks, less two programs | 675 | 1,062 | −387 |
+| the last pass | 568 | 1,091 | −523 |
