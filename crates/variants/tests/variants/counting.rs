@@ -172,7 +172,7 @@ fn long_indels_add_up_over_splits_and_meet_the_same_thresholds() {
         "0 one 1 1M35D1M AA *",
         "0 one 1 2M AC *",
     ];
-    bench.write("s.sam", small_sam(&reads).repeat(2));
+    bench.write("s.sam", small_sam(&reads.repeat(2)));
     bench.write("s2.sam", small_sam(&reads[1..]));
     bench.split_bytes = Some(40);
     let rows = |options| bench.run(options, &["s.sam", "s2.sam"]).unwrap().rows();
