@@ -22,6 +22,9 @@ Waves end early only if the mapping outlasts a wave's stages, so those cases use
 cases in which a part was made before the last split was mapped, and fails if they are under one in twenty. They were
 54 of 300. One file in ten claims an order that it does not have.
 
+A long run of the finished engine compared 3,344 new cases, 1,034 of them with waves that ended early, and found nothing.
+It took 11 minutes on 4 cores; no run has lasted the full hour.
+
 Five faults that were planted in later speed-ups were each found within 60 cases: two in the rule by which the first
 stage skips single reads, two in the lookup of holes, and one in the backlog of unsorted reads.
 
