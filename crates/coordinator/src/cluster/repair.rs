@@ -38,6 +38,7 @@ impl Cluster {
             {
                 continue;
             }
+            self.replicas.fall_back_on_unconfirmed(blob, &self.workers);
             if self.copy(blob, Flow::Repair, Purpose::Repair) {
                 self.repair.under_way.push(blob);
             } else {

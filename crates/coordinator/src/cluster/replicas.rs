@@ -46,7 +46,8 @@ struct Blob {
     /// How many copies its owner wants.
     copies: u8,
     holders: Vec<NodeId>,
-    /// Workers whose copy was never confirmed. It does not count, but is deleted with the others.
+    /// Workers whose copy was never confirmed. It counts only as a last resort, and is deleted with
+    /// the others.
     unconfirmed: Vec<NodeId>,
     owner: Option<Owner>,
     /// The name of its data set, if it has one.
@@ -222,8 +223,21 @@ impl Replicas {
 
     pub fn add(&mut self, id: BlobId, worker: NodeId) {
         if self.by_worker.entry(worker).or_default().insert(id) {
-            self.blobs.entry(id).or_default().holders.push(worker);
+            let blob = self.blobs.entry(id).or_default();
+            blob.holders.push(worker);
+            blob.unconfirmed.retain(|it| *it != worker);
             self.changed(id);
+        }
+    }
+
+    /// If none of a blob's holders is up, counts a copy whose transfer was aborted just as it
+    /// finished. Copying from there shows whether it still exists.
+    pub fn fall_back_on_unconfirmed(&mut self, id: BlobId, workers: &WorkerRegistry) {
+        let Some(Blob { holders, unconfirmed, .. }) = self.blobs.get(&id) else { return };
+        let is_up = |worker: &&NodeId| workers[**worker].up;
+        if let (None, Some(&worker)) = (holders.iter().find(is_up), unconfirmed.iter().find(is_up))
+        {
+            self.add(id, worker);
         }
     }
 

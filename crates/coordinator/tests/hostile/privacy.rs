@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const OPERATOR: SessionId = SessionId(9);
-const GENOME: BlobId = BlobId(500);
+pub const GENOME: BlobId = BlobId(500);
 const OPTIONS: BlobId = BlobId(501);
 const PART: BlobId = BlobId(502);
 const ATTACHMENT: &str = ".attachment-of-ada";
@@ -41,7 +41,7 @@ fn genome() -> Resource {
 }
 
 /// Ada has the data set `genome`, and the committed job 1 with an attachment. A worker holds all.
-fn scenario() -> Scenario {
+pub fn scenario() -> Scenario {
     let mut scenario = Scenario::new();
     // A new leader grants no slot until all earlier grants must have run out.
     scenario.now = scenario.now + Duration::from_secs(10);
