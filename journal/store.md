@@ -22,8 +22,8 @@ That is 0.04 ms for each MiB, so no other chunk size or hash was tried.
 **A copy that nobody counted.** Seed 4172 of the simulator's runs with recomputation left an output that could not be read. A repair's
 sender had died just as its transfer finished, so the leader aborted it, and noted the receiver's copy only in order to delete it later. The
 sender then came back with an empty disk. The one copy was whole, but would have been found only when its worker next reconnected.
-Counting every such copy could let a late report pass for one that has since been deleted. So it counts only when no holder is up,
-and is then copied at once, which proves it.
+Counting every such copy could let a late report pass for one that has since been deleted. So it counts only when no holder is up.
+A review of that fix found that its worker might meanwhile have come back empty too, so the report holds only for the session that made it.
 
 ## Received segments
 

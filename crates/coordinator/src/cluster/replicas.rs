@@ -15,7 +15,9 @@ use crate::meta::{Entry, blocks};
 use crate::network::{Flow, NodeId};
 use rand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
-use sluice_protocol::{BlobId, ContentHash, DEFAULT_COPIES, FromLeader, Item, Purpose, Refusal};
+use sluice_protocol::{
+    BlobId, ContentHash, DEFAULT_COPIES, FromLeader, Item, Purpose, Refusal, Time,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,9 +48,9 @@ struct Blob {
     /// How many copies its owner wants.
     copies: u8,
     holders: Vec<NodeId>,
-    /// Workers whose copy was never confirmed. It counts only as a last resort, and is deleted with
-    /// the others.
-    unconfirmed: Vec<NodeId>,
+    /// Workers whose copy was never confirmed, and when each reported it. Such a copy counts only
+    /// as a last resort, and is deleted with the others.
+    unconfirmed: Vec<(NodeId, Time)>,
     owner: Option<Owner>,
     /// The name of its data set, if it has one.
     dataset: Option<Arc<str>>,
@@ -225,31 +227,36 @@ impl Replicas {
         if self.by_worker.entry(worker).or_default().insert(id) {
             let blob = self.blobs.entry(id).or_default();
             blob.holders.push(worker);
-            blob.unconfirmed.retain(|it| *it != worker);
+            blob.unconfirmed.retain(|it| it.0 != worker);
             self.changed(id);
         }
     }
 
     /// If none of a blob's holders is up, counts a copy whose transfer was aborted just as it
-    /// finished. Copying from there shows whether it still exists.
+    /// finished. A worker that has joined again since has listed what it really has.
     pub fn fall_back_on_unconfirmed(&mut self, id: BlobId, workers: &WorkerRegistry) {
         let Some(Blob { holders, unconfirmed, .. }) = self.blobs.get(&id) else { return };
-        let is_up = |worker: &&NodeId| workers[**worker].up;
-        if let (None, Some(&worker)) = (holders.iter().find(is_up), unconfirmed.iter().find(is_up))
+        let is_current = |&&(worker, reported): &&(NodeId, Time)| {
+            workers[worker].up && workers[worker].since <= Some(reported)
+        };
+        if !holders.iter().any(|holder| workers[*holder].up)
+            && let Some(&(worker, _)) = unconfirmed.iter().find(is_current)
         {
             self.add(id, worker);
         }
     }
 
-    pub fn add_unconfirmed(&mut self, id: BlobId, worker: NodeId) {
-        let blob = self.blobs.entry(id).or_default();
-        if !blob.unconfirmed.contains(&worker) {
-            blob.unconfirmed.push(worker);
-        }
+    pub fn add_unconfirmed(&mut self, id: BlobId, worker: NodeId, now: Time) {
+        let unconfirmed = &mut self.blobs.entry(id).or_default().unconfirmed;
+        unconfirmed.retain(|it| it.0 != worker);
+        unconfirmed.push((worker, now));
         self.unowned.insert(id);
     }
 
     pub fn remove(&mut self, id: BlobId, worker: NodeId) {
+        if let Some(blob) = self.blobs.get_mut(&id) {
+            blob.unconfirmed.retain(|it| it.0 != worker);
+        }
         if self.by_worker.entry(worker).or_default().remove(&id) {
             self.blobs.entry(id).or_default().holders.retain(|holder| *holder != worker);
             self.changed(id);
@@ -404,6 +411,7 @@ impl Cluster {
         for id in blobs {
             let Blob { holders, unconfirmed, .. } =
                 self.replicas.blobs.remove(&id).unwrap_or_default();
+            let unconfirmed = unconfirmed.into_iter().map(|(worker, _)| worker);
             for holder in BTreeSet::from_iter(holders.into_iter().chain(unconfirmed)) {
                 self.replicas.by_worker.entry(holder).or_default().remove(&id);
                 by_holder.entry(holder).or_default().push(id);

@@ -213,7 +213,7 @@ impl Cluster {
                 }
             }
             ToLeader::SlowSync(took) if is_worker => self.note_slow_sync(node, took),
-            ToLeader::Kept(blob) if is_worker => self.replicas.add_unconfirmed(blob, node),
+            ToLeader::Kept(blob) if is_worker => self.replicas.add_unconfirmed(blob, node, now),
             ToLeader::Reduced(_, ref part) if is_worker => {
                 self.replicas.add(part.blob, node);
                 return Some((node, message));
