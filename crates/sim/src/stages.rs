@@ -57,8 +57,8 @@ impl Speedups {
     /// Those of the real `variants` job.
     pub const MEASURED: Speedups = Speedups {
         early_map: 440e6 / MAP_SPEED,
-        early_reduce: 35e6 / MAP_SPEED,
-        last_map: 185e6 / MAP_SPEED,
+        early_reduce: 30e6 / MAP_SPEED,
+        last_map: 140e6 / MAP_SPEED,
         output: 10e6 / MAP_SPEED,
     };
     /// For the fault tests, whose jobs shuffle about as much as they read.
