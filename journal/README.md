@@ -62,6 +62,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [The lab's switch](lab-switch.md), [its meter](lab-meter.md) and [its slow disks](lab-slow-disks.md)
 - [A made-up cohort](synthetic-cohort.md), and [how the benchmarks measure](benchmark-method.md)
 - [Benchmarks in which the switch is the limit](congested-benchmarks.md), and where the engine stood on them
+- [The figures of earlier engines](earlier-figures.md)
 - [A simulator that can be believed](simulator.md)
 - [A Spark worth racing](spark-rival.md)
 - [The cost of TLS](cost-of-tls.md)

@@ -2,7 +2,7 @@
 
 **Problem.** `bench thousand` took 1.73 times its bound and `bench exchange` used 0.73 to 0.93 of its slots. [Both had been put down](a-thousand-workers.md)
 to the cost of each transfer: seven messages at the leader, and a connection that could not begin until the receiver's port was free. Figures
-here are single runs, on a 32-core machine that was busy with other work unless said; [the final ones](../docs/performance.md) are not.
+here are single runs, on a 32-core machine that was busy with other work unless said; [the final ones](earlier-figures.md) are not.
 
 ## The design
 

@@ -73,7 +73,7 @@ range into parts of 0.1 s, where it was 0.3, took `congested` from 1.070 to 1.05
 ## Control traffic
 
 The control bytes of `congested-400` go with the number of transfers. The planner chooses about 59,000, and the target of
-35 MB would need fewer than 40,000. In the simulator that takes 1.34 to 1.38 times Tm, where 59,000 take 1.27. We kept the
+35 MB would, by arithmetic, need fewer than 40,000. In the simulator that takes 1.34 to 1.38 times Tm, where 59,000 take 1.27. We kept the
 time, and miss that target.
 
 ## Tried, and not kept

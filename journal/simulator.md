@@ -46,5 +46,8 @@ run matches too. This is seed 1 of `congested-400`:
 | the first wave is mapped, broadcast, reduced and copied, in seconds | 46, 46, 57, 62 | 46, 46, 60, 64 |
 | the second | 51, 57, 70, 87 | 51, 60, 76, 93 |
 
+Those were the costs of `ddf294e`. The simulator now has the present ones: compact parts and their rendering, cheaper
+unsorted reads and answers, and 7 µs of the leader for each message.
+
 The simulator still has no packets, so it knows nothing of drops, and no page cache. It takes storage to be as fast as
 the workers can write.

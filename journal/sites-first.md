@@ -6,7 +6,7 @@ waited for the last map. [We had turned a second exchange down](convoys.md), bec
 would follow the last map. That was wrong: it need not, if the input is mapped in order.
 
 Figures here are single runs with encryption on a quiet 32-core machine, often with two labs side by
-side, while the design was being tuned on seeds 1 to 3. [The final ones](../docs/performance.md) are
+side, while the design was being tuned on seeds 1 to 3. [The final ones](earlier-figures.md) are
 from other seeds.
 
 ## The design

@@ -16,7 +16,7 @@ The first design probed the start of each stratum. That fails on many files that
 because all probes then fall on the same few keys. Each file's probes are now shifted by a different
 amount. Small files share a stratum, or a job of many gzipped files would try to split every one.
 
-Jobs with bound hints or stages are not probed. Their hints stand in for what is not sampled, and
+Jobs with bound hints or stages were not probed, until [waves needed it](layout.md). Their hints stand in for what is not sampled, and
 waves need each file mapped from its start.
 
 **Measured** with TLS on 32 workers and 4 slots of 10 Mbit/s, seed 1, one run each on a busy 32-core
