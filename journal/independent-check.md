@@ -323,6 +323,7 @@ follows the meter's new rule: a transfer begins with any packet of over 67 bytes
 
 The checker counts a remedy as a fault too. Of the 136 jobs in the first row, 123 were seen with the first wave reduced and the last
 not yet mapped, and 82 mapped some input again. In the second row, 92 folders were on S3, and 113 deliveries met a fault after their commit.
+On `92a6fcb` the simulator also passed 20,000 new seeds, from 1,000,000, in each of its eleven kinds of run.
 
 **It can fail.** With `scripts/mutations/replacement-read-twice.patch`, 6 of 28 jobs were wrong (seed 8106).
 Seeds 8101 and 8102 were given up: the check's own flag had replaced the workers' roots, so no job could read its input.
@@ -342,3 +343,21 @@ links, and loss of power. With options other than the defaults, an aimed run's r
 | `slow_links` with 8,000 distinct files for 3,000 equal ones | Yes. Compression had shrunk the message. The hashes alone now need 5 s, and the test still demands that the session's timeout pass. |
 | The meter's tests, and the endless jobs of `isolation` | Stricter: an overlap of ten bytes must be seen, and the endless job looks like the smaller one. |
 | The simulator's check of P1 | Unchanged for the old runs. The new runs with recomputation follow each split instead of each map output. |
+| The fuzzing of openings starts from a relayed submission too | Yes. It had failed to reach that kind. Its rounds, its seed, its bound on memory and its count of three kinds are the same. |
+| Later merges of the tests' helpers | Yes. No limit changed, and the simulator draws its random numbers in the same order. |
+
+## Repeated after the last fixes
+
+Again there was no violation. `5dcd8e2` has the last fix to the engine.
+
+| engine | runs | seeds | faults | jobs | committed | folders compared |
+|---|---|---|---|---|---|---|
+| `83a8604` | aimed at waves; random | 8130, 8131 | 628 | 267 | 237 | 722 |
+| `3a8f046` | both aimed runs; random; `torture` with curators | 8151 to 8154 | 875 | 480 | 428 | 1,393 |
+| `5dcd8e2` | `torture` with curators; random; aimed at waves | 8161 to 8163 | 456 | 229 | 202 | 620 |
+
+Seeds 8141 to 8144 were stopped within half a minute, and not judged, because a newer fix had come.
+
+The project's own tests found two faults that these runs did not: a hard link that refused an adoption, and
+[a last copy that nobody counted](store.md). Their fixes were read. The first is sound. The second could have counted a copy on a worker
+that had since come back empty, which `5dcd8e2` mends.
