@@ -11,7 +11,7 @@ use crate::sequencer::Sequencer;
 use crate::truth::Truth;
 use crate::{Platform, Population, Shape, list, nanopore, stream};
 use anyhow::{Context, Result, ensure};
-use rand::Rng;
+use rand::{Rng, seq::index};
 use rand_distr::LogNormal;
 use rayon::prelude::*;
 use std::fs::File;
@@ -20,6 +20,7 @@ use std::path::{Path, PathBuf};
 pub(crate) const REFERENCE: &str = "reference.fa";
 const EXPECTED: &str = "expected.vcf";
 const GENOTYPES: &str = "genotypes.tsv";
+const NEXT_NIGHT: &str = "next-night";
 const MEAN_COVERAGE: f64 = 30.0;
 /// The deviation of a sample's coverage from the mean: 19 in 20 lie between 19× and 45×.
 const COVERAGE_SPREAD: f64 = 0.22;
@@ -70,30 +71,33 @@ impl Cohort {
             .and_then(|()| genome.write(&reference))
             .with_context(|| format!("writing {}", reference.display()))?;
 
-        let digits = shape.samples.to_string().len().max(3);
-        let (samples, lanes): (Vec<_>, Vec<_>) = (1..)
-            .zip(lanes::plan(&shape))
-            .filter(|(number, _)| wanted(*number))
-            .map(|(number, lanes)| (format!("S{number:0digits$}"), lanes))
-            .unzip();
-        let study = Study { dictionary: Header::dictionary(&genome), genome, folder, shape };
-        let (files, pileups, genotypes): (Vec<_>, Vec<_>, Vec<_>) = samples
-            .par_iter()
-            .zip(lanes)
-            .with_max_len(1)
-            .map(|(name, lanes)| {
-                study
-                    .sequence(name, &lanes)
-                    .with_context(|| format!("writing {name} in {}", folder.display()))
-            })
-            .collect::<Result<Vec<_>>>()?
-            .into_iter()
-            .collect();
+        let digits = (shape.samples + shape.replaced).to_string().len().max(3);
+        let study = Study { dictionary: Header::dictionary(&genome), genome, shape };
+        let sequence = |folder: &Path, first: usize, lanes: Vec<Vec<Order>>| {
+            let samples: Vec<_> = (first..).zip(lanes).filter(|it| wanted(it.0)).collect();
+            let sequence = |(number, lanes): (usize, Vec<Order>)| {
+                let name = format!("S{number:0digits$}");
+                let context = format!("writing {name} in {}", folder.display());
+                study.sequence(folder, name, &lanes).context(context)
+            };
+            samples.into_par_iter().with_max_len(1).map(sequence).collect::<Result<Vec<_>>>()
+        };
+        let samples = sequence(folder, 1, lanes::plan(&shape))?;
         let path = folder.join(GENOTYPES);
-        std::fs::write(&path, genotypes.concat())
+        std::fs::write(&path, String::from_iter(samples.iter().map(|it| &it.genotypes[..])))
             .with_context(|| format!("writing {}", path.display()))?;
-        let truth = Truth::new(&study.genome, &samples, &pileups, shape.min_alt_reads);
-        Self { reference, files: files.concat(), truth }.save_truth(folder)
+        if shape.replaced > 0 {
+            ensure!(shape.replaced <= samples.len(), "there are not so many samples to replace");
+            let folder = folder.join(NEXT_NIGHT);
+            std::fs::create_dir_all(&folder)?;
+            let lanes = lanes::plan(&Shape { samples: shape.replaced, ..shape });
+            let added = sequence(&folder, shape.samples + 1, lanes)?;
+            let rng = &mut stream(shape.seed, "dropped");
+            let dropped = index::sample(rng, samples.len(), shape.replaced).into_vec();
+            let stay = (0..).zip(&samples).filter(|it| !dropped.contains(&it.0)).map(|it| it.1);
+            study.cohort(&reference, stay.chain(&added)).save_truth(&folder)?;
+        }
+        study.cohort(&reference, samples.iter()).save_truth(folder)
     }
 
     /// Writes `expected.vcf`. It appears last and whole, so it marks the cohort as complete.
@@ -114,19 +118,59 @@ impl Cohort {
         let files = list(folder, |name| name.ends_with(b".bam"))?;
         Ok(Self { reference: folder.join(REFERENCE), files, truth })
     }
+
+    /// Finds what was generated for [`Shape::replaced`].
+    pub fn next_night(&self) -> Result<NextNight> {
+        let Cohort { files: added, truth, .. } =
+            Self::open(&self.reference.with_file_name(NEXT_NIGHT))?;
+        let stays =
+            |file: &PathBuf| truth.samples().any(|it| file.file_prefix() == Some(it.as_ref()));
+        let dropped = self.files.iter().filter(|file| !stays(file)).cloned().collect();
+        Ok(NextNight { dropped, added, truth })
+    }
+}
+
+/// How a cohort has changed a night later.
+pub struct NextNight {
+    /// The files of the samples that have left.
+    pub dropped: Vec<PathBuf>,
+    /// Those of the samples that have come.
+    pub added: Vec<PathBuf>,
+    /// What `variants` must now make of the cohort.
+    pub truth: Truth,
+}
+
+/// One person, sequenced.
+struct Sample {
+    name: String,
+    files: Vec<PathBuf>,
+    /// What the reads show.
+    pileup: Pileup,
+    /// Its lines of `genotypes.tsv`.
+    genotypes: String,
 }
 
 /// What all samples share.
-struct Study<'a> {
+struct Study {
     genome: Genome,
     dictionary: String,
-    folder: &'a Path,
     shape: Shape,
 }
 
-impl Study<'_> {
-    /// Returns the sample's files, what its reads show, and its lines of `genotypes.tsv`.
-    fn sequence(&self, sample: &str, lanes: &[Order]) -> Result<(Vec<PathBuf>, Pileup, String)> {
+impl Study {
+    fn cohort<'a>(
+        &self,
+        reference: &Path,
+        samples: impl Iterator<Item = &'a Sample> + Clone,
+    ) -> Cohort {
+        let files = samples.clone().flat_map(|it| it.files.clone()).collect();
+        let pileups = samples.map(|it| (&it.name, &it.pileup));
+        let truth = Truth::new(&self.genome, pileups, self.shape.min_alt_reads);
+        Cohort { reference: reference.to_owned(), files, truth }
+    }
+
+    fn sequence(&self, folder: &Path, name: String, lanes: &[Order]) -> Result<Sample> {
+        let sample = name.as_str();
         let rng = &mut stream(self.shape.seed, sample);
         let coverage = rng.sample(LogNormal::from_mean_cv(MEAN_COVERAGE, COVERAGE_SPREAD)?);
         let header = Header::new(
@@ -141,7 +185,7 @@ impl Study<'_> {
                 1 => sample.to_owned(),
                 _ => format!("{sample}.L{}", lane + 1),
             };
-            LaneWriter::new(self.folder.join(name), &header, order, &self.shape)
+            LaneWriter::new(folder.join(name), &header, order, &self.shape)
         };
         let mut writers: Vec<_> = lanes.iter().enumerate().map(writer).collect();
         let (mut sequencer, mut pileup) =
@@ -167,6 +211,6 @@ impl Study<'_> {
         }
         let files: Vec<_> =
             writers.into_iter().map(LaneWriter::finish).collect::<Result<_, _>>()?;
-        Ok((files.concat(), pileup, genotypes))
+        Ok(Sample { name, files: files.concat(), pileup, genotypes })
     }
 }

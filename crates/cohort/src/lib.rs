@@ -21,7 +21,7 @@ mod skewed;
 mod text;
 mod truth;
 
-pub use cohort::Cohort;
+pub use cohort::{Cohort, NextNight};
 pub use human::{Assay, Human};
 pub use records::Records;
 pub use shape::{Platform, Population, Shape};

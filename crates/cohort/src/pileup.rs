@@ -107,10 +107,10 @@ pub struct Cell {
 }
 
 /// Every allele that has earned a row, in order, with the cell of each pileup.
-pub fn table(
-    pileups: &[Pileup],
+pub fn table<'a>(
+    pileups: &[&'a Pileup],
     min_alt_reads: u16,
-) -> impl ParallelIterator<Item = (&Allele, Vec<Cell>)> {
+) -> impl ParallelIterator<Item = (&'a Allele, Vec<Cell>)> {
     let alleles: BTreeSet<&Allele> = pileups
         .par_iter()
         .flat_map_iter(|pileup| &pileup.alleles)

@@ -16,6 +16,9 @@ pub struct Shape {
     pub unsorted_share: f64,
     /// How many further files are in that order though their header says `SO:coordinate`.
     pub mislabeled_files: usize,
+    /// How many of the samples are replaced by new ones on [the next night](crate::NextNight). It
+    /// does not change the first night's files.
+    pub replaced: usize,
     /// How the samples differ from the reference.
     pub population: Population,
     /// Whether the reads come mostly from short targets, at 100×, and thinly from all the rest.
@@ -62,6 +65,7 @@ impl Shape {
             laned_share: 0.0,
             unsorted_share: 0.0,
             mislabeled_files: 0,
+            replaced: 0,
             population: Population::Steady,
             exome: false,
             platform: Platform::Binned,

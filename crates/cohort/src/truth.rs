@@ -46,16 +46,17 @@ pub struct Truth {
 }
 
 impl Truth {
-    /// `samples` are in byte order, and `pileups` in theirs.
-    pub(crate) fn new(
+    /// `samples` are in the byte order of their names.
+    pub(crate) fn new<'a>(
         genome: &Genome,
-        samples: &[String],
-        pileups: &[Pileup],
+        samples: impl Iterator<Item = (&'a String, &'a Pileup)>,
         min_alt_reads: u16,
     ) -> Self {
-        let rows = table(pileups, min_alt_reads)
+        let (samples, pileups): (Vec<_>, Vec<_>) =
+            samples.map(|(name, pileup)| (name.clone(), pileup)).unzip();
+        let rows = table(&pileups, min_alt_reads)
             .map(|(allele, cells)| row(&genome.contigs[allele.contig].name, 0, allele, &cells));
-        Self::with_rows(&genome.lengths(), samples, &rows.collect::<String>())
+        Self::with_rows(&genome.lengths(), &samples, &rows.collect::<String>())
     }
 
     /// The table that has these lines, each made by [`row`].
@@ -90,6 +91,12 @@ impl Truth {
     /// How many alleles have a row.
     pub fn rows(&self) -> usize {
         self.text.lines().filter(|line| !line.starts_with('#')).count()
+    }
+
+    /// The names of its samples.
+    pub(crate) fn samples(&self) -> impl Iterator<Item = &str> {
+        let heading = self.text.lines().find(|line| line.starts_with("#CHROM"));
+        heading.unwrap_or_default().split('\t').skip(INFO_COLUMN + 2)
     }
 
     /// Compares a `variants.vcf.gz` with the table.

@@ -1,7 +1,7 @@
 //! The generators repeat themselves, samtools accepts their files, and each checker can fail.
 
 use flate2::{Compression, write::GzEncoder};
-use sluice_cohort::{Cohort, Population, Records, Shape, Text};
+use sluice_cohort::{Cohort, NextNight, Population, Records, Shape, Text};
 use std::collections::BTreeMap;
 use std::{fs, io::Write, path::PathBuf, process::Command, slice::from_ref};
 use tempfile::tempdir;
@@ -30,6 +30,20 @@ fn a_sample_made_alone_has_the_same_files_as_in_the_whole_cohort() {
     let made = Cohort::generate_some(some.path(), shape, |number| number == 2).unwrap().files;
     let contents = |files: &[PathBuf]| Vec::from_iter(files.iter().map(|it| fs::read(it).unwrap()));
     assert!(!made.is_empty() && contents(&made) == contents(&expected));
+}
+
+#[test]
+fn the_next_nights_answer_is_that_of_the_samples_that_it_has() {
+    let of = |samples| Shape::new(500_000 * samples as u64, samples, 7);
+    let [changing, steady, larger] = [(); 3].map(|()| tempdir().unwrap());
+    let cohort = Cohort::generate(changing.path(), Shape { replaced: 1, ..of(3) }).unwrap();
+    assert!(vcf_of(&cohort) == vcf_of(&Cohort::generate(steady.path(), of(3)).unwrap()));
+
+    let NextNight { dropped, added, truth } = cohort.next_night().unwrap();
+    assert_eq!((dropped.len(), added.len()), (1, 1));
+    let stays = |number| !dropped[0].ends_with(format!("S{number:03}.bam"));
+    let expected = Cohort::generate_some(larger.path(), of(4), stays).unwrap();
+    assert!(vcf_of(&Cohort { truth, ..cohort }) == vcf_of(&expected));
 }
 
 fn samtools(arguments: &[&str], files: &[PathBuf]) -> String {

@@ -38,6 +38,8 @@ pub struct Knobs {
     pub sync_delay_ns: AtomicI64,
     /// Added to the wall clock.
     pub clock_offset_ns: AtomicI64,
+    /// How much has been read at a limited speed.
+    pub read_bytes: AtomicI64,
     /// The monotonic time at which all reads so far are paid for.
     paid_until_ns: AtomicI64,
     /// The node's folder, which holds `disk` and `input`, padded with zeros.
@@ -47,6 +49,7 @@ pub struct Knobs {
 impl Knobs {
     /// Pays for a read, and returns the monotonic time at which it may return.
     fn charge(&self, bytes: i64, bytes_per_s: i64, now_ns: i64) -> i64 {
+        self.read_bytes.fetch_add(bytes, Relaxed);
         let cost_ns = bytes.saturating_mul(1_000_000_000) / bytes_per_s;
         let after = |paid_ns: i64| paid_ns.max(now_ns - BURST_NS).saturating_add(cost_ns);
         let (Ok(before) | Err(before)) =
@@ -63,13 +66,14 @@ impl Knobs {
         self.inside(path).is_some_and(|rest| rest.starts_with(b"disk"))
     }
 
-    /// Whether reading `path` is reading input: a blob, or any file but scratch, a reference or the
-    /// system's.
+    /// Whether reading `path` is reading input: a blob, what an earlier job has kept, or any file
+    /// but scratch, a reference or the system's.
     fn is_input(&self, path: &[u8]) -> bool {
         const SYSTEM: [&[u8]; 6] = [b"/proc/", b"/sys/", b"/dev/", b"/etc/", b"/usr/", b"/lib/"];
         const REFERENCE: [&[u8]; 5] = [b".fa", b".fasta", b".fna", b".fai", b".pem"];
+        const SLOW: [&[u8]; 3] = [b"input/", b"disk/blobs/", b"disk/kept/"];
         let placed = match self.inside(path) {
-            Some(rest) => rest.starts_with(b"input/") || rest.starts_with(b"disk/blobs/"),
+            Some(rest) => SLOW.iter().any(|folder| rest.starts_with(folder)),
             None => path.starts_with(b"/") && !SYSTEM.iter().any(|folder| path.starts_with(folder)),
         };
         placed && !REFERENCE.iter().any(|ending| path.ends_with(ending))
@@ -90,6 +94,7 @@ mod tests {
             disk_full,
             sync_delay_ns,
             clock_offset_ns: zero(),
+            read_bytes: zero(),
             paid_until_ns: zero(),
             folder,
         }
@@ -107,6 +112,7 @@ mod tests {
 
     #[test]
     fn only_input_is_slow() {
+        assert!(knobs().is_input(b"/lab/worker-1/disk/kept/7"));
         for path in ["/lab/worker-1/input/a.bam", "/lab/worker-1/disk/blobs/7", "/data/a.bam"] {
             assert!(knobs().is_input(path.as_bytes()), "{path}");
         }

@@ -103,6 +103,8 @@ pub struct Usage {
     pub memory_bytes: u64,
     /// The sum of their peak resident sizes, shared pages included.
     pub peak_resident_bytes: u64,
+    /// What the node has read at a limited speed since the lab began, by whatever process.
+    pub read_bytes: u64,
 }
 
 impl std::iter::Sum for Usage {
@@ -112,6 +114,7 @@ impl std::iter::Sum for Usage {
             cpu_s: sum.cpu_s + one.cpu_s,
             memory_bytes: sum.memory_bytes + one.memory_bytes,
             peak_resident_bytes: sum.peak_resident_bytes + one.peak_resident_bytes,
+            read_bytes: sum.read_bytes + one.read_bytes,
         })
     }
 }

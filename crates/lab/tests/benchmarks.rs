@@ -62,6 +62,15 @@ fn a_congested_job_is_encrypted_metered_and_delivered() {
 }
 
 #[test]
+fn both_of_two_nights_are_counted_right() {
+    let figures = bench("second-night", &format!("{SMALL_CONGESTED} --replaced 2"));
+    assert_ascending(&figures, &["map_bound_s", "bound_s", "delivered_s"]);
+    assert_ascending(&figures, &["first_map_bound_s", "first_delivered_s"]);
+    assert_ascending(&figures, &["first_input_bytes", "first_read_bytes"]);
+    assert_ascending(&figures, &["new_bytes", "read_bytes"]);
+}
+
+#[test]
 fn one_copy_of_the_input_is_enough() {
     let figures = bench("one-copy", &format!("{SMALL_CONGESTED} --skip-delivery"));
     assert_ascending(&figures, &["bound_s", "wall_s"]);

@@ -21,6 +21,10 @@ pub struct Benchmark {
     pub copies: usize,
     /// The workers' disks are just fast enough to map the input in this time.
     pub map_time: Duration,
+    /// The share of that time within which all workers start.
+    pub starts_within: f64,
+    /// The share of the samples that are replaced by new ones for a second night.
+    pub replaced_share: f64,
 }
 
 impl Benchmark {
@@ -34,6 +38,9 @@ impl Benchmark {
         files_per_worker: Some(16),
         copies: 2,
         map_time: Duration::from_secs(50),
+        // 40 s of 50, as 13 minutes are of 17.
+        starts_within: 0.8,
+        replaced_share: 0.0,
     };
     /// The same on the largest cluster that Sluice is designed for.
     pub const THOUSAND: Benchmark =
@@ -45,8 +52,8 @@ impl Benchmark {
         bytes_per_worker: 100_000_000,
         samples_per_worker: 4,
         files_per_worker: None,
-        copies: 2,
         map_time: Duration::from_secs(25),
+        ..Self::NIGHTLY
     };
     /// The same with the customer's numbers of workers, slots and samples.
     pub const CONGESTED_400: Benchmark = Benchmark {
@@ -57,11 +64,16 @@ impl Benchmark {
     };
     /// Input that cannot be shared out by speed without remote reads.
     pub const ONE_COPY: Benchmark = Benchmark { copies: 1, ..Self::CONGESTED };
+    /// A cluster that is all up, and a cohort that changes a little.
+    pub const SECOND_NIGHT: Benchmark = Benchmark {
+        port_rate: 2_500_000,
+        starts_within: 0.0,
+        replaced_share: 0.02,
+        ..Self::CONGESTED
+    };
 
     /// The share of the map time for which `nightly-tight` needs the whole switch.
     pub const TIGHTNESS: f64 = 0.85;
-    /// The share of it within which all workers start: 40 s of 50, as 13 minutes are of 17.
-    pub const STARTS_WITHIN: f64 = 0.8;
 
     /// The slots for so many workers, in the customer's proportion.
     pub fn slots_for(workers: u32) -> u32 {
@@ -70,7 +82,7 @@ impl Benchmark {
 
     /// The time between two workers' starts.
     pub fn stagger(&self) -> Duration {
-        self.map_time.mul_f64(Self::STARTS_WITHIN / f64::from(self.workers))
+        self.map_time.mul_f64(self.starts_within / f64::from(self.workers))
     }
 
     /// The size of the input.

@@ -152,7 +152,7 @@ impl NightlyJob {
     fn in_lab(benchmark: Benchmark) -> NightlyJob {
         let Benchmark { workers, port_rate, copies, .. } = benchmark;
         let input_bytes = benchmark.input_bytes() as f64;
-        let working_s = benchmark.map_time.as_secs_f64() * (1.0 - Benchmark::STARTS_WITHIN / 2.0);
+        let working_s = benchmark.map_time.as_secs_f64() * (1.0 - benchmark.starts_within / 2.0);
         let cohort = Cohort::new(benchmark.samples(), input_bytes / f64::from(benchmark.samples()));
         let job = Self::on_cohort(workers, cohort, SELECTIVITY);
         let job = NightlyJob {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use sluice_protocol::{JobId, JobState};
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::time::{Duration, SystemTime};
@@ -20,6 +20,18 @@ pub struct Committed {
     pub status: JobStatus,
 }
 
+impl Committed {
+    /// Fails if the job's time says nothing about a cluster that starts with nothing kept.
+    pub fn require_nothing_reused(&self) -> Result<()> {
+        let (job, reused_bytes) = (self.status.job, self.status.report.reused_bytes);
+        ensure!(
+            reused_bytes == 0,
+            "job {job} reused the work on {reused_bytes} bytes of its input"
+        );
+        Ok(())
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Client<'a> {
     pub lab: &'a Lab,
@@ -30,11 +42,12 @@ pub struct Client<'a> {
 }
 
 impl Client<'_> {
-    /// Submits a job and waits for it. Fails unless it commits.
+    /// Submits a job and waits for it. Fails unless it does all of its work and commits.
     pub fn run(self, job: &[String]) -> Result<Committed> {
         let submitted = SystemTime::now();
         let accepted: JobStatus = self.ask(self.lab.sluice()?.arg("submit").args(job))?;
-        self.wait(accepted.job, submitted)
+        let committed = self.wait(accepted.job, submitted)?;
+        committed.require_nothing_reused().map(|()| committed)
     }
 
     /// Runs a job as an analyst does, and returns when `output` is whole.
@@ -42,10 +55,10 @@ impl Client<'_> {
         self.output(self.lab.sluice()?.arg("run").args(job).arg("-o").arg(output)).map(drop)
     }
 
-    /// The first job that the cluster has accepted, if any.
-    pub fn first_job(self) -> Result<Option<JobId>> {
+    /// The first job that the cluster has accepted after this one, or at all.
+    pub fn job_after(self, earlier: Option<JobId>) -> Result<Option<JobId>> {
         let list: JobList = self.ask(self.lab.sluice()?.arg("jobs"))?;
-        Ok(list.jobs.iter().map(|status| status.job).min())
+        Ok(list.jobs.iter().map(|status| status.job).filter(|&job| Some(job) > earlier).min())
     }
 
     pub fn status(self, job: JobId) -> Result<JobStatus> {
@@ -97,6 +110,12 @@ impl Client<'_> {
         let help = self.lab.sluice()?.args(["data", "adopt", "--help"]).output()?.stdout;
         let flag = Some("--trust-copies").filter(|it| String::from_utf8_lossy(&help).contains(it));
         self.output(self.lab.sluice()?.args(["data", "adopt", name, folder]).args(flag)).map(drop)
+    }
+
+    /// Takes the files of these names out of a data set.
+    pub fn drop_files(self, name: &str, files: &[PathBuf]) -> Result<()> {
+        let names = files.iter().filter_map(|file| file.file_name());
+        self.output(self.lab.sluice()?.args(["data", "drop", name]).args(names)).map(drop)
     }
 
     pub fn fetch(self, job: JobId, folder: &Path) -> Result<()> {

@@ -17,6 +17,7 @@ mod nightly;
 mod one_machine;
 mod options;
 mod scratch;
+mod second_night;
 mod skew;
 mod slots;
 mod spark;
@@ -100,6 +101,7 @@ impl Options {
             Name::CongestedLoss => disturbed::congested_loss(&self, scratch, 0.8),
             Name::CongestedLossLate => disturbed::congested_loss(&self, scratch, 0.98),
             Name::CongestedSick => disturbed::congested_sick(&self, scratch),
+            Name::SecondNight => second_night::run(&self, scratch),
             Name::Night => night::run(&self, scratch),
             Name::Exchange | Name::Failover => exchange::run(&self, scratch),
             Name::Skew => skew::run(&self, scratch),

@@ -42,7 +42,7 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
         let figures = nightly.judge(trial, outcome)?;
         let mut correct = figures.0["correct"] == true;
         for (job, committed) in small.iter().enumerate() {
-            correct &= trial.verify(committed, |output| check(cohort_of(job), output))?;
+            correct &= trial.verify(committed, |output| check(&cohort_of(job).truth, output))?;
         }
         anyhow::Ok(figures.with(json!({ "correct": correct })))
     };

@@ -7,7 +7,7 @@ use crate::{Node, Shape};
 use anyhow::{Context, Result, ensure};
 use rand::{SeedableRng, rngs::StdRng};
 use serde_json::json;
-use sluice_cohort::Cohort;
+use sluice_cohort::{Cohort, Truth};
 use sluice_sim::{Benchmark, fleet::Fleet};
 use std::path::Path;
 
@@ -15,10 +15,11 @@ use std::path::Path;
 pub struct Nightly<'a> {
     options: &'a Options,
     scratch: &'a Path,
-    cohort: Cohort,
+    pub cohort: Cohort,
     is_sorted: bool,
     pub shape: Shape,
-    order: Vec<Node>,
+    /// The workers that start during the job.
+    pub order: Vec<Node>,
 }
 
 impl<'a> Nightly<'a> {
@@ -39,7 +40,8 @@ impl<'a> Nightly<'a> {
                 ..sluice_cohort::Shape::new(bytes, samples, seed)
             },
         };
-        let cohort = options.cohort(scratch, cohort_shape)?;
+        let replaced = (samples as f64 * benchmark.replaced_share).ceil() as usize;
+        let cohort = options.cohort(scratch, sluice_cohort::Shape { replaced, ..cohort_shape })?;
         let is_sorted = options.variation.of(cohort_shape).is_sorted();
 
         let bytes = sizes(&cohort.files)?.iter().sum();
@@ -48,11 +50,13 @@ impl<'a> Nightly<'a> {
         for (worker, speed) in shape.workers.iter_mut().zip(fleet.speeds) {
             worker.read_rate = Some(speed as u64);
         }
-        let order = fleet.order.into_iter().map(Node::Worker).collect();
+        let are_up = options.stagger.is_none() && benchmark.starts_within == 0.0;
+        let order = if are_up { vec![] } else { fleet.order };
+        let order = order.into_iter().map(Node::Worker).collect();
         Ok(Nightly { options, scratch, cohort, is_sorted, shape, order })
     }
 
-    /// A lab that holds the input, with every worker stopped.
+    /// A lab that holds the input, with those workers stopped that are to start during the job.
     pub fn prepare(&self, name: &'a str) -> Result<Trial<'a>> {
         let mut trial = Trial::prepare(
             self.options,
@@ -62,7 +66,9 @@ impl<'a> Nightly<'a> {
             &self.cohort.files,
         )?;
         trial.yields_alike = self.is_sorted;
-        trial.stop_workers()?;
+        if !self.order.is_empty() {
+            trial.stop_workers()?;
+        }
         Ok(trial)
     }
 
@@ -72,14 +78,18 @@ impl<'a> Nightly<'a> {
         trial: &Trial,
         beside: impl FnOnce(&Watch) -> Result<T> + Send,
     ) -> Result<(Outcome, T)> {
+        trial.time(self.job(trial)?, &self.order, beside)
+    }
+
+    /// Gives every worker the reference, and returns the job that uses it.
+    pub fn job(&self, trial: &Trial) -> Result<Vec<String>> {
         trial.lab.share(&self.cohort.reference.with_added_extension("fai"))?;
-        let reference = trial.lab.share(&self.cohort.reference)?;
-        trial.time(self.options.variants(&reference), &self.order, beside)
+        Ok(self.options.variants(&trial.lab.share(&self.cohort.reference)?))
     }
 
     /// Checks the answer, and gives the figures.
     pub fn judge(&self, trial: &Trial, outcome: &Outcome) -> Result<Figures> {
-        let correct = is_right(check(&self.cohort, &trial.output()));
+        let correct = is_right(check(&self.cohort.truth, &trial.output()));
         Ok(trial
             .figures(outcome)?
             .with(json!({ "correct": correct, "sends": outcome.sent_bytes() })))
@@ -100,10 +110,10 @@ impl<'a> Nightly<'a> {
     }
 }
 
-/// Whether `output` holds the cohort's counts, and an index.
-pub fn check(cohort: &Cohort, output: &Path) -> Result<()> {
+/// Whether `output` holds these counts, and an index.
+pub fn check(truth: &Truth, output: &Path) -> Result<()> {
     ensure!(output.join("variants.vcf.gz.csi").is_file(), "there is no index");
-    cohort.truth.check(&output.join("variants.vcf.gz"))
+    truth.check(&output.join("variants.vcf.gz"))
 }
 
 pub fn plain(options: &Options, scratch: &Path) -> Result<Figures> {

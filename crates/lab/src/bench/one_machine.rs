@@ -43,7 +43,7 @@ impl<'a> Runner<'a> {
         words.extend([&*sluice, "run"]);
         words.extend(job.iter().map(String::as_str).chain(["-o", &output]));
         let cost = measure(Some(cores), &words, files)?;
-        self.correct &= is_right(check(cohort, output.as_ref()));
+        self.correct &= is_right(check(&cohort.truth, output.as_ref()));
         Ok(cost)
     }
 }

@@ -40,6 +40,9 @@ pub enum Name {
     CongestedSick,
     /// The same as `congested`, with one copy of each file and equal bytes on each worker.
     OneCopy,
+    /// `congested`'s data on ports of 20 Mbit/s with all workers up, and then again with 2% of the
+    /// samples replaced by new ones on shared storage.
+    SecondNight,
     /// `variants` on 25 GB: 1,000 workers 0.04 s apart, 120 slots of 2 Mbit/s.
     Thousand,
     /// `sort`: 400 × 400 transfers of 15 kB through 48 slots of 5 Mbit/s.
@@ -77,6 +80,7 @@ impl Name {
             | Name::CongestedSick => Benchmark::CONGESTED,
             Name::Congested400 => Benchmark::CONGESTED_400,
             Name::OneCopy => Benchmark::ONE_COPY,
+            Name::SecondNight => Benchmark::SECOND_NIGHT,
             Name::Thousand => Benchmark::THOUSAND,
             _ => Benchmark::NIGHTLY,
         }

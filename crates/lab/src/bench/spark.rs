@@ -70,7 +70,7 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
 
     let trial = Trial::prepare(options, "sluice", scratch, shape.clone(), &cohort.files)?;
     let (outcome, ()) = trial.time(options.variants(&cohort.reference), &[], |_| Ok(()))?;
-    let correct = is_right(nightly::check(&cohort, &trial.output()));
+    let correct = is_right(nightly::check(&cohort.truth, &trial.output()));
     let figures = trial.figures(&outcome)?;
     drop(trial);
 

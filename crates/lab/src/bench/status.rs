@@ -27,6 +27,9 @@ pub struct JobReport {
     pub input_bytes: u64,
     pub mapped_bytes: u64,
     pub remapped_bytes: u64,
+    /// The input that was not read, because an earlier job's work stood in for it.
+    #[serde(default)]
+    pub reused_bytes: u64,
     #[serde(alias = "sealed_bytes")]
     pub flushed_bytes: u64,
     pub output_bytes: u64,

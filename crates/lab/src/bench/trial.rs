@@ -8,6 +8,7 @@ use crate::{Calibration, Lab, Node, Reading, Shape, Transfer, Usage};
 use anyhow::{Context, Result, ensure};
 use rand::{SeedableRng, rngs::StdRng};
 use serde_json::json;
+use sluice_cohort::NextNight;
 use sluice_plan::{Load, Mapper, Switch};
 use sluice_protocol::JobId;
 use sluice_sim::bound::{self, HeldFile};
@@ -57,9 +58,25 @@ pub struct Outcome {
     pub transfers: Vec<Transfer>,
     /// The CPU time of the workers and schedulers from the submission to the commit.
     cpu_s: f64,
+    /// What the workers read at their disks' speed meanwhile, as the lab counted it.
+    read_bytes: u64,
     /// The leader at the commit: its CPU time during the job, and its memory.
     leader: Usage,
     mappers: Vec<Mapper>,
+    /// The input that no earlier job has read.
+    unread: Vec<HeldFile>,
+}
+
+/// What an analyst does while the clock runs.
+struct Night<'a> {
+    /// The job that was timed before, on the same cluster.
+    earlier: Option<JobId>,
+    /// Files to take out of the data set first.
+    dropped: &'a [PathBuf],
+    /// The job, with its input.
+    job: Vec<String>,
+    output: PathBuf,
+    unread: Vec<HeldFile>,
 }
 
 /// Lets what runs beside a job wait for its moment.
@@ -167,10 +184,8 @@ impl<'a> Trial<'a> {
     }
 
     /// Runs `job` on the input, beginning as the first of `starting` starts, with `beside` running
-    /// alongside. Returns when both are done and [`Trial::output`] is whole.
-    ///
-    /// One client runs the job as an analyst would, with `sluice run -o`. Another only waits for
-    /// the commit.
+    /// alongside. Returns when both are done and [`Trial::output`] is whole. Fails if the job
+    /// reused anything.
     pub fn time<T: Send>(
         &self,
         job: Vec<String>,
@@ -178,19 +193,58 @@ impl<'a> Trial<'a> {
         beside: impl FnOnce(&Watch) -> Result<T> + Send,
     ) -> Result<(Outcome, T)> {
         let job = [job, self.scheduling_flags(), vec![format!("data:{INPUT}")]].concat();
+        let (output, unread) = (self.output(), self.files.clone());
+        let night = Night { earlier: None, dropped: &[], job, output, unread };
+        let (outcome, beside) = self.time_night(night, starting, beside)?;
+        outcome.job.require_nothing_reused()?;
+        self.save_records(&outcome, "")?;
+        Ok((outcome, beside))
+    }
+
+    /// Edits the data set that an `earlier` job has read, and runs `job` on it and on the added
+    /// files, which lie on shared storage. Returns when `output` is whole.
+    pub fn time_next_night(
+        &self,
+        earlier: &Outcome,
+        job: Vec<String>,
+        NextNight { dropped, added, .. }: &NextNight,
+        output: &Path,
+    ) -> Result<Outcome> {
+        let mut job = [job, self.scheduling_flags(), vec![format!("data:{INPUT}")]].concat();
+        job.extend(added.iter().map(|file| file.display().to_string()));
+        let holders = (0..self.lab.shape().workers.len()).collect();
+        let unread = vec![HeldFile { bytes: sizes(added)?.iter().sum(), holders }];
+        let earlier = Some(earlier.job.status.job);
+        let night = Night { earlier, dropped, job, output: output.to_owned(), unread };
+        let (outcome, ()) = self.time_night(night, &[], |_| Ok(()))?;
+        self.save_records(&outcome, "next-night")?;
+        Ok(outcome)
+    }
+
+    /// One client runs the job as an analyst would, with `sluice run -o`. Another only waits for
+    /// the commit.
+    fn time_night<T: Send>(
+        &self,
+        night: Night,
+        starting: &[Node],
+        beside: impl FnOnce(&Watch) -> Result<T> + Send,
+    ) -> Result<(Outcome, T)> {
         let before = self.usage()?;
         self.lab.reset_meter()?;
         self.lab.start_workers(starting.to_vec())?;
         let submitted = SystemTime::now();
-        let (outcome, beside) = std::thread::scope(|scope| {
+        std::thread::scope(|scope| {
             let analyst = scope.spawn(|| {
-                self.client().run_into(&job, &self.output())?;
+                if !night.dropped.is_empty() {
+                    self.client().drop_files(INPUT, night.dropped)?;
+                }
+                self.client().run_into(&night.job, &night.output)?;
                 anyhow::Ok(submitted.elapsed()?.as_secs_f64())
             });
             let watched = loop {
                 let has_returned = analyst.is_finished();
-                match self.client().first_job() {
-                    Ok(Some(id)) => break self.watch(id, submitted, &before, beside),
+                match self.client().job_after(night.earlier) {
+                    Ok(Some(id)) => break self.watch(id, submitted, &before, &night, beside),
                     Ok(None) if !has_returned => std::thread::sleep(POLL),
                     Ok(None) => break Err(anyhow::anyhow!("the cluster has no job")),
                     Err(error) => break Err(error),
@@ -205,14 +259,19 @@ impl<'a> Trial<'a> {
                 (outcome.delivered_s, outcome.last_reading) =
                     (Some(delivered_s), self.lab.meter()?);
             }
-            anyhow::Ok((outcome, beside))
-        })?;
-        if let Some(logs) = self.logs()? {
+            Ok((outcome, beside))
+        })
+    }
+
+    /// Saves the meter's and the job's records in this folder among the logs, if those are wanted.
+    fn save_records(&self, outcome: &Outcome, folder: &str) -> Result<()> {
+        if let Some(logs) = self.logs()?.map(|logs| logs.join(folder)) {
+            fs::create_dir_all(&logs)?;
             fs::write(logs.join("meter.json"), serde_json::to_vec(&outcome.reading)?)?;
             fs::write(logs.join("transfers.json"), serde_json::to_vec(&outcome.transfers)?)?;
             self.client().save_report(outcome.job.status.job, &logs)?;
         }
-        Ok((outcome, beside))
+        Ok(())
     }
 
     fn scheduling_flags(&self) -> Vec<String> {
@@ -234,6 +293,7 @@ impl<'a> Trial<'a> {
         id: JobId,
         submitted: SystemTime,
         before: &BTreeMap<Node, Usage>,
+        night: &Night,
         beside: impl FnOnce(&Watch) -> Result<T> + Send,
     ) -> Result<(Outcome, T)> {
         let watch = Watch { job: id, submitted, job_ended: AtomicBool::new(false) };
@@ -256,8 +316,13 @@ impl<'a> Trial<'a> {
             last_reading: self.lab.meter()?,
             transfers,
             cpu_s: after.keys().map(cpu_s).sum(),
+            read_bytes: after
+                .iter()
+                .map(|(node, it)| it.read_bytes - before[node].read_bytes)
+                .sum(),
             leader: Usage { cpu_s: cpu_s(&leader), ..after[&leader] },
             mappers: self.mappers(submitted)?,
+            unread: night.unread.clone(),
         };
         Ok((outcome, beside))
     }
@@ -297,13 +362,13 @@ impl<'a> Trial<'a> {
     }
 
     pub fn figures(&self, outcome: &Outcome) -> Result<Figures> {
-        let Outcome { job, reading, last_reading, leader, mappers, .. } = outcome;
+        let Outcome { job, reading, last_reading, leader, mappers, unread, .. } = outcome;
         let (shape, report) = (self.lab.shape(), &job.status.report);
         let switch = Switch { slots: shape.slots, port_rate: shape.port_rate as f64 };
-        let load = outcome.load(self.input_bytes());
-        let map_bound_s = bound::local_map_time(mappers, &self.files);
+        let load = outcome.load(unread.iter().map(|file| file.bytes).sum());
+        let map_bound_s = bound::local_map_time(mappers, unread);
         let mapping_s = match self.options.name.nightly().copies {
-            1 => bound::remote_map_time(mappers, &self.files, load, switch),
+            1 => bound::remote_map_time(mappers, unread, load, switch),
             _ => map_bound_s,
         };
         let bound_s = mapping_s.max(bound::crossing_time(mappers, load, switch, self.yields_alike));
@@ -335,14 +400,15 @@ impl<'a> Trial<'a> {
             "metered_bytes": reading.payload_bytes, "resent_bytes": reading.resent_bytes,
             "left_out_bytes": reading.left_out_bytes, "control_bytes": reading.control_bytes,
             "bytes_before_commit": bytes_before_commit,
-            "bytes_before_commit_over_input": bytes_before_commit as f64 / load.input_bytes,
-            "drops": reading.core_drops + reading.port_drops,
+            "bytes_before_commit_over_input": bytes_before_commit as f64 / report.input_bytes as f64,
+            "read_bytes": outcome.read_bytes, "drops": reading.core_drops + reading.port_drops,
         });
         let engine = json!({
             "bytes": report.bytes, "transfers_by_purpose": report.transfers,
             "reducers": report.reducers, "output_bytes": report.output_bytes,
             "partitions": report.partitions, "installments": report.map_outputs,
             "remapped_bytes": report.remapped_bytes, "crashes": crashes.len(),
+            "reused_bytes": report.reused_bytes,
             "workers_dropped": self.client().departures(job.status.job)?,
             "leader_cpu_s": leader.cpu_s, "leader_cores": leader.cpu_s / job.wall_s,
             "leader_peak_bytes": leader.peak_resident_bytes,

@@ -50,6 +50,10 @@ pub struct Variation {
     /// How many files are unsorted under a header that says they are sorted.
     #[arg(long, help_heading = "Cohort", value_name = "N")]
     mislabeled: Option<usize>,
+    /// How many samples are replaced by new ones a night later. The new files and that night's
+    /// answer go into the folder `next-night`.
+    #[arg(long, help_heading = "Cohort", value_name = "N")]
+    replaced: Option<usize>,
     /// How the samples differ from the reference.
     #[arg(long, help_heading = "Cohort")]
     population: Option<Population>,
@@ -73,6 +77,7 @@ impl Variation {
             laned_share: self.laned.unwrap_or(shape.laned_share),
             unsorted_share: self.unsorted.unwrap_or(shape.unsorted_share),
             mislabeled_files: self.mislabeled.unwrap_or(shape.mislabeled_files),
+            replaced: self.replaced.unwrap_or(shape.replaced),
             population: self.population.unwrap_or(shape.population),
             exome: self.exome || shape.exome,
             platform: self.platform.unwrap_or(shape.platform),

@@ -115,6 +115,13 @@ impl Host {
         Ok(&self.exits)
     }
 
+    /// What the shim has charged for.
+    pub fn read_bytes(&self) -> Result<u64> {
+        let (knobs, mut count) = (File::open(self.file("knobs"))?, [0; 8]);
+        knobs.read_exact_at(&mut count, offset_of!(Knobs, read_bytes) as u64)?;
+        Ok(u64::from_ne_bytes(count))
+    }
+
     /// Does this machine's part of a fault. May have more to say than that it did.
     pub fn suffer(&mut self, fault: &Fault) -> Result<Option<String>> {
         let (disk, snapshot) = (self.layout.disk(self.node), self.file("snapshot"));

@@ -4,7 +4,7 @@ use super::calibration::Streams;
 use super::host::Host;
 use super::{locked, processes, shaper, wiring};
 use crate::layout::Layout;
-use crate::{Fault, Node, Shape};
+use crate::{Fault, Node, Shape, Usage};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -83,9 +83,10 @@ impl HostNodes {
                 ),
             },
             Task::Usage(nodes) => {
-                let here = nodes.into_iter().filter_map(|node| self.host(node).ok());
-                let namespaces = here.map(|host| host.netns().inode()).collect::<Result<_>>()?;
-                json!(processes::usage(&processes::within(&namespaces)?))
+                let here = || nodes.iter().filter_map(|&node| self.host(node).ok());
+                let namespaces = here().map(|host| host.netns().inode()).collect::<Result<_>>()?;
+                let read_bytes = here().map(|host| host.read_bytes()).sum::<Result<_>>()?;
+                json!(Usage { read_bytes, ..processes::usage(&processes::within(&namespaces)?) })
             }
             Task::PortDrops => json!(shaper::drops(|device| device.parse::<Node>().is_ok())?),
             Task::Listen(node) => json!(self.streams.listen(self.host(node)?.netns())?),

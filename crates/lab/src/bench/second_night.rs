@@ -1,0 +1,46 @@
+//! The nightly job twice on one cluster, with a few samples replaced in between.
+//!
+//! The second night follows the first without a pause, and its clock includes the edit of the data
+//! set. Its bound counts only the new files as input.
+
+use super::nightly::{Nightly, check};
+use super::trial::sizes;
+use super::{Figures, Options, is_right};
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use std::path::Path;
+
+/// The figures that are also given for the first night, each with `first_` before its name.
+const OF_BOTH_NIGHTS: [&str; 9] = [
+    "wall_s",
+    "delivered_s",
+    "map_bound_s",
+    "cpu_s",
+    "input_bytes",
+    "read_bytes",
+    "metered_bytes",
+    "bytes",
+    "peak_transfers",
+];
+
+pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
+    ensure!(!options.skip_delivery, "the second night needs the switch's limits in force");
+    let nightly = Nightly::new(options, scratch)?;
+    let (next, output) = (nightly.cohort.next_night()?, scratch.join("second-night"));
+    let trial = nightly.prepare("timed")?;
+    let job = nightly.job(&trial)?;
+    let (first, ()) = trial.time(job.clone(), &nightly.order, |_| Ok(()))?;
+    let second = trial.time_next_night(&first, job, &next, &output)?;
+
+    let before = nightly.judge(&trial, &first)?;
+    before.require(options).context("on the first night")?;
+    let before = OF_BOTH_NIGHTS.map(|name| (format!("first_{name}"), before.0[name].clone()));
+    let (report, new_bytes) = (&second.job.status.report, sizes(&next.added)?.iter().sum::<u64>());
+    Ok(trial.figures(&second)?.with(before.into_iter().collect()).with(json!({
+        "correct": is_right(check(&next.truth, &output)),
+        "input_bytes": report.input_bytes, "new_bytes": new_bytes,
+        "files": nightly.cohort.files.len() - next.dropped.len() + next.added.len(),
+        "reused_share": report.reused_bytes as f64 / report.input_bytes as f64,
+        "delivered_over_first": second.time_s() / first.time_s(),
+    })))
+}
