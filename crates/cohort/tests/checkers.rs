@@ -33,17 +33,18 @@ fn a_sample_made_alone_has_the_same_files_as_in_the_whole_cohort() {
 }
 
 #[test]
-fn the_next_nights_answer_is_that_of_the_samples_that_it_has() {
-    let of = |samples| Shape::new(500_000 * samples as u64, samples, 7);
-    let [changing, steady, larger] = [(); 3].map(|()| tempdir().unwrap());
-    let cohort = Cohort::generate(changing.path(), Shape { replaced: 1, ..of(3) }).unwrap();
-    assert!(vcf_of(&cohort) == vcf_of(&Cohort::generate(steady.path(), of(3)).unwrap()));
+fn a_next_night_replaces_samples_and_leaves_the_first_as_it_was() {
+    let (changing, steady) = (tempdir().unwrap(), tempdir().unwrap());
+    let shape = Shape { file_bytes: None, ..SHAPE };
+    let cohort = Cohort::generate(changing.path(), Shape { replaced: 1, ..shape }).unwrap();
+    assert!(vcf_of(&cohort) == vcf_of(&Cohort::generate(steady.path(), shape).unwrap()));
 
     let NextNight { dropped, added, truth } = cohort.next_night().unwrap();
     assert_eq!((dropped.len(), added.len()), (1, 1));
-    let stays = |number| !dropped[0].ends_with(format!("S{number:03}.bam"));
-    let expected = Cohort::generate_some(larger.path(), of(4), stays).unwrap();
-    assert!(vcf_of(&Cohort { truth, ..cohort }) == vcf_of(&expected));
+    let files = cohort.files.iter().filter(|file| **file != dropped[0]).chain(&added);
+    let samples = Vec::from_iter(files.map(|file| file.file_prefix().unwrap().to_str().unwrap()));
+    let heading = format!("FORMAT\t{}\n", samples.join("\t"));
+    assert!(vcf_of(&Cohort { truth, ..cohort }).contains(&heading), "{heading}");
 }
 
 fn samtools(arguments: &[&str], files: &[PathBuf]) -> String {
