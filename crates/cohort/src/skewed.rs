@@ -132,10 +132,9 @@ fn with_errors(bases: &[u8], rng: &mut SmallRng) -> Vec<u8> {
     bases.iter().map(read).collect()
 }
 
-/// Input for `variants` in which one site has very many alleles, as where a library of barcodes is
-/// inserted.
+/// Input for `variants` with very many alleles, as where a library of barcodes is inserted.
 pub struct Barcodes {
-    /// A sorted SAM file for each sample.
+    /// Sorted SAM files.
     pub files: Vec<PathBuf>,
     /// The FASTA file, which has its `.fai` beside it.
     pub reference: PathBuf,
@@ -148,63 +147,100 @@ impl Barcodes {
     /// A pileup counts in 16 bits.
     const MAX_PER_SAMPLE: u64 = 20_000;
 
-    /// Writes `samples` files of about `file_bytes` each. A quarter of their reads have a barcode.
+    /// Writes `samples` files of about `file_bytes` each. A quarter of their reads have a barcode,
+    /// all at one site.
     pub fn generate(folder: &Path, samples: usize, file_bytes: u64, seed: u64) -> Result<Self> {
-        let (files, reference) = (paths(folder, samples, "sam")?, folder.join("reference.fa"));
         let (reads, min_reads) = (file_bytes / READ_BYTES, Shape::new(0, 0, 0).min_alt_reads);
-        let bases = uneven_genome(reads as usize * 10, &mut stream(seed, "genome"));
-        let (length, site) = (bases.len(), bases.len() * 2 / 3);
-        let contig = Contig { name: "chr1".into(), bases, windows: vec![], variants: vec![] };
-        let genome = Genome { contigs: vec![contig] };
-        genome.write(&reference).with_context(|| format!("writing {}", reference.display()))?;
-
-        let names = Vec::from_iter((0..samples).map(|index| format!("s{index:05}")));
+        let (genome, reference) = Self::genome(folder, reads as usize * 10, seed)?;
         let bases = &genome.contigs[0].bases;
+        let amplicon = bases.len() * 2 / 3 - READ_BASES / 2;
+        let files = paths(folder, samples, "sam")?;
+        let names = Vec::from_iter((0..samples).map(|index| format!("s{index:05}")));
         let sample = |(name, path): (&String, &PathBuf)| {
             let rng = &mut stream(seed, name);
             let mut all = Vec::new();
-            for start in read_starts(reads * 3 / 4, length, rng) {
-                all.push((start, with_errors(&bases[start..][..READ_BASES], rng), None));
+            for start in read_starts(reads * 3 / 4, bases.len(), rng) {
+                all.push(aligned(start, &with_errors(&bases[start..][..READ_BASES], rng), &[]));
             }
             for _ in 0..(reads / 4 / u64::from(min_reads)).min(Self::MAX_PER_SAMPLE) {
-                let mut barcode =
-                    Vec::from_iter((0..Self::BARCODE_BASES).map(|_| random_base(rng)));
-                // If it ended as the base before it does, it could be aligned further left.
-                barcode[Self::BARCODE_BASES - 1] =
-                    if bases[site - 1] == b'A' { b'C' } else { b'A' };
-                let start = site - READ_BASES / 2;
-                let read = (start, bases[start..][..READ_BASES].to_vec(), Some(barcode));
-                all.extend(std::iter::repeat_n(read, min_reads.into()));
+                let plain = &bases[amplicon..][..READ_BASES];
+                let barcode = Self::barcode(plain, rng);
+                all.extend((0..min_reads).map(|_| aligned(amplicon, plain, &barcode)));
             }
-            all.sort_by_key(|read| read.0);
-
+            all.sort_by_key(|read| read.placement.position);
             let mut pileup = Pileup::new(&genome);
-            let mut sam = Vec::new();
-            writeln!(sam, "@HD\tVN:1.6\tSO:coordinate\n@SQ\tSN:chr1\tLN:{length}")?;
-            writeln!(sam, "@RG\tID:{name}\tSM:{name}")?;
-            for (number, (start, aligned, barcode)) in all.into_iter().enumerate() {
-                let mut read = Read::default();
-                read.placement.position = start as u32;
-                read.extend(Op::Match, &aligned[..READ_BASES / 2]);
-                read.extend(Op::Insert, &barcode.unwrap_or_default());
-                read.extend(Op::Match, &aligned[READ_BASES / 2..]);
-                read.qualities = vec![37; read.bases.len()];
-                pileup.add(&read, 0, bases);
-                write_sam(&mut sam, number, &read, name)?;
-            }
-            write(path, &sam).map(|()| pileup)
+            all.iter().for_each(|read| pileup.add(read, 0, bases));
+            write_sam(path, bases.len(), name, &all).map(|()| pileup)
         };
         let pileups: Vec<_> = names.par_iter().zip(&files).map(sample).collect::<Result<_>>()?;
         let truth = Truth::new(&genome, &names, &pileups, min_reads);
         Ok(Barcodes { files, reference, truth })
     }
+
+    /// The same, but every read has a barcode of its own, anywhere in the genome. The answer is that
+    /// of `--pooled --min-alt-reads 1`.
+    pub fn scattered(folder: &Path, samples: usize, file_bytes: u64, seed: u64) -> Result<Self> {
+        let reads = file_bytes / READ_BYTES;
+        let (genome, reference) = Self::genome(folder, reads as usize * 10, seed)?;
+        let (bases, mut pileup) = (&genome.contigs[0].bases, Pileup::new(&genome));
+        let files = paths(folder, samples, "sam")?;
+        for (index, path) in files.iter().enumerate() {
+            let name = format!("s{index:05}");
+            let (rng, mut all) = (&mut stream(seed, &name), Vec::new());
+            for start in read_starts(reads, bases.len(), rng) {
+                let plain = with_errors(&bases[start..][..READ_BASES], rng);
+                all.push(aligned(start, &plain, &Self::barcode(&plain, rng)));
+            }
+            all.iter().for_each(|read| pileup.add(read, 0, bases));
+            write_sam(path, bases.len(), &name, &all)?;
+        }
+        let truth = Truth::new(&genome, &["pooled".into()], &[pileup], 1);
+        Ok(Barcodes { files, reference, truth })
+    }
+
+    /// Makes a genome of one contig, and writes it into `folder`.
+    fn genome(folder: &Path, length: usize, seed: u64) -> Result<(Genome, PathBuf)> {
+        let bases = uneven_genome(length, &mut stream(seed, "genome"));
+        let contig = Contig { name: "chr1".into(), bases, windows: vec![], variants: vec![] };
+        let (genome, path) = (Genome { contigs: vec![contig] }, folder.join("reference.fa"));
+        std::fs::create_dir_all(folder)
+            .and_then(|()| genome.write(&path))
+            .with_context(|| format!("writing {}", path.display()))?;
+        Ok((genome, path))
+    }
+
+    /// A barcode for the middle of a read.
+    fn barcode(read: &[u8], rng: &mut SmallRng) -> Vec<u8> {
+        let mut barcode = Vec::from_iter((0..Self::BARCODE_BASES).map(|_| random_base(rng)));
+        // If it ended as the base before it does, it could be aligned further left.
+        barcode[Self::BARCODE_BASES - 1] =
+            if read[READ_BASES / 2 - 1] == b'A' { b'C' } else { b'A' };
+        barcode
+    }
 }
 
-fn write_sam(sam: &mut Vec<u8>, number: usize, read: &Read, group: &str) -> std::io::Result<()> {
-    write!(sam, "r{number}\t0\tchr1\t{}\t60\t", read.placement.position + 1)?;
-    for &(op, length) in &read.cigar {
-        write!(sam, "{length}{}", char::from(b"MIDNS"[op as usize]))?;
+/// A read of these bases, with `inserted` in their middle.
+fn aligned(start: usize, bases: &[u8], inserted: &[u8]) -> Read {
+    let mut read = Read::default();
+    read.placement.position = start as u32;
+    read.extend(Op::Match, &bases[..READ_BASES / 2]);
+    read.extend(Op::Insert, inserted);
+    read.extend(Op::Match, &bases[READ_BASES / 2..]);
+    read.qualities = vec![37; read.bases.len()];
+    read
+}
+
+fn write_sam(path: &Path, contig_bases: usize, sample: &str, reads: &[Read]) -> Result<()> {
+    let mut sam = Vec::new();
+    writeln!(sam, "@HD\tVN:1.6\tSO:coordinate\n@SQ\tSN:chr1\tLN:{contig_bases}")?;
+    writeln!(sam, "@RG\tID:{sample}\tSM:{sample}")?;
+    for (number, read) in reads.iter().enumerate() {
+        write!(sam, "r{number}\t0\tchr1\t{}\t60\t", read.placement.position + 1)?;
+        for &(op, length) in &read.cigar {
+            write!(sam, "{length}{}", char::from(b"MIDNS"[op as usize]))?;
+        }
+        let qualities = String::from_iter(read.qualities.iter().map(|it| char::from(it + 33)));
+        writeln!(sam, "\t*\t0\t0\t{}\t{qualities}\tRG:Z:{sample}", read.bases.escape_ascii())?;
     }
-    let qualities = String::from_iter(read.qualities.iter().map(|it| char::from(it + 33)));
-    writeln!(sam, "\t*\t0\t0\t{}\t{qualities}\tRG:Z:{group}", read.bases.escape_ascii())
+    write(path, &sam)
 }

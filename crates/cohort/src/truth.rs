@@ -87,6 +87,12 @@ impl Truth {
         out.write_all(self.text.as_bytes())
     }
 
+    /// The same without any counts, as `--sites` takes it.
+    pub fn sites(&self) -> String {
+        let site = |line: &str| Vec::from_iter(line.split('\t').take(INFO_COLUMN + 1)).join("\t");
+        self.text.lines().map(|line| site(line) + "\n").collect()
+    }
+
     /// How many alleles have a row.
     pub fn rows(&self) -> usize {
         self.text.lines().filter(|line| !line.starts_with('#')).count()

@@ -93,6 +93,23 @@ fn a_small_exchange_fills_the_slots() {
 }
 
 #[test]
+fn each_plan_gives_the_right_answer_on_a_noisy_machine_and_the_worst_regret_is_reported() {
+    let size = "--workers 4 --size 4MB --samples 6 --map-time 0.5s";
+    let figures = bench("plans", &format!("--shape pooled,sites --noisy {size}"));
+    let shapes = figures["shapes"].as_array().unwrap();
+    assert_eq!(shapes.len(), 2);
+    for shape in shapes {
+        let (one, two) = (&shape["one_stage"], &shape["two_stages"]);
+        assert_eq!((number(one, "stages"), number(two, "stages")), (1.0, 2.0), "{shape}");
+        let better_s = number(one, "wall_s").min(number(two, "wall_s"));
+        let regret = number(&shape["chosen"], "wall_s") / better_s;
+        assert!((number(shape, "regret") - regret).abs() < 1e-3, "{shape}");
+    }
+    let worst = shapes.iter().map(|shape| number(shape, "regret")).fold(0.0, f64::max);
+    assert_eq!(number(&figures, "regret"), worst);
+}
+
+#[test]
 fn only_the_rivals_that_ignore_slots_exceed_them() {
     for (policy, exceeds) in [("rounds", false), ("pull", true), ("flood", true)] {
         let figures = bench("exchange", &format!("{SMALL_EXCHANGE} --policy {policy}"));

@@ -16,6 +16,7 @@ mod night;
 mod nightly;
 mod one_machine;
 mod options;
+mod plans;
 mod scratch;
 mod skew;
 mod slots;
@@ -103,6 +104,7 @@ impl Options {
             Name::Night => night::run(&self, scratch),
             Name::Exchange | Name::Failover => exchange::run(&self, scratch),
             Name::Skew => skew::run(&self, scratch),
+            Name::Plans => plans::run(&self, scratch),
             Name::Spark => spark::run(&self, scratch),
             Name::SparkPlugin => spark_plugin::run(&self, scratch),
             Name::Slots => slots::run(&self),

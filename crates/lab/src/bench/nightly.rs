@@ -17,31 +17,39 @@ pub struct Nightly<'a> {
     scratch: &'a Path,
     cohort: Cohort,
     is_sorted: bool,
+    /// Options of `variants` that the cohort's answer calls for.
+    pub job_flags: Vec<String>,
     pub shape: Shape,
     order: Vec<Node>,
 }
 
 impl<'a> Nightly<'a> {
     pub fn new(options: &'a Options, scratch: &'a Path) -> Result<Nightly<'a>> {
-        let usual = options.name.nightly();
-        let mut shape = options.shape(usual.workers, usual.port_rate)?;
-        let (workers, map_time, seed) = (shape.workers.len(), options.map_time(), options.seed);
-        ensure!(!map_time.is_zero(), "mapping needs some time: raise --map-time");
-        let benchmark = Benchmark { workers: workers as u32, map_time, ..usual };
-        shape.stagger = options.stagger.unwrap_or(benchmark.stagger());
-
-        let bytes = options.size.unwrap_or(benchmark.input_bytes());
+        let benchmark = options.benchmark()?;
+        let (bytes, seed) = (options.size.unwrap_or(benchmark.input_bytes()), options.seed);
         let samples = options.samples.unwrap_or(benchmark.samples() as usize);
         let cohort_shape = match benchmark.files_per_worker {
             None => sluice_cohort::Shape::as_delivered(bytes, samples, seed),
             Some(files) => sluice_cohort::Shape {
-                file_bytes: Some(bytes / workers as u64 / u64::from(files)),
+                file_bytes: Some(bytes / u64::from(benchmark.workers) / u64::from(files)),
                 ..sluice_cohort::Shape::new(bytes, samples, seed)
             },
         };
         let cohort = options.cohort(scratch, cohort_shape)?;
-        let is_sorted = options.variation.of(cohort_shape).is_sorted();
+        Nightly::of(options, scratch, cohort, options.variation.of(cohort_shape).is_sorted())
+    }
 
+    /// The same machines, with any cohort.
+    pub fn of(
+        options: &'a Options,
+        scratch: &'a Path,
+        cohort: Cohort,
+        is_sorted: bool,
+    ) -> Result<Nightly<'a>> {
+        let benchmark = options.benchmark()?;
+        let mut shape = options.shape(benchmark.workers, benchmark.port_rate)?;
+        let (workers, map_time, seed) = (shape.workers.len(), benchmark.map_time, options.seed);
+        shape.stagger = options.stagger.unwrap_or(benchmark.stagger());
         let bytes = sizes(&cohort.files)?.iter().sum();
         let fleet =
             Fleet::new(workers, shape.stagger, bytes, map_time, &mut StdRng::seed_from_u64(!seed));
@@ -49,11 +57,11 @@ impl<'a> Nightly<'a> {
             worker.read_rate = Some(speed as u64);
         }
         let order = fleet.order.into_iter().map(Node::Worker).collect();
-        Ok(Nightly { options, scratch, cohort, is_sorted, shape, order })
+        Ok(Nightly { options, scratch, cohort, is_sorted, job_flags: Vec::new(), shape, order })
     }
 
     /// A lab that holds the input, with every worker stopped.
-    pub fn prepare(&self, name: &'a str) -> Result<Trial<'a>> {
+    pub fn prepare<'t>(&'t self, name: &'t str) -> Result<Trial<'t>> {
         let mut trial = Trial::prepare(
             self.options,
             name,
@@ -74,7 +82,8 @@ impl<'a> Nightly<'a> {
     ) -> Result<(Outcome, T)> {
         trial.lab.share(&self.cohort.reference.with_added_extension("fai"))?;
         let reference = trial.lab.share(&self.cohort.reference)?;
-        trial.time(self.options.variants(&reference), &self.order, beside)
+        let job = [self.options.variants(&reference), self.job_flags.clone()].concat();
+        trial.time(job, &self.order, beside)
     }
 
     /// Checks the answer, and gives the figures.

@@ -1,9 +1,10 @@
 //! What a benchmark can be asked. Each has its own shape, of which a flag replaces one number.
 
+use super::plans::Case;
 use crate::cli::cohort::Variation;
 use crate::rivals::Policy;
 use crate::{Shape, program};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use serde::Serialize;
 use sluice_cohort::Cohort;
@@ -48,6 +49,9 @@ pub enum Name {
     Failover,
     /// A job with uneven keys (see --keys): 32 workers that can map it in 4 s, and 4 slots.
     Skew,
+    /// `variants` on many shapes of data and network, each in one stage, in two, and as the planner
+    /// chooses.
+    Plans,
     /// `variants` on this machine alone, against `bgzip -t` and `samtools mpileup`.
     Kernel,
     /// `variants` on CRAM 3.0 and 3.1 of three kinds of reads, on one core, against `samtools
@@ -204,6 +208,12 @@ pub struct Options {
     /// Which uneven keys `skew` has.
     #[arg(long, help_heading = "Shape", default_value = "words")]
     pub(super) keys: Keys,
+    /// Which shapes `plans` runs [default: all].
+    #[arg(long = "shape", help_heading = "Shape", value_name = "NAME,...", value_delimiter = ',')]
+    pub(super) cases: Vec<Case>,
+    /// Have the workers of `plans` stall and slow down at random, as on a busy host.
+    #[arg(long, help_heading = "Shape")]
+    pub(super) noisy: bool,
     /// How many small jobs `night` has.
     #[arg(long, help_heading = "Shape", default_value_t = 99)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -252,6 +262,13 @@ impl Options {
             shape.scheduler_program = Some(vec![lab, "rival".into(), self.policy.name()]);
         }
         Ok(shape)
+    }
+
+    /// The nightly job's benchmark, with the workers and the map time that were asked for.
+    pub(super) fn benchmark(&self) -> Result<Benchmark> {
+        let (usual, map_time) = (self.name.nightly(), self.map_time());
+        ensure!(!map_time.is_zero(), "mapping needs some time: raise --map-time");
+        Ok(Benchmark { workers: self.workers.unwrap_or(usual.workers), map_time, ..usual })
     }
 
     /// The time that read speeds are set for.

@@ -1,7 +1,7 @@
 //! What the benchmarks read of the engine's JSON. These are not the protocol's own types, because
 //! the engine may be of another build. The aliases are the names that commit 0f80847 uses.
 
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 use sluice_protocol::{JobId, JobState};
 use std::collections::BTreeMap;
 
@@ -32,6 +32,10 @@ pub struct JobReport {
     pub output_bytes: u64,
     pub partitions: u32,
     pub reducers: u32,
+    #[serde(default)]
+    pub stages: Vec<IgnoredAny>,
+    #[serde(default)]
+    pub waves: Vec<IgnoredAny>,
     #[serde(alias = "installments")]
     pub map_outputs: u64,
     /// Completed transfers, and their bytes, by purpose.

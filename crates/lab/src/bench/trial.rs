@@ -75,11 +75,15 @@ impl Watch {
         self.submitted.elapsed().unwrap_or_default().as_secs_f64()
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.job_ended.load(Ordering::Relaxed)
+    }
+
     /// Polls until `condition` holds. Fails if the job ends first, since a fault must not miss.
     pub fn until(&self, moment: &str, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
         loop {
             let holds = condition()?;
-            ensure!(!self.job_ended.load(Ordering::Relaxed), "the job ended before {moment}");
+            ensure!(!self.has_ended(), "the job ended before {moment}");
             if holds {
                 return Ok(());
             }
@@ -341,6 +345,7 @@ impl<'a> Trial<'a> {
         let engine = json!({
             "bytes": report.bytes, "transfers_by_purpose": report.transfers,
             "reducers": report.reducers, "output_bytes": report.output_bytes,
+            "stages": report.stages.len(), "waves": report.waves.len(),
             "partitions": report.partitions, "installments": report.map_outputs,
             "remapped_bytes": report.remapped_bytes, "crashes": crashes.len(),
             "workers_dropped": self.client().departures(job.status.job)?,
