@@ -35,7 +35,7 @@ def download(lab, name):
 
 
 def run_job(lab, random, workload, inputs):
-    job = [*workload.job, *inputs, "--token", lab.unique("token"), *draw_plan(random)]
+    job = [*workload.job, *inputs, *draw_plan(random, lab.unique("token"))]
     about, fetching = {"subject": workload.name}, workload.fetching
 
     if random.random() < 0.3:
@@ -61,14 +61,16 @@ def run_job(lab, random, workload, inputs):
         lab.insist("data", "rm", f"job-{number}")
 
 
-def draw_plan(random):
+def draw_plan(random, token):
     choices = {
         "--split-size": ["16kB", "50kB", "200kB"],
         "--reducers": [1, 2, 5],
-        "--strategy": ["one-installment", "equal"],
+        # The lab's scheduler gives a job the strategy that its token names.
+        "--token": [f"one-installment:{token}", f"equal:{token}"],
     }
     drawn = [flag for flag in choices if random.random() < 0.35]
-    return [word for flag in drawn for word in (flag, random.choice(choices[flag]))]
+    plan = {"--token": token} | {flag: random.choice(choices[flag]) for flag in drawn}
+    return [word for pair in plan.items() for word in pair]
 
 
 def observe(lab: Lab):

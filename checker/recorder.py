@@ -53,6 +53,7 @@ def start(lab, options, flags):
         f"--read-rate={options.read_rate}",
         "--speeds=1,2,4",
         "--keep-files",
+        "--policy=planned",
         f"--scheduler-flag=--max-running={max_running}",
         f"--scheduler-flag=--max-queued={max_queued}",
         "--worker-flag=--allow-stream",

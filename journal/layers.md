@@ -57,7 +57,22 @@ a pilot split and the sync timer.
   fault, and must not count against the worker in other jobs for longer than its quarantine.
 - **Downloads and exports** keep their own loops. One orders transfers and the other races tasks.
 - **`kmers` keeps its reader of BGZF,** since sharing that of `variants` would save about ten lines.
-- **The rival strategies** are behind a trait, but [not in the lab](stages.md#one-type-for-a-stage-a-wave-and-an-attempt).
+
+## The rival strategies
+
+The simpler ways to share input out were once values of `sluice run --strategy`. They now implement
+the trait `Strategy` in the simulator's crate, which the lab uses too, and see a job only through the
+ten questions of `JobView`. The shipped scheduler has Sluice's own strategy alone.
+
+We first left them where they were, because the fault tests use them: equal shares make every worker
+send to every other at once, and the torture test and the checker mix strategies in one cluster. A flag
+on the lab's scheduler could not have mixed them, and a field in the job would have stayed in the
+protocol. So the lab's scheduler reads the strategy from the job's token, as in `--token equal:7`, and
+those tests keep their workloads. It is the shipped server with two other function pointers.
+
+With the same tokens, and without the field, the simulator's hash was the same before and after the move
+for 400 seeds of each of its eleven kinds of run. So were the times and transfers of `lab-nightly` and
+`lab-congested` under all four strategies.
 
 ## How we know that nothing else changed
 

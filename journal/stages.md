@@ -141,17 +141,15 @@ three of their tables, and a partition's in three more. What went:
   its maps add their outputs to its shuffle directly.
 - The running reduce, the list of parts and the table of broadcast results. A partition has one list of reduce
   attempts, each with the digest that it was given, and its result if it has one.
-- Every mention of a strategy outside `policy/strategy.rs`, where one trait has the decisions that differ.
+- Every mention of a strategy outside one trait, which has the decisions that differ. The rivals have since
+  [left the scheduler](layers.md#the-rival-strategies).
 
 The simulator's hash of the leader's commands stayed the same, for 400 seeds of each of its eight kinds of run.
 
-Three changes were considered and not made.
+Two changes were considered and not made.
 
 - *Merging the messages `ReduceTask` and `StageTask`.* The leader's side is now one list, and one function that
   builds either message. On a worker, one makes a synced blob that outlives the job and the other a file of
   segments that does not. One message would have fields that half of its uses ignore, and the same two bodies.
-- *Moving the rival strategies into the lab.* `--strategy` is an option of the shipped program, and the survival
-  tests, the torture test and the checker use it on the shipped scheduler. They would all have had to change
-  their workloads or their scheduler, and the views of a job would have become public.
 - *Giving each attempt its own reducer and range of keys.* Nothing divides a partition yet, so a partition still
   has one reducer at a time.

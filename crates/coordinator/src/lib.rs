@@ -16,6 +16,7 @@
 //! | `transfers` | how attachments and other broadcasts travel, and how slots are lent |
 //! | `cluster` | which workers are up, fast and healthy, where blobs lie, and each analyst's quota |
 //! | `meta` | what is replicated, who may do what, and how large a request may be |
+//! | `strategy` | nothing: it is where a comparison plugs in other ways to share input out |
 //! | [`network`] | which transfer goes next, and when its slot is free again |
 //! | `settings`, `tuning` | nothing: they are the operator's numbers and ours |
 
@@ -26,11 +27,13 @@ mod leader;
 mod meta;
 pub mod network;
 mod settings;
+mod strategy;
 mod transfers;
 mod tuning;
 
-pub use cluster::{Command, Effort, LeaderInit, SessionId};
+pub use cluster::{Command, Effort, LeaderInit, Policies, SessionId};
 pub use leader::{Event, Leader};
 pub use meta::{Change, DatasetEdit, Ending, MetaState, PendingUpload};
-pub use network::{Admission, Slotted};
 pub use settings::Settings;
+pub use strategy::{Installments, JobView, Strategy};
+pub use tuning::MIN_SPLIT_BYTES;

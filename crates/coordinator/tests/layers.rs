@@ -4,8 +4,18 @@ use std::fs;
 use std::path::Path;
 
 /// From the bottom up. Each may use only those before it.
-const LAYERS: [&str; 9] =
-    ["tuning", "settings", "network", "meta", "cluster", "transfers", "data", "job", "leader"];
+const LAYERS: [&str; 10] = [
+    "tuning",
+    "settings",
+    "network",
+    "strategy",
+    "meta",
+    "cluster",
+    "transfers",
+    "data",
+    "job",
+    "leader",
+];
 
 /// Methods that a higher layer added to these types could be called from below without an import.
 const SHARED_TYPES: [(&str, &str); 3] =

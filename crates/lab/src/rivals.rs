@@ -1,13 +1,16 @@
 //! Other ways to decide who sends when, to compare ours with.
 //!
-//! A rival replaces the leader's admission of transfers and the job's `--strategy`. The job, the
-//! map and reduce code and the exchange stay the same. Rivals are linked into the lab alone, so the
-//! shipped scheduler cannot run one.
+//! A rival replaces the leader's admission of transfers, or [the way](sluice_sim::rivals) in which
+//! a job's input is shared out. The job, the map and reduce code and the exchange stay the same.
+//! Rivals are linked into the lab alone, so the shipped scheduler cannot run one.
 
 use clap::ValueEnum;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::Serialize;
+use sluice_coordinator::Policies;
 use sluice_coordinator::network::{Admission, LeaseTerms, Limits, Slotted, TransferCounts};
 use sluice_protocol::SocketLimits;
+use sluice_sim::rivals::{STRATEGIES, strategy_of};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -30,8 +33,10 @@ pub enum Policy {
 }
 
 impl Policy {
-    pub(crate) fn name(self) -> String {
-        self.to_possible_value().expect("none is skipped").get_name().to_owned()
+    /// The command that runs a [`Scheduler`] under this policy.
+    pub fn scheduler(self) -> anyhow::Result<Vec<String>> {
+        let name = self.to_possible_value().expect("none is skipped").get_name().to_owned();
+        Ok(vec![crate::program("sluice-lab")?.display().to_string(), "rival".into(), name])
     }
 
     pub(crate) fn keeps_to_slots(self) -> bool {
@@ -39,7 +44,13 @@ impl Policy {
     }
 }
 
-/// Runs a scheduler under a policy.
+/// Reads the name of a strategy.
+pub(crate) fn strategy() -> impl TypedValueParser<Value = &'static str> {
+    PossibleValuesParser::new(STRATEGIES)
+        .map(|name| STRATEGIES.into_iter().find(|it| *it == name).expect("it is one of them"))
+}
+
+/// Runs a scheduler under a policy. Each job has the strategy that its token names.
 #[derive(clap::Args)]
 pub struct Scheduler {
     policy: Policy,
@@ -57,7 +68,8 @@ impl Scheduler {
             Policy::Pull | Policy::Dynamic => || Box::new(Unslotted { into_port: 5 }),
             Policy::Flood => || Box::new(Unslotted { into_port: u32::MAX }),
         };
-        sluice_server::serve(self.config, admission).map(|()| ExitCode::SUCCESS)
+        let policies = Policies { admission, strategy: strategy_of };
+        sluice_server::serve(self.config, policies).map(|()| ExitCode::SUCCESS)
     }
 }
 

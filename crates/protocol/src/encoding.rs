@@ -150,7 +150,7 @@ fn unsupported(why: String) -> io::Error {
     io::Error::new(ErrorKind::Unsupported, why)
 }
 
-/// Markers for what was added in version `V`, to be named in `#[serde(with = "...")]`.
+/// Markers for what was added or removed in version `V`, to be named in `#[serde(with = "...")]`.
 #[allow(missing_docs, reason = "the methods are those that serde's `with` asks for")]
 pub mod since {
     use super::{NEEDED, VERSION, Version};
@@ -196,6 +196,21 @@ pub mod since {
             from: D,
         ) -> Result<T, D::Error> {
             OptionalField::<V>::deserialize(from)
+        }
+    }
+
+    /// A field that only older versions have. Newer ones read it as its default.
+    pub struct Removed<const V: Version>;
+
+    impl<const V: Version> Removed<V> {
+        pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
+            if VERSION.get() < V { value.serialize(to) } else { to.serialize_unit() }
+        }
+
+        pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+            from: D,
+        ) -> Result<T, D::Error> {
+            if VERSION.get() < V { T::deserialize(from) } else { Ok(T::default()) }
         }
     }
 

@@ -131,20 +131,15 @@ pub enum Input {
     Dataset(String),
 }
 
-/// How the input is shared out.
+/// How a job of version 3 asked for its input to be shared out. Nothing acts on it any more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum Strategy {
-    /// Shares follow measured speeds to the end, and map output is flushed whenever a slot would
-    /// idle.
+#[allow(missing_docs, reason = "only their order matters")]
+pub enum RetiredStrategy {
     #[default]
     Installments,
-    /// The classic divisible-load split: each mapper sends once, when its share is done.
     OneInstallment,
-    /// Equal shares whatever the speeds, each sent once. For comparison.
     Equal,
-    /// As in Hadoop and Spark: an idle thread takes a block of a fixed size that its worker holds,
-    /// and each task's output is sent when the task ends. For comparison.
     Dynamic,
 }
 
@@ -211,8 +206,9 @@ pub struct JobSpec {
     pub bound_hints: Vec<Vec<u8>>,
     /// What the job expects to make of its input, until one of its kind has been measured.
     pub selectivity: Selectivity,
-    /// How to share the input out.
-    pub strategy: Strategy,
+    /// Read from old disks, and never sent.
+    #[serde(with = "since::Removed::<4>")]
+    pub strategy: RetiredStrategy,
     /// The largest split, if not the planner's choice.
     pub split_bytes: Option<u64>,
     /// The number of reducers of each wave, if not the planner's choice.
@@ -241,7 +237,7 @@ impl JobSpec {
             inputs,
             bound_hints: Vec::new(),
             selectivity: Selectivity::default(),
-            strategy: Strategy::default(),
+            strategy: RetiredStrategy::default(),
             split_bytes: None,
             reducers: None,
             staged: None,

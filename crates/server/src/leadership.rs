@@ -7,7 +7,7 @@ use crate::session::{Link, NewSession};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use sluice_consensus::{LeaderEvent, LeaderTerm, Member, State};
-use sluice_coordinator::{Admission, Change, Leader, MetaState, Settings};
+use sluice_coordinator::{Change, Leader, MetaState, Policies, Settings};
 use sluice_wire::{Role, Security};
 use std::convert::Infallible;
 use std::io;
@@ -44,7 +44,7 @@ pub struct Leadership {
     new_sessions: mpsc::Receiver<NewSession>,
     raft: tokio::runtime::Handle,
     settings: Settings,
-    admission: fn() -> Box<dyn Admission>,
+    policies: Policies,
     /// What to carry on from, until this scheduler has led a cluster that has an identity.
     backup: Option<Arc<MetaState>>,
 }
@@ -55,7 +55,7 @@ impl Leadership {
         security: Security,
         raft: tokio::runtime::Handle,
         settings: Settings,
-        admission: fn() -> Box<dyn Admission>,
+        policies: Policies,
         backup: Option<MetaState>,
     ) -> Leadership {
         let (sender, new_sessions) = mpsc::channel(MAX_WAITING_SESSIONS);
@@ -66,7 +66,7 @@ impl Leadership {
             new_sessions,
             raft,
             settings,
-            admission,
+            policies,
             backup: backup.map(Arc::new),
         }
     }
@@ -113,7 +113,7 @@ impl Leadership {
             term: leader_term.term(),
             meta,
             settings: self.settings.clone(),
-            admission: (self.admission)(),
+            policies: self.policies,
             seed: rand::random(),
             now: sluice_wire::now(),
             unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,

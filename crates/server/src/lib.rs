@@ -26,7 +26,7 @@ pub use sluice_consensus::Status;
 
 use anyhow::{Context, Result, bail};
 use sluice_consensus::Member;
-use sluice_coordinator::Admission;
+use sluice_coordinator::Policies;
 use std::fs::{self, File, TryLockError};
 use std::path::Path;
 use std::sync::Arc;
@@ -37,8 +37,8 @@ use tokio::signal::unix::{SignalKind, signal};
 const MAX_SESSION_THREADS: usize = 2;
 
 /// Runs a scheduler until the process is told to end, or the scheduler fails.
-pub fn serve(config: Config, admission: fn() -> Box<dyn Admission>) -> Result<()> {
-    let scheduler = Scheduler::open(&config, admission)?;
+pub fn serve(config: Config, policies: Policies) -> Result<()> {
+    let scheduler = Scheduler::open(&config, policies)?;
     let (mut terminate, mut interrupt) = {
         let _runtime = scheduler.network.enter();
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
@@ -64,7 +64,7 @@ pub struct Scheduler {
 
 impl Scheduler {
     /// Locks the folder, reads the log and starts listening.
-    pub fn open(config: &Config, admission: fn() -> Box<dyn Admission>) -> Result<Scheduler> {
+    pub fn open(config: &Config, policies: Policies) -> Result<Scheduler> {
         let security = config.security.load()?;
         let consensus = config.consensus(security.clone())?;
         let address = config.listen_address()?;
@@ -87,7 +87,7 @@ impl Scheduler {
             security.clone(),
             raft.handle().clone(),
             config.settings(),
-            admission,
+            policies,
             backup,
         );
         let listener = network.block_on(async { security.listen(address) })?;

@@ -1,7 +1,6 @@
 //! Whole schedulers over TLS: who is let in as what, and what survives a change of leader.
 
 use clap::Parser;
-use sluice_coordinator::Slotted;
 use sluice_protocol::*;
 use sluice_server::{Config, Handle, Scheduler};
 use sluice_wire::{
@@ -57,7 +56,7 @@ impl Cluster {
             let config = cluster.config(id);
             let ((tell, told), (stop, stopped)) = (oneshot::channel(), oneshot::channel());
             let thread = thread::spawn(move || {
-                let scheduler = Scheduler::open(&config, || Box::new(Slotted)).unwrap();
+                let scheduler = Scheduler::open(&config, Default::default()).unwrap();
                 assert!(tell.send(scheduler.handle()).is_ok());
                 scheduler.run_until(async { stopped.await.unwrap_or_default() }).unwrap();
             });
@@ -349,6 +348,6 @@ async fn a_worker_goes_by_the_name_in_its_own_credential() {
 #[tokio::test]
 async fn a_folder_serves_one_scheduler() {
     let cluster = Cluster::started(1).await;
-    let second = Scheduler::open(&cluster.config(1), || Box::new(Slotted));
+    let second = Scheduler::open(&cluster.config(1), Default::default());
     assert!(second.is_err_and(|error| error.to_string().contains("another process is using")));
 }

@@ -14,7 +14,8 @@ impl World {
         for client in self.nodes.iter_mut().flat_map(|node| &mut node.client) {
             let Some(Request::Submit(spec)) = client.script.back_mut() else { continue };
             for index in 0..self.rng.random_range(1..3) {
-                let name = format!("{}{}-{index}", Attachment::DATASET_PREFIX, spec.token);
+                let job = spec.token.rsplit(':').next().unwrap_or_default();
+                let name = format!("{}{job}-{index}", Attachment::DATASET_PREFIX);
                 spec.program.attachments.push(Attachment::new(&index.to_string(), &name));
                 let files = vec![("attachment".into(), self.rng.random_range(1..1_500_000))];
                 client.attachments.push(crate::client::put(&name, files, Attachment::MAX_BYTES));

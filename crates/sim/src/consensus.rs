@@ -3,7 +3,7 @@
 
 use crate::world::{World, ms};
 use rand::Rng;
-use sluice_coordinator::{Change, Command, Effort, Event, Leader, LeaderInit, MetaState, Slotted};
+use sluice_coordinator::{Change, Command, Effort, Event, Leader, LeaderInit, MetaState, Policies};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -98,7 +98,7 @@ impl World {
             term,
             meta,
             settings,
-            admission: Box::new(Slotted),
+            policies: Policies { strategy: crate::rivals::strategy_of, ..Policies::default() },
             seed,
             now: self.now,
             unix_ms,

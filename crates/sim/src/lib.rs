@@ -8,6 +8,7 @@
 //! - [`NightlyJob`] runs a full-size job without faults, and compares its time with the lower
 //!   bound.
 //! - [`Benchmark`], [`fleet`] and [`bound`] describe such jobs, for the lab too.
+//! - [`rivals`] are the strategies that both compare Sluice's with.
 
 mod attachments;
 mod benchmarks;
@@ -25,6 +26,7 @@ mod named;
 mod nightly;
 mod randomized;
 mod restore;
+pub mod rivals;
 mod rows;
 #[cfg(test)]
 mod scenarios;

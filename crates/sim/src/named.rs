@@ -5,7 +5,6 @@ use crate::stages::{MAP_SPEED, REDUCE_SPEED, Speedups, StagedWork};
 use crate::world::ms;
 use crate::{Benchmark, Cores, NightlyJob, Overheads};
 use sluice_plan::{Load, Switch};
-use sluice_protocol::Strategy;
 use std::time::Duration;
 
 /// The map output for each byte of the synthetic cohorts.
@@ -102,7 +101,7 @@ impl NightlyJob {
             block_bytes: u64::MAX,
             copies: 2,
             files_per_sample: 1,
-            strategy: Strategy::Installments,
+            strategy: "installments",
             straggling: 1.0,
             sickness: None,
             loss: None,

@@ -50,8 +50,8 @@ pub struct NightlyJob {
     /// Each file is sorted, and so many of them make up one sample's genome. With 0, the input is
     /// unsorted.
     pub files_per_sample: u32,
-    /// How the input is shared out.
-    pub strategy: Strategy,
+    /// How the input is shared out: one of [`STRATEGIES`](crate::rivals::STRATEGIES).
+    pub strategy: &'static str,
     /// The first worker maps this many times slower than its share of the input would suggest.
     pub straggling: f64,
     /// Machines that become slow while it runs.
@@ -156,10 +156,9 @@ impl NightlyJob {
                 let cells = work.rows * samples / self.overstated;
                 work.cost(load.shuffle_bytes / cells, load.output_bytes / cells)
             }),
-            strategy: self.strategy,
             stages: self.forced_plan.0,
             waves: self.forced_plan.1,
-            ..spec("nightly".into(), vec![Input::Dataset("input".into())])
+            ..spec(format!("{}:nightly", self.strategy), vec![Input::Dataset("input".into())])
         };
         let script = [Request::Submit(spec.clone()), Request::Trace(JobId(1)), Request::Plan(spec)];
         let mut analyst = Client::new(script);

@@ -258,12 +258,11 @@ fn client(world: &mut World, name: String, workers: usize) -> Client {
             world.add_public(dataset);
         }
     }
-    let strategies =
-        [Strategy::Installments, Strategy::Installments, Strategy::OneInstallment, Strategy::Equal];
+    let strategies = ["installments", "installments", "one-installment", "equal"];
+    let strategy = strategies.choose(&mut world.rng).expect("there are some");
     script.push(Request::Submit(JobSpec {
-        strategy: *strategies.choose(&mut world.rng).expect("there are some"),
         reducers: world.rng.random::<bool>().then(|| world.rng.random_range(1..10)),
-        ..spec(name, inputs)
+        ..spec(format!("{strategy}:{name}"), inputs)
     }));
     let mut client = Client::new(script);
     (client.fetches, client.cancels_after) =

@@ -195,8 +195,7 @@ fn a_job_outlives_a_worker_that_sends_heartbeats_and_finishes_nothing() {
     for (seed, mut world) in both_plans(200) {
         let client = world.submit("ada", 0);
         if let Some(Request::Submit(spec)) = world.client_mut(client).script.front_mut() {
-            spec.strategy = [Strategy::Installments, Strategy::OneInstallment, Strategy::Equal]
-                [seed as usize % 3];
+            spec.token = format!("{}:{}", crate::rivals::STRATEGIES[seed as usize % 3], spec.token);
         }
         // Maps and flushes are over in moments, and the reduces follow the shuffle.
         let hangs = if seed % 2 == 0 { world.between(0, 400) } else { world.between(400, 3000) };

@@ -2,7 +2,7 @@
 //! true.
 
 use sluice_plan::{Load, Switch};
-use sluice_protocol::{Diagnosis, Limit, Purpose, Strategy};
+use sluice_protocol::{Diagnosis, Limit, Purpose};
 use sluice_sim::{Cores, NightlyJob, NightlyResult, Sickness};
 use std::time::Duration;
 
@@ -63,7 +63,7 @@ fn the_same_job_behind_a_narrow_switch_is_limited_by_that() {
 fn a_slow_worker_is_a_straggler_only_if_the_job_waits_for_it() {
     let night = NightlyJob { straggling: 20.0, ..roomy() };
     assert_eq!(run(&night).1.limit, Limit::Mapping);
-    let limit = run(&NightlyJob { strategy: Strategy::Equal, ..night }).1.limit;
+    let limit = run(&NightlyJob { strategy: "equal", ..night }).1.limit;
     assert!(matches!(&limit, Limit::Straggler { worker, .. } if worker == "w0"), "{limit:?}");
 }
 
@@ -103,7 +103,7 @@ fn a_slow_port_is_the_limit_only_if_the_job_waits_for_it() {
     };
     assert_eq!(run(&night).1.limit, Limit::Mapping);
     // With fixed shares, the worker has to send all that it was allotted.
-    let (timing, diagnosis) = run(&NightlyJob { strategy: Strategy::Equal, ..night });
+    let (timing, diagnosis) = run(&NightlyJob { strategy: "equal", ..night });
     let sick = &timing.report.sick_workers[0].worker;
     assert!(
         matches!(&diagnosis.limit, Limit::SlowPort { worker, .. } if worker == sick),

@@ -2,13 +2,12 @@
 
 use crate::{input_args, progress};
 use anyhow::{Context, Result};
-use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::builder::TypedValueParser;
 use clap::{ArgMatches, Args, FromArgMatches, value_parser};
-use serde::Deserialize;
 use sluice_client::Destination;
 use sluice_mapreduce::{Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
-use sluice_protocol::{DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, OnDemand, Program, Strategy};
+use sluice_protocol::{DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, OnDemand, Program};
 use std::path::PathBuf;
 
 #[derive(Args)]
@@ -23,10 +22,6 @@ pub struct JobArgs {
     /// The largest split [default: the planner's choice]
     #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes, help_heading = "Scheduling")]
     pub split_size: Option<u64>,
-    /// How the input is shared out. All but the default are there for comparison
-    #[arg(long, default_value = "installments")]
-    #[arg(value_parser = strategy(), help_heading = "Scheduling")]
-    strategy: Strategy,
     /// How many workers reduce, in each wave [default: the planner's choice]
     #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u32).range(1..), help_heading = "Scheduling")]
@@ -178,7 +173,7 @@ impl Submission {
             priority: self.args.priority,
             program: self.program,
             inputs: self.inputs,
-            strategy: self.args.strategy,
+            strategy: Default::default(),
             split_bytes: self.args.split_size,
             reducers: self.args.reducers,
             staged: job.staged().map(|staged| staged.cost()),
@@ -188,15 +183,6 @@ impl Submission {
         };
         Ok((spec, job.output_format()))
     }
-}
-
-fn strategy() -> impl TypedValueParser<Value = Strategy> {
-    PossibleValuesParser::new(["installments", "one-installment", "equal", "dynamic"]).try_map(
-        |name| {
-            Strategy::deserialize(serde_json::Value::String(name))
-                .map_err(|error| error.to_string())
-        },
-    )
 }
 
 /// Reads a number of copies.

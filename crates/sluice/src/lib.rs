@@ -64,7 +64,7 @@ fn parse_and_run(arguments: Vec<OsString>, registry: &Registry) -> Result<Outcom
     cli.global.start_logging(if serves { "info" } else { "error" });
     match cli.command {
         Command::Scheduler(node) => {
-            sluice_server::serve(node.config, || Box::new(sluice_coordinator::Slotted))?;
+            sluice_server::serve(node.config, sluice_coordinator::Policies::default())?;
             Ok(Outcome::done(""))
         }
         Command::Worker(node) => {

@@ -32,8 +32,9 @@ pub(crate) use sessions::RequestId;
 pub use sessions::SessionId;
 
 use crate::meta::{Change, MetaState};
-use crate::network::{Admission, Flow, NodeId, SlotTable};
+use crate::network::{Admission, Flow, NodeId, SlotTable, Slotted};
 use crate::settings::Settings;
+use crate::strategy::{Installments, Strategy};
 use crate::tuning::*;
 use missing_files::MissingFiles;
 use pending_uploads::PendingUploads;
@@ -60,14 +61,29 @@ pub struct LeaderInit {
     pub meta: MetaState,
     /// The operator's settings.
     pub settings: Settings,
-    /// The rule for how many transfers run at once.
-    pub admission: Box<dyn Admission>,
+    /// Sluice's own, unless it is being compared with others.
+    pub policies: Policies,
     /// Secret random bytes. Given the same seed and events, a leader gives the same commands.
     pub seed: [u8; 32],
     /// The time, read after the election.
     pub now: Time,
     /// The wall clock at that time, in milliseconds since 1970.
     pub unix_ms: u64,
+}
+
+/// The decisions that a comparison can replace. The default is Sluice's own.
+#[derive(Clone, Copy)]
+pub struct Policies {
+    /// Makes the rule for how many transfers run at once.
+    pub admission: fn() -> Box<dyn Admission>,
+    /// Picks the way in which a job's input is shared out.
+    pub strategy: fn(&JobSpec) -> &'static dyn Strategy,
+}
+
+impl Default for Policies {
+    fn default() -> Policies {
+        Policies { admission: || Box::new(Slotted), strategy: |_| &Installments }
+    }
 }
 
 /// Something for the server to do. Commands are carried out in order.
@@ -91,6 +107,7 @@ pub(crate) struct Cluster {
     /// By then, every worker that could has had time to say what it holds.
     settles: Time,
     settings: Settings,
+    policies: Policies,
     meta: MetaState,
     workers: WorkerRegistry,
     sessions: FxHashMap<NodeId, SessionState>,
@@ -135,12 +152,17 @@ fn selectivity_key(spec: &JobSpec) -> (Option<String>, String) {
 
 impl Cluster {
     pub fn new(
-        LeaderInit { term, meta, mut settings, admission, seed, now, unix_ms }: LeaderInit,
+        LeaderInit { term, meta, mut settings, policies, seed, now, unix_ms }: LeaderInit,
     ) -> Cluster {
         settings.slots = meta.slots.unwrap_or(settings.slots);
         let first_id = meta.id_offset + (term << COUNTER_BITS);
-        let mut table =
-            SlotTable::new(admission, settings.slots, settings.port_rate, first_id, now);
+        let mut table = SlotTable::new(
+            (policies.admission)(),
+            settings.slots,
+            settings.port_rate,
+            first_id,
+            now,
+        );
         table.open(Flow::Repair, "", 0);
         let (mut workers, mut replicas) = (WorkerRegistry::default(), Replicas::default());
         meta.datasets
@@ -157,6 +179,7 @@ impl Cluster {
             began_unix_ms: unix_ms,
             settles: now + SETTLE,
             settings,
+            policies,
             uploads: PendingUploads::inherit(&meta.uploads, now),
             meta,
             workers,
@@ -192,6 +215,10 @@ impl Cluster {
 
     pub fn meta(&self) -> &MetaState {
         &self.meta
+    }
+
+    pub fn strategy(&self, spec: &JobSpec) -> &'static dyn Strategy {
+        (self.policies.strategy)(spec)
     }
 
     pub fn settings(&self) -> &Settings {

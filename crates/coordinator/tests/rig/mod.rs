@@ -1,15 +1,13 @@
 //! A whole leader whose proposals are committed at once.
 
-use sluice_coordinator::{
-    Change, Command, Event, Leader, LeaderInit, MetaState, Settings, Slotted,
-};
+use sluice_coordinator::{Change, Command, Event, Leader, LeaderInit, MetaState, Settings};
 use sluice_protocol::{Hello, Inventory, Time};
 
 pub fn leader(settings: Settings) -> Leader {
-    let (mut meta, admission) = (MetaState::default(), Box::new(Slotted));
+    let (mut meta, policies) = (MetaState::default(), Default::default());
     meta.apply(&Change::Found(1));
     let (seed, now) = ([0; 32], Time(0));
-    Leader::new(LeaderInit { term: 1, meta, settings, admission, seed, now, unix_ms: 0 })
+    Leader::new(LeaderInit { term: 1, meta, settings, policies, seed, now, unix_ms: 0 })
 }
 
 /// Gives the leader an event, commits what it proposes, and returns its other commands.

@@ -1,8 +1,8 @@
 //! What a benchmark can be asked. Each has its own shape, of which a flag replaces one number.
 
+use crate::Shape;
 use crate::cli::cohort::Variation;
 use crate::rivals::Policy;
-use crate::{Shape, program};
 use anyhow::Result;
 use clap::ValueEnum;
 use serde::Serialize;
@@ -116,8 +116,8 @@ pub struct Options {
     #[arg(long, default_value = "planned")]
     pub(super) policy: Policy,
     /// How the input is shared out [default: as the policy would, but equal for exchange].
-    #[arg(long, value_parser = ["installments", "one-installment", "equal", "dynamic"])]
-    pub(super) strategy: Option<String>,
+    #[arg(long, value_parser = crate::rivals::strategy())]
+    pub(super) strategy: Option<&'static str>,
     /// The depth of the switch's queues.
     #[arg(long, default_value = "shallow")]
     pub(super) buffers: Buffers,
@@ -247,9 +247,8 @@ impl Options {
             shape.core_buffer_bytes *= DEEP;
             shape.port_buffer_bytes *= DEEP;
         }
-        if self.policy != Policy::Planned {
-            let lab = program("sluice-lab")?.display().to_string();
-            shape.scheduler_program = Some(vec![lab, "rival".into(), self.policy.name()]);
+        if self.policy != Policy::Planned || self.strategy() != "installments" {
+            shape.scheduler_program = Some(self.policy.scheduler()?);
         }
         Ok(shape)
     }
@@ -262,9 +261,9 @@ impl Options {
         })
     }
 
-    /// The job's `--strategy`.
+    /// How the job's input is shared out.
     pub(super) fn strategy(&self) -> &str {
-        self.strategy.as_deref().unwrap_or(match self.policy {
+        self.strategy.unwrap_or(match self.policy {
             _ if matches!(self.name, Name::Exchange | Name::Failover) => "equal",
             Policy::Planned => "installments",
             Policy::Dynamic => "dynamic",

@@ -220,7 +220,7 @@ impl<'a> Trial<'a> {
         let block = (self.input_bytes() / workers).div_ceil(BLOCKS_PER_WORKER);
         let split_size =
             options.split_size.or((options.policy == Policy::Dynamic).then_some(block));
-        let mut flags = vec![format!("--strategy={}", options.strategy())];
+        let mut flags = vec![format!("--token={}:{}", options.strategy(), rand::random::<u64>())];
         flags.extend(options.reducers.map(|reducers| format!("--reducers={reducers}")));
         flags.extend(options.stages.map(|stages| format!("--stages={stages}")));
         flags.extend(options.waves.map(|waves| format!("--waves={waves}")));

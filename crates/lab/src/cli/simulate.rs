@@ -17,9 +17,9 @@ pub struct Simulate {
     /// Draws the speeds, the order of starts and the places of the blocks
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// installments, one-installment or equal
-    #[arg(long, default_value = "installments")]
-    strategy: String,
+    /// How the input is shared out
+    #[arg(long, default_value = "installments", value_parser = crate::rivals::strategy())]
+    strategy: &'static str,
     /// Give every split keys from all over, so that every mapper sends to every reducer
     #[arg(long)]
     unsorted: bool,
@@ -48,7 +48,7 @@ impl Simulate {
     pub fn run(self) -> Result<()> {
         let mut night = NightlyJob::named(&self.name)
             .with_context(|| format!("no simulation {}; see --help", self.name))?;
-        night.strategy = serde_json::from_value(self.strategy.into()).context("--strategy")?;
+        night.strategy = self.strategy;
         night.merge_speedup = self.merge_speedup.unwrap_or(night.merge_speedup);
         night.files_per_sample = if self.unsorted { 0 } else { night.files_per_sample };
         night.loss = self.lose_at;

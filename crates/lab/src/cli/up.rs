@@ -1,6 +1,7 @@
 //! `sluice-lab up`: from flags to a running cluster.
 
 use crate::meter::mbit_s;
+use crate::rivals::Policy;
 use crate::{Lab, Machine, Shape};
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -94,6 +95,10 @@ pub struct Up {
     /// Start no engine: bare nodes, for `exec --node`
     #[arg(long, help_heading = "Engine")]
     no_engine: bool,
+    /// Run the lab's scheduler under this policy. It gives a job the strategy that its token names,
+    /// as in --token equal:7
+    #[arg(long, help_heading = "Engine")]
+    policy: Option<Policy>,
     /// One more word for each scheduler's command line, such as --slots=96. May be repeated
     #[arg(long, help_heading = "Engine", value_name = "WORD", allow_hyphen_values = true)]
     scheduler_flag: Vec<String>,
@@ -133,7 +138,8 @@ fn parse_ports(text: &str) -> Result<RangeInclusive<u16>> {
 
 impl Up {
     pub fn run(self) -> Result<()> {
-        let (since, shape) = (Instant::now(), self.shape());
+        let scheduler_program = self.policy.map(Policy::scheduler).transpose()?;
+        let (since, shape) = (Instant::now(), Shape { scheduler_program, ..self.shape() });
         let lab = Lab::start(&self.dir, shape.clone())?;
         let calibration = lab.calibration()?;
         if let Err(error) = calibration.require() {

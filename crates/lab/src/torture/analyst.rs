@@ -164,10 +164,7 @@ impl<'a> Analyst<'a> {
 
     fn submit(&mut self, work: Work, mut more: Vec<String>) -> Result<Option<JobId>> {
         let strategies = ["installments", "installments", "one-installment", "equal"];
-        more.push(format!(
-            "--strategy={}",
-            strategies.choose(&mut self.random).expect("there are some")
-        ));
+        let strategy = *strategies.choose(&mut self.random).expect("there are some");
         more.push(format!("--split-size={}kB", self.random.random_range(20..200)));
         if self.random.random_bool(0.7) {
             let most = self.client.arena.lab.shape().workers.len().min(40);
@@ -178,7 +175,7 @@ impl<'a> Analyst<'a> {
             more.push(format!("--waves={}", self.random.random_range(2..6)));
         }
         loop {
-            let ask = Ask::Submit { token: self.new_name("token"), work };
+            let ask = Ask::Submit { token: self.new_name(&format!("{strategy}:token")), work };
             match self.client.ask(&ask, &more)? {
                 // It is said to have changed nothing. If it did, there will be a job that nobody
                 // was told of.

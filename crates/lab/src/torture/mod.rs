@@ -190,6 +190,8 @@ impl Options {
         (shape.schedulers, shape.clients) =
             (self.schedulers, usize::from(self.analysts + self.curators) + 2);
         shape.tls = !self.plaintext;
+        // The analysts' jobs mix Sluice's strategy with its rivals.
+        shape.scheduler_program = Some(crate::rivals::Policy::Planned.scheduler()?);
         let queued = usize::from(self.analysts).div_ceil(6);
         shape.scheduler_flags =
             vec![format!("--max-running={}", self.running()), format!("--max-queued={queued}")];

@@ -36,9 +36,9 @@ fn cut_off(side: Node, other: &[Node], span: Duration) -> Harm {
 /// Each harm is given the ends of a transfer that has just begun, at a time when the switch sees
 /// hand-offs, and the leader.
 fn survives(tls: bool, harms: &[fn([Node; 2], Node) -> Harm]) {
-    let scenario = Scenario::of(Shape { tls, ..Shape::new(WORKERS, 2, PORT_RATE) });
+    let scenario = Scenario::with_rivals(Shape { tls, ..Shape::new(WORKERS, 2, PORT_RATE) });
     let records = scenario.records((WORKERS * WORKERS) as u64 * SEGMENT_BYTES);
-    scenario.ok(&format!("submit sort --reducers {WORKERS} --strategy equal records/*"));
+    scenario.ok(&format!("submit sort --reducers {WORKERS} --token equal:1 records/*"));
     let hand_offs = || scenario.lab.meter().unwrap().hand_offs;
     for harm in harms {
         let (leader, before) = (scenario.lab.leader().unwrap(), hand_offs());

@@ -19,11 +19,11 @@ fn paused(leader: Node) -> [Fault; 2] {
 /// Every worker sends a little to every other. Returns how many transfers waited when the leader
 /// was lost.
 fn nothing_is_redone(workers: u64, slots: u32, lose: impl Fn(Node) -> [Fault; 2]) -> u64 {
-    let scenario = Scenario::begin(workers as usize, slots);
+    let scenario = Scenario::with_rivals(Shape::new(workers as usize, slots, PORT_RATE));
     let bytes = workers * workers * if workers < 100 { 25_000 } else { 3000 };
     let records = scenario.records(bytes);
     let leader = scenario.lab.leader().unwrap();
-    scenario.ok(&format!("submit sort --reducers {workers} --strategy equal records/*"));
+    scenario.ok(&format!("submit sort --reducers {workers} --token equal:1 records/*"));
     until("all is mapped", || scenario.status(1).report.mapped_s.is_some());
     // A map that was redone would now fail the job.
     std::fs::remove_dir_all(scenario.path("records")).unwrap();

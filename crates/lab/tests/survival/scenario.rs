@@ -2,6 +2,7 @@
 
 use sluice_cohort::Records;
 use sluice_lab::meter::unix_ns;
+use sluice_lab::rivals::Policy;
 use sluice_lab::{Fault, Lab, Node, Shape};
 use sluice_testing::Terminal;
 use std::ops::Deref;
@@ -34,6 +35,13 @@ impl Deref for Scenario {
 impl Scenario {
     pub fn begin(workers: usize, slots: u32) -> Scenario {
         Scenario::of(Shape::new(workers, slots, PORT_RATE))
+    }
+
+    /// With the lab's scheduler, which gives equal shares to a job whose token begins with `equal:`.
+    /// Every worker then maps, and sends to every reducer at once.
+    pub fn with_rivals(shape: Shape) -> Scenario {
+        let scheduler_program = Some(Policy::Planned.scheduler().unwrap());
+        Scenario::of(Shape { scheduler_program, ..shape })
     }
 
     pub fn of(shape: Shape) -> Scenario {

@@ -1,7 +1,7 @@
 //! Workers that are paused, cut off or killed in the midst of a shuffle.
 
-use crate::scenario::{PAST_THE_LEASE, PAST_THE_SESSION, Scenario, until};
-use sluice_lab::{Fault, Node};
+use crate::scenario::{PAST_THE_LEASE, PAST_THE_SESSION, PORT_RATE, Scenario, until};
+use sluice_lab::{Fault, Node, Shape};
 use sluice_protocol::JobState;
 use std::fs;
 use std::thread::sleep;
@@ -62,14 +62,14 @@ fn ends_that_lose_the_schedulers_but_not_each_other_stop_by_themselves() {
 
 #[test]
 fn two_workers_that_never_reach_each_other_cost_only_time() {
-    let scenario = Scenario::begin(5, 2);
+    let scenario = Scenario::with_rivals(Shape::new(5, 2, PORT_RATE));
     let records = scenario.records(3_000_000);
     scenario.inflict([Fault::Partition {
         side: vec![Node::Worker(0)],
         other: vec![Node::Worker(1)],
         one_way: false,
     }]);
-    scenario.ok("submit sort --reducers 5 --strategy equal records/*");
+    scenario.ok("submit sort --reducers 5 --token equal:1 records/*");
     scenario.ends_well(&records);
     assert!(scenario.lab.meter().unwrap().cut_packets > 0);
 }
@@ -115,12 +115,12 @@ fn a_mapper_that_left_with_half_of_its_segments_sent_is_counted_once() {
     for (leave, come_back) in
         [(Fault::Kill as fn(_) -> _, Fault::Restart as fn(_) -> _), (Fault::Pause, Fault::Resume)]
     {
-        let scenario = Scenario::begin(5, 2);
+        let scenario = Scenario::with_rivals(Shape::new(5, 2, PORT_RATE));
         let mut lines: Vec<_> =
             (0..200_000).map(|_| format!("{:032x}", rand::random::<u128>())).collect();
         fs::write(scenario.path("lines"), lines.join("\n")).unwrap();
         scenario
-            .ok(&format!("submit stream --mapper '{scatter}' --reducers 5 --strategy equal lines"));
+            .ok(&format!("submit stream --mapper '{scatter}' --reducers 5 --token equal:1 lines"));
         scenario.await_bytes(1_000_000);
         let [mapper, _] = scenario.a_fresh_transfer();
         scenario.inflict([leave(mapper)]);

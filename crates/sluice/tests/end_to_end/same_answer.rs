@@ -29,14 +29,10 @@ fn on_3_workers_under_every_plan() {
     let expected = sandbox.cohort(8_000_000);
     let counters = same(&sandbox, &expected, "cohort/*.bam")["counters"].take();
     sandbox.up("--workers 3 --threads 2 --memory 64MiB");
-    for strategy in ["installments", "one-installment", "equal"] {
-        for options in
-            ["", "--split-size 20kB", "--split-size 333333 --reducers 1", "--split-size 1GB"]
-        {
-            let report =
-                same(&sandbox, &expected, &format!("--strategy {strategy} {options} cohort/*.bam"));
-            assert_eq!(report["counters"], counters);
-        }
+    for options in ["", "--split-size 20kB", "--split-size 333333 --reducers 1", "--split-size 1GB"]
+    {
+        let report = same(&sandbox, &expected, &format!("{options} cohort/*.bam"));
+        assert_eq!(report["counters"], counters);
     }
 }
 
@@ -63,12 +59,8 @@ fn on_40_workers() {
     sandbox.ok("data put cohort --block-size 150kB cohort/*.bam");
     for input in ["cohort/*.bam", "data:cohort"] {
         same(&sandbox, &expected, input);
-        same(&sandbox, &expected, &format!("--split-size 1MB --strategy one-installment {input}"));
-        let report = same(
-            &sandbox,
-            &expected,
-            &format!("--split-size 50kB --strategy equal --reducers 40 {input}"),
-        );
+        same(&sandbox, &expected, &format!("--split-size 1MB {input}"));
+        let report = same(&sandbox, &expected, &format!("--split-size 50kB --reducers 40 {input}"));
         assert!(
             report["mappers"].as_u64() > Some(20)
                 && report["transfers"]["shuffle"].as_u64() > Some(40),
@@ -94,7 +86,7 @@ fn from_an_upload_in_small_blocks() {
         );
         fs::remove_file(original).unwrap();
     }
-    for options in ["", "--split-size 30kB", "--strategy one-installment"] {
+    for options in ["", "--split-size 30kB"] {
         same(&sandbox, &expected, &format!("{options} data:cohort"));
     }
     sandbox.ok("data rm cohort");

@@ -143,7 +143,7 @@ fn and_so_does_one_in_any_other_task(Scenario { sandbox, .. }: Scenario) {
         ("stage-reduce", 2, "reducing partition"),
         ("finish", 2, "reducing partition"),
     ] {
-        let plan = format!("--stages {stages} --split-size 200kB --strategy one-installment");
+        let plan = format!("--stages {stages} --split-size 200kB");
         let line = format!("run crashing --crash-in {task} {plan} data:cohort");
         let reason = sandbox.fails(&line, "crashed with signal 6")["error"].to_string();
         assert!(reason.contains(doing), "{task}: {reason}");

@@ -93,7 +93,7 @@ pub(in crate::job) fn next_job(cluster: &Cluster, jobs: &[MapView], id: NodeId) 
     let offers = |it: &&MapView| {
         it.job.is_running()
             && cluster.workers()[id].can_run(&it.job.program)
-            && it.strategy().next_group(it, id).is_some()
+            && it.strategy().next_group(*it, id).is_some()
             && cluster.has_attachments(id, &it.job.program)
     };
     let threads_of = |user: &str| -> u32 {

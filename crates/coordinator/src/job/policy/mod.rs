@@ -9,7 +9,6 @@
 //! | [`placement`] | which worker reduces each partition |
 //! | [`speculation`] | work stealing, speculative attempts, and tasks that seem to hang |
 //! | [`fair_share`] | whose split a thread maps next, and preemption by small jobs |
-//! | [`strategy`] | where the simpler strategies that Sluice is compared with decide otherwise |
 //!
 //! A wrong decision here costs time, never a right answer. The numbers that the decisions depend on
 //! are all in [`crate::tuning`].
@@ -21,7 +20,6 @@ pub mod partitioning;
 pub mod placement;
 pub mod speculation;
 pub mod split_size;
-pub mod strategy;
 #[cfg(test)]
 mod tests;
 
@@ -30,12 +28,13 @@ use super::input::attempts::AttemptTable;
 use super::input::coverage::InputCoverage;
 use super::input::locality::{Holders, InputLocality};
 use super::input::order::InputOrder;
-use super::input::shares::Shares;
+use super::input::shares::{Shares, weight};
 use super::input::strata::Strata;
 use crate::cluster::Cluster;
 use crate::network::NodeId;
-use sluice_plan::Load;
-use sluice_protocol::{Mapped, Split, Time};
+use crate::strategy::{JobView, Strategy};
+use sluice_plan::{Load, Switch};
+use sluice_protocol::{JobSpec, Mapped, Split, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -96,8 +95,8 @@ impl MapView<'_> {
         self.cluster.now()
     }
 
-    pub fn strategy(&self) -> &'static dyn strategy::Sharing {
-        strategy::of(&self.job.spec)
+    pub fn strategy(&self) -> &'static dyn Strategy {
+        self.cluster.strategy(&self.job.spec)
     }
 
     /// Seconds since this leader took the job up.
@@ -150,5 +149,52 @@ impl MapView<'_> {
         let groups = self.shares.groups().iter().filter(|group| is_unavailable(&group.holders));
         let piece = groups.filter_map(|group| group.pieces.first()).next()?;
         (self.cluster.coming() == 0).then_some(piece.split.file)
+    }
+}
+
+impl JobView for MapView<'_> {
+    fn spec(&self) -> &JobSpec {
+        &self.job.spec
+    }
+
+    fn load_and_switch(&self) -> (Load, Switch) {
+        (self.load(), self.cluster.settings().switch())
+    }
+
+    fn joins_s(&self, worker: NodeId, start_s: f64) -> f64 {
+        let joined = self.job.workers.get(&worker).map(|it| it.joined - self.job.started);
+        joined.map_or(self.running_s() + start_s, |after| after.as_secs_f64())
+    }
+
+    fn has_flushed(&self, worker: NodeId) -> bool {
+        self.job.workers.get(&worker).is_some_and(|it| it.last_flush.is_some())
+    }
+
+    fn taken(&self, workers: usize) -> Vec<f64> {
+        let mut taken = vec![0.0; workers];
+        for (_, attempt) in self.attempts.iter() {
+            taken[attempt.worker.0 as usize] += weight(&attempt.split);
+        }
+        taken
+    }
+
+    fn share(&self, group: usize, worker: NodeId) -> f64 {
+        self.shares.share(group, worker)
+    }
+
+    fn any_group(&self, worker: NodeId) -> Option<usize> {
+        assignment::groups_of(self, worker).next()
+    }
+
+    fn best_group(&self, worker: NodeId) -> Option<usize> {
+        assignment::best_group(self, worker)
+    }
+
+    fn best_split_bytes(&self, worker: NodeId) -> u64 {
+        split_size::for_thread(self, worker)
+    }
+
+    fn to_feed_the_switch(&self, workers: Vec<NodeId>) -> Vec<NodeId> {
+        flush::to_feed_the_switch(self, workers)
     }
 }

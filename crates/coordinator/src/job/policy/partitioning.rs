@@ -3,7 +3,7 @@
 //! Nothing can be sent before the plan is known, but the later it is chosen, the better the sample
 //! that it rests on. So it is chosen early only if the switch has no time to spare.
 
-use super::{MapView, strategy};
+use super::MapView;
 use crate::cluster::Cluster;
 use crate::job::input::strata::{Sampling, Strata};
 use crate::tuning::*;
@@ -66,8 +66,8 @@ impl KeySample {
 /// The strata from which to sample a job's keys. Bound hints stand in for what is not sampled, so a
 /// job with those needs strata only if it may have waves, whose sizes have to be right.
 pub(in crate::job) fn strata(cluster: &Cluster, spec: &JobSpec, files: &[DataFile]) -> Strata {
-    let sampling = match staged_cost(spec) {
-        _ if !strategy::of(spec).is_adaptive() => return Strata::default(),
+    let sampling = match staged_cost(cluster, spec) {
+        _ if !cluster.strategy(spec).is_adaptive() => return Strata::default(),
         Some(_) => Sampling::SCATTERED,
         None if spec.bound_hints.is_empty() && spec.staged.is_none() => Sampling::STRATIFIED,
         None => return Strata::default(),
@@ -91,7 +91,7 @@ pub(in crate::job) fn is_due(view: &MapView, sample: &KeySample) -> bool {
 pub(in crate::job) fn choose(view: &MapView, sample: KeySample) -> JobPlan {
     let (spec, switch) = (&view.job.spec, view.cluster.settings().switch());
     let (layout, workers) = one_stage_layout(view);
-    if let Some(cost) = staged_cost(spec) {
+    if let Some(cost) = staged_cost(view.cluster, spec) {
         let load = staged_load(view, &sample, cost);
         let staged = choose_staged_layout(load, switch, spec.waves, spec.reducers);
         let one_stage_s = one_stage_end_s(view, layout, &load);
@@ -109,8 +109,8 @@ pub(in crate::job) fn choose(view: &MapView, sample: KeySample) -> JobPlan {
 }
 
 /// What the job's stages cost, if it may have a plan of several.
-pub(in crate::job) fn staged_cost(spec: &JobSpec) -> Option<StagedCost> {
-    let is_allowed = spec.stages.map_or(strategy::of(spec).is_adaptive(), |stages| stages > 1);
+pub(in crate::job) fn staged_cost(cluster: &Cluster, spec: &JobSpec) -> Option<StagedCost> {
+    let is_allowed = spec.stages.map_or(cluster.strategy(spec).is_adaptive(), |stages| stages > 1);
     spec.staged.filter(|cost| is_allowed && cost.stages > 1)
 }
 

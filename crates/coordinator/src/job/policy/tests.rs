@@ -8,7 +8,6 @@ use crate::job::context::{Context, Phase};
 use crate::job::input::attempts::{Attempt, AttemptState};
 use crate::job::stage::map_outputs::MapOutputTracker;
 use crate::job::stage::partitions::PartitionTable;
-use crate::network::Slotted;
 use crate::settings::Settings;
 use sluice_protocol::*;
 use std::collections::BTreeMap;
@@ -130,7 +129,7 @@ fn idle_cluster() -> Cluster {
         term: 1,
         meta: Default::default(),
         settings: Settings { slots: 1, port_rate: 2 * MB, ..Settings::default() },
-        admission: Box::new(Slotted),
+        policies: Default::default(),
         seed: [0; 32],
         now: Time(0),
         unix_ms: 0,

@@ -67,7 +67,7 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
 /// that of the last such job.
 fn staged_forecast(view: &MapView, load: Load) -> Option<(StagedForecast, f64)> {
     let (spec, schedule) = (&view.job.spec, view.shares.schedule());
-    let cost = partitioning::staged_cost(spec)?;
+    let cost = partitioning::staged_cost(view.cluster, spec)?;
     let working = Vec::from_iter(schedule.mappers.iter().filter(|it| it.start_s < schedule.end_s));
     let workers = working.len().max(1) as u32;
     let speed =
