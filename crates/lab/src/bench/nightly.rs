@@ -17,6 +17,8 @@ pub struct Nightly<'a> {
     scratch: &'a Path,
     pub cohort: Cohort,
     is_sorted: bool,
+    /// Options of `variants` that the cohort's answer calls for.
+    pub job_flags: Vec<String>,
     pub shape: Shape,
     /// The workers that start during the job.
     pub order: Vec<Node>,
@@ -24,26 +26,32 @@ pub struct Nightly<'a> {
 
 impl<'a> Nightly<'a> {
     pub fn new(options: &'a Options, scratch: &'a Path) -> Result<Nightly<'a>> {
-        let usual = options.name.nightly();
-        let mut shape = options.shape(usual.workers, usual.port_rate)?;
-        let (workers, map_time, seed) = (shape.workers.len(), options.map_time(), options.seed);
-        ensure!(!map_time.is_zero(), "mapping needs some time: raise --map-time");
-        let benchmark = Benchmark { workers: workers as u32, map_time, ..usual };
-        shape.stagger = options.stagger.unwrap_or(benchmark.stagger());
-
-        let bytes = options.size.unwrap_or(benchmark.input_bytes());
+        let benchmark = options.benchmark()?;
+        let (bytes, seed) = (options.size.unwrap_or(benchmark.input_bytes()), options.seed);
         let samples = options.samples.unwrap_or(benchmark.samples() as usize);
         let cohort_shape = match benchmark.files_per_worker {
             None => sluice_cohort::Shape::as_delivered(bytes, samples, seed),
             Some(files) => sluice_cohort::Shape {
-                file_bytes: Some(bytes / workers as u64 / u64::from(files)),
+                file_bytes: Some(bytes / u64::from(benchmark.workers) / u64::from(files)),
                 ..sluice_cohort::Shape::new(bytes, samples, seed)
             },
         };
         let replaced = (samples as f64 * benchmark.replaced_share).ceil() as usize;
         let cohort = options.cohort(scratch, sluice_cohort::Shape { replaced, ..cohort_shape })?;
-        let is_sorted = options.variation.of(cohort_shape).is_sorted();
+        Nightly::of(options, scratch, cohort, options.variation.of(cohort_shape).is_sorted())
+    }
 
+    /// The same machines, with any cohort.
+    pub fn of(
+        options: &'a Options,
+        scratch: &'a Path,
+        cohort: Cohort,
+        is_sorted: bool,
+    ) -> Result<Nightly<'a>> {
+        let benchmark = options.benchmark()?;
+        let mut shape = options.shape(benchmark.workers, benchmark.port_rate)?;
+        let (workers, map_time, seed) = (shape.workers.len(), benchmark.map_time, options.seed);
+        shape.stagger = options.stagger.unwrap_or(benchmark.stagger());
         let bytes = sizes(&cohort.files)?.iter().sum();
         let fleet =
             Fleet::new(workers, shape.stagger, bytes, map_time, &mut StdRng::seed_from_u64(!seed));
@@ -53,11 +61,11 @@ impl<'a> Nightly<'a> {
         let are_up = options.stagger.is_none() && benchmark.starts_within == 0.0;
         let order = if are_up { vec![] } else { fleet.order };
         let order = order.into_iter().map(Node::Worker).collect();
-        Ok(Nightly { options, scratch, cohort, is_sorted, shape, order })
+        Ok(Nightly { options, scratch, cohort, is_sorted, job_flags: Vec::new(), shape, order })
     }
 
     /// A lab that holds the input, with those workers stopped that are to start during the job.
-    pub fn prepare(&self, name: &'a str) -> Result<Trial<'a>> {
+    pub fn prepare<'t>(&'t self, name: &'t str) -> Result<Trial<'t>> {
         let mut trial = Trial::prepare(
             self.options,
             name,
@@ -84,7 +92,8 @@ impl<'a> Nightly<'a> {
     /// Gives every worker the reference, and returns the job that uses it.
     pub fn job(&self, trial: &Trial) -> Result<Vec<String>> {
         trial.lab.share(&self.cohort.reference.with_added_extension("fai"))?;
-        Ok(self.options.variants(&trial.lab.share(&self.cohort.reference)?))
+        let reference = trial.lab.share(&self.cohort.reference)?;
+        Ok([self.options.variants(&reference), self.job_flags.clone()].concat())
     }
 
     /// Checks the answer, and gives the figures.
