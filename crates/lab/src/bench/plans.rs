@@ -86,7 +86,7 @@ impl Case {
             Case::Strains => (250, 48, 5_000, 6, true),
             Case::StrainsFast => (400, 48, 50_000, 5, false),
             Case::Pooled => (40, 32, 10_000, 4, false),
-            Case::Amplicons => (100, 32, 2_000, 4, false),
+            Case::Amplicons => (100, 64, 1_000, 4, false),
             Case::Tiny => (10, 16, 5_000, 2, false),
         };
         Size { megabytes, samples, port_kbit_s, map_s, is_staggered }
