@@ -164,8 +164,9 @@ impl Study {
         samples: impl Iterator<Item = &'a Sample> + Clone,
     ) -> Cohort {
         let files = samples.clone().flat_map(|it| it.files.clone()).collect();
-        let pileups = samples.map(|it| (&it.name, &it.pileup));
-        let truth = Truth::new(&self.genome, pileups, self.shape.min_alt_reads);
+        let (names, pileups): (Vec<_>, Vec<_>) =
+            samples.map(|it| (it.name.clone(), &it.pileup)).unzip();
+        let truth = Truth::new(&self.genome, &names, &pileups, self.shape.min_alt_reads);
         Cohort { reference: reference.to_owned(), files, truth }
     }
 

@@ -189,7 +189,6 @@ impl Human {
             sequenced.blocks.push(blocks);
             pileups.push(pileup);
         }
-        let pileups = Vec::from_iter(&pileups);
         let rows = table(&pileups, Shape::new(0, 0, 0).min_alt_reads);
         sequenced.rows =
             rows.map(|(allele, cells)| truth::row(&contig.name, start, allele, &cells)).collect();

@@ -5,6 +5,7 @@ use crate::genome::Genome;
 use crate::library::flag;
 use crate::sequencer::{Op, Read};
 use rayon::prelude::*;
+use std::borrow::Borrow;
 use std::collections::{BTreeSet, HashMap};
 
 const EXCLUDED_FLAGS: u16 = 0x704;
@@ -107,17 +108,17 @@ pub struct Cell {
 }
 
 /// Every allele that has earned a row, in order, with the cell of each pileup.
-pub fn table<'a>(
-    pileups: &[&'a Pileup],
+pub fn table(
+    pileups: &[impl Borrow<Pileup> + Sync],
     min_alt_reads: u16,
-) -> impl ParallelIterator<Item = (&'a Allele, Vec<Cell>)> {
+) -> impl ParallelIterator<Item = (&Allele, Vec<Cell>)> {
     let alleles: BTreeSet<&Allele> = pileups
         .par_iter()
-        .flat_map_iter(|pileup| &pileup.alleles)
+        .flat_map_iter(|pileup| &pileup.borrow().alleles)
         .filter(|(_, [forward, reverse])| forward + reverse >= min_alt_reads)
         .map(|(allele, _)| allele)
         .collect();
     alleles
         .into_par_iter()
-        .map(|allele| (allele, pileups.iter().map(|pileup| pileup.cell(allele)).collect()))
+        .map(|allele| (allele, pileups.iter().map(|pileup| pileup.borrow().cell(allele)).collect()))
 }

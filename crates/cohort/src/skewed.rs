@@ -173,7 +173,7 @@ impl Barcodes {
             write_sam(path, bases.len(), name, &all).map(|()| pileup)
         };
         let pileups: Vec<_> = names.par_iter().zip(&files).map(sample).collect::<Result<_>>()?;
-        let truth = Truth::new(&genome, names.iter().zip(&pileups), min_reads);
+        let truth = Truth::new(&genome, &names, &pileups, min_reads);
         Ok(Barcodes { files, reference, truth })
     }
 

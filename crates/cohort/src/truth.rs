@@ -6,6 +6,7 @@ use crate::pileup::{Allele, Cell, Pileup, table};
 use anyhow::{Context, Result, bail, ensure};
 use flate2::read::MultiGzDecoder;
 use rayon::prelude::*;
+use std::borrow::Borrow;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
@@ -46,17 +47,16 @@ pub struct Truth {
 }
 
 impl Truth {
-    /// `samples` are in the byte order of their names.
-    pub(crate) fn new<'a>(
+    /// `samples` are in byte order, and `pileups` in theirs.
+    pub(crate) fn new(
         genome: &Genome,
-        samples: impl Iterator<Item = (&'a String, &'a Pileup)>,
+        samples: &[String],
+        pileups: &[impl Borrow<Pileup> + Sync],
         min_alt_reads: u16,
     ) -> Self {
-        let (samples, pileups): (Vec<_>, Vec<_>) =
-            samples.map(|(name, pileup)| (name.clone(), pileup)).unzip();
-        let rows = table(&pileups, min_alt_reads)
+        let rows = table(pileups, min_alt_reads)
             .map(|(allele, cells)| row(&genome.contigs[allele.contig].name, 0, allele, &cells));
-        Self::with_rows(&genome.lengths(), &samples, &rows.collect::<String>())
+        Self::with_rows(&genome.lengths(), samples, &rows.collect::<String>())
     }
 
     /// The table that has these lines, each made by [`row`].
