@@ -29,6 +29,18 @@ pub(crate) fn water_level(by_start: impl IntoIterator<Item = Mapper>, bytes: f64
     time
 }
 
+/// The least time for files that cannot be split, on so many threads of which none is faster than
+/// `thread_speed`.
+///
+/// Of the `k * threads + 1` largest files, some thread has to map `k + 1`.
+pub fn unsplittable_time(file_bytes: &[f64], threads: usize, thread_speed: f64) -> f64 {
+    let mut largest_first = file_bytes.to_vec();
+    largest_first.sort_by(|a, b| b.total_cmp(a));
+    let last_places = (0..largest_first.len()).step_by(threads.max(1)).enumerate();
+    let on_one_thread = last_places.map(|(k, last)| largest_first[last - k..=last].iter().sum());
+    on_one_thread.fold(0.0, f64::max) / thread_speed
+}
+
 /// The earliest possible commit.
 ///
 /// At any moment until the maps end, the output of all that is still unmapped has yet to cross the
@@ -72,7 +84,25 @@ pub(crate) mod tests {
         assert_eq!(lower_bound(&mappers, load, Switch { slots: 2, port_rate: 1.0 }), 65.0);
     }
 
+    #[test]
+    fn a_file_that_cannot_be_split_takes_one_thread_and_may_have_to_wait_for_it() {
+        assert_eq!(unsplittable_time(&[], 4, 2.0), 0.0);
+        assert_eq!(unsplittable_time(&[2.0, 100.0, 6.0], 2, 2.0), 50.0);
+        assert_eq!(unsplittable_time(&[10.0; 4], 4, 2.0), 5.0);
+        assert_eq!(unsplittable_time(&[10.0; 5], 4, 2.0), 10.0);
+    }
+
     proptest! {
+        #[test]
+        fn no_way_to_deal_out_whole_files_beats_their_bound(
+            files in prop::collection::vec((1.0..100.0, 0..3usize), 0..12),
+        ) {
+            let load = |thread| files.iter().filter(|it| it.1 == thread).map(|it| it.0).sum();
+            let sizes = Vec::from_iter(files.iter().map(|it| it.0));
+            let end_s = (0..3).map(load).fold(0.0, f64::max);
+            prop_assert!(unsplittable_time(&sizes, 3, 1.0) <= end_s + 1e-9);
+        }
+
         #[test]
         fn by_the_map_time_exactly_the_input_is_mapped(mappers in mappers(), bytes in 1.0..1e4) {
             let end = map_time(&mappers, bytes);

@@ -4,6 +4,7 @@
 //! at some time and then maps at a steady speed; map output crosses a [`Switch`] that carries so
 //! many transfers at once. Times are seconds and sizes are bytes, both as `f64`.
 
+mod account;
 mod balance;
 mod bound;
 mod density;
@@ -14,8 +15,9 @@ mod sample;
 mod stages;
 mod tiling;
 
+pub use account::{Blame, Charge, Ledger, Slots};
 pub use balance::{Pool, balance};
-pub use bound::{lower_bound, map_time};
+pub use bound::{lower_bound, map_time, unsplittable_time};
 pub use density::Density;
 pub use one_installment::{OneInstallment, one_installment};
 pub use partition_bounds::choose_bounds;

@@ -203,6 +203,11 @@ pub mod since {
     pub struct Removed<const V: Version>;
 
     impl<const V: Version> Removed<V> {
+        /// For `skip_serializing_if`, which keeps the field out of JSON.
+        pub fn applies<T>(_: &T) -> bool {
+            VERSION.get() >= V
+        }
+
         pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
             if VERSION.get() < V { value.serialize(to) } else { to.serialize_unit() }
         }

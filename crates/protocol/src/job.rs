@@ -1,7 +1,7 @@
 //! Jobs, as clients describe them and as they are told about them.
 
 use crate::encoding::since;
-use crate::{Block, ContentHash, DataFile, Diagnosis, JobId, Purpose};
+use crate::{Account, Block, ContentHash, DataFile, JobId, Purpose, RetiredDiagnosis};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -317,8 +317,13 @@ pub struct JobReport {
     pub remaining_s: Option<f64>,
     /// The lower bound, by the speeds and starts that the engine measured.
     pub bound_s: Option<f64>,
-    /// Why it takes as long as it does, once some of it is mapped.
-    pub diagnosis: Option<Diagnosis>,
+    /// Read from old disks, and never sent.
+    #[serde(default, with = "since::Removed::<4>")]
+    #[serde(skip_serializing_if = "since::Removed::<4>::applies")]
+    pub diagnosis: Option<RetiredDiagnosis>,
+    /// Where its time has gone, once it has begun.
+    #[serde(default, with = "since::OptionalField::<4>")]
+    pub account: Option<Account>,
     /// When the last split was mapped, in seconds from submission.
     pub mapped_s: Option<f64>,
     /// When the last segment reached its reducer, in seconds from submission.

@@ -11,6 +11,7 @@
 //! ```
 
 mod access;
+mod account;
 mod data;
 pub mod encoding;
 mod export;
@@ -32,6 +33,7 @@ mod transfer;
 pub mod units;
 
 pub use access::*;
+pub use account::*;
 pub use data::*;
 pub use export::*;
 pub use hash::*;

@@ -1,47 +1,6 @@
-//! A job's history and diagnosis, for people to look at. No decision depends on them.
+//! A job's history, for people to look at. No decision depends on it.
 
 use serde::{Deserialize, Serialize};
-
-/// Why a job takes as long as it does. It is part of the job's report, and so outlives any leader.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Diagnosis {
-    /// What held it back most.
-    pub limit: Limit,
-    /// How long it waited in the queue. Unknown after a change of leader.
-    pub queued_s: Option<f64>,
-    /// The time that mapping alone needs, if no worker is ever idle.
-    pub mapping_s: f64,
-    /// The time that its transfers alone need, if no slot is ever idle.
-    pub crossing_s: f64,
-    /// How much lower the bound would be with twice the slots.
-    pub twice_the_slots_saves_s: f64,
-    /// How much lower it would be with two of every worker.
-    pub twice_the_workers_saves_s: f64,
-}
-
-/// What held a job back most.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "each variant describes its fields")]
-pub enum Limit {
-    /// The workers' speed at reading and mapping.
-    Mapping,
-    /// The number of slots in the switch.
-    Switch,
-    /// The last few splits took `alone_s` longer than the rest, and those of `worker` took longest.
-    Straggler { worker: String, alone_s: f64 },
-    /// `partition` has this `share` of the map output, and took `alone_s` longer than the others.
-    HotKey { partition: u32, share: f64, alone_s: f64 },
-    /// The delivering, reducing and copying that follow the maps, although slots were free.
-    Reducing,
-    /// The job waited because the most jobs that may run at once were running.
-    Queue,
-    /// The slots were full for far longer than this job's bytes need: with other jobs' transfers,
-    /// or with transfers that ran below the port rate.
-    BusySlots,
-    /// The port of `worker` is slow, and took `busy_s` over the job's transfers.
-    SlowPort { worker: String, busy_s: f64 },
-}
 
 /// A job's history as one leader saw it. Times count from the job's submission.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -50,6 +9,10 @@ pub struct JobTrace {
     pub since_s: f64,
     /// Whether an earlier leader ran the job, in which case its earlier history is lost.
     pub inherited: bool,
+    /// When the job's end was in the metadata.
+    pub ended_s: Option<f64>,
+    /// When the workers had written or sent the last of its output, if that began at the commit.
+    pub delivered_s: Option<f64>,
     /// The slots of the cluster.
     pub slots: u32,
     /// The width of a time bucket. The first begins at the submission.

@@ -98,6 +98,7 @@ impl NightlyJob {
             },
             file_bytes: sample_bytes as u64,
             laned_share: LANED_SHARE,
+            unsplittable_bytes: None,
             block_bytes: u64::MAX,
             copies: 2,
             files_per_sample: 1,

@@ -43,6 +43,8 @@ pub struct NightlyJob {
     pub file_bytes: u64,
     /// This share of them is divided into two to four lanes, which are files in their own right.
     pub laned_share: f64,
+    /// The size of one more file, the first, which cannot be split.
+    pub unsplittable_bytes: Option<u64>,
     /// Files are adopted whole, but a larger one lies in blocks of this size.
     pub block_bytes: u64,
     /// How many workers hold each file or block.
@@ -133,6 +135,7 @@ impl NightlyJob {
             staged: self.staged,
             unsorted_every: self.unsorted_every,
             unsorted_slowdown: self.unsorted_slowdown,
+            unsplittable_file: self.unsplittable_bytes.map(|_| 0),
             lying_file: None,
             rendering_work: Some(self.rendering_work),
         };
@@ -241,7 +244,8 @@ impl NightlyJob {
             let lanes = if rng.random_bool(self.laned_share) { rng.random_range(2..=4) } else { 1 };
             vec![bytes / lanes; lanes as usize]
         };
-        (0..(self.load.input_bytes / self.file_bytes as f64) as u64).flat_map(lanes).collect()
+        let files = 0..(self.load.input_bytes / self.file_bytes as f64) as u64;
+        self.unsplittable_bytes.into_iter().chain(files.flat_map(lanes)).collect()
     }
 
     /// Lays the input on the workers' disks as the lab does. Returns its blocks, each with the bytes

@@ -54,6 +54,8 @@ pub(crate) struct Workload {
     pub unsorted_every: u32,
     /// How many times as long as a sorted file such a file takes a core.
     pub unsorted_slowdown: f64,
+    /// A file that cannot be split.
+    pub unsplittable_file: Option<u32>,
     /// A file that claims to ascend, and descends.
     pub lying_file: Option<u32>,
     /// The work of rendering a byte of a part, as the bytes that a core would map instead. Without
@@ -373,10 +375,14 @@ impl World {
         split: &Split,
         file_bytes: u64,
     ) -> Option<Failure> {
+        let is_cut = split.range != (0..file_bytes);
         match source {
+            _ if is_cut && self.workload.unsplittable_file == Some(split.file) => {
+                Some(Failure::Indivisible)
+            }
             _ if !self.has_edge_cases => None,
             _ if let Some(failure) = self.stale_mount(node, source) => Some(failure),
-            _ if split.file == 0 && split.range != (0..file_bytes) => Some(Failure::Indivisible),
+            _ if split.file == 0 && is_cut => Some(Failure::Indivisible),
             // Only at the start of a file, where no wrong guess can add to the split's failures.
             _ => (split.range.start == 0 && self.minor_fault(0.01))
                 .then(|| Failure::Retryable("a panic".into())),

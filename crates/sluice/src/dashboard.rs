@@ -8,7 +8,6 @@ use crate::global::Global;
 use crate::outcome::{Outcome, say};
 use crate::show;
 use anyhow::{Context, Result};
-use serde_json::json;
 use sluice_client::{Client, Error, new_token};
 use sluice_protocol::{JobId, Refusal, Reply, Request};
 use sluice_web::{Backend, JobView, SchedulerHealth};
@@ -61,7 +60,7 @@ pub async fn report(global: &Global, job: JobId, html: Option<PathBuf>) -> Resul
         .cloned()
         .collect::<Vec<_>>()
         .join("\n  ");
-    text += format!("\n{}", show::stages(&view.status)).trim_end();
+    text += format!("\n{}{}", show::time(&view.time), show::stages(&view.status)).trim_end();
     if let Some(path) = html {
         let shown = path.display();
         std::fs::write(&path, sluice_web::report(&view))
@@ -71,8 +70,5 @@ pub async fn report(global: &Global, job: JobId, html: Option<PathBuf>) -> Resul
             None => format!("\nwrote {shown}, without charts: the leader has no trace of this job"),
         };
     }
-    Ok(Outcome::new(
-        json!({ "status": view.status, "verdict": view.verdict, "trace": view.trace }),
-        text,
-    ))
+    Ok(Outcome::new(&view, text))
 }

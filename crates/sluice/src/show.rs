@@ -3,6 +3,7 @@
 use sluice_protocol::units::show_bytes;
 pub use sluice_protocol::units::show_seconds as seconds;
 use sluice_protocol::*;
+use sluice_web::TimeRow;
 use time::UtcDateTime;
 
 /// A job's state, and the reason for it.
@@ -152,6 +153,20 @@ fn figures(report: &JobReport) -> Vec<[String; 2]> {
     ));
     rows.push(("second copy", moved(Purpose::OutputCopy)));
     rows.into_iter().map(|(name, value)| [name.into(), value]).collect()
+}
+
+/// Where a job's time went.
+pub fn time(rows: &[TimeRow]) -> String {
+    if rows.is_empty() {
+        return String::new();
+    }
+    let all_s: f64 = rows.iter().map(|row| row.seconds).sum();
+    let all = TimeRow { step: "in all", seconds: all_s, why: String::new() };
+    let rows = rows.iter().chain([&all]).map(|row| {
+        let percent = format!("{:3.0}%", 100.0 * row.seconds / all_s.max(f64::MIN_POSITIVE));
+        [row.step.into(), seconds(row.seconds), percent, row.why.clone()]
+    });
+    format!("\n{}", headed(["STEP", "TIME", "", "WHY"], rows))
 }
 
 /// The job's own counters.

@@ -3,7 +3,7 @@
 const shuffleBytes = ({ report }) => Math.max(report.flushed_bytes, report.shuffle_bytes);
 
 function showJob(view) {
-  const { status, verdict, trace } = view;
+  const { status, verdict, time, trace } = view;
   document.title = `Job ${status.job}: ${when(status)[0]} · Sluice`;
   $('job-title').textContent = `Job ${status.job} · ${status.kind}`;
   Object.assign($('job-state'), { textContent: status.state, className: status.state });
@@ -12,8 +12,10 @@ function showJob(view) {
   const reason = status.message && status.state !== 'cancelled' ? [status.message.replace(/^waiting/, 'Waiting')] : [];
   const headed = verdict.flatMap((sentence) => sentence.split(/(?<=^Limited by [^:]+): /));
   fill('verdict', [...reason, ...headed.map((line) => line[0].toUpperCase() + line.slice(1))].map((line) => make('p', line)));
-  fill('bounds', verdict.length && status.report.diagnosis ? bounds(status.report) : []);
+  fill('bounds', verdict.length && status.report.account?.bounds ? bounds(status.report) : []);
   fill('phases', phases(status));
+  $('time-card').hidden = !time.length;
+  fill('time', timeRows(time));
 
   const gap = gapInTrace(view);
   Object.assign($('gap'), { hidden: !gap, textContent: gap });
@@ -41,20 +43,30 @@ function when({ state, message, submitted_unix_ms: submittedMs, report }) {
   if (report.remaining_s === null) return ['Measuring', soFar];
   if (report.remaining_s >= 0.5) return [`${roughly(report.remaining_s)} left`, `ends about ${end}`];
   // The planner does not foresee a straggler or a hot key, so it has no estimate to give for one.
-  const limit = report.diagnosis?.limit;
-  return [limit?.straggler || limit?.hot_key ? 'Overdue' : 'Finishing', soFar];
+  const isOverdue = ({ cause, seconds: span }) => ['straggler', 'large_partition'].includes(cause) && span > report.elapsed_s / 4;
+  return [report.account?.parts.some(isOverdue) ? 'Overdue' : 'Finishing', soFar];
 }
 
-function bounds({ diagnosis, bound_s: boundS, elapsed_s: elapsedS, remaining_s: remainingS }) {
+function bounds({ account, bound_s: boundS, elapsed_s: elapsedS, remaining_s: remainingS }) {
   const rows = [
-    ['switch alone', 'send', diagnosis.crossing_s],
-    ['mapping alone', 'map', diagnosis.mapping_s],
+    ['switch alone', 'send', account.bounds.crossing_s],
+    ['mapping alone', 'map', account.bounds.mapping_s],
     ['lower bound', 'plan', boundS],
     ['this job', 'ink', elapsedS, remainingS ?? 0],
   ].filter(([, , span]) => span !== null);
   const most = Math.max(...rows.map(([, , ...spans]) => sum(spans)));
   return rows.map(([name, hue, ...spans]) => [
     make('small', name), bar(hue, ...spans.map((span) => span / most)), make('small', seconds(sum(spans))),
+  ]);
+}
+
+// Each bar begins where the one above it ends, so that together they span the whole time.
+function timeRows(rows) {
+  const hues = { map: 'map', flush: 'map', shuffle: 'send', reduce: 'reduce', 'second copy': 'committed', start: 'plan', other: 'plan', commit: 'ink', delivery: 'ink' };
+  const spans = rows.map((row) => row.seconds);
+  const all = sum(spans);
+  return rows.map(({ step, seconds: span, why }, index) => [
+    make('b', step), make('small', seconds(span)), bar(hues[step] ?? 'receive', sum(spans.slice(0, index)) / all, span / all), make('span', why),
   ]);
 }
 

@@ -36,6 +36,8 @@ pub struct JobView {
     pub status: JobStatus,
     /// Why it takes as long as it does, in a few plain sentences.
     pub verdict: Vec<String>,
+    /// Where its time went, in rows that add up.
+    pub time: Vec<verdict::TimeRow>,
     /// Its history, if the leader has that.
     pub trace: Option<Arc<JobTrace>>,
 }
@@ -43,7 +45,8 @@ pub struct JobView {
 impl JobView {
     /// The verdict rests on the status alone, so it is the same whichever scheduler leads.
     pub fn new(status: JobStatus, trace: Option<Arc<JobTrace>>) -> JobView {
-        JobView { verdict: verdict::sentences(&status), status, trace }
+        let time = verdict::time_rows(&status, trace.as_deref());
+        JobView { verdict: verdict::sentences(&status), time, status, trace }
     }
 }
 

@@ -19,6 +19,7 @@ mod verdict;
 pub use api::JobView;
 pub use page::report;
 pub use server::{serve_by_credential, serve_by_link};
+pub use verdict::TimeRow;
 
 use sluice_protocol::{Refusal, Reply, Request};
 use sluice_wire::Identity;

@@ -47,6 +47,16 @@ impl Operation {
         }
     }
 
+    /// The job whose output it exports or downloads.
+    pub fn delivered_job(&self) -> Option<JobId> {
+        let source = match self {
+            Operation::Export(export) => &Resource::in_catalog(&export.dataset),
+            Operation::Download(download) => download.sources.first()?,
+            _ => return None,
+        };
+        if let Resource::Job(job) = source { Some(*job) } else { None }
+    }
+
     /// How many blocks the leader tracks for it.
     pub fn blocks(&self) -> u64 {
         if let Operation::Upload(upload) = self { upload.blocks() } else { 0 }

@@ -142,6 +142,7 @@ fn the_page_follows_a_job_through_a_change_of_leader_and_the_report_stands_alone
         browser.until_it_shows("Job 2 · wordcount");
         browser.until_it_shows(markup);
         browser.until_it_shows(&verdict);
+        browser.until_it_shows("the schedulers recorded the output");
         ["progress", "lanes", "matrix"]
             .into_iter()
             .for_each(|chart| assert!(browser.is_drawn(chart), "{chart}"));

@@ -404,6 +404,12 @@ impl SlotTable {
         })
     }
 
+    /// The routes of the transfers that hold the slots.
+    pub fn crossing(&self) -> impl Iterator<Item = Route> {
+        let is_granted = |it: &&Transfer| matches!(it.phase, Phase::Granted { .. });
+        self.transfers.values().filter(is_granted).map(|transfer| transfer.batch.route)
+    }
+
     /// A node whose disk has been holding one of this flow's transfers still for a while.
     pub fn slow_disk(&self, now: Time, flow: Flow) -> Option<NodeId> {
         let is_still = |it: &&Transfer| it.still_for(now) > self.lease.timeout;
