@@ -111,6 +111,10 @@ pub const MIN_MEASURED_INPUT_BYTES: u64 = 10 << 20;
 /// A plan of several stages must be predicted to be this many times as fast. It has more steps that
 /// can be late, and loses more with a worker.
 pub const STAGED_MARGIN: f64 = 1.03;
+/// Waves skip the early stages once at least so many have gone direct, which have at least this part
+/// of all map output (`journal/changing-the-plan.md`). A single wave may just have had a hot key.
+pub const CONVINCING_DIRECT_WAVES: usize = 2;
+pub const CONVINCING_DIRECT_PART: f64 = 0.15;
 /// A thread reads this many bytes of map output in a stage's map, in the time that it maps a byte
 /// of input.
 pub const STAGE_MAP_SPEED_RATIO: f64 = 1.1;

@@ -12,9 +12,9 @@
 //! ```
 //!
 //! A job that has stages must still have [`Job::reduce`], which makes the same part in one round.
-//! The planner chooses between the two.
+//! The planner chooses between the two, and may change its mind for any wave of partitions.
 
-use crate::merge::{Source, merge_with};
+use crate::merge::{Source, merge, merge_with};
 use crate::run::RunWriter;
 use crate::tasks::{ReduceInput, catching_panics, half_of, write_part};
 use crate::{
@@ -125,6 +125,27 @@ pub fn stage_map(
                         staged.map(stage, &partition, records, broadcast, out)
                     })
                 })?;
+        }
+        Ok((writer.finish()?, totals))
+    })
+}
+
+/// Stands in for [`stage_map`] in a wave that has left the stages. It only merges and combines the
+/// records, for [`reduce`](crate::reduce) to read.
+pub fn stage_forward(
+    job: &dyn Job,
+    bounds: &PartitionBounds,
+    inputs: &[StageInput],
+    workspace: &Workspace,
+) -> Result<(Run, RecordTotals)> {
+    catching_panics(|| {
+        let workspace = &half_of(workspace);
+        let mut writer = RunWriter::new(bounds, &workspace.folder)?;
+        let mut totals = RecordTotals::default();
+        for input in inputs {
+            let mut merged = merge(job, input.segments.iter().map(Source::Fetched), workspace)?;
+            writer.append(input.partition, &mut merged)?;
+            totals += merged.finish()?;
         }
         Ok((writer.finish()?, totals))
     })

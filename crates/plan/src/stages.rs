@@ -56,6 +56,10 @@ pub struct StagedLoad {
     pub round_trip_s: f64,
     /// How much later the maps end for each further wave, at whose end every file is split.
     pub wave_map_s: f64,
+    /// The map output, which is what one stage would shuffle.
+    pub map_output_bytes: f64,
+    /// How long one worker would take to reduce that.
+    pub direct_reduce_s: f64,
     /// What the stages before the last one shuffle.
     pub early_bytes: f64,
     /// What is broadcast to every mapper.
@@ -184,27 +188,76 @@ impl StagedLoad {
         end_s
     }
 
-    fn wave_cost(&self, switch: Switch, layout: StagedLayout, share: f64) -> WaveCost {
-        let [mappers, early_reducers, reducers, slots] =
-            [self.mappers.max(1), layout.early_reducers, layout.reducers, switch.slots]
-                .map(f64::from);
-        let latency_s = self.round_trip_s.max(MIN_TRANSFER_LATENCY_S);
-        let fixed_s = latency_s + TRANSFER_OVERHEAD_BYTES / switch.port_rate;
-        // How long so many transfers take by the busiest of their ports, and by the switch.
-        let crossing_s = |bytes: f64, transfers: f64, ports: f64| {
-            let (payload_s, overhead_s) = (share * bytes / switch.port_rate, transfers * fixed_s);
-            let switch_s =
-                ((payload_s + overhead_s) / slots).max(transfers / MAX_TRANSFERS_A_SECOND);
-            (switch_s.max((SKEW * payload_s + overhead_s) / ports), switch_s)
+    /// The load of a wave that has this much map output, and whose broadcast is known. Whatever goes
+    /// with the rows of output is in proportion to that broadcast.
+    pub fn of_wave(self, mappers: u32, map_output_bytes: f64, broadcast_bytes: f64) -> StagedLoad {
+        let input = map_output_bytes / self.map_output_bytes.max(1.0);
+        let rows = broadcast_bytes / self.broadcast_bytes.max(1.0);
+        StagedLoad {
+            mappers,
+            map_output_bytes,
+            direct_reduce_s: self.direct_reduce_s * input,
+            early_bytes: self.early_bytes * input,
+            broadcast_bytes,
+            last_bytes: self.last_bytes * rows,
+            output_bytes: self.output_bytes * rows,
+            stage_map_s: self.stage_map_s * input,
+            early_reduce_s: self.early_reduce_s * input,
+            reduce_s: self.reduce_s * rows,
+            ..self
+        }
+    }
+
+    /// Whether a [wave](StagedLoad::of_wave) whose broadcast is made but not sent would do better to
+    /// send its map output as it is. It would then have a reducer for each of its partitions.
+    pub fn is_direct_better(&self, switch: Switch, reducers: u32, partitions: u32) -> bool {
+        let [mappers, reducers, ports] =
+            [self.mappers, reducers, partitions.min(self.workers)].map(|it| f64::from(it.max(1)));
+        // A transfer delays its own wave, and also whatever waits for the switch.
+        let cost_s = |bytes, transfers, ports| {
+            let (alone_s, switch_s) = self.crossing_s(switch, bytes, transfers, ports);
+            alone_s + switch_s
         };
+        let staged_s = (mappers * reducers).log2() * self.broadcast_step_s(switch, 1.0)
+            + cost_s(mappers * self.broadcast_bytes, mappers, mappers)
+            + MAPPER_SKEW * self.stage_map_s / mappers
+            + cost_s(self.last_bytes, mappers * reducers, reducers)
+            + SKEW * self.reduce_s / reducers;
+        let direct_s = cost_s(self.map_output_bytes, mappers * ports, ports)
+            + SKEW * self.direct_reduce_s / ports;
+        direct_s < staged_s
+    }
+
+    fn latency_s(&self) -> f64 {
+        self.round_trip_s.max(MIN_TRANSFER_LATENCY_S)
+    }
+
+    /// How long so many transfers take by the busiest of their ports, and by the switch.
+    fn crossing_s(&self, switch: Switch, bytes: f64, transfers: f64, ports: f64) -> (f64, f64) {
+        let fixed_s = self.latency_s() + TRANSFER_OVERHEAD_BYTES / switch.port_rate;
+        let (payload_s, overhead_s) = (bytes / switch.port_rate, transfers * fixed_s);
+        let switch_s = ((payload_s + overhead_s) / f64::from(switch.slots))
+            .max(transfers / MAX_TRANSFERS_A_SECOND);
+        (switch_s.max((SKEW * payload_s + overhead_s) / ports), switch_s)
+    }
+
+    /// How long it takes to double the workers that have this share of the broadcast.
+    fn broadcast_step_s(&self, switch: Switch, share: f64) -> f64 {
+        share * self.broadcast_bytes / switch.port_rate + BROADCAST_ROUND_TRIPS * self.latency_s()
+    }
+
+    fn wave_cost(&self, switch: Switch, layout: StagedLayout, share: f64) -> WaveCost {
+        let [mappers, early_reducers, reducers] =
+            [self.mappers.max(1), layout.early_reducers, layout.reducers].map(f64::from);
+        let crossing_s =
+            |bytes: f64, transfers, ports| self.crossing_s(switch, share * bytes, transfers, ports);
         let crossings = [
             crossing_s(LATE_PART * self.early_bytes, mappers * early_reducers, early_reducers),
             crossing_s(mappers * self.broadcast_bytes, mappers, mappers),
             crossing_s(self.last_bytes, mappers * reducers, reducers),
             crossing_s(self.output_bytes, reducers, reducers),
         ];
-        let step_s =
-            share * self.broadcast_bytes / switch.port_rate + BROADCAST_ROUND_TRIPS * latency_s;
+        let step_s = self.broadcast_step_s(switch, share);
         let mapper_s = MAPPER_SKEW * share * self.stage_map_s / mappers;
         let reduce_s =
             SKEW * share * (self.early_reduce_s / early_reducers + self.reduce_s / reducers);
@@ -228,6 +281,8 @@ mod tests {
         is_ordered: true,
         mappers: 400,
         workers: 400,
+        map_output_bytes: 5e12,
+        direct_reduce_s: 15e3,
         early_bytes: 80e9,
         broadcast_bytes: 100e6,
         last_bytes: 100e9,
@@ -254,6 +309,14 @@ mod tests {
         let shares = layout.wave_shares();
         assert!(shares[0] >= 4.0 * shares[shares.len() - 1] - 1e-9, "{layout:?}");
         assert!((shares.iter().sum::<f64>() - 1.0).abs() < 1e-9);
+    }
+
+    #[test]
+    fn a_wave_goes_direct_when_its_broadcast_shows_that_the_stages_save_nothing() {
+        let goes_direct = |broadcast_bytes| {
+            NIGHT.of_wave(400, 500e9, broadcast_bytes).is_direct_better(SWITCH, 24, 96)
+        };
+        assert_eq!([10e6, 100e6, 500e6].map(goes_direct), [false, false, true]);
     }
 
     #[test]

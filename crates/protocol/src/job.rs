@@ -220,8 +220,10 @@ pub struct JobSpec {
     /// What it costs to run the job in several stages, if it can be.
     pub staged: Option<StagedCost>,
     /// One for a plan of one stage, and more for the job's own stages, if not the planner's choice.
+    /// No wave then goes direct.
     pub stages: Option<u32>,
-    /// The number of waves in a plan of several stages, if not the planner's choice.
+    /// The number of waves, if not the planner's choice. It implies a plan of several stages, if the
+    /// job may have one.
     pub waves: Option<u32>,
     /// How many machines must hold each part of the output.
     pub copies: u8,
@@ -345,6 +347,9 @@ pub struct JobReport {
     pub stages: Vec<StageReport>,
     /// The waves in which the partitions are finished; none until the plan is chosen.
     pub waves: Vec<WaveReport>,
+    /// How many of them have left the stages, and send their map output in one shuffle.
+    #[serde(default, with = "since::OptionalField::<4>")]
+    pub direct_waves: u32,
     /// Partitions reduced.
     pub reduced: u32,
     /// Parts that are on two machines.

@@ -11,6 +11,9 @@
 //!
 //! The partitions are grouped into *waves*. If the input is ordered by key, a wave can go through
 //! all of its stages while the input of later waves is still being mapped.
+//!
+//! A wave for which the stages turn out to cost more than they save goes *direct*: each worker
+//! [forwards](StageStep::Forward) its records as they are, and they are reduced as in one stage.
 
 use crate::{MapOutputId, Partition, PartitionBounds, RecordTotals, Segment};
 use serde::{Deserialize, Serialize};
@@ -99,20 +102,22 @@ impl JobPlan {
     }
 }
 
-/// Which half of a stage a task belongs to.
+/// What a task of a stage does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StageStep {
     /// Run the stage's map on some of this worker's own map outputs, for each partition of a wave.
     Map(Wave),
     /// Reduce a partition of a stage that is not the last, into a segment that will be broadcast.
     Reduce(Partition),
+    /// In a direct wave, take the place of the last stage's map: merge the records, and change none.
+    Forward(Wave),
 }
 
 impl StageStep {
     /// The wave that it belongs to.
     pub fn wave(self, plan: &JobPlan) -> Wave {
         match self {
-            StageStep::Map(wave) => wave,
+            StageStep::Map(wave) | StageStep::Forward(wave) => wave,
             StageStep::Reduce(partition) => plan.wave_of(partition),
         }
     }
@@ -158,7 +163,7 @@ impl StageTask {
     /// The partitions that it works on.
     pub fn partitions(&self, plan: &JobPlan) -> Range<Partition> {
         match self.step {
-            StageStep::Map(wave) => plan.partitions_of(wave),
+            StageStep::Map(wave) | StageStep::Forward(wave) => plan.partitions_of(wave),
             StageStep::Reduce(partition) => partition..partition + 1,
         }
     }
@@ -172,7 +177,7 @@ impl StageTask {
     /// The report of the task's result.
     pub fn done(self, read: RecordTotals, segments: Vec<Segment>) -> StageOutput {
         let StageTask { output: id, stage, step, inputs, digest, .. } = self;
-        let inputs = if let StageStep::Map(_) = step { inputs } else { Vec::new() };
+        let inputs = if let StageStep::Reduce(_) = step { Vec::new() } else { inputs };
         StageOutput { id, stage, step, inputs, digest, read, segments }
     }
 }

@@ -229,6 +229,9 @@ pub struct ReduceTask {
     pub labels: BTreeSet<String>,
     /// In a plan of several stages, what the stage before broadcast for the partition, if anything.
     pub broadcast: Option<MapOutputId>,
+    /// In a plan of several stages, whether the partition's wave has gone direct, so that its
+    /// segments hold the job's own records.
+    pub is_direct: bool,
     /// The name for the result.
     pub blob: BlobId,
     /// A digest of the above, to be repeated in the [`Part`].

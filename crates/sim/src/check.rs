@@ -273,6 +273,11 @@ impl World {
             reached.into_iter().eq(input.iter().copied().map(Some)),
             "P1: some input was not mapped"
         );
+        match made.iter().filter(|part| part.is_direct).count() {
+            0 => {}
+            direct if direct == made.len() => self.marks.note("every wave went direct"),
+            _ => self.marks.note("only some waves went direct"),
+        }
         self.marks.note(if checker.plans[&job].is_staged() {
             "staged job committed"
         } else {

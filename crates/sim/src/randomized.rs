@@ -32,6 +32,9 @@ pub enum Variation {
     /// The same with deterministic mappers, so that lost map outputs are recomputed and finished
     /// waves are kept. More workers are killed, each soon after it has mapped a wave in a later stage.
     Recomputation,
+    /// The jobs begin in stages, and their broadcasts are so much larger than they say that some or
+    /// all of their waves go direct. Half of the runs recompute what is lost.
+    ChangeOfPlan,
     /// The clients have the workers deliver their output, or select from it.
     Exports,
     /// The workers render the output, beginning before its commit, and then deliver it.
@@ -64,6 +67,12 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
             world.workload.files_per_sample = world.workload.files_per_sample.max(1);
             world.kills_after_stage_maps = world.rng.random_range(0..6);
             add_stages(&mut world, workers, true);
+        }
+        Variation::ChangeOfPlan => {
+            let is_deterministic = world.rng.random();
+            world.kills_after_stage_maps = world.rng.random_range(0..4);
+            add_stages(&mut world, workers, is_deterministic);
+            enlarge_broadcasts(&mut world, workers);
         }
         Variation::Exports | Variation::Rendering => {
             for client in world.nodes.iter_mut().flat_map(|node| &mut node.client) {
@@ -109,6 +118,21 @@ fn add_stages(world: &mut World, workers: usize, is_deterministic: bool) {
         1 => world.attach_to_every_job(),
         2 => corrupt_segments(world, workers),
         _ => {}
+    }
+}
+
+/// Makes the broadcasts cost about as much as one shuffle, and leaves the stages to the planner.
+fn enlarge_broadcasts(world: &mut World, workers: usize) {
+    let shuffle_bytes = world.checker.input.iter().sum::<u64>() as f64 * world.workload.selectivity;
+    let work = world.workload.staged.as_mut().expect("the jobs have stages");
+    work.broadcast_bytes_per_row =
+        shuffle_bytes / work.rows / workers as f64 * 2f64.powf(world.rng.random_range(-4.0..2.0));
+    let clients = world.nodes.iter_mut().filter_map(|node| node.client.as_mut());
+    for request in clients.flat_map(|client| &mut client.script) {
+        if let Request::Submit(spec) = request {
+            (spec.strategy, spec.stages) = (Strategy::Installments, None);
+            spec.waves = Some(world.rng.random_range(1..8));
+        }
     }
 }
 

@@ -223,6 +223,34 @@ fn stage_maps_that_take_many_minutes_are_not_taken_to_hang() {
     }
 }
 
+/// The job understates its broadcasts, and they are from a fifth to thrice of what one shuffle costs.
+/// A leader that inherits the plan has no estimates at all.
+#[test]
+fn no_leader_broadcasts_more_than_one_shuffle_would_send() {
+    let mut direct_waves = [0, 0];
+    for (seed, is_inherited) in (0..120).map(|it| (it / 2, it % 2)) {
+        let mut world = staged_cluster(seed);
+        (0..WORKERS).for_each(|node| world.worker(node).speed = 5e4);
+        let client = world.submit("ada", 0);
+        if let Some(Request::Submit(spec)) = world.client_mut(client).script.front_mut() {
+            spec.stages = None;
+        }
+        assert!(world.run(ms(60_000), |world| !world.checker.plans.is_empty()));
+        let work = world.workload.staged.as_mut().expect("the job has stages");
+        (work.broadcast_bytes_per_row, work.last_part) = (30.0 + 8.0 * seed as f64, 0.01);
+        if is_inherited == 1 {
+            world.depose(LeaderFault::Killed, ms(300));
+        }
+        world.commits_within(ms(600_000), client, &format!("seed {seed}"));
+        let report = &world.status(client).report;
+        let broadcast = report.bytes.get(&Purpose::Broadcast).copied().unwrap_or(0);
+        let shuffle = report.input_bytes - report.input_bytes / WORKERS as u64;
+        assert!(broadcast <= shuffle, "seed {seed} broadcast {broadcast} bytes for {shuffle}");
+        direct_waves[is_inherited as usize] += report.direct_waves;
+    }
+    assert!(direct_waves.iter().all(|waves| (60..170).contains(waves)), "{direct_waves:?}");
+}
+
 #[test]
 fn a_job_outlives_a_disk_that_is_full_for_good() {
     for (seed, mut world) in both_plans(200) {

@@ -149,7 +149,14 @@ impl Checker {
             inputs.copied().filter(|id| self.find_segment(id, part.partition).is_some()),
         );
         let content = self.content(&sources, &keys_of(&plan.bounds, part.partition));
-        let broadcast = (1..plan.stages()).fold(0, |broadcast, _| staged(content, broadcast));
+        let is_forwarded = |id| matches!(self.stage_outputs[id].step, StageStep::Forward(_));
+        assert!(
+            part.map_outputs.iter().all(|id| is_forwarded(id) == part.is_direct),
+            "P1: partition {} was reduced by the wrong function",
+            part.partition
+        );
+        let stages = if part.is_direct { 1 } else { plan.stages() };
+        let broadcast = (1..stages).fold(0, |broadcast, _| staged(content, broadcast));
         let answers =
             part.map_outputs.iter().map(|id| self.segment(id, part.partition).totals.checksum);
         assert_eq!(
@@ -175,7 +182,7 @@ impl World {
         let bytes = task.partitions(&plan).map(of_partition).sum::<u64>();
         let speedup = match task.step {
             StageStep::Map(_) if task.stage + 1 == work.stages => work.speedups.last_map,
-            StageStep::Map(_) => work.speedups.early_map,
+            StageStep::Map(_) | StageStep::Forward(_) => work.speedups.early_map,
             StageStep::Reduce(_) => work.speedups.early_reduce,
         };
         // A stage's map is shared among the worker's free threads, by partition.
@@ -222,6 +229,7 @@ impl World {
                     };
                     (bytes as f64 * part, staged(content, broadcast))
                 }
+                StageStep::Forward(_) => (bytes as f64, self.checker.content(&task.inputs, &keys)),
                 StageStep::Reduce(_) => {
                     let rows = work.rows * density * (span.end - span.start);
                     (rows * work.broadcast_bytes_per_row, totals.checksum)
@@ -253,9 +261,24 @@ impl World {
                 false => world.nodes[node].cut_until = world.now + SESSION_TIMEOUT + outage / 4,
             });
         }
+        if let StageStep::Forward(wave) = task.step {
+            self.note_change_of_plan(node, job, &task, wave);
+        }
         let output = task.done(read, segments.clone());
         self.checker.stage_outputs.insert(output.id, output.clone());
         Ok(Product::Staged(output, segments))
+    }
+
+    /// Notes how far the sources of a task that forwards them had come through the stages.
+    fn note_change_of_plan(&mut self, node: usize, job: JobId, task: &StageTask, wave: Wave) {
+        let maps = self.job(node, job).stage_outputs().filter(|it| it.step == StageStep::Map(wave));
+        match maps.map(|it| it.stage).max() {
+            None => self.marks.note("a wave went direct before its first stage"),
+            Some(stage) if stage == task.stage => {
+                self.marks.note("a wave went direct after its last stage had begun")
+            }
+            Some(_) => {}
+        }
     }
 
     pub(crate) fn read_broadcast(

@@ -560,21 +560,22 @@ impl World {
         start + took - now
     }
 
-    /// The job's stages, if its plan uses them.
-    fn staged_work(&self, job: JobId) -> Option<StagedWork> {
-        self.workload.staged.filter(|_| self.checker.plans[&job].is_staged())
+    /// The job's stages, if a reduce is the end of them.
+    fn staged_work(&self, job: JobId, task: &ReduceTask) -> Option<StagedWork> {
+        self.workload.staged.filter(|_| self.checker.plans[&job].is_staged() && !task.is_direct)
     }
 
-    /// The output for so many bytes of the last stage's input.
-    fn output_bytes(&self, job: JobId, bytes: u64) -> f64 {
-        bytes as f64 * self.workload.output / self.staged_work(job).map_or(1.0, |it| it.last_part)
+    /// The output of a reduce that reads so many bytes.
+    fn output_bytes(&self, job: JobId, task: &ReduceTask, bytes: u64) -> f64 {
+        let last_part = self.staged_work(job, task).map_or(1.0, |it| it.last_part);
+        bytes as f64 * self.workload.output / last_part
     }
 
     fn start_reduce(&mut self, node: usize, key: TaskKey, task: ReduceTask) {
         let size = |id| self.checker.segment(id, task.partition).bytes;
         let bytes = task.map_outputs.iter().map(size).sum::<u64>();
-        let work = match self.staged_work(key.job) {
-            Some(staged) => self.output_bytes(key.job, bytes) / staged.speedups.output,
+        let work = match self.staged_work(key.job, &task) {
+            Some(staged) => self.output_bytes(key.job, &task, bytes) / staged.speedups.output,
             None => bytes as f64 / self.workload.merge_speedup,
         };
         let delay = self.queue_task(node, Lanes::Threads, work) + self.sync_delay(node);
@@ -592,9 +593,9 @@ impl World {
         self.disk_failure(node).map_or(Ok(()), Err)?;
         let (bytes, mut totals) = add_up(&inputs.segments);
         totals += inputs.correction;
+        let bytes = self.output_bytes(job, &task, bytes) as u64;
         self.checker.parts.insert(blob, task);
         self.store(node, blob);
-        let bytes = self.output_bytes(job, bytes) as u64;
         self.checker.part_bytes.insert(blob, bytes);
         Ok(Product::Part(Part {
             partition,

@@ -104,6 +104,21 @@ fn every_promise_holds_when_lost_map_outputs_are_recomputed() {
 }
 
 #[test]
+fn every_promise_holds_when_waves_leave_the_stages() {
+    check_all_seeds(
+        Variation::ChangeOfPlan,
+        &[
+            "every wave went direct",
+            "only some waves went direct",
+            "a wave went direct before its first stage",
+            "a wave went direct after its last stage had begun",
+            "a split was used from two map outputs",
+            "leader killed",
+        ],
+    );
+}
+
+#[test]
 fn every_promise_holds_when_jobs_have_attachments() {
     check_all_seeds(
         Variation::Attachments,

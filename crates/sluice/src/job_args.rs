@@ -31,13 +31,13 @@ pub struct JobArgs {
     #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u32).range(1..), help_heading = "Scheduling")]
     reducers: Option<u32>,
-    /// 1 to send all map output in one shuffle, 2 to use the job's own stages [default: the
-    /// planner's choice]
+    /// 1 to send all map output in one shuffle, 2 to use the job's own stages whatever they
+    /// cost [default: the planner's choice, which it may change for each wave]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[arg(help_heading = "Scheduling")]
     stages: Option<u32>,
-    /// In how many waves a job with several stages finishes its keys [default: the planner's
-    /// choice]
+    /// Begin with the job's own stages, and finish its keys in so many waves [default: the
+    /// planner's choice]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[arg(help_heading = "Scheduling")]
     waves: Option<u32>,

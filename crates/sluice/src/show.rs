@@ -102,8 +102,12 @@ pub fn stages(JobStatus { report, names, .. }: &JobStatus) -> String {
             at(copied_s),
         ]
     });
+    let direct = match report.direct_waves {
+        0 => String::new(),
+        waves => format!("  {} left the stages for one shuffle.\n", count(waves, "wave")),
+    };
     format!(
-        "\n{}\n{}",
+        "\n{}\n{}{direct}",
         headed(["STAGE", "SHUFFLED", "REDUCERS", "REDUCED"], stages),
         headed(["WAVE", "MAPPED", "BROADCAST", "SHUFFLED", "REDUCED", "COPIED"], waves),
     )

@@ -142,13 +142,13 @@ impl Runner<'_> {
     }
 
     fn reduce(&mut self, task: ReduceTask) -> Result<(Part, Draft)> {
-        let ReduceTask { partition, map_outputs, labels, broadcast, blob, digest } = task;
+        let ReduceTask { partition, map_outputs, labels, broadcast, is_direct, blob, digest } = task;
         let inputs =
             self.worker.with_job(self.job, |job| job.merge_inputs(&map_outputs, partition))??;
         let segments = inputs.segments.iter().map(|(id, it)| (*id, it.into())).collect();
         let broadcast = self.broadcast(broadcast, partition)?;
         let input = StageInput { partition, segments, broadcast };
-        let (is_staged, store) = (self.plan()?.is_staged(), &self.worker.store);
+        let (is_staged, store) = (self.plan()?.is_staged() && !is_direct, &self.worker.store);
         let draft = Draft::create(store, blob)?;
         let call = Call::Reduce { is_staged, input, labels, part: (blob, draft.path().into()) };
         let reduced = self.call(call, Services { store: Some(store), ..Services::default() });
@@ -177,12 +177,15 @@ impl Runner<'_> {
             let broadcast = self.broadcast(task.broadcast(partition), partition)?;
             inputs.push(StageInput { partition, segments, broadcast });
         }
+        let in_pieces = |mut inputs: Vec<StageInput>| {
+            inputs.retain(|input| !input.segments.is_empty());
+            divide(inputs, StageInput::bytes, self.worker.budget.threads).into_iter()
+        };
         let calls = match task.step {
             StageStep::Map(_) => {
-                inputs.retain(|input| !input.segments.is_empty());
-                let pieces = divide(inputs, StageInput::bytes, self.worker.budget.threads);
-                pieces.into_iter().map(|inputs| Call::StageMap { stage, inputs }).collect()
+                in_pieces(inputs).map(|inputs| Call::StageMap { stage, inputs }).collect()
             }
+            StageStep::Forward(_) => in_pieces(inputs).map(Call::StageForward).collect(),
             StageStep::Reduce(_) => vec![Call::StageReduce { stage, input: inputs.remove(0) }],
         };
         let (mut runs, mut all_read) = (Vec::new(), RecordTotals::default());

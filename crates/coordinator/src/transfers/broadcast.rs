@@ -69,6 +69,16 @@ impl Broadcast {
         self.peers.get(&worker).map_or(0, |peer| peer.held.len()) == self.items.len()
     }
 
+    /// The bytes that have yet to arrive before every worker that wants the items has them all.
+    pub fn missing_bytes(&self) -> u64 {
+        let lacking = |peer: &Peer| {
+            let items = self.items.iter().enumerate().filter(|(at, _)| !peer.held.contains(*at));
+            items.map(|(_, item)| item.bytes()).fold(0, u64::saturating_add)
+        };
+        let peers = self.peers.values().filter(|it| it.wants && it.held.len() < self.items.len());
+        peers.map(lacking).fold(0, u64::saturating_add)
+    }
+
     /// Whether no transfer is waiting or under way.
     pub fn is_idle(&self) -> bool {
         self.incoming.is_empty()

@@ -44,6 +44,8 @@ struct Tally {
     rows: usize,
     /// The cases in which a part was made while input was still being mapped.
     with_early_waves: u64,
+    /// The cases in which some waves left the stages, and others went through them.
+    with_both_kinds_of_wave: u64,
     failed_seeds: Vec<u64>,
 }
 
@@ -89,6 +91,7 @@ fn every_plan_gives_the_models_table() {
     if tally.cases >= 100 {
         assert!(tally.rows as u64 > 10 * tally.cases, "the cases show too little");
         assert!(tally.with_early_waves > tally.cases / 20, "too few waves ended early");
+        assert!(tally.with_both_kinds_of_wave > tally.cases / 20, "too few plans changed");
     }
 }
 
@@ -104,15 +107,17 @@ fn check_on_one_cluster(seeds: Range<u64>, tally: &Mutex<Tally>) {
             eprintln!("the files are in {kept}");
         }
         let mut tally = tally.lock().unwrap();
-        let Ok((rows, had_early_waves)) = outcome else { return tally.failed_seeds.push(seed) };
+        let Ok((rows, had_early_waves, had_both_kinds)) = outcome else { return tally.failed_seeds.push(seed) };
         tally.cases += 1;
         tally.rows += rows;
         tally.with_early_waves += u64::from(had_early_waves);
+        tally.with_both_kinds_of_wave += u64::from(had_both_kinds);
     }
 }
 
-/// Checks one case. Returns the number of its rows, and whether a wave ended early.
-fn check(sandbox: &Sandbox, seed: u64) -> (usize, bool) {
+/// Checks one case. Returns the number of its rows, whether a wave ended early, and whether a job
+/// had both staged and direct waves.
+fn check(sandbox: &Sandbox, seed: u64) -> (usize, bool, bool) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let _ = fs::remove_dir_all(sandbox.path("case"));
     fs::create_dir_all(sandbox.path("case/reads")).unwrap();
@@ -164,9 +169,13 @@ fn check(sandbox: &Sandbox, seed: u64) -> (usize, bool) {
     // Many splits make the mapping last longer than a wave's stages do.
     let waves = rng.random_range(2..=5);
     let report = on_the_cluster(&format!("--stages 2 --waves {waves}"), &[30, 300, 300], rng);
-    assert_eq!(report.stages.len(), 2);
+    assert_eq!((report.stages.len(), report.direct_waves), (2, 0));
     let is_early = |reduced_s: Option<f64>| reduced_s.unwrap() < report.mapped_s.unwrap();
-    (expected.rows.len(), report.waves.iter().any(|wave| is_early(wave.reduced_s)))
+    let had_early_waves = report.waves.iter().any(|wave| is_early(wave.reduced_s));
+    // Without `--stages`, each wave may change its plan.
+    let changed = on_the_cluster(&format!("--waves {waves}"), &[1, 30, 300], rng);
+    let had_both_kinds = (1..changed.waves.len() as u32).contains(&changed.direct_waves);
+    (expected.rows.len(), had_early_waves, had_both_kinds)
 }
 
 /// As `assert_eq`, but shows only the first allele that differs.

@@ -122,6 +122,9 @@ impl OpenJob {
             Call::StageMap { stage, inputs } => {
                 worker.answer(|| stage_map(code, stage, bounds(), &inputs, workspace).map(detach))
             }
+            Call::StageForward(inputs) => {
+                worker.answer(|| stage_forward(code, bounds(), &inputs, workspace).map(detach))
+            }
             Call::StageReduce { stage, input } => worker.answer(|| {
                 stage_reduce(code, stage, &about(&input, &no_labels), &input).map(detach)
             }),

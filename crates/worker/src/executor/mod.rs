@@ -81,6 +81,8 @@ pub enum Call {
     /// `(DetachedRun, RecordTotals)`
     StageMap { stage: u32, inputs: Vec<StageInput> },
     /// `(DetachedRun, RecordTotals)`
+    StageForward(Vec<StageInput>),
+    /// `(DetachedRun, RecordTotals)`
     StageReduce { stage: u32, input: StageInput },
     /// `(RecordTotals, u64, ContentHash)`: what was read, and the part's length and hash.
     Reduce { is_staged: bool, input: StageInput, labels: BTreeSet<String>, part: (BlobId, PathBuf) },

@@ -123,7 +123,7 @@ impl<D: Disk> OpenJob<D> {
         task: &StageTask,
         partition: Partition,
     ) -> Result<Vec<(MapOutputId, D::Segment)>, Failure> {
-        let is_map = matches!(task.step, StageStep::Map(_));
+        let is_map = !matches!(task.step, StageStep::Reduce(_));
         let find = |id: &MapOutputId| match self.segment((*id, partition)) {
             Err(_) if is_map && self.segments.has_output(*id) => None,
             found => Some(found.map(|segment| (*id, segment))),
