@@ -148,6 +148,19 @@ pub enum Strategy {
     Dynamic,
 }
 
+/// What a job may take from earlier jobs. Its output is the same in every case.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reuse {
+    /// Whatever saves work.
+    #[default]
+    All,
+    /// Only the runs that workers have kept of its files.
+    Pileups,
+    /// Nothing. All input is mapped again, and replaces what was kept of it.
+    None,
+}
+
 /// The bytes that a job makes for each byte of input.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Selectivity {
@@ -228,6 +241,9 @@ pub struct JobSpec {
     /// How to speak of its progress.
     #[serde(default, with = "since::OptionalField::<4>")]
     pub legend: Box<crate::Legend>,
+    /// What it may take from earlier jobs.
+    #[serde(default, with = "since::Field::<4>")]
+    pub reuse: Reuse,
 }
 
 impl JobSpec {
@@ -249,6 +265,7 @@ impl JobSpec {
             waves: None,
             copies: crate::DEFAULT_COPIES,
             legend: Box::default(),
+            reuse: Reuse::default(),
         }
     }
 }
@@ -357,6 +374,12 @@ pub struct JobReport {
     pub map_outputs: u64,
     /// Input that had to be mapped again.
     pub remapped_bytes: u64,
+    /// The part of `mapped_bytes` that was not read, because a worker had kept its runs.
+    #[serde(default, with = "since::OptionalField::<4>")]
+    pub reused_bytes: u64,
+    /// The files of which no byte had to be mapped.
+    #[serde(default, with = "since::OptionalField::<4>")]
+    pub reused_files: u32,
     /// The first few of its workers that are sick, or were at its end.
     #[serde(default)]
     pub sick_workers: Vec<SickWorker>,

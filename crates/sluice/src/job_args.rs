@@ -8,7 +8,9 @@ use serde::Deserialize;
 use sluice_client::Destination;
 use sluice_mapreduce::{Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
-use sluice_protocol::{DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, OnDemand, Program, Strategy};
+use sluice_protocol::{
+    DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, OnDemand, Program, Reuse, Strategy,
+};
 use std::path::PathBuf;
 
 #[derive(Args)]
@@ -20,6 +22,11 @@ pub struct JobArgs {
     /// A text file that names more inputs, one on each line
     #[arg(long, value_name = "FILE")]
     input_list: Vec<PathBuf>,
+    /// What to take from earlier jobs. With none, all input is read again, and replaces the
+    /// pileups that were kept of it
+    #[arg(long, value_name = "WHAT", default_value = "all")]
+    #[arg(value_parser = one_of::<Reuse>(&["all", "pileups", "none"]))]
+    reuse: Reuse,
     /// The largest split [default: the planner's choice]
     #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes, help_heading = "Scheduling")]
     pub split_size: Option<u64>,
@@ -185,6 +192,7 @@ impl Submission {
             stages: self.args.stages,
             waves: self.args.waves,
             copies: self.args.copies,
+            reuse: self.args.reuse,
         };
         Ok((spec, job.output_format()))
     }
@@ -197,6 +205,14 @@ fn strategy() -> impl TypedValueParser<Value = Strategy> {
                 .map_err(|error| error.to_string())
         },
     )
+}
+
+/// Reads a variant by the name that it has in JSON.
+fn one_of<T>(names: &'static [&'static str]) -> impl TypedValueParser<Value = T>
+where
+    T: serde::de::DeserializeOwned + Clone + Send + Sync + 'static,
+{
+    PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
 }
 
 /// Reads a number of copies.

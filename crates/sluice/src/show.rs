@@ -142,6 +142,10 @@ fn figures(report: &JobReport) -> Vec<[String; 2]> {
     if report.bytes.contains_key(&Purpose::RemoteRead) {
         rows.push(("remote reads", moved(Purpose::RemoteRead)));
     }
+    if report.reused_bytes > 0 {
+        let (bytes, files) = (show_bytes(report.reused_bytes), report.reused_files);
+        rows.push(("reused", format!("{bytes} of the input, with {files} whole files")));
+    }
     if report.remapped_bytes > 0 {
         rows.push(("mapped again", show_bytes(report.remapped_bytes)));
     }
