@@ -4,13 +4,10 @@ use crate::{input_args, progress};
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgMatches, Args, FromArgMatches, value_parser};
-use serde::Deserialize;
 use sluice_client::Destination;
 use sluice_mapreduce::{Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
-use sluice_protocol::{
-    DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, OnDemand, Program, Reuse, Strategy,
-};
+use sluice_protocol::{DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, OnDemand, Program, Reuse};
 use std::path::PathBuf;
 
 #[derive(Args)]
@@ -24,16 +21,11 @@ pub struct JobArgs {
     input_list: Vec<PathBuf>,
     /// What to take from earlier jobs. With none, all input is read again, and replaces the
     /// pileups that were kept of it
-    #[arg(long, value_name = "WHAT", default_value = "all")]
-    #[arg(value_parser = one_of::<Reuse>(&["all", "pileups", "none"]))]
+    #[arg(long, value_name = "WHAT", default_value = "all", value_parser = reuse())]
     reuse: Reuse,
     /// The largest split [default: the planner's choice]
     #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes, help_heading = "Scheduling")]
     pub split_size: Option<u64>,
-    /// How the input is shared out. All but the default are there for comparison
-    #[arg(long, default_value = "installments")]
-    #[arg(value_parser = strategy(), help_heading = "Scheduling")]
-    strategy: Strategy,
     /// How many workers reduce, in each wave [default: the planner's choice]
     #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u32).range(1..), help_heading = "Scheduling")]
@@ -185,7 +177,7 @@ impl Submission {
             priority: self.args.priority,
             program: self.program,
             inputs: self.inputs,
-            strategy: self.args.strategy,
+            strategy: Default::default(),
             split_bytes: self.args.split_size,
             reducers: self.args.reducers,
             staged: job.staged().map(|staged| staged.cost()),
@@ -198,21 +190,9 @@ impl Submission {
     }
 }
 
-fn strategy() -> impl TypedValueParser<Value = Strategy> {
-    PossibleValuesParser::new(["installments", "one-installment", "equal", "dynamic"]).try_map(
-        |name| {
-            Strategy::deserialize(serde_json::Value::String(name))
-                .map_err(|error| error.to_string())
-        },
-    )
-}
-
-/// Reads a variant by the name that it has in JSON.
-fn one_of<T>(names: &'static [&'static str]) -> impl TypedValueParser<Value = T>
-where
-    T: serde::de::DeserializeOwned + Clone + Send + Sync + 'static,
-{
-    PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
+fn reuse() -> impl TypedValueParser<Value = Reuse> {
+    let names = PossibleValuesParser::new(["all", "pileups", "none"]);
+    names.try_map(|name| serde_json::from_value(name.into()))
 }
 
 /// Reads a number of copies.
