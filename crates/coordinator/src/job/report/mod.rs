@@ -106,6 +106,8 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
         map_outputs: stages.map.output_count() as u64,
         sick_workers: sick_workers(job, cluster),
         remapped_bytes: view.input.remapped_bytes(),
+        reused_bytes: 0,
+        reused_files: 0,
         transfers: trace.transfers.clone(),
         bytes: trace.bytes.clone(),
         counters: match job.core.is_over() && stages.map.is_complete() {
