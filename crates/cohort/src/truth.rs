@@ -6,6 +6,7 @@ use crate::pileup::{Allele, Cell, Pileup, table};
 use anyhow::{Context, Result, bail, ensure};
 use flate2::read::MultiGzDecoder;
 use rayon::prelude::*;
+use std::borrow::Borrow;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
@@ -50,7 +51,7 @@ impl Truth {
     pub(crate) fn new(
         genome: &Genome,
         samples: &[String],
-        pileups: &[Pileup],
+        pileups: &[impl Borrow<Pileup> + Sync],
         min_alt_reads: u16,
     ) -> Self {
         let rows = table(pileups, min_alt_reads)
@@ -96,6 +97,12 @@ impl Truth {
     /// How many alleles have a row.
     pub fn rows(&self) -> usize {
         self.text.lines().filter(|line| !line.starts_with('#')).count()
+    }
+
+    /// The names of its samples.
+    pub(crate) fn samples(&self) -> impl Iterator<Item = &str> {
+        let heading = self.text.lines().find(|line| line.starts_with("#CHROM"));
+        heading.unwrap_or_default().split('\t').skip(INFO_COLUMN + 2)
     }
 
     /// Compares a `variants.vcf.gz` with the table.
