@@ -130,7 +130,7 @@ fn enlarge_broadcasts(world: &mut World, workers: usize) {
     let clients = world.nodes.iter_mut().filter_map(|node| node.client.as_mut());
     for request in clients.flat_map(|client| &mut client.script) {
         if let Request::Submit(spec) = request {
-            (spec.strategy, spec.stages) = (Strategy::Installments, None);
+            spec.stages = None;
             spec.waves = Some(world.rng.random_range(1..8));
         }
     }

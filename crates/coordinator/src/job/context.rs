@@ -6,6 +6,7 @@ use super::report::trace::Trace;
 use crate::cluster::Cluster;
 use crate::network::{Flow, NodeId};
 use crate::tuning::MAX_TRIES;
+use sluice_plan::StagedLoad;
 use sluice_protocol::*;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,6 +24,8 @@ pub(super) struct JobCore {
     /// Whether an earlier leader may have worked on it.
     pub is_inherited: bool,
     pub plan: Option<Arc<JobPlan>>,
+    /// What its stages were expected to do, if this leader chose them.
+    pub expected: Option<StagedLoad>,
     /// The workers that have been told of the job in their present sessions.
     pub workers: BTreeMap<NodeId, JobWorker>,
     pub rank: Rank,

@@ -31,7 +31,9 @@
 //!    record totals are the sum of theirs. Once that has been checked, it may also count while its
 //!    wave's input stays the same.
 //! 4. In a plan of several stages, each stage maps each wave of each map output exactly once, and
-//!    its results count only while the broadcast that they were made with is the current one.
+//!    its results count only while the broadcast that they were made with is the current one. A
+//!    wave that has gone [direct](policy::direct) has only the last stage, and a broadcast of its own
+//!    kind, so no result of one path counts on the other.
 //!
 //! None of this state is replicated. A worker that leaves is at once taken to have lost everything.
 //! When it returns, each thing that it still holds is taken back under the same rules, and a new
@@ -101,6 +103,7 @@ impl RunningJob {
             queued_for: Duration::from_millis(queued_ms),
             is_inherited,
             plan: None,
+            expected: None,
             workers: BTreeMap::new(),
             rank: Default::default(),
             reconcile_at: None,

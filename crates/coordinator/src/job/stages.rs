@@ -6,6 +6,8 @@
 use super::commit::{self, Verdict};
 use super::context::{Conclusion, Context};
 use super::input::MapStage;
+use super::policy::direct;
+use super::stage::attempts::BroadcastPart;
 use super::stage::{Changes, Stage};
 use super::{TaskEvent, report};
 use crate::cluster::Cluster;
@@ -121,11 +123,44 @@ impl Stages {
         }
         for wave in waves {
             cx.cluster.count_steps((plan.partitions_of(wave).len() + cx.job.workers.len()) as u64);
-            // The first stage needs no broadcast, and so need not wait for the wave to close.
-            let mut broadcast = Some(Vec::new());
-            for stage in &mut self.list {
-                broadcast = stage.advance_wave(cx, map, wave, wave < closed_waves, broadcast);
+            self.advance_wave(cx, wave, wave < closed_waves);
+        }
+    }
+
+    fn advance_wave(&mut self, cx: &mut Context, wave: Wave, is_closed: bool) {
+        if self.list.iter().any(|stage| stage.is_direct(wave)) {
+            self.list.iter_mut().for_each(|stage| stage.go_direct(wave));
+        }
+        // The first stage needs no broadcast, and so need not wait for the wave to close.
+        let mut broadcast = Some(Vec::new());
+        for index in 0..self.list.len() {
+            if index + 1 == self.list.len()
+                && self.should_go_direct(cx, wave, is_closed, &broadcast)
+            {
+                tracing::info!(wave, "a wave goes direct");
+                self.list.iter_mut().for_each(|stage| stage.go_direct(wave));
             }
+            broadcast = self.list[index].advance_wave(cx, &self.map, wave, is_closed, broadcast);
+        }
+    }
+
+    /// Whether a wave that the last stage has not begun should leave the stages now.
+    fn should_go_direct(
+        &self,
+        cx: &Context,
+        wave: Wave,
+        is_closed: bool,
+        broadcast: &Option<Vec<BroadcastPart>>,
+    ) -> bool {
+        let is_undecided = |last: &&Stage| last.is_untouched(wave) && !last.is_direct(wave);
+        let Some(last) = self.last().filter(is_undecided) else { return false };
+        let view = &self.map.view(cx.job, cx.cluster);
+        match broadcast {
+            Some(parts) => {
+                let sizes = parts.iter().filter_map(|part| Some(part.segment?.bytes));
+                direct::is_better(view, last, wave, sizes.fold(0, u64::saturating_add))
+            }
+            None => !is_closed && direct::is_usual(view, last),
         }
     }
 
@@ -235,10 +270,13 @@ impl Stages {
         }
         if route.purpose == Purpose::Broadcast {
             if let (Outcome::Stored, Some(plan)) = (outcome, &cx.job.plan) {
-                self.changed_waves.extend(items.iter().filter_map(|item| match item {
-                    Item::Segment { partition, .. } => Some(plan.wave_of(*partition)),
-                    _ => None,
-                }));
+                for item in items {
+                    if let Item::Segment { partition, bytes, .. } = *item {
+                        let wave = plan.wave_of(partition);
+                        self.changed_waves.insert(wave);
+                        self.list.iter_mut().for_each(|it| it.count_broadcast(wave, bytes));
+                    }
+                }
             }
             return self.list.iter_mut().for_each(|it| it.broadcast_moved(route, items, outcome));
         }

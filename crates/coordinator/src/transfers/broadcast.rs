@@ -69,6 +69,11 @@ impl Broadcast {
         self.peers.get(&worker).map_or(0, |peer| peer.held.len()) == self.items.len()
     }
 
+    /// The size of the items.
+    pub fn bytes(&self) -> u64 {
+        self.items.iter().map(Item::bytes).fold(0, u64::saturating_add)
+    }
+
     /// The bytes that have yet to arrive before every worker that wants the items has them all.
     pub fn missing_bytes(&self) -> u64 {
         let lacking = |peer: &Peer| {

@@ -107,7 +107,9 @@ fn check_on_one_cluster(seeds: Range<u64>, tally: &Mutex<Tally>) {
             eprintln!("the files are in {kept}");
         }
         let mut tally = tally.lock().unwrap();
-        let Ok((rows, had_early_waves, had_both_kinds)) = outcome else { return tally.failed_seeds.push(seed) };
+        let Ok((rows, had_early_waves, had_both_kinds)) = outcome else {
+            return tally.failed_seeds.push(seed);
+        };
         tally.cases += 1;
         tally.rows += rows;
         tally.with_early_waves += u64::from(had_early_waves);

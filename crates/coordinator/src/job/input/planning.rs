@@ -77,8 +77,10 @@ impl MapStage {
         let is_due = |sample| policy::partitioning::is_due(&self.view(cx.job, cx.cluster), sample);
         if cx.job.is_running() && self.sample.as_ref().is_some_and(is_due) {
             let sample = self.sample.take().unwrap_or_default();
-            let plan = policy::partitioning::choose(&self.view(cx.job, cx.cluster), sample).into();
-            cx.cluster.propose(Change::Plan { job: cx.job.id, plan }, None);
+            let plan;
+            (plan, cx.job.expected) =
+                policy::partitioning::choose(&self.view(cx.job, cx.cluster), sample);
+            cx.cluster.propose(Change::Plan { job: cx.job.id, plan: plan.into() }, None);
         }
     }
 

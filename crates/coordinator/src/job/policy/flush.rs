@@ -19,17 +19,21 @@ pub(in crate::job) fn has_moved_on(view: &MapView, worker: NodeId) -> bool {
         || is_done(view, worker)
 }
 
-/// Whether a worker should run the first stage's map on its `bytes` of map output in a wave that is
-/// still open. It does when it has passed the wave, or when the switch has room and it has enough
-/// for transfers of a useful size.
+/// Whether a worker should forward its `bytes` of map output in a wave that is still open, or run the
+/// first stage's map on them. It does when it has passed the wave, or when the switch has room and
+/// it has enough for transfers of a useful size.
 pub(in crate::job) fn is_stage_map_due(
     view: &MapView,
     wave: Wave,
     worker: NodeId,
     bytes: u64,
+    is_direct: bool,
 ) -> bool {
     let (Some(plan), Some(cost)) = (&view.job.plan, view.job.spec.staged) else { return true };
-    let transfer_bytes = bytes as f64 * cost.shuffle_part / f64::from(plan.reducers[0]);
+    let transfer_bytes = match is_direct {
+        true => bytes as f64 / plan.partitions_of(wave).len() as f64,
+        false => bytes as f64 * cost.shuffle_part / f64::from(plan.reducers[0]),
+    };
     let useful_bytes =
         USEFUL_TRANSFER_BYTES.max(USEFUL_TRANSFER_S * view.cluster.settings().port_rate as f64);
     let is_worth_a_task = || {

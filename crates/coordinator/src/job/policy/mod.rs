@@ -5,6 +5,7 @@
 //! | [`assignment`] | how fast and how soon each worker can map, and which input it takes next |
 //! | [`split_size`] | how much of that input goes into one split |
 //! | [`partitioning`] | the plan: its stages, its waves and its partition bounds |
+//! | [`direct`] | which waves leave the stages, and are shuffled as in one stage |
 //! | [`flush`] | when a worker turns its runs into a map output |
 //! | [`placement`] | which worker reduces each partition |
 //! | [`speculation`] | work stealing, speculative attempts, and tasks that seem to hang |
@@ -14,6 +15,7 @@
 //! are all in [`crate::tuning`].
 
 pub mod assignment;
+pub mod direct;
 pub mod fair_share;
 pub mod flush;
 pub mod partitioning;

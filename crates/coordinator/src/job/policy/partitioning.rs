@@ -87,8 +87,9 @@ pub(in crate::job) fn is_due(view: &MapView, sample: &KeySample) -> bool {
         || view.input.is_verified()
 }
 
-/// The plan with which the job is predicted to end soonest, within what its user has fixed.
-pub(in crate::job) fn choose(view: &MapView, sample: KeySample) -> JobPlan {
+/// The plan with which the job is predicted to end soonest, within what its user has fixed. If
+/// it has several stages, also what those are expected to do.
+pub(in crate::job) fn choose(view: &MapView, sample: KeySample) -> (JobPlan, Option<StagedLoad>) {
     let (spec, switch) = (&view.job.spec, view.cluster.settings().switch());
     let (layout, workers) = one_stage_layout(view);
     if let Some(cost) = staged_cost(view.cluster, spec) {
@@ -96,8 +97,8 @@ pub(in crate::job) fn choose(view: &MapView, sample: KeySample) -> JobPlan {
         let staged = choose_staged_layout(load, switch, spec.waves, spec.reducers);
         let one_stage_s = one_stage_end_s(view, layout, &load);
         tracing::info!(?load, ?staged, one_stage_s, "weighed the plans");
-        if spec.stages.is_some() || staged.end_s * STAGED_MARGIN < one_stage_s {
-            return staged_plan(view, sample, cost, &load, staged);
+        if spec.stages.or(spec.waves).is_some() || staged.end_s * STAGED_MARGIN < one_stage_s {
+            return (staged_plan(view, sample, cost, &load, staged), Some(load));
         }
     }
     // Dense output may take any workers that the shuffle does not need to keep the slots full.
@@ -105,7 +106,7 @@ pub(in crate::job) fn choose(view: &MapView, sample: KeySample) -> JobPlan {
     let groups = sample.bytes.weigh(&spec.bound_hints);
     let (bounds, reducers) =
         sample.rows.choose_bounds(&groups, layout, workers.saturating_sub(needed));
-    JobPlan::simple(PartitionBounds(bounds), reducers.min(layout.reducers.max(workers)))
+    (JobPlan::simple(PartitionBounds(bounds), reducers.min(layout.reducers.max(workers))), None)
 }
 
 /// What the job's stages cost, if it may have a plan of several.
@@ -140,7 +141,7 @@ fn one_stage_end_s(view: &MapView, layout: Layout, staged: &StagedLoad) -> f64 {
     let shuffled_s =
         lower_bound(&view.shares.schedule().mappers, unmapped, switch).max(staged.map_end_s);
     let ports = f64::from(layout.reducers.min(switch.slots));
-    let reduce_s = (staged.stage_map_s + staged.reduce_s) / f64::from(layout.reducers);
+    let reduce_s = staged.direct_reduce_s / f64::from(layout.reducers);
     shuffled_s + reduce_s + staged.output_bytes / (ports * switch.port_rate)
 }
 
@@ -170,6 +171,8 @@ fn staged_load(view: &MapView, sample: &KeySample, cost: StagedCost) -> StagedLo
     let split_s =
         round_trip_s + SPLIT_OVERHEAD_BYTES / cluster.workers().thread_speed(view.job.kind());
     let early_bytes = load.shuffle_bytes * cost.shuffle_part;
+    let stage_map_s = load.shuffle_bytes / (speed * STAGE_MAP_SPEED_RATIO);
+    let reduce_s = output_bytes / (speed * OUTPUT_SPEED_RATIO);
     StagedLoad {
         map_end_s: schedule.left_s(view.now()),
         held_until_s: last_start_s.max(unordered_s),
@@ -178,13 +181,15 @@ fn staged_load(view: &MapView, sample: &KeySample, cost: StagedCost) -> StagedLo
         workers,
         round_trip_s,
         wave_map_s: split_s * view.input.file_count() as f64 / f64::from(workers) / threads,
+        map_output_bytes: load.shuffle_bytes,
+        direct_reduce_s: stage_map_s + reduce_s,
         early_bytes,
         broadcast_bytes: rows * cost.broadcast_bytes_per_row,
         last_bytes: cells * cost.shuffle_bytes_per_cell,
         output_bytes,
-        stage_map_s: load.shuffle_bytes / (speed * STAGE_MAP_SPEED_RATIO),
+        stage_map_s,
         early_reduce_s: early_bytes / (speed * EARLY_REDUCE_SPEED_RATIO),
-        reduce_s: output_bytes / (speed * OUTPUT_SPEED_RATIO),
+        reduce_s,
     }
 }
 

@@ -82,6 +82,8 @@ fn staged_forecast(view: &MapView, load: Load) -> Option<(StagedForecast, f64)> 
         workers,
         round_trip_s: 0.0,
         wave_map_s: 0.0,
+        map_output_bytes: load.shuffle_bytes,
+        direct_reduce_s: 0.0,
         early_bytes,
         broadcast_bytes: 0.0,
         last_bytes: cells * cost.shuffle_bytes_per_cell,

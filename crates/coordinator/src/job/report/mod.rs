@@ -98,6 +98,7 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
         output_bytes,
         partitions,
         stages: stages.list.iter().map(|stage| stage_report(stage, cluster)).collect(),
+        direct_waves: last.map_or(0, |it| it.direct_waves()),
         waves,
         reduced: parts.len() as u32,
         copied: copied.len() as u32,

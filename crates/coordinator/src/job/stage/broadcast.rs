@@ -2,14 +2,20 @@
 //!
 //! A result is tied to the *content* of its broadcast, by a digest of the broadcast's records. So
 //! when a fault has the stage before run again and that finds the same, nothing here is redone.
+//!
+//! A direct wave has an empty broadcast with a digest of its own. Its results repeat that digest like
+//! any other, which is how a new leader learns that the wave has gone direct.
 
 use super::Stage;
 use super::attempts::BroadcastPart;
 use crate::job::context::Context;
+use crate::job::policy::direct;
 use crate::network::{NodeId, Outcome, Route};
 use crate::transfers::broadcast::Broadcast;
 use sluice_protocol::*;
 use xxhash_rust::xxh3::xxh3_64;
+
+pub(super) const DIRECT_DIGEST: u64 = u64::MAX;
 
 pub(super) struct WaveBroadcast {
     /// The parts that are not empty, by ascending partition. They are the items of `spread`.
@@ -53,10 +59,14 @@ impl Stage {
         parts: Option<Vec<BroadcastPart>>,
     ) -> bool {
         let state = &mut self.waves[wave as usize];
-        if state.broadcast.as_ref().map(|it| &it.parts) == parts.as_deref().map(names).as_ref() {
+        let known = state.broadcast.as_ref().map(|it| &it.parts);
+        if known == parts.as_deref().map(names).as_ref() && state.forwards() == state.is_direct {
             return false;
         }
         state.broadcast = parts.map(|parts| WaveBroadcast::new(cx.job.id, &parts));
+        if let Some(broadcast) = state.broadcast.as_mut().filter(|_| state.is_direct) {
+            broadcast.digest = DIRECT_DIGEST;
+        }
         if let Some(digest) = state.broadcast_digest() {
             let stale = state.tasks().iter().filter(|(_, task)| task.digest != digest);
             Vec::from_iter(stale.map(|(id, _)| *id))
@@ -67,10 +77,13 @@ impl Stage {
     }
 
     /// Sends a wave's broadcast on towards the workers that have sources to map, and these
-    /// reducers.
+    /// reducers. If that would take the wave's broadcasts past what one shuffle costs, the wave goes
+    /// direct instead.
     pub(super) fn spread(&mut self, cx: &mut Context, wave: Wave, reducers: &[NodeId]) {
         let state = &mut self.waves[wave as usize];
         let mappers = Vec::from_iter(state.pending().keys().copied());
+        let limit = direct::broadcast_limit(cx.job, state.source_bytes());
+        let allowed = limit.saturating_sub(state.broadcast_bytes);
         let Some(WaveBroadcast { parts, spread, .. }) = &mut state.broadcast else { return };
         let (now, mut is_needed) = (cx.now(), false);
         for &worker in mappers.iter().chain(reducers) {
@@ -82,12 +95,23 @@ impl Stage {
         if !is_needed || !cx.job.is_running() {
             return;
         }
-        spread.advance(cx.cluster, cx.job.flow());
-        if spread.is_idle() {
+        let advance = |spread: &mut Broadcast, cx: &mut Context| {
+            let is_allowed = spread.missing_bytes() <= allowed;
+            if is_allowed {
+                spread.advance(cx.cluster, cx.job.flow());
+            }
+            is_allowed
+        };
+        let mut is_allowed = advance(spread, cx);
+        if is_allowed && spread.is_idle() {
             // Some worker cannot be reached by any holder, so all of the job's workers must help to
             // pass the broadcast on.
             cx.job.workers.keys().for_each(|worker| spread.set_wants(*worker, true));
-            spread.advance(cx.cluster, cx.job.flow());
+            is_allowed = advance(spread, cx);
+        }
+        if !is_allowed {
+            state.is_direct = true;
+            return self.changes.waves.push(wave);
         }
         let lost = spread.unavailable(|holder| !cx.cluster.workers().is_out_of_reach(now, holder));
         self.changes.lost_broadcasts.extend(lost.map(|index| parts[index].1));
@@ -97,5 +121,20 @@ impl Stage {
         for broadcast in self.waves.iter_mut().filter_map(|wave| wave.broadcast.as_mut()) {
             broadcast.spread.moved(route.from.node, route.to.node, items, outcome);
         }
+    }
+
+    /// Counts a part of a broadcast that has crossed the switch.
+    pub fn count_broadcast(&mut self, wave: Wave, bytes: u64) {
+        let sent = &mut self.waves[wave as usize].broadcast_bytes;
+        *sent = sent.saturating_add(bytes);
+    }
+
+    /// The size of a staged wave's broadcast and of what this stage made with it, once it has.
+    pub fn broadcast_and_shuffle_bytes(&self, wave: Wave) -> Option<(u64, u64)> {
+        let state = &self.waves[wave as usize];
+        let broadcast =
+            state.broadcast.as_ref().filter(|_| state.is_complete && !state.is_direct)?;
+        let segments = self.plan.partitions_of(wave).flat_map(|it| &self.partitions[it].segments);
+        Some((broadcast.spread.bytes(), segments.map(|it| it.bytes).fold(0, u64::saturating_add)))
     }
 }

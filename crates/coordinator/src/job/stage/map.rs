@@ -5,9 +5,11 @@
 //! broadcast, and the result is shuffled like any map output.
 
 use super::Stage;
+use super::broadcast::DIRECT_DIGEST;
 use super::wave::{Pending, StageMapTask};
 use crate::cluster::Cluster;
 use crate::job::context::Context;
+use crate::job::policy::direct;
 use crate::network::NodeId;
 use crate::tuning::MAX_TRIES;
 use sluice_protocol::*;
@@ -67,6 +69,7 @@ impl Stage {
         let Some(broadcast) = state.broadcast.as_ref().filter(|_| cx.job.is_running()) else {
             return;
         };
+        let step = if state.forwards() { StageStep::Forward(wave) } else { StageStep::Map(wave) };
         let (digest, running_since, mut started) = (broadcast.digest, Some(cx.now()), Vec::new());
         for (&worker, Pending { sources, bytes }) in state.pending() {
             let can_start = broadcast.spread.has_all(worker)
@@ -75,7 +78,7 @@ impl Stage {
                 && cx.cluster.has_attachments(worker, &cx.job.program)
                 && sources.iter().all(|source| self.sources.holder(*source) == Some(worker));
             if can_start {
-                let (output, step) = (MapOutputId(cx.cluster.fresh_id()), StageStep::Map(wave));
+                let output = MapOutputId(cx.cluster.fresh_id());
                 let sources = Vec::from_iter(sources.iter().copied());
                 let (inputs, broadcasts) = (sources.clone(), broadcast.parts.clone());
                 let order =
@@ -121,6 +124,7 @@ impl Stage {
         if !fits || !state.add_task(id, task) {
             return;
         }
+        state.is_direct |= digest == DIRECT_DIGEST && direct::is_allowed(cx.job);
         let written = state.totals(&sources);
         self.add_output(cx, id, worker, &segments);
         if written != read {
@@ -196,7 +200,7 @@ impl Stage {
     /// wave up.
     pub(super) fn lost_sources(&self, cluster: &Cluster, closed_waves: u32) -> Vec<MapOutputId> {
         let mut lost = Vec::new();
-        for (wave, state) in (0..).zip(&self.waves) {
+        for (wave, state) in (0..).zip(&self.waves).filter(|(wave, _)| !self.skips(*wave)) {
             let is_awaited = wave < closed_waves && state.broadcast.is_some();
             for (&worker, Pending { sources, .. }) in state.pending() {
                 let is_in_the_way = cluster.workers().is_out_of_reach(cluster.now(), worker)

@@ -109,6 +109,34 @@ impl Stage {
         !self.plan.is_staged() || self.waves[wave as usize].broadcast.is_some()
     }
 
+    /// Whether a wave has left the stages.
+    pub fn is_direct(&self, wave: Wave) -> bool {
+        self.waves[wave as usize].is_direct
+    }
+
+    pub fn direct_waves(&self) -> u32 {
+        self.waves.iter().filter(|wave| wave.is_direct).count() as u32
+    }
+
+    pub fn go_direct(&mut self, wave: Wave) {
+        self.waves[wave as usize].is_direct = true;
+    }
+
+    fn skips(&self, wave: Wave) -> bool {
+        self.is_direct(wave) && !self.is_last()
+    }
+
+    /// How many workers have yet to map a wave in this stage, and the size of all of its sources.
+    pub fn sources_of(&self, wave: Wave) -> (u32, u64) {
+        let state = &self.waves[wave as usize];
+        (state.pending().len() as u32, state.source_bytes())
+    }
+
+    /// Whether no map of a wave has been started in this stage, and none can be.
+    pub fn is_untouched(&self, wave: Wave) -> bool {
+        !self.has_broadcast(wave) && self.waves[wave as usize].tasks().is_empty()
+    }
+
     /// Whether a wave's partitions are believed to have all of their segments.
     pub fn is_complete(&self, wave: Wave) -> bool {
         self.waves[wave as usize].is_complete
@@ -152,6 +180,12 @@ impl Stage {
         broadcast: Option<Vec<BroadcastPart>>,
     ) -> Option<Vec<BroadcastPart>> {
         let (partitions, at) = (self.plan.partitions_of(wave), wave as usize);
+        if self.skips(wave) {
+            self.waves[at].is_complete = false;
+            return Some(Vec::new());
+        }
+        let is_direct = self.is_direct(wave);
+        let broadcast = if is_direct { Some(Vec::new()) } else { broadcast };
         let (mut is_complete, mut informed, mut has_changed) = (is_closed, Vec::new(), false);
         if self.plan.is_staged() {
             if let Some(broadcast) = &broadcast {
@@ -166,7 +200,7 @@ impl Stage {
             self.spread(cx, wave, &informed);
             self.start_maps(cx, wave, |cx, worker, bytes| {
                 let view = &input.view(cx.job, cx.cluster);
-                is_closed || policy::flush::is_stage_map_due(view, wave, worker, bytes)
+                is_closed || policy::flush::is_stage_map_due(view, wave, worker, bytes, is_direct)
             });
             informed.retain(|reducer| self.waves[at].has_broadcast_on(*reducer));
             is_complete &= self.waves[at].is_mapped();
@@ -200,7 +234,9 @@ impl Stage {
     pub fn task_done(&mut self, cx: &mut Context, worker: NodeId, output: StageOutput) {
         self.changes.waves.push(output.step.wave(&self.plan));
         match output.step {
-            StageStep::Map(wave) => self.mapped(cx, worker, wave, output),
+            StageStep::Map(wave) | StageStep::Forward(wave) => {
+                self.mapped(cx, worker, wave, output)
+            }
             StageStep::Reduce(partition) => {
                 self.reduced_for_broadcast(cx, worker, partition, output)
             }

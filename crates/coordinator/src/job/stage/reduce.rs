@@ -137,8 +137,9 @@ impl Stage {
         let (task, order) = if self.is_last() {
             let (blob, labels, broadcast) =
                 (BlobId(id), self.labels.clone(), broadcast.map(|it| it.1));
+            let (map_outputs, is_direct) = (inputs, wave.forwards());
             let task =
-                ReduceTask { partition, map_outputs: inputs, labels, broadcast, blob, digest };
+                ReduceTask { partition, map_outputs, labels, broadcast, is_direct, blob, digest };
             cx.job.trace.reducing(partition, cx.job.elapsed_s(began));
             (TaskId::Reduce(blob), FromLeader::Reduce(job, task))
         } else {

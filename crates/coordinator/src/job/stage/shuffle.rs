@@ -167,7 +167,12 @@ impl Stage {
         if sizes.is_empty() || !cx.job.is_running() {
             return;
         }
-        let placed = placement::for_wave(&self.view(cx.job, cx.cluster), sizes, is_closed);
+        let mut view = self.view(cx.job, cx.cluster);
+        if self.is_direct(wave) {
+            // It sends far more than its reducers were chosen for.
+            view.reducers = sizes.len() as u32;
+        }
+        let placed = placement::for_wave(&view, sizes, is_closed);
         for (partition, worker) in placed {
             self.place(cx, partition, Some(worker));
             self.send_all(cx, partition);

@@ -11,7 +11,7 @@
 //! task, or else *pending* or, while it is being recomputed, *missing*. So a wave whose sources are
 //! all in finished tasks has every record once.
 
-use super::broadcast::WaveBroadcast;
+use super::broadcast::{DIRECT_DIGEST, WaveBroadcast};
 use crate::network::NodeId;
 use sluice_protocol::{MapOutputId, RecordTotals, Segment, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,7 +20,13 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(super) struct WaveState {
     /// What the stage before made of the wave, while that stage has a result.
     pub broadcast: Option<WaveBroadcast>,
+    /// The bytes that have been broadcast for the wave, in any stage.
+    pub broadcast_bytes: u64,
+    /// Whether the wave has left the stages, which is for good. All but the last then leave it alone.
+    pub is_direct: bool,
     sources: BTreeMap<MapOutputId, Source>,
+    /// The wrapping sum of their sizes.
+    source_bytes: u64,
     /// Grows whenever the records in the sources may have changed, which a replacement does not do.
     pub version: u64,
     /// No entry is empty.
@@ -68,6 +74,11 @@ impl WaveState {
         self.broadcast.as_ref().map(|broadcast| broadcast.digest)
     }
 
+    /// Whether the wave's present tasks and reduces are those of the direct path.
+    pub fn forwards(&self) -> bool {
+        self.broadcast_digest() == Some(DIRECT_DIGEST)
+    }
+
     pub fn has_broadcast_on(&self, worker: NodeId) -> bool {
         self.broadcast.as_ref().is_some_and(|it| it.spread.has_all(worker))
     }
@@ -91,6 +102,7 @@ impl WaveState {
         let bytes = segments.iter().map(|segment| segment.bytes).fold(0, u64::saturating_add);
         let totals = segments.iter().map(|segment| segment.totals).sum();
         self.sources.insert(id, Source { worker, bytes, totals, task: None, is_lost: false });
+        self.source_bytes = self.source_bytes.wrapping_add(bytes);
         self.version += u64::from(replaces.is_none_or(|lost| !self.sources.contains_key(&lost)));
         let task = replaces.and_then(|lost| self.task_of(lost));
         task.and_then(|task| self.tasks.get_mut(&task))
@@ -112,7 +124,12 @@ impl WaveState {
             task.sources.retain(|source| *source != id);
         }
         self.take_pending(id);
-        self.sources.remove(&id);
+        let bytes = self.sources.remove(&id).map_or(0, |source| source.bytes);
+        self.source_bytes = self.source_bytes.wrapping_sub(bytes);
+    }
+
+    pub fn source_bytes(&self) -> u64 {
+        self.source_bytes
     }
 
     pub fn pending(&self) -> &BTreeMap<NodeId, Pending> {
@@ -197,6 +214,8 @@ impl WaveState {
             counted += task.sources.len();
         }
         assert_eq!(counted, self.sources.len(), "a source is counted twice, or not at all");
+        let sizes = self.sources.values().map(|source| source.bytes);
+        assert_eq!(self.source_bytes, sizes.fold(0, u64::wrapping_add));
         let running = self.tasks.values().filter(|task| task.running_since.is_some());
         assert_eq!(self.running, running.count());
         (self.sources.len(), self.tasks.len() - self.running)
