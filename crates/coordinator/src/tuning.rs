@@ -108,20 +108,18 @@ pub const MIN_MEASURED_INPUT_BYTES: u64 = 10 << 20;
 
 // Stages and waves (`journal/sites-first.md`).
 
-/// A plan of several stages must be predicted to be this many times as fast. It has more steps that
-/// can be late, and loses more with a worker.
-pub const STAGED_MARGIN: f64 = 1.03;
 /// Waves skip the early stages once at least so many have gone direct, which have at least this part
 /// of all map output (`journal/changing-the-plan.md`). A single wave may just have had a hot key.
 pub const CONVINCING_DIRECT_WAVES: usize = 2;
 pub const CONVINCING_DIRECT_PART: f64 = 0.15;
-/// A thread reads this many bytes of map output in a stage's map, in the time that it maps a byte
-/// of input.
-pub const STAGE_MAP_SPEED_RATIO: f64 = 1.1;
-/// A thread reduces this many bytes of an early stage in that time.
-pub const EARLY_REDUCE_SPEED_RATIO: f64 = 0.2;
-/// A thread writes this many bytes of output in that time.
-pub const OUTPUT_SPEED_RATIO: f64 = 0.06;
+/// The stages are tried on about so many runs (`journal/trying-the-stages.md`)...
+pub const TRIALS_PER_JOB: usize = 32;
+/// ...unless the map output is less than one port carries in so many seconds, and less than so many
+/// bytes. The stages would then spend longer in waiting than they could save.
+pub const MIN_STAGED_PORT_S: f64 = 0.3;
+pub const MIN_STAGED_BYTES: f64 = 8e6;
+/// The plan waits for a first trial until this part of the input is mapped.
+pub const SAMPLED_PART_WITHOUT_TRIAL: f64 = 0.2;
 /// A reducer's range in a wave is divided into parts that take at least so many seconds to make or
 /// to copy...
 pub const MIN_PART_S: f64 = 0.1;

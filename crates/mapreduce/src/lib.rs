@@ -33,6 +33,7 @@ mod sorter;
 mod stages;
 mod tasks;
 mod temp_folder;
+mod trial;
 pub mod typed;
 mod workspace;
 
@@ -45,7 +46,7 @@ pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
     Accumulators, ContentHash, Failure, Legend, Names, OnDemand, PartitionBounds, Program,
-    RecordBoundaries, RecordTotals, Selection, Selectivity, Sequence, SkewSample, StagedCost,
+    RecordBoundaries, RecordTotals, Selection, Selectivity, Sequence, SkewSample, Staging,
 };
 pub use stages::{
     Append, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,
@@ -55,4 +56,5 @@ pub use tasks::{
     repartition,
 };
 pub use temp_folder::{TempFolder, remove_tree};
+pub use trial::trial;
 pub use workspace::{LocalPool, MemoryLoan, MemoryPool, Workspace};

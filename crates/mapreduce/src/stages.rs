@@ -19,7 +19,7 @@ use crate::run::RunWriter;
 use crate::tasks::{ReduceInput, catching_panics, half_of, write_part};
 use crate::{
     Extent, Failure, Job, PartitionBounds, PartitionContext, RecordTotals, Records, Result, Run,
-    StagedCost, Workspace,
+    Staging, Workspace,
 };
 use serde::{Deserialize, Serialize};
 use sluice_protocol::MapOutputId;
@@ -32,8 +32,8 @@ use std::io::Write;
 /// partition, and is empty in stage 0. [`PartitionContext::labels`] is empty except in
 /// [`Staged::finish`].
 pub trait Staged: Sync {
-    /// The number of stages, and about how much they send.
-    fn cost(&self) -> StagedCost;
+    /// The number of stages, and whether the job's mapper is deterministic.
+    fn staging(&self) -> Staging;
 
     /// Runs on each worker that holds map outputs of the partition. `records` are that worker's
     /// own, merged with the job's combiner, and are the same in every stage. What is appended to
@@ -192,7 +192,7 @@ pub fn stage_finish(
 
 /// The job's stages, of which there must be at least `needed`.
 fn stages_of(job: &dyn Job, needed: u32) -> Result<&dyn Staged> {
-    job.staged().filter(|staged| staged.cost().stages >= needed).ok_or_else(|| {
+    job.staged().filter(|staged| staged.staging().stages >= needed).ok_or_else(|| {
         Failure::Fatal(format!(
             "the job has fewer than {needed} stages on this worker; check that all workers run \
              the same version of it"

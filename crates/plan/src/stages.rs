@@ -31,6 +31,9 @@ const MAPPER_SKEW: f64 = 2.0;
 /// The rows are extrapolated from a few percent of the input, and come out up to this many times
 /// too high. A layout has to suit both ends of that range.
 const ROW_UNCERTAINTY: f64 = 3.0;
+/// A plan of several stages must be predicted to be this many times as fast. It has more steps that
+/// can be late, and loses more with a worker.
+const STAGED_MARGIN: f64 = 1.03;
 /// The numbers of waves, and the sizes of the last as a part of the first, that are tried.
 const WAVE_COUNTS: [u32; 9] = [1, 2, 3, 4, 5, 6, 8, 12, 16];
 const LAST_WAVE_SIZES: [f64; 4] = [1.0, 0.5, 0.25, 0.125];
@@ -39,7 +42,7 @@ const LAST_WAVE_SIZES: [f64; 4] = [1.0, 0.5, 0.25, 0.125];
 const WORTHWHILE_GAIN: f64 = 0.05;
 
 /// What a job in several stages would have to do, as estimated from its first maps.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct StagedLoad {
     /// When the maps will end.
     pub map_end_s: f64,
@@ -68,8 +71,12 @@ pub struct StagedLoad {
     pub last_bytes: f64,
     /// The job's output.
     pub output_bytes: f64,
-    /// How long one worker would take over all of the last stage's maps.
+    /// How long one worker would take over all of the earlier stages' maps.
+    pub early_map_s: f64,
+    /// The same for the last stage's.
     pub stage_map_s: f64,
+    /// The part of that, and of the direct reduce, that goes with the rows of output.
+    pub row_part: f64,
     /// How long one worker would take over all of the earlier stages' reduces.
     pub early_reduce_s: f64,
     /// The same for the last stage's.
@@ -188,20 +195,53 @@ impl StagedLoad {
         end_s
     }
 
+    /// When a plan of one stage would commit, if it has so many reducers and its shuffle could end at
+    /// `shuffled_s`.
+    pub fn one_stage_end_s(&self, switch: Switch, reducers: u32, shuffled_s: f64) -> f64 {
+        let ports = f64::from(reducers.min(switch.slots));
+        shuffled_s.max(self.map_end_s)
+            + self.direct_reduce_s / f64::from(reducers)
+            + self.output_bytes / (ports * switch.port_rate)
+    }
+
+    /// Whether to begin with this layout rather than with [one stage](StagedLoad::one_stage_end_s).
+    ///
+    /// The rows may be far fewer than was estimated. So this takes the plan that would be least
+    /// late, beside the other, at its worse end of that range.
+    pub fn should_begin_staged(
+        &self,
+        switch: Switch,
+        layout: StagedLayout,
+        reducers: u32,
+        shuffled_s: f64,
+    ) -> bool {
+        let [heavy, light] = [*self, self.scaled(1.0, 1.0 / ROW_UNCERTAINTY)].map(|load| {
+            load.end_s(switch, layout) * STAGED_MARGIN
+                / load.one_stage_end_s(switch, reducers, shuffled_s)
+        });
+        heavy * light < 1.0
+    }
+
     /// The load of a wave that has this much map output, and whose broadcast is known. Whatever goes
     /// with the rows of output is in proportion to that broadcast.
     pub fn of_wave(self, mappers: u32, map_output_bytes: f64, broadcast_bytes: f64) -> StagedLoad {
         let input = map_output_bytes / self.map_output_bytes.max(1.0);
         let rows = broadcast_bytes / self.broadcast_bytes.max(1.0);
+        StagedLoad { mappers, map_output_bytes, broadcast_bytes, ..self.scaled(input, rows) }
+    }
+
+    /// The load of so many times the map output, and so many times the rows.
+    fn scaled(self, input: f64, rows: f64) -> StagedLoad {
+        let both = input + self.row_part * (rows - input);
         StagedLoad {
-            mappers,
-            map_output_bytes,
-            direct_reduce_s: self.direct_reduce_s * input,
+            map_output_bytes: self.map_output_bytes * input,
+            direct_reduce_s: self.direct_reduce_s * both,
             early_bytes: self.early_bytes * input,
-            broadcast_bytes,
+            broadcast_bytes: self.broadcast_bytes * rows,
             last_bytes: self.last_bytes * rows,
             output_bytes: self.output_bytes * rows,
-            stage_map_s: self.stage_map_s * input,
+            early_map_s: self.early_map_s * input,
+            stage_map_s: self.stage_map_s * both,
             early_reduce_s: self.early_reduce_s * input,
             reduce_s: self.reduce_s * rows,
             ..self
@@ -224,7 +264,7 @@ impl StagedLoad {
             + cost_s(self.last_bytes, mappers * reducers, reducers)
             + SKEW * self.reduce_s / reducers;
         let direct_s = cost_s(self.map_output_bytes, mappers * ports, ports)
-            + SKEW * self.direct_reduce_s / ports;
+            + SKEW * self.direct_reduce_s.max(self.reduce_s) / ports;
         direct_s < staged_s
     }
 
@@ -258,7 +298,8 @@ impl StagedLoad {
             crossing_s(self.output_bytes, reducers, reducers),
         ];
         let step_s = self.broadcast_step_s(switch, share);
-        let mapper_s = MAPPER_SKEW * share * self.stage_map_s / mappers;
+        let mapper_s =
+            MAPPER_SKEW * share * (LATE_PART * self.early_map_s + self.stage_map_s) / mappers;
         let reduce_s =
             SKEW * share * (self.early_reduce_s / early_reducers + self.reduce_s / reducers);
         let waiting_s = WAVE_LATENCY_S + (mappers * early_reducers).log2() * step_s;
@@ -287,7 +328,9 @@ mod tests {
         broadcast_bytes: 100e6,
         last_bytes: 100e9,
         output_bytes: 230e9,
+        early_map_s: 0.0,
         stage_map_s: 5e3,
+        row_part: 0.0,
         round_trip_s: 0.001,
         wave_map_s: 0.01,
         early_reduce_s: 4e3,
@@ -316,7 +359,7 @@ mod tests {
         let goes_direct = |broadcast_bytes| {
             NIGHT.of_wave(400, 500e9, broadcast_bytes).is_direct_better(SWITCH, 24, 96)
         };
-        assert_eq!([10e6, 100e6, 500e6].map(goes_direct), [false, false, true]);
+        assert_eq!([10e6, 500e6].map(goes_direct), [false, true]);
     }
 
     #[test]

@@ -171,20 +171,16 @@ impl Default for Selectivity {
     }
 }
 
-/// What a job's staged plan would send, so that the planner can compare it with one round.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct StagedCost {
+/// That a job has stages, and how many. What they cost is [measured](crate::Trial).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Staging {
     /// The number of stages.
     pub stages: u32,
-    /// The bytes that the stages before the last send to reducers, for each byte of map output.
-    pub shuffle_part: f64,
-    /// The bytes that are broadcast to one worker, for each row of output.
-    pub broadcast_bytes_per_row: f64,
-    /// The bytes that the last stage sends to reducers for each *cell*: one row of output, for one
-    /// record of the row's group.
-    pub shuffle_bytes_per_cell: f64,
-    /// The bytes of output for each cell.
-    pub output_bytes_per_cell: f64,
+    // Version 3 stored the job's own estimates here. Nothing reads them any more.
+    shuffle_part: f64,
+    broadcast_bytes_per_row: f64,
+    shuffle_bytes_per_cell: f64,
+    output_bytes_per_cell: f64,
     /// Whether mapping the same split always makes the same records. A lost map output can then be
     /// made again for the waves that still need it, and the others are kept. A job that says so
     /// falsely may get a wrong answer after a fault.
@@ -192,12 +188,10 @@ pub struct StagedCost {
     pub is_deterministic: bool,
 }
 
-impl StagedCost {
-    /// Whether every figure is one that a real job could have.
-    pub fn is_plausible(&self) -> bool {
-        let per_cell = [self.shuffle_bytes_per_cell, self.output_bytes_per_cell];
-        let figures = [self.shuffle_part, self.broadcast_bytes_per_row].into_iter().chain(per_cell);
-        figures.into_iter().all(|figure| (0.0..1e6).contains(&figure))
+impl Staging {
+    /// So many stages, after a mapper that [is deterministic](Staging::is_deterministic) or not.
+    pub fn new(stages: u32, is_deterministic: bool) -> Staging {
+        Staging { stages, is_deterministic, ..Staging::default() }
     }
 }
 
@@ -226,8 +220,8 @@ pub struct JobSpec {
     pub split_bytes: Option<u64>,
     /// The number of reducers of each wave, if not the planner's choice.
     pub reducers: Option<u32>,
-    /// What it costs to run the job in several stages, if it can be.
-    pub staged: Option<StagedCost>,
+    /// The job's stages, if it has any.
+    pub staged: Option<Staging>,
     /// One for a plan of one stage, and more for the job's own stages, if not the planner's choice.
     /// No wave then goes direct.
     pub stages: Option<u32>,

@@ -29,6 +29,7 @@ mod task;
 mod time;
 mod trace;
 mod transfer;
+mod trial;
 pub mod units;
 
 pub use access::*;
@@ -49,3 +50,4 @@ pub use task::*;
 pub use time::*;
 pub use trace::*;
 pub use transfer::*;
+pub use trial::*;

@@ -118,6 +118,8 @@ pub struct MapTask {
     pub first: Option<u64>,
     /// How it stands to the worker's other splits.
     pub precedence: Precedence,
+    /// Whether to try the job's stages on its run.
+    pub wants_trial: bool,
 }
 
 /// An input file whose header and end are to be looked at, ahead of its maps.
@@ -167,6 +169,8 @@ pub struct Mapped {
     pub sample: Vec<Vec<u8>>,
     /// What else the choice of partition bounds needs to know. Empty once the job has them.
     pub skew_sample: SkewSample,
+    /// What the job's stages made of some of the run, if that was asked for and they did not fail.
+    pub trial: Option<Box<crate::Trial>>,
 }
 
 /// The range of a run's keys, and a uniform sample of the output rows expected from its records.

@@ -68,7 +68,7 @@ pub struct NightlyJob {
     pub unsorted_every: u32,
     /// How many times as long as a sorted file such a file takes a core.
     pub unsorted_slowdown: f64,
-    /// The job tells the planner that a cell costs this many times the bytes that it does.
+    /// Its trials tell the planner that a cell costs this many times the bytes that it does.
     pub overstated: f64,
     /// The stages and the waves, where they are not left to the planner.
     pub forced_plan: (Option<u32>, Option<u32>),
@@ -131,6 +131,7 @@ impl NightlyJob {
             overhead_bytes: 15e3,
             hot_share: self.hot_share,
             staged: self.staged,
+            overstated: Some(self.overstated),
             unsorted_every: self.unsorted_every,
             unsorted_slowdown: self.unsorted_slowdown,
             lying_file: None,
@@ -149,13 +150,7 @@ impl NightlyJob {
         let bound_hints = (0..4096).map(|step| key(f64::from(step) / 4096.0)).collect();
         let spec = JobSpec {
             bound_hints,
-            staged: self.staged.map(|work| {
-                let samples = load.input_bytes
-                    / self.file_bytes as f64
-                    / f64::from(self.files_per_sample.max(1));
-                let cells = work.rows * samples / self.overstated;
-                work.cost(load.shuffle_bytes / cells, load.output_bytes / cells)
-            }),
+            staged: self.staged.map(|work| work.staging()),
             stages: self.forced_plan.0,
             waves: self.forced_plan.1,
             ..spec(format!("{}:nightly", self.strategy), vec![Input::Dataset("input".into())])

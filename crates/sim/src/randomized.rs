@@ -32,7 +32,7 @@ pub enum Variation {
     /// The same with deterministic mappers, so that lost map outputs are recomputed and finished
     /// waves are kept. More workers are killed, each soon after it has mapped a wave in a later stage.
     Recomputation,
-    /// The jobs begin in stages, and their broadcasts are so much larger than they say that some or
+    /// The jobs begin in stages, and their broadcasts are so large that some or
     /// all of their waves go direct. Half of the runs recompute what is lost.
     ChangeOfPlan,
     /// The clients have the workers deliver their output, or select from it.
@@ -108,7 +108,7 @@ fn add_stages(world: &mut World, workers: usize, is_deterministic: bool) {
     let clients = world.nodes.iter_mut().filter_map(|node| node.client.as_mut());
     for request in clients.flat_map(|client| &mut client.script) {
         if let Request::Submit(spec) = request {
-            spec.staged = Some(work.cost(100.0, 30.0));
+            spec.staged = Some(work.staging());
             spec.stages = rng.random_bool(0.9).then_some(work.stages);
             spec.waves = rng.random_bool(0.9).then(|| rng.random_range(1..6));
         }

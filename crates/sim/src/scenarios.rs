@@ -85,7 +85,7 @@ impl World {
                 priority,
                 split_bytes: Some(50_000),
                 reducers: Some(WORKERS as u32),
-                staged: staged.map(|work| work.cost(100.0, 100.0)),
+                staged: staged.map(|work| work.staging()),
                 stages: staged.map(|work| work.stages),
                 waves: staged.map(|_| 3),
                 ..spec

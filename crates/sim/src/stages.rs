@@ -7,12 +7,13 @@
 
 use crate::check::Checker;
 use crate::rows::Rows;
-use crate::worker::{Lanes, ModelDisk, TaskResult, add_up, key};
+use crate::worker::{Lanes, ModelDisk, TaskResult, Workload, add_up, key};
 use crate::world::World;
 use rand::Rng;
 use sluice_protocol::*;
 use sluice_worker::state::{MappedRun, Product, TaskKey};
 use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
 /// What a job in several stages makes of its map output.
 #[derive(Clone, Copy, Debug)]
@@ -70,17 +71,48 @@ impl Speedups {
 pub(crate) const HEADER_BYTES: u64 = 20;
 
 impl StagedWork {
-    /// What the job tells the planner, if it makes so many bytes of map output and of output for
-    /// each cell.
-    pub(crate) fn cost(&self, map_bytes_per_cell: f64, output_bytes_per_cell: f64) -> StagedCost {
-        StagedCost {
-            stages: self.stages,
-            is_deterministic: self.is_deterministic,
-            shuffle_part: self.early_part * f64::from(self.stages - 1),
-            broadcast_bytes_per_row: self.broadcast_bytes_per_row,
-            shuffle_bytes_per_cell: self.last_part * map_bytes_per_cell,
-            output_bytes_per_cell,
-        }
+    /// What the job tells the planner.
+    pub(crate) fn staging(&self) -> Staging {
+        Staging::new(self.stages, self.is_deterministic)
+    }
+}
+
+/// A run shows this part of the rows among its keys.
+const OWN_ROWS: f64 = 0.05;
+/// This part of the time of a step that looks up rows does not depend on their number.
+const SCANNING_PART: f64 = 0.5;
+
+impl Workload {
+    /// The trial of a whole run that has this part of what its file has for all keys, on a core that
+    /// maps so many bytes in a second.
+    pub(crate) fn trial(&self, mapped: &Mapped, part: f64, core_speed: f64) -> Option<Box<Trial>> {
+        let StagedWork { stages, early_part, last_part, rows, speedups, .. } = self.staged?;
+        let (bytes, earlier) = (mapped.run_bytes as f64, f64::from(stages - 1));
+        let step = |made: f64, work: f64| StepCost {
+            bytes: made.round() as u64,
+            cpu: Duration::from_secs_f64(work / core_speed),
+        };
+        let (early_bytes, row_bytes) =
+            (bytes * early_part * earlier, self.staged?.broadcast_bytes_per_row * earlier);
+        let pass = |share: f64, time_share: f64| {
+            let (rows, output_bytes) = (rows * part * share, bytes * self.output * share);
+            let last_bytes = bytes * last_part * share * self.overstated.unwrap_or(1.0);
+            TrialPass {
+                rows: rows.round() as u64,
+                early_map: step(early_bytes, bytes * earlier / speedups.early_map),
+                early_reduce: step(rows.round() * row_bytes, early_bytes / speedups.early_reduce),
+                last_map: step(last_bytes, time_share * bytes / speedups.last_map),
+                finish: step(output_bytes, output_bytes / speedups.output),
+                direct: step(output_bytes, time_share * bytes / self.merge_speedup),
+            }
+        };
+        Some(Box::new(Trial {
+            sample_bytes: mapped.run_bytes,
+            labels: mapped.split.file.into(),
+            plain: pass(OWN_ROWS, SCANNING_PART),
+            dense: pass(1.0, 1.0 - SCANNING_PART),
+            took: Duration::ZERO,
+        }))
     }
 }
 

@@ -50,6 +50,8 @@ pub(crate) struct Workload {
     pub poison: Option<(JobId, u64)>,
     /// What the job does in a plan of several stages, if it can have one.
     pub staged: Option<StagedWork>,
+    /// Its trials make so many times the bytes in the last stage that the real job does.
+    pub overstated: Option<f64>,
     /// One file in so many is not sorted, and says so. With 0, none is.
     pub unsorted_every: u32,
     /// How many times as long as a sorted file such a file takes a core.
@@ -407,7 +409,7 @@ impl World {
 
     fn map(&mut self, node: usize, job: JobId, task: MapTask, took: Duration) -> TaskResult {
         self.read_attachments(node, job)?;
-        let MapTask { attempt, split, file_bytes, source, first, .. } = task;
+        let MapTask { attempt, split, file_bytes, source, first, wants_trial, .. } = task;
         let (workload, Range { start, end }) = (self.workload, split.range.clone());
         if workload.poison.is_some_and(|(of, at)| of == job && split.range.contains(&at)) {
             return Err(Failure::Retryable("the task's process ran out of memory".into()));
@@ -452,9 +454,8 @@ impl World {
             .collect();
         let ends = needs_sample.then(|| [keys.start, keys.end].map(key));
         let mut skew_sample = SkewSample { ends, records: 1, groups: 1, ..SkewSample::default() };
+        let depth = if is_sorted { 1.0 } else { (end - start) as f64 / file_bytes.max(1) as f64 };
         if let Some(staged) = workload.staged.filter(|_| needs_sample) {
-            let depth =
-                if is_sorted { 1.0 } else { (end - start) as f64 / file_bytes.max(1) as f64 };
             Rows(staged.rows).sample(split.file, &keys, depth, &mut skew_sample);
         }
         // A wrong guess spoils both ends, so a later split that is right may look wrong too.
@@ -466,7 +467,7 @@ impl World {
             ((end - start) as f64 * workload.selectivity) as u64,
             took.mul_f64(self.worker(node).reading(&workload)),
         );
-        let mapped = Mapped {
+        let mut mapped = Mapped {
             attempt,
             split,
             boundaries,
@@ -476,7 +477,12 @@ impl World {
             reading,
             sample,
             skew_sample,
+            trial: None,
         };
+        if wants_trial {
+            let part = depth * (keys.end - keys.start);
+            mapped.trial = workload.trial(&mapped, part, self.worker(node).core_speed());
+        }
         self.checker.mapped_bytes += end - start;
         let labels = [label(&mapped.split, boundaries)].into();
         let accumulators = Accumulators { labels, ..Accumulators::default() };

@@ -180,7 +180,7 @@ impl Submission {
             strategy: Default::default(),
             split_bytes: self.args.split_size,
             reducers: self.args.reducers,
-            staged: job.staged().map(|staged| staged.cost()),
+            staged: job.staged().map(|staged| staged.staging()),
             stages: self.args.stages,
             waves: self.args.waves,
             copies: self.args.copies,

@@ -87,6 +87,7 @@ impl Runner<'_> {
         let (run, elapsed) = (self.keep(run)?, began.elapsed());
         let took = elapsed.saturating_sub(self.thread.paused_for().saturating_sub(paused_before));
         let mapped = Mapped {
+            trial: task.wants_trial.then(|| self.trial(&run, &accumulators)).flatten(),
             attempt,
             split: split.clone(),
             boundaries,
@@ -99,6 +100,14 @@ impl Runner<'_> {
             skew_sample,
         };
         Ok(Product::Run(Box::new(MappedRun { mapped, run, accumulators })))
+    }
+
+    /// Tries the job's stages on a run. If they fail, the planner does without them.
+    fn trial(&mut self, run: &Run, accumulators: &Accumulators) -> Option<Box<Trial>> {
+        let call =
+            Call::Trial { run: run.extents().collect(), labels: accumulators.labels.clone() };
+        let tried = self.call(call, Services::default());
+        tried.inspect_err(|failure| tracing::warn!(%failure, "a trial failed")).ok()?
     }
 
     /// Makes a call that reads an input file.

@@ -179,10 +179,8 @@ pub(crate) fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal
             "a job has 1 to {MAX_WAVES} waves, and {MAX_REDUCERS} partitions at most"
         )));
     }
-    if spec.staged.is_some_and(|cost| cost.stages > MAX_STAGES || !cost.is_plausible()) {
-        return Err(Refusal::invalid(format!(
-            "a job has {MAX_STAGES} stages at most, and their costs are small numbers"
-        )));
+    if spec.staged.is_some_and(|it| it.stages > MAX_STAGES) {
+        return Err(Refusal::invalid(format!("a job has {MAX_STAGES} stages at most")));
     }
     check_copies(spec.copies)?;
     if spec.reducers.is_some_and(|reducers| !(1..=MAX_REDUCERS).contains(&reducers)) {

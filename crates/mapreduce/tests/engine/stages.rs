@@ -53,8 +53,8 @@ impl Job for DailyMedian {
 }
 
 impl Staged for DailyMedian {
-    fn cost(&self) -> StagedCost {
-        cost(3)
+    fn staging(&self) -> Staging {
+        Staging::new(3, true)
     }
 
     fn map(
@@ -135,17 +135,6 @@ fn all(records: &mut dyn Records) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
         all.push((key.to_vec(), value.to_vec()));
     }
     Ok(all)
-}
-
-fn cost(stages: u32) -> StagedCost {
-    StagedCost {
-        stages,
-        is_deterministic: true,
-        shuffle_part: 0.01,
-        broadcast_bytes_per_row: 8.0,
-        shuffle_bytes_per_cell: 0.0,
-        output_bytes_per_cell: 0.0,
-    }
 }
 
 /// The broadcast's map output is number 99, and the others are numbered from 0.
@@ -277,8 +266,8 @@ impl Job for Careless {
 }
 
 impl Staged for Careless {
-    fn cost(&self) -> StagedCost {
-        cost(3)
+    fn staging(&self) -> Staging {
+        Staging::new(3, true)
     }
 
     fn map(

@@ -49,15 +49,8 @@ impl Job for Crashing {
 }
 
 impl Staged for Crashing {
-    fn cost(&self) -> StagedCost {
-        StagedCost {
-            stages: 2,
-            is_deterministic: true,
-            shuffle_part: 1.0,
-            broadcast_bytes_per_row: 1.0,
-            shuffle_bytes_per_cell: 1.0,
-            output_bytes_per_cell: 1.0,
-        }
+    fn staging(&self) -> Staging {
+        Staging::new(2, true)
     }
 
     fn map(

@@ -16,21 +16,12 @@ mod range_coder;
 mod site_counts;
 
 use crate::job::Counting;
-use sluice_mapreduce::{Append, PartitionContext, Records, Result, Staged, StagedCost};
+use sluice_mapreduce::{Append, PartitionContext, Records, Result, Staged, Staging};
 use std::io::Write;
 
 impl Staged for Counting {
-    fn cost(&self) -> StagedCost {
-        // Measured at 30× with a row at 1% of the positions; see `journal/sites-first.md`. Denser
-        // rows cost fewer bytes a cell, but so much more time that one round is better for them.
-        StagedCost {
-            stages: 2,
-            is_deterministic: true,
-            shuffle_part: if self.options.only_sites { 0.0 } else { 0.035 },
-            broadcast_bytes_per_row: 1.6,
-            shuffle_bytes_per_cell: 1.0,
-            output_bytes_per_cell: 1.05,
-        }
+    fn staging(&self) -> Staging {
+        Staging::new(2, true)
     }
 
     fn map(

@@ -111,6 +111,7 @@ impl OpenJob {
                     reading,
                 ))
             }),
+            Call::Trial { run, labels } => worker.answer(|| trial(code, run, &labels, workspace)),
             Call::Repartition(extents) => {
                 worker.answer(|| repartition(code, extents, bounds(), workspace).map(Run::detach))
             }

@@ -72,6 +72,8 @@ pub enum Call {
     Check(InputFile),
     /// `(MapResult<DetachedRun>, Duration)`: the result, and how long the mapper waited for input.
     Map { file: InputFile, range: Range<u64>, first: Option<u64> },
+    /// `Option<Trial>`
+    Trial { run: Vec<Extent>, labels: BTreeSet<String> },
     /// `DetachedRun`
     Repartition(Vec<Extent>),
     /// `DetachedRun`

@@ -72,6 +72,7 @@ impl Driver {
 
     fn map(&mut self, attempt: u64) {
         let task = MapTask {
+            wants_trial: false,
             attempt: AttemptId(attempt),
             split: Split { file: 0, range: attempt..attempt + 1 },
             name: String::new(),

@@ -103,6 +103,9 @@ impl MapStage {
             file_bytes: file.bytes,
             source: self.locality.source(cx.cluster.replicas(), split.file, needs, *worker),
             first: self.input.known_start(split),
+            wants_trial: (self.sample.as_ref()).is_some_and(|it| {
+                policy::partitioning::wants_trial(&self.view(cx.job, cx.cluster), it)
+            }),
             precedence: policy::fair_share::precedence(cx.job.rank, &cx.cluster.workers()[*worker]),
         };
         cx.cluster.send(*worker, FromLeader::Map(cx.job.id, task));

@@ -29,10 +29,11 @@ pub(in crate::job) fn is_stage_map_due(
     bytes: u64,
     is_direct: bool,
 ) -> bool {
-    let (Some(plan), Some(cost)) = (&view.job.plan, view.job.spec.staged) else { return true };
+    let Some(plan) = &view.job.plan else { return true };
+    let sent_part = view.job.expected.map_or(0.0, |it| it.early_bytes / it.map_output_bytes);
     let transfer_bytes = match is_direct {
         true => bytes as f64 / plan.partitions_of(wave).len() as f64,
-        false => bytes as f64 * cost.shuffle_part / f64::from(plan.reducers[0]),
+        false => bytes as f64 * sent_part / f64::from(plan.reducers[0]),
     };
     let useful_bytes =
         USEFUL_TRANSFER_BYTES.max(USEFUL_TRANSFER_S * view.cluster.settings().port_rate as f64);

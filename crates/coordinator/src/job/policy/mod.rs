@@ -70,7 +70,8 @@ pub(super) struct Measured {
 impl Measured {
     /// Takes in the report of a map that was ordered so long ago.
     pub fn add(&mut self, worker: NodeId, mapped: &Mapped, age: Option<Duration>) {
-        let round_trip = age.and_then(|age| age.checked_sub(mapped.took));
+        let tried = mapped.trial.as_ref().map_or(Duration::ZERO, |trial| trial.took);
+        let round_trip = age.and_then(|age| age.checked_sub(mapped.took.saturating_add(tried)));
         self.round_trip = self.round_trip.into_iter().chain(round_trip).min();
         let (bytes, took_s) = self.by_worker.entry(worker).or_default();
         *bytes += mapped.split.bytes() as f64;

@@ -8,10 +8,10 @@ use crate::cluster::Cluster;
 use crate::job::input::strata::{Sampling, Strata};
 use crate::tuning::*;
 use sluice_plan::{
-    Density, Layout, Load, Sample, StagedLayout, StagedLoad, choose_layout, choose_staged_layout,
-    lower_bound,
+    Density, Layout, Load, Sample, StagedLayout, StagedLoad, Trials, choose_layout,
+    choose_staged_layout, lower_bound,
 };
-use sluice_protocol::{DataFile, JobPlan, JobSpec, Mapped, PartitionBounds, StagedCost};
+use sluice_protocol::{DataFile, JobPlan, JobSpec, Mapped, PartitionBounds, Staging};
 use std::sync::Arc;
 
 /// What the first runs have told of their keys.
@@ -21,8 +21,8 @@ pub(in crate::job) struct KeySample {
     bytes: Sample,
     /// Where the job's output will be dense.
     rows: Density,
-    /// How many records the runs have between them for a typical group of keys.
-    records_per_group: f64,
+    /// What the job's stages have made of some runs.
+    trials: Trials,
     /// The input of the splits that claimed to be ordered.
     ordered_bytes: u64,
     /// The input of the other splits, and the seconds that they took.
@@ -33,18 +33,8 @@ pub(in crate::job) struct KeySample {
 
 impl KeySample {
     pub fn add(&mut self, mapped: Mapped, file_bytes: u64, bound_hints: &[Vec<u8>]) {
+        self.trials.add(&mapped, file_bytes, bound_hints);
         let Mapped { split, sample, skew_sample, run_bytes, watermark, took, .. } = mapped;
-        if let Some([first, last]) = &skew_sample.ends {
-            // The hints divide the keys evenly, so they tell what part of the keys the run spans.
-            let hints_before = |key| bound_hints.partition_point(|hint| hint <= key) as f64;
-            let span = (hints_before(last) - hints_before(first)) / bound_hints.len() as f64;
-            let depth = skew_sample.records as f64 / skew_sample.groups.max(1) as f64;
-            // The splits of an unordered file have the same keys, and their records will be
-            // combined.
-            let is_spanned = watermark.is_some() && !bound_hints.is_empty();
-            let part_of_file = split.bytes() as f64 / file_bytes.max(1) as f64;
-            self.records_per_group += depth * if is_spanned { span.max(0.0) } else { part_of_file };
-        }
         if watermark.is_some() {
             self.ordered_bytes += split.bytes();
         } else {
@@ -66,7 +56,7 @@ impl KeySample {
 /// The strata from which to sample a job's keys. Bound hints stand in for what is not sampled, so a
 /// job with those needs strata only if it may have waves, whose sizes have to be right.
 pub(in crate::job) fn strata(cluster: &Cluster, spec: &JobSpec, files: &[DataFile]) -> Strata {
-    let sampling = match staged_cost(cluster, spec) {
+    let sampling = match staging(cluster, spec) {
         _ if !cluster.strategy(spec).is_adaptive() => return Strata::default(),
         Some(_) => Sampling::SCATTERED,
         None if spec.bound_hints.is_empty() && spec.staged.is_none() => Sampling::STRATIFIED,
@@ -76,13 +66,24 @@ pub(in crate::job) fn strata(cluster: &Cluster, spec: &JobSpec, files: &[DataFil
     Strata::new(&Vec::from_iter(files.iter().map(|file| file.bytes)), workers, sampling)
 }
 
+/// Whether the next run should try the job's stages. Those of a small job could save nothing.
+pub(in crate::job) fn wants_trial(view: &MapView, sample: &KeySample) -> bool {
+    let port_rate = view.cluster.settings().port_rate as f64;
+    sample.trials.count() < TRIALS_PER_JOB
+        && staging(view.cluster, &view.job.spec).is_some()
+        && view.load().shuffle_bytes >= MIN_STAGED_BYTES.min(MIN_STAGED_PORT_S * port_rate)
+}
+
 pub(in crate::job) fn is_due(view: &MapView, sample: &KeySample) -> bool {
     let could_have_crossed = view.cluster.settings().switch().capacity() * view.running_s();
     let is_behind = view.measured.run_bytes as f64 > could_have_crossed / 2.0;
     let can_hurry = is_behind && !view.strata.lacks_pilots();
-    let enough =
-        view.input.bytes() as f64 * if can_hurry { SAMPLED_PART_WHEN_BEHIND } else { SAMPLED_PART };
-    view.input.mapped_bytes() as f64 > enough
+    let part = match can_hurry {
+        _ if sample.trials.count() == 0 && wants_trial(view, sample) => SAMPLED_PART_WITHOUT_TRIAL,
+        true => SAMPLED_PART_WHEN_BEHIND,
+        false => SAMPLED_PART,
+    };
+    view.input.mapped_bytes() as f64 > view.input.bytes() as f64 * part
         || sample.bytes.size() >= MAX_SAMPLED_KEYS
         || view.input.is_verified()
 }
@@ -92,13 +93,18 @@ pub(in crate::job) fn is_due(view: &MapView, sample: &KeySample) -> bool {
 pub(in crate::job) fn choose(view: &MapView, sample: KeySample) -> (JobPlan, Option<StagedLoad>) {
     let (spec, switch) = (&view.job.spec, view.cluster.settings().switch());
     let (layout, workers) = one_stage_layout(view);
-    if let Some(cost) = staged_cost(view.cluster, spec) {
-        let load = staged_load(view, &sample, cost);
+    let (is_tried, is_asked_for) =
+        (sample.trials.count() > 0, spec.stages.or(spec.waves).is_some());
+    if let Some(Staging { stages, .. }) =
+        staging(view.cluster, spec).filter(|_| is_tried || is_asked_for)
+    {
+        let load = staged_load(view, &sample);
         let staged = choose_staged_layout(load, switch, spec.waves, spec.reducers);
-        let one_stage_s = one_stage_end_s(view, layout, &load);
-        tracing::info!(?load, ?staged, one_stage_s, "weighed the plans");
-        if spec.stages.or(spec.waves).is_some() || staged.end_s * STAGED_MARGIN < one_stage_s {
-            return (staged_plan(view, sample, cost, &load, staged), Some(load));
+        let shuffled_s = one_shuffle_end_s(view);
+        let is_better = load.should_begin_staged(switch, staged, layout.reducers, shuffled_s);
+        tracing::info!(?load, ?staged, shuffled_s, ?layout, is_better, "weighed the plans");
+        if is_asked_for || is_better {
+            return (staged_plan(view, sample, stages, &load, staged), is_tried.then_some(load));
         }
     }
     // Dense output may take any workers that the shuffle does not need to keep the slots full.
@@ -109,10 +115,10 @@ pub(in crate::job) fn choose(view: &MapView, sample: KeySample) -> (JobPlan, Opt
     (JobPlan::simple(PartitionBounds(bounds), reducers.min(layout.reducers.max(workers))), None)
 }
 
-/// What the job's stages cost, if it may have a plan of several.
-pub(in crate::job) fn staged_cost(cluster: &Cluster, spec: &JobSpec) -> Option<StagedCost> {
+/// The job's stages, if it may have a plan of several.
+pub(in crate::job) fn staging(cluster: &Cluster, spec: &JobSpec) -> Option<Staging> {
     let is_allowed = spec.stages.map_or(cluster.strategy(spec).is_adaptive(), |stages| stages > 1);
-    spec.staged.filter(|cost| is_allowed && cost.stages > 1)
+    spec.staged.filter(|it| is_allowed && it.stages > 1)
 }
 
 /// The layout for a plan of one stage, and the number of workers that the planner may use.
@@ -130,29 +136,21 @@ fn one_stage_layout(view: &MapView) -> (Layout, u32) {
     (choose_layout(load.shuffle_bytes, up + soon, later, cluster.settings().switch()), up + soon)
 }
 
-/// When a plan of one stage would commit, in seconds from now.
-fn one_stage_end_s(view: &MapView, layout: Layout, staged: &StagedLoad) -> f64 {
+/// When the shuffle of a plan of one stage would end, in seconds from now.
+fn one_shuffle_end_s(view: &MapView) -> f64 {
     let (switch, load) = (view.cluster.settings().switch(), view.load());
     let unmapped = Load {
         input_bytes: (load.input_bytes - view.input.mapped_bytes() as f64).max(1.0),
         output_bytes: 0.0,
         ..load
     };
-    let shuffled_s =
-        lower_bound(&view.shares.schedule().mappers, unmapped, switch).max(staged.map_end_s);
-    let ports = f64::from(layout.reducers.min(switch.slots));
-    let reduce_s = staged.direct_reduce_s / f64::from(layout.reducers);
-    shuffled_s + reduce_s + staged.output_bytes / (ports * switch.port_rate)
+    lower_bound(&view.shares.schedule().mappers, unmapped, switch)
 }
 
 /// Extrapolates from the sample what a plan of several stages would have to do.
-fn staged_load(view: &MapView, sample: &KeySample, cost: StagedCost) -> StagedLoad {
+fn staged_load(view: &MapView, sample: &KeySample) -> StagedLoad {
     let (cluster, schedule, load) = (view.cluster, view.shares.schedule(), view.load());
     let growth = (load.input_bytes / view.measured.input_bytes.max(1) as f64).max(1.0);
-    let rows = sample.rows.extrapolate(growth);
-    let cells = rows * (sample.records_per_group * growth).max(1.0);
-    let output_bytes = cells * cost.output_bytes_per_cell;
-
     let up = Vec::from_iter(
         cluster
             .workers()
@@ -161,19 +159,13 @@ fn staged_load(view: &MapView, sample: &KeySample, cost: StagedCost) -> StagedLo
     );
     let workers = (up.len() as u32 + cluster.coming()).max(1);
     let threads = (f64::from(up.iter().sum::<u32>()) / up.len() as f64).max(1.0);
-    // The other steps are priced by how fast the workers' processors have mapped.
-    let speed =
-        view.measured.input_bytes.max(1) as f64 / view.measured.computing_s.max(1e-6) * threads;
     let working = schedule.mappers.iter().filter(|mapper| mapper.start_s < schedule.end_s);
     let last_start_s = cluster.settings().stagger.as_secs_f64() * f64::from(cluster.coming());
     let unordered_s = sample.longest_unordered_s() / threads * UNORDERED_HOLD;
     let round_trip_s = view.measured.round_trip.unwrap_or_default().as_secs_f64();
     let split_s =
         round_trip_s + SPLIT_OVERHEAD_BYTES / cluster.workers().thread_speed(view.job.kind());
-    let early_bytes = load.shuffle_bytes * cost.shuffle_part;
-    let stage_map_s = load.shuffle_bytes / (speed * STAGE_MAP_SPEED_RATIO);
-    let reduce_s = output_bytes / (speed * OUTPUT_SPEED_RATIO);
-    StagedLoad {
+    let load = StagedLoad {
         map_end_s: schedule.left_s(view.now()),
         held_until_s: last_start_s.max(unordered_s),
         is_ordered: 2 * sample.ordered_bytes > view.measured.input_bytes,
@@ -182,21 +174,16 @@ fn staged_load(view: &MapView, sample: &KeySample, cost: StagedCost) -> StagedLo
         round_trip_s,
         wave_map_s: split_s * view.input.file_count() as f64 / f64::from(workers) / threads,
         map_output_bytes: load.shuffle_bytes,
-        direct_reduce_s: stage_map_s + reduce_s,
-        early_bytes,
-        broadcast_bytes: rows * cost.broadcast_bytes_per_row,
-        last_bytes: cells * cost.shuffle_bytes_per_cell,
-        output_bytes,
-        stage_map_s,
-        early_reduce_s: early_bytes / (speed * EARLY_REDUCE_SPEED_RATIO),
-        reduce_s,
-    }
+        ..StagedLoad::default()
+    };
+    let files_per_key = sample.trials.files_per_key(growth, view.input.file_count());
+    sample.trials.estimate(load, sample.rows.extrapolate(growth), files_per_key, threads)
 }
 
 fn staged_plan(
     view: &MapView,
     sample: KeySample,
-    cost: StagedCost,
+    stages: u32,
     load: &StagedLoad,
     layout: StagedLayout,
 ) -> JobPlan {
@@ -223,7 +210,7 @@ fn staged_plan(
 
     let bounds = Arc::new(PartitionBounds(bounds));
     let waves = layout.waves.min(bounds.partitions());
-    let mut reducers = vec![layout.early_reducers; cost.stages as usize - 1];
+    let mut reducers = vec![layout.early_reducers; stages as usize - 1];
     reducers.push(layout.reducers);
     let shuffled =
         load.early_bytes + load.last_bytes + load.broadcast_bytes * f64::from(load.mappers);

@@ -148,6 +148,7 @@ fn running_job() -> JobCore {
         queued_for: Duration::ZERO,
         is_inherited: false,
         plan: None,
+        expected: None,
         workers: BTreeMap::new(),
         rank: Default::default(),
         reconcile_at: None,

@@ -6,7 +6,6 @@ use crate::job::context::Context;
 use crate::job::policy::{MapView, partitioning};
 use crate::meta::JobRecord;
 use crate::network::NodeId;
-use crate::tuning::{EARLY_REDUCE_SPEED_RATIO, OUTPUT_SPEED_RATIO, STAGE_MAP_SPEED_RATIO};
 use sluice_plan::{Load, Mapper, StagedLoad, choose_staged_layout, lower_bound, map_time};
 use sluice_protocol::*;
 use std::sync::Arc;
@@ -67,13 +66,9 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
 /// that of the last such job.
 fn staged_forecast(view: &MapView, load: Load) -> Option<(StagedForecast, f64)> {
     let (spec, schedule) = (&view.job.spec, view.shares.schedule());
-    let cost = partitioning::staged_cost(view.cluster, spec)?;
+    let cost = partitioning::staging(view.cluster, spec)?;
     let working = Vec::from_iter(schedule.mappers.iter().filter(|it| it.start_s < schedule.end_s));
     let workers = working.len().max(1) as u32;
-    let speed =
-        working.iter().map(|mapper| mapper.speed).sum::<f64>().max(1.0) / f64::from(workers);
-    let cells = load.output_bytes / cost.output_bytes_per_cell.max(f64::MIN_POSITIVE);
-    let early_bytes = load.shuffle_bytes * cost.shuffle_part;
     let staged = StagedLoad {
         map_end_s: schedule.end_s,
         held_until_s: working.iter().map(|mapper| mapper.start_s).fold(0.0, f64::max),
@@ -83,14 +78,10 @@ fn staged_forecast(view: &MapView, load: Load) -> Option<(StagedForecast, f64)> 
         round_trip_s: 0.0,
         wave_map_s: 0.0,
         map_output_bytes: load.shuffle_bytes,
-        direct_reduce_s: 0.0,
-        early_bytes,
-        broadcast_bytes: 0.0,
-        last_bytes: cells * cost.shuffle_bytes_per_cell,
+        early_bytes: load.output_bytes,
+        last_bytes: load.output_bytes,
         output_bytes: load.output_bytes,
-        stage_map_s: load.shuffle_bytes / (speed * STAGE_MAP_SPEED_RATIO),
-        early_reduce_s: early_bytes / (speed * EARLY_REDUCE_SPEED_RATIO),
-        reduce_s: load.output_bytes / (speed * OUTPUT_SPEED_RATIO),
+        ..StagedLoad::default()
     };
     let switch = view.cluster.settings().switch();
     let layout = choose_staged_layout(staged, switch, spec.waves, spec.reducers);
