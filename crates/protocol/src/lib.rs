@@ -30,6 +30,7 @@ mod task;
 mod time;
 mod trace;
 mod transfer;
+mod trial;
 pub mod units;
 
 pub use access::*;
@@ -51,3 +52,4 @@ pub use task::*;
 pub use time::*;
 pub use trace::*;
 pub use transfer::*;
+pub use trial::*;

@@ -7,12 +7,13 @@
 
 use crate::check::Checker;
 use crate::rows::Rows;
-use crate::worker::{Lanes, ModelDisk, TaskResult, add_up, key};
+use crate::worker::{Lanes, ModelDisk, TaskResult, Workload, add_up, key};
 use crate::world::World;
 use rand::Rng;
 use sluice_protocol::*;
 use sluice_worker::state::{MappedRun, Product, TaskKey};
 use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
 /// What a job in several stages makes of its map output.
 #[derive(Clone, Copy, Debug)]
@@ -70,17 +71,48 @@ impl Speedups {
 pub(crate) const HEADER_BYTES: u64 = 20;
 
 impl StagedWork {
-    /// What the job tells the planner, if it makes so many bytes of map output and of output for
-    /// each cell.
-    pub(crate) fn cost(&self, map_bytes_per_cell: f64, output_bytes_per_cell: f64) -> StagedCost {
-        StagedCost {
-            stages: self.stages,
-            is_deterministic: self.is_deterministic,
-            shuffle_part: self.early_part * f64::from(self.stages - 1),
-            broadcast_bytes_per_row: self.broadcast_bytes_per_row,
-            shuffle_bytes_per_cell: self.last_part * map_bytes_per_cell,
-            output_bytes_per_cell,
-        }
+    /// What the job tells the planner.
+    pub(crate) fn staging(&self) -> Staging {
+        Staging::new(self.stages, self.is_deterministic)
+    }
+}
+
+/// A run shows this part of the rows among its keys.
+const OWN_ROWS: f64 = 0.05;
+/// This part of the time of a step that looks up rows does not depend on their number.
+const SCANNING_PART: f64 = 0.5;
+
+impl Workload {
+    /// The trial of a whole run that has this part of what its file has for all keys, on a core that
+    /// maps so many bytes in a second.
+    pub(crate) fn trial(&self, mapped: &Mapped, part: f64, core_speed: f64) -> Option<Box<Trial>> {
+        let StagedWork { stages, early_part, last_part, rows, speedups, .. } = self.staged?;
+        let (bytes, earlier) = (mapped.run_bytes as f64, f64::from(stages - 1));
+        let step = |made: f64, work: f64| StepCost {
+            bytes: made.round() as u64,
+            cpu: Duration::from_secs_f64(work / core_speed),
+        };
+        let (early_bytes, row_bytes) =
+            (bytes * early_part * earlier, self.staged?.broadcast_bytes_per_row * earlier);
+        let pass = |share: f64, time_share: f64| {
+            let (rows, output_bytes) = (rows * part * share, bytes * self.output * share);
+            let last_bytes = bytes * last_part * share * self.overstated.unwrap_or(1.0);
+            TrialPass {
+                rows: rows.round() as u64,
+                early_map: step(early_bytes, bytes * earlier / speedups.early_map),
+                early_reduce: step(rows.round() * row_bytes, early_bytes / speedups.early_reduce),
+                last_map: step(last_bytes, time_share * bytes / speedups.last_map),
+                finish: step(output_bytes, output_bytes / speedups.output),
+                direct: step(output_bytes, time_share * bytes / self.merge_speedup),
+            }
+        };
+        Some(Box::new(Trial {
+            sample_bytes: mapped.run_bytes,
+            labels: mapped.split.file.into(),
+            plain: pass(OWN_ROWS, SCANNING_PART),
+            dense: pass(1.0, 1.0 - SCANNING_PART),
+            took: Duration::ZERO,
+        }))
     }
 }
 
@@ -149,7 +181,14 @@ impl Checker {
             inputs.copied().filter(|id| self.find_segment(id, part.partition).is_some()),
         );
         let content = self.content(&sources, &keys_of(&plan.bounds, part.partition));
-        let broadcast = (1..plan.stages()).fold(0, |broadcast, _| staged(content, broadcast));
+        let is_forwarded = |id| matches!(self.stage_outputs[id].step, StageStep::Forward(_));
+        assert!(
+            part.map_outputs.iter().all(|id| is_forwarded(id) == part.is_direct),
+            "P1: partition {} was reduced by the wrong function",
+            part.partition
+        );
+        let stages = if part.is_direct { 1 } else { plan.stages() };
+        let broadcast = (1..stages).fold(0, |broadcast, _| staged(content, broadcast));
         let answers =
             part.map_outputs.iter().map(|id| self.segment(id, part.partition).totals.checksum);
         assert_eq!(
@@ -175,7 +214,7 @@ impl World {
         let bytes = task.partitions(&plan).map(of_partition).sum::<u64>();
         let speedup = match task.step {
             StageStep::Map(_) if task.stage + 1 == work.stages => work.speedups.last_map,
-            StageStep::Map(_) => work.speedups.early_map,
+            StageStep::Map(_) | StageStep::Forward(_) => work.speedups.early_map,
             StageStep::Reduce(_) => work.speedups.early_reduce,
         };
         // A stage's map is shared among the worker's free threads, by partition.
@@ -222,6 +261,7 @@ impl World {
                     };
                     (bytes as f64 * part, staged(content, broadcast))
                 }
+                StageStep::Forward(_) => (bytes as f64, self.checker.content(&task.inputs, &keys)),
                 StageStep::Reduce(_) => {
                     let rows = work.rows * density * (span.end - span.start);
                     (rows * work.broadcast_bytes_per_row, totals.checksum)
@@ -253,9 +293,24 @@ impl World {
                 false => world.nodes[node].cut_until = world.now + SESSION_TIMEOUT + outage / 4,
             });
         }
+        if let StageStep::Forward(wave) = task.step {
+            self.note_change_of_plan(node, job, &task, wave);
+        }
         let output = task.done(read, segments.clone());
         self.checker.stage_outputs.insert(output.id, output.clone());
         Ok(Product::Staged(output, segments))
+    }
+
+    /// Notes how far the sources of a task that forwards them had come through the stages.
+    fn note_change_of_plan(&mut self, node: usize, job: JobId, task: &StageTask, wave: Wave) {
+        let maps = self.job(node, job).stage_outputs().filter(|it| it.step == StageStep::Map(wave));
+        match maps.map(|it| it.stage).max() {
+            None => self.marks.note("a wave went direct before its first stage"),
+            Some(stage) if stage == task.stage => {
+                self.marks.note("a wave went direct after its last stage had begun")
+            }
+            Some(_) => {}
+        }
     }
 
     pub(crate) fn read_broadcast(

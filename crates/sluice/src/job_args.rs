@@ -2,12 +2,12 @@
 
 use crate::{input_args, progress};
 use anyhow::{Context, Result};
-use clap::builder::TypedValueParser;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgMatches, Args, FromArgMatches, value_parser};
 use sluice_client::Destination;
 use sluice_mapreduce::{Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
-use sluice_protocol::{DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, OnDemand, Program};
+use sluice_protocol::{DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, OnDemand, Program, Reuse};
 use std::path::PathBuf;
 
 #[derive(Args)]
@@ -19,6 +19,10 @@ pub struct JobArgs {
     /// A text file that names more inputs, one on each line
     #[arg(long, value_name = "FILE")]
     input_list: Vec<PathBuf>,
+    /// What to take from earlier jobs. With none, all input is read again, and replaces the
+    /// pileups that were kept of it
+    #[arg(long, value_name = "WHAT", default_value = "all", value_parser = reuse())]
+    reuse: Reuse,
     /// The largest split [default: the planner's choice]
     #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes, help_heading = "Scheduling")]
     pub split_size: Option<u64>,
@@ -26,13 +30,13 @@ pub struct JobArgs {
     #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u32).range(1..), help_heading = "Scheduling")]
     reducers: Option<u32>,
-    /// 1 to send all map output in one shuffle, 2 to use the job's own stages [default: the
-    /// planner's choice]
+    /// 1 to send all map output in one shuffle, 2 to use the job's own stages whatever they
+    /// cost [default: the planner's choice, which it may change for each wave]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[arg(help_heading = "Scheduling")]
     stages: Option<u32>,
-    /// In how many waves a job with several stages finishes its keys [default: the planner's
-    /// choice]
+    /// Begin with the job's own stages, and finish its keys in so many waves [default: the
+    /// planner's choice]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[arg(help_heading = "Scheduling")]
     waves: Option<u32>,
@@ -176,13 +180,19 @@ impl Submission {
             strategy: Default::default(),
             split_bytes: self.args.split_size,
             reducers: self.args.reducers,
-            staged: job.staged().map(|staged| staged.cost()),
+            staged: job.staged().map(|staged| staged.staging()),
             stages: self.args.stages,
             waves: self.args.waves,
             copies: self.args.copies,
+            reuse: self.args.reuse,
         };
         Ok((spec, job.output_format()))
     }
+}
+
+fn reuse() -> impl TypedValueParser<Value = Reuse> {
+    let names = PossibleValuesParser::new(["all", "pileups", "none"]);
+    names.try_map(|name| serde_json::from_value(name.into()))
 }
 
 /// Reads a number of copies.

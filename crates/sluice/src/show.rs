@@ -103,8 +103,12 @@ pub fn stages(JobStatus { report, names, .. }: &JobStatus) -> String {
             at(copied_s),
         ]
     });
+    let direct = match report.direct_waves {
+        0 => String::new(),
+        waves => format!("  {} left the stages for one shuffle.\n", count(waves, "wave")),
+    };
     format!(
-        "\n{}\n{}",
+        "\n{}\n{}{direct}",
         headed(["STAGE", "SHUFFLED", "REDUCERS", "REDUCED"], stages),
         headed(["WAVE", "MAPPED", "BROADCAST", "SHUFFLED", "REDUCED", "COPIED"], waves),
     )
@@ -142,6 +146,10 @@ fn figures(report: &JobReport) -> Vec<[String; 2]> {
     }
     if report.bytes.contains_key(&Purpose::RemoteRead) {
         rows.push(("remote reads", moved(Purpose::RemoteRead)));
+    }
+    if report.reused_bytes > 0 {
+        let (bytes, files) = (show_bytes(report.reused_bytes), report.reused_files);
+        rows.push(("reused", format!("{bytes} of the input, with {files} whole files")));
     }
     if report.remapped_bytes > 0 {
         rows.push(("mapped again", show_bytes(report.remapped_bytes)));

@@ -87,6 +87,7 @@ impl Runner<'_> {
         let (run, elapsed) = (self.keep(run)?, began.elapsed());
         let took = elapsed.saturating_sub(self.thread.paused_for().saturating_sub(paused_before));
         let mapped = Mapped {
+            trial: task.wants_trial.then(|| self.trial(&run, &accumulators)).flatten(),
             attempt,
             split: split.clone(),
             boundaries,
@@ -99,6 +100,14 @@ impl Runner<'_> {
             skew_sample,
         };
         Ok(Product::Run(Box::new(MappedRun { mapped, run, accumulators })))
+    }
+
+    /// Tries the job's stages on a run. If they fail, the planner does without them.
+    fn trial(&mut self, run: &Run, accumulators: &Accumulators) -> Option<Box<Trial>> {
+        let call =
+            Call::Trial { run: run.extents().collect(), labels: accumulators.labels.clone() };
+        let tried = self.call(call, Services::default());
+        tried.inspect_err(|failure| tracing::warn!(%failure, "a trial failed")).ok()?
     }
 
     /// Makes a call that reads an input file.
@@ -142,13 +151,14 @@ impl Runner<'_> {
     }
 
     fn reduce(&mut self, task: ReduceTask) -> Result<(Part, Draft)> {
-        let ReduceTask { partition, map_outputs, labels, broadcast, blob, digest } = task;
+        let ReduceTask { partition, map_outputs, labels, broadcast, is_direct, blob, digest } =
+            task;
         let inputs =
             self.worker.with_job(self.job, |job| job.merge_inputs(&map_outputs, partition))??;
         let segments = inputs.segments.iter().map(|(id, it)| (*id, it.into())).collect();
         let broadcast = self.broadcast(broadcast, partition)?;
         let input = StageInput { partition, segments, broadcast };
-        let (is_staged, store) = (self.plan()?.is_staged(), &self.worker.store);
+        let (is_staged, store) = (self.plan()?.is_staged() && !is_direct, &self.worker.store);
         let draft = Draft::create(store, blob)?;
         let call = Call::Reduce { is_staged, input, labels, part: (blob, draft.path().into()) };
         let reduced = self.call(call, Services { store: Some(store), ..Services::default() });
@@ -177,12 +187,15 @@ impl Runner<'_> {
             let broadcast = self.broadcast(task.broadcast(partition), partition)?;
             inputs.push(StageInput { partition, segments, broadcast });
         }
+        let in_pieces = |mut inputs: Vec<StageInput>| {
+            inputs.retain(|input| !input.segments.is_empty());
+            divide(inputs, StageInput::bytes, self.worker.budget.threads).into_iter()
+        };
         let calls = match task.step {
             StageStep::Map(_) => {
-                inputs.retain(|input| !input.segments.is_empty());
-                let pieces = divide(inputs, StageInput::bytes, self.worker.budget.threads);
-                pieces.into_iter().map(|inputs| Call::StageMap { stage, inputs }).collect()
+                in_pieces(inputs).map(|inputs| Call::StageMap { stage, inputs }).collect()
             }
+            StageStep::Forward(_) => in_pieces(inputs).map(Call::StageForward).collect(),
             StageStep::Reduce(_) => vec![Call::StageReduce { stage, input: inputs.remove(0) }],
         };
         let (mut runs, mut all_read) = (Vec::new(), RecordTotals::default());

@@ -98,6 +98,7 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
         output_bytes,
         partitions,
         stages: stages.list.iter().map(|stage| stage_report(stage, cluster)).collect(),
+        direct_waves: last.map_or(0, |it| it.direct_waves()),
         waves,
         reduced: parts.len() as u32,
         copied: copied.len() as u32,
@@ -106,6 +107,8 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
         map_outputs: stages.map.output_count() as u64,
         sick_workers: sick_workers(job, cluster),
         remapped_bytes: view.input.remapped_bytes(),
+        reused_bytes: 0,
+        reused_files: 0,
         transfers: trace.transfers.clone(),
         bytes: trace.bytes.clone(),
         counters: match job.core.is_over() && stages.map.is_complete() {
