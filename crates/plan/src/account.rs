@@ -69,12 +69,16 @@ impl Charge {
         if later.blame == later.blame.cause.into() {
             return;
         }
-        // Of the workers that start late, the last one matters.
-        let is_replaced = self.blame == self.blame.cause.into()
-            || [self.blame.cause, later.blame.cause] == [Cause::LateWorkers; 2];
-        self.lead_s += if later.blame == self.blame { later.lead_s } else { -later.lead_s };
-        if self.lead_s < 0.0 || is_replaced {
-            (self.blame, self.lead_s) = (later.blame, self.lead_s.abs());
+        // Of the workers that have not started, the last one matters.
+        let is_absent = later.blame.cause == Cause::LateWorkers && later.blame.file.is_none();
+        if is_absent || self.blame == self.blame.cause.into() {
+            (self.blame, self.lead_s) = (later.blame, self.seconds);
+        } else if later.blame == self.blame {
+            self.lead_s += later.lead_s;
+        } else if later.lead_s > self.lead_s {
+            (self.blame, self.lead_s) = (later.blame, later.lead_s - self.lead_s);
+        } else {
+            self.lead_s -= later.lead_s;
         }
     }
 }
@@ -227,8 +231,10 @@ mod tests {
         Blame { worker: Some(worker), ..cause.into() }
     }
 
-    /// The parts of a job that begins at once, and stands in each of these ways for so many seconds.
-    fn parts(spells: &[(u32, Step, Slots, &[(Blame, f64)])]) -> Vec<(Step, Blame, f64)> {
+    /// So many seconds in which a job stands in one way.
+    type Spell<'a> = (u32, Step, Slots, &'a [(Blame, f64)]);
+
+    fn parts(spells: &[Spell]) -> Vec<(Step, Blame, f64)> {
         let (mut ledger, mut now_s) = (Ledger::new(Queue), 0.0);
         for &(seconds, step, slots, shares) in spells {
             for _ in 0..seconds {

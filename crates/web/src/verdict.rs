@@ -72,7 +72,9 @@ pub(crate) fn sentences(JobStatus { state, report, names, .. }: &JobStatus) -> V
         ));
     }
     match report.bound_s.zip(account.bounds.as_ref()) {
-        Some((bound_s, bounds)) => sentences.extend(against_bound(whole_s, bound_s, bounds, is_over)),
+        Some((bound_s, bounds)) => {
+            sentences.extend(against_bound(whole_s, bound_s, bounds, is_over))
+        }
         None if is_over => sentences.push(format!("It took {}.", show_seconds(whole_s))),
         None => {}
     }
@@ -95,18 +97,19 @@ fn limits(account: &Account, elapsed_s: f64) -> String {
     let describe = |(_, (cause, seconds))| {
         let parts = account.parts.iter().filter(|part| part.cause == cause);
         let largest = parts.max_by(|a, b| a.seconds.total_cmp(&b.seconds));
+        let largest = largest.expect("the cause is that of some part");
         let why = match cause {
-            Cause::Finishing => "the steps after the maps took their course".into(),
-            _ => largest.map(why).unwrap_or_default(),
+            Cause::Finishing => "the steps after the maps ran with slots to spare".into(),
+            _ => why(largest),
         };
-        (name(cause), format!("for {}, {why}", show_seconds(seconds)))
+        (name(largest), format!("for {}, {why}", show_seconds(seconds)))
     };
     let (names, reasons): (Vec<_>, Vec<_>) = telling.map(describe).unzip();
     format!("Limited by {}: {}.", names.join(" and "), reasons.join("; "))
 }
 
-fn name(cause: Cause) -> &'static str {
-    match cause {
+fn name(part: &TimePart) -> &'static str {
+    match part.cause {
         Cause::Queue => "the queue",
         Cause::LeaderChange => "a change of leader",
         Cause::Mapping => "mapping",
@@ -123,7 +126,13 @@ fn name(cause: Cause) -> &'static str {
         Cause::Stall => "a stall",
         Cause::Switch => "the switch",
         Cause::LargePartition => "a large partition",
-        Cause::Finishing => "reducing",
+        Cause::Finishing => match part.step {
+            Step::Broadcast => "the broadcast",
+            Step::Shuffle => "the reducers' ports",
+            Step::Reduce => "reducing",
+            Step::Copy => "copying the output",
+            _ => "its stages",
+        },
     }
 }
 
@@ -169,7 +178,10 @@ fn why(part: &TimePart) -> String {
         Cause::LargePartition => {
             let (number, share) = part.partition.unwrap_or_default();
             let percent = 100.0 * share;
-            format!("it waited for partition {number}{}, with {percent:.0}% of the shuffle", on(" on "))
+            format!(
+                "it waited for partition {number}{}, with {percent:.0}% of the shuffle",
+                on(" on ")
+            )
         }
         Cause::Mapping | Cause::Finishing => format!("slots were free{}", on("; it waited for ")),
     }
@@ -177,7 +189,8 @@ fn why(part: &TimePart) -> String {
 
 /// The input that a part waited for.
 fn input(TimePart { cause, worker, file, .. }: &TimePart) -> String {
-    let (file, worker) = (file.as_deref().unwrap_or("input"), worker.as_deref().unwrap_or("a worker"));
+    let (file, worker) =
+        (file.as_deref().unwrap_or("input"), worker.as_deref().unwrap_or("a worker"));
     match cause {
         Cause::UnsplittableFile => format!("{file}, which cannot be split, on {worker}"),
         Cause::UnsortedFile => format!("{file}, which is unsorted, on {worker}"),
@@ -195,7 +208,8 @@ fn against_bound(whole_s: f64, bound_s: f64, bounds: &Bounds, is_over: bool) -> 
     if bound_s < 0.001 {
         return vec![format!("{time}; the lower bound is under a millisecond.")];
     }
-    let [bound, mapping, crossing] = [bound_s, bounds.mapping_s, bounds.crossing_s].map(show_seconds);
+    let [bound, mapping, crossing] =
+        [bound_s, bounds.mapping_s, bounds.crossing_s].map(show_seconds);
     let mut sentences = vec![format!(
         "{time}, {:.2} times the lower bound of {bound}. Mapping alone needs {mapping}, and the \
          switch alone {crossing}.",

@@ -16,7 +16,7 @@
 //! | [`policy`] | every scheduling decision, as a function of a read-only view |
 //! | [`commit`] | the checks without which a commit cannot be built |
 //! | [`context`] | what the stages share |
-//! | [`report`] | progress, history and diagnosis, which no decision reads |
+//! | [`report`] | progress, history and the account of its time, which no decision reads |
 //! | [`queue`] | all jobs: which are let in, and which run |
 //!
 //! Each record is counted once because of four rules.
@@ -108,7 +108,7 @@ impl RunningJob {
             rank: Default::default(),
             reconcile_at: None,
             stall: None,
-            trace: Default::default(),
+            trace: report::trace::Trace::new(is_inherited),
         };
         let strata = policy::partitioning::strata(cluster, &record.spec, &files);
         let map = MapStage::new(files, strata, cluster);

@@ -111,7 +111,9 @@ impl Jobs {
                     let (state, reason) = end.map(|it| (it.0, it.1.as_deref())).unzip();
                     let (state, reason) = (state.map(tracing::field::debug), reason.flatten());
                     job.span.in_scope(|| tracing::info!(state, reason, "job ended"));
-                    self.ended.keep(job.core.id, report::history(&job, cluster));
+                    let ended_s = Some(job.core.elapsed_s(cluster.now()));
+                    let trace = JobTrace { ended_s, ..report::history(&job, cluster) };
+                    self.ended.keep(job.core.id, trace, cluster.now());
                     job.close(cluster);
                 }
             }
@@ -279,6 +281,7 @@ impl Jobs {
                 stages.map.speculate(cx);
                 stages.map.start_checks(cx);
             });
+            report::observe(job, cluster);
         }
     }
 
@@ -314,6 +317,11 @@ impl Jobs {
     /// Whether a running job would lose work if this worker left.
     pub fn depend_on(&self, worker: NodeId) -> bool {
         self.running.values().any(|job| job.core.workers.contains_key(&worker))
+    }
+
+    /// Notes that a job's output is being exported or downloaded.
+    pub fn note_delivery(&mut self, job: JobId, now: Time) {
+        self.ended.note_delivery(job, now);
     }
 
     /// What this leader has seen of a job.

@@ -163,7 +163,7 @@ impl Runs {
         // Few of these inputs yield alike in every part, so the bound does not count on it.
         let mut nightly = Nightly::of(&options, folder.path(), cohort, false)?;
         let mut run = |plan: &str, stages: Option<u32>| {
-            nightly.job_flags = flags.clone();
+            nightly.job_flags = [&flags[..], &["--reuse=none".into()]].concat();
             nightly.job_flags.extend(stages.map(|stages| format!("--stages={stages}")));
             let name = format!("{}-{plan}", case.name());
             let trial = nightly.prepare(&name)?;

@@ -75,7 +75,8 @@ fn a_job_that_gets_no_thread_is_limited_by_other_jobs() {
 fn plain_gzip_sets_the_bound_and_the_time_adds_up_to_the_delivery() {
     let sandbox = cluster("");
     let mut rng = StdRng::seed_from_u64(1);
-    let bases: String = (0..4_000_000).map(|_| ['A', 'C', 'G', 'T'][rng.random_range(0..4)]).collect();
+    let bases: String =
+        (0..4_000_000).map(|_| ['A', 'C', 'G', 'T'][rng.random_range(0..4)]).collect();
     sandbox.write("genome.fa", format!(">chr1\n{bases}\n"));
     assert!(Command::new("gzip").arg(sandbox.path("genome.fa")).status().unwrap().success());
     sandbox.ok("run kmers -k 5 --split-size 100kB -o counts genome.fa.gz");

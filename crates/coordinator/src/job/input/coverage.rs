@@ -176,6 +176,11 @@ impl InputCoverage {
         self.files[split.file as usize].known_starts.get(&split.range.start).copied()
     }
 
+    /// Whether a file has turned out to be one that cannot be split.
+    pub fn is_indivisible(&self, file: u32) -> bool {
+        self.files[file as usize].is_indivisible
+    }
+
     /// Whether a split may be cut smaller. One with a known start is not, as that would need a new
     /// guess, and nor is one that is lost.
     pub fn is_divisible(&self, split: &Split) -> bool {

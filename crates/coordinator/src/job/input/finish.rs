@@ -36,6 +36,9 @@ impl MapStage {
             );
         }
         cx.job.trace.mapped(worker, split.bytes());
+        if self.input.is_indivisible(split.file) {
+            cx.job.trace.mapped_whole_file(split.bytes(), mapped.took);
+        }
         self.measured.add(worker, &mapped, age);
         self.input.set_mapped(split, mapped.boundaries);
         if lost.is_none() {

@@ -116,6 +116,11 @@ impl InputOrder {
         !self.files[file as usize].is_unordered
     }
 
+    /// Each file, and the first partition that it may still add to.
+    pub fn fronts(&self) -> impl Iterator<Item = (u32, Partition)> {
+        (0..).zip(self.files.iter().map(|file| file.front))
+    }
+
     /// The first partition that some file may still add to.
     pub fn front(&self) -> Partition {
         self.fronts.iter().position(|files| *files > 0).unwrap_or(0) as Partition

@@ -2,10 +2,11 @@
 //!
 //! Everything here is derived from the job's tables and its trace. No decision reads it back.
 
-mod diagnosis;
+mod account;
 mod forecast;
 pub(super) mod trace;
 
+pub(super) use account::observe;
 pub(crate) use forecast::forecast;
 
 use super::RunningJob;
@@ -14,7 +15,7 @@ use super::policy::MapView;
 use super::stage::Stage;
 use crate::cluster::Cluster;
 use crate::network::{NodeId, Route};
-use sluice_plan::{Mapper, lower_bound};
+use sluice_plan::{Load, Mapper, Switch, lower_bound, map_time, unsplittable_time};
 use sluice_protocol::*;
 
 /// The points of the first plan's curve of mapped bytes.
@@ -80,14 +81,15 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
     if job.core.waves() > 1 {
         load.shuffle_bytes += std::mem::take(&mut load.output_bytes);
     }
-    let mappers = mappers_so_far(&view);
+    let (bound_s, bounds) =
+        (is_measured && !job.core.is_inherited).then(|| bounds(&view, load)).flatten().unzip();
+    let backlog_s = if stages.map.is_complete() { 0.0 } else { (shuffling_s - mapping_s).max(0.0) };
     JobReport {
         elapsed_s,
         remaining_s,
-        bound_s: (is_measured && !job.core.is_inherited)
-            .then(|| lower_bound(&mappers, load, switch))
-            .filter(|bound| bound.is_finite()),
-        diagnosis: remaining_s.and_then(|it| diagnosis::diagnose(job, cluster, &mappers, load, it)),
+        bound_s,
+        diagnosis: None,
+        account: Some(account::account(job, cluster, backlog_s, bounds)),
         mapped_s: trace.mapped_s,
         shuffled_s: trace.shuffled_s,
         input_bytes: view.input.bytes(),
@@ -116,6 +118,36 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
             false => Default::default(),
         },
     }
+}
+
+/// The lower bound, and what it rests on.
+fn bounds(view: &MapView, load: Load) -> Option<(f64, Bounds)> {
+    let (mappers, switch) = (mappers_so_far(view), view.cluster.settings().switch());
+    let workers = view.cluster.workers();
+    let threads =
+        workers.iter().map(|(_, it)| it.threads as usize).sum::<usize>().max(mappers.len());
+    let whole = (0..view.input.file_count() as u32).filter(|it| view.input.is_indivisible(*it));
+    let bytes = |file: &u32| view.locality.file(*file).bytes;
+    let sizes = Vec::from_iter(whole.clone().map(|file| bytes(&file) as f64));
+    // Until such a file has been mapped, the fastest thread stands in.
+    let speed = view.job.trace.whole_file_speed.unwrap_or_else(|| {
+        workers.ids().filter_map(|id| view.measured.thread_speed(id)).fold(1.0, f64::max)
+    });
+    let whole_s = |copies: usize| unsplittable_time(&sizes, copies * threads, speed);
+    let bound =
+        |copies, switch| lower_bound(&mappers.repeat(copies), load, switch).max(whole_s(copies));
+    let bound_s = Some(bound(1, switch)).filter(|bound_s| bound_s.is_finite())?;
+    let divided_s = map_time(&mappers, load.input_bytes);
+    let largest = whole.max_by_key(bytes).filter(|_| whole_s(1) > divided_s);
+    let wider = Switch { slots: switch.slots.saturating_mul(2), ..switch };
+    let bounds = Bounds {
+        mapping_s: divided_s.max(whole_s(1)),
+        unsplittable_file: largest.map(|file| account::file_name(view, file)),
+        crossing_s: (load.shuffle_bytes + load.output_bytes) / switch.capacity(),
+        twice_the_slots_saves_s: bound_s - bound(1, wider),
+        twice_the_workers_saves_s: bound_s - bound(2, switch),
+    };
+    Some((bound_s, bounds))
 }
 
 fn stage_report(stage: &Stage, cluster: &Cluster) -> StageReport {
@@ -218,11 +250,6 @@ fn mappers_so_far(view: &MapView) -> Vec<Mapper> {
 pub(super) fn record_transfer(cx: &mut Context, route: Route, items: &[Item]) {
     let (bytes, now_s) = (items.iter().map(Item::bytes).sum::<u64>(), cx.elapsed_s());
     let began_s = now_s - bytes as f64 / cx.cluster.settings().port_rate as f64;
-    for end in route.nodes().filter(|end| cx.cluster.workers().is_worker(*end)) {
-        if let Some(rate) = cx.cluster.workers()[end].slow_port_rate() {
-            *cx.job.trace.slow_port_s.entry(end).or_default() += bytes as f64 / rate.max(1) as f64;
-        }
-    }
     cx.job.trace.transferred(route, bytes, began_s.max(cx.job.queued_for.as_secs_f64())..now_s);
 }
 
@@ -233,6 +260,8 @@ pub(super) fn record_progress(job: &mut RunningJob, cluster: &Cluster) {
     if !job.core.trace.tick(now_s, cluster.table().counts().busy) {
         return;
     }
+    let last_s = job.core.trace.progress.last().map_or(now_s, |sample| sample.at_s);
+    account::observe_front(job, cluster, now_s - last_s);
     let (sample, view) = (progress_sample(job, cluster), job.view(cluster));
     // The partition bounds are chosen once a few percent are mapped, so by then there are speeds to
     // plan by.

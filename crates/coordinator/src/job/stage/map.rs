@@ -95,7 +95,7 @@ impl Stage {
     }
 
     /// The stage maps that are running, their workers, and when they began.
-    pub(super) fn running_maps(&self) -> Vec<(MapOutputId, NodeId, Time)> {
+    pub fn running_maps(&self) -> Vec<(MapOutputId, NodeId, Time)> {
         let tasks = self.waves.iter().flat_map(|wave| wave.tasks());
         tasks.filter_map(|(id, task)| Some((*id, task.worker, task.running_since?))).collect()
     }

@@ -137,6 +137,11 @@ impl Stage {
         !self.has_broadcast(wave) && self.waves[wave as usize].tasks().is_empty()
     }
 
+    /// Whether some map outputs of a wave have yet to be given to a stage map.
+    pub fn has_waiting_sources(&self, wave: Wave) -> bool {
+        !self.waves[wave as usize].pending().is_empty()
+    }
+
     /// Whether a wave's partitions are believed to have all of their segments.
     pub fn is_complete(&self, wave: Wave) -> bool {
         self.waves[wave as usize].is_complete

@@ -12,10 +12,12 @@ use crate::job::policy::MapView;
 use crate::job::stage::partitions::PartitionTable;
 use crate::network::{NodeId, Route};
 use series::{Grid, Series, bucket_s};
+use sluice_plan::Ledger;
 use sluice_protocol::*;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::ops::Range;
+use std::time::Duration;
 
 const MAX_PROGRESS_SAMPLES: usize = 256;
 const MAX_FAULTS: usize = 200;
@@ -38,8 +40,9 @@ pub(in crate::job) struct Trace {
     /// Completed transfers and their bytes, by purpose.
     pub transfers: BTreeMap<Purpose, u64>,
     pub bytes: BTreeMap<Purpose, u64>,
-    /// The time that those took on each port that was known to be slow.
-    pub slow_port_s: BTreeMap<NodeId, f64>,
+    pub ledger: Ledger,
+    /// The most bytes a second at which a thread has mapped a file that cannot be split.
+    pub whole_file_speed: Option<f64>,
     /// When the last map output was reported, and when the last reduce began, in seconds from the
     /// submission.
     pub mapped_s: Option<f64>,
@@ -56,15 +59,12 @@ struct Track {
     reduce: Series,
     planned_bytes: Option<u64>,
     mapped_bytes: u64,
-    /// The attempt that ended last.
-    last_map: Option<Range<f64>>,
 }
 
 #[derive(Clone, Default)]
 pub(in crate::job) struct PartitionHistory {
-    pub bytes: u64,
+    bytes: u64,
     reducing_since_s: Option<f64>,
-    pub reduced_s: Option<f64>,
 }
 
 fn entry<T: Clone + Default>(all: &mut Vec<T>, index: u32) -> &mut T {
@@ -75,6 +75,11 @@ fn entry<T: Clone + Default>(all: &mut Vec<T>, index: u32) -> &mut T {
 }
 
 impl Trace {
+    pub fn new(is_inherited: bool) -> Trace {
+        let ledger = Ledger::new(if is_inherited { Cause::LeaderChange } else { Cause::Queue });
+        Trace { ledger, ..Trace::default() }
+    }
+
     fn track(&mut self, worker: NodeId) -> &mut Track {
         let track = entry(&mut self.tracks, worker.0);
         track.took_part = true;
@@ -85,15 +90,18 @@ impl Trace {
         self.track(worker).mapped_bytes += bytes;
     }
 
-    pub fn attempt_ended(&mut self, worker: NodeId, span: Range<f64>, threads: u32) {
-        let track = self.track(worker);
-        track.map.add(span.clone(), 1.0 / f64::from(threads));
-        track.last_map = Some(span);
+    pub fn mapped_whole_file(&mut self, bytes: u64, took: Duration) {
+        let speed = bytes as f64 / took.as_secs_f64().max(1e-6);
+        self.whole_file_speed = Some(speed.max(self.whole_file_speed.unwrap_or(1.0)));
     }
 
-    /// When each worker's last attempt ran.
-    pub fn last_maps(&self) -> Vec<Option<Range<f64>>> {
-        self.tracks.iter().map(|track| track.last_map.clone()).collect()
+    pub fn attempt_ended(&mut self, worker: NodeId, span: Range<f64>, threads: u32) {
+        self.track(worker).map.add(span, 1.0 / f64::from(threads));
+    }
+
+    /// The bytes of all segments that any stage has had for a partition.
+    pub fn shuffled_to(&self, partition: Partition) -> f64 {
+        self.partitions.get(partition as usize).map_or(0.0, |history| history.bytes as f64)
     }
 
     pub fn flushed(&mut self, partition: Partition, bytes: u64) {
@@ -102,14 +110,12 @@ impl Trace {
     }
 
     pub fn reducing(&mut self, partition: Partition, at_s: f64) {
-        let history = entry(&mut self.partitions, partition);
-        (history.reducing_since_s, history.reduced_s) = (Some(at_s), None);
+        entry(&mut self.partitions, partition).reducing_since_s = Some(at_s);
         self.shuffled_s = Some(at_s);
     }
 
     pub fn reduced(&mut self, partition: Partition, reducer: Option<NodeId>, at_s: f64) {
         let history = entry(&mut self.partitions, partition);
-        history.reduced_s = Some(at_s);
         if let Some((since_s, reducer)) = history.reducing_since_s.take().zip(reducer) {
             self.track(reducer).reduce.add(since_s..at_s, 1.0);
         }
@@ -230,6 +236,8 @@ impl Trace {
         JobTrace {
             since_s: view.job.queued_for.as_secs_f64(),
             inherited: view.job.is_inherited,
+            ended_s: None,
+            delivered_s: None,
             slots: cluster.settings().slots,
             bucket_s: bucket_s(now_s),
             plan: self.plan.clone(),
