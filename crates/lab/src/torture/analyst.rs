@@ -17,8 +17,8 @@ use std::time::Duration;
 const KEPT: usize = 2;
 
 pub struct Analyst<'a> {
-    client: Client<'a>,
-    random: StdRng,
+    pub client: Client<'a>,
+    pub random: StdRng,
     kept: VecDeque<String>,
     names: u64,
 }
@@ -127,14 +127,14 @@ impl<'a> Analyst<'a> {
     }
 
     /// What cannot be read is left for the audit to find.
-    fn read_and_remove(&self, name: String) -> Result<()> {
+    pub fn read_and_remove(&self, name: String) -> Result<()> {
         if let Answer::Done = self.client.read(&name)? {
             self.client.insist(&Ask::Remove(name), &[])?;
         }
         Ok(())
     }
 
-    fn new_name(&mut self, kind: &str) -> String {
+    pub fn new_name(&mut self, kind: &str) -> String {
         self.names += 1;
         format!("{kind}-{}-{}", self.client.node, self.names)
     }
@@ -174,22 +174,33 @@ impl<'a> Analyst<'a> {
             more.push("--stages=2".into());
             more.push(format!("--waves={}", self.random.random_range(2..6)));
         }
+        // The same files come again and again, and the faults must find them being mapped.
+        more.push("--reuse=none".into());
+        self.submit_as_it_is(work, strategy, &more)
+    }
+
+    pub fn submit_as_it_is(
+        &mut self,
+        work: Work,
+        strategy: &str,
+        more: &[String],
+    ) -> Result<Option<JobId>> {
         loop {
             let ask = Ask::Submit { token: self.new_name(&format!("{strategy}:token")), work };
-            match self.client.ask(&ask, &more)? {
+            match self.client.ask(&ask, more)? {
                 // It is said to have changed nothing. If it did, there will be a job that nobody
                 // was told of.
                 Answer::Busy(_) | Answer::Unreachable(_) if !self.client.arena.is_overdue() => {
                     sleep(Duration::from_millis(500))
                 }
                 // Even an answered submission is repeated, as if the answer had been lost.
-                _ => return Ok(self.client.insist(&ask, &more)?.jobs().first().map(|job| job.id)),
+                _ => return Ok(self.client.insist(&ask, more)?.jobs().first().map(|job| job.id)),
             }
         }
     }
 
     /// Polls a job to its end. Some are cancelled, at any point of their lives.
-    fn follow(&mut self, job: JobId) -> Result<Option<JobState>> {
+    pub fn follow(&mut self, job: JobId) -> Result<Option<JobState>> {
         let cancel_at = self.random.random_bool(0.15).then(|| self.random.random_range(0..12));
         for poll in (0..).take_while(|_| !self.client.arena.is_overdue()) {
             let ask = match poll {
@@ -210,10 +221,10 @@ impl<'a> Analyst<'a> {
     }
 }
 
-fn paths(files: &[PathBuf]) -> Vec<String> {
+pub fn paths(files: &[PathBuf]) -> Vec<String> {
     files.iter().map(|file| file.display().to_string()).collect()
 }
 
-fn names(files: &[PathBuf]) -> Vec<String> {
+pub fn names(files: &[PathBuf]) -> Vec<String> {
     files.iter().map(|file| file.file_name().unwrap_or_default().display().to_string()).collect()
 }

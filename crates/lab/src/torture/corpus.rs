@@ -40,6 +40,9 @@ pub enum Work {
     Scatter,
     /// A `stream` job that must fail, after some of its maps are done.
     Doomed,
+    /// `variants` on some files of a larger cohort. Each night has its own number and answer.
+    #[serde(untagged)]
+    Night(usize),
 }
 
 impl Work {
@@ -55,6 +58,9 @@ impl Work {
         Work::StagedPool,
     ];
 
+    /// Stands for all nights, where they do not differ.
+    pub const ANY_NIGHT: Work = Work::Night(0);
+
     pub fn is_staged(self) -> bool {
         matches!(self, Work::Staged | Work::StagedPool)
     }
@@ -65,6 +71,7 @@ pub struct Corpus {
     pub large_block: Vec<PathBuf>,
     cohort: Cohort,
     awkward_cohort: Cohort,
+    nightly_cohort: Cohort,
     records: Vec<PathBuf>,
     text: Vec<PathBuf>,
     sequences: Vec<PathBuf>,
@@ -78,7 +85,9 @@ impl Corpus {
         // A staged job shuffles so little that it needs more input to be met by a fault.
         let awkward = sluice_cohort::Shape::as_delivered(3 * bytes, FILES, seed);
         let awkward = sluice_cohort::Shape { unsorted_share: 0.1, mislabeled_files: 1, ..awkward };
+        let nightly = sluice_cohort::Shape::as_delivered(6 * bytes, 2 * FILES, seed);
         Ok(Corpus {
+            nightly_cohort: Cohort::generate(&folder.join("nightly"), nightly)?,
             awkward_cohort: Cohort::generate(&folder.join("awkward"), awkward)?,
             large_block: Records::generate(&folder.join("block"), 1, 4 * super::PORT_RATE, seed)?
                 .files,
@@ -89,10 +98,19 @@ impl Corpus {
         })
     }
 
+    fn cohort(&self, work: Work) -> &Cohort {
+        match work {
+            Work::Staged | Work::StagedPool => &self.awkward_cohort,
+            Work::Night(_) => &self.nightly_cohort,
+            _ => &self.cohort,
+        }
+    }
+
     pub fn files(&self, work: Work) -> &[PathBuf] {
         match work {
-            Work::Variants => &self.cohort.files,
-            Work::Staged | Work::StagedPool => &self.awkward_cohort.files,
+            Work::Variants | Work::Staged | Work::StagedPool | Work::Night(_) => {
+                &self.cohort(work).files
+            }
             Work::Sort => &self.records,
             Work::Kmers => &self.sequences,
             Work::Wordcount | Work::Stream | Work::Scatter | Work::Doomed => &self.text,
@@ -101,14 +119,13 @@ impl Corpus {
 
     /// The job's name and options on the command line.
     pub fn job(&self, work: Work) -> Vec<String> {
-        let cohort = if work.is_staged() { &self.awkward_cohort } else { &self.cohort };
-        let reference = cohort.reference.to_string_lossy();
+        let reference = self.cohort(work).reference.to_string_lossy();
         // On so little input, maps and reduces would otherwise be over before a fault could find
         // them.
         let [slow_sum, slow_scatter] =
             [SUM, SCATTER].map(|command| format!("sleep 0.4; {command}"));
         let words = match work {
-            Work::Variants | Work::Staged => vec!["variants", "--reference", &reference],
+            Work::Variants | Work::Staged | Work::Night(_) => vec!["variants", "--reference", &reference],
             Work::StagedPool => {
                 vec!["variants", "--reference", &reference, "--pooled", "--min-alt-fraction=0.02"]
             }
@@ -124,19 +141,19 @@ impl Corpus {
         words.into_iter().map(String::from).collect()
     }
 
-    /// Does the work on this machine alone.
-    pub fn run_here(&self, work: Work, output: &Path) -> Result<Digest> {
+    /// Does the work on this machine alone. `more` has the input, and any further options.
+    pub fn run_here(&self, work: Work, more: &[String], output: &Path) -> Result<Digest> {
         let mut command = Command::new(program("sluice")?);
         command.args(["--cluster", "", "run"]).args(self.job(work)).args(["--threads", "2", "-o"]);
-        let said = command.arg(output).args(self.files(work)).output()?;
+        let said = command.arg(output).args(more).output()?;
         ensure!(said.status.success(), "{command:?}: {}", String::from_utf8_lossy(&said.stderr));
         digest_of_output(work, output)
     }
 
     /// Puts two copies of every file on the workers' own disks, where they are not there already.
     pub fn lay_out(&self, lab: &Lab) -> Result<()> {
-        let files =
-            Work::ALL.into_iter().flat_map(|work| self.files(work).iter().map(move |f| (work, f)));
+        let works = Work::ALL.into_iter().chain([Work::ANY_NIGHT]);
+        let files = works.flat_map(|work| self.files(work).iter().map(move |f| (work, f)));
         for (index, (work, file)) in files.enumerate() {
             // A link to the file itself would let a fault on a worker move the `ctime` of a file on
             // shared storage, after which a repeated submission is rightly refused.
@@ -159,7 +176,7 @@ impl Corpus {
 
     /// Where [`Corpus::lay_out`] puts a work's files.
     pub fn folder(work: Work) -> String {
-        format!("{work:?}").to_lowercase()
+        format!("{work:?}").to_lowercase().replace("(0)", "")
     }
 }
 
@@ -186,7 +203,7 @@ pub fn digest_of_files(files: &[PathBuf]) -> Result<Digest> {
 
 /// Of what does not depend on how the keys were cut into parts.
 pub fn digest_of_output(work: Work, folder: &Path) -> Result<Digest> {
-    if work == Work::Variants || work.is_staged() {
+    if matches!(work, Work::Variants | Work::Night(_)) || work.is_staged() {
         let text = Command::new("gzip").arg("-dc").arg(folder.join("variants.vcf.gz")).output()?;
         return Ok(hash((text.status.success(), text.stdout)));
     }

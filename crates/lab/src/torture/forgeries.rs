@@ -17,6 +17,7 @@ fn job(id: u64, state: JobState) -> Job {
         message: None,
         has_output: state == Committed,
         remapped_bytes: 0,
+        reused_bytes: 0,
         is_staged: false,
     }
 }

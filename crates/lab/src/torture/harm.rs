@@ -29,6 +29,8 @@ pub enum Harm {
     SlowReads,
     /// Damages map output, or whatever else a worker keeps for a job.
     FlipScratchBit,
+    /// Damages what a worker keeps for later jobs.
+    FlipKeptBit,
     PauseBothEnds,
     /// A long transfer goes on where no abort can reach it.
     CutBothEndsFromSchedulers,
@@ -49,7 +51,8 @@ pub enum Harm {
 }
 
 impl Harm {
-    pub fn deck() -> Vec<Harm> {
+    /// `has_nights` says whether any job would notice damage to what is kept.
+    pub fn deck(has_nights: bool) -> Vec<Harm> {
         use {Harm::*, Whom::*};
         let anyone =
             [Kill, Restart, Pause, Isolate, CutOneWay, Loss, DiskFull, SlowSync, ClockJump];
@@ -64,6 +67,7 @@ impl Harm {
         );
         deck.extend([PauseBothEnds, KillSlowSender].repeat(4));
         deck.extend([KillEverything, LoseQuorum, Amnesia]);
+        deck.extend([FlipKeptBit].repeat(if has_nights { 6 } else { 0 }));
         deck
     }
 

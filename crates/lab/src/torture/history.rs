@@ -151,6 +151,7 @@ pub struct Job {
     pub message: Option<String>,
     pub has_output: bool,
     pub remapped_bytes: u64,
+    pub reused_bytes: u64,
     /// Whether its plan has several stages and several waves.
     pub is_staged: bool,
 }

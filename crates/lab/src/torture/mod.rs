@@ -20,9 +20,10 @@ mod forgeries;
 mod harm;
 mod history;
 mod nemesis;
+mod nights;
 
 use crate::{Lab, Node, Shape, disk};
-use analyst::Analyst;
+use analyst::{Analyst, paths};
 use anyhow::{Result, ensure};
 use check::Limits;
 use client::Client;
@@ -51,7 +52,7 @@ pub struct Options {
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// How many faults must hit [default: one of each kind]
-    #[arg(long, default_value_t = Harm::deck().len(), hide_default_value = true)]
+    #[arg(long, default_value_t = Harm::deck(false).len(), hide_default_value = true)]
     faults: usize,
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(3..))]
     workers: u16,
@@ -66,6 +67,10 @@ pub struct Options {
     /// Further clients, which edit data sets while their jobs read them
     #[arg(long, default_value_t = 0)]
     curators: u16,
+    /// Further clients, which count a changing cohort night after night. Only their jobs reuse
+    /// what others have left
+    #[arg(long, default_value_t = 0)]
+    nightly: u16,
     /// The size of one job's input
     #[arg(long, default_value = "1MB", value_parser = parse_bytes)]
     size: u64,
@@ -91,6 +96,8 @@ struct Arena {
     scratch: PathBuf,
     timeout: Duration,
     jobs_begun: AtomicUsize,
+    has_nights: bool,
+    nights_begun: AtomicUsize,
     /// When the last fault ended, and when the audit began.
     calm: OnceLock<Instant>,
     audit: OnceLock<Instant>,
@@ -107,6 +114,10 @@ impl Arena {
 
     fn next_work(&self) -> Work {
         Work::ALL[self.jobs_begun.fetch_add(1, Ordering::Relaxed) % Work::ALL.len()]
+    }
+
+    fn next_night(&self) -> Work {
+        Work::Night(self.nights_begun.fetch_add(1, Ordering::Relaxed))
     }
 
     fn servers(&self) -> impl Iterator<Item = Node> + use<> {
@@ -178,17 +189,17 @@ impl Options {
         let corpus = Corpus::generate(&scratch.join("input"), self.size, self.seed)?;
         let mut history = History::default();
         for work in Work::ALL.into_iter().filter(|work| *work != Work::Doomed) {
-            history
-                .outputs
-                .insert(work, corpus.run_here(work, &scratch.join(Corpus::folder(work)))?);
+            let (input, output) = (paths(corpus.files(work)), scratch.join(Corpus::folder(work)));
+            history.outputs.insert(work, corpus.run_here(work, &input, &output)?);
         }
         let mut shape = Shape::new(self.workers.into(), self.slots, PORT_RATE);
         for (worker, speed) in shape.workers.iter_mut().zip([1, 2, 4].into_iter().cycle()) {
             (worker.read_rate, worker.memory_bytes) = (Some(speed * PORT_RATE), Some(128 << 20));
         }
-        // After the analysts' clients come the hauler's, the nemesis's own, and the curators'.
+        // After the analysts' clients come the hauler's, the nemesis's own, the curators' and the
+        // nightly ones.
         (shape.schedulers, shape.clients) =
-            (self.schedulers, usize::from(self.analysts + self.curators) + 2);
+            (self.schedulers, usize::from(self.analysts + self.curators + self.nightly) + 2);
         shape.tls = !self.plaintext;
         // The analysts' jobs mix Sluice's strategy with its rivals.
         shape.scheduler_program = Some(crate::rivals::Policy::Planned.scheduler()?);
@@ -205,6 +216,8 @@ impl Options {
             scratch: scratch.into(),
             timeout: self.timeout,
             jobs_begun: AtomicUsize::new(0),
+            has_nights: self.nightly > 0,
+            nights_begun: AtomicUsize::new(0),
             calm: OnceLock::new(),
             audit: OnceLock::new(),
         })
@@ -225,9 +238,11 @@ impl Options {
             let mut analysts: Vec<_> =
                 analysts.map(|analyst| scope.spawn(|| analyst.work())).collect();
             analysts.push(scope.spawn(move || Analyst::new(hauler, hauler_random).haul()));
-            for number in usize::from(self.analysts) + 2..arena.lab.shape().clients {
-                let (client, random) = role(number);
-                analysts.push(scope.spawn(move || Analyst::new(client, random).curate()));
+            for place in 0..self.curators + self.nightly {
+                let (client, random) = role(usize::from(self.analysts + 2 + place));
+                let is_curator = place < self.curators;
+                let life = if is_curator { Analyst::curate } else { Analyst::count_nightly };
+                analysts.push(scope.spawn(move || life(Analyst::new(client, random))));
             }
             let mut nemesis = Nemesis::new(own_client, own_random);
             // A cluster that gets nothing done must not keep the test going for ever.
@@ -249,7 +264,7 @@ impl Options {
     fn is_enough(&self, history: &History) -> bool {
         let committed = history.committed();
         history.blows.iter().filter(|blow| blow.hit).count() >= self.faults
-            && history.outputs.keys().all(|work| committed.contains(work))
+            && Work::ALL.iter().all(|work| *work == Work::Doomed || committed.contains(work))
     }
 
     fn figures(&self, history: &History, violations: &[String]) -> Value {
@@ -265,6 +280,8 @@ impl Options {
             BTreeSet::from_iter(jobs.map(|job| job.id)).len()
         };
         let (hit, missed): (Vec<_>, Vec<_>) = history.blows.iter().partition(|blow| blow.hit);
+        let (nights, others): (Vec<_>, Vec<_>) =
+            history.committed().into_iter().partition(|work| matches!(work, Work::Night(_)));
         json!({
             "seed": self.seed, "workers": self.workers, "schedulers": self.schedulers,
             "tls": !self.plaintext,
@@ -276,7 +293,7 @@ impl Options {
             "faults_by_kind": count_each(hit.iter().map(|blow| blow.harm)),
             "faults_missed": missed.len(),
             "jobs_by_end": count_each(history.states().into_values()),
-            "committed": count_each(history.committed()),
+            "committed": count_each(others), "nights": nights.len(),
             "edits": history.calls.iter().filter(|call| matches!((&call.ask, &call.answer), (Ask::Edit { .. }, Answer::Done))).count(),
             "calls": history.calls.len(),
             "folders_compared": history.calls.iter().filter(|call| call.folder.is_some()).count(),
@@ -284,6 +301,8 @@ impl Options {
             "refused_as_busy": answers().filter(|it| matches!(it, Answer::Busy(_))).count(),
             "leaders_seen": repaired.len(), "repaired_bytes_seen": repaired.values().sum::<u64>(),
             "jobs_remapped": count_jobs(|job| job.remapped_bytes > 0),
+            "jobs_reusing": count_jobs(|job| job.reused_bytes > 0),
+            "jobs_reusing_and_remapped": count_jobs(|job| job.reused_bytes > 0 && job.remapped_bytes > 0),
             "jobs_staged": count_jobs(|job| job.is_staged),
             "jobs_staged_and_remapped": count_jobs(|job| job.is_staged && job.remapped_bytes > 0),
         })

@@ -20,6 +20,8 @@ use sluice_protocol::SESSION_TIMEOUT;
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
+const KEPT_FLIPS: usize = 30;
+
 /// A node that has lost data, and is the only one of its kind that may lose more.
 struct Wound {
     node: Node,
@@ -82,7 +84,7 @@ impl<'a> Nemesis<'a> {
 
     fn deal(&mut self) -> Vec<Harm> {
         if self.deck.is_empty() {
-            self.deck = Harm::deck();
+            self.deck = Harm::deck(self.arena.has_nights);
             self.deck.shuffle(&mut self.random);
         }
         let (mut hand, size) = (Vec::<Harm>::new(), self.random.random_range(1..=4).min(3));
@@ -168,6 +170,11 @@ impl<'a> Nemesis<'a> {
                 (vec![Kill(node), Corrupt { node, under: "".into(), seed }], vec![Restart(node)])
             }
             Harm::FlipScratchBit => (vec![Corrupt { node, under: "scratch".into(), seed }], vec![]),
+            Harm::FlipKeptBit => {
+                // Most of what is kept will not be read again.
+                let flip = |seed| Corrupt { node, under: "kept".into(), seed };
+                ((seed..).take(KEPT_FLIPS).map(flip).collect(), vec![])
+            }
             Harm::SlowLink => {
                 let rate = lab.shape().port_rate / self.random.random_range(2..=10);
                 pair(SlowLink(node, Some(rate)), SlowLink(node, None))
@@ -305,7 +312,7 @@ impl<'a> Nemesis<'a> {
 
     fn inflict(&mut self, blow: &mut Blow, faults: &[Fault]) -> Result<()> {
         let lab = &self.arena.lab;
-        let is_a_flip = matches!(blow.harm, Harm::FlipBit(_) | Harm::FlipScratchBit);
+        let is_a_flip = matches!(blow.harm, Harm::FlipBit(_) | Harm::FlipScratchBit | Harm::FlipKeptBit);
         if let Some(node) =
             faults.first().and_then(Fault::on_machine).filter(|_| blow.what.is_empty())
         {

@@ -9,7 +9,6 @@ use crate::sandbox::Sandbox;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, rngs::StdRng};
 use std::collections::BTreeMap;
-use std::fs;
 
 /// The engine's window, at whose edges reads are cut.
 const WINDOW: usize = 3072;
@@ -107,6 +106,24 @@ impl Genome {
             _ => return None,
         };
         Some(Allele { site, reference: spell(&before), alternative: spell(&after) })
+    }
+
+    /// Changes some letters where reads lie. The FASTA file keeps its length.
+    pub fn mutate(&mut self, rng: &mut StdRng) {
+        for _ in 0..10 {
+            let Site { contig, position } = self.near_a_spot(rng, 10);
+            if let Some(letter) = self.contigs[contig].letters.get_mut(position - 1) {
+                *letter = pick_letters(rng, "ACGT", 1)[0];
+            }
+        }
+    }
+
+    /// Puts the contigs in the opposite order.
+    pub fn reverse(&mut self) {
+        self.contigs.reverse();
+        for site in self.spots.iter_mut().chain(self.variants.iter_mut().map(|it| &mut it.0)) {
+            site.contig = self.contigs.len() - 1 - site.contig;
+        }
     }
 
     pub fn fasta(&self) -> String {
@@ -286,9 +303,19 @@ impl<'a> Library<'a> {
     }
 }
 
-/// Writes a file of reads in any format and order. Returns it as samtools reads it, because CRAM
-/// does not keep every oddity.
-pub fn write_reads(sandbox: &Sandbox, genome: &Genome, stem: &str, rng: &mut StdRng) -> SamFile {
+/// A file of reads that has yet to be written.
+#[derive(Clone)]
+pub struct Draft {
+    pub extension: &'static str,
+    /// As SAM.
+    text: String,
+    /// What `samtools view` needs to convert it.
+    convert: String,
+    is_indexed: bool,
+}
+
+/// Makes up reads of some of these samples, in any format and order.
+pub fn draft(genome: &Genome, samples: &[&str], rng: &mut StdRng) -> Draft {
     let library = Library::random(genome, rng);
     let fragments = genome.spots.len() * pick(rng, &[0, 1, 3, 10, 10, 40, 40]);
     let mut lines = Vec::from_iter((0..fragments).flat_map(|name| library.fragment(name, rng)));
@@ -326,16 +353,13 @@ pub fn write_reads(sandbox: &Sandbox, genome: &Genome, stem: &str, rng: &mut Std
         text += &format!("@SQ\tSN:{name}\tLN:{}\n", letters.len());
     }
     for group in &GROUPS[..rng.random_range(0..=GROUPS.len())] {
-        let sample = format!("\tSM:{}", pick(rng, &SAMPLES));
+        let sample = format!("\tSM:{}", pick(rng, samples));
         text += &format!("@RG\tID:{group}{}\n", if rng.random_bool(0.9) { &sample } else { "" });
     }
     text.extend(lines);
 
-    let name = format!("{stem}.{extension}");
-    let path = format!("case/reads/{name}");
-    fs::write(sandbox.path(if extension == "sam" { &path } else { "case/draft" }), &text).unwrap();
     let convert = match extension {
-        "sam" => return SamFile::parse(&name, &text),
+        "sam" => String::new(),
         "bam" => pick(rng, &["-b", "-u"]).into(),
         _ => format!(
             "-T case/ref.fa -O cram,version={},seqs_per_slice={}",
@@ -343,11 +367,41 @@ pub fn write_reads(sandbox: &Sandbox, genome: &Genome, stem: &str, rng: &mut Std
             pick(rng, &[7, 100])
         ),
     };
-    sandbox.shell(&format!("samtools view {convert} -o {path} case/draft"));
     // A CSI index could not hold the reads that run far past their contig's end.
-    if extension == "bam" && is_sorted && rng.random() {
-        sandbox.shell(&format!("samtools index -b {path}"));
+    Draft { extension, text, convert, is_indexed: extension == "bam" && is_sorted && rng.random() }
+}
+
+impl Draft {
+    /// Writes the file, over any that is there. Returns it as samtools reads it, because CRAM does
+    /// not keep every oddity.
+    pub fn write(&self, sandbox: &Sandbox, folder: &str, name: &str) -> SamFile {
+        let Draft { extension, text, convert, is_indexed } = self;
+        let path = format!("{folder}/{name}");
+        if *extension == "sam" {
+            sandbox.write(&path, text);
+            return SamFile::parse(name, text);
+        }
+        sandbox.write("case/draft", text);
+        let index = if *is_indexed { format!("samtools index -b {path}") } else { String::new() };
+        let text = sandbox.shell(&format!(
+            "samtools view {convert} -o {path} case/draft
+            {index}
+            samtools view -h -T case/ref.fa {path}"
+        ));
+        SamFile::parse(name, &text)
     }
-    let text = sandbox.shell(&format!("samtools view -h -T case/ref.fa {path}"));
-    SamFile::parse(&name, &text)
+
+    /// Turns every `A` of a third of the reads into a `C`, and the reverse. Unless the file is
+    /// compressed, it keeps its length.
+    pub fn miscall(&mut self, rng: &mut StdRng) {
+        const BASES: usize = 9;
+        let line = |line: &str| {
+            let mut fields = Vec::from_iter(line.split('\t').map(String::from));
+            if !line.starts_with('@') && rng.random_bool(0.3) {
+                fields[BASES] = fields[BASES].replace('A', "-").replace('C', "A").replace('-', "C");
+            }
+            fields.join("\t")
+        };
+        self.text = self.text.split_inclusive('\n').map(line).collect();
+    }
 }

@@ -3,7 +3,8 @@
 //!
 //! Each case runs on one machine in both formats, and on a real cluster in one stage and in two.
 //! Its rows, counts and counters must be the model's. Genotypes, which the model does not know,
-//! must be the same under every plan.
+//! must be the same under every plan. A second test does the same for [nights] that follow one
+//! another on a cluster, which reuses what it can.
 //!
 //! ```sh
 //! cargo test --release --workspace --test model              # 300 cases; SEEDS=N for another number
@@ -14,6 +15,7 @@
 //! A seed fixes the input, the options and the cluster's shape, but not the timing on the cluster.
 
 mod cohort;
+mod nights;
 mod options;
 mod output;
 mod rules;
@@ -21,9 +23,10 @@ mod sam;
 #[path = "../sandbox/mod.rs"]
 mod sandbox;
 
-use cohort::{Genome, pick};
+use cohort::{Genome, SAMPLES, pick};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rules::Table;
+use sam::SamFile;
 use sandbox::Sandbox;
 use sluice_protocol::JobReport;
 use std::collections::{BTreeMap, HashMap};
@@ -33,18 +36,20 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-/// So many neighbouring seeds share a cluster.
-const CASES_PER_CLUSTER: u64 = 25;
 const MAX_CLUSTERS_AT_ONCE: usize = 4;
 
-/// How much the cases have shown.
+/// How much the cases have shown: how often each thing happened.
 #[derive(Debug, Default)]
-struct Tally {
-    cases: u64,
-    rows: usize,
-    /// The cases in which a part was made while input was still being mapped.
-    with_early_waves: u64,
-    failed_seeds: Vec<u64>,
+struct Tally(Mutex<BTreeMap<&'static str, u64>>);
+
+impl Tally {
+    fn add(&self, what: &'static str, times: impl Into<u64>) {
+        *self.0.lock().unwrap().entry(what).or_default() += times.into();
+    }
+
+    fn of(&self, what: &str) -> u64 {
+        self.0.lock().unwrap().get(what).copied().unwrap_or(0)
+    }
 }
 
 fn setting(name: &str) -> Option<u64> {
@@ -53,112 +58,153 @@ fn setting(name: &str) -> Option<u64> {
 
 #[test]
 fn every_plan_gives_the_models_table() {
+    let tally = explore(300, 25, check_plans);
+    if tally.of("cases") >= 100 {
+        assert!(tally.of("rows") > 10 * tally.of("cases"), "the cases show too little");
+        assert!(tally.of("early waves") > tally.of("cases") / 20, "too few waves ended early");
+    }
+}
+
+/// Checks so many cases, unless the environment asks for others. Neighbouring seeds share a
+/// cluster, and each begins with the folder `case` empty.
+fn explore(cases: u64, per_cluster: u64, check: fn(&Sandbox, u64, &Tally)) -> Tally {
+    let (tally, failed_seeds) = (Tally::default(), Mutex::new(Vec::new()));
     if !sandbox::has_tool("samtools --version") {
-        return;
+        return tally;
     }
     let deadline = setting("MINUTES").map(|it| Instant::now() + Duration::from_secs(60 * it));
-    let seeds = match setting("SEED") {
+    let seeds = Mutex::new(match setting("SEED") {
         Some(seed) => seed..seed + 1,
         None if deadline.is_some() => rand::random::<u32>().into()..u64::MAX,
-        None => 0..setting("SEEDS").unwrap_or(300),
-    };
-    let (seeds, tally) = (Mutex::new(seeds), Mutex::new(Tally::default()));
+        None => 0..setting("SEEDS").unwrap_or(cases),
+    });
     let goes_on = || {
-        tally.lock().unwrap().failed_seeds.is_empty()
+        failed_seeds.lock().unwrap().is_empty()
             && deadline.is_none_or(|deadline| Instant::now() < deadline)
     };
     let next_seeds = || {
         let mut seeds = seeds.lock().unwrap();
-        let end = (seeds.start + 1).next_multiple_of(CASES_PER_CLUSTER).min(seeds.end);
+        let end = (seeds.start + 1).next_multiple_of(per_cluster).min(seeds.end);
         Some(std::mem::replace(&mut seeds.start, end)..end).filter(|taken| !taken.is_empty())
+    };
+    let check_on_one_cluster = |seeds: Range<u64>| {
+        let (sandbox, shape) = (Sandbox::new(), seeds.start / per_cluster);
+        let (workers, threads) = (2 + shape % 3, 1 + shape % 2);
+        sandbox.up(&format!("--schedulers 1 --workers {workers} --threads {threads} --memory 64MiB"));
+        for seed in seeds {
+            let _ = fs::remove_dir_all(sandbox.path("case"));
+            fs::create_dir_all(sandbox.path("case/reads")).unwrap();
+            let outcome = catch_unwind(AssertUnwindSafe(|| check(&sandbox, seed, &tally)));
+            if setting("SEED").is_some() {
+                let kept = concat!(env!("CARGO_TARGET_TMPDIR"), "/model");
+                sandbox.shell(&format!("rm -rf {kept}; mkdir {kept}; cp -a case {kept}"));
+                eprintln!("the files are in {kept}");
+            }
+            if outcome.is_err() {
+                return failed_seeds.lock().unwrap().push(seed);
+            }
+            tally.add("cases", true);
+        }
     };
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     std::thread::scope(|scope| {
         for _ in 0..cores.min(MAX_CLUSTERS_AT_ONCE) {
             scope.spawn(|| {
                 while let Some(seeds) = next_seeds().filter(|_| goes_on()) {
-                    check_on_one_cluster(seeds, &tally);
+                    check_on_one_cluster(seeds);
                 }
             });
         }
     });
 
-    let tally = tally.into_inner().unwrap();
-    println!("{tally:?}");
-    assert!(tally.failed_seeds.is_empty(), "replay one of {:?} with SEED=", tally.failed_seeds);
-    if tally.cases >= 100 {
-        assert!(tally.rows as u64 > 10 * tally.cases, "the cases show too little");
-        assert!(tally.with_early_waves > tally.cases / 20, "too few waves ended early");
-    }
+    println!("{:?}", tally.0.lock().unwrap());
+    let failed_seeds = failed_seeds.into_inner().unwrap();
+    assert!(failed_seeds.is_empty(), "replay one of {failed_seeds:?} with SEED=");
+    tally
 }
 
-fn check_on_one_cluster(seeds: Range<u64>, tally: &Mutex<Tally>) {
-    let (sandbox, shape) = (Sandbox::new(), seeds.start / CASES_PER_CLUSTER);
-    let (workers, threads) = (2 + shape % 3, 1 + shape % 2);
-    sandbox.up(&format!("--schedulers 1 --workers {workers} --threads {threads} --memory 64MiB"));
-    for seed in seeds {
-        let outcome = catch_unwind(AssertUnwindSafe(|| check(&sandbox, seed)));
-        if setting("SEED").is_some() {
-            let kept = concat!(env!("CARGO_TARGET_TMPDIR"), "/model");
-            sandbox.shell(&format!("rm -rf {kept}; mkdir {kept}; cp -a case {kept}"));
-            eprintln!("the files are in {kept}");
-        }
-        let mut tally = tally.lock().unwrap();
-        let Ok((rows, had_early_waves)) = outcome else { return tally.failed_seeds.push(seed) };
-        tally.cases += 1;
-        tally.rows += rows;
-        tally.with_early_waves += u64::from(had_early_waves);
-    }
+/// What the model makes of some files, against which any number of runs can be checked.
+struct Expected<'a> {
+    sandbox: &'a Sandbox,
+    genome: &'a Genome,
+    table: Table,
+    counters: BTreeMap<String, u64>,
+    /// Whether the options leave some reads out of the counters.
+    is_partial: bool,
+    /// The command, less its format, its plan and its input.
+    command: String,
+    /// What the first run in each format wrote.
+    texts: HashMap<&'static str, String>,
+    /// How to get here again.
+    story: String,
 }
 
-/// Checks one case. Returns the number of its rows, and whether a wave ended early.
-fn check(sandbox: &Sandbox, seed: u64) -> (usize, bool) {
-    let rng = &mut StdRng::seed_from_u64(seed);
-    let _ = fs::remove_dir_all(sandbox.path("case"));
-    fs::create_dir_all(sandbox.path("case/reads")).unwrap();
-    let genome = Genome::random(rng);
-    fs::write(sandbox.path("case/ref.fa"), genome.fasta()).unwrap();
-    let stems = &["lane0", "lane1", "lane.2", "Lane3", "lane4"][..rng.random_range(1..=5)];
-    let files =
-        Vec::from_iter(stems.iter().map(|it| cohort::write_reads(sandbox, &genome, it, rng)));
-    let options = options::random(&genome, &files, rng);
-    let (expected, counters) = rules::count(&genome.contigs, &files, &options);
+impl<'a> Expected<'a> {
+    fn new(
+        (sandbox, genome): (&'a Sandbox, &'a Genome),
+        files: &[SamFile],
+        options: &rules::Options,
+        genotypes: &str,
+        story: String,
+    ) -> Expected<'a> {
+        let (table, counters) = rules::count(&genome.contigs, files, options);
+        let is_partial = options.regions.is_some() || options.only_sites;
+        let options = options::command_line(options, genome, sandbox);
+        let command = format!("run variants {options} {genotypes} --overwrite -o case/out");
+        let texts = HashMap::new();
+        Expected { sandbox, genome, table, counters, is_partial, command, texts, story }
+    }
 
-    let options = options::command_line(&options, &genome, sandbox);
-    let genotypes = pick(rng, &["", "--genotypes"]);
-    let mut texts = HashMap::new();
-    let mut run = |format: &'static str, plan: String| {
-        let command = format!(
-            "run variants {options} {genotypes} --format {format} {plan} \
-             --overwrite -o case/out case/reads"
-        );
-        let what = format!("seed {seed}: sluice {command}");
-        let report = sandbox.ok(&command)["report"].take();
-        let mut report: JobReport = serde_json::from_value(report).unwrap();
+    /// Runs the job with these further words, and checks all that it gives.
+    fn run(&mut self, format: &'static str, words: &str) -> JobReport {
+        let command = format!("{} --format {format} {words}", self.command);
+        let what = format!("{}: sluice {command}", self.story);
+        let mut answer = self.sandbox.start(&command).ends();
+        assert!(answer["error"].is_null(), "{what}: {answer}");
+        let mut report: JobReport = serde_json::from_value(answer["report"].take()).unwrap();
         let read = if format == "vcf" { output::read_vcf } else { output::read_parquet };
-        let output = read(sandbox, "case/out", &genome.contigs);
-        if format == "vcf" || !expected.rows.is_empty() {
-            assert_eq!(output.table.samples, expected.samples, "{what}");
+        let output = read(self.sandbox, "case/out", &self.genome.contigs);
+        if format == "vcf" || !self.table.rows.is_empty() {
+            assert_eq!(output.table.samples, self.table.samples, "{what}");
         }
-        assert_same_rows(&output.table, &expected, &what);
-        report.counters.retain(|_, reads| *reads > 0);
-        assert_eq!(report.counters, counters, "{what}");
-        let first = texts.entry(format).or_insert_with(|| output.text.clone());
+        assert_same_rows(&output.table, &self.table, &what);
+        // Pileups of whole files come with the counters of whole files.
+        if !(self.is_partial && report.reused_bytes > 0) {
+            report.counters.retain(|_, reads| *reads > 0);
+            assert_eq!(report.counters, self.counters, "{what}");
+        }
+        let first = self.texts.entry(format).or_insert_with(|| output.text.clone());
         assert!(output.text == *first, "{what}: the output differs from one machine's");
         report
+    }
+}
+
+fn check_plans(sandbox: &Sandbox, seed: u64, tally: &Tally) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let genome = Genome::random(rng);
+    sandbox.write("case/ref.fa", genome.fasta());
+    let stems = &["lane0", "lane1", "lane.2", "Lane3", "lane4"][..rng.random_range(1..=5)];
+    let write = |stem: &&str| {
+        let draft = cohort::draft(&genome, &SAMPLES, rng);
+        draft.write(sandbox, "case/reads", &format!("{stem}.{}", draft.extension))
     };
+    let files = Vec::from_iter(stems.iter().map(write));
+    let options = options::random(&genome, &files, rng);
+    let (genotypes, story) = (pick(rng, &["", "--genotypes"]), format!("seed {seed}"));
+    let mut expected = Expected::new((sandbox, &genome), &files, &options, genotypes, story);
+    tally.add("rows", expected.table.rows.len() as u64);
 
     let mut input_bytes = 0;
     for format in ["vcf", "parquet"] {
         // With the least memory, whatever can go to disk does.
         let (memory, split) = (pick(rng, &["8kB", "100kB", "1GiB"]), pick(rng, &["3kB", "1GB"]));
         let plan = format!("--cluster= --threads 2 --memory {memory} --split-size {split}");
-        input_bytes = run(format, plan).input_bytes;
+        input_bytes = expected.run(format, &format!("{plan} case/reads")).input_bytes;
     }
     let mut on_the_cluster = |plan: &str, splits: &[u64], rng: &mut StdRng| {
         let (split, reducers) = (input_bytes / pick(rng, splits) + 1, rng.random_range(1..=4));
-        let plan = format!("{plan} --split-size {split} --reducers {reducers}");
-        run(pick(rng, &["vcf", "parquet"]), plan)
+        let plan = format!("{plan} --split-size {split} --reducers {reducers} --reuse none");
+        expected.run(pick(rng, &["vcf", "parquet"]), &format!("{plan} case/reads"))
     };
     assert_eq!(on_the_cluster("--stages 1", &[1, 30], rng).stages.len(), 1);
     // Many splits make the mapping last longer than a wave's stages do.
@@ -166,7 +212,7 @@ fn check(sandbox: &Sandbox, seed: u64) -> (usize, bool) {
     let report = on_the_cluster(&format!("--stages 2 --waves {waves}"), &[30, 300, 300], rng);
     assert_eq!(report.stages.len(), 2);
     let is_early = |reduced_s: Option<f64>| reduced_s.unwrap() < report.mapped_s.unwrap();
-    (expected.rows.len(), report.waves.iter().any(|wave| is_early(wave.reduced_s)))
+    tally.add("early waves", report.waves.iter().any(|wave| is_early(wave.reduced_s)));
 }
 
 /// As `assert_eq`, but shows only the first allele that differs.

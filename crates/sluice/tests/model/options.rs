@@ -28,6 +28,42 @@ pub fn random(genome: &Genome, files: &[SamFile], rng: &mut StdRng) -> Options {
     }
 }
 
+/// Draws one of the options anew, most often one that leaves the pileups as they are.
+pub fn vary(options: &mut Options, genome: &Genome, files: &[SamFile], rng: &mut StdRng) {
+    let other = random(genome, files, rng);
+    match rng.random_range(0..14) {
+        0..3 => options.sample_threshold = other.sample_threshold,
+        3 => options.cohort_threshold = other.cohort_threshold,
+        4 | 5 => options.regions = other.regions,
+        6 => (options.sites, options.only_sites) = (other.sites, other.only_sites),
+        7 => (options.pooled, options.sample_sheet) = (!options.pooled, Vec::new()),
+        8 => (options.pooled, options.sample_sheet) = (false, sample_sheet(files, rng)),
+        9 => options.exclude_flags = other.exclude_flags,
+        10 => options.min_mapq = other.min_mapq,
+        11 => options.min_baseq = other.min_baseq,
+        12 => options.count_mates_once ^= true,
+        _ => options.exclude_spliced ^= true,
+    }
+}
+
+/// Makes a sample sheet, if there is one, name these files and no others.
+pub fn update_sheet(sheet: &mut Vec<SheetLine>, files: &[SamFile], rng: &mut StdRng) {
+    if sheet.is_empty() {
+        return;
+    }
+    let is_about = |line: &SheetLine, file: &SamFile| {
+        let is_listed = |id: &String| file.groups.iter().any(|group| group.id == *id);
+        line.file.as_ref() == Some(&file.name) && line.read_group.as_ref().is_none_or(is_listed)
+    };
+    sheet.retain(|line| line.file.is_none() || files.iter().any(|file| is_about(line, file)));
+    for file in files {
+        if !sheet.iter().any(|line| is_about(line, file)) {
+            let (sample, file) = (pick(rng, &SAMPLES).into(), Some(file.name.clone()));
+            sheet.push(SheetLine { sample, file, read_group: None });
+        }
+    }
+}
+
 fn threshold(reads: &[u64], rng: &mut StdRng) -> Threshold {
     // In floating point, 0.28 times 25 is more than 7.
     let percent_of_depth = pick(rng, &[0, 0, 0, 0, 5, 10, 20, 20, 25, 28, 28, 50, 100]);

@@ -1,5 +1,6 @@
 //! Reads the text of a SAM file, as far as the rules need it.
 
+#[derive(Clone)]
 pub struct SamFile {
     /// Without its folder.
     pub name: String,
@@ -7,11 +8,13 @@ pub struct SamFile {
     pub reads: Vec<Read>,
 }
 
+#[derive(Clone)]
 pub struct ReadGroup {
     pub id: String,
     pub sample: Option<String>,
 }
 
+#[derive(Clone)]
 pub struct Read {
     pub flags: u16,
     pub contig: String,

@@ -1,0 +1,154 @@
+//! A client that counts one cohort night after night, and changes it in between. Its jobs are the
+//! only ones that may reuse what earlier jobs have left.
+
+use super::analyst::{Analyst, names, paths};
+use super::corpus::{Corpus, Work, digest_of_files};
+use super::history::{Answer, Ask, output_of};
+use anyhow::Result;
+use rand::{Rng, seq::IndexedRandom, seq::SliceRandom};
+use sluice_protocol::JobState;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+const NIGHTS: usize = 6;
+/// The files of a first night.
+const FOUNDERS: usize = 7;
+/// None of these needs other pileups.
+const OPTIONS: [&str; 4] =
+    ["--min-alt-reads=3", "--min-alt-reads=2", "--genotypes", "--regions=chr2"];
+
+/// A cohort that changes.
+struct Study {
+    dataset: String,
+    is_adopted: bool,
+    /// Has a copy of each of tonight's files, and is the shared storage of those that are shared.
+    folder: PathBuf,
+    in_dataset: Vec<PathBuf>,
+    shared: Vec<PathBuf>,
+    /// Files of the corpus that it has not used yet.
+    unused: Vec<PathBuf>,
+}
+
+impl Study {
+    /// Copies an unused file into the folder.
+    fn recruit(&mut self) -> Result<Option<PathBuf>> {
+        let Some(original) = self.unused.pop() else { return Ok(None) };
+        let copy = self.folder.join(original.file_name().unwrap_or_default());
+        Ok(fs::copy(original, &copy).map(|_| Some(copy))?)
+    }
+
+    /// Gives a file the content of an unused one, and sets its time back.
+    fn rewrite(&mut self, file: &Path) -> Result<()> {
+        let Some(other) = self.unused.pop() else { return Ok(()) };
+        let modified = file.metadata()?.modified()?;
+        fs::write(file, fs::read(other)?)?;
+        Ok(File::open(file)?.set_modified(modified)?)
+    }
+}
+
+impl Analyst<'_> {
+    /// Works through one study after another, until the faults end.
+    pub fn count_nightly(mut self) -> Result<()> {
+        let arena = self.client.arena;
+        while !arena.is_ending() {
+            let folder = tempfile::tempdir_in(&arena.scratch)?;
+            let Some(mut study) = self.found(folder.path())? else { continue };
+            let (mut option, mut last_output) = (OPTIONS[0], None);
+            for _ in (0..NIGHTS).take_while(|_| !arena.is_ending()) {
+                self.count_tonight(&study, option, &mut last_output)?;
+                for _ in 0..self.random.random_range(0..3) {
+                    self.change(&mut study)?;
+                }
+                if self.random.random_bool(0.2) {
+                    option = OPTIONS.choose(&mut self.random).expect("there are some");
+                }
+            }
+            last_output.into_iter().try_for_each(|name| self.read_and_remove(name))?;
+            match study.is_adopted {
+                true => drop(self.client.insist(&Ask::Remove(study.dataset), &[])?),
+                false => self.read_and_remove(study.dataset)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn found(&mut self, folder: &Path) -> Result<Option<Study>> {
+        let mut unused = self.client.arena.corpus.files(Work::ANY_NIGHT).to_vec();
+        unused.shuffle(&mut self.random);
+        let is_adopted = self.random.random();
+        let dataset = self.new_name(if is_adopted { "adopted" } else { "put" });
+        let (folder, in_dataset, shared) = (folder.to_owned(), Vec::new(), Vec::new());
+        let mut study = Study { dataset, is_adopted, folder, in_dataset, shared, unused };
+        for _ in 0..FOUNDERS {
+            let file = study.recruit()?;
+            study.in_dataset.extend(file);
+        }
+        let (name, files) = (study.dataset.clone(), &study.in_dataset);
+        let (ask, more) = match is_adopted {
+            true => (Ask::Adopt(name), [vec![Corpus::folder(Work::ANY_NIGHT)], names(files)].concat()),
+            false => (Ask::Put { name, files: digest_of_files(files)? }, paths(files)),
+        };
+        Ok(matches!(self.client.insist(&ask, &more)?, Answer::Done).then_some(study))
+    }
+
+    /// Runs the job, and removes last night's output during it or after it.
+    fn count_tonight(
+        &mut self,
+        study: &Study,
+        option: &str,
+        last_output: &mut Option<String>,
+    ) -> Result<()> {
+        let arena = self.client.arena;
+        let (work, output) = (arena.next_night(), tempfile::tempdir_in(&arena.scratch)?);
+        let mut more = [paths(&study.shared), vec![option.into()]].concat();
+        let all = [more.clone(), paths(&study.in_dataset)].concat();
+        let expected = arena.corpus.run_here(work, &all, &output.path().join("out"))?;
+        arena.recorder.history().outputs.insert(work, expected);
+
+        more.push(format!("data:{}", study.dataset));
+        more.push(format!("--split-size={}kB", self.random.random_range(20..200)));
+        if self.random.random_bool(0.3) {
+            more.extend(["--stages=2".into(), format!("--waves={}", self.random.random_range(1..5))]);
+        }
+        let Some(job) = self.submit_as_it_is(work, "installments", &more)? else { return Ok(()) };
+        if let Some(name) = last_output.take_if(|_| self.random.random_bool(0.2)) {
+            self.client.insist(&Ask::Remove(name), &[])?;
+        }
+        if self.follow(job)? == Some(JobState::Committed)
+            && let Answer::Done = self.client.insist(&Ask::Get(output_of(job)), &[])?
+            && let Some(name) = last_output.replace(output_of(job))
+        {
+            self.read_and_remove(name)?;
+        }
+        Ok(())
+    }
+
+    fn change(&mut self, study: &mut Study) -> Result<()> {
+        let place = self.random.random_range(0..study.in_dataset.len());
+        let (adds, more) = match self.random.random_range(0..7) {
+            0 | 1 => {
+                let file = study.recruit()?;
+                study.shared.extend(file);
+                return Ok(());
+            }
+            2 => return study.shared.last().cloned().map_or(Ok(()), |file| study.rewrite(&file)),
+            3 if !study.is_adopted => {
+                let file = study.in_dataset[place].clone();
+                study.rewrite(&file)?;
+                (true, [paths(&[file]), vec!["--replace".into()]].concat())
+            }
+            4 | 5 if study.in_dataset.len() > 1 => (false, names(&[study.in_dataset.remove(place)])),
+            _ => {
+                let Some(file) = study.recruit()? else { return Ok(()) };
+                study.in_dataset.push(file.clone());
+                let adopt = vec![format!("--adopt={}", Corpus::folder(Work::ANY_NIGHT))];
+                let more =
+                    if study.is_adopted { [names(&[file]), adopt].concat() } else { paths(&[file]) };
+                (true, more)
+            }
+        };
+        let files = (!study.is_adopted).then(|| digest_of_files(&study.in_dataset)).transpose()?;
+        let (name, token) = (study.dataset.clone(), self.new_name("edit"));
+        self.client.insist(&Ask::Edit { name, token, adds, files }, &more).map(drop)
+    }
+}
