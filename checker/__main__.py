@@ -29,6 +29,7 @@ def parse(arguments):
         "--read-rate", default="1MB/s", help="the slowest disks' speed; others are 2 and 4 times it"
     )
     add("--scale", type=int, default=1, help="the input's size, in units of about 1 MB a job")
+    add("--nightly", type=int, default=0, help="further analysts, whose jobs reuse earlier work")
     add("--aim-at", choices=aimed.MOMENTS, help="strike `variants` jobs only at such moments")
     return parser.parse_args(arguments)
 

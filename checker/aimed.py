@@ -19,7 +19,7 @@ from random import Random
 from . import bucket, faults, recorder
 from .judge import ENDS
 from .record import Fault
-from .workloads import Workload
+from .workloads import AFRESH, Workload
 
 
 def waves_with(report, event):
@@ -76,7 +76,7 @@ def long_jobs(options, folder):
     cohort = ["cohort", "-o", folder, f"--seed={options.seed}", lie, *shape.split()]
     subprocess.run([options.programs / "sluice-lab", *cohort], check=True, capture_output=True)
     files, answer = sorted(folder.glob("*.bam")), digest_of((folder / "expected.vcf").read_bytes())
-    job = ["variants", "--reference", folder / "reference.fa"]
+    job = ["variants", "--reference", folder / "reference.fa", AFRESH]
     for waves in (4, 8, 12):
         yield Workload(f"{waves} waves", [*job, *in_waves(waves)], files, answer, read_vcf)
     for flags in (["--genotypes"], ["--min-alt-reads=1"], ["--min-alt-fraction=0.125"]):
@@ -98,7 +98,7 @@ def jobs_with_large_output(options, folder):
         starts = range(1, length, 100)
         reads = (f"r\t0\tc\t{at}\t60\t100M\t*\t0\t0\t{bases(100)}\t*\n" for at in starts)
         file.write_text(f"@HD\tVN:1.6\tSO:coordinate\n@SQ\tSN:c\tLN:{length}\n" + "".join(reads))
-    job = ["variants", "--reference", folder / "reference.fa", "--min-alt-reads=1"]
+    job = ["variants", "--reference", folder / "reference.fa", "--min-alt-reads=1", AFRESH]
     answer = on_one_machine(options, [*job, *files])
     for plan in (in_waves(4), ["--stages=1", "--reducers=2"], ["--stages=1", "--reducers=5"]):
         yield Workload(" ".join(plan), [*job, *plan], files, answer, read_vcf)

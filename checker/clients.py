@@ -22,6 +22,23 @@ def analyse(lab: Lab, random: Random, workload: Workload, adopted: bool):
         run_job(lab, random, workload, workload.files)
 
 
+def count_nightly(lab: Lab, random: Random, nights: list[Workload]):
+    """Counts a changing cohort on some nights. Files that are not in its data set are shared."""
+    name, held = lab.unique("nightly"), set(random.choice(nights).files)
+    if lab.insist("data", "put", name, *sorted(held), "--token", name, subject=name).status != 0:
+        return
+    for workload in random.choices(nights, k=5):
+        gone, new = held - set(workload.files), set(workload.files) - held
+        uploaded = {file for file in sorted(new) if random.random() < 0.5}
+        for verb, words in ("drop", [file.name for file in gone]), ("add", uploaded):
+            edit = ["data", verb, name, *sorted(words), "--token", lab.unique("edit")]
+            if words and lab.insist(*edit).status != 0:
+                return
+        held = held - gone | uploaded
+        run_job(lab, random, workload, [f"data:{name}", *sorted(new - uploaded)], removal=0.3)
+    lab.insist("data", "rm", name)
+
+
 def upload(lab, random, workload):
     name = lab.unique("upload")
     lab.expect(name, read_files(workload.files))
@@ -34,7 +51,7 @@ def download(lab, name):
     lab.insist("data", "get", name, subject=name, read=lambda folder: read_files(folder.iterdir()))
 
 
-def run_job(lab, random, workload, inputs):
+def run_job(lab, random, workload, inputs, removal=0.7):
     job = [*workload.job, *inputs, *draw_plan(random, lab.unique("token"))]
     about, fetching = {"subject": workload.name}, workload.fetching
 
@@ -57,7 +74,7 @@ def run_job(lab, random, workload, inputs):
         piece = workload.piece
         lab.insist("fetch", number, *(piece.job if piece else []), **(piece or workload).fetching)
 
-    if number and random.random() < 0.7:
+    if number and random.random() < removal:
         lab.insist("data", "rm", f"job-{number}")
 
 

@@ -34,7 +34,8 @@ class Read(NamedTuple):
 class Cohort:
     genome: dict[str, str]
     reference: Path
-    files: list[Path]
+    # Each file, and the samples in it.
+    files: dict[Path, set[str]]
     # The same reads again, as one sorted file for each sample. Only samtools reads these.
     by_sample: dict[str, Path]
 
@@ -108,11 +109,11 @@ def draw_read(sequence, contig, start, alleles, random):
 
 
 def write_files(folder, genome, samples, random):
-    files = []
+    files = {}
 
     def write(name, reads, contigs=genome, order="coordinate"):
-        files.append(folder / f"{name}.bam")
-        write_bam(files[-1], contigs, reads, order)
+        files[folder / f"{name}.bam"] = {sample or name for sample, _ in reads}
+        write_bam(folder / f"{name}.bam", contigs, reads, order)
 
     def take():
         name, reads = unwritten.pop()

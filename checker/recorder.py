@@ -47,7 +47,7 @@ def start(lab, options, flags):
         f"--workers={options.workers}",
         f"--threads={options.threads}",
         f"--schedulers={options.schedulers}",
-        f"--clients={options.analysts + 4}",
+        f"--clients={options.analysts + options.nightly + 4}",
         f"--slots={options.slots}",
         f"--port-rate={options.port_kbit}kbit",
         f"--read-rate={options.read_rate}",
@@ -74,12 +74,17 @@ def adopt(lab, files):
 def load(lab, jobs, options):
     """Runs the analysts and the faults side by side, each with random numbers of its own."""
     deadline = lab.now() + options.seconds
+    nights, jobs = [it for it in jobs if it.is_night], [it for it in jobs if not it.is_night]
     deck = itertools.cycle(Random(options.seed).sample(jobs, len(jobs)))
 
     def analyst(random):
         while lab.now() < deadline:
             workload = next(deck)
             clients.analyse(lab, random, workload, adopted=workload.files == jobs[0].files)
+
+    def nightly_analyst(random):
+        while lab.now() < deadline:
+            clients.count_nightly(lab, random, nights)
 
     def observer(_):
         while lab.now() < deadline:
@@ -108,6 +113,7 @@ def load(lab, jobs, options):
     actors = [analyst] * options.analysts + [observer, scheduler_faults]
     actors += [deal(faults.ON_WORKERS, lambda random: random.choice(lab.workers[1:]), 2)] * 2
     actors += [deal(faults.ON_THE_FIRST_WORKER, lambda _: lab.workers[0], 8)]
+    actors += [nightly_analyst] * options.nightly
     with ThreadPoolExecutor(len(actors)) as pool:
         randoms = (Random(f"{options.seed} {number}") for number in itertools.count())
         for running in [pool.submit(actor, next(randoms)) for actor in actors]:

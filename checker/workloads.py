@@ -11,6 +11,9 @@ from typing import Callable
 from . import cohort as cohorts
 from . import pileup
 
+# The same files come again and again, and the faults must find them being mapped.
+AFRESH = "--reuse=none"
+
 
 @dataclass
 class Workload:
@@ -22,6 +25,7 @@ class Workload:
     read: Callable[[Path], bytes]
     # A piece of the output. Its `job` is the options of `fetch` that ask for it.
     piece: "Workload | None" = None
+    is_night: bool = False
 
     @property
     def fetching(self):
@@ -31,9 +35,24 @@ class Workload:
 
 def make(folder: Path, seed: int, scale: int) -> list[Workload]:
     random = Random(seed)
-    counting = list(variants(folder / "cohort", random, scale))
+    cohort = cohorts.make(folder / "cohort", random, scale)
+    counts = pileup.count(cohort)
+    counting = list(variants(folder / "cohort", random, cohort, counts))
     rest = list(others(folder, random, scale))
-    return [*counting, *rest, *(staged(workload, random) for workload in counting if workload.answer)]
+    in_stages = [staged(workload, random) for workload in counting if workload.answer]
+    return [*counting, *rest, *in_stages, *nights(random, cohort, counts)]
+
+
+def nights(random, cohort, counts):
+    """The cohort less a few samples. Only these jobs may reuse what others have left."""
+    for number in range(10):
+        absent = set().union(*random.sample(list(cohort.files.values()), 1 + number % 3))
+        files = [file for file, samples in cohort.files.items() if not samples & absent]
+        present = {sample: sites for sample, sites in counts.items() if sample not in absent}
+        least = 2 if number % 5 == 4 else 3
+        job = ["variants", "--reference", str(cohort.reference), f"--min-alt-reads={least}"]
+        answer = pileup.table(cohort, present, pileup.called(present, min_reads=least))
+        yield Workload(f"night {number}", job, files, answer, read_vcf, is_night=True)
 
 
 def staged(workload, random):
@@ -42,11 +61,9 @@ def staged(workload, random):
     return replace(workload, name=f"{workload.name} in stages", job=workload.job + plan)
 
 
-def variants(folder, random, scale):
-    cohort = cohorts.make(folder, random, scale)
-    counts = pileup.count(cohort)
-    pooled, default = pileup.pool(counts), pileup.called(counts)
-    job = ["variants", "--reference", str(cohort.reference)]
+def variants(folder, random, cohort, counts):
+    pooled, default, files = pileup.pool(counts), pileup.called(counts), list(cohort.files)
+    job = ["variants", "--reference", str(cohort.reference), AFRESH]
 
     # The list has alleles that would get a row anyway, sequencing errors, and some without a read.
     listed = set(random.sample(sorted(default), 20))
@@ -65,7 +82,7 @@ def variants(folder, random, scale):
         near = {allele for allele in alleles if allele[0] == contig and 200 <= allele[1] <= 3000}
         ask = ["--regions", f"{contig}:200-3000"]
         piece = Workload(f"{name}-piece", ask, [], pileup.table(cohort, counts, near), read_vcf)
-        return Workload(name, job + options, cohort.files, answer, read_vcf, piece)
+        return Workload(name, job + options, files, answer, read_vcf, piece)
 
     # An eighth is exact in binary, so rounding cannot decide a row.
     eighth = ["--min-alt-fraction", "0.125"]
@@ -79,8 +96,8 @@ def variants(folder, random, scale):
     yield workload("pooled-fraction", ["--pooled", *eighth], pooled, rows)
 
     truncated = folder / "truncated.bam"
-    truncated.write_bytes(cohort.files[0].read_bytes()[:-1000])
-    yield Workload(truncated.name, job, [*cohort.files[1:], truncated], None, read_vcf)
+    truncated.write_bytes(files[0].read_bytes()[:-1000])
+    yield Workload(truncated.name, job, [*files[1:], truncated], None, read_vcf)
 
 
 def others(folder, random, scale):

@@ -125,7 +125,9 @@ impl Corpus {
         let [slow_sum, slow_scatter] =
             [SUM, SCATTER].map(|command| format!("sleep 0.4; {command}"));
         let words = match work {
-            Work::Variants | Work::Staged | Work::Night(_) => vec!["variants", "--reference", &reference],
+            Work::Variants | Work::Staged | Work::Night(_) => {
+                vec!["variants", "--reference", &reference]
+            }
             Work::StagedPool => {
                 vec!["variants", "--reference", &reference, "--pooled", "--min-alt-fraction=0.02"]
             }

@@ -312,7 +312,8 @@ impl<'a> Nemesis<'a> {
 
     fn inflict(&mut self, blow: &mut Blow, faults: &[Fault]) -> Result<()> {
         let lab = &self.arena.lab;
-        let is_a_flip = matches!(blow.harm, Harm::FlipBit(_) | Harm::FlipScratchBit | Harm::FlipKeptBit);
+        let is_a_flip =
+            matches!(blow.harm, Harm::FlipBit(_) | Harm::FlipScratchBit | Harm::FlipKeptBit);
         if let Some(node) =
             faults.first().and_then(Fault::on_machine).filter(|_| blow.what.is_empty())
         {

@@ -85,7 +85,9 @@ impl Analyst<'_> {
         }
         let (name, files) = (study.dataset.clone(), &study.in_dataset);
         let (ask, more) = match is_adopted {
-            true => (Ask::Adopt(name), [vec![Corpus::folder(Work::ANY_NIGHT)], names(files)].concat()),
+            true => {
+                (Ask::Adopt(name), [vec![Corpus::folder(Work::ANY_NIGHT)], names(files)].concat())
+            }
             false => (Ask::Put { name, files: digest_of_files(files)? }, paths(files)),
         };
         Ok(matches!(self.client.insist(&ask, &more)?, Answer::Done).then_some(study))
@@ -108,7 +110,10 @@ impl Analyst<'_> {
         more.push(format!("data:{}", study.dataset));
         more.push(format!("--split-size={}kB", self.random.random_range(20..200)));
         if self.random.random_bool(0.3) {
-            more.extend(["--stages=2".into(), format!("--waves={}", self.random.random_range(1..5))]);
+            more.extend([
+                "--stages=2".into(),
+                format!("--waves={}", self.random.random_range(1..5)),
+            ]);
         }
         let Some(job) = self.submit_as_it_is(work, "installments", &more)? else { return Ok(()) };
         if let Some(name) = last_output.take_if(|_| self.random.random_bool(0.2)) {
@@ -137,13 +142,18 @@ impl Analyst<'_> {
                 study.rewrite(&file)?;
                 (true, [paths(&[file]), vec!["--replace".into()]].concat())
             }
-            4 | 5 if study.in_dataset.len() > 1 => (false, names(&[study.in_dataset.remove(place)])),
+            4 | 5 if study.in_dataset.len() > 1 => {
+                (false, names(&[study.in_dataset.remove(place)]))
+            }
             _ => {
                 let Some(file) = study.recruit()? else { return Ok(()) };
                 study.in_dataset.push(file.clone());
                 let adopt = vec![format!("--adopt={}", Corpus::folder(Work::ANY_NIGHT))];
-                let more =
-                    if study.is_adopted { [names(&[file]), adopt].concat() } else { paths(&[file]) };
+                let more = if study.is_adopted {
+                    [names(&[file]), adopt].concat()
+                } else {
+                    paths(&[file])
+                };
                 (true, more)
             }
         };

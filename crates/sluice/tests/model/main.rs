@@ -90,7 +90,8 @@ fn explore(cases: u64, per_cluster: u64, check: fn(&Sandbox, u64, &Tally)) -> Ta
     let check_on_one_cluster = |seeds: Range<u64>| {
         let (sandbox, shape) = (Sandbox::new(), seeds.start / per_cluster);
         let (workers, threads) = (2 + shape % 3, 1 + shape % 2);
-        sandbox.up(&format!("--schedulers 1 --workers {workers} --threads {threads} --memory 64MiB"));
+        sandbox
+            .up(&format!("--schedulers 1 --workers {workers} --threads {threads} --memory 64MiB"));
         for seed in seeds {
             let _ = fs::remove_dir_all(sandbox.path("case"));
             fs::create_dir_all(sandbox.path("case/reads")).unwrap();

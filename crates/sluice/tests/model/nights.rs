@@ -81,7 +81,8 @@ impl<'a> Study<'a> {
             (options.regions, options.only_sites, options.pooled) = (None, false, false);
             (options.cohort_threshold, options.sample_sheet) = (None, Vec::new());
         }
-        let places: [&[Place]; 4] = [&[Shared], &[Uploaded], &[Adopted], &[Shared, Uploaded, Adopted]];
+        let places: [&[Place]; 4] =
+            [&[Shared], &[Uploaded], &[Adopted], &[Shared, Uploaded, Adopted]];
         let mut study = Study {
             sandbox,
             tally,
@@ -137,7 +138,8 @@ impl<'a> Study<'a> {
     /// The job's input on the cluster.
     fn input(&self) -> String {
         let shared = self.members.iter().filter(|(_, member)| member.place == Place::Shared);
-        let dataset = if self.in_dataset() > 0 { format!("data:{}", self.dataset) } else { "".into() };
+        let dataset =
+            if self.in_dataset() > 0 { format!("data:{}", self.dataset) } else { "".into() };
         format!("{dataset} {}", paths(shared.map(|(name, _)| name)))
     }
 
@@ -200,7 +202,8 @@ impl<'a> Study<'a> {
             samples.extend(known.choose_multiple(&mut self.rng, 2));
         }
         let draft = cohort::draft(&self.genome, &samples, &mut self.rng);
-        let (name, place) = (format!("{stem}.{}", draft.extension), pick(&mut self.rng, self.places));
+        let (name, place) =
+            (format!("{stem}.{}", draft.extension), pick(&mut self.rng, self.places));
         let reads = draft.write(self.sandbox, "case/reads", &name);
         self.join(name, Member { draft, reads, place });
     }
@@ -211,7 +214,9 @@ impl<'a> Study<'a> {
         let (folder, block) = (folder.display(), pick(&mut self.rng, &["64KiB", "1GiB"]));
         let command = match (member.place, self.in_dataset()) {
             (Place::Shared, _) => None,
-            (Place::Uploaded, 0) => Some(format!("put {dataset} {folder}/{name} --block-size {block}")),
+            (Place::Uploaded, 0) => {
+                Some(format!("put {dataset} {folder}/{name} --block-size {block}"))
+            }
             (Place::Uploaded, _) => Some(format!("add {dataset} {folder}/{name} --replace")),
             (Place::Adopted, 0) => Some(format!("adopt {dataset} {folder} {name}")),
             (Place::Adopted, _) => Some(format!("add {dataset} --adopt {folder} {name} --replace")),
@@ -350,7 +355,8 @@ impl<'a> Study<'a> {
     /// Removes the newest job's output from the cluster.
     fn remove_an_output(&mut self) {
         let catalog = self.sandbox.ok("data ls");
-        let job = |set: &serde_json::Value| set["name"].as_str()?.strip_prefix("job-")?.parse().ok();
+        let job =
+            |set: &serde_json::Value| set["name"].as_str()?.strip_prefix("job-")?.parse().ok();
         let jobs = catalog["datasets"].as_array().unwrap().iter().filter_map(job);
         if let Some(job) = jobs.max_by_key(|job: &u64| *job) {
             self.sandbox.ok(&format!("data rm job-{job}"));
