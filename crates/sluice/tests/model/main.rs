@@ -62,6 +62,7 @@ fn every_plan_gives_the_models_table() {
     if tally.of("cases") >= 100 {
         assert!(tally.of("rows") > 10 * tally.of("cases"), "the cases show too little");
         assert!(tally.of("early waves") > tally.of("cases") / 20, "too few waves ended early");
+        assert!(tally.of("mixed waves") > tally.of("cases") / 20, "too few plans changed");
     }
 }
 
@@ -211,9 +212,12 @@ fn check_plans(sandbox: &Sandbox, seed: u64, tally: &Tally) {
     // Many splits make the mapping last longer than a wave's stages do.
     let waves = rng.random_range(2..=5);
     let report = on_the_cluster(&format!("--stages 2 --waves {waves}"), &[30, 300, 300], rng);
-    assert_eq!(report.stages.len(), 2);
+    assert_eq!((report.stages.len(), report.direct_waves), (2, 0));
     let is_early = |reduced_s: Option<f64>| reduced_s.unwrap() < report.mapped_s.unwrap();
     tally.add("early waves", report.waves.iter().any(|wave| is_early(wave.reduced_s)));
+    // Without `--stages`, each wave may change its plan.
+    let changed = on_the_cluster(&format!("--waves {waves}"), &[1, 30, 300], rng);
+    tally.add("mixed waves", (1..changed.waves.len() as u32).contains(&changed.direct_waves));
 }
 
 /// As `assert_eq`, but shows only the first allele that differs.

@@ -117,6 +117,7 @@ impl<'a> Study<'a> {
             1 | 2 => format!("--stages 2 --waves {}", rng.random_range(1..=4)),
             3 => format!("--reducers {}", rng.random_range(1..=4)),
             4 => format!("--reuse {}", pick(rng, &["pileups", "none"])),
+            5 => format!("--waves {}", rng.random_range(2..=4)),
             _ => String::new(),
         };
         if rng.random() {

@@ -111,6 +111,7 @@ impl OpenJob {
                     reading,
                 ))
             }),
+            Call::Trial { run, labels } => worker.answer(|| trial(code, run, &labels, workspace)),
             Call::Repartition(extents) => {
                 worker.answer(|| repartition(code, extents, bounds(), workspace).map(Run::detach))
             }
@@ -121,6 +122,9 @@ impl OpenJob {
             }
             Call::StageMap { stage, inputs } => {
                 worker.answer(|| stage_map(code, stage, bounds(), &inputs, workspace).map(detach))
+            }
+            Call::StageForward(inputs) => {
+                worker.answer(|| stage_forward(code, bounds(), &inputs, workspace).map(detach))
             }
             Call::StageReduce { stage, input } => worker.answer(|| {
                 stage_reduce(code, stage, &about(&input, &no_labels), &input).map(detach)

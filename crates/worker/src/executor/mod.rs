@@ -72,6 +72,8 @@ pub enum Call {
     Check(InputFile),
     /// `(MapResult<DetachedRun>, Duration)`: the result, and how long the mapper waited for input.
     Map { file: InputFile, range: Range<u64>, first: Option<u64> },
+    /// `Option<Trial>`
+    Trial { run: Vec<Extent>, labels: BTreeSet<String> },
     /// `DetachedRun`
     Repartition(Vec<Extent>),
     /// `DetachedRun`
@@ -80,6 +82,8 @@ pub enum Call {
     MergeAhead(Vec<(MapOutputId, Extent)>),
     /// `(DetachedRun, RecordTotals)`
     StageMap { stage: u32, inputs: Vec<StageInput> },
+    /// `(DetachedRun, RecordTotals)`
+    StageForward(Vec<StageInput>),
     /// `(DetachedRun, RecordTotals)`
     StageReduce { stage: u32, input: StageInput },
     /// `(RecordTotals, u64, ContentHash)`: what was read, and the part's length and hash.
