@@ -45,7 +45,8 @@ impl Client {
         let folder = tempfile::tempdir().map_err(at(&std::env::temp_dir()))?;
         let path = folder.path().join("attachment");
         fs::write(&path, content).map_err(at(&path))?;
-        self.put(dataset, &LocalFile::list(&[path])?, Some(Attachment::MAX_BYTES), copies, "").await
+        let files = LocalFile::list(&[path])?;
+        self.put(dataset, &files, Some(Attachment::MAX_BYTES), copies, "", None).await
     }
 
     /// Uploads a file that a worker lacks, from this user's cache.
@@ -53,7 +54,7 @@ impl Client {
         let cache = Cache::of_user().filter(|cache| cache.get(file.hash).is_some());
         let cache = cache.ok_or_else(|| Error::Local("this machine does not have it".into()))?;
         let files = LocalFile::list(&[cache.path(file.hash)])?;
-        self.put(&file.dataset, &files, Some(ON_DEMAND_BLOCK_BYTES), DEFAULT_COPIES, "").await
+        self.put(&file.dataset, &files, Some(ON_DEMAND_BLOCK_BYTES), DEFAULT_COPIES, "", None).await
     }
 
     /// Downloads a program's options, if they are attached, by way of a file in `scratch`.

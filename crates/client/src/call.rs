@@ -6,14 +6,16 @@
 use crate::Contact;
 use crate::error::{Error, Result};
 use crate::export::TaskResult;
+use crate::requests::done;
 use sluice_exchange::{Exchange, ItemStore};
 use sluice_protocol::{
-    FromLeader, HEARTBEAT_INTERVAL, HashProgress, Hello, Refusal, Reply, Request, ToLeader,
+    Failure, FromLeader, HEARTBEAT_INTERVAL, HashProgress, Hello, Refusal, Reply, Request, ToLeader,
 };
 use sluice_wire::{Dialer, Security, Session};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep};
 
 /// An election takes less than this, so the user is told only of longer waits.
@@ -103,21 +105,27 @@ impl Client {
     }
 
     pub(crate) async fn call(&mut self, request: Request, deadline: Deadline) -> Result<Reply> {
-        self.call_with(|| request.clone(), deadline, None).await
+        self.call_with(|| request.clone(), deadline, None, &|_, _| ()).await
     }
 
-    /// Builds the request again for each session, and moves `items` as the leader orders meanwhile.
-    pub(crate) async fn call_with(
+    /// Makes a request that moves bulk bytes, and takes as long as that does.
+    pub(crate) async fn transfer(
         &mut self,
         request: impl Fn() -> Request,
-        deadline: Deadline,
         items: Option<Arc<dyn ItemStore>>,
-    ) -> Result<Reply> {
-        self.call_hearing(request, deadline, items, &|_, _| ()).await
+        abort: &Abort,
+        hear: &(dyn Fn(u32, TaskResult) + Sync),
+    ) -> Result<()> {
+        tokio::select! {
+            biased;
+            failure = abort.0.wait() => Err(failure.clone().into()),
+            reply = self.call_with(request, Deadline::SinceContact, items, hear) => done(reply?),
+        }
     }
 
-    /// As [`Client::call_with`], and passes the result of each task of an export to `hear`.
-    pub(crate) async fn call_hearing(
+    /// Builds the request again for each session. Meanwhile it moves `items` as the leader orders,
+    /// and passes the result of each task of an export to `hear`.
+    async fn call_with(
         &mut self,
         request: impl Fn() -> Request,
         deadline: Deadline,
@@ -275,6 +283,17 @@ fn changes_something(request: &Request) -> bool {
         | Revoked
         | Audit { .. }
         | Trace(_) => false,
+    }
+}
+
+/// Ends a [`Client::transfer`] when this machine's own files fail, since no other worker would help.
+#[derive(Clone, Default)]
+pub(crate) struct Abort(pub Arc<SetOnce<Failure>>);
+
+impl Abort {
+    pub fn with(&self, failure: Failure) -> Failure {
+        let _ = self.0.set(failure.clone());
+        failure
     }
 }
 

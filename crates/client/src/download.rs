@@ -4,9 +4,8 @@
 //! only when blocks that tile every file have all arrived and match their hashes, whatever the
 //! leader says.
 
-use crate::call::{Deadline, Observer};
+use crate::call::{Abort, Observer};
 use crate::error::{Error, Result, at};
-use crate::requests::done;
 use crate::{Client, Notice};
 use sluice_exchange::{Incoming, ItemStore};
 use sluice_mapreduce::disk;
@@ -20,21 +19,14 @@ use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use tokio::sync::mpsc;
 
 impl Client {
     pub(crate) async fn download(&mut self, dataset: &Dataset, paths: &[PathBuf]) -> Result<()> {
-        let (abort, mut failure) = mpsc::channel(1);
-        let download = Arc::new(Download::new(dataset, paths, self.observer.clone(), abort)?);
+        let download = Arc::new(Download::new(dataset, paths, self.observer.clone())?);
         if !download.missing().is_empty() {
             let request = || Request::Fetch(download.missing());
             let items = Arc::new(DownloadItems(download.clone()));
-            let call = self.call_with(request, Deadline::SinceContact, Some(items));
-            tokio::select! {
-                biased;
-                Some(failure) = failure.recv() => return Err(failure.into()),
-                reply = call => done(reply?)?,
-            }
+            self.transfer(request, Some(items), &download.abort, &|_, _| ()).await?;
         }
         match download.missing().first() {
             Some(blob) => Err(Error::InvalidReply(format!("blob {blob} was never delivered"))),
@@ -59,8 +51,7 @@ struct Download {
     total_bytes: u64,
     kept_bytes: AtomicU64,
     observer: Observer,
-    /// Ends the download. If this machine's disk fails, another replica would not help.
-    abort: mpsc::Sender<Failure>,
+    abort: Abort,
 }
 
 /// A block, and where it goes.
@@ -89,12 +80,7 @@ impl BlockTarget {
 }
 
 impl Download {
-    fn new(
-        dataset: &Dataset,
-        paths: &[PathBuf],
-        observer: Observer,
-        abort: mpsc::Sender<Failure>,
-    ) -> Result<Self> {
+    fn new(dataset: &Dataset, paths: &[PathBuf], observer: Observer) -> Result<Self> {
         let mut targets = BTreeMap::new();
         for (DataFile { name, bytes, location, .. }, path) in dataset.files.iter().zip(paths) {
             let Location::Blocks(blocks) = location else {
@@ -141,7 +127,13 @@ impl Download {
         }
         let total_bytes =
             dataset.files.iter().fold(0, |sum: u64, file| sum.saturating_add(file.bytes));
-        Ok(Download { targets, total_bytes, kept_bytes: AtomicU64::new(0), observer, abort })
+        Ok(Download {
+            targets,
+            total_bytes,
+            kept_bytes: 0.into(),
+            observer,
+            abort: Abort::default(),
+        })
     }
 
     fn missing(&self) -> Vec<BlobId> {
@@ -151,30 +143,19 @@ impl Download {
             .map(|(blob, _)| *blob)
             .collect()
     }
-
-    fn fail(&self, failure: Failure) -> Failure {
-        let _ = self.abort.try_send(failure.clone());
-        failure
-    }
 }
 
 struct DownloadItems(Arc<Download>);
 
 impl ItemStore for DownloadItems {
     fn write(&self, item: &Item) -> std::result::Result<Box<dyn Incoming>, Failure> {
-        let unwanted = || {
-            self.0
-                .fail(Failure::Fatal(format!("the cluster sent what was not asked for: {item:?}")))
-        };
+        let abort = &self.0.abort;
+        let unwanted = || abort.with(Failure::Fatal(format!("{item:?} was not asked for")));
         let &Item::Blob { blob, bytes, hash } = item else { return Err(unwanted()) };
-        let target = self
-            .0
-            .targets
-            .get(&blob)
-            .filter(|target| target.blob_bytes == bytes && target.hash == hash)
-            .ok_or_else(unwanted)?;
+        let is_asked = |it: &&BlockTarget| it.blob_bytes == bytes && it.hash == hash;
+        let target = self.0.targets.get(&blob).filter(is_asked).ok_or_else(unwanted)?;
         let file = File::options().write(true).open(&target.path);
-        let file = file.map_err(|error| self.0.fail(disk(&target.path)(error)))?;
+        let file = file.map_err(|error| abort.with(disk(&target.path)(error)))?;
         let mut state = target.state();
         state.tries += 1;
         Ok(Box::new(BlockWriter {
@@ -210,7 +191,7 @@ impl Incoming for BlockWriter {
             let wanted = &bytes[(start - offset) as usize..(end - offset) as usize];
             let written =
                 self.file.write_all_at(wanted, target.range.start + start - target.skip_bytes);
-            written.map_err(|error| self.download.fail(disk(&target.path)(error)))?;
+            written.map_err(|error| self.download.abort.with(disk(&target.path)(error)))?;
         }
         Ok(())
     }
@@ -265,7 +246,7 @@ mod tests {
             location: Location::Blocks(blocks.clone()),
         };
         let dataset = Dataset { name: "cohort".into(), files: vec![file], copies: 2 };
-        let download = Download::new(&dataset, &[path.into()], Arc::new(drop), mpsc::channel(1).0)?;
+        let download = Download::new(&dataset, &[path.into()], Arc::new(drop))?;
         Ok((DownloadItems(Arc::new(download)), blocks))
     }
 

@@ -1,8 +1,7 @@
 //! Runs the tasks of an [`Export`]: on the workers that hold the parts, or else on this machine.
 
-use crate::call::Deadline;
+use crate::call::Abort;
 use crate::error::{Error, Result, at};
-use crate::requests::done;
 use crate::{Client, Notice};
 use rayon::prelude::*;
 use sluice_exchange::{Incoming, ItemStore};
@@ -109,9 +108,7 @@ impl Client {
         setup: &Arc<ExportSetup>,
         tasks: &[ExportTask],
     ) -> Result<BTreeMap<u32, TaskResult>> {
-        let (abort, mut failure) = tokio::sync::mpsc::channel(1);
-        let state = Arc::default();
-        let results = Results { scratch: output.scratch.clone(), state, abort };
+        let results = Results { scratch: output.scratch.clone(), ..Results::default() };
         let bytes_of = |task: &ExportTask| output.dataset.files[task.part as usize].bytes;
         let total_bytes = tasks.iter().map(bytes_of).fold(0, u64::saturating_add);
         let observer = self.observer.clone();
@@ -139,13 +136,7 @@ impl Client {
             };
             let downloads = batch.iter().any(|task| task.step == ExportStep::Select);
             let items = downloads.then(|| Arc::new(results.clone()) as Arc<dyn ItemStore>);
-            tokio::select! {
-                biased;
-                Some(failure) = failure.recv() => return Err(failure.into()),
-                reply = self.call_hearing(request, Deadline::SinceContact, items, &hear) => {
-                    done(reply?)?
-                }
-            }
+            self.transfer(request, items, &results.abort, &hear).await?;
         }
         Ok(std::mem::take(&mut results.state().ended))
     }
@@ -223,12 +214,11 @@ pub(crate) async fn blocking<T: Send + 'static>(
 pub(crate) type TaskResult = std::result::Result<Exported, Failure>;
 
 /// What has come back from the workers. It also receives the blobs of their selections.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Results {
     scratch: PathBuf,
     state: Arc<Mutex<State>>,
-    /// Ends the export. If this machine's disk fails, another holder would not help.
-    abort: tokio::sync::mpsc::Sender<Failure>,
+    abort: Abort,
 }
 
 #[derive(Default)]
@@ -245,9 +235,7 @@ impl Results {
     }
 
     fn fail(&self, error: std::io::Error) -> Failure {
-        let failure = disk(&self.scratch)(error);
-        let _ = self.abort.try_send(failure.clone());
-        failure
+        self.abort.with(disk(&self.scratch)(error))
     }
 }
 

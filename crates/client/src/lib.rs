@@ -14,7 +14,7 @@
 //! let destination = Destination::new("counts".as_ref(), false)?;
 //! let mut client = Client::new(&Contact::parse("my-cluster")?)?;
 //! let job = client.submit(&spec).await?.job;
-//! if let Some(output) = client.wait(job, |_| ()).await?.output {
+//! if let Some(output) = client.wait(job, None, |_| ()).await?.output {
 //!     client.fetch(&output, &destination, &registry).await?;
 //! }
 //! # Ok(())

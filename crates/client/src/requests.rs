@@ -67,17 +67,10 @@ impl Client {
 
     /// Waits for a job's end, however long the cluster is without a leader. `progress` hears of it
     /// till then. Meanwhile this uploads the job's on-demand files, if a worker lacks them.
+    ///
+    /// If the [name](sluice_mapreduce::OutputFormat::name) of the job's output format is given, its
+    /// parts are rendered as they are made, for a fetch that will follow.
     pub async fn wait(
-        &mut self,
-        job: JobId,
-        progress: impl FnMut(&JobStatus),
-    ) -> Result<JobStatus> {
-        self.wait_rendering(job, None, progress).await
-    }
-
-    /// As [`Client::wait`]. If the [name](sluice_mapreduce::OutputFormat::name) of the job's output
-    /// format is given, its parts are rendered as they are made, for a fetch that will follow.
-    pub async fn wait_rendering(
         &mut self,
         job: JobId,
         format: Option<&str>,
@@ -125,6 +118,11 @@ impl Client {
         self.call(request, Deadline::SinceStart).await
     }
 
+    /// Makes a request whose only answer is that it is done, such as [`Request::Share`].
+    pub async fn change(&mut self, request: Request) -> Result<()> {
+        done(self.ask(request).await?)
+    }
+
     /// Every job that the cluster remembers, oldest first.
     pub async fn jobs(&mut self) -> Result<Vec<JobStatus>> {
         expect!(self.ask(Request::Jobs).await?, Reply::Jobs(jobs) => jobs)
@@ -163,19 +161,6 @@ impl Client {
         done(self.call(request, Deadline::SinceContact).await?)
     }
 
-    /// Takes files out of a data set, all or none.
-    pub async fn remove_files(
-        &mut self,
-        name: &str,
-        files: Vec<String>,
-        token: &str,
-    ) -> Result<()> {
-        done(
-            self.ask(Request::RemoveFiles { name: name.into(), token: token.into(), files })
-                .await?,
-        )
-    }
-
     /// Deletes a data set. Adopted files stay where they are.
     pub async fn remove(&mut self, name: &str) -> Result<()> {
         let existed = self.has(name).await?;
@@ -194,16 +179,6 @@ impl Client {
         Ok(self.datasets().await?.iter().any(|dataset| dataset.name == name))
     }
 
-    /// Lets some users and groups use a resource.
-    pub async fn share(&mut self, sharing: Sharing) -> Result<()> {
-        done(self.ask(Request::Share(sharing)).await?)
-    }
-
-    /// Undoes [`Client::share`], and stops the downloads and jobs that depend on it.
-    pub async fn unshare(&mut self, sharing: Sharing) -> Result<()> {
-        done(self.ask(Request::Unshare(sharing)).await?)
-    }
-
     /// What this user has shared, and what is shared with this user.
     pub async fn sharings(&mut self) -> Result<Vec<Sharing>> {
         expect!(self.ask(Request::Sharings).await?, Reply::Sharings(all) => all)
@@ -214,25 +189,9 @@ impl Client {
         expect!(self.ask(Request::Audit { last }).await?, Reply::Audit(report) => report)
     }
 
-    /// Shuts credentials out for good, and ends the connections that were made with them.
-    pub async fn revoke(&mut self, credentials: Vec<Credential>) -> Result<()> {
-        done(self.ask(Request::Revoke(credentials)).await?)
-    }
-
     /// The credentials that have been revoked.
     pub async fn revoked(&mut self) -> Result<Vec<Serial>> {
         expect!(self.ask(Request::Revoked).await?, Reply::Revoked(all) => all)
-    }
-
-    /// Changes a setting of the running cluster.
-    pub async fn configure(&mut self, setting: Setting) -> Result<()> {
-        done(self.ask(Request::Configure(setting)).await?)
-    }
-
-    /// Deletes the blobs that are [set aside](WorkerStatus::set_aside_blobs) on the workers that
-    /// are up.
-    pub async fn purge(&mut self) -> Result<()> {
-        done(self.ask(Request::Purge).await?)
     }
 
     /// A backup of the schedulers' metadata, as the content of a file for `--restore`.

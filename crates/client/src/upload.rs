@@ -4,10 +4,10 @@
 //! catalog, and a worker stores a block only if it matches. They also tell a repeat of an upload
 //! from a different upload that has the same token.
 
-use crate::call::{Deadline, Observer};
+use crate::call::{Abort, Observer};
 use crate::error::{Error, Result, at};
+use crate::export::blocking;
 use crate::input::text;
-use crate::requests::done;
 use crate::{Client, LocalFile, Notice};
 use rayon::prelude::*;
 use sluice_exchange::{Incoming, ItemStore, Outgoing};
@@ -19,8 +19,6 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use tokio::sync::mpsc;
-use tokio::task::spawn_blocking;
 
 const CHANGED: &str = "the file changed while it was being uploaded";
 const READ_BYTES: usize = 256 << 10;
@@ -29,31 +27,9 @@ impl Client {
     /// Uploads files as the data set `name`, and returns once every block is synced on `copies`
     /// machines. The files keep their names, without their folders. A repeat must have the same
     /// token, and files of the same names and content.
+    ///
+    /// With an `edit`, the files are instead added to that data set, in one step with the rest of it.
     pub async fn put(
-        &mut self,
-        name: &str,
-        files: &[LocalFile],
-        block_bytes: Option<u64>,
-        copies: u8,
-        token: &str,
-    ) -> Result<()> {
-        self.upload(name, files, block_bytes, copies, token, None).await
-    }
-
-    /// Uploads files as [`Client::put`] does, and then adds them to the data set `name` in one step
-    /// with the rest of the `edit`.
-    pub async fn add(
-        &mut self,
-        name: &str,
-        files: &[LocalFile],
-        block_bytes: Option<u64>,
-        edit: Edit,
-        token: &str,
-    ) -> Result<()> {
-        self.upload(name, files, block_bytes, DEFAULT_COPIES, token, Some(edit)).await
-    }
-
-    async fn upload(
         &mut self,
         name: &str,
         files: &[LocalFile],
@@ -75,14 +51,9 @@ impl Client {
             )));
         }
         let listing = self.hash_files(names, files.to_vec(), block_bytes).await?;
-        let (abort, mut failure) = mpsc::channel(1);
-        let upload = Arc::new(Upload {
-            files: files.to_vec(),
-            total_bytes,
-            sent_bytes: AtomicU64::new(0),
-            observer: self.observer.clone(),
-            abort,
-        });
+        let (files, observer) = (files.to_vec(), self.observer.clone());
+        let (sent_bytes, abort) = Default::default();
+        let upload = Arc::new(Upload { files, total_bytes, sent_bytes, observer, abort });
         let request = Request::Put {
             name: name.into(),
             token: token.into(),
@@ -92,12 +63,7 @@ impl Client {
             edit,
         };
         let items = Arc::new(UploadItems(upload.clone()));
-        let call = self.call_with(|| request.clone(), Deadline::SinceContact, Some(items));
-        tokio::select! {
-            biased;
-            Some(failure) = failure.recv() => Err(failure.into()),
-            reply = call => done(reply?),
-        }
+        self.transfer(|| request.clone(), Some(items), &upload.abort, &|_, _| ()).await
     }
 
     /// Hashes files on all cores. The work stops soon if this future is dropped.
@@ -124,7 +90,7 @@ impl Client {
             };
             names.into_par_iter().zip(&files).map(hash).collect()
         };
-        spawn_blocking(hash_all).await.map_err(|panic| Error::Local(panic.to_string()))?
+        blocking(hash_all).await
     }
 }
 
@@ -204,15 +170,13 @@ struct Upload {
     total_bytes: u64,
     sent_bytes: AtomicU64,
     observer: Observer,
-    /// Ends the upload. No other copy of these files exists for the leader to try.
-    abort: mpsc::Sender<Failure>,
+    abort: Abort,
 }
 
 impl Upload {
     fn fail(&self, file: &LocalFile, why: impl std::fmt::Display) -> Failure {
-        let failure = Failure::Fatal(format!("{}: {why}; nothing was stored", file.path.display()));
-        let _ = self.abort.try_send(failure.clone());
-        failure
+        let why = format!("{}: {why}; nothing was stored", file.path.display());
+        self.abort.with(Failure::Fatal(why))
     }
 }
 
@@ -291,15 +255,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("reads");
         std::fs::write(&path, "0123456789").unwrap();
-        let (abort, mut failure) = mpsc::channel(1);
         let files = LocalFile::list(&[&path]).unwrap();
-        let upload = Upload {
-            files,
-            total_bytes: 10,
-            sent_bytes: 0.into(),
-            observer: Arc::new(drop),
-            abort,
-        };
+        let (sent_bytes, abort) = Default::default();
+        let upload = Upload { files, total_bytes: 10, sent_bytes, observer: Arc::new(drop), abort };
         let items = UploadItems(Arc::new(upload));
         let item = Item::Upload {
             file: 0,
@@ -316,7 +274,7 @@ mod tests {
         reader.fill(&mut [0; 3]).unwrap();
         std::fs::write(&path, "something longer").unwrap();
         assert!(reader.fill(&mut [0; 3]).is_err());
-        assert!(failure.try_recv().unwrap().to_string().contains("changed"));
+        assert!(items.0.abort.0.get().unwrap().to_string().contains("changed"));
     }
 
     /// Hashes a file of two buffers, and does `meddle` to it between them.

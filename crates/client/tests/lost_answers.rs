@@ -71,7 +71,7 @@ async fn only_a_change_that_was_sent_has_an_unknown_outcome() {
 
     let file = LocalFile::list(&["Cargo.toml"]).unwrap();
     assert!(matches!(
-        client.put("text", &file, Some(1 << 20), DEFAULT_COPIES, "token").await,
+        client.put("text", &file, Some(1 << 20), DEFAULT_COPIES, "token", None).await,
         Err(Error::Unanswered(_))
     ));
 }

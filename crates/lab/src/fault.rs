@@ -73,15 +73,10 @@ impl Fault {
         use Fault::*;
         match *self {
             Partition { .. } | Loss(..) | Heal => None,
-            Kill(node) | Restart(node) | Pause(node) | Resume(node) | SlowLink(node, _) => {
-                Some(node)
-            }
-            Wipe(node) | Destroy(node) | Snapshot(node) | RollBack(node) | Corrupt { node, .. } => {
-                Some(node)
-            }
-            DiskFull(node, _) | SlowSync(node, _) | ReadRate(node, _) | Clock(node, _) => {
-                Some(node)
-            }
+            Kill(node) | Restart(node) | Pause(node) | Resume(node) | Wipe(node) => Some(node),
+            Destroy(node) | Snapshot(node) | RollBack(node) | Corrupt { node, .. } => Some(node),
+            DiskFull(node, _) | SlowSync(node, _) | ReadRate(node, _) => Some(node),
+            SlowLink(node, _) | Clock(node, _) => Some(node),
         }
     }
 }

@@ -109,11 +109,6 @@ impl Scheduler {
         self.leadership.handle()
     }
 
-    /// Where other services of this process can run without delaying a grant.
-    pub fn runtime(&self) -> &tokio::runtime::Handle {
-        self.network.handle()
-    }
-
     /// Gives this thread to the scheduler until `stop` is ready, or the scheduler fails.
     pub fn run_until(mut self, stop: impl Future<Output = ()>) -> Result<()> {
         let runtime = Builder::new_current_thread().enable_all().build()?;

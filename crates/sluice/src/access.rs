@@ -5,7 +5,7 @@ use crate::outcome::Outcome;
 use crate::show;
 use anyhow::Result;
 use serde_json::json;
-use sluice_protocol::{AuditEntry, Principal, Resource, Sharing};
+use sluice_protocol::{AuditEntry, Principal, Request, Resource, Sharing};
 use std::convert::Infallible;
 
 #[derive(clap::Args)]
@@ -44,13 +44,13 @@ fn principal(text: &str) -> Result<Principal, Infallible> {
 
 pub async fn share(global: &Global, SharingArgs { what, whom }: SharingArgs) -> Result<Outcome> {
     let text = format!("{what} is shared with {}", names(&whom));
-    global.client()?.share(Sharing { resource: what, with: whom }).await?;
+    global.client()?.change(Request::Share(Sharing { resource: what, with: whom })).await?;
     Ok(Outcome::done(text))
 }
 
 pub async fn unshare(global: &Global, SharingArgs { what, whom }: SharingArgs) -> Result<Outcome> {
     let mut client = global.client()?;
-    client.unshare(Sharing { resource: what.clone(), with: whom }).await?;
+    client.change(Request::Unshare(Sharing { resource: what.clone(), with: whom })).await?;
     // Someone may still have it through a group, or a name may have been mistyped.
     let rest = client.sharings().await?.into_iter().find(|it| it.resource == what);
     Ok(Outcome::done(match rest {

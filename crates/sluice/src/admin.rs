@@ -8,8 +8,8 @@ use crate::{setup, show};
 use anyhow::{Context, Result};
 use clap::{Subcommand, value_parser};
 use serde_json::json;
-use sluice_protocol::Setting;
 use sluice_protocol::units::{parse_duration, show_bytes};
+use sluice_protocol::{Request, Setting};
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -83,7 +83,7 @@ pub async fn configure(global: &Global, command: Command) -> Result<Outcome> {
             return Ok(Outcome::new(json!({ "file": file, "bytes": bytes }), text));
         }
         Command::Purge => {
-            global.client()?.purge().await?;
+            global.client()?.change(Request::Purge).await?;
             return Ok(Outcome::done("the workers that are up delete what they had set aside"));
         }
         Command::Slots { slots } => {
@@ -101,7 +101,7 @@ pub async fn configure(global: &Global, command: Command) -> Result<Outcome> {
             (format!("{worker} takes work again"), Setting::Drain(worker, false))
         }
     };
-    global.client()?.configure(setting).await?;
+    global.client()?.change(Request::Configure(setting)).await?;
     Ok(Outcome::done(text))
 }
 

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use serde_json::json;
 use sluice_protocol::units::parse_duration;
-use sluice_protocol::{Credential, Role};
+use sluice_protocol::{Credential, Request, Role};
 use sluice_wire::{Authority, DEFAULT_LIFETIME, Identity, describe_credential};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -156,7 +156,7 @@ async fn revoke(
     if keep_newest {
         credentials.pop();
     }
-    global.client()?.revoke(credentials.clone()).await?;
+    global.client()?.change(Request::Revoke(credentials.clone())).await?;
     // Otherwise `renew` would give the holder a new one.
     for credential in &credentials {
         let path = authority.path_of(&credential.into());

@@ -10,7 +10,7 @@ use serde_json::json;
 use sluice_client::{Client, LocalFile, new_token};
 use sluice_mapreduce::Registry;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{AdoptOptions, DEFAULT_COPIES, Edit};
+use sluice_protocol::{AdoptOptions, DEFAULT_COPIES, Edit, Request};
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -174,7 +174,7 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
     Ok(match command {
         Command::Put { name, files, block_size, copies, token } => {
             let (files, token) = (LocalFile::list(&files)?, token.unwrap_or_else(new_token));
-            match client.put(&name, &files, block_size, copies, &token).await {
+            match client.put(&name, &files, block_size, copies, &token, None).await {
                 Ok(()) => {
                     made(&name, files.len() as u64, files.iter().map(|file| file.bytes).sum())
                 }
@@ -193,14 +193,16 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
         Command::Add { name, files, replace, remove, block_size, token, .. } => {
             let (files, token) =
                 (LocalFile::list(&files.paths()?)?, token.unwrap_or_else(new_token));
-            match client.add(&name, &files, block_size, Edit { remove, replace }, &token).await {
+            let edit = Some(Edit { remove, replace });
+            match client.put(&name, &files, block_size, DEFAULT_COPIES, &token, edit).await {
                 Ok(()) => describe(&mut client, &name).await,
                 Err(error) => Outcome::of_request(error.into(), &token),
             }
         }
         Command::Drop { name, files, token } => {
             let token = token.unwrap_or_else(new_token);
-            match client.remove_files(&name, files, &token).await {
+            let request = Request::RemoveFiles { name: name.clone(), token: token.clone(), files };
+            match client.change(request).await {
                 Ok(()) => describe(&mut client, &name).await,
                 Err(error) => Outcome::of_request(error.into(), &token),
             }

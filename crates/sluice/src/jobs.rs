@@ -87,8 +87,7 @@ async fn follow(
 ) -> Result<Outcome> {
     let progress = Progress::new();
     progress.follow(client);
-    let status =
-        client.wait_rendering(job, format.as_deref(), |status| progress.job(status)).await?;
+    let status = client.wait(job, format.as_deref(), |status| progress.job(status)).await?;
     client.timeout = Duration::MAX;
     let outcome = deliver(client, &status, destination, registry).await;
     progress.clear();

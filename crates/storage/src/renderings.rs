@@ -83,7 +83,7 @@ impl Renderings {
         let file = tempfile::NamedTempFile::with_prefix_in("rendering-", &self.folder).ok();
         let file =
             file.map(|it| it.into_parts()).map(|(it, path)| (checked::Writer::new(it, 0), path));
-        let mut out = Measured::new(Spool { file, next_check: 0, renderings: self });
+        let mut out = Measured::new(Spool { file, next_check: 0, renderings: self }, u64::MAX);
         let index = render(&mut out)?;
         let (rendering, Spool { file, .. }) = out.finish();
         let path = file.and_then(|(writer, path)| writer.finish().ok().map(|_| path));
@@ -175,16 +175,18 @@ impl Write for Spool<'_> {
     }
 }
 
-/// Counts and hashes what is written through it.
+/// Counts and hashes what is written through it. It takes no more than `room`, which keeps a part
+/// from running into the place of the next.
 pub(crate) struct Measured<W> {
     out: W,
+    room: u64,
     bytes: u64,
     hasher: ContentHasher,
 }
 
 impl<W> Measured<W> {
-    pub fn new(out: W) -> Measured<W> {
-        Measured { out, bytes: 0, hasher: ContentHasher::default() }
+    pub fn new(out: W, room: u64) -> Measured<W> {
+        Measured { out, room, bytes: 0, hasher: ContentHasher::default() }
     }
 
     pub fn finish(self) -> (Rendering, W) {
@@ -194,6 +196,9 @@ impl<W> Measured<W> {
 
 impl<W: Write> Write for Measured<W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if bytes.len() as u64 > self.room - self.bytes {
+            return Err(io::Error::other(crate::rendered_differently()));
+        }
         let taken = self.out.write(bytes)?;
         self.hasher.update(&bytes[..taken]);
         self.bytes += taken as u64;

@@ -79,7 +79,7 @@ impl Exporter<'_> {
                     sink = Sink::open(self.writer, target, offset)?;
                 }
                 let room = expected.map_or(u64::MAX, |it| it.bytes);
-                let mut out = Measured::new(Within { out: &mut sink, room });
+                let mut out = Measured::new(&mut sink, room);
                 let index = self.render(&mut out).map_err(failure_of)?;
                 if expected.is_some_and(|it| it != out.finish().0) {
                     return Err(rendered_differently());
@@ -91,24 +91,6 @@ impl Exporter<'_> {
             sink.write_all(self.format.layout().trailer()).map_err(failure_of)?;
         }
         Ok(Written { index, ..sink.finish()? })
-    }
-}
-
-/// Keeps a part from running into the place of the next.
-struct Within<W> {
-    out: W,
-    room: u64,
-}
-
-impl<W: Write> Write for Within<W> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let left = self.room.checked_sub(bytes.len() as u64);
-        self.room = left.ok_or_else(|| io::Error::other(rendered_differently()))?;
-        self.out.write_all(bytes).map(|()| bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.out.flush()
     }
 }
 

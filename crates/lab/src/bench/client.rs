@@ -106,10 +106,8 @@ impl Client<'_> {
     /// Makes a data set of all that the workers have in their input folders.
     pub fn adopt(self, name: &str, folder: &str) -> Result<()> {
         // The lab made the copies itself, and hashing them on throttled disks would take minutes.
-        // An older program, which is run for comparison, never hashes and has no flag for it.
-        let help = self.lab.sluice()?.args(["data", "adopt", "--help"]).output()?.stdout;
-        let flag = Some("--trust-copies").filter(|it| String::from_utf8_lossy(&help).contains(it));
-        self.output(self.lab.sluice()?.args(["data", "adopt", name, folder]).args(flag)).map(drop)
+        let words = ["data", "adopt", "--trust-copies", name, folder];
+        self.output(self.lab.sluice()?.args(words)).map(drop)
     }
 
     /// Takes the files of these names out of a data set.

@@ -1,5 +1,5 @@
 //! What the benchmarks read of the engine's JSON. These are not the protocol's own types, because
-//! the engine may be of another build. The aliases are the names that commit 0f80847 uses.
+//! the engine may be of another build.
 
 use serde::{Deserialize, de::IgnoredAny};
 use sluice_protocol::{JobId, JobState};
@@ -30,7 +30,6 @@ pub struct JobReport {
     /// The input that was not read, because an earlier job's work stood in for it.
     #[serde(default)]
     pub reused_bytes: u64,
-    #[serde(alias = "sealed_bytes")]
     pub flushed_bytes: u64,
     pub output_bytes: u64,
     pub partitions: u32,
@@ -39,7 +38,6 @@ pub struct JobReport {
     pub stages: Vec<IgnoredAny>,
     #[serde(default)]
     pub waves: Vec<IgnoredAny>,
-    #[serde(alias = "installments")]
     pub map_outputs: u64,
     /// Completed transfers, and their bytes, by purpose.
     pub transfers: BTreeMap<String, u64>,

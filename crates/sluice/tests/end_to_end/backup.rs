@@ -34,8 +34,7 @@ fn wipe_and_restore(sandbox: &Sandbox, backup: &str) {
 
 #[test]
 fn a_backup_brings_back_all_that_it_knew_and_destroys_nothing_newer() {
-    let sandbox = Sandbox::new();
-    sandbox.up("--threads 1");
+    let sandbox = Sandbox::with_cluster("--threads 1");
     // The workers must have seen a later term than the restored schedulers will start with.
     for _ in 0..2 {
         sandbox.signal(&sandbox.leader(), Signal::KILL);
@@ -94,8 +93,7 @@ fn copies(sandbox: &Sandbox, name: &str) -> Value {
 
 #[test]
 fn three_copies_survive_two_machines_that_are_lost_four_seconds_apart() {
-    let sandbox = Sandbox::new();
-    sandbox.up("--threads 1 --workers 5 --schedulers 1");
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 5 --schedulers 1");
     let counts = write_words(&sandbox, "text", 200_000);
     sandbox.ok("data put two --block-size 10kB text");
     sandbox.ok("data put three --copies 3 --block-size 10kB --token t text");
@@ -127,8 +125,7 @@ fn three_copies_survive_two_machines_that_are_lost_four_seconds_apart() {
 
 #[test]
 fn a_backup_has_a_data_set_as_it_was_between_two_edits() {
-    let sandbox = Sandbox::new();
-    sandbox.up("--threads 1");
+    let sandbox = Sandbox::with_cluster("--threads 1");
     let [_, kept, _] = ["dropped", "kept", "newer"].map(|name| write_words(&sandbox, name, 100));
     sandbox.ok("data put text dropped kept");
     sandbox.signal("worker", Signal::KILL);

@@ -29,9 +29,8 @@ fn a_folder_with_other_things_in_it_is_never_taken_or_deleted() {
 
 #[test]
 fn an_analyst_runs_jobs_and_only_an_operator_changes_the_cluster() {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::with_cluster("--threads 1");
     sandbox.write("text", "words");
-    sandbox.up("--threads 1");
     sandbox.ok("credentials issue cluster/credentials --user ada");
     sandbox.ok("share / ada");
     let ada = "--credential cluster/credentials/client-ada.pem";
@@ -53,9 +52,8 @@ fn an_analyst_runs_jobs_and_only_an_operator_changes_the_cluster() {
 
 #[test]
 fn a_drained_worker_can_go_without_costing_a_copy() {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::with_cluster("--threads 1");
     sandbox.write("text", "word ".repeat(400_000));
-    sandbox.up("--threads 1");
     sandbox.ok("data put text --block-size 100kB text");
     let holder =
         sandbox.nodes().workers.into_iter().max_by_key(|worker| worker.stored_bytes).unwrap().name;
@@ -74,9 +72,8 @@ fn a_drained_worker_can_go_without_costing_a_copy() {
 
 #[test]
 fn an_adoption_waits_for_a_worker_that_this_leader_has_never_seen() {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::with_cluster("--threads 1");
     sandbox.write("texts/one", "word");
-    sandbox.up("--threads 1");
     // Its commit follows those that name the workers.
     sandbox.ok("admin slots 7");
     sandbox.signal("worker-2", Signal::KILL);

@@ -9,9 +9,8 @@ const ADA: &str = "--credential cluster/credentials/client-ada.pem";
 
 #[test]
 fn an_expired_credential_ends_its_session_and_a_renewed_one_is_the_same_user() {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
     sandbox.write("text", "word\n");
-    sandbox.up("--threads 1 --workers 2");
     sandbox.signal("worker", Signal::KILL);
     sandbox.ok("credentials issue cluster/credentials --user ada");
     sandbox.ok(&format!("{ADA} submit wordcount text"));
@@ -25,8 +24,7 @@ fn an_expired_credential_ends_its_session_and_a_renewed_one_is_the_same_user() {
 
 #[test]
 fn a_revocation_holds_for_every_copy_and_outlasts_all_schedulers() {
-    let sandbox = Sandbox::new();
-    sandbox.up("--threads 1 --workers 2");
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
     sandbox.ok("credentials issue cluster/credentials --user ada");
     fs::copy(sandbox.path("cluster/credentials/client-ada.pem"), sandbox.path("stolen.pem"))
         .unwrap();
@@ -52,9 +50,8 @@ fn a_revocation_holds_for_every_copy_and_outlasts_all_schedulers() {
 
 #[test]
 fn every_nodes_credential_is_replaced_without_a_restart() {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
     sandbox.write("text", "word\n");
-    sandbox.up("--threads 1 --workers 2");
     sandbox.ok("data put text text");
     sandbox.ok("credentials renew cluster/credentials");
     for node in sandbox.cluster().nodes() {

@@ -93,8 +93,7 @@ impl Drop for Browser {
 
 #[test]
 fn the_page_follows_a_job_through_a_change_of_leader_and_the_report_stands_alone() {
-    let sandbox = Sandbox::new();
-    sandbox.up("--workers 3 --threads 1");
+    let sandbox = Sandbox::with_cluster("--workers 3 --threads 1");
     let words: String = (0..400_000).map(|number| format!("word{number}\n")).collect();
     sandbox.write("words.txt", words);
     let mut dashboard = sandbox.start("dashboard");

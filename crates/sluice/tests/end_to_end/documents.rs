@@ -61,7 +61,7 @@ fn the_snakemake_example_runs_its_job_on_the_cluster_once() {
     sandbox.shell(snakemake);
     sandbox.shell(snakemake);
     assert_eq!(sandbox.vcf("counts"), expected);
-    assert_eq!(sandbox.ok("jobs")["jobs"].as_array().unwrap().len(), 1);
+    assert_eq!(sandbox.job_count(), 1);
     assert_eq!(
         fs::read_to_string(sandbox.path("alleles-by-sample.tsv")).unwrap().lines().count(),
         5

@@ -12,8 +12,7 @@ fn words(sandbox: &Sandbox) -> String {
 
 #[test]
 fn an_edit_is_made_whole_and_once_or_not_at_all() {
-    let sandbox = Sandbox::new();
-    sandbox.up("--threads 1 --schedulers 1");
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     for (name, word) in [("a", "a"), ("b", "b"), ("c", "c"), ("newer/b", "B"), ("d", "d")] {
         sandbox.write(name, word);
     }
@@ -38,8 +37,7 @@ fn an_edit_is_made_whole_and_once_or_not_at_all() {
 
 #[test]
 fn a_job_keeps_its_version_under_a_new_leader_and_then_the_old_files_go() {
-    let sandbox = Sandbox::new();
-    sandbox.up("--threads 1");
+    let sandbox = Sandbox::with_cluster("--threads 1");
     for name in ["a", "b"] {
         sandbox.write(name, name);
     }

@@ -7,7 +7,6 @@ use sluice_store::checked;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
-use std::process::Command;
 
 /// Overwrites some bytes of a file, and sets its time of writing back.
 fn tamper(path: &Path, offset: u64, bytes: &[u8]) {
@@ -17,18 +16,13 @@ fn tamper(path: &Path, offset: u64, bytes: &[u8]) {
 }
 
 fn copy_schedulers(sandbox: &Sandbox, from: &str, to: &str) {
-    fs::create_dir_all(sandbox.path(to)).unwrap();
-    for name in ["scheduler-1", "scheduler-2", "scheduler-3"] {
-        let [from, to] = [from, to].map(|folder| sandbox.path(folder).join(name));
-        _ = fs::remove_dir_all(&to);
-        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
-    }
+    sandbox
+        .shell(&format!("mkdir -p {to}; rm -rf {to}/scheduler-?; cp -a {from}/scheduler-? {to}"));
 }
 
 /// A cluster whose workers each have a folder of their own, `root-N`, as their only root.
 pub fn cluster_with_own_disks() -> Sandbox {
-    let sandbox = Sandbox::new();
-    sandbox.up("--threads 2 --workers 2 --schedulers 1");
+    let sandbox = Sandbox::with_cluster("--threads 2 --workers 2 --schedulers 1");
     sandbox.signal("worker", Signal::KILL);
     for worker in 1..=2 {
         let root = sandbox.path(&format!("root-{worker}"));
@@ -43,8 +37,7 @@ pub fn cluster_with_own_disks() -> Sandbox {
 
 #[test]
 fn a_jobs_token_is_bound_to_the_content_of_its_data_sets() {
-    let sandbox = Sandbox::new();
-    sandbox.up("--threads 1 --schedulers 1");
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     let replace = |text: &str| {
         sandbox.write("text", text);
         sandbox.ok("data put reads text");
@@ -63,8 +56,7 @@ fn a_jobs_token_is_bound_to_the_content_of_its_data_sets() {
 
 #[test]
 fn a_token_is_not_fooled_by_a_file_of_the_same_length_and_time() {
-    let sandbox = Sandbox::new();
-    sandbox.up("--threads 1 --schedulers 1");
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     sandbox.write("text", "old");
     let lines = ["run wordcount --token nightly text", "data put reads --token nightly text"];
     lines.iter().chain(&lines).for_each(|line| drop(sandbox.ok(line)));
@@ -74,8 +66,7 @@ fn a_token_is_not_fooled_by_a_file_of_the_same_length_and_time() {
 
 #[test]
 fn an_adoptions_token_is_bound_to_its_folder_and_what_was_in_it() {
-    let sandbox = Sandbox::new();
-    sandbox.up("--threads 1 --schedulers 1");
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     sandbox.write("first/text", "old");
     sandbox.write("second/text", "new");
     let adopt = |folder| format!("data adopt reads --token t {}", sandbox.path(folder).display());
@@ -93,8 +84,7 @@ fn an_adoptions_token_is_bound_to_its_folder_and_what_was_in_it() {
 
 #[test]
 fn rolled_back_schedulers_reuse_no_id_and_destroy_nothing() {
-    let sandbox = Sandbox::new();
-    sandbox.up("--threads 1");
+    let sandbox = Sandbox::with_cluster("--threads 1");
     let [first, second] = ["aaa ", "bbb "].map(|word| word.repeat(300_000));
     sandbox.write("first", &first);
     sandbox.write("second", &second);
@@ -141,8 +131,7 @@ fn rolled_back_schedulers_reuse_no_id_and_destroy_nothing() {
 
 #[test]
 fn a_data_set_that_was_removed_is_deleted_even_by_a_worker_that_missed_a_cold_start() {
-    let sandbox = Sandbox::new();
-    sandbox.up("--threads 1 --schedulers 1");
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     sandbox.write("text", "word ".repeat(200_000));
     sandbox.ok("data put text --block-size 100kB text");
     sandbox.signal("worker", Signal::KILL);
@@ -154,8 +143,7 @@ fn a_data_set_that_was_removed_is_deleted_even_by_a_worker_that_missed_a_cold_st
 
 #[test]
 fn an_intact_blob_with_other_content_is_never_read() {
-    let sandbox = Sandbox::new();
-    sandbox.up("--threads 1 --schedulers 1");
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     let text = "aaa ".repeat(300_000);
     sandbox.write("text", &text);
     sandbox.ok("data put text --block-size 100kB text");

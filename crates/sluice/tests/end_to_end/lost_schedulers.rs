@@ -59,7 +59,7 @@ fn the_default_cluster_survives_losing(lost_place: usize) {
 
         sandbox.ok(&format!("run wordcount -o out-{round} data:before-{round} data:after-{round}"));
         assert_eq!(sandbox.parts(&format!("out-{round}")), b"word\t4\n");
-        assert_eq!(sandbox.ok("jobs")["jobs"].as_array().unwrap().len(), round + 1);
+        assert_eq!(sandbox.job_count(), round + 1);
         // A replacement makes the cluster whole for the next round.
         sandbox.restart();
     }
@@ -81,9 +81,8 @@ fn any_follower_is_lost_and_any_other_scheduler_restarts() {
 
 #[test]
 fn a_cluster_of_three_says_whom_it_waits_for_and_the_advice_works() {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::with_cluster("--schedulers 3 --workers 2 --threads 1");
     sandbox.write("text", "word");
-    sandbox.up("--schedulers 3 --workers 2 --threads 1");
     sandbox.ok("data put kept text");
     let [_, lost, restarted] = ids_from_the_leader(&sandbox)[..] else { panic!("not three") };
     let address = &sandbox.nodes().schedulers[lost as usize - 1].address;

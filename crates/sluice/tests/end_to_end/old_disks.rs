@@ -9,8 +9,7 @@ use std::fs;
 /// A stopped cluster with new credentials and the old disks. What the old program fetched is in
 /// `old/`.
 fn stopped_cluster() -> Sandbox {
-    let sandbox = Sandbox::new();
-    sandbox.up("--schedulers 1 --workers 2 --threads 1");
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --workers 2 --threads 1");
     ["scheduler", "worker"].iter().for_each(|kind| sandbox.signal(kind, Signal::KILL));
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/released/3-cluster.tar.gz");
     sandbox.shell(&format!("mkdir old && tar --extract --no-same-owner -C old -f {archive}"));

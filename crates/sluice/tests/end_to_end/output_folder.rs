@@ -32,14 +32,9 @@ fn a_folder_is_never_overwritten_unasked_on_one_machine() {
 
 #[test]
 fn a_folder_is_never_overwritten_unasked_from_a_cluster() {
-    let sandbox = Sandbox::new();
-    sandbox.up("--threads 1");
+    let sandbox = Sandbox::with_cluster("--threads 1");
     is_never_overwritten_unasked(&sandbox);
-    assert_eq!(
-        sandbox.ok("jobs")["jobs"].as_array().unwrap().len(),
-        2,
-        "refusals come before the work"
-    );
+    assert_eq!(sandbox.job_count(), 2, "refusals come before the work");
     sandbox.fails("fetch 1 -o out", "--overwrite");
 }
 

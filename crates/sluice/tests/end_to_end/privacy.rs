@@ -12,8 +12,7 @@ const NOT_SHARED: &str = "outside the folders that are shared with you";
 
 /// Ada and Eve each have a folder on the workers, with a file of the same length and time.
 fn two_analysts() -> Sandbox {
-    let sandbox = Sandbox::new();
-    sandbox.up("--threads 1 --workers 2");
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
     for (user, text) in [("ada", "secret\n"), ("eve", "public\n")] {
         fs::create_dir(sandbox.path(user)).unwrap();
         let path = sandbox.path(user).join("text");

@@ -8,9 +8,8 @@ use std::fs;
 const COUNTS: &[u8] = b"be\t2\nnot\t1\nor\t1\nto\t2\n";
 
 fn cluster_with_text() -> Sandbox {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::with_cluster("--threads 1");
     sandbox.write("text", "to be or not to be");
-    sandbox.up("--threads 1");
     sandbox
 }
 
@@ -23,7 +22,7 @@ fn a_repeated_submission_is_one_job_even_under_a_new_leader() {
     sandbox.signal(&sandbox.leader(), Signal::KILL);
     assert_eq!(sandbox.ok(submit)["job"], 1);
     assert_eq!(sandbox.ok("wait 1")["state"], "committed");
-    assert_eq!(sandbox.ok("jobs")["jobs"].as_array().unwrap().len(), 1);
+    assert_eq!(sandbox.job_count(), 1);
     sandbox.ok("run wordcount --token nightly -o out text");
     assert_eq!(sandbox.parts("out"), COUNTS);
 
@@ -90,11 +89,7 @@ fn without_a_quorum_a_submission_is_refused_and_a_run_waits() {
     sandbox.restart();
     run.ends_with(0);
     assert_eq!(sandbox.parts("out"), COUNTS);
-    assert_eq!(
-        sandbox.ok("jobs")["jobs"].as_array().unwrap().len(),
-        1,
-        "the refused job must not appear"
-    );
+    assert_eq!(sandbox.job_count(), 1, "the refused job must not appear");
 }
 
 #[test]
@@ -129,7 +124,7 @@ fn a_plan_shares_out_all_of_the_input_and_runs_nothing() {
         plan["predicted_s"].as_f64() >= plan["bound_s"].as_f64()
             && plan["bound_s"].as_f64() > Some(0.0)
     );
-    assert_eq!(sandbox.ok("jobs")["jobs"].as_array().unwrap().len(), 0);
+    assert_eq!(sandbox.job_count(), 0);
 
     assert_eq!(plan["measured"], false);
     // So small a job times little but its own start.

@@ -5,8 +5,7 @@ use crate::sandbox::{Sandbox, until};
 
 /// Submits a `stream` job over twenty files of numbers, and waits for its verdict.
 fn is_found_to_be(limit: &str, mapper: &str, reducer: &str) {
-    let sandbox = Sandbox::new();
-    sandbox.up("--workers 4 --threads 1 --schedulers 1 --allow-stream");
+    let sandbox = Sandbox::with_cluster("--workers 4 --threads 1 --schedulers 1 --allow-stream");
     for file in 0..20 {
         let numbers: String = (0..20_000).map(|line| format!("{}\n", line * 20 + file)).collect();
         sandbox.write(&format!("input/{file}.txt"), numbers);

@@ -38,6 +38,12 @@ impl Sandbox {
         Sandbox::of(env!("CARGO_BIN_EXE_sluice").into())
     }
 
+    pub fn with_cluster(options: &str) -> Sandbox {
+        let sandbox = Sandbox::new();
+        sandbox.up(options);
+        sandbox
+    }
+
     pub fn of(program: PathBuf) -> Sandbox {
         Sandbox(Terminal::new(program))
     }
@@ -82,6 +88,10 @@ impl Sandbox {
 
     pub fn cluster(&self) -> LocalCluster {
         LocalCluster::open(&self.path("cluster")).unwrap()
+    }
+
+    pub fn job_count(&self) -> usize {
+        self.ok("jobs")["jobs"].as_array().unwrap().len()
     }
 
     pub fn workers_up(&self) -> usize {
