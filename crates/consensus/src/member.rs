@@ -67,8 +67,6 @@ pub struct Status {
     pub id: MemberId,
     /// Whether it has checked its disk against its peers', and so takes part.
     pub caught_up: bool,
-    /// The latest term that it knows of.
-    pub term: Term,
     /// Every member. Only the leader knows whether the others are up.
     pub members: Vec<SchedulerStatus>,
 }
@@ -186,23 +184,15 @@ impl<S: State> Member<S> {
             let metrics = metrics.borrow_watched();
             // Raft names the last leader for as long as there is no next one.
             let heard = metrics.last_leader_contact.is_some_and(|at| at.elapsed() < LEADER_SILENCE);
-            (
-                metrics.current_term,
-                metrics.current_leader.filter(|_| heard || metrics.state.is_leader()),
-            )
+            metrics.current_leader.filter(|_| heard || metrics.state.is_leader())
         });
-        let (me, caught_up, (term, leader)) =
-            (self.config.id, view.is_some(), view.unwrap_or_default());
+        let (me, caught_up, leader) = (self.config.id, view.is_some(), view.flatten());
         let status = |(id, address, follows)| {
             let up = if id == me { caught_up } else { follows };
             SchedulerStatus { id, address, leads: leader == Some(id), up }
         };
-        Status {
-            id: me,
-            caught_up,
-            term,
-            members: self.peers.addresses().into_iter().map(status).collect(),
-        }
+        let members = self.peers.addresses().into_iter().map(status).collect();
+        Status { id: me, caught_up, members }
     }
 
     /// What keeps this member from having a leader, supposing that it has none.

@@ -20,7 +20,6 @@ use tokio::time::{MissedTickBehavior, interval};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const REVOCATIONS_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_WAITING_SESSIONS: usize = 256;
 /// Sessions are not read while this many of their messages wait for the leader.
 const MAX_WAITING_MESSAGES: usize = 4096;
 /// The most messages that are handled before what they cause is sent.
@@ -39,42 +38,17 @@ impl State for ReplicatedMeta {
 }
 
 pub struct Leadership {
-    handle: Handle,
-    security: Security,
-    new_sessions: mpsc::Receiver<NewSession>,
-    raft: tokio::runtime::Handle,
-    settings: Settings,
-    policies: Policies,
+    pub handle: Handle,
+    pub security: Security,
+    pub new_sessions: mpsc::Receiver<NewSession>,
+    pub raft: tokio::runtime::Handle,
+    pub settings: Settings,
+    pub policies: Policies,
     /// What to carry on from, until this scheduler has led a cluster that has an identity.
-    backup: Option<Arc<MetaState>>,
+    pub backup: Option<Arc<MetaState>>,
 }
 
 impl Leadership {
-    pub fn new(
-        member: Arc<Member<ReplicatedMeta>>,
-        security: Security,
-        raft: tokio::runtime::Handle,
-        settings: Settings,
-        policies: Policies,
-        backup: Option<MetaState>,
-    ) -> Leadership {
-        let (sender, new_sessions) = mpsc::channel(MAX_WAITING_SESSIONS);
-        let handle = Handle { member, is_leader: Arc::default(), new_sessions: sender };
-        Leadership {
-            handle,
-            security,
-            new_sessions,
-            raft,
-            settings,
-            policies,
-            backup: backup.map(Arc::new),
-        }
-    }
-
-    pub fn handle(&self) -> Handle {
-        self.handle.clone()
-    }
-
     /// Leads whenever it is elected, and serves the sessions on `threads`.
     pub async fn run(&mut self, threads: &[&tokio::runtime::Handle]) -> Result<Infallible> {
         loop {
@@ -118,7 +92,7 @@ impl Leadership {
             now: sluice_wire::now(),
             unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         });
-        let mut driver = Driver::new(leader, leader_term.proposer(), self.handle());
+        let mut driver = Driver::new(leader, leader_term.proposer(), self.handle.clone());
         let (to_driver, mut inbox) = mpsc::channel(MAX_WAITING_MESSAGES);
         let (mut sessions, mut arrived, pacing) = (JoinSet::new(), Vec::new(), Arc::default());
         let mut ticks = interval(TICK_INTERVAL);

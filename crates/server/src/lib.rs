@@ -25,6 +25,7 @@ pub use handle::Handle;
 pub use sluice_consensus::Status;
 
 use anyhow::{Context, Result, bail};
+use leadership::Leadership;
 use sluice_consensus::Member;
 use sluice_coordinator::Policies;
 use std::fs::{self, File, TryLockError};
@@ -35,6 +36,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// A message costs its session about twice what it costs the leader, so more would be idle.
 const MAX_SESSION_THREADS: usize = 2;
+const MAX_WAITING_SESSIONS: usize = 256;
 
 /// Runs a scheduler until the process is told to end, or the scheduler fails.
 pub fn serve(config: Config, policies: Policies) -> Result<()> {
@@ -54,7 +56,7 @@ pub fn serve(config: Config, policies: Policies) -> Result<()> {
 
 /// A scheduler that has its folder and its port.
 pub struct Scheduler {
-    leadership: leadership::Leadership,
+    leadership: Leadership,
     network: Runtime,
     _raft: Runtime,
     /// One thread each. A pool would wake its idle threads to share out every message.
@@ -68,7 +70,7 @@ impl Scheduler {
         let security = config.security.load()?;
         let consensus = config.consensus(security.clone())?;
         let address = config.listen_address()?;
-        let backup = config.backup()?;
+        let backup = config.backup()?.map(Arc::new);
         let lock = lock(&config.dir)?;
         security.keep_revocations_in(&config.dir)?;
         if let Err(error) = rlimit::increase_nofile_limit(listener::DESCRIPTORS) {
@@ -82,31 +84,28 @@ impl Scheduler {
         let threads = cores.saturating_sub(2).min(MAX_SESSION_THREADS);
         let sessions = (0..threads).map(|_| runtime("sessions", 1)).collect::<Result<_>>()?;
         network.spawn(leadership::follow_revocations(member.clone(), security.clone()));
-        let leadership = leadership::Leadership::new(
-            member,
-            security.clone(),
-            raft.handle().clone(),
-            config.settings(),
-            policies,
-            backup,
-        );
+        let (sender, new_sessions) = tokio::sync::mpsc::channel(MAX_WAITING_SESSIONS);
+        let handle = Handle { member, is_leader: Arc::default(), new_sessions: sender };
         let listener = network.block_on(async { security.listen(address) })?;
         if let Some(address) = config.http {
             let listener = network.block_on(async { security.listen(address) })?;
-            let web = web::Web { scheduler: leadership.handle(), security: security.clone() };
+            let web = web::Web { scheduler: handle.clone(), security: security.clone() };
             network.spawn(sluice_web::serve_by_credential(listener, security.clone(), web));
         }
         network.spawn(
-            listener::Listener::new(security, leadership.handle(), raft.handle().clone())
+            listener::Listener::new(security.clone(), handle.clone(), raft.handle().clone())
                 .serve(listener),
         );
         tracing::info!("scheduler {} listens on {address}", config.id);
-        Ok(Scheduler { leadership, network, _raft: raft, sessions, _lock: lock })
+        let (settings, raft, _raft) = (config.settings(), raft.handle().clone(), raft);
+        let leadership =
+            Leadership { handle, security, new_sessions, raft, settings, policies, backup };
+        Ok(Scheduler { leadership, network, _raft, sessions, _lock: lock })
     }
 
     /// A handle through which other parts of this process can make requests.
     pub fn handle(&self) -> Handle {
-        self.leadership.handle()
+        self.leadership.handle.clone()
     }
 
     /// Gives this thread to the scheduler until `stop` is ready, or the scheduler fails.

@@ -64,6 +64,12 @@ impl Terminal {
         names
     }
 
+    /// A folder's files, joined.
+    pub fn parts(&self, folder: &str) -> Vec<u8> {
+        let read = |name: String| fs::read(self.path(folder).join(name)).unwrap();
+        self.names(folder).into_iter().flat_map(read).collect()
+    }
+
     /// Sets a variable for all further commands.
     pub fn set(&mut self, name: &'static str, value: impl Into<String>) {
         self.environment.push((name, value.into()));

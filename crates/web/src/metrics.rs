@@ -13,77 +13,42 @@ pub(crate) struct Exposition(pub String);
 
 impl Exposition {
     pub fn scheduler(&mut self, SchedulerHealth { ready, leads }: SchedulerHealth) {
-        self.single(
-            "scheduler_ready",
-            "Whether this scheduler has caught up and knows a leader.",
-            ready.into(),
-        );
-        self.single("scheduler_leads", "Whether this scheduler is the leader.", leads.into());
+        self.singles([
+            ("scheduler_ready", "Whether it has caught up and knows a leader.", ready.into()),
+            ("scheduler_leads", "Whether it is the leader.", leads.into()),
+        ]);
     }
 
     pub fn cluster(&mut self, cluster: &ClusterStatus) {
         let up = || cluster.workers.iter().filter(|worker| worker.up);
-        let sum = |figure: fn(&WorkerStatus) -> u64| up().map(|worker| figure(worker) as f64).sum();
+        let sum = |figure: fn(&WorkerStatus) -> u64| up().map(figure).fold(0, u64::saturating_add);
         let by_state = |up: usize, all: usize| {
             [("up", up), ("down", all - up)]
                 .map(|(state, count)| (label("state", state), count as f64))
         };
         let schedulers_up = cluster.schedulers.iter().filter(|scheduler| scheduler.up).count();
-        self.single(
-            "term",
-            "The leader's term, which rises with every election.",
-            cluster.term as f64,
-        );
         self.family("schedulers", "Schedulers.", by_state(schedulers_up, cluster.schedulers.len()));
-        self.family(
-            "workers",
-            "Workers that are up or hold data.",
-            by_state(up().count(), cluster.workers.len()),
-        );
-        self.single(
-            "threads",
-            "Threads of the workers that are up.",
-            sum(|worker| worker.threads.into()),
-        );
-        self.single(
-            "threads_mapping",
-            "Threads that have a split.",
-            sum(|worker| worker.mapping.into()),
-        );
-        self.single(
-            "stored_bytes",
-            "Blocks and parts on workers that are up.",
-            sum(|worker| worker.stored_bytes),
-        );
-        self.single("free_bytes", "Room on their disks.", sum(|worker| worker.free_bytes));
-        self.single("slots", "Transfers that may run at once.", cluster.slots.into());
-        self.single("slots_busy", "Slots in use.", cluster.busy_slots.into());
-        self.single(
-            "port_rate_bytes",
-            "What a slot carries in a second.",
-            cluster.port_rate as f64,
-        );
-        self.single(
-            "transfers_waiting",
-            "Pairs of nodes that wait for a slot.",
-            cluster.waiting_transfers as f64,
-        );
-        self.single(
-            "transfers_total",
-            "Transfers completed in this term.",
-            cluster.transfers as f64,
-        );
+        let workers = by_state(up().count(), cluster.workers.len());
+        self.family("workers", "Workers that are up or hold data.", workers);
+        self.singles([
+            ("term", "The leader's term, which rises with every election.", cluster.term),
+            ("threads", "Threads of the workers that are up.", sum(|it| it.threads.into())),
+            ("threads_mapping", "Threads that have a split.", sum(|it| it.mapping.into())),
+            ("stored_bytes", "Blocks and parts on workers that are up.", sum(|it| it.stored_bytes)),
+            ("free_bytes", "Room on their disks.", sum(|it| it.free_bytes)),
+            ("set_aside_blobs", "Blobs that the catalog lacks.", sum(|it| it.set_aside_blobs)),
+            ("slots", "Transfers that may run at once.", cluster.slots.into()),
+            ("slots_busy", "Slots in use.", cluster.busy_slots.into()),
+            ("port_rate_bytes", "What a slot carries in a second.", cluster.port_rate),
+            ("transfers_waiting", "Pairs that wait for a slot.", cluster.waiting_transfers),
+            ("transfers_total", "Transfers completed in this term.", cluster.transfers),
+        ]);
         let moved =
             cluster.bytes.iter().map(|(purpose, bytes)| (label("purpose", purpose), *bytes as f64));
         self.family("transferred_bytes_total", "Their bytes.", moved);
         let SlotTimes { transfer, idle } = &*cluster.slot_times;
         self.histogram("transfer_seconds", "From a transfer's grant to its last byte.", transfer);
         self.histogram("slot_idle_seconds", "How long a slot was free while bytes waited.", idle);
-        self.single(
-            "set_aside_blobs",
-            "Blobs that workers keep although the catalog does not know them.",
-            sum(|worker| worker.set_aside_blobs),
-        );
     }
 
     pub fn jobs(&mut self, jobs: &[JobStatus]) {
@@ -95,12 +60,12 @@ impl Exposition {
             "Jobs that are remembered.",
             [Queued, Running, Committed, Failed, Cancelled].map(count),
         );
-        let held_up = with(Running).filter(|job| job.message.is_some()).count();
-        self.single(
+        let held_up = with(Running).filter(|job| job.message.is_some()).count() as u64;
+        self.singles([(
             "jobs_held_up",
             "Running jobs that wait for a worker, input or room.",
-            held_up as f64,
-        );
+            held_up,
+        )]);
         let mut each = |name, help, figure: fn(&JobReport) -> Option<f64>| {
             let sample =
                 |job: &JobStatus| Some((label("id", job.job.to_string()), figure(&job.report)?));
@@ -120,20 +85,20 @@ impl Exposition {
     }
 
     pub fn datasets(&mut self, all: &[DatasetSummary]) {
-        let at_risk = all
-            .iter()
-            .filter(|dataset| dataset.copies < dataset.wanted_copies.into() && dataset.files > 0)
-            .count();
-        self.single("datasets", "Data sets, outputs included.", all.len() as f64);
-        self.single(
-            "datasets_at_risk",
-            "Those of which some part has fewer copies than it should.",
-            at_risk as f64,
-        );
+        let lacks_copies =
+            |it: &&DatasetSummary| it.copies < it.wanted_copies.into() && it.files > 0;
+        let at_risk = all.iter().filter(lacks_copies).count() as u64;
+        self.singles([
+            ("datasets", "Data sets, outputs included.", all.len() as u64),
+            ("datasets_at_risk", "Those of which some part has too few copies.", at_risk),
+        ]);
     }
 
-    fn single(&mut self, name: &str, help: &str, value: f64) {
-        self.family(name, help, [(String::new(), value)]);
+    /// Series without labels, each with its name, its help and its value.
+    fn singles<const N: usize>(&mut self, series: [(&str, &str, u64); N]) {
+        for (name, help, value) in series {
+            self.family(name, help, [(String::new(), value as f64)]);
+        }
     }
 
     fn histogram(&mut self, name: &str, help: &str, Histogram { counts, sum_us }: &Histogram) {
@@ -152,8 +117,7 @@ impl Exposition {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
         let _ = writeln!(self.0, "# HELP sluice_{name} {help}\n# TYPE sluice_{name} {kind}");
         for (labels, value) in samples {
-            // The sum of no numbers is a negative zero.
-            let _ = writeln!(self.0, "sluice_{name}{labels} {}", value + 0.0);
+            let _ = writeln!(self.0, "sluice_{name}{labels} {value}");
         }
     }
 }

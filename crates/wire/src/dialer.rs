@@ -153,14 +153,8 @@ struct Search {
 impl Search {
     fn new(security: Security, hello: Hello) -> Search {
         let caller = Arc::new(Caller { security, hello, connected: Mutex::default() });
-        Search {
-            caller,
-            calls: JoinSet::new(),
-            asked: HashSet::new(),
-            open: HashSet::new(),
-            problems: Vec::new(),
-            missing: HashMap::new(),
-        }
+        let (calls, asked, open, problems, missing) = Default::default();
+        Search { caller, calls, asked, open, problems, missing }
     }
 
     fn ask(&mut self, address: &str) {

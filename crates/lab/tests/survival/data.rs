@@ -21,13 +21,8 @@ fn await_two_copies(scenario: &Scenario) {
 fn a_machine_of_many_workers_is_lost_just_after_the_commit() {
     let scenario = Scenario::begin(4, 2);
     let duplicate = |number: u16| {
-        let mut worker = scenario.lab.command(FIRST, sluice_lab::program("sluice").unwrap());
-        worker.args([
-            "worker",
-            "--root=/",
-            "--threads=1",
-            "--cluster=10.1.0.1:7400,10.1.0.2:7400,10.1.0.3:7400",
-        ]);
+        let mut worker = scenario.extra_worker(FIRST);
+        worker.args(["--root=/", "--threads=1"]);
         worker.arg(format!("--listen={}:{}", FIRST.address(), 7410 + number));
         worker.arg("--dir").arg(scenario.lab.disk(FIRST).join(format!("duplicate-{number}")));
         worker.arg("--credential").arg(scenario.lab.cluster_dir().join("worker.pem"));
@@ -110,12 +105,7 @@ fn input_without_a_living_copy_is_named_and_waited_for_but_not_for_ever() {
     waits(1);
     scenario.inflict([Fault::Restart(FIRST)]);
     scenario.ok("wait 1 -o out");
-    let parts = scenario
-        .path("out")
-        .read_dir()
-        .unwrap()
-        .map(|part| fs::read(part.unwrap().path()).unwrap());
-    assert_eq!(parts.collect::<Vec<_>>().concat(), b"word\t2\n");
+    assert_eq!(scenario.parts("out"), b"word\t2\n");
     scenario.ok("data rm job-1");
 
     waits(2);

@@ -18,13 +18,8 @@ fn scenario_with_eve(worker_flags: Vec<String>) -> Scenario {
 #[test]
 fn a_clients_credential_does_not_make_a_worker() {
     let scenario = scenario_with_eve(Vec::new());
-    let mut worker = scenario.lab.command(Node::Client(0), sluice_lab::program("sluice").unwrap());
-    worker.args([
-        "worker",
-        "--name=spy",
-        "--cluster=10.1.0.1:7400,10.1.0.2:7400,10.1.0.3:7400",
-        "--dir=spy",
-    ]);
+    let mut worker = scenario.extra_worker(Node::Client(0));
+    worker.args(["--name=spy", "--dir=spy"]);
     worker.args(EVE.split(' ')).current_dir(scenario.path(".")).stdout(Stdio::null());
     let mut worker =
         worker.stderr(fs::File::create(scenario.path("spy.log")).unwrap()).spawn().unwrap();

@@ -60,6 +60,13 @@ impl Scenario {
         Records::generate(&self.path("records"), files, bytes / files as u64, 1).unwrap()
     }
 
+    /// The start of a command that runs one more worker on a node.
+    pub fn extra_worker(&self, node: Node) -> std::process::Command {
+        let mut worker = self.lab.command(node, &self.program);
+        worker.args(["worker", "--cluster", &self.lab.shape().scheduler_addresses().join(",")]);
+        worker
+    }
+
     pub fn inflict(&self, faults: impl IntoIterator<Item = Fault>) {
         faults.into_iter().for_each(|fault| drop(self.lab.fault(fault).unwrap()));
     }

@@ -128,12 +128,7 @@ fn a_mapper_that_left_with_half_of_its_segments_sent_is_counted_once() {
         scenario.inflict([come_back(mapper)]);
 
         scenario.ok("wait 1 -o out");
-        let parts = scenario
-            .path("out")
-            .read_dir()
-            .unwrap()
-            .map(|part| fs::read_to_string(part.unwrap().path()));
-        let output: String = parts.map(Result::unwrap).collect();
+        let output = String::from_utf8(scenario.parts("out")).unwrap();
         let mut found: Vec<_> =
             output.lines().map(|line| line.split_once('\t').unwrap().1).collect();
         found.sort_unstable();

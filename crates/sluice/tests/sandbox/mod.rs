@@ -143,14 +143,6 @@ impl Sandbox {
         MultiGzDecoder::new(file).read_to_end(&mut text).unwrap();
         text
     }
-
-    /// A folder's parts, joined.
-    pub fn parts(&self, folder: &str) -> Vec<u8> {
-        self.names(folder)
-            .iter()
-            .flat_map(|name| fs::read(self.path(folder).join(name)).unwrap())
-            .collect()
-    }
 }
 
 impl Drop for Sandbox {
