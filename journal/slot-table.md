@@ -27,3 +27,15 @@ tries the pair is taken to be cut off, and the job moves the partition or picks 
 
 These were argued, not raced against alternatives. What was measured is in [leases at the ends](leases-at-the-ends.md) and
 [which transfer next](reducers-and-installments.md).
+
+**A job's last copies keep their ports.** In 2 of 4,000 simulated runs, an analyst with half of the switch finished after
+another who had three times the work. The trace showed why: her last copy of output needed two ports at one moment, and the
+other's copies took them in turn for two seconds. Later copies already left alone the ports of an earlier job's last segments.
+Now they also leave those of its last copies. The table gives her smallest lead in 8,000 runs, whose last job ended after a mean of
+11.37 to 11.38 s in every case.
+
+| ports are kept when so many copies wait | never (4,000 runs) | 1 | 2 | 3 | any number |
+|---|---|---|---|---|---|
+| smallest lead, s | −0.40 | 0.24 | 0.24 | 0.72 | 0.75 |
+
+We chose three. With no limit, many copies that wait for one slow port would keep all of their senders from other jobs.

@@ -230,6 +230,9 @@ pub const SPARE_SLOT_IN: u32 = 8;
 pub const CHAIN_TURN_MS: u64 = 500;
 /// For how many seconds of the whole switch a user can make up turns that were missed.
 pub const MAX_CREDIT_S: u64 = 2;
+/// A job that has only so many copies of output left to make keeps their ports from later jobs'
+/// copies. With more, one of them usually finds both of its ports free.
+pub const LAST_COPIES: usize = 3;
 /// A flow is starved if its batches have waited this long and none has been taken.
 pub const STARVED_AFTER: Duration = Duration::from_secs(2);
 /// How long its ports stay reserved once it is served again.

@@ -3,8 +3,8 @@
 //! Users take turns by bytes. Within a user's share the higher priority goes first, and then the
 //! flow that has had least. Within a job, a copy of output takes only a slot that nothing else waits
 //! for, and a port that others wait for only while much is waiting: a copy is long, and every reducer
-//! that lacks one short segment would stand still until it ended. Nor does it take the ports of an earlier flow that is nearly done,
-//! whose two ends might otherwise never be free at once.
+//! that lacks one short segment would stand still until it ended. Nor does it take the ports of an
+//! earlier flow's last few segments or copies, whose two ends might otherwise never be free at once.
 //!
 //! A transfer needs two ports at the same moment, so clients that take each port as soon as it is
 //! free could starve another user for ever. A flow that has long been passed over therefore
@@ -56,6 +56,14 @@ struct FlowQueue {
 impl FlowQueue {
     fn is_waiting(&self) -> bool {
         self.urgent.pairs() + self.copies.pairs() > 0
+    }
+
+    /// What waits, if it is so little that the flow is nearly done.
+    fn last_batches(&self, little_bytes: u64) -> Option<&OutputQueues> {
+        match self.urgent.pairs() {
+            0 => Some(&self.copies).filter(|it| it.pairs() <= LAST_COPIES),
+            _ => Some(&self.urgent).filter(|it| it.waiting_bytes <= little_bytes),
+        }
     }
 
     /// The next batch of a client's flow, among the ports that `before` have not reserved.
@@ -159,10 +167,7 @@ impl FairQueue {
             if let Flow::Request(..) | Flow::Loans(_) = queue.flow {
                 return Some((at, queue.take_unreserved(before, full_out, full_in)?));
             }
-            let nearly_done = before
-                .iter()
-                .map(|it| &it.urgent)
-                .filter(|it| it.waiting_bytes <= self.little_bytes);
+            let nearly_done = before.iter().filter_map(|it| it.last_batches(self.little_bytes));
             let urgent = queue.urgent.take(full_out, full_in);
             let copy = || {
                 let is_under_way = || is_under_way(queue.flow);

@@ -174,6 +174,18 @@ fn copies_of_output_leave_a_slot_for_an_idle_reducer_that_waits() {
 }
 
 #[test]
+fn a_jobs_last_copy_is_not_starved_by_copies_that_take_its_two_ports_in_turn() {
+    let mut scenario = Scenario::with_slots(9);
+    for _ in 0..5 {
+        scenario.want_for(Purpose::OutputCopy, 1, 0, 8);
+        scenario.want_for(Purpose::OutputCopy, 1, 7, 1);
+    }
+    scenario.want_for(Purpose::OutputCopy, 2, 0, 1);
+    (0..2).for_each(|nth| scenario.receiver_says(nth, TransferEvent::Drained));
+    assert_eq!(scenario.granted[2].1.flow, Flow::Job(JobId(2)));
+}
+
+#[test]
 fn a_sender_cannot_free_a_slot() {
     let mut scenario = Scenario::with_slots(1);
     (0..2).for_each(|pair| scenario.want(1, pair, 10 + pair));
