@@ -27,8 +27,12 @@ pub fn progress(status: &JobStatus) -> String {
     if status.state == JobState::Queued || status.message.is_some() {
         return headline(status);
     }
+    // The leader is not told what a first split is waiting for.
     if report.mapped_bytes == 0 && !names.preparation.is_empty() {
-        return format!("preparing {} on the workers, and starting to map", names.preparation);
+        return format!(
+            "starting to map; a worker may first have to prepare {}",
+            names.preparation
+        );
     }
     let time_left =
         report.remaining_s.map(|remaining_s| format!("{} to go, ", roughly(remaining_s)));
@@ -392,7 +396,8 @@ mod tests {
     }
 
     #[test]
-    fn before_anything_is_mapped_the_line_says_what_is_being_prepared() {
-        assert!(progress(&running(JobReport::default())).starts_with("preparing the reference"));
+    fn before_anything_is_mapped_the_line_claims_no_more_than_is_known() {
+        let line = progress(&running(JobReport::default()));
+        assert_eq!(line, "starting to map; a worker may first have to prepare the reference");
     }
 }
