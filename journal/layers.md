@@ -44,7 +44,7 @@ a pilot split and the sync timer.
   sessions. The lab's benchmarks now measure both on the real engine.
 - **Repeated set-up:** three ways to run `variants` in the benchmarks of one machine, and the tests'
   copies of a worker's inventory.
-- **In a last pass:** the simulator's eleven kinds of run, which were eleven functions, two of the tests'
+- **In a later pass:** the simulator's eleven kinds of run, which were eleven functions, two of the tests'
   three allocators, the executor's copy of `MapResult`, and three of the four installers of Python packages.
 
 ## What stayed
@@ -80,8 +80,13 @@ The simulator keeps a hash of every command and its time. It was the same before
 layering for 1,500 seeds of each of the eight kinds of run. The single delivery was a commit of its
 own, because it changes the commands of jobs with attachments.
 
-**A wrong guess.** We expected to save about 2,200 lines. By git's count, with tests and documents, **we
-added 76.** The features of the same period added over 13,000.
+**A wrong guess.** We expected to save about 2,200 lines. By git's count, with tests and documents but
+without `golden/`, **we removed 45.** The features of the same period added over 13,000.
+
+There was less to find than we had thought. We had the compiler list every use of each public function,
+field and variant in the workspace, and two functions had none. Most of what a search for repeated code
+finds is the signatures of traits' methods. Two more rewrites, of the lab's parser of faults and of the
+commands that edit data sets, would have saved a few dozen lines and read no better, so we dropped them.
 
 | change | added | removed | net |
 |---|---|---|---|
@@ -91,4 +96,7 @@ added 76.** The features of the same period added over 13,000.
 | one table of benchmarks (its files' share of `1089ffc`) | 150 | 54 | +96 |
 | one delivery of files; one type for a stage, a wave and an attempt | 1,852 | 1,899 | −47 |
 | one driver for the tests; one harness for benchmarks, less two programs | 675 | 1,062 | −387 |
-| the last pass | 568 | 969 | −401 |
+| the pass that we took for the last | 568 | 969 | −401 |
+| the rival strategies leave the scheduler | 446 | 298 | +148 |
+| the client's three ways to abort and its forwarding methods; the lab's unused flags | 167 | 342 | −175 |
+| a table of metrics; set-up that only passed its arguments on | 83 | 177 | −94 |
