@@ -8,6 +8,7 @@
 use crate::{Failure, Host, Result};
 use rustix::fs::{Mode, OFlags, openat, readlinkat};
 use rustix::io::Errno;
+use sluice_protocol::NOT_SHARED;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
@@ -35,8 +36,7 @@ impl Host {
         let found = self.resolve(path, &mut real);
         if !self.is_shared(&real) {
             return Err(Failure::Fatal(format!(
-                "{shown} is outside the folders that are shared with you; an operator can add one \
-                 with `sluice share FOLDER USER`"
+                "{shown} {NOT_SHARED}; an operator can add one with `sluice share FOLDER USER`"
             )));
         }
         let unreadable = |error: io::Error| {

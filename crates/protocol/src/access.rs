@@ -81,7 +81,13 @@ pub enum Action {
     Administer,
     /// Adds, replaces or removes files of a data set.
     Edit,
+    /// Names files on shared storage as a job's input. Only the workers can tell whether those may be
+    /// read, so a [`Read`](Action::Read) follows when the job is committed or refused.
+    Submit,
 }
+
+/// How a worker says that a path is not shared with a job's user. The audit log records such a failure.
+pub const NOT_SHARED: &str = "is outside the folders that are shared with you";
 
 /// One entry of the audit log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

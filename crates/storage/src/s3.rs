@@ -6,7 +6,7 @@ use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path as Key;
 use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use sluice_mapreduce::{Failure, Host, Result};
-use sluice_protocol::{ContentHash, Secret, StorageAccess};
+use sluice_protocol::{ContentHash, NOT_SHARED, Secret, StorageAccess};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
@@ -94,7 +94,7 @@ impl Object {
         if host.is_some_and(|host| !host.is_shared(Path::new(url))) {
             let right = if access == StorageAccess::Write { "write:" } else { "" };
             return Err(Failure::Fatal(format!(
-                "{url} is not shared with you; an operator can run \
+                "{url} {NOT_SHARED}; an operator can run \
                  `sluice share {right}s3://BUCKET/PREFIX USER`"
             )));
         }

@@ -3,7 +3,7 @@
 
 use super::quota::cost_of_audit;
 use super::{Cluster, Command, RequestId};
-use crate::meta::access::{Facts, authorize, listing_entry, output_entry};
+use crate::meta::access::{Facts, authorize, input_entry, listing_entry, output_entry};
 use crate::meta::limits::shorten;
 use crate::meta::{Change, Ending, Entry, Origin, dataset_names, output_name};
 use sluice_protocol::{Action, AuditEntry, Refusal, Request, Resource, Setting};
@@ -39,6 +39,10 @@ impl Cluster {
     }
 
     pub fn propose(&mut self, mut change: Change, request_id: Option<RequestId>) {
+        if let Change::End { job, ending, .. } = &change {
+            let entry = self.with_facts(|facts| input_entry(facts, *job, ending));
+            self.unaudited.extend(entry);
+        }
         self.propose_audit(None);
         if let Change::End { ending: Ending::Failed(reason), .. } = &mut change {
             shorten(reason);

@@ -13,7 +13,7 @@
 //! judge paths, but sends the user's [folders](Caller::folders) with each job and adoption, and the
 //! worker opens nothing outside them.
 
-use crate::meta::{Change, MetaState};
+use crate::meta::{Change, Ending, MetaState};
 use crate::meta::{dataset_names, output_name};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
@@ -252,11 +252,6 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         object: Object::Resource(resource),
         detail: detail.into(),
     };
-    let of_files = |path: &str, detail| Use {
-        action: Action::Read,
-        object: Object::Files(path.into()),
-        detail,
-    };
     let administer = |detail| Use { action: Action::Administer, object: Object::Cluster, detail };
     let of_edit = |name: &str, addition: String, remove: &[String]| {
         let removal =
@@ -271,8 +266,7 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
     Ok(match request {
         Request::Submit(spec) => {
             let by = format!("by a {:.50} job", spec.program.kind);
-            let files = shared_files_of(spec);
-            let files = files.map(|(path, count)| of_files(path, format!("{count} files, {by}")));
+            let files = use_of_files(spec, Action::Submit);
             // A repeat may name a data set that has been removed. Any other job is refused for it.
             let datasets = datasets_of(spec).filter(|it| facts.meta.owner(it).is_some());
             let datasets = BTreeSet::from_iter(datasets).into_iter();
@@ -349,8 +343,8 @@ fn datasets_of(spec: &JobSpec) -> impl Iterator<Item = Resource> {
     dataset_names(&spec.inputs).map(|name| Resource::in_catalog(name))
 }
 
-/// The longest path that a job's files on shared storage have in common, and their number.
-fn shared_files_of(spec: &JobSpec) -> Option<(&str, usize)> {
+/// A job's files on shared storage, named by the longest path that they have in common.
+fn use_of_files(spec: &JobSpec, action: Action) -> Option<Use> {
     let mut paths = spec.inputs.iter().filter_map(|input| match input {
         Input::File(DataFile { location: Location::Shared(file), .. }) => Some(&file.path),
         _ => None,
@@ -362,7 +356,8 @@ fn shared_files_of(spec: &JobSpec) -> Option<(&str, usize)> {
         }
         count += 1;
     }
-    Some((common.to_str()?, count))
+    let detail = format!("{count} files, by a {:.50} job", spec.program.kind);
+    Some(Use { action, object: Object::Files(common.to_str()?.into()), detail })
 }
 
 /// Decides whether a request is allowed, and confines a job to its user's rights. It adds to
@@ -471,6 +466,24 @@ pub(crate) fn listing_entry(
 ) -> AuditEntry {
     let (object, detail) = (Object::Files(folder.into()), "adoption".into());
     entry(facts, caller, &Use { action: Action::Read, object, detail }, allowed)
+}
+
+/// The entry for what the workers made of a job's paths, if its ending tells.
+pub(crate) fn input_entry(facts: &Facts, job: JobId, ending: &Ending) -> Option<AuditEntry> {
+    let spec = &facts.meta.jobs.get(&job)?.spec;
+    let caller = Caller { user: spec.user.clone(), is_operator: spec.program.folders.is_none() };
+    match ending {
+        Ending::Committed(_) => {
+            Some(entry(facts, &caller, &use_of_files(spec, Action::Read)?, true))
+        }
+        Ending::Failed(reason) => {
+            // Such a reason begins with the path.
+            let (path, _) = reason.split_once(NOT_SHARED)?;
+            let (object, detail) = (Object::Files(path.trim().into()), format!("by job {job}"));
+            Some(entry(facts, &caller, &Use { action: Action::Read, object, detail }, false))
+        }
+        Ending::Cancelled => None,
+    }
 }
 
 /// The entry for something that happens to a job's output without a request.

@@ -37,6 +37,12 @@ fn no_path_link_or_option_leads_to_a_folder_that_is_not_shared() {
         sandbox.fails(&format!("{EVE} run wordcount {folder}/text"), NOT_SHARED);
     }
     sandbox.fails(&format!("{EVE} run wordcount eve/../ada/text"), NOT_SHARED);
+    let audit = sandbox.ok(&format!("{EVE} audit"));
+    let reads = audit["entries"].as_array().unwrap().iter().filter(|it| it["action"] == "read");
+    let reads = reads.filter(|it| it["detail"] != "adoption");
+    let reads = Vec::from_iter(reads.map(|it| (it["object"].clone(), it["allowed"] == true)));
+    let files = ["eve/text", "ada/text", "eve/link/text", "eve/../ada/text"];
+    assert_eq!(reads, files.map(|it| (path(it).into(), it == files[0])), "{audit}");
     for folder in ["ada", "eve/link", "eve", "does-not-exist"] {
         sandbox.fails(&format!("{EVE} data adopt loot {}", path(folder)), NOT_SHARED);
     }
