@@ -12,14 +12,14 @@
 //! ```
 //!
 //! A job that has stages must still have [`Job::reduce`], which makes the same part in one round.
-//! The planner chooses between the two.
+//! The planner chooses between the two, and may change its mind for any wave of partitions.
 
-use crate::merge::{Source, merge_with};
+use crate::merge::{Source, merge, merge_with};
 use crate::run::RunWriter;
 use crate::tasks::{ReduceInput, catching_panics, half_of, write_part};
 use crate::{
     Extent, Failure, Job, PartitionBounds, PartitionContext, RecordTotals, Records, Result, Run,
-    StagedCost, Workspace,
+    Staging, Workspace,
 };
 use serde::{Deserialize, Serialize};
 use sluice_protocol::MapOutputId;
@@ -32,8 +32,8 @@ use std::io::Write;
 /// partition, and is empty in stage 0. [`PartitionContext::labels`] is empty except in
 /// [`Staged::finish`].
 pub trait Staged: Sync {
-    /// The number of stages, and about how much they send.
-    fn cost(&self) -> StagedCost;
+    /// The number of stages, and whether the job's mapper is deterministic.
+    fn staging(&self) -> Staging;
 
     /// Runs on each worker that holds map outputs of the partition. `records` are that worker's
     /// own, merged with the job's combiner, and are the same in every stage. What is appended to
@@ -130,6 +130,27 @@ pub fn stage_map(
     })
 }
 
+/// Stands in for [`stage_map`] in a wave that has left the stages. It only merges and combines the
+/// records, for [`reduce`](crate::reduce) to read.
+pub fn stage_forward(
+    job: &dyn Job,
+    bounds: &PartitionBounds,
+    inputs: &[StageInput],
+    workspace: &Workspace,
+) -> Result<(Run, RecordTotals)> {
+    catching_panics(|| {
+        let workspace = &half_of(workspace);
+        let mut writer = RunWriter::new(bounds, &workspace.folder)?;
+        let mut totals = RecordTotals::default();
+        for input in inputs {
+            let mut merged = merge(job, input.segments.iter().map(Source::Fetched), workspace)?;
+            writer.append(input.partition, &mut merged)?;
+            totals += merged.finish()?;
+        }
+        Ok((writer.finish()?, totals))
+    })
+}
+
 /// Reduces a stage that is not the last. Returns the broadcast, as a run with one segment of this
 /// partition or none, and the totals of the input's `segments`.
 pub fn stage_reduce(
@@ -171,7 +192,7 @@ pub fn stage_finish(
 
 /// The job's stages, of which there must be at least `needed`.
 fn stages_of(job: &dyn Job, needed: u32) -> Result<&dyn Staged> {
-    job.staged().filter(|staged| staged.cost().stages >= needed).ok_or_else(|| {
+    job.staged().filter(|staged| staged.staging().stages >= needed).ok_or_else(|| {
         Failure::Fatal(format!(
             "the job has fewer than {needed} stages on this worker; check that all workers run \
              the same version of it"
