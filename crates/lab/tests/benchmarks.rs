@@ -119,6 +119,13 @@ fn each_plan_gives_the_right_answer_on_a_noisy_machine_and_the_worst_regret_is_r
 }
 
 #[test]
+fn a_new_leader_predicts_a_job_before_its_workers_are_up() {
+    let figures =
+        bench("forecast", "--pair congested --workers 4 --size 4MB --samples 6 --map-time 1s");
+    assert!(number(&figures, "predicted_s") > 0.0, "{figures}");
+}
+
+#[test]
 fn only_the_rivals_that_ignore_slots_exceed_them() {
     for (policy, exceeds) in [("rounds", false), ("pull", true), ("flood", true)] {
         let figures = bench("exchange", &format!("{SMALL_EXCHANGE} --policy {policy}"));

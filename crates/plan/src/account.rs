@@ -22,6 +22,8 @@ const FULL: f64 = 0.8;
 const BEHIND: f64 = 0.7;
 /// It was far behind if it then needed this part of the job's time to catch up.
 const FAR_BEHIND: f64 = 0.1;
+/// The configured rate of a port counts for as much as this long a measurement.
+const PRIOR_S: f64 = 0.5;
 
 /// A cause, with the numbers of whatever it concerns.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -122,6 +124,8 @@ pub struct Ledger {
     stretch: Stretch,
     /// For how long after the maps the slots were full of what the maps had made.
     catching_up_s: f64,
+    /// The time for which the job has held slots, as if it had held all of them.
+    switch_s: f64,
     /// The last observation, and its time.
     step: Step,
     slots: Slots,
@@ -171,9 +175,17 @@ impl Ledger {
         waves.max_by(|a, b| a.1.seconds.total_cmp(&b.1.seconds))
     }
 
+    /// What a slot has carried while the job held it, as a part of the rate of a port, if the job's
+    /// bytes need the switch for `crossing_s` at that rate. A short job tells little, so its
+    /// figure is near 1.
+    pub fn slot_efficiency(&self, crossing_s: f64) -> f64 {
+        (crossing_s + PRIOR_S) / (self.switch_s + PRIOR_S)
+    }
+
     fn charge_until(&mut self, now_s: f64) {
         let seconds = (now_s - self.since_s).max(0.0);
         self.since_s += seconds;
+        self.switch_s += seconds * self.slots.busy * self.slots.own;
         let (step, is_full) = (self.step, self.slots.busy >= FULL);
         if is_full && (Step::Flush..=Step::Shuffle).contains(&step) {
             self.catching_up_s += seconds;

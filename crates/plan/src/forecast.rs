@@ -248,7 +248,13 @@ impl Outset {
             let shuffle_bytes = load.map_output_bytes;
             let shuffle =
                 Load { input_bytes: self.read_bytes().max(1.0), shuffle_bytes, output_bytes: 0.0 };
-            let shuffled_s = lower_bound(&self.mappers, shuffle, switch).max(mapped_s);
+            // The maps may be quicker than their mappers' speeds suggest.
+            let haste =
+                (map_time(&self.mappers, shuffle.input_bytes) / mapped_s.max(1e-9)).max(1.0);
+            let hasten =
+                |it: &Mapper| Mapper { start_s: it.start_s / haste, speed: it.speed * haste };
+            let mappers = Vec::from_iter(self.mappers.iter().map(hasten));
+            let shuffled_s = lower_bound(&mappers, shuffle, switch).max(mapped_s);
             let layout = choose_layout(shuffle_bytes, load.workers, 0, switch);
             let end_s =
                 load.one_stage_end_s(switch, self.reducers.unwrap_or(layout.reducers), shuffled_s);

@@ -110,6 +110,14 @@ pub enum Cause {
     Finishing,
 }
 
+impl Cause {
+    /// Whether the same job, run again on a healthy cluster of its own, would be spared it.
+    pub fn is_incidental(self) -> bool {
+        use Cause::*;
+        matches!(self, Queue | LeaderChange | OtherJobs | SickWorker | LostWork | Stall)
+    }
+}
+
 /// What no schedule could avoid, by the speeds and starts that the engine measured.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Bounds {

@@ -61,6 +61,12 @@ impl Client<'_> {
         Ok(list.jobs.iter().map(|status| status.job).filter(|&job| Some(job) > earlier).min())
     }
 
+    /// The seconds that `sluice plan` predicts for a job.
+    pub fn plan(self, job: &[String]) -> Result<f64> {
+        let forecast: serde_json::Value = self.ask(self.lab.sluice()?.arg("plan").args(job))?;
+        forecast["predicted_s"].as_f64().context("the plan has no time")
+    }
+
     pub fn status(self, job: JobId) -> Result<JobStatus> {
         self.ask(self.lab.sluice()?.args(["status", &job.to_string()]))
     }

@@ -10,6 +10,7 @@ mod client;
 mod cram;
 mod disturbed;
 mod exchange;
+mod forecast;
 mod human;
 mod kernel;
 mod night;
@@ -48,6 +49,11 @@ impl Figures {
             self.0.insert(name.clone(), rounded.unwrap_or_else(|| value.clone()));
         }
         self
+    }
+
+    /// An object with some of them.
+    fn only(&self, names: &[&str]) -> Value {
+        names.iter().map(|name| (*name, self.0.get(*name).cloned())).collect()
     }
 
     /// Fails if they show a broken promise, or lack a figure that could show one.
@@ -107,6 +113,7 @@ impl Options {
             Name::Exchange | Name::Failover => exchange::run(&self, scratch),
             Name::Skew => skew::run(&self, scratch),
             Name::Plans => plans::run(&self, scratch),
+            Name::Forecast => forecast::run(&self, scratch),
             Name::Spark => spark::run(&self, scratch),
             Name::SparkPlugin => spark_plugin::run(&self, scratch),
             Name::Slots => slots::run(&self),

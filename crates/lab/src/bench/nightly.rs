@@ -9,7 +9,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use serde_json::json;
 use sluice_cohort::{Cohort, Truth};
 use sluice_sim::{Benchmark, fleet::Fleet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// The data and the machines, which can be tried any number of times.
 pub struct Nightly<'a> {
@@ -48,19 +48,7 @@ impl<'a> Nightly<'a> {
         cohort: Cohort,
         is_sorted: bool,
     ) -> Result<Nightly<'a>> {
-        let benchmark = options.benchmark()?;
-        let mut shape = options.shape(benchmark.workers, benchmark.port_rate)?;
-        let (workers, map_time, seed) = (shape.workers.len(), benchmark.map_time, options.seed);
-        shape.stagger = options.stagger.unwrap_or(benchmark.stagger());
-        let bytes = sizes(&cohort.files)?.iter().sum();
-        let fleet =
-            Fleet::new(workers, shape.stagger, bytes, map_time, &mut StdRng::seed_from_u64(!seed));
-        for (worker, speed) in shape.workers.iter_mut().zip(fleet.speeds) {
-            worker.read_rate = Some(speed as u64);
-        }
-        let are_up = options.stagger.is_none() && benchmark.starts_within == 0.0;
-        let order = if are_up { vec![] } else { fleet.order };
-        let order = order.into_iter().map(Node::Worker).collect();
+        let (shape, order) = mixed_workers(options, &cohort.files)?;
         Ok(Nightly { options, scratch, cohort, is_sorted, job_flags: Vec::new(), shape, order })
     }
 
@@ -117,6 +105,24 @@ impl<'a> Nightly<'a> {
         let (outcome, ()) = self.time(&trial, |_| Ok(()))?;
         self.judge(&trial, &outcome)
     }
+}
+
+/// A lab whose workers can just map these files in the map time, and those of them that start during
+/// the job.
+pub fn mixed_workers(options: &Options, files: &[PathBuf]) -> Result<(Shape, Vec<Node>)> {
+    let benchmark = options.benchmark()?;
+    let mut shape = options.shape(benchmark.workers, benchmark.port_rate)?;
+    let (workers, map_time, seed) = (shape.workers.len(), benchmark.map_time, options.seed);
+    shape.stagger = options.stagger.unwrap_or(benchmark.stagger());
+    let bytes = sizes(files)?.iter().sum();
+    let fleet =
+        Fleet::new(workers, shape.stagger, bytes, map_time, &mut StdRng::seed_from_u64(!seed));
+    for (worker, speed) in shape.workers.iter_mut().zip(fleet.speeds) {
+        worker.read_rate = Some(speed as u64);
+    }
+    let are_up = options.stagger.is_none() && benchmark.starts_within == 0.0;
+    let order = if are_up { vec![] } else { fleet.order };
+    Ok((shape, order.into_iter().map(Node::Worker).collect()))
 }
 
 /// Whether `output` holds these counts, and an index.

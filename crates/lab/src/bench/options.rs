@@ -1,5 +1,6 @@
 //! What a benchmark can be asked. Each has its own shape, of which a flag replaces one number.
 
+use super::forecast::Pair;
 use super::plans::Case;
 use crate::Shape;
 use crate::cli::cohort::Variation;
@@ -55,6 +56,8 @@ pub enum Name {
     /// `variants` on many shapes of data and network, each in one stage, in two, and as the planner
     /// chooses.
     Plans,
+    /// What `sluice plan` predicts for a job after another of its kind, against its time.
+    Forecast,
     /// `variants` on this machine alone, against `bgzip -t` and `samtools mpileup`.
     Kernel,
     /// `variants` on CRAM 3.0 and 3.1 of three kinds of reads, on one core, against `samtools
@@ -212,6 +215,9 @@ pub struct Options {
     /// Which shapes `plans` runs [default: all].
     #[arg(long = "shape", help_heading = "Shape", value_name = "NAME,...", value_delimiter = ',')]
     pub(super) cases: Vec<Case>,
+    /// Which pairs of jobs `forecast` runs [default: all].
+    #[arg(long = "pair", help_heading = "Shape", value_name = "NAME,...", value_delimiter = ',')]
+    pub(super) pairs: Vec<Pair>,
     /// Have the workers of `plans` stall and slow down at random, as on a busy host.
     #[arg(long, help_heading = "Shape")]
     pub(super) noisy: bool,

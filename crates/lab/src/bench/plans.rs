@@ -185,10 +185,8 @@ impl Runs {
     }
 
     fn summary(&self) -> Result<Value> {
-        let brief = |run: &Figures| {
-            let names = ["wall_s", "bound_s", "map_bound_s", "cpu_s", "stages", "waves", "bytes"];
-            Value::from_iter(names.map(|name| (name, run.0[name].clone())))
-        };
+        let names = ["wall_s", "bound_s", "map_bound_s", "cpu_s", "stages", "waves", "bytes"];
+        let brief = |run: &Figures| run.only(&names);
         let summary = Figures::default().with(json!({
             "shape": self.case, "regret": self.regret()?, "one_stage": brief(&self.one_stage),
             "two_stages": brief(&self.two_stages), "chosen": brief(&self.chosen),

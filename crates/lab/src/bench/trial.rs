@@ -36,6 +36,8 @@ pub struct Trial<'a> {
     pub times_delivery: bool,
     /// Whether all input yields about the same map output for each byte.
     pub yields_alike: bool,
+    /// The last job before the one that [`Trial::time`] runs.
+    pub earlier_job: Option<JobId>,
     /// Names the trial's folder of logs.
     name: &'a str,
     calibration: Calibration,
@@ -144,6 +146,7 @@ impl<'a> Trial<'a> {
             options,
             times_delivery: !options.skip_delivery,
             yields_alike: true,
+            earlier_job: None,
             name,
             calibration,
             adopt_s: 0.0,
@@ -198,7 +201,7 @@ impl<'a> Trial<'a> {
     ) -> Result<(Outcome, T)> {
         let job = [job, self.scheduling_flags(), vec![format!("data:{INPUT}")]].concat();
         let (output, unread) = (self.output(), self.files.clone());
-        let night = Night { earlier: None, dropped: &[], job, output, unread };
+        let night = Night { earlier: self.earlier_job, dropped: &[], job, output, unread };
         let (outcome, beside) = self.time_night(night, starting, beside)?;
         outcome.job.require_nothing_reused()?;
         self.save_records(&outcome, "")?;
