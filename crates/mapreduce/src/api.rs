@@ -5,7 +5,7 @@
 //! parts of any job, read in order, are sorted.
 
 use crate::{
-    Cache, ContentHash, Failure, Legend, OnDemand, OutputFormat, PartitionBounds, PlainParts,
+    Base, Cache, ContentHash, Failure, Legend, OnDemand, OutputFormat, PartitionBounds, PlainParts,
     RecordBoundaries, Selectivity, Staged, Workspace,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -270,6 +270,8 @@ pub struct PartitionContext<'a> {
     pub bounds: &'a PartitionBounds,
     /// Every label that any mapper gave.
     pub labels: &'a BTreeSet<String>,
+    /// What an earlier job has made of it, in the stages of a job that has a [`Staged::series`].
+    pub base: Base<'a>,
     /// What the job's own code may use.
     pub workspace: &'a Workspace,
 }
@@ -277,7 +279,8 @@ pub struct PartitionContext<'a> {
 impl<'a> PartitionContext<'a> {
     /// The one partition of keys that are not divided.
     pub fn sole(labels: &'a BTreeSet<String>, workspace: &'a Workspace) -> Self {
-        PartitionContext { index: 0, bounds: &crate::run::UNPARTITIONED, labels, workspace }
+        let bounds = &crate::run::UNPARTITIONED;
+        PartitionContext { index: 0, bounds, labels, base: Base::NONE, workspace }
     }
 }
 

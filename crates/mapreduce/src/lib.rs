@@ -47,7 +47,7 @@ pub use sluice_protocol::{
     Accumulators, ContentHash, Failure, Legend, Names, OnDemand, PartitionBounds, Program,
     RecordBoundaries, RecordTotals, Selection, Selectivity, Sequence, SkewSample, StagedCost,
 };
-pub use stages::{Append, StageInput, Staged, stage_finish, stage_map, stage_reduce};
+pub use stages::{Append, Base, StageInput, Staged, stage_finish, stage_map, stage_reduce};
 pub use tasks::{
     FlushInput, MapResult, catching_panics, flush, map, merge_ahead, merge_partitions, reduce,
     repartition,

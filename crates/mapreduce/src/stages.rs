@@ -13,13 +13,15 @@
 //!
 //! A job that has stages must still have [`Job::reduce`], which makes the same part in one round.
 //! The planner chooses between the two.
+//!
+//! A job with a [`Staged::series`] may be given an earlier job's output as its [`Base`].
 
 use crate::merge::{Source, merge_with};
 use crate::run::RunWriter;
 use crate::tasks::{ReduceInput, catching_panics, half_of, write_part};
 use crate::{
-    Extent, Failure, Job, PartitionBounds, PartitionContext, RecordTotals, Records, Result, Run,
-    StagedCost, Workspace,
+    ContentHash, Extent, Failure, Job, PartBytes, PartitionBounds, PartitionContext, RecordTotals,
+    Records, Result, Run, StagedCost, Workspace,
 };
 use serde::{Deserialize, Serialize};
 use sluice_protocol::MapOutputId;
@@ -34,6 +36,15 @@ use std::io::Write;
 pub trait Staged: Sync {
     /// The number of stages, and about how much they send.
     fn cost(&self) -> StagedCost;
+
+    /// For a job that can build on a [`Base`], a hash of every option that decides what a part says
+    /// of a label. Only the output of a job with the same hash is offered.
+    ///
+    /// Each record of such a job must belong to one label, and some split of the record's file must
+    /// [give](crate::Emit::label) that label.
+    fn series(&self) -> Option<ContentHash> {
+        None
+    }
 
     /// Runs on each worker that holds map outputs of the partition. `records` are that worker's
     /// own, merged with the job's combiner, and are the same in every stage. What is appended to
@@ -72,6 +83,32 @@ pub trait Staged: Sync {
     ) -> Result<()>;
 }
 
+/// The committed output of an earlier job of the same series, with the same partitions, over mostly
+/// the same files.
+///
+/// A label is *settled* if exactly the same files have it now as then, so its records are the same
+/// too. The job may take from the base what that says of settled labels, and must ignore what it says
+/// of others. The first stage's map must make nothing of a settled label's records, and is not run
+/// where there are no others. The part must be the same as without a base.
+#[derive(Clone, Copy)]
+pub struct Base<'a> {
+    /// The settled labels. [`Staged::map`] is given those that its records may have, and
+    /// [`Staged::reduce`] none.
+    pub settled: &'a BTreeSet<String>,
+    /// The base's part for this partition, in [`Staged::reduce`] and [`Staged::finish`].
+    pub part: Option<PartBytes<'a>>,
+}
+
+impl Base<'_> {
+    /// What a job without a base is given.
+    pub const NONE: Base<'static> = Base { settled: &BTreeSet::new(), part: None };
+
+    /// Whether the label with these bytes is settled.
+    pub fn is_settled(&self, label: &[u8]) -> bool {
+        !self.settled.is_empty() && str::from_utf8(label).is_ok_and(|it| self.settled.contains(it))
+    }
+}
+
 /// Where a stage puts its records. Nothing sorts them, so they must come in order.
 pub trait Append {
     /// Adds a record. Fails unless its key is greater than the one before.
@@ -107,6 +144,7 @@ pub fn stage_map(
     stage: u32,
     bounds: &PartitionBounds,
     inputs: &[StageInput],
+    settled: &BTreeSet<String>,
     workspace: &Workspace,
 ) -> Result<(Run, RecordTotals)> {
     catching_panics(|| {
@@ -116,9 +154,10 @@ pub fn stage_map(
         }
         let (workspace, labels) = (&half_of(workspace), &BTreeSet::new());
         let mut writer = RunWriter::new(bounds, &workspace.folder)?;
-        let mut totals = RecordTotals::default();
+        let (mut totals, base) = (RecordTotals::default(), Base { settled, part: None });
         for input in inputs {
-            let partition = PartitionContext { index: input.partition, bounds, labels, workspace };
+            let partition =
+                PartitionContext { index: input.partition, bounds, labels, base, workspace };
             totals +=
                 read(input, job.combines().then_some(job), workspace, |records, broadcast| {
                     append_to(&mut writer, input.partition, |out| {

@@ -219,6 +219,10 @@ pub struct JobSpec {
     pub reducers: Option<u32>,
     /// What it costs to run the job in several stages, if it can be.
     pub staged: Option<StagedCost>,
+    /// Jobs of one user, kind and revision that have the same value here may build on each other's
+    /// outputs.
+    #[serde(default, with = "since::OptionalField::<4>")]
+    pub series: Option<ContentHash>,
     /// One for a plan of one stage, and more for the job's own stages, if not the planner's choice.
     pub stages: Option<u32>,
     /// The number of waves in a plan of several stages, if not the planner's choice.
@@ -245,6 +249,7 @@ impl JobSpec {
             split_bytes: None,
             reducers: None,
             staged: None,
+            series: None,
             stages: None,
             waves: None,
             copies: crate::DEFAULT_COPIES,
@@ -366,6 +371,22 @@ pub struct JobReport {
     pub bytes: BTreeMap<Purpose, u64>,
     /// The job's own counters, once it is committed.
     pub counters: BTreeMap<String, u64>,
+    /// The earlier output that it builds on, if any.
+    #[serde(default, with = "since::OptionalField::<4>")]
+    pub base: Option<BaseReport>,
+}
+
+/// What a job takes from its [base](crate::JobPlan::base).
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BaseReport {
+    /// The job whose output that is.
+    pub job: JobId,
+    /// The labels, such as samples, whose results are taken from it.
+    pub settled_labels: u32,
+    /// All labels that the job has met.
+    pub labels: u32,
+    /// The copies of parts that their holders computed, and that did not cross the switch.
+    pub computed_copies: u32,
 }
 
 /// When one wave passed each of its steps, in seconds from submission. A step that a fault or a

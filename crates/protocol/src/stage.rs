@@ -12,8 +12,12 @@
 //! The partitions are grouped into *waves*. If the input is ordered by key, a wave can go through
 //! all of its stages while the input of later waves is still being mapped.
 
-use crate::{MapOutputId, Partition, PartitionBounds, RecordTotals, Segment};
+use crate::encoding::since;
+use crate::{
+    BlobId, ContentHash, JobId, MapOutputId, Partition, PartitionBounds, RecordTotals, Segment,
+};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -36,14 +40,18 @@ pub struct JobPlan {
     /// For a plan of several stages, the bytes that all are expected to shuffle, and the expected
     /// output.
     pub expected_bytes: Option<(u64, u64)>,
+    /// The earlier job on whose output this one builds, for as long as that can be read. Each
+    /// partition then has the keys of one of its parts.
+    #[serde(with = "since::OptionalField::<4>")]
+    pub base: Option<JobId>,
 }
 
 impl JobPlan {
     /// A hash by which a leader tells its own plan from one that a rolled-back log has forgotten.
-    pub fn digest(&self) -> crate::ContentHash {
+    pub fn digest(&self) -> ContentHash {
         // Nodes of different releases compare it, so it is always taken at the same version.
         let bytes = crate::encoding::encode(3, &(&self.bounds, &self.reducers, self.waves));
-        crate::ContentHash::of(&bytes.expect("plain data can be written"))
+        ContentHash::of(&bytes.expect("plain data can be written"))
     }
 
     /// A plan of one stage and one wave.
@@ -54,6 +62,7 @@ impl JobPlan {
             waves: 1,
             starts: Vec::new(),
             expected_bytes: None,
+            base: None,
         }
     }
 
@@ -131,8 +140,30 @@ pub struct StageTask {
     pub inputs: Vec<MapOutputId>,
     /// What the stage before has broadcast for its partitions, where that is not empty.
     pub broadcasts: Vec<(Partition, MapOutputId)>,
+    /// What it takes from the job's base.
+    #[serde(with = "since::Field::<4>")]
+    pub base: BaseInput,
     /// Names what the result depends on besides `inputs`, and is repeated in it.
     pub digest: u64,
+}
+
+/// What a task takes from the job's [base](JobPlan::base). It is empty if there is none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BaseInput {
+    /// The labels that exactly the same files have as in the base. A stage map is told only those
+    /// of its own input, and a reduce before the last stage none.
+    pub settled: BTreeSet<String>,
+    /// For a reduce, the base's part of its partition, which is in the worker's store.
+    pub part: Option<BasePart>,
+}
+
+/// One part of a base.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of `Part`")]
+pub struct BasePart {
+    pub blob: BlobId,
+    pub bytes: u64,
+    pub hash: ContentHash,
 }
 
 /// What a [`StageTask`] made. Its segments are sent like those of a map output.

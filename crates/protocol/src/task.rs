@@ -1,6 +1,9 @@
 //! The three tasks of a worker (map, flush, reduce) and what it reports of them.
 
-use crate::{AttemptId, BlobId, ContentHash, JobId, MapOutputId, Partition, Source, StageOutput};
+use crate::encoding::since;
+use crate::{
+    AttemptId, BaseInput, BlobId, ContentHash, JobId, MapOutputId, Partition, Source, StageOutput,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{AddAssign, Range};
@@ -197,7 +200,8 @@ pub struct MapOutput {
     pub accumulators: Accumulators,
 }
 
-/// What a map output repeats of a split's [`Mapped`], for a leader that has not heard that.
+/// What a map output repeats of a split's [`Mapped`], for a leader that has not heard that, and the
+/// split's own [`Accumulators::labels`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are those of `Mapped`")]
 pub struct FlushedSplit {
@@ -205,6 +209,8 @@ pub struct FlushedSplit {
     pub split: Split,
     pub boundaries: RecordBoundaries,
     pub watermark: Option<Vec<u8>>,
+    #[serde(with = "since::Field::<4>")]
+    pub labels: BTreeSet<String>,
 }
 
 /// The sorted records of one map output for one partition.
@@ -229,8 +235,15 @@ pub struct ReduceTask {
     pub labels: BTreeSet<String>,
     /// In a plan of several stages, what the stage before broadcast for the partition, if anything.
     pub broadcast: Option<MapOutputId>,
+    /// What it takes from the job's base.
+    #[serde(with = "since::Field::<4>")]
+    pub base: BaseInput,
     /// The name for the result.
     pub blob: BlobId,
+    /// If another worker has made that blob, its hash. The task then makes a further copy of it, and
+    /// fails if that comes out otherwise.
+    #[serde(with = "since::Field::<4>")]
+    pub expected: Option<ContentHash>,
     /// A digest of the above, to be repeated in the [`Part`].
     pub digest: u64,
 }

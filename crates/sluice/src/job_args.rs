@@ -182,6 +182,7 @@ impl Submission {
             split_bytes: self.args.split_size,
             reducers: self.args.reducers,
             staged: job.staged().map(|staged| staged.cost()),
+            series: job.staged().and_then(|staged| staged.series()),
             stages: self.args.stages,
             waves: self.args.waves,
             copies: self.args.copies,

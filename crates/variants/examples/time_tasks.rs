@@ -64,12 +64,12 @@ fn main() -> Result<()> {
 
     let (repeats, partitions) = (cluster.repeats, bounds.partitions());
     let labels = &accumulators.labels;
-    let context = |index| PartitionContext { index, bounds, labels, workspace };
+    let context = |index| PartitionContext { index, bounds, labels, base: Base::NONE, workspace };
     let map_stage = |name, stage, broadcasts: &[Run]| {
         time(name, repeats, cluster.workers as u32, Run::bytes, |worker| {
             let own = &outputs[worker as usize..][..1];
             let inputs = Vec::from_iter((0..partitions).map(|it| input(it, own, broadcasts)));
-            Ok(stage_map(job, stage, bounds, &inputs, workspace)?.0)
+            Ok(stage_map(job, stage, bounds, &inputs, Base::NONE.settled, workspace)?.0)
         })
     };
     let alleles = map_stage("stage 0, map", 0, &[])?;

@@ -174,6 +174,18 @@ impl Key {
         key.get(KEY_BYTES) != Some(&Key::LONG_INDEL)
     }
 
+    /// The sample in a key that is not a pileup's.
+    pub fn long_indel_sample(key: &[u8]) -> Result<&[u8]> {
+        let sample = match key.get(KEY_BYTES..) {
+            Some([Key::LONG_INDEL, _, _, Key::INSERTION, rest @ ..]) => {
+                memchr::memchr(0, rest).map(|end| &rest[end + 1..])
+            }
+            Some([Key::LONG_INDEL, _, _, Key::DELETION, rest @ ..]) => rest.get(size_of::<u32>()..),
+            _ => None,
+        };
+        sample.ok_or_else(undecodable)
+    }
+
     /// The allele in a key that is not a pileup's.
     pub fn long_indel_of(key: &[u8]) -> Result<Allele> {
         let parse = || {

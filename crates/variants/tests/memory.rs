@@ -69,7 +69,16 @@ fn count_one_window(samples: usize, reads: impl Iterator<Item = (usize, String)>
         StageInput { partition: 0, segments: vec![segment(run)], broadcast: broadcast.map(segment) }
     };
     let map_stage = |stage, broadcast| {
-        stage_map(job, stage, bounds, &[input(&mapped.run, broadcast)], workspace).unwrap().0
+        stage_map(
+            job,
+            stage,
+            bounds,
+            &[input(&mapped.run, broadcast)],
+            Base::NONE.settled,
+            workspace,
+        )
+        .unwrap()
+        .0
     };
     let (broadcast, _) =
         stage_reduce(job, 0, partition, &input(&map_stage(0, None), None)).unwrap();

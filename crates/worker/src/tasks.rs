@@ -3,7 +3,7 @@
 
 use crate::attachments::with_options;
 use crate::context::JobContext;
-use crate::executor::{Call, Executor, InputFile, Services};
+use crate::executor::{BaseFile, Call, Executor, InputFile, Services};
 use crate::input::Input;
 use crate::lock;
 use crate::pieces::divide;
@@ -142,7 +142,8 @@ impl Runner<'_> {
     }
 
     fn reduce(&mut self, task: ReduceTask) -> Result<(Part, Draft)> {
-        let ReduceTask { partition, map_outputs, labels, broadcast, blob, digest } = task;
+        let ReduceTask { partition, map_outputs, labels, broadcast, base, blob, expected, digest } =
+            task;
         let inputs =
             self.worker.with_job(self.job, |job| job.merge_inputs(&map_outputs, partition))??;
         let segments = inputs.segments.iter().map(|(id, it)| (*id, it.into())).collect();
@@ -150,12 +151,34 @@ impl Runner<'_> {
         let input = StageInput { partition, segments, broadcast };
         let (is_staged, store) = (self.plan()?.is_staged(), &self.worker.store);
         let draft = Draft::create(store, blob)?;
-        let call = Call::Reduce { is_staged, input, labels, part: (blob, draft.path().into()) };
-        let reduced = self.call(call, Services { store: Some(store), ..Services::default() });
+        let part = (blob, draft.path().into());
+        let call = |base| Call::Reduce { is_staged, input, labels, base, part };
+        let reduced = self.call_with_base(base, Some(store), call);
         let (mut totals, bytes, hash): (RecordTotals, _, _) =
             reduced.inspect_err(|failure| self.forget_damaged(&inputs, partition, failure))?;
+        if expected.is_some_and(|expected| expected != hash) {
+            return Err(Failure::Retryable(format!("part {partition} came out otherwise here")));
+        }
         totals += inputs.correction;
         Ok((Part { partition, blob, bytes, hash, totals, digest }, draft))
+    }
+
+    /// Makes a call that may read a part of the job's base.
+    fn call_with_base<T: DeserializeOwned>(
+        &mut self,
+        BaseInput { settled, part }: BaseInput,
+        store: Option<&Store>,
+        call: impl FnOnce(BaseFile) -> Call,
+    ) -> Result<T> {
+        let services = Services { store, ..Services::default() };
+        let Some(BasePart { blob, bytes, hash }) = part else {
+            return self.call(call(BaseFile { settled, part: None }), services);
+        };
+        let source = Source::Blobs(vec![(blob, hash, std::iter::once(0..bytes).collect())]);
+        let input = Input::open(self.worker, self.job, &source, bytes)?;
+        let read = |offset, buffer: &mut [u8]| input.read_at(offset, buffer, None);
+        let part = Some(InputFile { name: blob.to_string(), bytes, shortcut: input.shortcut() });
+        self.call(call(BaseFile { settled, part }), Services { read: Some(&read), ..services })
     }
 
     /// Forgets a received segment that a reduce found damaged, so that no later inventory lists it.
@@ -177,16 +200,22 @@ impl Runner<'_> {
             let broadcast = self.broadcast(task.broadcast(partition), partition)?;
             inputs.push(StageInput { partition, segments, broadcast });
         }
-        let calls = match task.step {
+        let results = match task.step {
             StageStep::Map(_) => {
                 inputs.retain(|input| !input.segments.is_empty());
                 let pieces = divide(inputs, StageInput::bytes, self.worker.budget.threads);
-                pieces.into_iter().map(|inputs| Call::StageMap { stage, inputs }).collect()
+                let call =
+                    |inputs| Call::StageMap { stage, inputs, settled: task.base.settled.clone() };
+                self.share(pieces.into_iter().map(call), |it, call| it.merge(call))?
             }
-            StageStep::Reduce(_) => vec![Call::StageReduce { stage, input: inputs.remove(0) }],
+            StageStep::Reduce(_) => {
+                let call = |base| Call::StageReduce { stage, input: inputs.remove(0), base };
+                let (run, read) = self.call_with_base(task.base.clone(), None, call)?;
+                vec![(self.keep(run)?, read)]
+            }
         };
         let (mut runs, mut all_read) = (Vec::new(), RecordTotals::default());
-        for (run, read) in self.share(calls, |it, call| it.merge(call))? {
+        for (run, read) in results {
             runs.push(run);
             all_read += read;
         }

@@ -91,6 +91,10 @@ fn start(
     blob: BlobId,
 ) -> bool {
     let Some(hash) = cluster.replicas().hash_if_kept_for(blob, Flow::Job(job)) else { return true };
+    // A part whose copy is computed is reported twice.
+    if cluster.replicas().renderer(blob).is_some() {
+        return true;
+    }
     let (workers, now) = (cluster.workers(), cluster.now());
     let load = |worker: &NodeId| tries.get(worker).map_or(0, BTreeMap::len) as u32;
     let has_room = |it: &NodeId| {

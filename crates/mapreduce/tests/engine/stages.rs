@@ -186,7 +186,7 @@ proptest! {
         };
         let workers = Vec::from_iter(workers.iter().map(map_all));
         let labels = &BTreeSet::new();
-        let partition = |index| PartitionContext { index, bounds, labels, workspace };
+        let partition = |index| PartitionContext { index, bounds, labels, base: Base::NONE, workspace };
 
         let (mut broadcasts, mut staged) = (Vec::<Run>::new(), Vec::new());
         for stage in 0..3 {
@@ -195,7 +195,7 @@ proptest! {
                 let inputs = (0..bounds.partitions())
                     .map(|index| input(index, runs, broadcasts.get(index as usize)));
                 let (run, read) =
-                    stage_map(job, stage, bounds, &Vec::from_iter(inputs), workspace).unwrap();
+                    stage_map(job, stage, bounds, &Vec::from_iter(inputs), Base::NONE.settled, workspace).unwrap();
                 prop_assert_eq!(read, totals(runs, None));
                 sent.push(run);
             }
@@ -317,9 +317,16 @@ impl Staged for Careless {
 /// The outcomes of a stage's map, its reduce and the last reduce, all on the same input.
 fn outcomes(bench: &Bench, job: &dyn Job, input: &StageInput) -> [Result<RecordTotals>; 3] {
     let (bounds, workspace) = (&PartitionBounds::default(), &bench.workspace);
-    let partition = &PartitionContext { index: 0, bounds, labels: &BTreeSet::new(), workspace };
+    let partition = &PartitionContext {
+        index: 0,
+        bounds,
+        labels: &BTreeSet::new(),
+        base: Base::NONE,
+        workspace,
+    };
     [
-        stage_map(job, 1, bounds, std::slice::from_ref(input), workspace).map(|made| made.1),
+        stage_map(job, 1, bounds, std::slice::from_ref(input), Base::NONE.settled, workspace)
+            .map(|made| made.1),
         stage_reduce(job, 1, partition, input).map(|made| made.1),
         stage_finish(job, partition, input, &mut Vec::new()),
     ]

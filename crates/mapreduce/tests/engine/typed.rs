@@ -4,7 +4,8 @@ use crate::memory::peak_bytes;
 use crate::pairs::Bench;
 use sluice_mapreduce::typed::*;
 use sluice_mapreduce::{
-    Failure, Host, Job, LocalOptions, PartitionContext, Program, Records, Registry, run_locally,
+    Base, Failure, Host, Job, LocalOptions, PartitionContext, Program, Records, Registry,
+    run_locally,
 };
 use std::collections::BTreeMap;
 
@@ -125,7 +126,13 @@ fn reduce(left: u32, failure: Option<Failure>, out: &mut dyn Write) -> Option<Fa
     let (bench, mut key) = (Bench::new(1 << 20), Vec::new());
     ("hot".to_owned(), 1i32).encode(&mut key);
     let (bounds, labels) = (&Default::default(), &Default::default());
-    let partition = PartitionContext { index: 0, bounds, labels, workspace: &bench.workspace };
+    let partition = PartitionContext {
+        index: 0,
+        bounds,
+        labels,
+        base: Base::NONE,
+        workspace: &bench.workspace,
+    };
     open::<All>().reduce(&partition, &mut OneKey { key, left, failure }, out).err()
 }
 

@@ -103,6 +103,16 @@ pub struct Prepared {
 }
 
 impl Variants {
+    /// A hash of all that decides the rows and their counts. There is none if samples can earn a row
+    /// together, because an earlier output lacks the few reads that each has for a new allele.
+    pub(crate) fn series(&self) -> Option<ContentHash> {
+        let Variants { pileup, thresholds, only_sites, prepared, .. } = self;
+        let Prepared { reference, sheet, regions, sites, index_chunks: _ } = &prepared.0;
+        let all = (pileup, thresholds, only_sites, reference, sheet, regions, sites);
+        let bytes = postcard::to_stdvec(&all).expect("a vector can grow");
+        thresholds.min_cohort_alt_reads.is_none().then(|| ContentHash::of(&bytes))
+    }
+
     fn read_style(&self, reference: &Reference) -> Result<Style> {
         if self.terse && matches!(self.format, Format::Parquet) {
             return Err(Failure::Input("--terse is for VCF; leave it or --format out".into()));

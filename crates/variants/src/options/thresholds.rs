@@ -46,18 +46,21 @@ impl Thresholds {
         self.min_alt_fraction > 0.0 || self.min_cohort_alt_fraction > 0.0
     }
 
+    /// Whether one sample's counts give an allele a row.
+    pub fn are_met_alone(&self, counts: &Counts) -> bool {
+        let reads = counts.allele_reads();
+        reads >= self.min_reads() && self.passes_fraction(reads, counts.site.depth)
+    }
+
     /// Whether an allele gets a row, given every sample's counts.
     pub fn are_met_by(&self, samples: &[Counts]) -> bool {
-        let passes_alone = |counts: &Counts| {
-            let reads = counts.allele_reads();
-            reads >= self.min_reads() && self.passes_fraction(reads, counts.site.depth)
-        };
         let passes_together = |min_reads| {
             let reads: u64 = samples.iter().map(Counts::allele_reads).sum();
             let depth: u64 = samples.iter().map(|counts| counts.site.depth).sum();
             reads >= min_reads && is_at_least(self.min_cohort_alt_fraction, reads, depth)
         };
-        samples.iter().any(passes_alone) || self.min_cohort_alt_reads.is_some_and(passes_together)
+        samples.iter().any(|counts| self.are_met_alone(counts))
+            || self.min_cohort_alt_reads.is_some_and(passes_together)
     }
 }
 

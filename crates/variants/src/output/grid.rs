@@ -60,7 +60,17 @@ impl<'a> Grid<'a> {
 
     /// Adds to one sample's counts in every row.
     pub fn add_sample(&mut self, sample: usize, counts: &[Counts]) -> Result<()> {
-        counts.iter().enumerate().try_for_each(|(row, counts)| self.add(row, sample, *counts))
+        self.add_rows(sample, 0.., counts)
+    }
+
+    /// Adds to one sample's counts in some rows.
+    pub fn add_rows(
+        &mut self,
+        sample: usize,
+        rows: impl Iterator<Item = usize>,
+        counts: &[Counts],
+    ) -> Result<()> {
+        rows.zip(counts).try_for_each(|(row, counts)| self.add(row, sample, *counts))
     }
 
     #[inline]
@@ -104,12 +114,15 @@ impl<'a> Grid<'a> {
     }
 
     /// Visits each row's number and counts, in order.
-    pub fn for_each(mut self, mut visit: impl FnMut(usize, &[Counts]) -> Result<()>) -> Result<()> {
+    pub fn for_each(
+        mut self,
+        mut visit: impl FnMut(usize, &mut [Counts]) -> Result<()>,
+    ) -> Result<()> {
         for row in 0..self.rows {
             if row > 0 && row % self.band_rows == 0 {
                 self.load(row / self.band_rows - 1)?;
             }
-            visit(row, &self.band[row % self.band_rows * self.samples..][..self.samples])?;
+            visit(row, &mut self.band[row % self.band_rows * self.samples..][..self.samples])?;
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ mod select;
 mod vcf;
 
 pub use cells::Style;
+pub use compact::{Part, PartRows};
 pub use grid::Grid;
 pub use part_writer::PartWriter;
 pub use vcf::Counts;

@@ -4,7 +4,7 @@ use super::compact;
 use super::vcf::{self, Counts};
 use crate::pileup::{Allele, Change};
 use crate::reference::Reference;
-use crate::window::{WIDTH, WindowLetters, read_normalized, undecodable};
+use crate::window::{WIDTH, Window, WindowLetters, read_normalized, undecodable};
 use crate::{Variants, bgzf};
 use sluice_mapreduce::{PartitionContext, Result, unwritable};
 use std::io::Write;
@@ -41,6 +41,12 @@ impl<'a> PartWriter<'a> {
             .map_err(|_| undecodable())
     }
 
+    /// Whether an allele passes the thresholds, or is a given site.
+    pub fn earns_row(&self, window: Window, allele: &Allele, counts: &[Counts]) -> bool {
+        let Variants { thresholds, prepared, .. } = self.options;
+        thresholds.are_met_by(counts) || prepared.0.sites.contains(window, allele)
+    }
+
     /// Writes the row of an allele that has enough reads or is a given site, unless the reads are
     /// too small a part of the depth. `counts` are those of each column.
     pub fn write_row(
@@ -49,11 +55,7 @@ impl<'a> PartWriter<'a> {
         allele: &Allele,
         counts: &[Counts],
     ) -> Result<()> {
-        let Variants { thresholds, prepared, .. } = self.options;
-        if thresholds.depend_on_depth()
-            && !thresholds.are_met_by(counts)
-            && !prepared.0.sites.contains(*window, allele)
-        {
+        if self.options.thresholds.depend_on_depth() && !self.earns_row(*window, allele, counts) {
             return Ok(());
         }
         let contig = &self.reference.contigs()[window.contig as usize].name;

@@ -43,6 +43,11 @@ impl Carriers {
         Ok(carriers)
     }
 
+    /// Takes the chosen samples out.
+    pub fn split_off(&mut self, is_chosen: impl Fn(&[u8]) -> bool) -> Carriers {
+        Carriers(self.0.extract_if(.., |(sample, _)| is_chosen(sample)).collect())
+    }
+
     /// Each sample's reads on both strands.
     pub fn reads(&self) -> impl Iterator<Item = u64> {
         self.0.iter().map(|(_, reads)| reads[0] + reads[1])

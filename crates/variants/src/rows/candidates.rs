@@ -8,7 +8,7 @@ use super::{Batch, Carriers};
 use crate::Variants;
 use crate::lookahead::Lookahead;
 use crate::pileup::{Allele, Change};
-use crate::window::{Key, LazyLetters};
+use crate::window::{Key, LazyLetters, WindowLetters};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::{PartitionContext, Result};
 use std::cell::LazyCell;
@@ -73,7 +73,7 @@ impl<'a> Candidates<'a> {
         };
         let mut listed = self.take_listed(letters)?.into_iter().peekable();
         while let Some(key) = records.peek()?.filter(|key| key.starts_with(&letters.window.key())) {
-            let row = Row::new(Key::long_indel_of(key)?, letters)?;
+            let row = Row::new(Key::long_indel_of(key)?, letters.get()?);
             let carriers = Carriers::take(letters.window, &row.allele, records)?;
             while let Some(earlier) = listed.next_if(|listed| *listed < row) {
                 push(earlier, Carriers::default())?;
@@ -96,7 +96,8 @@ impl<'a> Candidates<'a> {
         let sums = std::mem::take(&mut self.sums).into_iter();
         let found = sums.filter(|(allele, sum)| self.is_found(letters, allele, *sum));
         let alleles = found.map(|(allele, _)| allele).chain(given);
-        let mut rows = alleles.map(|it| Row::new(it, letters)).collect::<Result<Vec<_>>>()?;
+        let rows = alleles.map(|allele| Ok(Row::new(allele, letters.get()?)));
+        let mut rows = rows.collect::<Result<Vec<_>>>()?;
         rows.sort_unstable();
         rows.dedup();
         Ok(rows)
@@ -105,22 +106,26 @@ impl<'a> Candidates<'a> {
 
 /// An allele, ordered by `POS`, `REF` and `ALT`.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Row {
+pub struct Row {
     rank: (u16, u8),
-    allele: Allele,
+    pub allele: Allele,
 }
 
 impl Row {
-    fn new(allele: Allele, letters: &LazyLetters<'_>) -> Result<Row> {
+    pub fn new(allele: Allele, letters: &WindowLetters) -> Row {
+        let reference = letters.letters[usize::from(allele.offset)];
+        Row::at_letter(allele, reference)
+    }
+
+    /// `reference` is the letter that the allele is anchored on.
+    pub fn at_letter(allele: Allele, reference: u8) -> Row {
         // An insertion's ALT begins with the reference's letter, and a deletion has a longer REF.
         let kind = match allele.change {
-            Change::Snv(base) => {
-                let reference = letters.get()?.letters[usize::from(allele.offset)];
-                if b"ACGT"[usize::from(base)] <= reference { 0 } else { 2 }
-            }
+            Change::Snv(base) if b"ACGT".get(usize::from(base)) <= Some(&reference) => 0,
             Change::Insertion(_) => 1,
+            Change::Snv(_) => 2,
             Change::Deletion(_) => 3,
         };
-        Ok(Row { rank: (allele.offset, kind), allele })
+        Row { rank: (allele.offset, kind), allele }
     }
 }

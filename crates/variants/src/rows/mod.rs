@@ -12,7 +12,7 @@ mod candidates;
 mod spill_buffer;
 
 pub use batch::{Batch, Carriers};
-pub use candidates::Candidates;
+pub use candidates::{Candidates, Row};
 pub use spill_buffer::SpillBuffer;
 
 use crate::Variants;

@@ -6,7 +6,7 @@
 //! is left to the last stage.
 
 use super::allele_list::{self, AlleleList};
-use super::broadcast;
+use super::broadcast::Broadcaster;
 use crate::Variants;
 use crate::lookahead::Lookahead;
 use crate::options::Thresholds;
@@ -20,10 +20,11 @@ use sluice_mapreduce::{Append, PartitionContext, Records, Result};
 const MAX_UNMERGED: usize = 4096;
 
 /// Replaces each pileup with the list of its alleles, under the same key. The records of long
-/// indels are passed on as they are.
+/// indels are passed on as they are. Settled samples are left out.
 pub fn map(
     options: &Variants,
     reference: &Reference,
+    partition: &PartitionContext<'_>,
     records: &mut dyn Records,
     out: &mut dyn Append,
 ) -> Result<()> {
@@ -36,6 +37,9 @@ pub fn map(
     while let Some(window) = records.peek()?.map(Window::parse).transpose()? {
         let WindowLetters { letters, .. } = reader.read(window)?;
         while let Some((sample, value)) = records.next_pileup(window)? {
+            if partition.base.is_settled(sample) {
+                continue;
+            }
             pileup.decode_alleles(value).ok_or_else(undecodable)?;
             list.clear();
             list.extend(pileup.alleles(1));
@@ -52,14 +56,16 @@ pub fn map(
             }
         }
         while let Some((key, value)) = records.next_under(&window.key())? {
-            out.append(key, value)?;
+            if !partition.base.is_settled(Key::long_indel_sample(key)?) {
+                out.append(key, value)?;
+            }
         }
     }
     Ok(())
 }
 
-/// Broadcasts the given sites, and the alleles that have enough reads in some sample or in all
-/// together.
+/// Broadcasts the given sites, the base's rows, and the alleles that have enough reads in some sample
+/// or in all together.
 pub fn reduce(
     options: &Variants,
     reference: &Reference,
@@ -68,6 +74,7 @@ pub fn reduce(
     out: &mut dyn Append,
 ) -> Result<()> {
     let mut candidates = Candidates::new(options, partition);
+    let mut out = Broadcaster::new(reference, partition, out)?;
     let mut pieces = SpillBuffer::new(partition.workspace);
     let (mut key, mut sum) = (Vec::new(), Vec::new());
     for_each_window(options, reference, partition, records, |lazy, records| {
@@ -85,12 +92,9 @@ pub fn reduce(
             // A count that was lowered to the threshold passes it, so the cohort's sum is not needed.
             sum.drain(..).for_each(|(allele, reads)| candidates.offer(allele, reads, None));
         }
-        let mut batches = 0;
-        candidates.for_each_batch(lazy, records, |batch| {
-            batches += 1;
-            broadcast::append(letters, batches - 1, &batch.alleles, out)
-        })
-    })
+        candidates.for_each_batch(lazy, records, |batch| out.add(letters, &batch.alleles))
+    })?;
+    out.finish()
 }
 
 /// Replaces `sum` with the reads in one sample's lists, of which there are `count`. It may leave

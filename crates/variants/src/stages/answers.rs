@@ -1,6 +1,7 @@
 //! Stage 1: each sample's counts at the alleles that were broadcast, and the rows made of them.
 
-use super::broadcast::Question;
+use super::base::{BaseColumns, unfit};
+use super::broadcast::{Question, SETTLED};
 use super::site_counts;
 use crate::Variants;
 use crate::lookahead::Lookahead;
@@ -11,7 +12,8 @@ use crate::window::{LetterReader, Window, undecodable};
 use sluice_mapreduce::{Append, PartitionContext, Records, Result};
 use std::io::Write;
 
-/// Answers each batch once for each sample that has reads at its alleles.
+/// Answers each batch once for each sample that has reads at its alleles. A settled sample is asked
+/// only about the new ones.
 pub fn map(
     reference: &Reference,
     partition: &PartitionContext<'_>,
@@ -19,43 +21,63 @@ pub fn map(
     broadcast: &mut dyn Records,
     out: &mut dyn Append,
 ) -> Result<()> {
-    let mut records = Lookahead::new(records);
+    let (mut records, reader) = (Lookahead::new(records), LetterReader::new(reference));
     // A window's pileups are kept, since it may have several batches.
-    let (mut pileups, mut kept_window) = (SpillBuffer::new(partition.workspace), None);
-    let (reader, mut value) = (LetterReader::new(reference), Vec::new());
+    let [mut fresh, mut settled] = [(); 2].map(|()| SpillBuffer::new(partition.workspace));
+    let (mut kept_window, is_settled) = (None, |sample: &[u8]| partition.base.is_settled(sample));
     while let Some((key, question)) = broadcast.next()? {
         let window = Window::parse(key)?;
         if kept_window.replace(window) != Some(window) {
             records.skip_before(&window.key())?;
-            pileups.clear();
+            fresh.clear();
+            settled.clear();
             while let Some((sample, value)) = records.next_pileup(window)? {
-                pileups.push(sample, value)?;
+                if is_settled(sample) { &mut settled } else { &mut fresh }.push(sample, value)?;
             }
         }
-        if pileups.is_empty() {
+        if fresh.is_empty() && settled.is_empty() {
             continue;
         }
-        let Question { mut key, alleles, .. } = Question::decode(&reader, key, question)?;
-        let mut batch = Batch::default();
-        for allele in alleles {
-            let carriers = match allele.change.is_long() {
+        let Question { key, alleles, is_new, .. } =
+            Question::decode(&reader, key, question, !fresh.is_empty())?;
+        let (mut all, mut new) = (Batch::default(), Batch::default());
+        for (allele, is_new) in alleles.into_iter().zip(is_new) {
+            let mut carriers = match allele.change.is_long() {
                 true => Carriers::take(window, &allele, &mut records)?,
                 false => Carriers::default(),
             };
-            batch.push(allele, carriers);
-        }
-        let batch_bytes = key.len();
-        batch.count(&pileups, |sample, counts, read_length| {
-            if counts.iter().all(|counts| *counts == Counts::default()) {
-                return Ok(());
+            let settled_carriers = carriers.split_off(is_settled);
+            if is_new && !settled.is_empty() {
+                new.push(allele.clone(), settled_carriers);
             }
-            key.truncate(batch_bytes);
-            key.extend_from_slice(sample);
-            site_counts::encode(&batch.alleles, counts, read_length, &mut value);
-            out.append(&key, &value)
-        })?;
+            all.push(allele, carriers);
+        }
+        answer(&all, &fresh, key.clone(), out)?;
+        answer(&new, &settled, [&key[..], &[SETTLED]].concat(), out)?;
     }
     Ok(())
+}
+
+/// Appends the counts of each pileup, under `key` and its sample's name.
+fn answer(
+    batch: &Batch,
+    pileups: &SpillBuffer<'_>,
+    mut key: Vec<u8>,
+    out: &mut dyn Append,
+) -> Result<()> {
+    if batch.alleles.is_empty() {
+        return Ok(());
+    }
+    let (prefix_bytes, mut value) = (key.len(), Vec::new());
+    batch.count(pileups, |sample, counts, read_length| {
+        if counts.iter().all(|counts| *counts == Counts::default()) {
+            return Ok(());
+        }
+        key.truncate(prefix_bytes);
+        key.extend_from_slice(sample);
+        site_counts::encode(&batch.alleles, counts, read_length, &mut value);
+        out.append(&key, &value)
+    })
 }
 
 /// Adds up the answers to each batch, and writes the rows of those alleles that earn one.
@@ -68,20 +90,47 @@ pub fn finish(
     out: &mut dyn Write,
 ) -> Result<()> {
     let mut part = PartWriter::new(options, reference, partition, out)?;
+    let mut base = BaseColumns::open(reference, partition)?;
     let (mut records, mut counts) = (Lookahead::new(records), Vec::new());
     let reader = LetterReader::new(reference);
     while let Some((key, question)) = broadcast.next()? {
-        let Question { key, letters, alleles } = Question::decode(&reader, key, question)?;
+        let Question { key, letters, alleles, is_new } =
+            Question::decode(&reader, key, question, true)?;
+        let new_rows = Vec::from_iter((0..alleles.len()).filter(|row| is_new[*row]));
+        let new_alleles = Vec::from_iter(new_rows.iter().map(|row| alleles[*row].clone()));
         let mut grid = Grid::new(partition.workspace, alleles.len(), partition.labels.len());
-        counts.resize(alleles.len(), Counts::default());
         while let Some((answer_key, value)) = records.next_under(&key)? {
-            let sample = part.column_of(&answer_key[key.len()..])?;
-            site_counts::decode(value, &alleles, &mut counts).ok_or_else(undecodable)?;
-            grid.add_sample(sample, &counts)?;
+            let (sample, is_settled, asked) = match &answer_key[key.len()..] {
+                [SETTLED, sample @ ..] => (sample, true, &new_alleles),
+                sample => (sample, false, &alleles),
+            };
+            // Otherwise its cells in the old rows would have two sources, or none.
+            if is_settled != partition.base.is_settled(sample) {
+                return Err(unfit("gives other samples than the mappers were told"));
+            }
+            let column = part.column_of(sample)?;
+            counts.resize(asked.len(), Counts::default());
+            site_counts::decode(value, asked, &mut counts).ok_or_else(undecodable)?;
+            match is_settled {
+                true => grid.add_rows(column, new_rows.iter().copied(), &counts)?,
+                false => grid.add_sample(column, &counts)?,
+            }
         }
-        grid.for_each(|row, counts| part.write_row(&letters, &alleles[row], counts))?;
+        grid.for_each(|row, counts| {
+            let allele = &alleles[row];
+            if is_new[row] {
+                base.check_new(&options.thresholds, counts)?;
+            } else {
+                base.fill(letters.window, allele, counts)?;
+                if !part.earns_row(letters.window, allele, counts) {
+                    return Ok(());
+                }
+            }
+            part.write_row(&letters, allele, counts)
+        })?;
     }
     // An answer to a batch that is not in this broadcast must not be dropped in silence.
     records.peek()?.map_or(Ok(()), |_| Err(undecodable()))?;
+    base.finish()?;
     part.finish()
 }

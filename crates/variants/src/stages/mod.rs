@@ -7,16 +7,21 @@
 //!   reducer adds up each sample's pieces, and broadcasts the alleles that may get a row.
 //! - In stage 1, [`answers`], workers send each sample's counts at those alleles. The reducer adds
 //!   them up and writes the rows.
+//!
+//! A job that builds on an earlier one's output, its [`base`], sends far less in both.
 
 mod allele_list;
 mod alleles;
 mod answers;
+mod base;
 mod broadcast;
 mod range_coder;
 mod site_counts;
 
 use crate::job::Counting;
-use sluice_mapreduce::{Append, PartitionContext, Records, Result, Staged, StagedCost};
+use sluice_mapreduce::{
+    Append, ContentHash, PartitionContext, Records, Result, Staged, StagedCost,
+};
 use std::io::Write;
 
 impl Staged for Counting {
@@ -33,6 +38,10 @@ impl Staged for Counting {
         }
     }
 
+    fn series(&self) -> Option<ContentHash> {
+        self.options.series()
+    }
+
     fn map(
         &self,
         stage: u32,
@@ -42,7 +51,7 @@ impl Staged for Counting {
         out: &mut dyn Append,
     ) -> Result<()> {
         match stage {
-            0 => alleles::map(&self.options, self.reference()?, records, out),
+            0 => alleles::map(&self.options, self.reference()?, partition, records, out),
             _ => answers::map(self.reference()?, partition, records, broadcast, out),
         }
     }

@@ -6,8 +6,8 @@ use crate::mpileup::{DEFAULTS, Rules, check};
 use parquet::file::reader::SerializedFileReader;
 use rand::{Rng, rngs::StdRng};
 use sluice_mapreduce::{
-    Accumulators, InputSplit, Job, MapResult, PartitionBounds, PartitionContext, RecordTotals,
-    Workspace, flush, map, reduce,
+    Accumulators, Base, InputSplit, Job, MapResult, PartitionBounds, PartitionContext,
+    RecordTotals, Workspace, flush, map, reduce,
 };
 use sluice_protocol::MapOutputId;
 use std::collections::BTreeSet;
@@ -74,7 +74,13 @@ fn run_divided(bench: &Bench, options: &str, rng: &mut StdRng) {
     flushed.iter().flat_map(|run| run.segments()).for_each(|segment| written += segment.totals);
     let part = |index| {
         let segments = flushed.iter().filter_map(|run| Some((MapOutputId(0), run.extent(index)?)));
-        let partition = PartitionContext { index, bounds, labels: &accumulators.labels, workspace };
+        let partition = PartitionContext {
+            index,
+            bounds,
+            labels: &accumulators.labels,
+            base: Base::NONE,
+            workspace,
+        };
         let path = bench.path(&format!("part-{index}"));
         read +=
             reduce(job, &partition, &Vec::from_iter(segments), &mut File::create(&path).unwrap())

@@ -2,6 +2,7 @@
 
 mod awkward;
 mod bad_input;
+mod base;
 mod bench;
 mod counting;
 mod dividing;

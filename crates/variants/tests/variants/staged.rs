@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 /// Maps a file in up to `splits` splits of random sizes.
-fn map_file(
+pub fn map_file(
     job: &dyn Job,
     path: &Path,
     splits: usize,
@@ -33,7 +33,7 @@ fn map_file(
 }
 
 /// Bounds at windows that have records, inside them, and at rows.
-fn random_bounds(mapped: &[MapResult], rng: &mut StdRng) -> PartitionBounds {
+pub fn random_bounds(mapped: &[MapResult], rng: &mut StdRng) -> PartitionBounds {
     let rows = mapped.iter().flat_map(|result| &result.skew_sample.rows).map(|row| &row.0);
     let keys = Vec::from_iter(mapped.iter().flat_map(|result| &result.sample).chain(rows));
     let bound = |_| {
@@ -46,7 +46,7 @@ fn random_bounds(mapped: &[MapResult], rng: &mut StdRng) -> PartitionBounds {
     PartitionBounds(Vec::from_iter(BTreeSet::from_iter((0..6).filter_map(bound))))
 }
 
-fn input<'r>(
+pub fn input<'r>(
     partition: u32,
     runs: impl IntoIterator<Item = &'r Run>,
     broadcast: Option<&Run>,
@@ -69,7 +69,9 @@ fn run_stages(
                 Vec::from_iter(partitions.clone().map(|index| {
                     input(index, runs.iter().copied(), broadcasts.get(index as usize))
                 }));
-            stage_map(job, stage, first.bounds, &inputs, first.workspace).unwrap().0
+            stage_map(job, stage, first.bounds, &inputs, Base::NONE.settled, first.workspace)
+                .unwrap()
+                .0
         }))
     };
     let alleles = map_stage(0, &[]);
@@ -104,7 +106,13 @@ pub fn check(job: &dyn Job, files: &[PathBuf], workspace: &Workspace, seed: u64)
     let mut workers: [Vec<&Run>; 4] = Default::default();
     outputs.iter().for_each(|run| workers[rng.random_range(0..4)].push(run));
 
-    let first = PartitionContext { index: 0, bounds, labels: &accumulators.labels, workspace };
+    let first = PartitionContext {
+        index: 0,
+        bounds,
+        labels: &accumulators.labels,
+        base: Base::NONE,
+        workspace,
+    };
     let (broadcasts, parts) = run_stages(job, &workers, &first);
     for (index, staged) in (0..).zip(&parts) {
         let (segments, mut part) = (input(index, &outputs, None).segments, Vec::new());

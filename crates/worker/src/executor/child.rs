@@ -1,7 +1,7 @@
 //! The executor's side: a process that does as its worker says, until that hangs up.
 
 use super::channel::Channel;
-use super::{Call, Greeting, InputFile, MAX_READ_BYTES, Order, Request};
+use super::{BaseFile, Call, Greeting, InputFile, MAX_READ_BYTES, Order, Request};
 use crate::budget::{Budget, tune_allocator};
 use crate::input::ShortcutReader;
 use crate::lock;
@@ -92,8 +92,7 @@ impl OpenJob {
         let about = |input: &StageInput, labels| PartitionContext {
             index: input.partition,
             bounds: bounds(),
-            labels,
-            workspace,
+            ..PartitionContext::sole(labels, workspace)
         };
         let detach = |(run, read): (Run, RecordTotals)| (run.detach(), read);
         match call {
@@ -119,18 +118,21 @@ impl OpenJob {
             Call::MergeAhead(segments) => {
                 worker.answer(|| merge_ahead(code, &segments, workspace).map(detach))
             }
-            Call::StageMap { stage, inputs } => {
-                worker.answer(|| stage_map(code, stage, bounds(), &inputs, workspace).map(detach))
-            }
-            Call::StageReduce { stage, input } => worker.answer(|| {
-                stage_reduce(code, stage, &about(&input, &no_labels), &input).map(detach)
+            Call::StageMap { stage, inputs, settled } => worker.answer(|| {
+                stage_map(code, stage, bounds(), &inputs, &settled, workspace).map(detach)
             }),
-            Call::Reduce { is_staged, input, ref labels, part: (blob, path) } => {
+            Call::StageReduce { stage, input, base } => worker.answer(|| {
+                let base = OpenBase::new(base, worker);
+                let about = PartitionContext { base: base.get(), ..about(&input, &no_labels) };
+                stage_reduce(code, stage, &about, &input).map(detach)
+            }),
+            Call::Reduce { is_staged, input, ref labels, base, part: (blob, path) } => {
                 worker.answer(|| {
                     let file = File::options().write(true).open(&path).map_err(disk(&path))?;
                     let writer = checked::Writer::new(file, blob.0);
                     let mut out = PartFile { writer, path: &path, worker, failure: None };
-                    let about = about(&input, labels);
+                    let base = OpenBase::new(base, worker);
+                    let about = PartitionContext { base: base.get(), ..about(&input, labels) };
                     let reduced = match is_staged {
                         true => stage_finish(code, &about, &input, &mut out),
                         false => reduce(code, &about, &input.segments, &mut out),
@@ -184,6 +186,23 @@ impl MemoryPool for Worker {
 impl fmt::Debug for Worker {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.1.fmt(f)
+    }
+}
+
+/// What a reducer reads of the job's base.
+struct OpenBase<'a> {
+    settled: BTreeSet<String>,
+    part: Option<SplitFile<'a>>,
+}
+
+impl<'a> OpenBase<'a> {
+    fn new(BaseFile { settled, part }: BaseFile, worker: &'a Worker) -> Self {
+        OpenBase { settled, part: part.map(|file| SplitFile::new(file, worker)) }
+    }
+
+    fn get(&self) -> Base<'_> {
+        let part = self.part.as_ref().map(|file| PartBytes { file, bytes: file.bytes });
+        Base { settled: &self.settled, part }
     }
 }
 

@@ -79,11 +79,17 @@ pub enum Call {
     /// `(DetachedRun, RecordTotals)`
     MergeAhead(Vec<(MapOutputId, Extent)>),
     /// `(DetachedRun, RecordTotals)`
-    StageMap { stage: u32, inputs: Vec<StageInput> },
+    StageMap { stage: u32, inputs: Vec<StageInput>, settled: BTreeSet<String> },
     /// `(DetachedRun, RecordTotals)`
-    StageReduce { stage: u32, input: StageInput },
+    StageReduce { stage: u32, input: StageInput, base: BaseFile },
     /// `(RecordTotals, u64, ContentHash)`: what was read, and the part's length and hash.
-    Reduce { is_staged: bool, input: StageInput, labels: BTreeSet<String>, part: (BlobId, PathBuf) },
+    Reduce {
+        is_staged: bool,
+        input: StageInput,
+        labels: BTreeSet<String>,
+        base: BaseFile,
+        part: (BlobId, PathBuf),
+    },
 }
 
 /// The file that a call reads.
@@ -92,6 +98,13 @@ pub struct InputFile {
     pub name: String,
     pub bytes: u64,
     pub shortcut: Option<Shortcut>,
+}
+
+/// What a reduce takes from the job's base. Its part is the file that the call reads.
+#[derive(Serialize, Deserialize)]
+pub struct BaseFile {
+    pub settled: BTreeSet<String>,
+    pub part: Option<InputFile>,
 }
 
 /// From an executor to its worker, during a call.

@@ -180,8 +180,8 @@ impl<D: Disk> WorkerState<D> {
 
     /// Records a task's result and reports it, in one step, so that no inventory can come between.
     pub fn finish(&mut self, key: TaskKey, result: Result<Product<D>, Failure>) {
-        let Some(job) = self.jobs.get_mut(&key.job) else { return self.discard(result) };
-        let Some(task) = job.running.remove(&key) else { return self.discard(result) };
+        let Some(job) = self.jobs.get_mut(&key.job) else { return self.discard(key, result) };
+        let Some(task) = job.running.remove(&key) else { return self.discard(key, result) };
         match result {
             Ok(product) => job.keep(key.job, product).into_iter().for_each(|it| self.report(it)),
             Err(failure) => {
@@ -245,7 +245,8 @@ impl<D: Disk> WorkerState<D> {
             return;
         }
         self.serial += 1;
-        let key = TaskKey { job, serial: self.serial };
+        let makes_copy = matches!(&work, Work::Reduce(task) if task.expected.is_some());
+        let key = TaskKey { job, serial: self.serial, makes_copy };
         let task = RunningTask { id, attempts: work.attempts(), ordered_in: self.session };
         state.running.insert(key, task);
         self.effects.push_back(Effect::Start(Task { key, work }));
@@ -303,7 +304,7 @@ impl<D: Disk> WorkerState<D> {
     }
 
     /// Gets rid of what a stopped task made.
-    fn discard(&mut self, result: Result<Product<D>, Failure>) {
+    fn discard(&mut self, key: TaskKey, result: Result<Product<D>, Failure>) {
         let effect = match result {
             Ok(Product::Checked(_)) | Err(_) => return,
             Ok(Product::Run(run)) => Effect::Drop(Garbage::Runs(vec![*run])),
@@ -311,6 +312,10 @@ impl<D: Disk> WorkerState<D> {
                 Effect::Drop(Garbage::Output(file))
             }
             Ok(Product::Premerged(run)) => Effect::Drop(Garbage::Output(run.file)),
+            // The same blob may have been sent here meanwhile, and the leader may count on that.
+            Ok(Product::Part(part)) if key.makes_copy => {
+                return self.report(ToLeader::Kept(part.blob));
+            }
             Ok(Product::Part(part)) => Effect::DeleteBlobs(vec![part.blob]),
         };
         self.effects.push_back(effect);

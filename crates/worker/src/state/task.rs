@@ -10,6 +10,8 @@ pub struct TaskKey {
     /// The task's job.
     pub job: JobId,
     pub(super) serial: u64,
+    /// Whether it makes a further copy of a blob that exists elsewhere.
+    pub(super) makes_copy: bool,
 }
 
 /// A task for the driver to run.
@@ -116,9 +118,10 @@ impl<D: Disk> Flush<D> {
         let mut all = Accumulators::default();
         for MappedRun { mapped, run, accumulators } in self.runs {
             let Mapped { attempt, split, boundaries, watermark, .. } = mapped;
-            splits.push(FlushedSplit { attempt, split, boundaries, watermark });
-            runs.push(run);
             all.absorb(&accumulators);
+            let labels = accumulators.labels;
+            splits.push(FlushedSplit { attempt, split, boundaries, watermark, labels });
+            runs.push(run);
         }
         (MapOutput { id: self.id, splits, segments: Vec::new(), accumulators: all }, runs)
     }

@@ -375,3 +375,13 @@ fn a_premerged_run_stands_in_only_where_all_its_segments_are_named() {
     let fewer = worker.job().merge_inputs(&ids[1..], 0).unwrap();
     assert_eq!((fewer.segments.len(), fewer.correction), (SEGMENTS_PER_PREMERGE, records(0)));
 }
+
+#[test]
+fn a_stopped_copy_does_not_delete_its_blob_which_may_also_have_been_sent_here() {
+    let mut worker = Driver::new();
+    let (blob, expected) = (BlobId(9), Some(ContentHash::default()));
+    worker.obey(FromLeader::Reduce(JOB, ReduceTask { blob, expected, ..ReduceTask::default() }));
+    worker.obey(FromLeader::Close(JOB));
+    worker.succeed();
+    worker.expect(&["start reduce 9", "stop", "drop job", "Kept(BlobId(9))"]);
+}

@@ -197,27 +197,30 @@ fn put_allele(streams: &mut [Vec<u8>; STREAMS], counts: &Counts, coverage: Stran
 }
 
 /// Reads what an [`Encoder`] wrote.
-pub struct Decoder<'a> {
+pub struct Decoder {
     histories: Vec<History>,
     rows: u32,
-    streams: [&'a [u8]; STREAMS],
+    streams: [Vec<u8>; STREAMS],
+    /// How many bytes of each stream are yet to be read.
+    unread: [usize; STREAMS],
     /// The next cell with an allele, and the next with another depth, from the next row's start.
     next_allele: u64,
     next_depth: u64,
 }
 
-impl<'a> Decoder<'a> {
-    pub fn new(samples: usize, streams: &'a [Vec<u8>; STREAMS]) -> Option<Decoder<'a>> {
-        let mut streams = streams.each_ref().map(Vec::as_slice);
-        let next_allele = take(&mut streams[ALLELE_GAPS])?;
-        let next_depth = take(&mut streams[DEPTH_GAPS])?;
-        let histories = vec![History::NONE; samples];
-        Some(Decoder { histories, rows: 0, streams, next_allele, next_depth })
+impl Decoder {
+    pub fn new(samples: usize, streams: [Vec<u8>; STREAMS]) -> Option<Decoder> {
+        let mut rest = streams.each_ref().map(Vec::as_slice);
+        let next_allele = take(&mut rest[ALLELE_GAPS])?;
+        let next_depth = take(&mut rest[DEPTH_GAPS])?;
+        let (histories, unread) = (vec![History::NONE; samples], rest.map(<[u8]>::len));
+        Some(Decoder { histories, rows: 0, streams, unread, next_allele, next_depth })
     }
 
     /// Fills `row`, which has a place for each sample. Fails if the streams end.
     pub fn next(&mut self, row: &mut [Counts]) -> Option<()> {
-        let Decoder { histories, rows, streams, next_allele, next_depth } = self;
+        let Decoder { histories, rows, streams, unread, next_allele, next_depth } = self;
+        let streams = &mut std::array::from_fn(|it| &streams[it][streams[it].len() - unread[it]..]);
         let fits = &mut streams[FITS];
         let (fit, rate) = (Fit::of([take(fits)?, take(fits)?, take(fits)?]), rate_after(*rows));
         for (counts, history) in row.iter_mut().zip(histories) {
@@ -238,6 +241,7 @@ impl<'a> Decoder<'a> {
         }
         *next_allele -= row.len() as u64;
         *next_depth -= row.len() as u64;
+        *unread = streams.map(<[u8]>::len);
         *rows += 1;
         Some(())
     }
@@ -328,17 +332,17 @@ mod tests {
             let mut encoder = Encoder::new(samples);
             table.iter().for_each(|row| encoder.push(row));
             let (streams, mut decoded) = (encoder.finish(), vec![Counts::default(); samples]);
-            let mut decoder = Decoder::new(samples, &streams).unwrap();
+            let mut decoder = Decoder::new(samples, streams).unwrap();
             for row in &table {
                 decoder.next(&mut decoded).unwrap();
                 assert_eq!(decoded, *row);
             }
-            assert!(decoder.streams.iter().all(|stream| stream.is_empty()));
+            assert_eq!(decoder.unread, [0; STREAMS]);
         }
 
         #[test]
         fn no_bytes_panic_the_decoder(streams in proptest::array::uniform16(vec(any::<u8>(), 0..99))) {
-            if let Some(mut decoder) = Decoder::new(3, &streams) {
+            if let Some(mut decoder) = Decoder::new(3, streams) {
                 while decoder.next(&mut [Counts::default(); 3]).is_some() {}
             }
         }

@@ -20,7 +20,7 @@ mod counts;
 mod reader;
 mod writer;
 
-pub use reader::{Block, Part};
+pub use reader::{Block, Part, PartRows};
 pub use writer::Writer;
 
 use super::Style;

@@ -1,6 +1,7 @@
 //! Reads a part, and renders its rows as lines of the VCF.
 
 use super::block::{Body, RowHead};
+use super::counts::Decoder;
 use super::{BlockEntry, MAGIC, Manifest, Span, damaged};
 use crate::output::cells::Cells;
 use crate::output::{Counts, Style, vcf};
@@ -50,6 +51,56 @@ impl<'a> Part<'a> {
             Some(block)
         })
     }
+
+    /// Its rows, for a reader that asks for them one at a time.
+    pub fn into_rows(self) -> PartRows<'a> {
+        let (next_offset, heads) = (self.manifest.text_bytes, Vec::new().into_iter());
+        PartRows { part: self, blocks_begun: 0, next_offset, heads, counts: None }
+    }
+}
+
+/// The rows of a part. Either all rows' counts are read, or none.
+pub struct PartRows<'a> {
+    part: Part<'a>,
+    blocks_begun: usize,
+    next_offset: u64,
+    /// What is left of the last block that was begun.
+    heads: std::vec::IntoIter<PlacedHead>,
+    counts: Option<Decoder>,
+}
+
+/// A row's span, by its index in the block, its position from 1, and its head.
+type PlacedHead = (usize, u64, RowHead);
+
+impl PartRows<'_> {
+    pub fn samples(&self) -> &[String] {
+        &self.part.manifest.samples
+    }
+
+    /// The next row's contig, its position from 1, and its head.
+    pub fn next(&mut self) -> io::Result<Option<(&str, u64, RowHead)>> {
+        let blocks = &self.part.manifest.blocks;
+        loop {
+            if let Some((span, position, head)) = self.heads.next() {
+                return Ok(Some((
+                    &blocks[self.blocks_begun - 1].spans[span].contig,
+                    position,
+                    head,
+                )));
+            }
+            let Some(entry) = blocks.get(self.blocks_begun) else { return Ok(None) };
+            let block = Block { part: &self.part, offset: self.next_offset, entry };
+            let (heads, counts) = block.open()?;
+            (self.heads, self.counts) = (heads.into_iter(), Some(counts));
+            self.next_offset += block.bytes();
+            self.blocks_begun += 1;
+        }
+    }
+
+    /// Fills `row` with each sample's counts in the row that was last returned.
+    pub fn read_counts(&mut self, row: &mut [Counts]) -> io::Result<()> {
+        self.counts.as_mut().and_then(|counts| counts.next(row)).ok_or_else(damaged)
+    }
 }
 
 pub struct Block<'a> {
@@ -67,26 +118,41 @@ impl Block<'_> {
         &self.entry.spans
     }
 
+    fn open(&self) -> io::Result<(Vec<PlacedHead>, Decoder)> {
+        let body = self.offset + self.entry.annex_bytes..self.offset + self.bytes();
+        let body: Body =
+            postcard::from_bytes(&self.part.bytes.read(body)?).map_err(|_| damaged())?;
+        let spans = self.spans().iter().enumerate();
+        let mut places = spans.flat_map(|(at, it)| (0..it.rows).map(move |row| (at, row)));
+        let mut position = 0;
+        let place = |head: RowHead| {
+            let (span, number) = places.next().ok_or_else(damaged)?;
+            position = if number == 0 { self.spans()[span].first } else { position + head.step };
+            Ok((span, position, head))
+        };
+        let heads = body.heads()?.into_iter().map(place).collect::<io::Result<_>>()?;
+        Ok((heads, body.counts(self.part.manifest.samples.len())?))
+    }
+
     pub fn for_each_row(
         &self,
         mut visit: impl FnMut(&mut Row<'_>) -> io::Result<()>,
     ) -> io::Result<()> {
-        let Part { bytes, manifest: Manifest { samples, style, .. } } = self.part;
-        let body = bytes.read(self.offset + self.entry.annex_bytes..self.offset + self.bytes())?;
-        let body: Body = postcard::from_bytes(&body).map_err(|_| damaged())?;
+        let (part @ Part { manifest: Manifest { samples, style, .. }, .. }, (heads, mut decoder)) =
+            (self.part, self.open()?);
         let cells = &Cells::new(style, &Vec::from_iter(samples.iter().map(String::as_str)));
-        let mut places = self.spans().iter().flat_map(|it| (0..it.rows).map(move |row| (it, row)));
-        let (mut position, mut annex_end, mut line) = (0, self.offset, Vec::new());
-        body.for_each_row(samples.len(), |head, counts| {
-            let (span, number) = places.next().ok_or_else(damaged)?;
-            position = if number == 0 { span.first } else { position + head.step };
+        let (counts, line) = (&mut vec![Counts::default(); samples.len()], &mut Vec::new());
+        let mut annex_end = self.offset;
+        for (span, position, head) in heads {
+            decoder.next(counts).ok_or_else(damaged)?;
             let annex_start = annex_end;
             if let Change::Deletion(length) = head.change {
                 annex_end += (u64::from(length) + 1).saturating_sub(head.letters.len() as u64);
             }
-            let (contig, annex, line) = (&*span.contig, annex_start..annex_end, &mut line);
-            visit(&mut Row { contig, position, part: self.part, head, annex, counts, cells, line })
-        })
+            let (contig, annex) = (&*self.spans()[span].contig, annex_start..annex_end);
+            visit(&mut Row { contig, position, part, head, annex, counts, cells, line })?;
+        }
+        Ok(())
     }
 }
 

@@ -1,6 +1,6 @@
 //! Writes a part, and holds one block at most.
 
-use super::block::{Body, RowHead, Sheet};
+use super::block::{Body, RowHead};
 use super::counts::Encoder;
 use super::{BlockEntry, MAGIC, Manifest, Span};
 use crate::output::{Counts, Style};
@@ -78,8 +78,8 @@ impl<W: Write> Writer<W> {
     fn end_block(&mut self) -> io::Result<()> {
         let samples = self.manifest.samples.len();
         let counts = replace(&mut self.counts, Encoder::new(samples));
-        let sheet = Sheet::new(0..take(&mut self.rows), 0..samples, counts)?;
-        let body = Body::new(&take(&mut self.heads), vec![sheet])?;
+        let body = Body::new(&take(&mut self.heads), counts)?;
+        self.rows = 0;
         let body = postcard::to_stdvec(&body).map_err(io::Error::other)?;
         let body_bytes = body.len() as u64;
         self.manifest.blocks.push(BlockEntry { body_bytes, ..take(&mut self.entry) });
