@@ -5,7 +5,6 @@ use crate::stages::{MAP_SPEED, REDUCE_SPEED, Speedups, StagedWork};
 use crate::world::ms;
 use crate::{Benchmark, Cores, NightlyJob, Overheads};
 use sluice_plan::{Load, Switch};
-use sluice_protocol::Strategy;
 use std::time::Duration;
 
 /// The map output for each byte of the synthetic cohorts.
@@ -102,7 +101,7 @@ impl NightlyJob {
             block_bytes: u64::MAX,
             copies: 2,
             files_per_sample: 1,
-            strategy: Strategy::Installments,
+            strategy: "installments",
             straggling: 1.0,
             sickness: None,
             loss: None,
@@ -152,7 +151,7 @@ impl NightlyJob {
     fn in_lab(benchmark: Benchmark) -> NightlyJob {
         let Benchmark { workers, port_rate, copies, .. } = benchmark;
         let input_bytes = benchmark.input_bytes() as f64;
-        let working_s = benchmark.map_time.as_secs_f64() * (1.0 - Benchmark::STARTS_WITHIN / 2.0);
+        let working_s = benchmark.map_time.as_secs_f64() * (1.0 - benchmark.starts_within / 2.0);
         let cohort = Cohort::new(benchmark.samples(), input_bytes / f64::from(benchmark.samples()));
         let job = Self::on_cohort(workers, cohort, SELECTIVITY);
         let job = NightlyJob {
