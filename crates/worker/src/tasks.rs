@@ -87,6 +87,7 @@ impl Runner<'_> {
         let (run, elapsed) = (self.keep(run)?, began.elapsed());
         let took = elapsed.saturating_sub(self.thread.paused_for().saturating_sub(paused_before));
         let mapped = Mapped {
+            trial: task.wants_trial.then(|| self.trial(&run, &accumulators)).flatten(),
             attempt,
             split: split.clone(),
             boundaries,
@@ -99,6 +100,14 @@ impl Runner<'_> {
             skew_sample,
         };
         Ok(Product::Run(Box::new(MappedRun { mapped, run, accumulators })))
+    }
+
+    /// Tries the job's stages on a run. If they fail, the planner does without them.
+    fn trial(&mut self, run: &Run, accumulators: &Accumulators) -> Option<Box<Trial>> {
+        let call =
+            Call::Trial { run: run.extents().collect(), labels: accumulators.labels.clone() };
+        let tried = self.call(call, Services::default());
+        tried.inspect_err(|failure| tracing::warn!(%failure, "a trial failed")).ok()?
     }
 
     /// Makes a call that reads an input file.
@@ -142,14 +151,14 @@ impl Runner<'_> {
     }
 
     fn reduce(&mut self, task: ReduceTask) -> Result<(Part, Draft)> {
-        let ReduceTask { partition, map_outputs, labels, broadcast, base, blob, expected, digest } =
+        let ReduceTask { partition, map_outputs, labels, broadcast, is_direct, base, blob, expected, digest } =
             task;
         let inputs =
             self.worker.with_job(self.job, |job| job.merge_inputs(&map_outputs, partition))??;
         let segments = inputs.segments.iter().map(|(id, it)| (*id, it.into())).collect();
         let broadcast = self.broadcast(broadcast, partition)?;
         let input = StageInput { partition, segments, broadcast };
-        let (is_staged, store) = (self.plan()?.is_staged(), &self.worker.store);
+        let (is_staged, store) = (self.plan()?.is_staged() && !is_direct, &self.worker.store);
         let draft = Draft::create(store, blob)?;
         let part = (blob, draft.path().into());
         let call = |base| Call::Reduce { is_staged, input, labels, base, part };
@@ -200,13 +209,18 @@ impl Runner<'_> {
             let broadcast = self.broadcast(task.broadcast(partition), partition)?;
             inputs.push(StageInput { partition, segments, broadcast });
         }
+        let (threads, settled) = (self.worker.budget.threads, &task.base.settled);
+        let in_pieces = |mut inputs: Vec<StageInput>| {
+            inputs.retain(|input| !input.segments.is_empty());
+            divide(inputs, StageInput::bytes, threads).into_iter()
+        };
         let results = match task.step {
             StageStep::Map(_) => {
-                inputs.retain(|input| !input.segments.is_empty());
-                let pieces = divide(inputs, StageInput::bytes, self.worker.budget.threads);
-                let call =
-                    |inputs| Call::StageMap { stage, inputs, settled: task.base.settled.clone() };
-                self.share(pieces.into_iter().map(call), |it, call| it.merge(call))?
+                let call = |inputs| Call::StageMap { stage, inputs, settled: settled.clone() };
+                self.share(in_pieces(inputs).map(call), |it, call| it.merge(call))?
+            }
+            StageStep::Forward(_) => {
+                self.share(in_pieces(inputs).map(Call::StageForward), |it, call| it.merge(call))?
             }
             StageStep::Reduce(_) => {
                 let call = |base| Call::StageReduce { stage, input: inputs.remove(0), base };

@@ -110,6 +110,7 @@ impl OpenJob {
                     reading,
                 ))
             }),
+            Call::Trial { run, labels } => worker.answer(|| trial(code, run, &labels, workspace)),
             Call::Repartition(extents) => {
                 worker.answer(|| repartition(code, extents, bounds(), workspace).map(Run::detach))
             }
@@ -120,6 +121,9 @@ impl OpenJob {
             }
             Call::StageMap { stage, inputs, settled } => worker.answer(|| {
                 stage_map(code, stage, bounds(), &inputs, &settled, workspace).map(detach)
+}),
+Call::StageForward(inputs) => worker.answer(|| {
+stage_forward(code, bounds(), &inputs, workspace).map(detach)
             }),
             Call::StageReduce { stage, input, base } => worker.answer(|| {
                 let base = OpenBase::new(base, worker);
