@@ -355,3 +355,13 @@ pub const COST_PER_ITEM: Duration = Duration::from_nanos(250);
 pub const COST_PER_CHANGE: Duration = Duration::from_micros(200);
 /// An adoption makes every worker list a folder.
 pub const COST_PER_ADOPTION: Duration = Duration::from_millis(20);
+
+// Building on an earlier output.
+
+/// A transfer takes the leader about as long as a worker takes to make and render this much of a
+/// part.
+pub const TRANSFER_COST_IN_PART_BYTES: f64 = 4096.0;
+/// A copy that is being computed is waited for this many times as long as the original took, since
+/// its worker may be slower, and for this much more.
+pub const COMPUTED_COPY_FACTOR: u32 = 4;
+pub const COMPUTED_COPY_SLACK: Duration = Duration::from_secs(1);

@@ -40,7 +40,8 @@ pub fn trial(
         // sample.
         let bounds = vec![job.group(first).to_vec(), [job.group(last), &[0xff; 8]].concat()];
         let bounds = &PartitionBounds(bounds);
-        let partition = &PartitionContext { index: 1, bounds, ..PartitionContext::sole(labels, workspace) };
+        let partition =
+            &PartitionContext { index: 1, bounds, ..PartitionContext::sole(labels, workspace) };
         // The first pass also pays for whatever the job prepares on first use.
         let [_, dense, plain] = [1, DENSE_COPIES, 1].map(|it| pass(job, partition, &sample, it));
         let mut hasher = Xxh3Default::new();

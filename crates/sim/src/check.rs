@@ -3,7 +3,6 @@
 
 use crate::client::Client;
 use crate::stages::Content;
-use crate::worker::label;
 use crate::world::{Node, World};
 use rustc_hash::FxHashMap;
 use sluice_coordinator::{Change, Command, Ending};
@@ -45,6 +44,9 @@ pub(crate) struct Checker {
     /// The content of each map output's runs, and everything that a stage task has made.
     pub contents: FxHashMap<MapOutputId, Vec<Content>>,
     pub stage_outputs: FxHashMap<MapOutputId, StageOutput>,
+    /// The name of each job's files, and the parts that it has committed.
+    pub file_names: BTreeMap<(JobId, u32), String>,
+    pub outputs: BTreeMap<JobId, Vec<BlobId>>,
     pub plans: BTreeMap<JobId, Arc<JobPlan>>,
     /// The machines on which each blob was ever synced.
     pub synced: FxHashMap<BlobId, BTreeSet<String>>,
@@ -122,11 +124,13 @@ impl Checker {
             }
         }
         let (mut splits, mut labels) = (Vec::new(), BTreeSet::new());
-        for (FlushedSplit { split, boundaries, .. }, own, mut found) in by_split.into_values() {
+        for (FlushedSplit { split, boundaries, labels: given, .. }, own, mut found) in
+            by_split.into_values()
+        {
             found.sort_unstable();
             assert_eq!(found, Vec::from_iter(own), "P1: {split:?} was not used whole, once");
             splits.push((split, *boundaries));
-            labels.insert(label(split, *boundaries));
+            labels.extend(given.iter().cloned());
         }
         (splits, labels)
     }
@@ -196,6 +200,7 @@ impl World {
             Change::End { job, ending, .. } if self.checker.ended.insert(*job) => match ending {
                 Ending::Committed(parts) => {
                     self.check_output(*job, parts);
+                    self.check_base(*job, &Vec::from_iter(blobs(parts)));
                     (format!("job-{job}"), parts)
                 }
                 Ending::Failed(_) if self.workload.poison.is_some_and(|(of, _)| of == *job) => {

@@ -11,6 +11,7 @@
 //! - [`rivals`] are the strategies that both compare Sluice's with.
 
 mod attachments;
+mod bases;
 mod benchmarks;
 pub mod bound;
 mod check;

@@ -35,6 +35,9 @@ pub enum Variation {
     /// The jobs begin in stages, and their broadcasts are so large that some or
     /// all of their waves go direct. Half of the runs recompute what is lost.
     ChangeOfPlan,
+    /// One user also runs a job on each of four nights, over mostly the same files, so that each can
+    /// build on the last one's output. Some runs have two revisions of the code and three copies.
+    Bases,
     /// The clients have the workers deliver their output, or select from it.
     Exports,
     /// The workers render the output, beginning before its commit, and then deliver it.
@@ -73,6 +76,17 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
             world.kills_after_stage_maps = world.rng.random_range(0..4);
             add_stages(&mut world, workers, is_deterministic);
             enlarge_broadcasts(&mut world, workers);
+        }
+        Variation::Bases => {
+            world.add_nights();
+            let is_deterministic = world.rng.random();
+            add_stages(&mut world, workers, is_deterministic);
+            // Three copies need three workers that are not draining, and attachments have only two.
+            let mut clients = world.nodes.iter().flat_map(|node| &node.client);
+            let is_plain = !world.has_edge_cases && clients.all(|it| it.attachments.is_empty());
+            if is_plain && world.rng.random_bool(0.3) {
+                upgrade_workers(&mut world, workers);
+            }
         }
         Variation::Exports | Variation::Rendering => {
             for client in world.nodes.iter_mut().flat_map(|node| &mut node.client) {

@@ -5,6 +5,7 @@
 //! So a part has the right checksum only if every stage saw all of the input once, and the
 //! broadcast that the whole input gives.
 
+use crate::bases::SETTLED_ANSWER_PART;
 use crate::check::Checker;
 use crate::rows::Rows;
 use crate::worker::{Lanes, ModelDisk, TaskResult, Workload, add_up, key};
@@ -12,6 +13,7 @@ use crate::world::World;
 use rand::Rng;
 use sluice_protocol::*;
 use sluice_worker::state::{MappedRun, Product, TaskKey};
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
@@ -120,6 +122,9 @@ impl Workload {
 pub(crate) struct Content {
     per_key: u64,
     keys: Range<u64>,
+    /// The labels in its file's name, and its size.
+    labels: Vec<String>,
+    bytes: u64,
 }
 
 fn number(key: &[u8]) -> u64 {
@@ -135,12 +140,20 @@ impl Content {
     pub fn of(
         MappedRun { mapped, run: keys, .. }: &MappedRun<ModelDisk>,
         is_sorted: bool,
+        labels: Vec<String>,
     ) -> Content {
         let Mapped { split, boundaries, .. } = mapped;
         // A split that guessed its start wrong has records that are not in the input.
         let salt = (u64::from(split.file) + 1) * 1_000_003 + (boundaries.first - split.range.start);
         let keys = number(&key(keys.start))..number(&key(keys.end));
-        Content { per_key: if is_sorted { salt } else { salt.wrapping_mul(split.bytes()) }, keys }
+        let per_key = if is_sorted { salt } else { salt.wrapping_mul(split.bytes()) };
+        Content { per_key, keys, labels, bytes: mapped.run_bytes }
+    }
+
+    /// How many of its labels are not settled, and how many it has. Without any, it has one.
+    fn fresh_labels(&self, settled: &BTreeSet<String>) -> (u64, u64) {
+        let all = self.labels.len().max(1);
+        ((all - self.labels.iter().filter(|it| settled.contains(*it)).count()) as u64, all as u64)
     }
 
     /// The partitions for which the run has records.
@@ -160,10 +173,37 @@ fn staged(content: u64, broadcast: u64) -> u64 {
     content.wrapping_mul(broadcast.rotate_left(17) | 1)
 }
 
+/// What a base adds to the checksum of a broadcast.
+fn rows_of(base: &BaseInput) -> u64 {
+    base.part.map_or(0, |part| part.blob.0)
+}
+
 impl Checker {
-    fn content(&self, sources: &[MapOutputId], keys: &Range<u64>) -> u64 {
-        let runs = sources.iter().flat_map(|source| &self.contents[source]);
-        runs.map(|run| run.within(keys)).fold(0, u64::wrapping_add)
+    /// What a stage sees of some sources. A settled label counts for nothing in the first stage, and
+    /// otherwise than a fresh one in the others.
+    fn content(
+        &self,
+        sources: &[MapOutputId],
+        keys: &Range<u64>,
+        stage: u32,
+        base: &BaseInput,
+    ) -> u64 {
+        let of = |run: &Content| {
+            let (fresh, all) = run.fresh_labels(&base.settled);
+            run.within(keys).wrapping_mul(if stage == 0 { fresh } else { 7 * all - 6 * fresh })
+        };
+        sources.iter().flat_map(|source| &self.contents[source]).map(of).fold(0, u64::wrapping_add)
+    }
+
+    /// The part of a stage map's input that is not settled.
+    fn fresh_part(&self, task: &StageTask) -> f64 {
+        let (mut settled_bytes, mut bytes) = (0.0, 1.0);
+        for run in task.inputs.iter().flat_map(|source| &self.contents[source]) {
+            let (fresh, all) = run.fresh_labels(&task.base.settled);
+            settled_bytes += run.bytes as f64 * (all - fresh) as f64 / all as f64;
+            bytes += run.bytes as f64;
+        }
+        1.0 - settled_bytes / bytes
     }
 
     fn broadcast_checksum(&self, broadcast: Option<MapOutputId>, partition: Partition) -> u64 {
@@ -180,7 +220,10 @@ impl Checker {
         let sources = Vec::from_iter(
             inputs.copied().filter(|id| self.find_segment(id, part.partition).is_some()),
         );
-        let content = self.content(&sources, &keys_of(&plan.bounds, part.partition));
+        let keys = keys_of(&plan.bounds, part.partition);
+        let content = |stage| self.content(&sources, &keys, stage, &part.base);
+        let reduce =
+            |broadcast, stage| staged(content(stage), broadcast).wrapping_add(rows_of(&part.base));
         let is_forwarded = |id| matches!(self.stage_outputs[id].step, StageStep::Forward(_));
         assert!(
             part.map_outputs.iter().all(|id| is_forwarded(id) == part.is_direct),
@@ -188,7 +231,7 @@ impl Checker {
             part.partition
         );
         let stages = if part.is_direct { 1 } else { plan.stages() };
-        let broadcast = (1..stages).fold(0, |broadcast, _| staged(content, broadcast));
+        let broadcast = (0..stages - 1).fold(0, reduce);
         let answers =
             part.map_outputs.iter().map(|id| self.segment(id, part.partition).totals.checksum);
         assert_eq!(
@@ -196,7 +239,7 @@ impl Checker {
                 self.broadcast_checksum(part.broadcast, part.partition),
                 answers.fold(0, u64::wrapping_add)
             ),
-            (broadcast, staged(content, broadcast)),
+            (broadcast, staged(content(1), broadcast)),
             "P1: partition {} was made with a stale broadcast",
             part.partition
         );
@@ -236,12 +279,13 @@ impl World {
         task: StageTask,
     ) -> TaskResult {
         self.read_attachments(node, job)?;
+        self.read_base(node, &task.base)?;
         let (mut read, mut segments) = (RecordTotals::default(), Vec::new());
         for partition in task.partitions(plan) {
             let inputs = self.job(node, job).stage_inputs(&task, partition)?;
             self.read_segments(node, job, partition, &inputs)?;
             self.read_broadcast(node, job, task.broadcast(partition), partition)?;
-            if inputs.is_empty() {
+            if inputs.is_empty() && task.base.part.is_none() {
                 continue;
             }
             let ((bytes, totals), keys) = (add_up(&inputs), keys_of(&plan.bounds, partition));
@@ -251,7 +295,7 @@ impl World {
             let bytes = bytes.saturating_sub(HEADER_BYTES * inputs.len() as u64);
             let (bytes, checksum) = match task.step {
                 StageStep::Map(_) => {
-                    let content = self.checker.content(&task.inputs, &keys);
+                    let content = self.checker.content(&task.inputs, &keys, task.stage, &task.base);
                     let broadcast =
                         self.checker.broadcast_checksum(task.broadcast(partition), partition);
                     let part = if task.stage + 1 == work.stages {
@@ -259,12 +303,21 @@ impl World {
                     } else {
                         work.early_part
                     };
-                    (bytes as f64 * part, staged(content, broadcast))
+                    let fresh = self.checker.fresh_part(&task);
+                    let settled =
+                        if task.stage == 0 { 0.0 } else { (1.0 - fresh) * SETTLED_ANSWER_PART };
+                    (bytes as f64 * part * (fresh + settled), staged(content, broadcast))
                 }
-                StageStep::Forward(_) => (bytes as f64, self.checker.content(&task.inputs, &keys)),
+                StageStep::Forward(_) => (
+                    bytes as f64,
+                    self.checker.content(&task.inputs, &keys, task.stage, &task.base),
+                ),
                 StageStep::Reduce(_) => {
                     let rows = work.rows * density * (span.end - span.start);
-                    (rows * work.broadcast_bytes_per_row, totals.checksum)
+                    (
+                        rows * work.broadcast_bytes_per_row,
+                        totals.checksum.wrapping_add(rows_of(&task.base)),
+                    )
                 }
             };
             let totals = RecordTotals { records: 1, checksum };

@@ -5,6 +5,7 @@
 //! fractions of the key space. No two attempts at a split yield the same records, so the job is as
 //! far from deterministic as a job can be.
 
+use crate::bases::{labels_in, labels_of_split};
 use crate::rows::Rows;
 use crate::sickness::Health;
 use crate::stages::{Content, HEADER_BYTES, StagedWork};
@@ -409,7 +410,8 @@ impl World {
 
     fn map(&mut self, node: usize, job: JobId, task: MapTask, took: Duration) -> TaskResult {
         self.read_attachments(node, job)?;
-        let MapTask { attempt, split, file_bytes, source, first, wants_trial, .. } = task;
+        let mut labels = BTreeSet::from_iter(labels_of_split(&task));
+        let MapTask { attempt, split, name, file_bytes, source, first, wants_trial, .. } = task;
         let (workload, Range { start, end }) = (self.workload, split.range.clone());
         if workload.poison.is_some_and(|(of, at)| of == job && split.range.contains(&at)) {
             return Err(Failure::Retryable("the task's process ran out of memory".into()));
@@ -484,7 +486,10 @@ impl World {
             mapped.trial = workload.trial(&mapped, part, self.worker(node).core_speed());
         }
         self.checker.mapped_bytes += end - start;
-        let labels = [label(&mapped.split, boundaries)].into();
+        if misguessed || labels_in(&name).is_empty() {
+            labels.insert(label(&mapped.split, boundaries));
+        }
+        self.checker.file_names.insert((job, mapped.split.file), name);
         let accumulators = Accumulators { labels, ..Accumulators::default() };
         Ok(Product::Run(Box::new(MappedRun { mapped, run: keys, accumulators })))
     }
@@ -521,8 +526,11 @@ impl World {
 
     fn start_flush(&mut self, node: usize, key: TaskKey, flush: Flush<ModelDisk>) {
         let bounds = self.plan(node, key.job).bounds.clone();
-        let content =
-            |run: &MappedRun<_>| Content::of(run, self.workload.is_sorted(run.mapped.split.file));
+        let content = |run: &MappedRun<_>| {
+            let file = run.mapped.split.file;
+            let labels = labels_in(&self.checker.file_names[&(key.job, file)]);
+            Content::of(run, self.workload.is_sorted(file), labels)
+        };
         self.checker.contents.insert(flush.id, flush.runs.iter().map(content).collect());
         let segments: Vec<_> = segment_sizes(&flush.runs, &bounds, self.workload.hot_share)
             .map(|(partition, bytes)| Segment { partition, bytes, totals: totals(flush.id) })
@@ -573,6 +581,9 @@ impl World {
 
     /// The output of a reduce that reads so many bytes.
     fn output_bytes(&self, job: JobId, task: &ReduceTask, bytes: u64) -> f64 {
+        if let Some(part) = task.base.part {
+            return part.bytes as f64;
+        }
         let last_part = self.staged_work(job, task).map_or(1.0, |it| it.last_part);
         bytes as f64 * self.workload.output / last_part
     }
@@ -600,7 +611,17 @@ impl World {
         let (bytes, mut totals) = add_up(&inputs.segments);
         totals += inputs.correction;
         let bytes = self.output_bytes(job, &task, bytes) as u64;
-        self.checker.parts.insert(blob, task);
+        self.read_base(node, &task.base)?;
+        if task.expected.is_none() {
+            self.checker.parts.insert(blob, task);
+        } else if self.checker.parts[&blob] != (ReduceTask { expected: None, ..task }) {
+            panic!("a copy of blob {blob} was computed from other input");
+        } else if self.minor_fault(0.05) {
+            self.marks.note("a computed copy differed");
+            return Err(Failure::Retryable("it came out otherwise".into()));
+        } else {
+            self.marks.note("a copy was computed");
+        }
         self.store(node, blob);
         self.checker.part_bytes.insert(blob, bytes);
         Ok(Product::Part(Part {
@@ -693,7 +714,7 @@ fn totals(map_output: MapOutputId) -> RecordTotals {
 }
 
 /// A split that guessed wrong sees a label that is not in the input.
-pub(crate) fn label(split: &Split, boundaries: RecordBoundaries) -> String {
+fn label(split: &Split, boundaries: RecordBoundaries) -> String {
     if boundaries.first == split.range.start {
         format!("sample {}", split.file % 3)
     } else {

@@ -119,6 +119,19 @@ fn every_promise_holds_when_waves_leave_the_stages() {
 }
 
 #[test]
+fn every_promise_holds_when_jobs_build_on_earlier_outputs() {
+    let rare = [
+        "a part was built on a base",
+        "an old label was counted afresh",
+        "a base was given up",
+        "a task found its base's part gone",
+        "a copy was computed",
+        "a computed copy differed",
+    ];
+    check_all_seeds(Variation::Bases, &rare);
+}
+
+#[test]
 fn every_promise_holds_when_jobs_have_attachments() {
     check_all_seeds(
         Variation::Attachments,

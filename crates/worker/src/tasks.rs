@@ -151,8 +151,17 @@ impl Runner<'_> {
     }
 
     fn reduce(&mut self, task: ReduceTask) -> Result<(Part, Draft)> {
-        let ReduceTask { partition, map_outputs, labels, broadcast, is_direct, base, blob, expected, digest } =
-            task;
+        let ReduceTask {
+            partition,
+            map_outputs,
+            labels,
+            broadcast,
+            is_direct,
+            base,
+            blob,
+            expected,
+            digest,
+        } = task;
         let inputs =
             self.worker.with_job(self.job, |job| job.merge_inputs(&map_outputs, partition))??;
         let segments = inputs.segments.iter().map(|(id, it)| (*id, it.into())).collect();

@@ -3,6 +3,7 @@
 //! A job can be concluded as committed only with a [`VerifiedOutput`], and only [`verify`] can make
 //! one.
 
+use super::context::JobCore;
 use super::input::MapStage;
 use super::stage::Stage;
 use crate::cluster::Cluster;
@@ -14,6 +15,7 @@ use sluice_protocol::{Block, DataFile, Location, Part, Partition};
 /// - each part was made from exactly the segments that those have for its partition, or that
 ///   they had when it was sealed;
 /// - the records that its reducer read have the count and checksum of those that the mappers wrote;
+/// - it took from the job's base only the labels that are settled, now that all labels are known;
 /// - and it is synced on two machines.
 pub(super) struct VerifiedOutput(Vec<Part>);
 
@@ -28,14 +30,15 @@ pub(super) enum Verdict {
 pub(super) fn verify(
     map: &MapStage,
     last: &Stage,
+    job: &JobCore,
     cluster: &Cluster,
     durable: Partition,
 ) -> Verdict {
     // Parts become durable roughly in order, so one that is not is soonest found by looking ahead.
     let partitions = (durable..last.partitions().len()).chain(0..durable);
     let parts: Option<Vec<_>> = partitions.map(|it| last.durable_part(cluster, it)).collect();
-    let Some(mut parts) = parts.filter(|_| map.is_complete() && last.are_all_waves_complete())
-    else {
+    let is_complete = || map.is_complete() && last.are_all_waves_complete();
+    let Some(mut parts) = parts.filter(|_| is_complete() && last.is_built_on(&job.base)) else {
         return Verdict::NotYet;
     };
     parts.sort_by_key(|part| part.partition);

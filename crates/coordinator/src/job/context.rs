@@ -1,5 +1,6 @@
 //! What all stages of a job share, and their one way to act on the cluster.
 
+use super::base::Base;
 use super::commit::VerifiedOutput;
 use super::policy::speculation;
 use super::report::trace::Trace;
@@ -24,6 +25,8 @@ pub(super) struct JobCore {
     /// Whether an earlier leader may have worked on it.
     pub is_inherited: bool,
     pub plan: Option<Arc<JobPlan>>,
+    /// The output that its plan builds on, unless that has been given up.
+    pub base: Option<Arc<Base>>,
     /// What its stages were expected to do, if this leader chose them.
     pub expected: Option<StagedLoad>,
     /// The workers that have been told of the job in their present sessions.

@@ -14,6 +14,7 @@
 //! | [`stage`] | each stage that follows: its own maps, its shuffle and its reduces |
 //! | [`stages`] | the only code that joins them |
 //! | [`policy`] | every scheduling decision, as a function of a read-only view |
+//! | [`base`] | the earlier output on which the job builds, if any |
 //! | [`commit`] | the checks without which a commit cannot be built |
 //! | [`context`] | what the stages share |
 //! | [`report`] | progress, history and diagnosis, which no decision reads |
@@ -39,6 +40,7 @@
 //! When it returns, each thing that it still holds is taken back under the same rules, and a new
 //! leader meets every worker in that way.
 
+mod base;
 mod commit;
 mod context;
 mod input;
@@ -54,10 +56,12 @@ pub(crate) use report::forecast;
 use crate::cluster::Cluster;
 use crate::cluster::workers::Usage;
 use crate::meta::JobRecord;
-use crate::meta::{Change, Ending};
+use crate::meta::bases::Layout;
+use crate::meta::{Change, Ending, Provenance};
 use crate::network::{NodeId, Outcome, Route};
 
 use crate::tuning::*;
+use base::Base;
 use context::{Conclusion, Context, JobCore, Phase};
 use input::MapStage;
 use policy::MapView;
@@ -103,6 +107,7 @@ impl RunningJob {
             queued_for: Duration::from_millis(queued_ms),
             is_inherited,
             plan: None,
+            base: None,
             expected: None,
             workers: BTreeMap::new(),
             rank: Default::default(),
@@ -142,16 +147,27 @@ impl RunningJob {
         else {
             return;
         };
-        let ending = match conclusion {
-            Conclusion::Fail(reason) => Ending::Failed(reason),
+        let (ending, provenance) = match conclusion {
+            Conclusion::Fail(reason) => (Ending::Failed(reason), None),
             Conclusion::Commit(output) => {
                 self.remember_selectivity(cluster, output.bytes());
-                Ending::Committed(output.into_files(cluster))
+                (Ending::Committed(output.into_files(cluster)), self.provenance().map(Arc::new))
             }
         };
         let report = Box::new(JobReport { remaining_s: None, ..report::report(self, cluster) });
         let unix_ms = cluster.unix_ms();
-        cluster.propose(Change::End { job: self.core.id, ending, report, unix_ms }, None);
+        cluster
+            .propose(Change::End { job: self.core.id, ending, report, unix_ms, provenance }, None);
+    }
+
+    /// What a later job needs to know in order to build on this one's output.
+    fn provenance(&self) -> Option<Provenance> {
+        let (JobCore { spec, plan, base, .. }, map) = (&self.core, &self.stages.map);
+        let (plan, files) = (plan.as_ref().filter(|_| spec.series.is_some())?, map.file_keys());
+        let own =
+            Layout { bounds: plan.bounds.clone(), input_bytes: files.bytes(), waves: plan.waves };
+        let layout = base.as_ref().map_or(own, |base| base.layout.clone());
+        Provenance::new(spec, files, map.labels_by_file().into_iter(), layout)
     }
 
     /// Notes what this job made of its input, for planning the next of its kind.
@@ -202,6 +218,8 @@ impl RunningJob {
         let committed = cluster.meta().jobs[&self.core.id].plan.clone();
         let Some(plan) = committed.filter(|_| self.core.plan.is_none()) else { return };
         self.stages.set_plan(&plan);
+        let open = |job| Base::new(cluster.meta(), job, &self.stages.map.file_keys());
+        self.core.base = plan.base.and_then(open).map(Arc::new);
         for &worker in self.core.workers.keys() {
             cluster.send(worker, FromLeader::Plan(self.core.id, plan.clone()));
         }

@@ -103,6 +103,8 @@ impl Jobs {
                     .filter(|job| cluster.meta().jobs[job].end.is_none());
                 self.queued.extend(job.filter(|job| !self.running.contains_key(job)));
             }
+            // It may have been a job's base.
+            Change::Remove(_) => return self.reconsider(),
             Change::Plan { job, .. } => return self.with(cluster, *job, RunningJob::take_plan),
             Change::End { job, .. } => {
                 self.queued.remove(job);
@@ -166,6 +168,7 @@ impl Jobs {
         self.served.push(record.spec.user.clone());
         cluster.open_flow_of(id, &record.spec);
         job.take_plan(cluster);
+        job.handle(cluster, |stages, cx| stages.map.propose_base(cx));
         self.running.insert(id, job);
     }
 

@@ -3,6 +3,7 @@
 //! The stages never call each other. Each event goes to the stage that it concerns, which notes
 //! what it has changed, and [`Stages::propagate`] then passes that on.
 
+use super::base::Base;
 use super::commit::{self, Verdict};
 use super::context::{Conclusion, Context};
 use super::input::MapStage;
@@ -29,6 +30,7 @@ pub(super) struct Stages {
     /// How many waves were closed when they were last advanced, and the digest of the labels then.
     closed_waves: u32,
     labels_digest: u64,
+    base_digest: u64,
     /// When to go over all waves next. Until then the open ones are left alone.
     check_waves_at: Time,
 }
@@ -42,6 +44,7 @@ impl Stages {
             changed_waves: BTreeSet::new(),
             closed_waves: 0,
             labels_digest: 0,
+            base_digest: 0,
             check_waves_at: Time(0),
         }
     }
@@ -66,7 +69,7 @@ impl Stages {
         }
         let Some(last) = self.list.last_mut() else { return };
         let Some(durable) = last.changes.newly_durable.take() else { return };
-        match commit::verify(&self.map, last, cx.cluster, durable) {
+        match commit::verify(&self.map, last, cx.job, cx.cluster, durable) {
             Verdict::Verified(output) => cx.job.conclude(Conclusion::Commit(output)),
             Verdict::WrongTotals(part) => last.reject(cx, &part),
             Verdict::NotYet => {}
@@ -77,6 +80,10 @@ impl Stages {
     fn pass_changes_on(&mut self, cx: &mut Context) -> bool {
         let events = self.map.take_events();
         let mut has_changed = !events.is_empty();
+        let base_digest = Base::digest(&cx.job.base);
+        if std::mem::replace(&mut self.base_digest, base_digest) != base_digest {
+            self.changed_waves.extend(0..cx.job.waves());
+        }
         for index in 0..self.list.len() {
             let stage = &mut self.list[index];
             events.iter().for_each(|event| stage.input_changed(cx, event));
@@ -182,6 +189,7 @@ impl Stages {
     /// Goes over every task, and sets right whatever a fault has upset.
     fn reconcile(&mut self, cx: &mut Context) {
         self.map.reconcile(cx);
+        self.list.iter().for_each(|stage| stage.check_base(cx));
         self.list.iter_mut().for_each(|stage| stage.time_out_maps(cx));
         self.list.iter_mut().for_each(|stage| stage.evict(cx));
         // Invalidating a map output makes parts stale, whose partitions may then lack segments of
@@ -283,6 +291,12 @@ impl Stages {
         for item in items {
             match *item {
                 _ if cx.job.is_over() => {}
+                Item::Segment { map_output, partition, .. }
+                    if route.purpose == Purpose::OutputCopy
+                        && let Some(last) = self.list.last_mut() =>
+                {
+                    last.copy_input_moved(cx, route, map_output, partition, outcome)
+                }
                 Item::Segment { map_output, partition, .. } => {
                     if let Some(owner) = self.list.iter_mut().find(|it| it.may_own(map_output)) {
                         owner.segment_moved(cx, route, map_output, partition, outcome);

@@ -77,7 +77,13 @@ impl Leader {
                     let (report, unix_ms) = (Box::new(status.report), self.cluster.unix_ms());
                     return self.change(
                         request_id,
-                        Change::End { job, ending: Ending::Cancelled, report, unix_ms },
+                        Change::End {
+                            job,
+                            ending: Ending::Cancelled,
+                            report,
+                            unix_ms,
+                            provenance: None,
+                        },
                     );
                 }
                 Reply::Job(Box::new(status))

@@ -18,7 +18,8 @@ impl Leader {
         for (job, reason) in withdrawn.collect::<Vec<_>>() {
             let report = Box::new(self.status(job).map(|it| it.report).unwrap_or_default());
             let (ending, unix_ms) = (Ending::Failed(reason), self.cluster.unix_ms());
-            self.cluster.propose(Change::End { job, ending, report, unix_ms }, None);
+            self.cluster
+                .propose(Change::End { job, ending, report, unix_ms, provenance: None }, None);
         }
 
         let refused = self.operations.iter().filter_map(|(request_id, operation)| {

@@ -8,9 +8,11 @@ pub(crate) mod access;
 pub(crate) mod attachments;
 mod audit;
 pub(crate) mod backup;
+pub(crate) mod bases;
 mod edits;
 pub(crate) mod limits;
 
+pub use bases::Provenance;
 pub use edits::DatasetEdit;
 
 use crate::meta::access::{AccessLists, output_entry};
@@ -91,6 +93,9 @@ pub(crate) struct Entry {
     pub origin: Origin,
     #[serde(with = "since::Field::<4>")]
     history: edits::History,
+    /// For an output on which later jobs may build, what it was made from.
+    #[serde(with = "since::OptionalField::<4>")]
+    provenance: Option<Arc<Provenance>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -126,7 +131,14 @@ pub enum Change {
     /// Fixes a job's plan, unless it has one.
     Plan { job: JobId, plan: Arc<JobPlan> },
     /// Ends a job, unless it has ended.
-    End { job: JobId, ending: Ending, report: Box<JobReport>, unix_ms: u64 },
+    End {
+        job: JobId,
+        ending: Ending,
+        report: Box<JobReport>,
+        unix_ms: u64,
+        #[serde(with = "since::OptionalField::<4>")]
+        provenance: Option<Arc<Provenance>>,
+    },
     /// Adds a data set, unless its name is taken.
     Add { dataset: Arc<Dataset>, owner: String, token: String },
     /// Removes a data set, unless a job has yet to read it or it is an attachment in use.
@@ -195,7 +207,7 @@ fn dataset_identity(dataset: &Dataset) -> ContentHash {
 impl Entry {
     fn new(dataset: Arc<Dataset>, owner: &str, origin: Origin) -> Entry {
         let (identity, history) = (dataset_identity(&dataset), Default::default());
-        Entry { identity, dataset, owner: owner.into(), origin, history }
+        Entry { identity, dataset, owner: owner.into(), origin, history, provenance: None }
     }
 
     /// Refuses a request that has the token of the one that added this data set, but other files.
@@ -259,7 +271,7 @@ impl MetaState {
         self.keep_outputs = Some(None);
         let reason = "it had not ended when the schedulers' backup was taken; submit it again";
         for &job in backup.jobs.keys() {
-            self.end(job, &Ending::Failed(reason.into()), &JobReport::default(), 0);
+            self.end(job, &Ending::Failed(reason.into()), &JobReport::default(), 0, &None);
         }
     }
 
@@ -278,8 +290,8 @@ impl MetaState {
                     record.plan.get_or_insert_with(|| plan.clone());
                 }
             }
-            Change::End { job, ending, report, unix_ms } => {
-                self.end(*job, ending, report, *unix_ms)
+            Change::End { job, ending, report, unix_ms, provenance } => {
+                self.end(*job, ending, report, *unix_ms, provenance)
             }
             Change::Add { dataset, owner, token } => {
                 let origin = Origin::Client { token: token.clone() };
@@ -495,7 +507,14 @@ impl MetaState {
         }
     }
 
-    fn end(&mut self, job: JobId, ending: &Ending, report: &JobReport, committed_unix_ms: u64) {
+    fn end(
+        &mut self,
+        job: JobId,
+        ending: &Ending,
+        report: &JobReport,
+        committed_unix_ms: u64,
+        provenance: &Option<Arc<Provenance>>,
+    ) {
         let Some(record) = self.unfinished(job) else { return };
         let (state, message) = match ending {
             Ending::Committed(_) => (JobState::Committed, None),
@@ -519,7 +538,12 @@ impl MetaState {
             });
             let entry = Entry::new(dataset, &spec.user, Origin::Job { program, committed_unix_ms });
             self.audit.append(output_entry(job, &entry.owner, Action::Write, committed_unix_ms));
-            self.datasets.insert(output_name(job), entry);
+            let owner = entry.owner.clone();
+            self.datasets
+                .insert(output_name(job), Entry { provenance: provenance.clone(), ..entry });
+            if provenance.is_some() {
+                self.forget_old_provenances(&owner);
+            }
         }
         dataset_names(&inputs).for_each(|name| self.forget_old_versions(name));
     }

@@ -57,7 +57,13 @@ pub fn scenario() -> Scenario {
     scenario.happen(Event::Applied(add(ATTACHMENT, "ada", OPTIONS)));
     scenario.ok(ADA, Request::Submit(with_attachment(reading("genome"))));
     let (ending, report) = (Ending::Committed(vec![file(PART)]), Box::default());
-    scenario.happen(Event::Applied(Change::End { job: JobId(1), ending, report, unix_ms: 0 }));
+    scenario.happen(Event::Applied(Change::End {
+        job: JobId(1),
+        ending,
+        report,
+        unix_ms: 0,
+        provenance: None,
+    }));
     let inventory = Inventory { blobs: vec![GENOME, OPTIONS, PART], ..inventory("w:1") };
     scenario.happen(Event::Opened(WORKER, hello("w", "m", Some(inventory)), Role::Worker));
     scenario.happen(Event::Tick);
@@ -384,7 +390,13 @@ fn a_rendering_is_waited_for_as_long_as_it_took_and_is_not_left_behind() {
     let (mut scenario, parts) = (scenario(), [BlobId(600), BlobId(601)]);
     scenario.ok(ADA, Request::Submit(JobSpec { token: "second".into(), ..reading("genome") }));
     let (ending, report) = (Ending::Committed(parts.map(file).into()), Box::default());
-    scenario.happen(Event::Applied(Change::End { job: JobId(2), ending, report, unix_ms: 0 }));
+    scenario.happen(Event::Applied(Change::End {
+        job: JobId(2),
+        ending,
+        report,
+        unix_ms: 0,
+        provenance: None,
+    }));
     let joins = |session, name: &str| {
         let inventory = Inventory { blobs: parts.into(), ..inventory(name) };
         Event::Opened(session, hello(name, name, Some(inventory)), Role::Worker)

@@ -19,9 +19,7 @@ mod range_coder;
 mod site_counts;
 
 use crate::job::Counting;
-use sluice_mapreduce::{
-    Append, ContentHash, PartitionContext, Records, Result, Staged, Staging,
-};
+use sluice_mapreduce::{Append, ContentHash, PartitionContext, Records, Result, Staged, Staging};
 use std::io::Write;
 
 impl Staged for Counting {

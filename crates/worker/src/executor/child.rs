@@ -121,10 +121,10 @@ impl OpenJob {
             }
             Call::StageMap { stage, inputs, settled } => worker.answer(|| {
                 stage_map(code, stage, bounds(), &inputs, &settled, workspace).map(detach)
-}),
-Call::StageForward(inputs) => worker.answer(|| {
-stage_forward(code, bounds(), &inputs, workspace).map(detach)
             }),
+            Call::StageForward(inputs) => {
+                worker.answer(|| stage_forward(code, bounds(), &inputs, workspace).map(detach))
+            }
             Call::StageReduce { stage, input, base } => worker.answer(|| {
                 let base = OpenBase::new(base, worker);
                 let about = PartitionContext { base: base.get(), ..about(&input, &no_labels) };

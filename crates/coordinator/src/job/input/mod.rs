@@ -33,6 +33,7 @@ use super::policy::{self, MapView, Measured};
 use crate::cluster::Cluster;
 use crate::cluster::workers::Usage;
 use crate::meta::Change;
+use crate::meta::bases::FileKeys;
 use crate::network::{NodeId, Outcome, Route};
 use crate::tuning::*;
 use attempts::{Attempt, AttemptState, AttemptTable};
@@ -119,6 +120,24 @@ impl MapStage {
 
     pub fn labels(&self) -> &Labels {
         &self.labels
+    }
+
+    pub fn file_keys(&self) -> FileKeys {
+        FileKeys::of((0..self.input.file_count()).map(|file| self.locality.file(file as u32)))
+    }
+
+    /// The labels that each file has given to the map outputs in use.
+    pub fn labels_by_file(&self) -> Vec<BTreeSet<String>> {
+        let mut all = vec![BTreeSet::new(); self.input.file_count()];
+        for (file, label) in self.outputs.values().flat_map(|output| &output.file_labels) {
+            all[*file as usize].insert(label.clone());
+        }
+        all
+    }
+
+    /// The file of each split of a map output in use.
+    pub fn files_of(&self, id: MapOutputId) -> impl Iterator<Item = u32> {
+        self.outputs[&id].splits.iter().map(|split| split.file)
     }
 
     pub fn output_count(&self) -> usize {

@@ -5,6 +5,8 @@ use super::*;
 pub(super) struct Lineage {
     pub splits: Vec<Split>,
     pub accumulators: Accumulators,
+    /// Each label of each split, with the split's file.
+    pub file_labels: Vec<(u32, String)>,
 }
 
 /// The labels of the map outputs in use.
@@ -19,6 +21,10 @@ pub(in crate::job) struct Labels {
 impl Labels {
     pub fn digest(&self) -> u64 {
         self.digest
+    }
+
+    pub fn count(&self) -> usize {
+        self.counts.len()
     }
 
     pub fn to_set(&self) -> BTreeSet<String> {
@@ -81,7 +87,14 @@ impl MapStage {
     }
 
     fn flush(&mut self, cx: &mut Context, worker: NodeId) {
-        self.flush_runs(cx, worker, self.attempts.unflushed_on(worker).to_vec());
+        // The runs of settled files are kept apart, so that the first stage need not read them.
+        let is_settled =
+            |id: &AttemptId| cx.job.base.iter().any(|it| it.settles(self.attempts[*id].split.file));
+        let (settled, fresh): (Vec<_>, Vec<_>) =
+            self.attempts.unflushed_on(worker).iter().copied().partition(is_settled);
+        for attempts in [fresh, settled].into_iter().filter(|it| !it.is_empty()) {
+            self.flush_runs(cx, worker, attempts);
+        }
     }
 
     pub(super) fn flush_runs(
@@ -136,7 +149,10 @@ impl MapStage {
             self.abandon_rival(cx, attempt);
             self.remove(cx, attempt);
         }
-        let take = |FlushedSplit { split, boundaries, watermark, .. }| {
+        let mut file_labels = Vec::new();
+        let take = |FlushedSplit { split, boundaries, watermark, labels, .. }| {
+            cx.learn_labels(split.file, &labels);
+            file_labels.extend(labels.into_iter().map(|label| (split.file, label)));
             self.input.set_mapped(&split, boundaries);
             self.order.mapped(&split, watermark, true);
             split
@@ -145,7 +161,7 @@ impl MapStage {
         let files = Vec::from_iter(splits.iter().map(|split| split.file));
         accumulators.labels.iter().for_each(|label| self.labels.add(label));
         let replaced = replaces.filter(|lost| self.replace(*lost, &splits));
-        self.outputs.insert(id, Lineage { splits, accumulators });
+        self.outputs.insert(id, Lineage { splits, accumulators, file_labels });
         if replaces == Some(id) {
             self.events.push(MapEvent::Returned { id, holder: worker });
         } else {

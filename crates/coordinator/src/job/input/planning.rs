@@ -73,6 +73,17 @@ impl MapStage {
         cx.stall(format!("waiting for {name}, of which no worker that is up has a good copy"));
     }
 
+    /// Proposes a plan at once, if the job has none and can build on an earlier output.
+    pub fn propose_base(&mut self, cx: &mut Context) {
+        if self.sample.is_some()
+            && cx.job.spec.series.is_some()
+            && let Some(plan) = policy::base::plan(cx.cluster, &cx.job.spec, &self.file_keys())
+        {
+            self.sample = None;
+            cx.cluster.propose(Change::Plan { job: cx.job.id, plan: plan.into() }, None);
+        }
+    }
+
     pub fn propose_plan_if_due(&mut self, cx: &mut Context) {
         let is_due = |sample| policy::partitioning::is_due(&self.view(cx.job, cx.cluster), sample);
         if cx.job.is_running() && self.sample.as_ref().is_some_and(is_due) {

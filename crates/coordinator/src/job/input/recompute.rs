@@ -53,7 +53,7 @@ impl MapStage {
 
     /// Returns the splits that are in no replacement.
     fn forget_lost(&mut self, id: MapOutputId) -> Option<Vec<Split>> {
-        let Lineage { splits, accumulators } = self.lost.remove(&id)?;
+        let Lineage { splits, accumulators, .. } = self.lost.remove(&id)?;
         accumulators.labels.iter().for_each(|label| self.labels.remove(label));
         Some(splits)
     }

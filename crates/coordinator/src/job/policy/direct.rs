@@ -11,9 +11,10 @@ use crate::tuning::*;
 use sluice_plan::StagedLoad;
 use sluice_protocol::Wave;
 
-/// Whether the job's waves may go direct, which they may unless its user has asked for the stages.
+/// Whether the job's waves may go direct, which they may unless its user has asked for the stages
+/// or it has a base.
 pub(in crate::job) fn is_allowed(job: &JobCore) -> bool {
-    job.spec.stages.is_none()
+    job.spec.stages.is_none() && job.plan.as_ref().is_none_or(|plan| plan.base.is_none())
 }
 
 /// The most that may be broadcast for a wave with so much map output. It is what a shuffle of

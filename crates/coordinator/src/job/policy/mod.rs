@@ -5,6 +5,7 @@
 //! | [`assignment`] | how fast and how soon each worker can map, and which input it takes next |
 //! | [`split_size`] | how much of that input goes into one split |
 //! | [`partitioning`] | the plan: its stages, its waves and its partition bounds |
+//! | [`base`] | whether the job builds on an earlier output, and who reads that |
 //! | [`direct`] | which waves leave the stages, and are shuffled as in one stage |
 //! | [`flush`] | when a worker turns its runs into a map output |
 //! | [`placement`] | which worker reduces each partition |
@@ -15,6 +16,7 @@
 //! are all in [`crate::tuning`].
 
 pub mod assignment;
+pub mod base;
 pub mod direct;
 pub mod fair_share;
 pub mod flush;

@@ -220,5 +220,6 @@ fn staged_plan(
         waves,
         starts,
         expected_bytes: Some((shuffled as u64, load.output_bytes as u64)),
+        base: None,
     }
 }

@@ -1,5 +1,6 @@
 //! Which worker reduces each partition.
 
+use super::base;
 use super::fair_share::is_slow_for;
 use crate::cluster::Cluster;
 use crate::job::context::JobCore;
@@ -110,6 +111,8 @@ pub(in crate::job) enum Placement {
     /// No worker should take the partition yet.
     Wait,
     MoveTo(NodeId),
+    /// Only a worker that lacks the base's part would do.
+    WithoutBase,
 }
 
 /// Finds a reducer for a partition that has none, or whose reducer is sick or cannot be reached by
@@ -132,7 +135,11 @@ pub(in crate::job) fn replacement(
         workers.cut_off_from(now, id).any(holds_one)
     };
     let is_unsent = |segment: &SegmentEntry| segment.state == SegmentState::AtMapper;
-    let is_reached = entry.reducer.is_some_and(|reducer| !cannot_get(reducer, is_unsent));
+    let base_part = view.job.base.as_ref().map(|base| &base.parts()[partition as usize]);
+    let readers =
+        base_part.map(|it| Vec::from_iter(base::readers(view.cluster, &view.job.program, it)));
+    let has_base = |id: &NodeId| readers.as_ref().is_none_or(|readers| readers.contains(id));
+    let is_reached = entry.reducer.is_some_and(|it| has_base(&it) && !cannot_get(it, is_unsent));
     if is_reached && !should_leave_sick_reducer(view, partition) {
         return Placement::Keep;
     }
@@ -146,8 +153,13 @@ pub(in crate::job) fn replacement(
         let trouble = (is_cut_off(*id), *excluded == Some(*id), failed_deliveries.get(id));
         (trouble, workers[*id].is_sick(), view.partitions.placed_on(*id), workers[*id].partitions)
     };
-    match workers.schedulable_for(now, &view.job.program).map(|(id, _)| id).min_by_key(cost) {
+    let candidates = workers.schedulable_for(now, &view.job.program).map(|(id, _)| id);
+    match candidates.filter(has_base).min_by_key(cost) {
         Some(best) if is_reached && workers[best].is_sick() => Placement::Keep,
+        Some(best) if base_part.is_some() && is_cut_off(best) => match is_reached {
+            true => Placement::Keep,
+            false => Placement::WithoutBase,
+        },
         Some(best) if entry.reducer.is_none() || !is_cut_off(best) => Placement::MoveTo(best),
         Some(_) => Placement::Keep,
         None => Placement::Wait,

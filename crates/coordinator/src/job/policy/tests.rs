@@ -140,6 +140,7 @@ fn running_job() -> JobCore {
     let program = Program::new(KIND, "");
     let spec = JobSpec::new("", program.clone(), Vec::new());
     JobCore {
+        base: None,
         id: JobId(1),
         spec: Arc::new(spec),
         program: Arc::new(program),

@@ -111,6 +111,12 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
         reused_files: 0,
         transfers: trace.transfers.clone(),
         bytes: trace.bytes.clone(),
+        base: job.core.base.as_ref().map(|base| BaseReport {
+            job: base.job,
+            settled_labels: base.settled().len() as u32,
+            labels: stages.map.labels().count().max(base.settled().len()) as u32,
+            computed_copies: last.map_or(0, |stage| stage.copies_computed),
+        }),
         counters: match job.core.is_over() && stages.map.is_complete() {
             true => stages.map.accumulators().counters,
             false => Default::default(),

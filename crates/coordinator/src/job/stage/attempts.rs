@@ -6,6 +6,7 @@
 use crate::network::NodeId;
 use sluice_protocol::{MapOutputId, Part, RecordTotals, Segment, TaskId, Time};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 #[derive(Default)]
 pub(in crate::job) struct ReduceAttempts {
@@ -13,6 +14,8 @@ pub(in crate::job) struct ReduceAttempts {
     list: Vec<ReduceAttempt>,
     /// The latest part that was seen to have exactly the partition's records.
     pub seal: Option<Seal>,
+    /// How long the latest part took to make.
+    pub took: Duration,
     /// How many have failed, and how many of those for a missing or damaged segment.
     pub failures: u32,
     pub lost_segments: u32,

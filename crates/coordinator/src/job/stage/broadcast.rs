@@ -8,11 +8,13 @@
 
 use super::Stage;
 use super::attempts::BroadcastPart;
+use crate::job::base::Base;
 use crate::job::context::Context;
 use crate::job::policy::direct;
 use crate::network::{NodeId, Outcome, Route};
 use crate::transfers::broadcast::Broadcast;
 use sluice_protocol::*;
+use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) const DIRECT_DIGEST: u64 = u64::MAX;
@@ -20,12 +22,15 @@ pub(super) const DIRECT_DIGEST: u64 = u64::MAX;
 pub(super) struct WaveBroadcast {
     /// The parts that are not empty, by ascending partition. They are the items of `spread`.
     pub parts: Vec<(Partition, MapOutputId)>,
+    sizes: Vec<u64>,
+    /// The job's base as it was then, which is what all of the wave's tasks are told.
+    pub base: Option<Arc<Base>>,
     pub digest: u64,
     pub spread: Broadcast,
 }
 
 impl WaveBroadcast {
-    fn new(job: JobId, parts: &[BroadcastPart]) -> WaveBroadcast {
+    fn new(job: JobId, parts: &[BroadcastPart], base: Option<Arc<Base>>) -> WaveBroadcast {
         let segments = || parts.iter().filter_map(|part| Some((part, part.segment?)));
         let item = |(part, Segment { partition, bytes, .. }): (&BroadcastPart, _)| Item::Segment {
             job,
@@ -41,7 +46,15 @@ impl WaveBroadcast {
             [partition.into(), totals.records, totals.checksum]
         });
         let digest = xxh3_64(&Vec::from_iter(numbers.flat_map(u64::to_le_bytes)));
-        WaveBroadcast { parts: names(parts), digest, spread }
+        let digest = digest.wrapping_add(Base::digest(&base));
+        let sizes = segments().map(|(_, segment)| segment.bytes).collect();
+        WaveBroadcast { parts: names(parts), sizes, base, digest, spread }
+    }
+
+    /// The name and the size of a partition's share, unless that is empty.
+    pub fn segment_of(&self, partition: Partition) -> Option<(MapOutputId, u64)> {
+        let at = self.parts.binary_search_by_key(&partition, |part| part.0).ok()?;
+        Some((self.parts[at].1, self.sizes[at]))
     }
 }
 
@@ -60,10 +73,16 @@ impl Stage {
     ) -> bool {
         let state = &mut self.waves[wave as usize];
         let known = state.broadcast.as_ref().map(|it| &it.parts);
-        if known == parts.as_deref().map(names).as_ref() && state.forwards() == state.is_direct {
+        let has_same_base =
+            state.broadcast.iter().all(|it| Base::digest(&it.base) == Base::digest(&cx.job.base));
+        if known == parts.as_deref().map(names).as_ref()
+            && state.forwards() == state.is_direct
+            && has_same_base
+        {
             return false;
         }
-        state.broadcast = parts.map(|parts| WaveBroadcast::new(cx.job.id, &parts));
+        state.broadcast =
+            parts.map(|parts| WaveBroadcast::new(cx.job.id, &parts, cx.job.base.clone()));
         if let Some(broadcast) = state.broadcast.as_mut().filter(|_| state.is_direct) {
             broadcast.digest = DIRECT_DIGEST;
         }

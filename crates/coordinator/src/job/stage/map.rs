@@ -9,6 +9,7 @@ use super::broadcast::DIRECT_DIGEST;
 use super::wave::{Pending, StageMapTask};
 use crate::cluster::Cluster;
 use crate::job::context::Context;
+use crate::job::input::MapStage;
 use crate::job::policy::direct;
 use crate::network::NodeId;
 use crate::tuning::MAX_TRIES;
@@ -57,11 +58,31 @@ impl Stage {
         self.sources.places(source).first().copied()
     }
 
+    /// The first stage makes nothing of settled labels. So sources that have no others are entered
+    /// as mapped, by a task that no worker hears of and that has no output.
+    pub(super) fn skip_settled(&mut self, cx: &mut Context, input: &MapStage, wave: Wave) {
+        let state = &self.waves[wave as usize];
+        let Some(broadcast) = state.broadcast.as_ref().filter(|_| self.index == 0) else { return };
+        let Some(base) = &broadcast.base else { return };
+        let is_settled = |id: &MapOutputId| input.files_of(*id).all(|file| base.settles(file));
+        let task = |(&worker, pending): (_, &Pending)| {
+            let sources = pending.sources.iter().copied().filter(is_settled).collect();
+            StageMapTask { worker, sources, digest: broadcast.digest, running_since: None }
+        };
+        let tasks = state.pending().iter().map(task).filter(|task| !task.sources.is_empty());
+        for task in Vec::from_iter(tasks) {
+            let (id, worker) = (MapOutputId(cx.cluster.fresh_id()), task.worker);
+            self.waves[wave as usize].add_task(id, task);
+            self.add_output(cx, id, worker, &[]);
+        }
+    }
+
     /// Starts a wave's stage map on each worker that has the broadcast, and whose pending bytes
     /// `is_due`.
     pub(super) fn start_maps(
         &mut self,
         cx: &mut Context,
+        input: &MapStage,
         wave: Wave,
         is_due: impl Fn(&Context, NodeId, u64) -> bool,
     ) {
@@ -81,8 +102,11 @@ impl Stage {
                 let output = MapOutputId(cx.cluster.fresh_id());
                 let sources = Vec::from_iter(sources.iter().copied());
                 let (inputs, broadcasts) = (sources.clone(), broadcast.parts.clone());
+                let files = sources.iter().flat_map(|id| input.files_of(*id));
+                let settled = broadcast.base.as_ref().map(|base| base.settled_in(files));
+                let base = BaseInput { settled: settled.unwrap_or_default(), part: None };
                 let order =
-                    StageTask { output, stage: self.index, step, inputs, broadcasts, digest };
+                    StageTask { output, stage: self.index, step, inputs, broadcasts, base, digest };
                 cx.cluster.send(worker, FromLeader::RunStage(cx.job.id, order));
                 started.push((output, StageMapTask { worker, sources, digest, running_since }));
             }

@@ -8,10 +8,12 @@
 //!
 //! In a plan of one stage there are no stage maps, and the job's map outputs are shuffled as they
 //! are. The state is in four tables: [`wave`], [`map_outputs`], [`partitions`] and [`attempts`]. The
-//! steps that change it are in [`broadcast`], [`map`], [`shuffle`] and [`reduce`].
+//! steps that change it are in [`broadcast`], [`map`], [`shuffle`], [`reduce`] and
+//! [`computed_copy`].
 
 pub(super) mod attempts;
 mod broadcast;
+mod computed_copy;
 mod map;
 pub(super) mod map_outputs;
 pub(super) mod partitions;
@@ -19,12 +21,14 @@ mod reduce;
 mod shuffle;
 mod wave;
 
+use super::base::Base;
 use super::context::{Context, JobCore};
 use super::input::{MapEvent, MapStage};
 use super::policy::{self, placement::ReduceView};
 use crate::cluster::Cluster;
 use crate::network::NodeId;
 use attempts::BroadcastPart;
+use computed_copy::ComputedCopy;
 use map_outputs::MapOutputTracker;
 use partitions::{PartitionEntry, PartitionTable, SegmentState};
 use sluice_protocol::*;
@@ -50,6 +54,9 @@ pub(super) struct Stage {
     broadcast_ids: BTreeSet<MapOutputId>,
     /// Segments that reducers hold, of map outputs that their mappers have yet to report.
     pub unmatched: BTreeMap<MapOutputId, Vec<(Partition, NodeId)>>,
+    /// The tries to compute a copy of each partition's parts, and how many have succeeded.
+    computed_copies: BTreeMap<Partition, Vec<ComputedCopy>>,
+    pub copies_computed: u32,
     map_failures: u32,
     pub changes: Changes,
 }
@@ -80,6 +87,8 @@ impl Stage {
             labels_digest: 0,
             broadcast_ids: BTreeSet::new(),
             unmatched: BTreeMap::new(),
+            computed_copies: BTreeMap::new(),
+            copies_computed: 0,
             map_failures: 0,
             changes: Changes::default(),
             plan,
@@ -146,6 +155,12 @@ impl Stage {
         self.waves.iter().all(|wave| wave.is_complete)
     }
 
+    /// Whether every wave's results are those for this base.
+    pub fn is_built_on(&self, base: &Option<Arc<Base>>) -> bool {
+        let mut broadcasts = self.waves.iter().filter_map(|wave| wave.broadcast.as_ref());
+        broadcasts.all(|it| Base::digest(&it.base) == Base::digest(base))
+    }
+
     /// Takes in a change to the job's map outputs.
     pub fn input_changed(&mut self, cx: &mut Context, event: &MapEvent) {
         let is_staged = self.plan.is_staged();
@@ -198,7 +213,8 @@ impl Stage {
                 cx.reconcile_in(Duration::ZERO);
             }
             self.spread(cx, wave, &informed);
-            self.start_maps(cx, wave, |cx, worker, bytes| {
+            self.skip_settled(cx, input, wave);
+            self.start_maps(cx, input, wave, |cx, worker, bytes| {
                 let view = &input.view(cx.job, cx.cluster);
                 is_closed || policy::flush::is_stage_map_due(view, wave, worker, bytes, is_direct)
             });
@@ -247,6 +263,7 @@ impl Stage {
         if let TaskId::Stage(output) = task {
             self.map_failed(cx, output, failure);
         }
+        self.copy_failed(cx, task);
         self.reduce_failed(cx, task, failure);
     }
 
@@ -270,6 +287,7 @@ impl Stage {
                 self.place(cx, partition, None);
             }
         }
+        self.end_copies_on(cx, worker);
         self.sources.holder_left(worker);
         self.outputs.holder_left(worker);
         self.unmatched.values_mut().for_each(|held| held.retain(|(_, it)| *it != worker));

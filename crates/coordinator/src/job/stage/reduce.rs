@@ -19,7 +19,7 @@ use sluice_protocol::*;
 use std::time::Duration;
 
 impl Stage {
-    fn wave(&self, partition: Partition) -> &WaveState {
+    pub(super) fn wave(&self, partition: Partition) -> &WaveState {
         &self.waves[self.plan.wave_of(partition) as usize]
     }
 
@@ -46,6 +46,13 @@ impl Stage {
     pub(super) fn sealed_part(&self, partition: Partition) -> Option<Part> {
         let (seal, wave) = (self.partitions[partition].attempts.seal?, self.wave(partition));
         (seal.wave == (wave.version, wave.digest)).then_some(seal.part)
+    }
+
+    /// Whether a part was made from exactly what its partition's reduce would now be given.
+    pub(super) fn is_exact(&self, part: &Part) -> bool {
+        let entry = &self.partitions[part.partition];
+        self.wave(part.partition).is_complete
+            && (part.digest, part.totals) == (self.digest(part.partition), entry.totals())
     }
 
     /// Whether a current part was made from the records that the mappers wrote.
@@ -97,6 +104,7 @@ impl Stage {
             Some(part) if is_durable(cx.cluster, &part) => {
                 self.changes.newly_durable = Some(partition)
             }
+            Some(part) if !is_stranded(cx.cluster, &part) && self.compute_copy(cx, &part) => {}
             Some(part) => {
                 if !cx.cluster.copy(part.blob, cx.job.flow(), Purpose::OutputCopy) {
                     cx.reconcile_in(RETRY_DELAY);
@@ -123,7 +131,10 @@ impl Stage {
         {
             return;
         }
-        if !cx.cluster.has_attachments(reducer, &cx.job.program) {
+        let base_part = self.base_part(partition);
+        let has_base =
+            base_part.is_none_or(|it| cx.cluster.replicas().is_held_by(it.blob, reducer));
+        if !has_base || !cx.cluster.has_attachments(reducer, &cx.job.program) {
             return cx.reconcile_in(RETRY_DELAY);
         }
         let wave = self.wave(partition);
@@ -131,26 +142,48 @@ impl Stage {
         if !broadcasts.is_empty() && !wave.informed.contains(&reducer) {
             return;
         }
-        let broadcast = broadcasts.iter().copied().find(|(of, _)| *of == partition);
         let (job, id, began) = (cx.job.id, cx.cluster.fresh_id(), cx.now());
-        let inputs = entry.segments.iter().map(|segment| segment.map_output).collect();
         let (task, order) = if self.is_last() {
-            let (blob, labels, broadcast) =
-                (BlobId(id), self.labels.clone(), broadcast.map(|it| it.1));
-            let (map_outputs, is_direct) = (inputs, wave.forwards());
-            let task =
-                ReduceTask { partition, map_outputs, labels, broadcast, is_direct, blob, digest };
+            let (blob, task) = (BlobId(id), self.last_task(partition, BlobId(id)));
             cx.job.trace.reducing(partition, cx.job.elapsed_s(began));
             (TaskId::Reduce(blob), FromLeader::Reduce(job, task))
         } else {
             let (output, step) = (MapOutputId(id), StageStep::Reduce(partition));
-            let broadcasts = Vec::from_iter(broadcast);
-            let task = StageTask { output, stage: self.index, step, inputs, broadcasts, digest };
+            let inputs = entry.segments.iter().map(|segment| segment.map_output).collect();
+            let broadcasts = broadcasts.iter().copied().filter(|it| it.0 == partition).collect();
+            let base = BaseInput { part: base_part, ..BaseInput::default() };
+            let task =
+                StageTask { output, stage: self.index, step, inputs, broadcasts, base, digest };
             (TaskId::Stage(output), FromLeader::RunStage(job, task))
         };
         cx.cluster.send(reducer, order);
         let state = ReduceState::Running(began);
         self.partitions.attempts_mut(partition).record(ReduceAttempt { task, digest, state });
+    }
+
+    fn base_part(&self, partition: Partition) -> Option<BasePart> {
+        Some(self.wave(partition).broadcast.as_ref()?.base.as_ref()?.parts()[partition as usize])
+    }
+
+    /// The task that makes a partition's part.
+    pub(super) fn last_task(&self, partition: Partition, blob: BlobId) -> ReduceTask {
+        let (wave, segments) = (self.wave(partition), &self.partitions[partition].segments);
+        let settled =
+            wave.broadcast.as_ref().and_then(|it| Some(it.base.as_ref()?.settled().clone()));
+        ReduceTask {
+            partition,
+            map_outputs: segments.iter().map(|segment| segment.map_output).collect(),
+            labels: self.labels.clone(),
+            broadcast: wave.broadcast.as_ref().and_then(|it| Some(it.segment_of(partition)?.0)),
+            is_direct: wave.forwards(),
+            base: BaseInput {
+                settled: settled.unwrap_or_default(),
+                part: self.base_part(partition),
+            },
+            blob,
+            expected: None,
+            digest: self.digest(partition),
+        }
     }
 
     /// A worker reports what it made of a partition in a stage before the last.
@@ -182,8 +215,14 @@ impl Stage {
 
     pub fn reduced(&mut self, cx: &mut Context, part: Part) {
         let Some(entry) = self.partitions.get(part.partition) else { return };
-        let now_s = cx.elapsed_s();
-        cx.job.trace.reduced(part.partition, entry.reducer, now_s);
+        if entry.attempts.parts().any(|known| known == part) {
+            self.copies_computed += u32::from(self.computed_copies.contains_key(&part.partition));
+        } else {
+            let (now_s, began) = (cx.elapsed_s(), entry.attempts.running().map(|it| it.1));
+            cx.job.trace.reduced(part.partition, entry.reducer, now_s);
+            self.partitions.attempts_mut(part.partition).took =
+                cx.now() - began.unwrap_or(cx.now());
+        }
         let (task, digest, state) =
             (TaskId::Reduce(part.blob), part.digest, ReduceState::Part(part));
         self.partitions.attempts_mut(part.partition).record(ReduceAttempt { task, digest, state });
@@ -233,6 +272,8 @@ impl Stage {
         if failures - lost_segments >= MAX_TRIES || lost_segments >= MAX_LOST_SEGMENTS {
             cx.job
                 .fail(format!("reducing partition {partition} failed {failures} times: {failure}"));
+        } else if failures - lost_segments >= 2 && cx.job.base.is_some() {
+            cx.give_up_base(failure);
         } else if failures >= 2 {
             self.move_away(cx, partition);
         }

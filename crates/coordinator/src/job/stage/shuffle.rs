@@ -9,6 +9,7 @@ use super::partitions::SegmentState;
 use crate::cluster::Cluster;
 use crate::cluster::workers::Usage;
 use crate::job::context::Context;
+use crate::job::policy::base;
 use crate::job::policy::placement::{self, Placement};
 use crate::network::{NodeId, Outcome, Route};
 use crate::tuning::RETRY_DELAY;
@@ -172,7 +173,10 @@ impl Stage {
             // It sends far more than its reducers were chosen for.
             view.reducers = sizes.len() as u32;
         }
-        let placed = placement::for_wave(&view, sizes, is_closed);
+        let placed = match &cx.job.base {
+            Some(base) => base::place(&view, base, sizes.iter().map(|it| it.0).collect()),
+            None => placement::for_wave(&view, sizes, is_closed),
+        };
         for (partition, worker) in placed {
             self.place(cx, partition, Some(worker));
             self.send_all(cx, partition);
@@ -196,8 +200,31 @@ impl Stage {
     }
 
     pub(super) fn move_away(&mut self, cx: &mut Context, partition: Partition) {
-        self.partitions.attempts_mut(partition).excluded = self.partitions[partition].reducer;
+        let reducer = self.partitions[partition].reducer;
+        if std::mem::replace(&mut self.partitions.attempts_mut(partition).excluded, reducer)
+            .is_some()
+        {
+            cx.give_up_base("two holders of a part have failed to reduce it");
+        }
         self.place(cx, partition, None);
+    }
+
+    /// Gives the job's base up if a part that is still needed cannot be read.
+    pub fn check_base(&self, cx: &mut Context) {
+        let Some(base) = cx.job.base.clone() else { return };
+        let is_removed = cx.cluster.meta().base(base.job).is_none();
+        for (partition, part) in self.partitions.ids().zip(base.parts()) {
+            let has_reader = base::readers(cx.cluster, &cx.job.program, part).next().is_some();
+            if (has_reader && !is_removed) || self.is_reduced(cx.cluster, partition) {
+                continue;
+            }
+            match !is_removed && base::is_available(cx.cluster, &cx.job.program, part) {
+                true => cx.reconcile_in(RETRY_DELAY),
+                false => {
+                    return cx.give_up_base(format!("no worker can read its part {partition}"));
+                }
+            }
+        }
     }
 
     /// Takes partitions away from reducers that are unhealthy, or whose reduce seems to hang.
@@ -254,6 +281,7 @@ impl Stage {
         match placement::replacement(&self.view(cx.job, cx.cluster), partition, is_mapping) {
             Placement::Keep => {}
             Placement::Wait => cx.reconcile_in(RETRY_DELAY),
+            Placement::WithoutBase => cx.give_up_base("the holders of a part cannot be reached"),
             Placement::MoveTo(worker) => {
                 if self.partitions[partition].reducer.is_some() {
                     // Some of what must now be sent again may be from mappers that are gone.

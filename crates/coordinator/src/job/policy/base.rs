@@ -1,0 +1,94 @@
+//! Whether a job builds on an earlier output, with what plan, and which workers read that output.
+//!
+//! The base's parts are far larger than what is added to them, so the work goes to where they lie.
+
+use super::partitioning::staging;
+use super::placement::ReduceView;
+use crate::cluster::Cluster;
+use crate::job::base::Base;
+use crate::meta::bases::FileKeys;
+use crate::network::NodeId;
+use crate::tuning::*;
+use rustc_hash::FxHashMap;
+use sluice_protocol::*;
+use std::cmp::Reverse;
+
+/// The plan that builds on the best base, if there is one and the user has left the choice open.
+///
+/// It needs no sample. Waves hide the shuffle behind the maps, and there is only as much of either
+/// as the base leaves to do.
+pub(in crate::job) fn plan(cluster: &Cluster, spec: &JobSpec, files: &FileKeys) -> Option<JobPlan> {
+    let is_allowed = spec.reuse == Reuse::All && spec.reducers.is_none();
+    let Staging { stages, .. } = staging(cluster, spec).filter(|_| is_allowed)?;
+    let usable = |(job, settled_bytes)| {
+        let base = Base::new(cluster.meta(), job, files)?;
+        let is_there = base.parts().iter().all(|part| is_available(cluster, &spec.program, part));
+        is_there.then_some((base, settled_bytes))
+    };
+    let (base, settled) =
+        cluster.meta().possible_bases(spec, files).into_iter().find_map(usable)?;
+    let (bounds, fresh) = (base.layout.bounds.clone(), 1.0 - settled as f64 / files.bytes() as f64);
+    let partitions = bounds.partitions();
+    let waves = spec.waves.unwrap_or((f64::from(base.layout.waves) * fresh).ceil() as u32);
+    let output_bytes = base.parts().iter().map(|part| part.bytes).fold(0, u64::saturating_add);
+    let reducers = cluster.settings().slots.saturating_mul(REDUCERS_PER_SLOT).min(partitions);
+    Some(JobPlan {
+        reducers: vec![reducers; stages as usize],
+        waves: waves.clamp(1, partitions),
+        starts: (0..partitions).map(|it| it as f32 / partitions as f32).collect(),
+        expected_bytes: Some(((output_bytes as f64 * fresh) as u64, output_bytes)),
+        base: Some(base.job),
+        ..JobPlan::simple(PartitionBounds::clone(&bounds), reducers)
+    })
+}
+
+/// The workers that hold a part of the base, and can be given a task that reads it.
+pub(in crate::job) fn readers(
+    cluster: &Cluster,
+    program: &Program,
+    part: &BasePart,
+) -> impl Iterator<Item = NodeId> {
+    cluster.replicas().holders(part.blob).iter().copied().filter(|id| {
+        let worker = &cluster.workers()[*id];
+        worker.is_schedulable(cluster.now()) && worker.can_run(program)
+    })
+}
+
+/// Whether a part has a reader, or a holder that is expected at any moment.
+pub(in crate::job) fn is_available(cluster: &Cluster, program: &Program, part: &BasePart) -> bool {
+    let is_expected = |id: &NodeId| {
+        let worker = &cluster.workers()[*id];
+        let has_just_left = worker.since.is_some_and(|at| cluster.now() - at < RECONNECT_GRACE);
+        let is_coming = cluster.workers().is_yet_to_come(worker) && cluster.coming() > 0;
+        !worker.up
+            && (has_just_left || is_coming || worker.since.is_none() && cluster.awaits_returns())
+    };
+    readers(cluster, program, part).next().is_some()
+        || cluster.replicas().holders(part.blob).iter().any(is_expected)
+}
+
+/// Gives each partition to the reader of its base's part that would be done with it sooner. One that
+/// has no reader now is left out.
+pub(in crate::job) fn place(
+    view: &ReduceView,
+    base: &Base,
+    mut partitions: Vec<Partition>,
+) -> Vec<(Partition, NodeId)> {
+    let ReduceView { cluster, job, .. } = *view;
+    let speeds = cluster.workers().speeds(job.kind());
+    // Each further reducer costs a transfer from every mapper.
+    let first_bytes = job.workers.len() as f64 * TRANSFER_COST_IN_PART_BYTES;
+    let mut loads = FxHashMap::<NodeId, f64>::default();
+    partitions.sort_by_key(|it| Reverse(base.parts()[*it as usize].bytes));
+    let deal = |partition: Partition| {
+        let part = &base.parts()[partition as usize];
+        let cost = |id: &NodeId| {
+            let bytes = loads.get(id).map_or(first_bytes, |load| *load) + part.bytes as f64;
+            (cluster.workers()[*id].is_sick(), (bytes / speeds[id.0 as usize] * 1e9) as u64)
+        };
+        let reader = readers(cluster, &job.program, part).min_by_key(cost)?;
+        *loads.entry(reader).or_default() += part.bytes as f64;
+        Some((partition, reader))
+    };
+    partitions.into_iter().filter_map(deal).collect()
+}

@@ -1,0 +1,232 @@
+//! What an output was made from, so that a later job can build on it.
+//!
+//! A job's *base* is a committed output of the same user and [series](JobSpec::series), over mostly
+//! the same files. A label, such as a sample's name, is *settled* if exactly the same files have it
+//! now as then. Only a user's own outputs serve, since a series is what its client says it is.
+
+use super::limits::size_of;
+use super::{Entry, MetaState, hash_of, output_name};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use sluice_protocol::*;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// One user's outputs lose their provenance beyond this much, the oldest first. A file takes about
+/// 50 bytes.
+const MAX_PROVENANCE_BYTES: u64 = 8 << 20;
+/// A job's files are compared with those of so many outputs at most, the newest first.
+const MAX_CANDIDATES: usize = 128;
+/// Partition bounds are reused until the input is this many times that for which they were chosen.
+const MAX_GROWTH: u64 = 2;
+
+/// What an output was made from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Provenance {
+    series: ContentHash,
+    files: Vec<LabelledFile>,
+    pub(crate) layout: Layout,
+}
+
+/// How an output is divided. A job that builds on it passes this on unchanged.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    /// The keys between its parts.
+    pub bounds: Arc<PartitionBounds>,
+    /// The input of the job that chose them, and that job's waves.
+    pub input_bytes: u64,
+    pub waves: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct LabelledFile {
+    key: ContentHash,
+    bytes: u64,
+    labels: BTreeSet<String>,
+}
+
+/// The keys by which a job's files are recognized. A file's name counts, since it can give a label.
+pub(crate) struct FileKeys(Vec<(ContentHash, u64)>);
+
+impl FileKeys {
+    pub fn of<'a>(files: impl IntoIterator<Item = &'a DataFile>) -> FileKeys {
+        let key = |file: &DataFile| (hash_of(&(&file.name, file.identity())), file.bytes);
+        FileKeys(files.into_iter().map(key).collect())
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.iter().map(|(_, bytes)| *bytes).fold(0, u64::saturating_add)
+    }
+}
+
+/// How a job's files compare with those of its base.
+pub(crate) struct Comparison<'a> {
+    /// For each of the job's files, its labels in the base, if it is there.
+    pub file_labels: Vec<Option<&'a BTreeSet<String>>>,
+    /// The labels that have lost no file. One that turns out to have gained a file is not settled.
+    pub intact: BTreeSet<&'a String>,
+    /// The size of the files that are in the base, and have only such labels.
+    pub intact_bytes: u64,
+}
+
+fn series_of(spec: &JobSpec) -> Option<ContentHash> {
+    Some(hash_of(&(&spec.program.kind, spec.program.revision, spec.series?)))
+}
+
+impl Provenance {
+    /// That of a job's output, given each file's labels, unless no job could build on it.
+    pub(crate) fn new(
+        spec: &JobSpec,
+        files: FileKeys,
+        labels: impl Iterator<Item = BTreeSet<String>>,
+        layout: Layout,
+    ) -> Option<Provenance> {
+        let labelled = |((key, bytes), labels)| LabelledFile { key, bytes, labels };
+        let (series, files) = (series_of(spec)?, files.0.into_iter().zip(labels).map(labelled));
+        let provenance = Provenance { series, files: files.collect(), layout };
+        (size_of(&provenance) <= MAX_PROVENANCE_BYTES / 2).then_some(provenance)
+    }
+
+    pub(crate) fn compare(&self, files: &FileKeys) -> Comparison<'_> {
+        // Two data sets may have the same file, which then counts twice.
+        let mut unmatched = FxHashMap::<_, Vec<_>>::default();
+        self.files.iter().for_each(|file| unmatched.entry(file.key).or_default().push(file));
+        let matched = Vec::from_iter(files.0.iter().map(|(key, _)| unmatched.get_mut(key)?.pop()));
+        let lost = BTreeSet::from_iter(unmatched.values().flatten().flat_map(|it| &it.labels));
+        let staying = || matched.iter().flatten();
+        let whole = staying().filter(|file| !file.labels.iter().any(|it| lost.contains(it)));
+        Comparison {
+            intact: staying().flat_map(|it| &it.labels).filter(|it| !lost.contains(it)).collect(),
+            intact_bytes: whole.map(|file| file.bytes).fold(0, u64::saturating_add),
+            file_labels: matched.iter().map(|file| file.map(|it| &it.labels)).collect(),
+        }
+    }
+
+    fn bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
+    }
+}
+
+impl MetaState {
+    /// A job's committed output and its provenance, while both are kept.
+    pub(crate) fn base(&self, job: JobId) -> Option<(&Dataset, &Provenance)> {
+        let entry = self.datasets.get(&output_name(job))?;
+        Some((&entry.dataset, entry.provenance.as_ref()?))
+    }
+
+    /// The jobs of a user whose outputs have a provenance, the newest first.
+    fn bases_of<'a>(&'a self, user: &'a str) -> impl Iterator<Item = (JobId, &'a Provenance)> {
+        let own = self.jobs.iter().rev().filter(move |(_, record)| record.spec.user == user);
+        own.filter_map(|(job, _)| Some((*job, self.base(*job)?.1)))
+    }
+
+    /// The outputs on which a job could usefully build, the best first, each with the bytes of input
+    /// that it would settle. Those must be half of either job's input at least.
+    pub(crate) fn possible_bases(&self, spec: &JobSpec, files: &FileKeys) -> Vec<(JobId, u64)> {
+        let (series, bytes) = (series_of(spec), files.bytes());
+        let fits = |(_, it): &(JobId, &Provenance)| {
+            Some(it.series) == series
+                && (bytes.div_ceil(2)..=bytes.saturating_mul(2)).contains(&it.bytes())
+                && bytes <= it.layout.input_bytes.saturating_mul(MAX_GROWTH)
+        };
+        let weigh = |(job, it): (JobId, &Provenance)| {
+            let settled = it.compare(files).intact_bytes;
+            (settled > 0 && settled >= bytes.max(it.bytes()).div_ceil(2)).then_some((job, settled))
+        };
+        let candidates = self.bases_of(&spec.user).filter(fits).take(MAX_CANDIDATES);
+        let mut bases = Vec::from_iter(candidates.filter_map(weigh));
+        bases.sort_by_key(|(_, settled)| std::cmp::Reverse(*settled));
+        bases
+    }
+
+    /// Keeps a user's provenances within their limit.
+    pub(super) fn forget_old_provenances(&mut self, user: &str) {
+        let mut bytes = 0;
+        let surplus = self.bases_of(user).skip_while(|(_, provenance)| {
+            bytes += size_of(provenance);
+            bytes <= MAX_PROVENANCE_BYTES
+        });
+        for job in Vec::from_iter(surplus.map(|(job, _)| job)) {
+            let forget = |entry: &mut Entry| entry.provenance = None;
+            self.datasets.entry(output_name(job)).and_modify(forget);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::meta::{Change, Ending};
+
+    /// A file of 100 bytes, whose labels are the letters of its name before any digit.
+    fn file(name: &str) -> DataFile {
+        let location = Location::Shared(PlainFile { path: name.into(), ..PlainFile::default() });
+        DataFile { name: name.into(), bytes: 100, hash: None, location }
+    }
+
+    fn keys(names: &str) -> FileKeys {
+        FileKeys::of(&Vec::from_iter(names.split(' ').map(file)))
+    }
+
+    fn spec(user: &str, token: usize) -> JobSpec {
+        let inputs = vec![Input::File(file("any"))];
+        let spec = JobSpec::new(token.to_string(), Program::new("job", ""), inputs);
+        JobSpec { user: user.into(), series: Some(ContentHash::of(b"options")), ..spec }
+    }
+
+    fn provenance(names: &str, input_bytes: u64) -> Provenance {
+        let letters = |name: &str| name.matches(char::is_alphabetic).map(String::from).collect();
+        let layout = Layout { bounds: Arc::default(), input_bytes, waves: 1 };
+        Provenance::new(&spec("", 0), keys(names), names.split(' ').map(letters), layout).unwrap()
+    }
+
+    fn commit(meta: &mut MetaState, user: &str, provenance: Provenance) -> JobId {
+        let spec = Arc::new(spec(user, meta.jobs.len()));
+        meta.apply(&Change::Submit { spec: spec.clone(), unix_ms: 0 });
+        let (job, ending) = (meta.job_of(&spec).unwrap(), Ending::Committed(Vec::new()));
+        let (report, provenance) = (Box::default(), Some(Arc::new(provenance)));
+        meta.apply(&Change::End { job, ending, report, unix_ms: 0, provenance });
+        job
+    }
+
+    #[test]
+    fn a_label_that_loses_a_file_is_not_intact_but_its_neighbours_in_other_files_are() {
+        let base = provenance("a1 a2 ab c d d", 0);
+        let Comparison { file_labels, intact, intact_bytes } = base.compare(&keys("a1 ab c d e c"));
+        assert_eq!(Vec::from_iter(intact), ["b", "c"]);
+        assert_eq!(intact_bytes, 100);
+        let is_old = Vec::from_iter(file_labels.iter().map(Option::is_some));
+        assert_eq!(is_old, [true, true, true, true, false, false]);
+
+        let mut touched = file("c");
+        let Location::Shared(plain) = &mut touched.location else { unreachable!() };
+        plain.changed_ns += 1;
+        assert!(base.compare(&FileKeys::of([&touched])).intact.is_empty());
+    }
+
+    #[test]
+    fn a_base_is_the_users_own_of_the_same_series_and_has_most_of_the_files() {
+        let mut meta = MetaState::default();
+        let near = commit(&mut meta, "ada", provenance("a b c d", 400));
+        let far = commit(&mut meta, "ada", provenance("a b x y", 400));
+        commit(&mut meta, "ada", provenance("a x y z", 400));
+        commit(&mut meta, "ada", provenance("a b c d e f g h i", 900));
+        commit(&mut meta, "ada", provenance("a b c d", 199));
+        commit(&mut meta, "eve", provenance("a b c e", 400));
+        let (spec, files) = (spec("ada", 99), &keys("a b c e"));
+        assert_eq!(meta.possible_bases(&spec, files), [(near, 300), (far, 200)]);
+
+        let program = Program { revision: 2, ..spec.program.clone() };
+        for other in [JobSpec { series: None, ..spec.clone() }, JobSpec { program, ..spec }] {
+            assert_eq!(meta.possible_bases(&other, files), []);
+        }
+    }
+
+    #[test]
+    fn a_users_oldest_outputs_lose_their_provenance() {
+        let (mut meta, mut large) = (MetaState::default(), provenance("a", 0));
+        large.files[0].labels.insert("x".repeat(MAX_PROVENANCE_BYTES as usize * 2 / 5));
+        let jobs = ["ada", "eve", "ada", "ada"].map(|user| commit(&mut meta, user, large.clone()));
+        assert_eq!(jobs.map(|job| meta.base(job).is_some()), [false, true, true, true]);
+    }
+}

@@ -1,0 +1,108 @@
+//! Jobs that build on each other's outputs, and the check of what they take from them.
+//!
+//! Such a job's files are named for their labels, as in `f2.1 s0 s3`. The content of a stage's output
+//! depends on which of them its task was told are settled, and a broadcast on the base's part. So a
+//! part has the right checksum only if all of its tasks were told the same as its reduce, and that is
+//! checked against the files of the two jobs.
+
+use crate::check::Checker;
+use crate::client::{Client, shared_files, spec};
+use crate::worker::SHARED_PATH;
+use crate::world::{Node, World, ms};
+use rand::Rng;
+use sluice_protocol::*;
+use std::collections::BTreeSet;
+
+/// What a settled label sends in a later stage, as a part of what another does. See
+/// `journal/building-on-last-night.md`.
+pub(crate) const SETTLED_ANSWER_PART: f64 = 0.03;
+
+pub(crate) fn labels_in(name: &str) -> Vec<String> {
+    name.split(' ').skip(1).map(String::from).collect()
+}
+
+/// A file's first split gives its labels, except that only the last split gives a second one.
+pub(crate) fn labels_of_split(task: &MapTask) -> impl Iterator<Item = String> {
+    let Split { range, .. } = &task.split;
+    let is_given = |at| if at == 1 { range.end == task.file_bytes } else { range.start == 0 };
+    let labels = labels_in(&task.name).into_iter().enumerate();
+    labels.filter(move |(at, _)| is_given(*at)).map(|(_, label)| label)
+}
+
+impl World {
+    /// Adds the clients of four nights. Each begins when the one before has ended, and has replaced
+    /// some of its files.
+    pub(crate) fn add_nights(&mut self) {
+        let (mut inputs, mut earlier) = (shared_files(&self.checker.input, SHARED_PATH), None);
+        for night in 0..4 {
+            for (index, input) in inputs.iter_mut().enumerate() {
+                let Input::File(file) = input else { continue };
+                if night == 0 || self.rng.random_bool(0.2) {
+                    let count = self.rng.random_range(1..3);
+                    let labels = (0..count).map(|_| format!(" s{}", self.rng.random_range(0..12)));
+                    file.name = format!("f{index}.{night}{}", String::from_iter(labels));
+                }
+            }
+            let (name, series) = (format!("night{night}"), Some(ContentHash::default()));
+            let submit = Request::Submit(JobSpec { series, ..spec(name.clone(), inputs.clone()) });
+            let node = self.add(Node::client("user0", &name, Client::new([submit])));
+            self.start_after(earlier.replace(node), node);
+        }
+    }
+
+    fn start_after(&mut self, earlier: Option<usize>, node: usize) {
+        self.after(ms(300), move |world| {
+            match earlier.is_none_or(|it| world.client(it).is_done()) {
+                true => world.start(node),
+                false => world.start_after(earlier, node),
+            }
+        });
+    }
+
+    pub(crate) fn read_base(&mut self, node: usize, base: &BaseInput) -> Result<(), Failure> {
+        match base.part {
+            Some(part) if !self.worker(node).disk.blobs.contains(&part.blob) => {
+                self.marks.note("a task found its base's part gone");
+                Err(Failure::LostBlob(part.blob))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// P1: each part took only settled labels from its base, and from the part with the same keys.
+    pub(crate) fn check_base(&mut self, job: JobId, parts: &[BlobId]) {
+        self.checker.outputs.insert(job, parts.to_vec());
+        let (checker, plan) = (&self.checker, &self.checker.plans[&job]);
+        for (partition, blob) in parts.iter().enumerate() {
+            let BaseInput { settled, part } = &checker.parts[blob].base;
+            let Some(part) = part else {
+                assert!(settled.is_empty(), "P1: labels were settled by no base");
+                self.marks.note(if plan.base.is_some() {
+                    "a base was given up"
+                } else {
+                    "no base"
+                });
+                continue;
+            };
+            let base = plan.base.expect("P1: the plan names no base");
+            assert_eq!(checker.plans[&base].bounds, plan.bounds, "P1: the base has other keys");
+            assert_eq!(checker.outputs[&base][partition], part.blob, "P1: a wrong part was read");
+            for label in settled {
+                let [then, now] = [base, job].map(|job| checker.files_with(job, label));
+                assert!(then == now && !now.is_empty(), "P1: {label} is not settled");
+            }
+            let is_old = |label: &&String| !checker.files_with(base, label).is_empty();
+            if checker.parts[blob].labels.difference(settled).any(|label| is_old(&label)) {
+                self.marks.note("an old label was counted afresh");
+            }
+            self.marks.note("a part was built on a base");
+        }
+    }
+}
+
+impl Checker {
+    fn files_with(&self, job: JobId, label: &String) -> BTreeSet<&String> {
+        let names = self.file_names.range((job, 0)..=(job, u32::MAX)).map(|(_, name)| name);
+        names.filter(|name| labels_in(name).contains(label)).collect()
+    }
+}
