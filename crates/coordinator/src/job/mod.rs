@@ -17,7 +17,7 @@
 //! | [`base`] | the earlier output on which the job builds, if any |
 //! | [`commit`] | the checks without which a commit cannot be built |
 //! | [`context`] | what the stages share |
-//! | [`report`] | progress, history and diagnosis, which no decision reads |
+//! | [`report`] | progress, history and the account of its time, which no decision reads |
 //! | [`queue`] | all jobs: which are let in, and which run |
 //!
 //! Each record is counted once because of four rules.
@@ -113,7 +113,7 @@ impl RunningJob {
             rank: Default::default(),
             reconcile_at: None,
             stall: None,
-            trace: Default::default(),
+            trace: report::trace::Trace::new(is_inherited),
         };
         let strata = policy::partitioning::strata(cluster, &record.spec, &files);
         let map = MapStage::new(files, strata, cluster);
