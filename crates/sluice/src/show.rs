@@ -151,6 +151,10 @@ fn figures(report: &JobReport) -> Vec<[String; 2]> {
         let (bytes, files) = (show_bytes(report.reused_bytes), report.reused_files);
         rows.push(("reused", format!("{bytes} of the input, with {files} whole files")));
     }
+    if let Some(base) = report.base {
+        let (job, settled, all) = (base.job, base.settled_labels, base.labels);
+        rows.push(("built on", format!("job {job}, for {settled} of {all} samples")));
+    }
     if report.remapped_bytes > 0 {
         rows.push(("mapped again", show_bytes(report.remapped_bytes)));
     }

@@ -40,17 +40,21 @@ pub(crate) struct Layout {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct LabelledFile {
-    key: ContentHash,
+    key: Option<ContentHash>,
     bytes: u64,
     labels: BTreeSet<String>,
 }
 
 /// The keys by which a job's files are recognized. A file's name counts, since it can give a label.
-pub(crate) struct FileKeys(Vec<(ContentHash, u64)>);
+pub(crate) struct FileKeys(Vec<(Option<ContentHash>, u64)>);
 
 impl FileKeys {
     pub fn of<'a>(files: impl IntoIterator<Item = &'a DataFile>) -> FileKeys {
-        let key = |file: &DataFile| (hash_of(&(&file.name, file.identity())), file.bytes);
+        // Nothing here would tell if a file that was adopted without being read had changed since.
+        let is_known =
+            |it: &DataFile| it.hash.is_some() || !matches!(it.location, Location::Adopted(_));
+        let key =
+            |it: &DataFile| (is_known(it).then(|| hash_of(&(&it.name, it.identity()))), it.bytes);
         FileKeys(files.into_iter().map(key).collect())
     }
 
@@ -91,7 +95,8 @@ impl Provenance {
         // Two data sets may have the same file, which then counts twice.
         let mut unmatched = FxHashMap::<_, Vec<_>>::default();
         self.files.iter().for_each(|file| unmatched.entry(file.key).or_default().push(file));
-        let matched = Vec::from_iter(files.0.iter().map(|(key, _)| unmatched.get_mut(key)?.pop()));
+        let matched =
+            Vec::from_iter(files.0.iter().map(|(key, _)| unmatched.get_mut(&Some((*key)?))?.pop()));
         let lost = BTreeSet::from_iter(unmatched.values().flatten().flat_map(|it| &it.labels));
         let staying = || matched.iter().flatten();
         let whole = staying().filter(|file| !file.labels.iter().any(|it| lost.contains(it)));

@@ -50,7 +50,7 @@ pub fn run_executor(registry: &Registry) -> io::Result<()> {
                 jobs.entry(job).and_modify(|job| job.bounds = Some(bounds));
             }
             Order::Close { job } => _ = jobs.remove::<PathBuf>(&job),
-            Order::Call { job, call } => jobs[&job].call(call, &worker),
+            Order::Call { job, call } => jobs[&job].call(*call, &worker),
         }
     }
 }

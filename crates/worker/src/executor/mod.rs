@@ -61,7 +61,7 @@ enum Order {
     },
     Call {
         job: PathBuf,
-        call: Call,
+        call: Box<Call>,
     },
 }
 

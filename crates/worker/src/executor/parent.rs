@@ -117,7 +117,7 @@ impl Executor {
             open.has_bounds = true;
             self.send(&Order::Bounds { job: job.clone(), bounds })?;
         }
-        self.send(&Order::Call { job, call })?;
+        self.send(&Order::Call { job, call: Box::new(call) })?;
         self.serve(services)
     }
 
