@@ -49,7 +49,7 @@ pub use sluice_protocol::{
     RecordBoundaries, RecordTotals, Selection, Selectivity, Sequence, SkewSample, Staging,
 };
 pub use stages::{
-    Append, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,
+    Append, Base, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,
 };
 pub use tasks::{
     FlushInput, MapResult, catching_panics, flush, map, merge_ahead, merge_partitions, reduce,
