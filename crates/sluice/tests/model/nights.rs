@@ -39,6 +39,8 @@ enum Place {
     Shared,
     Uploaded,
     Adopted,
+    /// Adopted without a hash, so that only its holders can tell when it changes.
+    Trusted,
 }
 
 #[derive(Clone)]
@@ -81,8 +83,8 @@ impl<'a> Study<'a> {
             (options.regions, options.only_sites, options.pooled) = (None, false, false);
             (options.cohort_threshold, options.sample_sheet) = (None, Vec::new());
         }
-        let places: [&[Place]; 4] =
-            [&[Shared], &[Uploaded], &[Adopted], &[Shared, Uploaded, Adopted]];
+        let places: [&[Place]; 5] =
+            [&[Shared], &[Uploaded], &[Adopted], &[Trusted], &[Shared, Uploaded, Adopted, Trusted]];
         let mut study = Study {
             sandbox,
             tally,
@@ -213,14 +215,15 @@ impl<'a> Study<'a> {
         self.tell(&format!("{name} joined as {:?}", member.place));
         let (dataset, folder) = (&self.dataset, self.sandbox.path("case/reads"));
         let (folder, block) = (folder.display(), pick(&mut self.rng, &["64KiB", "1GiB"]));
+        let trust = if member.place == Place::Trusted { "--trust-copies" } else { "" };
         let command = match (member.place, self.in_dataset()) {
             (Place::Shared, _) => None,
             (Place::Uploaded, 0) => {
                 Some(format!("put {dataset} {folder}/{name} --block-size {block}"))
             }
             (Place::Uploaded, _) => Some(format!("add {dataset} {folder}/{name} --replace")),
-            (Place::Adopted, 0) => Some(format!("adopt {dataset} {folder} {name}")),
-            (Place::Adopted, _) => Some(format!("add {dataset} --adopt {folder} {name} --replace")),
+            (_, 0) => Some(format!("adopt {dataset} {folder} {name} {trust}")),
+            _ => Some(format!("add {dataset} --adopt {folder} {name} {trust} --replace")),
         };
         command.iter().for_each(|command| drop(self.sandbox.ok(&format!("data {command}"))));
         member.reads.name = name.clone();
@@ -258,8 +261,10 @@ impl<'a> Study<'a> {
         let has_changed = fs::read(self.sandbox.path(&path)).unwrap() != before;
         self.tally.add("forged files", is_as_long && has_changed);
         self.tell(&format!("{name} was forged"));
-        if member.place == Place::Adopted && has_changed {
-            self.expect_a_refusal(name);
+        match member.place {
+            Place::Trusted if is_as_long => return drop(self.members.insert(name.into(), member)),
+            Place::Adopted | Place::Trusted if has_changed => self.expect_a_refusal(name),
+            _ => {}
         }
         self.join(name.into(), member);
     }
