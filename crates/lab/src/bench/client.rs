@@ -1,6 +1,6 @@
 //! The engine's command line, run on one of the lab's clients.
 
-use super::status::{ClusterStatus, JobList, JobStatus};
+use super::status::{ClusterStatus, JobList, JobReport, JobStatus};
 use crate::{Lab, Node};
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
@@ -23,11 +23,9 @@ pub struct Committed {
 impl Committed {
     /// Fails if the job's time says nothing about a cluster that starts with nothing kept.
     pub fn require_nothing_reused(&self) -> Result<()> {
-        let (job, reused_bytes) = (self.status.job, self.status.report.reused_bytes);
-        ensure!(
-            reused_bytes == 0,
-            "job {job} reused the work on {reused_bytes} bytes of its input"
-        );
+        let JobStatus { job, report: JobReport { reused_bytes, base, .. }, .. } = &self.status;
+        ensure!(*reused_bytes == 0, "job {job} reused the pileups of {reused_bytes} bytes");
+        ensure!(base.is_none(), "job {job} built on the output of another");
         Ok(())
     }
 }
@@ -104,10 +102,9 @@ impl Client<'_> {
     }
 
     /// Makes a data set of all that the workers have in their input folders.
-    pub fn adopt(self, name: &str, folder: &str) -> Result<()> {
-        // The lab made the copies itself, and hashing them on throttled disks would take minutes.
-        let words = ["data", "adopt", "--trust-copies", name, folder];
-        self.output(self.lab.sluice()?.args(words)).map(drop)
+    pub fn adopt(self, name: &str, folder: &str, trusts_copies: bool) -> Result<()> {
+        let flag = trusts_copies.then_some("--trust-copies");
+        self.output(self.lab.sluice()?.args(["data", "adopt", name, folder]).args(flag)).map(drop)
     }
 
     /// Takes the files of these names out of a data set.

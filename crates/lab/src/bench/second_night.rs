@@ -40,6 +40,7 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
         "correct": is_right(check(&next.truth, &output)),
         "input_bytes": report.input_bytes, "new_bytes": new_bytes,
         "files": nightly.cohort.files.len() - next.dropped.len() + next.added.len(),
+        "base": report.base,
         "reused_share": report.reused_bytes as f64 / report.input_bytes as f64,
         "delivered_over_first": second.time_s() / first.time_s(),
     })))

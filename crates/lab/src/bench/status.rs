@@ -30,6 +30,8 @@ pub struct JobReport {
     /// The input that was not read, because an earlier job's work stood in for it.
     #[serde(default)]
     pub reused_bytes: u64,
+    /// What the job says of the earlier output that it built on.
+    pub base: Option<serde_json::Value>,
     pub flushed_bytes: u64,
     pub output_bytes: u64,
     pub partitions: u32,

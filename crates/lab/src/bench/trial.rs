@@ -1,6 +1,7 @@
 //! One timed job in one fresh lab, and the figures that every benchmark behind the switch gives.
 
 use super::client::{Client, Committed};
+use super::options::Name;
 use super::{Figures, Options, is_right};
 use crate::meter::mbit_s;
 use crate::rivals::Policy;
@@ -155,7 +156,9 @@ impl<'a> Trial<'a> {
         trial.lab.shape().worker_nodes().try_for_each(|worker| trial.lab.start_node(worker))?;
         trial.lab.await_workers(speeds.len())?;
         let began = Instant::now();
-        trial.client().adopt(INPUT, INPUT)?;
+        // The lab made the copies itself, and hashing them on throttled disks takes twice the map
+        // time. Only a second night has a use for the hashes.
+        trial.client().adopt(INPUT, INPUT, options.name != Name::SecondNight)?;
         trial.adopt_s = began.elapsed().as_secs_f64();
         Ok(trial)
     }

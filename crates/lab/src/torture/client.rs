@@ -144,6 +144,7 @@ fn job(JobStatus { job, state, message, output, report, .. }: JobStatus) -> Job 
         has_output: output.is_some(),
         remapped_bytes: report.remapped_bytes,
         reused_bytes: report.reused_bytes,
+        has_base: report.base.is_some(),
         is_staged: report.stages.len() > 1 && report.waves.len() > 1,
     }
 }

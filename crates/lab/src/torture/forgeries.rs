@@ -18,6 +18,7 @@ fn job(id: u64, state: JobState) -> Job {
         has_output: state == Committed,
         remapped_bytes: 0,
         reused_bytes: 0,
+        has_base: false,
         is_staged: false,
     }
 }

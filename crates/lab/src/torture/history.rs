@@ -152,6 +152,8 @@ pub struct Job {
     pub has_output: bool,
     pub remapped_bytes: u64,
     pub reused_bytes: u64,
+    /// Whether it builds on an earlier job's output.
+    pub has_base: bool,
     /// Whether its plan has several stages and several waves.
     pub is_staged: bool,
 }

@@ -301,6 +301,7 @@ impl Options {
             "refused_as_busy": answers().filter(|it| matches!(it, Answer::Busy(_))).count(),
             "leaders_seen": repaired.len(), "repaired_bytes_seen": repaired.values().sum::<u64>(),
             "jobs_remapped": count_jobs(|job| job.remapped_bytes > 0),
+            "jobs_on_a_base": count_jobs(|job| job.has_base),
             "jobs_reusing": count_jobs(|job| job.reused_bytes > 0),
             "jobs_reusing_and_remapped": count_jobs(|job| job.reused_bytes > 0 && job.remapped_bytes > 0),
             "jobs_staged": count_jobs(|job| job.is_staged),

@@ -127,11 +127,18 @@ impl<'a> Study<'a> {
         }
         let report = expected.run(self.format, &format!("{plan} {}", self.input()));
         assert!(report.reused_bytes == 0 || !plan.contains("none"), "{}", self.story);
+        assert!(report.base.is_none() || !plan.contains("--reuse"), "{}", self.story);
+        let (settled, labels) = report.base.map_or((0, 0), |it| (it.settled_labels, it.labels));
+        self.tally.add("nights on a base", settled > 0);
+        self.tally.add("with new samples", (1..labels).contains(&settled));
         self.tally.add("nights", true);
         self.tally.add("rows", expected.table.rows.len() as u64);
         self.tally.add("nights that reused pileups", report.reused_bytes > 0);
         self.tally.add("and mapped too", (1..bytes).contains(&report.reused_bytes));
-        self.tell(&format!("counted with `{plan}`, reusing {} of {bytes}", report.reused_bytes));
+        self.tell(&format!(
+            "counted with `{plan}`, reusing {} of {bytes} bytes and {settled} samples",
+            report.reused_bytes
+        ));
     }
 
     fn files(&self) -> Vec<SamFile> {
