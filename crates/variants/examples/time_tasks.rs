@@ -9,8 +9,11 @@ use clap::{Args, FromArgMatches};
 use sluice_mapreduce::*;
 use sluice_protocol::{MapOutputId, units::parse_bytes};
 use sluice_variants::Variants;
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Instant;
+
+type Labels = BTreeSet<String>;
 
 #[derive(Args)]
 struct Cluster {
@@ -26,6 +29,9 @@ struct Cluster {
     /// The stages are short, so each is timed this often, and the least time is printed
     #[arg(long, default_value_t = 5)]
     repeats: usize,
+    /// Also time a second night, on which so many of the last files are new
+    #[arg(long, default_value_t = 0)]
+    new_files: usize,
     files: Vec<PathBuf>,
 }
 
@@ -41,55 +47,100 @@ fn main() -> Result<()> {
     let bounds = hints.iter().step_by(hints.len().div_ceil(cluster.partitions)).skip(1);
     let bounds = &PartitionBounds(bounds.cloned().collect());
 
-    let mut accumulators = Accumulators::default();
-    let mut runs = Vec::from_iter((0..cluster.workers).map(|_| Vec::new()));
+    // Each worker has the runs of its old files, and after all of those come the new files'.
+    let (workers, old_files) = (cluster.workers, cluster.files.len() - cluster.new_files);
+    let mut accumulators = [(); 2].map(|()| Accumulators::default());
+    let mut runs = Vec::from_iter((0..workers + cluster.new_files).map(|_| Vec::new()));
     let mut map_s = 0.0;
     for (index, path) in cluster.files.iter().enumerate() {
         let (file, name) = (&std::fs::read(path).map_err(disk(path))?, &path.to_string_lossy());
         let (file_bytes, mut first, began) = (file.len() as u64, None, Instant::now());
+        let new = index.checked_sub(old_files);
         for start in (0..file_bytes).step_by(cluster.split_size as usize) {
             let range = start..file_bytes.min(start + cluster.split_size);
             let split = InputSplit { name, file, file_bytes, range, first, workspace };
             let mapped = map(job, &split, Some(bounds))?;
-            accumulators.absorb(&mapped.accumulators);
-            runs[index % cluster.workers].push(mapped.run);
+            accumulators[usize::from(new.is_some())].absorb(&mapped.accumulators);
+            runs[new.map_or(index % workers, |new| workers + new)].push(mapped.run);
             first = Some(mapped.boundaries.next);
         }
         map_s += began.elapsed().as_secs_f64();
     }
     print("map", map_s, runs.iter().flatten().map(Run::bytes).sum());
+    let mappers = runs.len() as u32;
     let flush_worker =
         |worker: u32| flush(job, std::mem::take(&mut runs[worker as usize]), bounds, workspace);
-    let outputs = time("flush", 1, cluster.workers as u32, Run::bytes, flush_worker)?;
+    let outputs = time("flush", 1, mappers, Run::bytes, flush_worker)?;
 
-    let (repeats, partitions) = (cluster.repeats, bounds.partitions());
-    let labels = &accumulators.labels;
-    let context = |index| PartitionContext { index, bounds, labels, base: Base::NONE, workspace };
-    let map_stage = |name, stage, broadcasts: &[Run]| {
-        time(name, repeats, cluster.workers as u32, Run::bytes, |worker| {
-            let own = &outputs[worker as usize..][..1];
-            let inputs = Vec::from_iter((0..partitions).map(|it| input(it, own, broadcasts)));
-            Ok(stage_map(job, stage, bounds, &inputs, Base::NONE.settled, workspace)?.0)
-        })
-    };
-    let alleles = map_stage("stage 0, map", 0, &[])?;
-    let broadcasts = time("stage 0, reduce", repeats, partitions, Run::bytes, |index| {
-        Ok(stage_reduce(job, 0, &context(index), &input(index, &alleles, &[]))?.0)
-    })?;
-    let answers = map_stage("stage 1, map", 1, &broadcasts)?;
-    let part_bytes = |part: &Vec<u8>| part.len() as u64;
-    let staged = time("finish", repeats, partitions, part_bytes, |index| {
-        let mut part = Vec::new();
-        stage_finish(job, &context(index), &input(index, &answers, &broadcasts), &mut part)?;
-        Ok(part)
-    })?;
-    let direct = time("reduce in one stage", repeats, partitions, part_bytes, |index| {
-        let mut part = Vec::new();
-        reduce(job, &context(index), &input(index, &outputs, &[]).segments, &mut part)?;
-        Ok(part)
-    })?;
-    assert!(staged == direct, "the plans made different parts");
+    let tasks = Tasks { job, bounds, workspace, repeats: cluster.repeats };
+    let [old, new] = accumulators.map(|it| it.labels);
+    let parts = tasks.in_stages(&outputs[..workers], &old, Base::NONE.settled, &[])?;
+    let direct =
+        time("reduce in one stage", tasks.repeats, bounds.partitions(), part_bytes, |index| {
+            let (mut part, segments) =
+                (Vec::new(), input(index, &outputs[..workers], &[]).segments);
+            reduce(job, &tasks.context(index, &old, Base::NONE), &segments, &mut part)?;
+            Ok(part)
+        })?;
+    assert!(parts == direct, "the plans made different parts");
+    if cluster.new_files > 0 {
+        println!("on the second night:");
+        tasks.in_stages(&outputs, &(&old | &new), &(&old - &new), &parts)?;
+    }
     Ok(())
+}
+
+struct Tasks<'a> {
+    job: &'a dyn Job,
+    bounds: &'a PartitionBounds,
+    workspace: &'a Workspace,
+    repeats: usize,
+}
+
+impl<'a> Tasks<'a> {
+    fn context(&self, index: u32, labels: &'a Labels, base: Base<'a>) -> PartitionContext<'a> {
+        PartitionContext { index, bounds: self.bounds, labels, base, workspace: self.workspace }
+    }
+
+    /// Makes the parts from these map outputs, and from the parts of a base if it has any.
+    fn in_stages(
+        &self,
+        outputs: &[Run],
+        labels: &Labels,
+        settled: &Labels,
+        base: &[Vec<u8>],
+    ) -> Result<Vec<Vec<u8>>> {
+        let (&Tasks { job, bounds, workspace, repeats }, partitions) =
+            (self, self.bounds.partitions());
+        let context = |index: u32, settled| {
+            let part =
+                base.get(index as usize).map(|file| PartBytes { file, bytes: file.len() as u64 });
+            self.context(index, labels, Base { settled, part })
+        };
+        let map_stage = |name, stage, broadcasts: &[Run]| {
+            time(name, repeats, outputs.len() as u32, Run::bytes, |worker| {
+                let own = &outputs[worker as usize..][..1];
+                let inputs = Vec::from_iter((0..partitions).map(|it| input(it, own, broadcasts)));
+                Ok(stage_map(job, stage, bounds, &inputs, settled, workspace)?.0)
+            })
+        };
+        let alleles = map_stage("stage 0, map", 0, &[])?;
+        let broadcasts = time("stage 0, reduce", repeats, partitions, Run::bytes, |index| {
+            let context = context(index, Base::NONE.settled);
+            Ok(stage_reduce(job, 0, &context, &input(index, &alleles, &[]))?.0)
+        })?;
+        let answers = map_stage("stage 1, map", 1, &broadcasts)?;
+        time("finish", repeats, partitions, part_bytes, |index| {
+            let (mut part, input) = (Vec::new(), input(index, &answers, &broadcasts));
+            stage_finish(job, &context(index, settled), &input, &mut part)?;
+            Ok(part)
+        })
+    }
+}
+
+#[expect(clippy::ptr_arg, reason = "it measures what a task returns")]
+fn part_bytes(part: &Vec<u8>) -> u64 {
+    part.len() as u64
 }
 
 fn input(partition: u32, runs: &[Run], broadcasts: &[Run]) -> StageInput {
