@@ -157,6 +157,11 @@ pub trait Job: Send + Sync {
         None
     }
 
+    /// For a job whose runs workers should keep, so that later jobs need not map the same files.
+    fn reusable(&self) -> Option<&dyn crate::Reusable> {
+        None
+    }
+
     /// Up to 4,096 ascending groups that should divide the records evenly, if the job can tell
     /// beforehand.
     fn bound_hints(&self) -> Vec<Vec<u8>> {
@@ -260,6 +265,9 @@ pub trait Emit {
     /// have a group below `group`. The engine may then finish early partitions while later ones are
     /// still being mapped. A false claim costs time, but never changes the output.
     fn advance(&mut self, group: &[u8]);
+    /// Leaves a note with a run that is kept, for [`Reusable::accepts`](crate::Reusable::accepts).
+    /// It says what the map has made of the file's name, or of options that differ for each file.
+    fn note(&mut self, note: Vec<u8>);
 }
 
 /// What a reducer is to make.

@@ -10,13 +10,14 @@ use crate::sorter::Sorter;
 use crate::{Failure, Job, PartitionBounds, Records, Result, Run, SkewSplitter, Workspace};
 
 /// Writes `records` as a run that is partitioned by `bounds`, and shows each to the sampler if
-/// there is one.
+/// there is one. Those that it divides are also added to `undivided` as they were.
 pub(crate) fn write_partitioned(
     job: &dyn Job,
     records: &mut dyn Records,
     bounds: &PartitionBounds,
     workspace: &Workspace,
     mut sampler: Option<&mut Sampler>,
+    mut undivided: Option<&mut Undivided>,
 ) -> Result<Run> {
     let mut writer = RunWriter::new(bounds, &workspace.folder)?;
     let (mut partition, skew_splitter) = (0, job.skew_splitter());
@@ -52,7 +53,12 @@ pub(crate) fn write_partitioned(
                 });
         }
         match &mut divided {
-            Some(divided) => divided.add(key, value)?,
+            Some(divided) => {
+                divided.add(key, value)?;
+                if let Some(undivided) = &mut undivided {
+                    undivided.add(group, key, value, workspace)?;
+                }
+            }
             None => {
                 let bytes = writer.push(partition, key, value)?;
                 if let Some(sampler) = &mut sampler {
@@ -68,6 +74,31 @@ pub(crate) fn write_partitioned(
     }
     divided.map(|ended| ended.write(&mut writer)).transpose()?;
     writer.finish()
+}
+
+/// The records that were divided, for a run that may later get other bounds.
+#[derive(Default)]
+pub(crate) struct Undivided {
+    groups: Vec<Vec<u8>>,
+    writer: Option<RunWriter>,
+}
+
+impl Undivided {
+    fn add(&mut self, group: &[u8], key: &[u8], value: &[u8], space: &Workspace) -> Result<()> {
+        if self.groups.last().is_none_or(|last| last != group) {
+            self.groups.push(group.to_vec());
+        }
+        let writer = match &mut self.writer {
+            Some(writer) => writer,
+            none => none.insert(RunWriter::spill(&space.folder)?),
+        };
+        writer.push(0, key, value).map(drop)
+    }
+
+    /// Their groups, and a run of one segment unless there were none.
+    pub fn finish(self) -> Result<(Vec<Vec<u8>>, Option<Run>)> {
+        Ok((self.groups, self.writer.map(RunWriter::finish).transpose()?))
+    }
 }
 
 /// A group with partition bounds inside it, as far as it has been read.

@@ -27,7 +27,7 @@ pub struct Run {
     path: TempPath,
     segments: Vec<Segment>,
     offsets: Vec<u64>,
-    bounds_digest: u64,
+    pub(crate) bounds_digest: u64,
 }
 
 /// A run that no process owns, so that it can be handed to another. Dropping it leaves its file.
@@ -44,13 +44,23 @@ impl DetachedRun {
     pub fn attach_in(self, folder: &Path) -> Result<Run> {
         let DetachedRun { path: from, segments, offsets, bounds_digest } = self;
         let to = folder.join(from.file_name().unwrap_or_default());
-        let path = std::fs::rename(&from, &to).and_then(|()| TempPath::try_from_path(&to));
-        let path = path.map_err(disk(&to))?;
-        Ok(Run { path, segments, offsets, bounds_digest })
+        let run = std::fs::rename(&from, &to)
+            .and_then(|()| Run::new(to.clone(), segments, offsets, bounds_digest));
+        run.map_err(disk(&to))
     }
 }
 
 impl Run {
+    /// Takes over a file that has these segments at these offsets.
+    pub(crate) fn new(
+        path: PathBuf,
+        segments: Vec<Segment>,
+        offsets: Vec<u64>,
+        bounds_digest: u64,
+    ) -> io::Result<Run> {
+        Ok(Run { path: TempPath::try_from_path(path)?, segments, offsets, bounds_digest })
+    }
+
     /// Gives the file up, without deleting it.
     pub fn detach(self) -> DetachedRun {
         let Run { mut path, segments, offsets, bounds_digest } = self;
@@ -58,12 +68,12 @@ impl Run {
         DetachedRun { path: path.to_path_buf(), segments, offsets, bounds_digest }
     }
 
-    /// The file, which holds the segments back to back and nothing else.
+    /// The file, which holds the segments back to back. Only a [kept](crate::kept) one has more.
     pub fn path(&self) -> &Path {
         &self.path
     }
 
-    /// The file's size.
+    /// Where its last segment ends.
     pub fn bytes(&self) -> u64 {
         self.offsets
             .last()
@@ -106,7 +116,7 @@ impl Run {
     }
 }
 
-fn digest(bounds: &PartitionBounds) -> u64 {
+pub(crate) fn digest(bounds: &PartitionBounds) -> u64 {
     let mut hasher = xxhash_rust::xxh3::Xxh3Default::new();
     bounds.0.hash(&mut hasher);
     hasher.finish()

@@ -4,7 +4,7 @@
 //! and a failure of the engine's ends the task even if the job swallows it.
 
 use crate::merge::{Merge, Source, merge};
-use crate::partitioner::write_partitioned;
+use crate::partitioner::{Undivided, write_partitioned};
 use crate::run::{RunWriter, UNPARTITIONED};
 use crate::sample::{MAX_KEY_BYTES, Sampler};
 use crate::sorter::Sorter;
@@ -14,7 +14,7 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{MapOutputId, Segment};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io::{BufWriter, Write};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -46,27 +46,31 @@ pub fn map(
     split: &InputSplit<'_>,
     bounds: Option<&PartitionBounds>,
 ) -> Result<MapResult> {
-    map_into(job, split, bounds.unwrap_or(&UNPARTITIONED), bounds.is_none().then(Sampler::new))
+    let sampler = bounds.is_none().then(Sampler::new);
+    Ok(map_into(job, split, bounds.unwrap_or(&UNPARTITIONED), sampler, None)?.0)
 }
 
 /// For a job on one machine, which has no network ports to spread its output over, and so needs no
 /// skew sample.
 pub(crate) fn map_locally(job: &dyn Job, split: &InputSplit<'_>) -> Result<MapResult> {
-    map_into(job, split, &UNPARTITIONED, Some(Sampler::without_rows()))
+    Ok(map_into(job, split, &UNPARTITIONED, Some(Sampler::without_rows()), None)?.0)
 }
 
-fn map_into(
+/// Also returns the mapper's [note](Emit::note).
+pub(crate) fn map_into(
     job: &dyn Job,
     split: &InputSplit<'_>,
     bounds: &PartitionBounds,
     mut sampler: Option<Sampler>,
-) -> Result<MapResult> {
+    undivided: Option<&mut Undivided>,
+) -> Result<(MapResult, Vec<u8>)> {
     catching_panics(|| {
         let workspace = &half_of(split.workspace);
         let mut collector = Collector {
             sorter: Sorter::new(job, workspace),
             accumulators: Accumulators::default(),
             watermark: None,
+            note: Vec::new(),
             failure: None,
         };
         let boundaries = job
@@ -79,11 +83,12 @@ fn map_into(
             bounds,
             workspace,
             sampler.as_mut(),
+            undivided,
         )?;
         let (sample, skew_sample) = sampler.map(Sampler::finish).unwrap_or_default();
         let watermark = collector.watermark.or_else(|| run.segments().is_empty().then(Vec::new));
-        let accumulators = collector.accumulators;
-        Ok(MapResult { run, boundaries, accumulators, sample, skew_sample, watermark })
+        let Collector { accumulators, note, .. } = collector;
+        Ok((MapResult { run, boundaries, accumulators, sample, skew_sample, watermark }, note))
     })
 }
 
@@ -118,7 +123,7 @@ pub fn repartition(
     catching_panics(|| {
         let workspace = &half_of(workspace);
         let mut merged = merge(job, extents.into_iter().map(Source::within_run), workspace)?;
-        write_partitioned(job, &mut merged, bounds, workspace, None)
+        write_partitioned(job, &mut merged, bounds, workspace, None, None)
     })
 }
 
@@ -126,19 +131,20 @@ pub fn repartition(
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FlushInput {
     partition: u32,
-    segments: Vec<(Segment, Extent)>,
+    pub(crate) segments: Vec<(Segment, Extent)>,
 }
 
 impl FlushInput {
     /// Those of each partition that has any, in ascending order. The runs must have the same
     /// bounds, and outlive the result.
-    pub fn of(runs: &[Run]) -> Vec<FlushInput> {
-        let segments = runs.iter().flat_map(Run::segments);
-        let partitions = BTreeSet::from_iter(segments.map(|segment| segment.partition));
-        let input = |partition| FlushInput {
-            partition,
-            segments: runs.iter().filter_map(|run| run.find(partition)).collect(),
-        };
+    pub fn of<'a>(runs: impl IntoIterator<Item = &'a Run>) -> Vec<FlushInput> {
+        let mut partitions = BTreeMap::<_, Vec<_>>::new();
+        for run in runs {
+            for (segment, extent) in run.segments().iter().zip(run.extents()) {
+                partitions.entry(segment.partition).or_default().push((*segment, extent));
+            }
+        }
+        let input = |(partition, segments)| FlushInput { partition, segments };
         partitions.into_iter().map(input).collect()
     }
 
@@ -233,6 +239,7 @@ struct Collector<'a> {
     sorter: Sorter<'a>,
     accumulators: Accumulators,
     watermark: Option<Vec<u8>>,
+    note: Vec<u8>,
     failure: Option<Failure>,
 }
 
@@ -256,6 +263,10 @@ impl Emit for Collector<'_> {
 
     fn advance(&mut self, group: &[u8]) {
         group[..group.len().min(MAX_KEY_BYTES)].clone_into(self.watermark.get_or_insert_default());
+    }
+
+    fn note(&mut self, note: Vec<u8>) {
+        self.note = note;
     }
 }
 

@@ -51,6 +51,8 @@ pub struct Inventory {
     pub jobs: Vec<JobHoldings>,
     /// The [`Program::revision`] of each kind of job that it knows.
     pub revisions: BTreeMap<String, u32>,
+    /// The files of which it has kept runs.
+    pub kept: Vec<FileKey>,
 }
 
 /// From a node to the leader.
@@ -108,6 +110,15 @@ pub enum ToLeader {
     /// The worker's syncs take at least this long. It says so every second, and says nothing while
     /// they take less than one.
     SlowSync(std::time::Duration),
+    /// A change to [`Inventory::kept`].
+    KeptFiles {
+        /// The files of which it now has runs.
+        gained: Vec<FileKey>,
+        /// Those of which it no longer has any.
+        lost: Vec<FileKey>,
+    },
+    /// The answer to [`FromLeader::FindKept`].
+    Offered(JobId, Offer),
 }
 
 /// From the leader to a node.
@@ -178,6 +189,14 @@ pub enum FromLeader {
     Delivered(BlobId),
     /// To a client: why the schedulers are slow to commit, which may be holding up its request.
     SlowCommit(String),
+    /// Offer the kept runs of these input files.
+    FindKept(JobId, Vec<KeptQuery>),
+    /// The answer to [`ToLeader::Offered`]: the offered runs within each of these splits become the
+    /// run of its attempt. The others are not needed.
+    Reuse(JobId, Vec<(AttemptId, Split)>),
+    /// Delete the kept runs of these files. If a user is named, delete only those that serve nobody
+    /// else.
+    DropKept(Vec<FileKey>, Option<String>),
 }
 
 /// How much of some files has been hashed.

@@ -118,6 +118,8 @@ pub struct MapTask {
     pub first: Option<u64>,
     /// How it stands to the worker's other splits.
     pub precedence: Precedence,
+    /// How to keep its run for later jobs, if at all.
+    pub keep: Option<crate::KeepAs>,
 }
 
 /// An input file whose header and end are to be looked at, ahead of its maps.
@@ -205,6 +207,8 @@ pub struct FlushedSplit {
     pub split: Split,
     pub boundaries: RecordBoundaries,
     pub watermark: Option<Vec<u8>>,
+    /// Whether it was not mapped, but taken from kept runs.
+    pub is_reused: bool,
 }
 
 /// The sorted records of one map output for one partition.

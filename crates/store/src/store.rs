@@ -86,6 +86,11 @@ impl Store {
         self.0.folder.free_bytes().unwrap_or(0)
     }
 
+    /// The size of the disk. It is 0 if the disk cannot be queried.
+    pub fn disk_bytes(&self) -> u64 {
+        rustix::fs::statvfs(self.scratch()).map_or(0, |it| it.f_blocks.saturating_mul(it.f_frsize))
+    }
+
     /// Fails unless `bytes` more would fit.
     pub fn check_room(&self, bytes: u64) -> Result<(), Failure> {
         match self.0.folder.free_bytes() {

@@ -9,10 +9,11 @@ use crate::{Variants, pileup, rows};
 use rustc_hash::FxBuildHasher;
 use sluice_mapreduce::{
     ContentHash, Emit, Host, InputSplit, Job, Legend, Names, OutputFormat, PartitionContext,
-    RecordBoundaries, Records, Result, Selectivity, Sequence, SkewSplitter, Staged,
+    RecordBoundaries, Records, Result, Reusable, Selectivity, Sequence, SkewSplitter, Staged,
 };
 use std::hash::BuildHasher;
 use std::io::Write;
+use std::sync::OnceLock;
 
 const MAX_BOUND_HINTS: usize = 4096;
 const MAX_NAMED_CONTIGS: usize = 256;
@@ -21,6 +22,7 @@ const MAX_NAMED_CONTIGS: usize = 256;
 pub struct Counting {
     pub options: Variants,
     pub headers: HeaderCache,
+    pub pileup_keys: OnceLock<Vec<ContentHash>>,
     host: Host,
     reference: LazyReference,
 }
@@ -31,6 +33,7 @@ impl Counting {
             options,
             host,
             headers: HeaderCache::default(),
+            pileup_keys: OnceLock::new(),
             reference: LazyReference::default(),
         }
     }
@@ -90,6 +93,10 @@ impl Job for Counting {
     }
 
     fn staged(&self) -> Option<&dyn Staged> {
+        Some(self)
+    }
+
+    fn reusable(&self) -> Option<&dyn Reusable> {
         Some(self)
     }
 

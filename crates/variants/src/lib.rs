@@ -23,6 +23,7 @@ mod options;
 mod output;
 mod pileup;
 mod reference;
+mod reuse;
 mod rows;
 mod selection;
 mod stages;

@@ -2,6 +2,7 @@
 
 use crate::context::JobContext;
 use crate::state::Disk;
+use sluice_mapreduce::kept::ReusedRun;
 use sluice_mapreduce::{Extent, Run};
 use sluice_protocol::{BlobId, JobId, Partition, Program};
 use sluice_store::Store;
@@ -22,10 +23,17 @@ impl From<&SegmentLocation> for Extent {
     }
 }
 
+/// The records of one attempt.
+pub enum RunFiles {
+    Mapped(Run),
+    Reused(Vec<ReusedRun>),
+}
+
 impl Disk for Store {
     type Context = Arc<JobContext>;
-    type Run = Run;
-    /// A task that was divided among threads makes a run on each, of different partitions.
+    type Run = RunFiles;
+    /// A task that was divided among threads makes a run on each, of different partitions. Kept
+    /// runs that stage maps read in place are here too.
     type Output = Vec<Run>;
     type Segment = SegmentLocation;
 
@@ -36,8 +44,21 @@ impl Disk for Store {
     }
 
     fn segment(output: &Vec<Run>, partition: Partition) -> Option<SegmentLocation> {
-        let Extent { path, offset, bytes } = output.iter().find_map(|run| run.extent(partition))?;
-        Some(SegmentLocation { path: path.into(), offset, bytes })
+        Self::segments(output, partition).pop()
+    }
+
+    fn segments(output: &Vec<Run>, partition: Partition) -> Vec<SegmentLocation> {
+        let locate =
+            |Extent { path, offset, bytes }| SegmentLocation { path: path.into(), offset, bytes };
+        output.iter().filter_map(|run| run.extent(partition)).map(locate).collect()
+    }
+
+    fn join(first: RunFiles, next: RunFiles) -> RunFiles {
+        let (RunFiles::Reused(mut runs), RunFiles::Reused(more)) = (first, next) else {
+            unreachable!("only kept runs are offered")
+        };
+        runs.extend(more);
+        RunFiles::Reused(runs)
     }
 
     fn blobs(&self) -> Vec<BlobId> {

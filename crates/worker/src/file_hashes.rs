@@ -50,6 +50,12 @@ impl Stamp {
     }
 }
 
+/// Whether a file with this `ctime` could be written now and keep it.
+pub fn is_recent(changed_ns: i64) -> bool {
+    let changed = SystemTime::UNIX_EPOCH + Duration::from_nanos(changed_ns.max(0) as u64);
+    changed.elapsed().unwrap_or_else(|ahead| ahead.duration()) < STAMP_RESOLUTION
+}
+
 /// The hash of `file`, and the stamp that goes with it. `progress` is told of each further amount
 /// of bytes that is done.
 ///

@@ -8,7 +8,7 @@ use crate::shared_input::SharedInput;
 use crate::worker::Worker;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Host, Result, disk};
-use sluice_protocol::{BlobId, ContentHash, Failure, JobId, Source};
+use sluice_protocol::{BlobId, ContentHash, Failure, JobId, PlainFile, Source};
 use sluice_store::{Blob, Store, checked};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -119,6 +119,36 @@ impl Input {
                 Some(Shortcut::Blobs { paths, extents: extents.clone() })
             }
         }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    fn plain(&self) -> Option<&Plain> {
+        match &self.backing {
+            Backing::Plain(plain) => Some(plain),
+            Backing::Shared(shared) => shared.plain(),
+            Backing::Blobs { .. } => None,
+        }
+    }
+
+    /// The file as it was when it was opened, unless a hash or an ETag says what its content is.
+    pub fn stamp(&self) -> Option<PlainFile> {
+        self.plain().filter(|plain| !plain.is_hashed()).map(Plain::stamp)
+    }
+
+    /// Whether the content is still that from which a run with this [`Input::stamp`] was made.
+    pub fn is_as_stamped(&self, stamp: Option<&PlainFile>) -> bool {
+        match stamp {
+            Some(stamp) => self.plain().is_some_and(|plain| plain.stamp() == *stamp),
+            None => self.stamp().is_none(),
+        }
+    }
+
+    /// Whether any write from now on is sure to change the [`Input::stamp`].
+    pub fn would_show_changes(&self) -> bool {
+        self.stamp().is_none_or(|stamp| !crate::file_hashes::is_recent(stamp.changed_ns))
     }
 
     /// Nothing that was read counts until this has passed.

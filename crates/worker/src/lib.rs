@@ -24,6 +24,7 @@ mod file_hashes;
 mod inbox;
 mod input;
 mod item_store;
+mod kept;
 mod list;
 mod pieces;
 mod plain;

@@ -17,6 +17,7 @@ pub struct Plain {
     file: File,
     path: PathBuf,
     bytes: u64,
+    opened: Stamp,
     expected: Expected,
 }
 
@@ -32,9 +33,9 @@ impl Plain {
     /// Opens a file whose content has no known hash.
     pub fn open(host: &Host, listed: &PlainFile, bytes: u64) -> Result<Plain> {
         let path = PathBuf::from(&listed.path);
-        let (file, _) = open_regular(host, &path)?;
-        let expected = Expected::Modified(listed.modified_ns);
-        let plain = Plain { host: host.clone(), file, path, bytes, expected };
+        let (file, metadata) = open_regular(host, &path)?;
+        let (opened, expected) = (Stamp::of(&metadata), Expected::Modified(listed.modified_ns));
+        let plain = Plain { host: host.clone(), file, path, bytes, opened, expected };
         plain.check_unchanged()?;
         Ok(plain)
     }
@@ -56,9 +57,20 @@ impl Plain {
             true => (stamp, hash),
             false => file_hashes::hash(&file, &path, &drop)?,
         };
-        let plain =
-            Plain { host: host.clone(), file, path, bytes, expected: Expected::Stamp(stamp) };
+        let expected = Expected::Stamp(stamp);
+        let plain = Plain { host: host.clone(), file, path, bytes, opened: stamp, expected };
         if (stamp.bytes, found) == (bytes, hash) { Ok(plain) } else { Err(plain.changed()) }
+    }
+
+    /// Whether its content is known to have a certain hash.
+    pub fn is_hashed(&self) -> bool {
+        matches!(self.expected, Expected::Stamp(_))
+    }
+
+    /// Its times when it was opened.
+    pub fn stamp(&self) -> PlainFile {
+        let Stamp { modified_ns, changed_ns, .. } = self.opened;
+        PlainFile { path: self.path.to_string_lossy().into(), modified_ns, changed_ns }
     }
 
     pub fn identity(&self) -> Option<FileIdentity> {

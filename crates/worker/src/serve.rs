@@ -5,6 +5,7 @@ use crate::budget::{Budget, tune_allocator};
 use crate::context::remove_leftovers;
 use crate::export::Exports;
 use crate::item_store::WorkerItemStore;
+use crate::kept::KeptFolder;
 use crate::list::Listing;
 use crate::pool::Pool;
 use crate::storage_slots::StorageSlots;
@@ -134,7 +135,10 @@ impl Node {
         };
         let slots = StorageSlots::new(config.storage_behind_switch);
         let pool = Pool::new(budget, config.executor_arguments.clone());
-        let worker = Arc::new(Worker::new(store, pool, registry, host, budget, slots));
+        let (kept, runs) = KeptFolder::open(config.dir.join("kept"))
+            .with_context(|| format!("cannot use {}/kept", config.dir.display()))?;
+        let worker = Arc::new(Worker::new(store, kept, pool, registry, host, budget, slots));
+        worker.update(|state| state.restore_kept(runs));
         let machine = config.machine();
         let name =
             config.name(&security)?.unwrap_or_else(|| format!("{machine}:{}", listening.port()));
@@ -192,8 +196,9 @@ impl Node {
     async fn connect(&mut self) -> io::Result<Session> {
         let address = self.config.advertise(self.listening).await?;
         let store = self.worker.store.clone();
+        let free_bytes = measure_room(&self.worker, &self.config);
         let hello = || {
-            let (blobs, jobs) = self.worker.update(|state| state.take_inventory(&store));
+            let held = self.worker.update(|state| state.take_inventory(&store));
             let (threads, speed) = (self.worker.budget.threads as u32, self.speed);
             Hello {
                 name: self.name.clone(),
@@ -204,10 +209,9 @@ impl Node {
                     address,
                     threads,
                     speed,
-                    free_bytes: store.free_bytes(),
-                    blobs,
-                    jobs,
+                    free_bytes,
                     revisions: self.worker.registry.revisions(),
+                    ..held
                 }),
             }
         };
@@ -238,7 +242,7 @@ impl Node {
                 _ = renew.tick(), if storage_slots.is_behind_switch() => storage_slots.renew(),
                 order = session.recv() => self.obey(order?, &session)?,
                 _ = measure.tick() => {
-                    session.set_free_bytes(self.worker.store.free_bytes());
+                    session.set_free_bytes(measure_room(&self.worker, &self.config));
                     self.exports.trim_renderings(&self.worker.store);
                 }
                 _ = watch.tick() => for job in self.worker.pool.advancing_jobs() {
@@ -288,6 +292,18 @@ impl Node {
         }
         Ok(())
     }
+}
+
+/// Fits the kept runs to the room on the disk. Returns that room, counting theirs, since they give
+/// way to all else.
+fn measure_room(worker: &Arc<Worker>, config: &Config) -> u64 {
+    let free_bytes = worker.store.free_bytes();
+    let limit = config.keep_limit.unwrap_or_else(|| worker.store.disk_bytes() / 10);
+    worker.update(|state| {
+        let room = free_bytes.saturating_add(state.kept_bytes());
+        state.limit_kept(limit.min(room / 2));
+        room
+    })
 }
 
 /// Checks the blobs slowly, and only while no task or transfer wants the disk.

@@ -64,8 +64,12 @@ impl SharedInput {
         Ok(bytes)
     }
 
+    pub fn plain(&self) -> Option<&Plain> {
+        if let Origin::File(plain) = &self.origin { Some(plain) } else { None }
+    }
+
     pub fn check_unchanged(&self) -> Result<()> {
-        if let Origin::File(plain) = &self.origin { plain.check_unchanged() } else { Ok(()) }
+        self.plain().map_or(Ok(()), Plain::check_unchanged)
     }
 }
 

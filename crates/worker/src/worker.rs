@@ -7,6 +7,7 @@
 use crate::attachments::Arrivals;
 use crate::budget::Budget;
 use crate::context::JobContext;
+use crate::kept::KeptFolder;
 use crate::pool::{Pool, TaskThread};
 use crate::run_queues::{Queue, Ticket};
 use crate::state::{Effect, OpenJob, Task, Work, WorkerState};
@@ -27,6 +28,7 @@ const MAX_BACKGROUND_SYNCS: usize = 8;
 
 pub struct Worker {
     pub store: Store,
+    pub kept: KeptFolder,
     pub registry: Registry,
     pub host: Host,
     pub budget: Budget,
@@ -52,6 +54,7 @@ impl Worker {
     /// Must be called on the runtime that will serve the worker.
     pub fn new(
         store: Store,
+        kept: KeptFolder,
         pool: Arc<Pool>,
         registry: Registry,
         host: Host,
@@ -60,6 +63,7 @@ impl Worker {
     ) -> Worker {
         Worker {
             store,
+            kept,
             pool,
             registry,
             host,
@@ -143,6 +147,10 @@ impl Worker {
                 Effect::DeleteBlobs(blobs) => {
                     self.runtime.spawn_blocking(self.store.delete(blobs));
                 }
+                Effect::DeleteKept(runs) => {
+                    let folder = self.kept.clone();
+                    self.runtime.spawn_blocking(move || folder.delete(&runs));
+                }
                 Effect::Report(report) => {
                     if let Some(uplink) = uplink {
                         uplink.send(report);
@@ -203,8 +211,8 @@ fn queue_for(work: &Work<Store>) -> Queue {
         },
         // A stage's map must not wait behind the reduces of earlier waves.
         Work::Flush(_) | Work::Stage(_) => Queue::Flush,
-        // A check is short, and of no use if it waits behind the maps.
-        Work::Check(_) => Queue::Flush,
+        // These are short, and of no use if they wait behind the maps.
+        Work::Check(_) | Work::Offer(_) => Queue::Flush,
         Work::Reduce(_) | Work::Premerge { .. } => Queue::Reduce,
     }
 }

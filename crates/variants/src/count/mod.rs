@@ -13,8 +13,9 @@ pub use compare::LANES;
 pub use read::{Mate, OPERATIONS, Read, UNMAPPED, pack};
 
 use crate::Variants;
-use crate::input::Header;
+use crate::input::{Header, Samples};
 use crate::reference::{PageCache, Reference};
+use crate::reuse::Note;
 use crate::window::Window;
 use backlog::Backlog;
 use builder::PileupBuilders;
@@ -64,10 +65,10 @@ impl<'a> Counter<'a> {
         out: &'a mut dyn Emit,
     ) -> Counter<'a> {
         if split.range.start == 0 {
-            header.declared_samples().for_each(|sample| out.label(sample));
+            header.samples.declared().iter().for_each(|sample| out.label(sample));
         }
         let memory_bytes = split.workspace.memory_bytes;
-        let builders = PileupBuilders::new(&header.samples, out, memory_bytes / 3);
+        let builders = PileupBuilders::new(&header.samples.names, out, memory_bytes / 3);
         let kernel =
             Kernel::new(builders, PageCache::new(reference, memory_bytes / 4), &options.pileup);
         Counter {
@@ -118,8 +119,8 @@ impl<'a> Counter<'a> {
                             bad("it reaches beyond position 2³²; divide its contig".into()),
                         );
                     }
-                    let sample = self.header.sample_of(read.group);
-                    self.saw_ungrouped |= sample == Header::UNGROUPED;
+                    let sample = self.header.samples.of(read.group);
+                    self.saw_ungrouped |= sample == Samples::UNGROUPED;
                     if self.order.is_ascending() {
                         self.kernel.builders.advance(Window::of(contig, position))?;
                         self.kernel.add(read, contig, position, sample)?;
@@ -158,8 +159,9 @@ impl<'a> Counter<'a> {
         let out = self.kernel.builders.out;
         COUNTERS.iter().zip(self.outcomes).for_each(|(counter, reads)| out.count(counter, reads));
         if self.saw_ungrouped {
-            out.label(&self.header.samples[Header::UNGROUPED as usize]);
+            out.label(&self.header.samples.names[Samples::UNGROUPED as usize]);
         }
+        out.note(Note::write(self.options, self.file, self.header, self.saw_ungrouped));
         if let Some(window) = self.order.watermark(self.header, self.reference) {
             out.advance(&window.key());
         }

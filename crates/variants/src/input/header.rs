@@ -1,13 +1,12 @@
 //! The contigs and samples that a BAM, CRAM or SAM header declares.
 
+use super::samples::{ReadGroup, Samples};
 use super::split_reader::SplitReader;
 use crate::Variants;
 use crate::names::{NameIndex, Named};
 use crate::reference::Reference;
-use rustc_hash::FxHashMap;
 use sluice_mapreduce::Result;
 use std::collections::VecDeque;
-use std::path::Path;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -76,11 +75,8 @@ impl HeaderContig {
 
 pub struct Header {
     pub contigs: Vec<HeaderContig>,
-    /// The distinct sample names. The first is for reads without a known group.
-    pub samples: Vec<String>,
-    groups: FxHashMap<Vec<u8>, u32>,
-    /// The IDs of the read groups, in order.
-    pub group_ids: Vec<Vec<u8>>,
+    pub read_groups: Vec<ReadGroup>,
+    pub samples: Samples,
     ids: NameIndex,
     /// Where the first record begins, as record boundaries give it.
     pub end: u64,
@@ -90,9 +86,6 @@ pub struct Header {
 }
 
 impl Header {
-    /// The sample of reads without a known group.
-    pub const UNGROUPED: u32 = 0;
-
     /// Parses the header's `text`. BAM has a binary list of `contigs` besides the text, and that
     /// list takes precedence.
     pub fn new(
@@ -104,46 +97,13 @@ impl Header {
     ) -> Result<Header> {
         let bad =
             |problem: &str| file.bad_input("header", problem, "correct it with samtools reheader");
-        let path = file.split.name;
-        let stem = Path::new(path).file_stem().and_then(|stem| stem.to_str()).unwrap_or(path);
-        let sheet = options.prepared.0.sheet.as_ref();
-        let named = |group| sheet.and_then(|sheet| sheet.sample(path, group));
-        let ungrouped = if options.pileup.pooled { "pooled" } else { named(None).unwrap_or(stem) };
-
-        let mut samples = vec![ungrouped.to_owned()];
-        let mut ids = FxHashMap::from_iter([(ungrouped, Header::UNGROUPED)]);
-        let (mut groups, mut group_ids) = (FxHashMap::default(), Vec::new());
-        for line in lines(text, b"@RG\t") {
+        let group = |line| {
             let id = tag(line, b"ID:").ok_or_else(|| bad("a read group has no ID"))?;
-            let own = tag(line, b"SM:").filter(|name| !name.is_empty() && !options.pileup.pooled);
-            let sample = match (named(Some(id)), own) {
-                (Some(in_sheet), _) => in_sheet,
-                (None, Some(own)) => {
-                    str::from_utf8(own).map_err(|_| bad("a sample's name is not UTF-8"))?
-                }
-                (None, None) => ungrouped,
-            };
-            let number = ids.entry(sample).or_insert_with(|| {
-                samples.push(sample.to_owned());
-                samples.len() as u32 - 1
-            });
-            groups.insert(id.to_vec(), *number);
-            group_ids.push(id.to_vec());
-        }
-        // A misspelt name in the sheet must not leave reads quietly under their old sample.
-        if sheet.is_some()
-            && named(None).is_none()
-            && group_ids.iter().all(|id| named(Some(id)).is_none())
-        {
-            let problem = "the sample sheet names neither this file nor any of its read groups";
-            return Err(file.bad_input("header", problem, "add a line for it"));
-        }
-        if let Some(sample) =
-            samples.iter().find(|name| name.is_empty() || name.contains(['\t', '\n', '\r', '\0']))
-        {
-            let problem = format!("{sample:?} cannot be the name of a sample in a VCF file");
-            return Err(file.bad_input("header", &problem, "rename the file or the sample"));
-        }
+            Ok(ReadGroup { id: id.into(), sample: tag(line, b"SM:").unwrap_or_default().into() })
+        };
+        let read_groups = lines(text, b"@RG\t").map(group).collect::<Result<Vec<_>>>()?;
+        let samples = Samples::name(options, file.split.name, &read_groups)
+            .map_err(|(problem, advice)| file.bad_input("header", &problem, advice))?;
 
         let contigs = contigs.or_else(|| lines(text, b"@SQ\t").map(HeaderContig::parse).collect());
         let mut contigs = contigs.ok_or_else(|| bad("a contig lacks its name or its length"))?;
@@ -169,8 +129,7 @@ impl Header {
         Ok(Header {
             contigs,
             samples,
-            groups,
-            group_ids,
+            read_groups,
             ids,
             end,
             says_sorted,
@@ -189,20 +148,8 @@ impl Header {
         self.ids.find(&self.contigs, name)
     }
 
-    #[inline]
-    pub fn sample_of(&self, group: Option<&[u8]>) -> u32 {
-        group.and_then(|group| self.groups.get(group)).copied().unwrap_or(Header::UNGROUPED)
-    }
-
-    /// The samples that get a column even if they have no reads.
-    pub fn declared_samples(&self) -> impl Iterator<Item = &String> {
-        let ungrouped = self.groups.is_empty()
-            || self.groups.values().any(|sample| *sample == Header::UNGROUPED);
-        self.samples.iter().skip(usize::from(!ungrouped))
-    }
-
     fn entries(&self) -> usize {
-        8 + self.contigs.len() + self.groups.len()
+        8 + self.contigs.len() + self.read_groups.len()
     }
 }
 

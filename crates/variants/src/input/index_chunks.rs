@@ -46,6 +46,11 @@ impl IndexChunks {
         IndexChunks(planned.collect())
     }
 
+    /// A hash of what is skipped of a file of this name, if anything is.
+    pub fn checksum(&self, name: &str) -> Option<u64> {
+        self.0.get(name).map(crate::selection::checksum)
+    }
+
     pub fn of(&self, split: &InputSplit<'_>) -> FileChunks<'_> {
         let planned = self.0.get(split.name).filter(|(bytes, _)| *bytes == split.file_bytes);
         FileChunks {

@@ -9,11 +9,13 @@ mod header;
 mod index_chunks;
 mod read_builder;
 mod sam;
+mod samples;
 mod split_guesser;
 mod split_reader;
 
 pub use header::{Header, HeaderCache};
 pub use index_chunks::IndexChunks;
+pub use samples::{ReadGroup, Samples};
 
 use crate::bgzf;
 use crate::job::Counting;

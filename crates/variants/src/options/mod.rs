@@ -103,6 +103,35 @@ pub struct Prepared {
 }
 
 impl Variants {
+    /// The [keys](sluice_mapreduce::Reusable::keys) of the pileups that this job can use. Every
+    /// option is named here, so that a new one does not compile until it has been thought about.
+    pub(crate) fn pileup_keys(&self) -> Vec<ContentHash> {
+        let Variants {
+            pileup,
+            prepared: Compressed(prepared),
+            // These are in `prepared`, by their content.
+            reference: _,
+            sample_sheet: _,
+            regions: _,
+            sites: _,
+            // These only choose and format rows.
+            thresholds: _,
+            only_sites: _,
+            genotypes: _,
+            ploidy: _,
+            ploidy_file: _,
+            sexes: _,
+            terse: _,
+            format: _,
+            style: _,
+        } = self;
+        // The sheet and the chunks differ for each file, and so are in each map's note.
+        let Prepared { reference, regions, sites: _, sheet: _, index_chunks: _ } = prepared;
+        // The pileups of a whole file do for any regions.
+        let selections = regions.iter().map(Some).chain([None]);
+        selections.map(|regions| crate::reuse::hash(&(pileup, reference, regions))).collect()
+    }
+
     fn read_style(&self, reference: &Reference) -> Result<Style> {
         if self.terse && matches!(self.format, Format::Parquet) {
             return Err(Failure::Input("--terse is for VCF; leave it or --format out".into()));

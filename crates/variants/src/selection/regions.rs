@@ -90,11 +90,13 @@ impl Regions {
         &from[..from.partition_point(|region| region.contig == contig)]
     }
 
+    /// The first region that ends after this position of this contig.
+    pub fn first_from(&self, place: (u32, u64)) -> Option<&Region> {
+        self.0.get(self.0.partition_point(|region| (region.contig, region.end.into()) <= place))
+    }
+
     pub fn overlaps(&self, contig: u32, positions: std::ops::Range<u64>) -> bool {
-        let next = self.0.partition_point(|region| {
-            (region.contig, region.end.into()) <= (contig, positions.start)
-        });
-        self.0.get(next).is_some_and(|region| {
+        self.first_from((contig, positions.start)).is_some_and(|region| {
             region.contig == contig && u64::from(region.start) < positions.end
         })
     }

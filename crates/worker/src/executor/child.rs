@@ -96,21 +96,42 @@ impl OpenJob {
             workspace,
         };
         let detach = |(run, read): (Run, RecordTotals)| (run.detach(), read);
+        let keys = || code.reusable().map_or(&[][..], Reusable::keys);
         match call {
             Call::Check(file) => worker.answer(|| {
                 let file = SplitFile::new(file, worker);
                 code.check_input(&file.split(0..file.bytes, None, workspace))
             }),
-            Call::Map { file, range, first } => worker.answer(|| {
+            Call::Map { file, range, first, keep } => worker.answer(|| {
                 let file = SplitFile::new(file, worker);
+                let (split, bounds) = (&file.split(range, first, workspace), self.bounds.as_deref());
+                let (result, kept) = match keys().first().filter(|_| keep) {
+                    Some(key) => {
+                        let (result, contents) = kept::map_to_keep(code, split, bounds)?;
+                        (result, Some((*key, contents)))
+                    }
+                    None => (map(code, split, bounds)?, None),
+                };
                 let MapResult { run, boundaries, accumulators, sample, skew_sample, watermark } =
-                    map(code, &file.split(range, first, workspace), self.bounds.as_deref())?;
+                    result;
                 let (run, reading) = (run.detach(), *lock(&file.reading));
                 Ok((
                     MapResult { run, boundaries, accumulators, sample, skew_sample, watermark },
                     reading,
+                    kept,
                 ))
             }),
+            Call::Keys => worker.answer(|| Ok(keys())),
+            Call::Narrow { file, contents } => worker.answer(|| {
+                Ok(Vec::from_iter(contents.into_iter().map(|it| it.narrow(code, &file))))
+            }),
+            Call::Sample(rewrite) => worker.answer(|| {
+                let (_, sample, skew_sample) = rewrite.sample(code, workspace)?;
+                Ok((sample, skew_sample))
+            }),
+            Call::Rewrite(rewrite) => {
+                worker.answer(|| rewrite.run(code, bounds(), workspace).map(Run::detach))
+            }
             Call::Repartition(extents) => {
                 worker.answer(|| repartition(code, extents, bounds(), workspace).map(Run::detach))
             }

@@ -27,6 +27,7 @@ pub use parent::{Executor, Services, kill_tree, process_tree};
 
 use crate::input::Shortcut;
 use serde::{Deserialize, Serialize};
+use sluice_mapreduce::kept::{Contents, Rewrite};
 use sluice_mapreduce::{Extent, FlushInput, Host, StageInput};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
@@ -70,8 +71,17 @@ enum Order {
 pub enum Call {
     /// `()`
     Check(InputFile),
-    /// `(MapResult<DetachedRun>, Duration)`: the result, and how long the mapper waited for input.
-    Map { file: InputFile, range: Range<u64>, first: Option<u64> },
+    /// `(MapResult<DetachedRun>, Duration, Option<(ContentHash, Contents)>)`: the result, how long
+    /// the mapper waited for input, and the run's key and contents if it is to be kept and can be.
+    Map { file: InputFile, range: Range<u64>, first: Option<u64>, keep: bool },
+    /// `Vec<ContentHash>`: the keys of the kept runs that the job can use.
+    Keys,
+    /// `Vec<Option<Contents>>`
+    Narrow { file: String, contents: Vec<Contents> },
+    /// `(Vec<Vec<u8>>, SkewSample)`
+    Sample(Rewrite),
+    /// `DetachedRun`
+    Rewrite(Rewrite),
     /// `DetachedRun`
     Repartition(Vec<Extent>),
     /// `DetachedRun`

@@ -1,9 +1,9 @@
 //! What a worker holds for one job, and the tasks that it runs for it.
 
 use super::segments::{Description, SegmentTable};
-use super::{Disk, MappedRun, MergeInputs, Product, SegmentId, TaskKey};
+use super::{Audience, Disk, KeptRun, MappedRun, MergeInputs, Product, SegmentId, TaskKey};
 use sluice_protocol::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 /// One open job. Dropping it drops the handles of all its files.
@@ -13,6 +13,11 @@ pub struct OpenJob<D: Disk> {
     pub(super) running: BTreeMap<TaskKey, RunningTask>,
     /// The runs that wait to be flushed.
     pub(super) runs: BTreeMap<AttemptId, MappedRun<D>>,
+    pub(super) user: Audience,
+    /// The kept runs of each offer that the leader has yet to answer, by their files and starts.
+    pub(super) offers: VecDeque<BTreeMap<(u32, u64), MappedRun<D>>>,
+    /// The kept runs that it has taken up, and that have not been checked since.
+    pub(super) reused: Vec<KeptRun>,
     pub(super) segments: SegmentTable<D>,
     pub(super) parts: BTreeMap<BlobId, Part>,
     /// Declared last, so that the job's folder is dropped after the files in it.
@@ -44,11 +49,14 @@ impl RunningTask {
 }
 
 impl<D: Disk> OpenJob<D> {
-    pub(super) fn new(context: D::Context) -> Self {
+    pub(super) fn new(user: Audience, context: D::Context) -> Self {
         OpenJob {
             plan: None,
             running: BTreeMap::new(),
             runs: BTreeMap::new(),
+            user,
+            offers: VecDeque::new(),
+            reused: Vec::new(),
             segments: SegmentTable::default(),
             parts: BTreeMap::new(),
             context,
@@ -117,18 +125,21 @@ impl<D: Disk> OpenJob<D> {
     }
 
     /// The segments that a stage task reads for one of its partitions. A map's inputs were made
-    /// here, and need not all have one.
+    /// here, and each may have any number.
     pub fn stage_inputs(
         &self,
         task: &StageTask,
         partition: Partition,
     ) -> Result<Vec<(MapOutputId, D::Segment)>, Failure> {
         let is_map = matches!(task.step, StageStep::Map(_));
-        let find = |id: &MapOutputId| match self.segment((*id, partition)) {
-            Err(_) if is_map && self.segments.has_output(*id) => None,
-            found => Some(found.map(|segment| (*id, segment))),
-        };
-        task.inputs.iter().filter_map(find).collect()
+        let mut inputs = Vec::new();
+        for &id in &task.inputs {
+            match self.segments.own(id).filter(|_| is_map) {
+                Some(own) => inputs.extend(D::segments(own, partition).into_iter().map(|it| (id, it))),
+                None => inputs.push((id, self.segment((id, partition))?)),
+            }
+        }
+        Ok(inputs)
     }
 
     pub(super) fn unfinished_blobs(&self) -> impl Iterator<Item = BlobId> {
@@ -172,6 +183,7 @@ impl<D: Disk> OpenJob<D> {
                 self.parts.insert(part.blob, part);
                 Some(ToLeader::Reduced(job, part))
             }
+            Product::Found(_) => unreachable!("the state makes the offer"),
             Product::Premerged(run) => {
                 self.segments.add_premerged(run);
                 None

@@ -18,6 +18,7 @@
 //! variant.
 
 mod job;
+mod kept;
 mod outbox;
 mod segments;
 mod task;
@@ -25,6 +26,7 @@ mod task;
 mod tests;
 
 pub use job::OpenJob;
+pub use kept::{Audience, FoundRuns, KeptRun, short_hash};
 pub use outbox::Outbox;
 pub use segments::{MergeInputs, PremergedRun, SegmentId};
 pub use task::{Flush, MappedRun, Product, Task, TaskKey, Work};
@@ -40,7 +42,7 @@ pub trait Disk {
     type Context;
     /// The sorted output of one map attempt.
     type Run;
-    /// Files of segments, at most one for each partition.
+    /// Files of segments. Unless only stage maps read them, a partition has one at most.
     type Output;
     /// Where one segment lies.
     type Segment: Clone + PartialEq;
@@ -51,6 +53,14 @@ pub trait Disk {
 
     /// The segment that `output` has for a partition, if it has one.
     fn segment(output: &Self::Output, partition: Partition) -> Option<Self::Segment>;
+
+    /// The same for the input of a stage's map, which may have several.
+    fn segments(output: &Self::Output, partition: Partition) -> Vec<Self::Segment> {
+        Vec::from_iter(Self::segment(output, partition))
+    }
+
+    /// One handle for the kept runs of two neighbouring splits.
+    fn join(first: Self::Run, next: Self::Run) -> Self::Run;
 
     /// The synced blobs, in ascending order.
     fn blobs(&self) -> Vec<BlobId>;
@@ -69,6 +79,8 @@ pub enum Effect<D: Disk> {
     Drop(Garbage<D>),
     /// Delete these blobs.
     DeleteBlobs(Vec<BlobId>),
+    /// Delete these kept runs.
+    DeleteKept(Vec<KeptRun>),
     /// Send this in the current session.
     Report(ToLeader),
 }
@@ -93,6 +105,7 @@ pub struct PlanChanged(JobId);
 /// All that a worker holds for jobs or is making. It outlives a session, but not the process.
 pub struct WorkerState<D: Disk> {
     jobs: BTreeMap<JobId, OpenJob<D>>,
+    kept: kept::KeptRuns,
     outbox: Outbox,
     effects: VecDeque<Effect<D>>,
     /// How many inventories have been taken, which identifies the session.
@@ -105,6 +118,7 @@ impl<D: Disk> Default for WorkerState<D> {
     fn default() -> Self {
         WorkerState {
             jobs: BTreeMap::new(),
+            kept: Default::default(),
             outbox: Outbox::default(),
             effects: VecDeque::new(),
             session: 0,
@@ -129,10 +143,12 @@ impl<D: Disk> WorkerState<D> {
         self.jobs.get(&id).ok_or_else(|| not_open(id))
     }
 
-    /// Begins a session: lists the blobs and all that is held for jobs. What happens from now on is
-    /// reported once the session is [accepted](WorkerState::session_accepted).
-    pub fn take_inventory(&mut self, disk: &D) -> (Vec<BlobId>, Vec<JobHoldings>) {
+    /// Begins a session: lists what the worker holds, and leaves the rest of the inventory to the
+    /// driver. What happens from now on is reported once the session is
+    /// [accepted](WorkerState::session_accepted).
+    pub fn take_inventory(&mut self, disk: &D) -> Inventory {
         self.session += 1;
+        self.withdraw_offers();
         self.outbox.hold();
         // The leader would take a part that is stored but not yet reported for garbage.
         let mut blobs = disk.blobs();
@@ -142,7 +158,7 @@ impl<D: Disk> WorkerState<D> {
             }
         }
         let jobs = self.jobs().map(|(id, job)| job.describe(id, &blobs)).collect();
-        (blobs, jobs)
+        Inventory { blobs, jobs, kept: self.kept.files(), ..Inventory::default() }
     }
 
     /// The leader has accepted the inventory.
@@ -171,6 +187,9 @@ impl<D: Disk> WorkerState<D> {
             FromLeader::Abandon(job, attempt) => self.abandon(job, attempt),
             FromLeader::Flush(job, id, attempts) => self.flush(job, id, &attempts),
             FromLeader::Reduce(job, task) => self.reduce(job, task, disk),
+            FromLeader::FindKept(job, queries) => self.find_kept(job, queries),
+            FromLeader::Reuse(job, splits) => self.reuse(job, splits),
+            FromLeader::DropKept(files, user) => self.drop_kept_files(&files, user.as_deref()),
             FromLeader::Close(job) => self.close(job),
             FromLeader::Delete(blobs) => self.delete(blobs),
             _ => {}
@@ -183,7 +202,12 @@ impl<D: Disk> WorkerState<D> {
         let Some(job) = self.jobs.get_mut(&key.job) else { return self.discard(result) };
         let Some(task) = job.running.remove(&key) else { return self.discard(result) };
         match result {
-            Ok(product) => job.keep(key.job, product).into_iter().for_each(|it| self.report(it)),
+            Ok(Product::Found(found)) => self.offer(key.job, found),
+            Ok(product) => {
+                let kept = if let Product::Run(run) = &product { run.kept.clone() } else { vec![] };
+                job.keep(key.job, product).into_iter().for_each(|it| self.report(it));
+                kept.into_iter().for_each(|run| self.add_kept(run));
+            }
             Err(failure) => {
                 for id in task.ids_known_to(self.session) {
                     self.report(ToLeader::Failed(key.job, id, failure.clone()));
@@ -223,7 +247,8 @@ impl<D: Disk> WorkerState<D> {
     }
 
     fn open(&mut self, job: JobId, program: Arc<Program>, disk: &D) {
-        self.jobs.entry(job).or_insert_with(|| OpenJob::new(disk.new_context(job, program)));
+        let user = Audience::of(&program.user);
+        self.jobs.entry(job).or_insert_with(|| OpenJob::new(user, disk.new_context(job, program)));
     }
 
     fn set_plan(&mut self, id: JobId, plan: Arc<JobPlan>) -> Result<(), PlanChanged> {
@@ -261,8 +286,10 @@ impl<D: Disk> WorkerState<D> {
         let Some(job) = self.jobs.get_mut(&job) else { return };
         let stopped = job.running.extract_if(.., |_, task| task.id == Some(TaskId::Map(attempt)));
         self.effects.extend(stopped.map(|(key, _)| Effect::Stop(key)));
-        let run = job.runs.remove(&attempt);
-        self.effects.extend(run.map(|run| Effect::Drop(Garbage::Runs(vec![run]))));
+        let Some(run) = job.runs.remove(&attempt) else { return };
+        // It lost a race or guessed its start wrong, and so the input is mapped elsewhere too.
+        self.drop_kept(if run.is_reused { &[] } else { &run.kept });
+        self.effects.push_back(Effect::Drop(Garbage::Runs(vec![run])));
     }
 
     /// A flush uses up the runs that it names, whether or not it succeeds.
@@ -306,7 +333,11 @@ impl<D: Disk> WorkerState<D> {
     fn discard(&mut self, result: Result<Product<D>, Failure>) {
         let effect = match result {
             Ok(Product::Checked(_)) | Err(_) => return,
-            Ok(Product::Run(run)) => Effect::Drop(Garbage::Runs(vec![*run])),
+            Ok(Product::Run(run)) => {
+                self.effects.extend(run.kept.iter().map(|it| Effect::DeleteKept(vec![*it])));
+                Effect::Drop(Garbage::Runs(vec![*run]))
+            }
+            Ok(Product::Found(found)) => Effect::Drop(Garbage::Runs(found.runs)),
             Ok(Product::MapOutput(_, file) | Product::Staged(_, file)) => {
                 Effect::Drop(Garbage::Output(file))
             }

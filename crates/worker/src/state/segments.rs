@@ -87,6 +87,10 @@ impl<D: Disk> SegmentTable<D> {
         self.outputs.contains_key(&id)
     }
 
+    pub fn own(&self, id: MapOutputId) -> Option<&D::Output> {
+        self.outputs.get(&id).map(|(_, file)| file)
+    }
+
     pub fn add_output(&mut self, id: MapOutputId, output: Description, file: D::Output) {
         self.outputs.insert(id, (output, file));
     }
@@ -116,7 +120,7 @@ impl<D: Disk> SegmentTable<D> {
 
     pub fn find(&self, id: SegmentId) -> Result<D::Segment, Failure> {
         let (map_output, partition) = id;
-        let own = self.outputs.get(&map_output).and_then(|(_, file)| D::segment(file, partition));
+        let own = self.own(map_output).and_then(|file| D::segment(file, partition));
         own.or_else(|| self.received.get(&id).cloned()).ok_or(Failure::LostSegment(map_output))
     }
 

@@ -1,6 +1,6 @@
 //! The kinds of task, and the kinds of thing that they make.
 
-use super::{Disk, PremergedRun};
+use super::{Disk, FoundRuns, KeptRun, PremergedRun};
 use sluice_protocol::*;
 
 /// One execution of a task. An order that is stopped and then given again has the same [`TaskId`]
@@ -26,6 +26,9 @@ pub enum Work<D: Disk> {
     /// Look at input files, to make a [`Product::Checked`]. If the task itself fails, the leader is
     /// not told, since the maps will find whatever it would have.
     Check(Vec<InputCheck>),
+    /// Look at these kept runs of these input files, to make a [`Product::Found`]. It should not
+    /// fail, since the leader would wait for it in vain.
+    Offer(Vec<(InputCheck, Vec<KeptRun>)>),
     /// Map a split into a [`Product::Run`].
     Map(MapTask),
     /// Merge runs into a [`Product::MapOutput`].
@@ -52,7 +55,7 @@ impl<D: Disk> Work<D> {
             Work::Flush(flush) => Some(TaskId::Flush(flush.id)),
             Work::Reduce(task) => Some(TaskId::Reduce(task.blob)),
             Work::Stage(task) => Some(TaskId::Stage(task.output)),
-            Work::Check(_) | Work::Premerge { .. } => None,
+            Work::Check(_) | Work::Offer(_) | Work::Premerge { .. } => None,
         }
     }
 
@@ -79,7 +82,9 @@ impl<D: Disk> Work<D> {
 pub enum Product<D: Disk> {
     /// The input files that failed their check. Nothing is kept.
     Checked(Vec<(u32, Failure)>),
-    /// A run, which is kept until it is flushed or abandoned.
+    /// Kept runs that can stand in for maps.
+    Found(FoundRuns<D>),
+    /// A run, which is held until it is flushed or abandoned.
     Run(Box<MappedRun<D>>),
     /// A map output and its file. Its segments can be sent, and read by other tasks.
     MapOutput(MapOutput, D::Output),
@@ -99,6 +104,10 @@ pub struct MappedRun<D: Disk> {
     pub run: D::Run,
     /// What the mapper learned besides.
     pub accumulators: Accumulators,
+    /// The names under which the records are kept for later jobs, if they are.
+    pub kept: Vec<KeptRun>,
+    /// Whether they come from an earlier job.
+    pub is_reused: bool,
 }
 
 /// The runs that are to become one map output.
@@ -114,9 +123,9 @@ impl<D: Disk> Flush<D> {
     pub fn into_parts(self) -> (MapOutput, Vec<D::Run>) {
         let (mut splits, mut runs) = (Vec::new(), Vec::new());
         let mut all = Accumulators::default();
-        for MappedRun { mapped, run, accumulators } in self.runs {
+        for MappedRun { mapped, run, accumulators, is_reused, .. } in self.runs {
             let Mapped { attempt, split, boundaries, watermark, .. } = mapped;
-            splits.push(FlushedSplit { attempt, split, boundaries, watermark });
+            splits.push(FlushedSplit { attempt, split, boundaries, watermark, is_reused });
             runs.push(run);
             all.absorb(&accumulators);
         }

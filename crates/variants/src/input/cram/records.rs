@@ -115,7 +115,7 @@ impl<'a> RecordDecoder<'a> {
         }
         let group = match usize::try_from(listed_group) {
             _ if has_group_tag => self.group.strip_suffix(b"\0"),
-            Ok(number) => Some(&self.header.group_ids.get(number)?[..]),
+            Ok(number) => Some(&self.header.read_groups.get(number)?.id[..]),
             Err(_) => None,
         };
         Some(Read { flags, mapq, place, group, ..self.builder.finish() })

@@ -1,16 +1,21 @@
 //! The worker's half of each task. It finds what the task reads, has an executor run the job's code
 //! on that, and keeps the result. It may take as long as it needs.
 
+mod reuse;
+
 use crate::attachments::with_options;
 use crate::context::JobContext;
+use crate::disk::RunFiles;
 use crate::executor::{Call, Executor, InputFile, Services};
 use crate::input::Input;
+use crate::kept::Trailer;
 use crate::lock;
 use crate::pieces::divide;
 use crate::pool::TaskThread;
 use crate::state::{Flush, MappedRun, MergeInputs, OpenJob, PremergedRun, Product, Work};
 use crate::worker::Worker;
 use serde::de::DeserializeOwned;
+use sluice_mapreduce::kept::ReusedRun;
 use sluice_mapreduce::{
     DetachedRun, Extent, FlushInput, MapResult, Result, Run, StageInput, catching_panics,
 };
@@ -35,6 +40,7 @@ pub fn run(
         let product = match work {
             Work::Map(task) => runner.map(&task),
             Work::Check(files) => runner.check(&files),
+            Work::Offer(files) => Ok(Product::Found(runner.offer(&files))),
             Work::Flush(flush) => runner.flush(flush),
             Work::Stage(task) => runner.stage(task),
             Work::Premerge { partition, map_outputs } => runner.premerge(partition, map_outputs),
@@ -42,6 +48,9 @@ pub fn run(
                 return runner.reduce(task).map(|(part, draft)| (Product::Part(part), Some(draft)));
             }
         };
+        if let Err(Failure::LostSegment(_)) = product {
+            runner.drop_damaged_runs();
+        }
         Ok((product?, None))
     })
 }
@@ -68,7 +77,8 @@ impl Runner<'_> {
         let mut failures = Vec::new();
         for &InputCheck { file, ref name, file_bytes, ref source } in files {
             self.executor()?;
-            let checked = self.read::<()>(file, name, file_bytes, source, Call::Check);
+            let checked = Input::open(self.worker, self.job, source, file_bytes)
+                .and_then(|input| self.read::<()>(file, name, &input, Call::Check));
             failures.extend(checked.err().map(|failure| (file, failure)));
         }
         Ok(Product::Checked(failures))
@@ -80,9 +90,14 @@ impl Runner<'_> {
         self.executor()?;
         let (began, paused_before) = (Instant::now(), self.thread.paused_for());
         let MapTask { attempt, ref split, ref name, file_bytes, ref source, first, .. } = *task;
-        let call = |file| Call::Map { file, range: split.range.clone(), first };
-        let (result, reading): (_, Duration) =
-            self.read(split.file, name, file_bytes, source, call)?;
+        let input = Input::open(self.worker, self.job, source, file_bytes)?;
+        let can_keep = !split.range.is_empty()
+            && input.would_show_changes()
+            && self.worker.update(|state| state.keeps_runs());
+        let keep = task.keep.filter(|_| can_keep);
+        let call = |file| Call::Map { file, range: split.range.clone(), first, keep: keep.is_some() };
+        let (result, reading, contents): (_, Duration, Option<_>) =
+            self.read(split.file, name, &input, call)?;
         let MapResult { run, boundaries, accumulators, sample, skew_sample, watermark } = result;
         let (run, elapsed) = (self.keep(run)?, began.elapsed());
         let took = elapsed.saturating_sub(self.thread.paused_for().saturating_sub(paused_before));
@@ -95,10 +110,20 @@ impl Runner<'_> {
             // A pause may fall in a read or not, and the executor cannot tell.
             reading: took.mul_f64(reading.div_duration_f64(elapsed).min(1.0)),
             watermark,
-            sample,
-            skew_sample,
+            ..Mapped::default()
         };
-        Ok(Product::Run(Box::new(MappedRun { mapped, run, accumulators })))
+        let kept = keep.zip(contents).and_then(|(keep, (key, contents))| {
+            let (mapped, accumulators) = (mapped.clone(), accumulators.clone());
+            let trailer = Trailer { contents, mapped, accumulators, stamp: input.stamp() };
+            self.keep_for_later(keep, key, &run, &trailer)
+        });
+        Ok(Product::Run(Box::new(MappedRun {
+            mapped: Mapped { sample, skew_sample, ..mapped },
+            run: RunFiles::Mapped(run),
+            accumulators,
+            kept: Vec::from_iter(kept),
+            is_reused: false,
+        })))
     }
 
     /// Makes a call that reads an input file.
@@ -106,12 +131,10 @@ impl Runner<'_> {
         &mut self,
         file: u32,
         name: &str,
-        bytes: u64,
-        source: &Source,
+        input: &Input,
         call: impl FnOnce(InputFile) -> Call,
     ) -> Result<T> {
-        let (input, context) =
-            (Input::open(self.worker, self.job, source, bytes)?, self.context.clone());
+        let (context, bytes) = (self.context.clone(), input.bytes());
         let read = |offset, buffer: &mut [u8]| {
             input.read_at(offset, buffer, Some((&context.remote_ranges, file)))
         };
@@ -122,10 +145,22 @@ impl Runner<'_> {
     }
 
     fn flush(&mut self, flush: Flush<Store>) -> Result<Product<Store>> {
-        let (output, runs) = flush.into_parts();
-        let bounds = self.plan()?.bounds.clone();
+        let ((output, files), plan) = (flush.into_parts(), self.plan()?);
+        let (mut mapped, mut reused) = (Vec::new(), Vec::new());
+        for file in files {
+            match file {
+                RunFiles::Mapped(run) => mapped.push(run),
+                RunFiles::Reused(runs) => reused.extend(runs),
+            }
+        }
+        // A stage's map merges its input anyway, and so can read kept runs as they are.
+        let fits = |it: &mut ReusedRun| plan.is_staged() && it.run.is_partitioned_by(&plan.bounds);
+        let mut unmerged = Vec::from_iter(reused.extract_if(.., fits).map(|it| it.run));
+        let rewritten = self.rewrite(output.id, &reused)?;
+        if plan.is_staged() { &mut unmerged } else { &mut mapped }.extend(rewritten);
+
         let (mut runs, others): (Vec<_>, Vec<_>) =
-            runs.into_iter().partition(|run| run.is_partitioned_by(&bounds));
+            mapped.into_iter().partition(|run| run.is_partitioned_by(&plan.bounds));
         if !others.is_empty() {
             runs.push(
                 self.write(Call::Repartition(others.iter().flat_map(Run::extents).collect()))?,
@@ -138,6 +173,7 @@ impl Runner<'_> {
             runs = self
                 .share(pieces.into_iter().map(Call::MergePartitions), |it, call| it.write(call))?;
         }
+        runs.extend(unmerged);
         Ok(Product::MapOutput(MapOutput { segments: segments_of(&runs), ..output }, runs))
     }
 
@@ -299,6 +335,17 @@ impl Runner<'_> {
     }
 }
 
+/// What the runs have for each partition between them.
 fn segments_of(runs: &[Run]) -> Vec<Segment> {
-    runs.iter().flat_map(Run::segments).copied().collect()
+    let mut segments = Vec::from_iter(runs.iter().flat_map(Run::segments).copied());
+    segments.sort_by_key(|segment| segment.partition);
+    segments.dedup_by(|more, sum| {
+        let is_same = more.partition == sum.partition;
+        if is_same {
+            sum.bytes += more.bytes;
+            sum.totals += more.totals;
+        }
+        is_same
+    });
+    segments
 }

@@ -1,0 +1,90 @@
+//! Runs that workers keep from one job to the next, so that a file is mapped only once.
+//!
+//! ```text
+//! leader                                     worker
+//!   │── Map, with a KeepAs ──────────────────►│  keeps the run
+//!   │◄─ KeptFiles ────────────────────────────│  says which files it has runs of
+//!   │                                         │
+//!   │── FindKept, for a later job ───────────►│  checks that the runs and their files are sound
+//!   │◄─ Offered ──────────────────────────────│
+//!   │── Reuse ───────────────────────────────►│  the runs now wait to be flushed, like any other
+//! ```
+
+use crate::{ContentHash, DataFile, InputCheck, Location, Mapped};
+use serde::{Deserialize, Serialize};
+
+/// What a file's runs are kept under. Only the leader makes one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileKey {
+    /// Stands for the file's content and its owner.
+    pub hash: [u8; 16],
+    /// Whether the file is in a data set, with which its runs are removed.
+    pub is_in_catalog: bool,
+}
+
+impl FileKey {
+    /// The key of some content in one of this user's data sets. A user may lie about the hash of an
+    /// upload, so each has keys of their own.
+    pub fn in_catalog(owner: &str, identity: ContentHash) -> FileKey {
+        FileKey::of(&[&identity.0, owner.as_bytes()].concat(), true)
+    }
+
+    /// The key of a file on shared storage. Any hash that the client gave is ignored.
+    pub fn of_shared(file: &DataFile) -> FileKey {
+        debug_assert!(matches!(file.location, Location::Shared(_)));
+        FileKey::of(&DataFile { hash: None, ..file.clone() }.identity().0, false)
+    }
+
+    fn of(bytes: &[u8], is_in_catalog: bool) -> FileKey {
+        let hash = *ContentHash::of(bytes).0.first_chunk().expect("a hash has 32 bytes");
+        FileKey { hash, is_in_catalog }
+    }
+}
+
+/// How to keep the run of a split, if its job's runs can be reused.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeepAs {
+    /// The split's file.
+    pub file: FileKey,
+    /// Whether it serves everyone who may read the file, and not only the job's user. That is so if
+    /// the job is an operator's or the file's owner's, who could change the file itself.
+    pub is_for_all: bool,
+}
+
+/// An input file of which a worker has runs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeptQuery {
+    /// The file, and where the worker can see whether it has changed.
+    pub file: InputCheck,
+    /// All that its runs may be kept under.
+    pub keys: Vec<FileKey>,
+}
+
+/// The kept runs that could stand in for a job's maps. Their attempts mean nothing yet.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    /// By ascending file and start. No two overlap.
+    pub runs: Vec<Mapped>,
+    /// Some of those again, with samples of their keys. Empty once the job has its plan.
+    pub samples: Vec<Mapped>,
+}
+
+impl Mapped {
+    /// Whether `next` is of the same file, and begins at the byte and the record where this ends.
+    pub fn is_followed_by(&self, next: &Mapped) -> bool {
+        (self.split.file, self.split.range.end, self.boundaries.next)
+            == (next.split.file, next.split.range.start, next.boundaries.first)
+    }
+
+    /// Extends the split by one that [follows](Mapped::is_followed_by) it.
+    pub fn join(&mut self, next: &Mapped) {
+        self.split.range.end = next.split.range.end;
+        self.boundaries.next = next.boundaries.next;
+        self.run_bytes = self.run_bytes.saturating_add(next.run_bytes);
+        self.watermark = match (self.watermark.take(), &next.watermark) {
+            (Some(earlier), Some(later)) if later.is_empty() => Some(earlier),
+            (Some(earlier), Some(later)) if earlier <= *later => Some(later.clone()),
+            _ => None,
+        };
+    }
+}

@@ -1,0 +1,80 @@
+//! When the pileups that one job made of a file can stand in for another's.
+//!
+//! What is the same for every file goes into the [keys](Variants::pileup_keys). The names of the
+//! samples do not, since a sample sheet grows every night and files are moved. Each map leaves a
+//! [`Note`] of its file's read groups instead, from which a later job works the names out again
+//! without opening the file.
+
+use crate::Variants;
+use crate::input::{Header, ReadGroup, Samples};
+use crate::job::Counting;
+use crate::window::{KEY_BYTES, WIDTH};
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::{ContentHash, Reusable};
+use std::borrow::Cow;
+
+#[derive(Serialize, Deserialize)]
+pub struct Note<'a> {
+    read_groups: Cow<'a, [ReadGroup]>,
+    /// Whether a read was counted for the sample of reads without a known group.
+    saw_ungrouped: bool,
+    names: ContentHash,
+    has_regions: bool,
+    index_chunks: Option<u64>,
+}
+
+impl Note<'_> {
+    pub fn write(options: &Variants, file: &str, header: &Header, saw_ungrouped: bool) -> Vec<u8> {
+        let note = Note {
+            read_groups: Cow::Borrowed(&header.read_groups),
+            saw_ungrouped,
+            names: names_in_use(&header.samples, &header.read_groups, saw_ungrouped),
+            has_regions: options.prepared.0.regions.is_some(),
+            index_chunks: options.prepared.0.index_chunks.checksum(file),
+        };
+        postcard::to_stdvec(&note).expect("a vector can grow")
+    }
+}
+
+/// A hash of every name that can be in a run's keys or labels.
+fn names_in_use(samples: &Samples, groups: &[ReadGroup], saw_ungrouped: bool) -> ContentHash {
+    let name = |group| &samples.names[samples.of(group) as usize];
+    let by_group = Vec::from_iter(groups.iter().map(|group| name(Some(&group.id))));
+    hash(&(by_group, samples.declared(), saw_ungrouped.then(|| name(None))))
+}
+
+pub fn hash(value: &impl Serialize) -> ContentHash {
+    ContentHash::of(&postcard::to_stdvec(value).expect("a vector can grow"))
+}
+
+impl Reusable for Counting {
+    fn keys(&self) -> &[ContentHash] {
+        self.pileup_keys.get_or_init(|| self.options.pileup_keys())
+    }
+
+    fn accepts(&self, file: &str, note: &[u8]) -> bool {
+        let Ok(note) = postcard::from_bytes::<Note<'_>>(note) else { return false };
+        let Note { read_groups, saw_ungrouped, names, has_regions, index_chunks } = note;
+        let Ok(samples) = Samples::name(&self.options, file, &read_groups) else { return false };
+        let prepared = &self.options.prepared.0;
+        // Such a sample gets a column only if one of its reads lies in the job's regions.
+        let has_undeclared = saw_ungrouped && !samples.declares_ungrouped();
+        names == names_in_use(&samples, &read_groups, saw_ungrouped)
+            && !(has_undeclared && has_regions != prepared.regions.is_some())
+            && (index_chunks.is_none() || index_chunks == prepared.index_chunks.checksum(file))
+    }
+
+    fn needs(&self, first: &[u8], last: Option<&[u8]>) -> bool {
+        let Some(regions) = &self.options.prepared.0.regions else { return true };
+        let start_of_window = |key: &[u8]| {
+            let mut bytes = [0; KEY_BYTES];
+            bytes.iter_mut().zip(key).for_each(|(byte, given)| *byte = *given);
+            let number = u64::from_be_bytes(bytes);
+            ((number >> 32) as u32, u64::from(number as u32) * u64::from(WIDTH))
+        };
+        let (contig, start) = start_of_window(last.unwrap_or(&[0xff; KEY_BYTES]));
+        regions.first_from(start_of_window(first)).is_some_and(|region| {
+            (region.contig, region.start.into()) < (contig, start + u64::from(WIDTH))
+        })
+    }
+}

@@ -1,0 +1,109 @@
+//! The folder in which runs are [kept](crate::state::KeptRun) for later jobs.
+//!
+//! A run's file has its name, so listing the folder is all that a restart needs. It is a second
+//! link to the file that the map wrote, and so costs no second write. A job that takes a run up
+//! makes a link of its own, which outlasts any deletion.
+
+use crate::state::{Audience, KeptRun};
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::kept::{Contents, ReusedRun, read_trailer, write_trailer};
+use sluice_mapreduce::remove_tree;
+use sluice_protocol::{Accumulators, FileKey, Mapped, PlainFile};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+/// Raise this if a [`Trailer`] changes after a release. Runs of another format are deleted.
+const FORMAT: &str = "1";
+const IN_USE: &str = "in-use";
+
+/// All that is known of a kept run besides its name.
+#[derive(Serialize, Deserialize)]
+pub struct Trailer {
+    pub contents: Contents,
+    /// What the map reported, without its samples.
+    pub mapped: Mapped,
+    pub accumulators: Accumulators,
+    /// The file as this worker found it, unless a content hash vouches for it.
+    pub stamp: Option<PlainFile>,
+}
+
+#[derive(Clone)]
+pub struct KeptFolder(PathBuf);
+
+impl KeptFolder {
+    /// Returns the runs that are there, and removes all else.
+    pub fn open(path: PathBuf) -> io::Result<(KeptFolder, Vec<KeptRun>)> {
+        let mut private = fs::DirBuilder::new();
+        private.recursive(true).mode(0o700).create(&path)?;
+        let mut runs = Vec::new();
+        for entry in fs::read_dir(&path)? {
+            let entry = entry?;
+            match entry.file_name().to_str().and_then(parse) {
+                Some(run) => runs.push(run),
+                None => remove_tree(&entry.path())?,
+            }
+        }
+        private.create(path.join(IN_USE))?;
+        Ok((KeptFolder(path), runs))
+    }
+
+    /// Keeps the run in the file at `path`, and counts the trailer in its size.
+    pub fn add(&self, path: &Path, mut run: KeptRun, trailer: &Trailer) -> io::Result<KeptRun> {
+        write_trailer(path, &name(&KeptRun { bytes: 0, ..run }), trailer)?;
+        run.bytes = fs::metadata(path)?.len();
+        let link = || fs::hard_link(path, self.path(&run));
+        // An operator may have removed the folder, to make room.
+        link().or_else(|_| self.mend().and_then(|()| link())).map(|()| run)
+    }
+
+    pub fn trailer(&self, run: &KeptRun) -> io::Result<Trailer> {
+        read_trailer(&self.path(run), &name(&KeptRun { bytes: 0, ..*run }))
+    }
+
+    /// Takes a run up for a job.
+    pub fn attach(&self, run: &KeptRun, contents: Contents) -> io::Result<ReusedRun> {
+        let link = self.0.join(IN_USE).join(format!("{:032x}", rand::random::<u128>()));
+        fs::hard_link(self.path(run), &link)?;
+        contents.attach(link)
+    }
+
+    /// Reads all of a run.
+    pub fn verify(&self, run: &KeptRun) -> io::Result<()> {
+        self.trailer(run)?.contents.verify(&self.path(run))
+    }
+
+    pub fn delete(&self, runs: &[KeptRun]) {
+        for path in runs.iter().map(|run| self.path(run)) {
+            if let Err(error) = fs::remove_file(&path)
+                && error.kind() != io::ErrorKind::NotFound
+            {
+                tracing::warn!(path = %path.display(), %error, "cannot delete a kept run");
+            }
+        }
+    }
+
+    fn mend(&self) -> io::Result<()> {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(self.0.join(IN_USE))
+    }
+
+    fn path(&self, run: &KeptRun) -> PathBuf {
+        self.0.join(name(run))
+    }
+}
+
+fn name(&KeptRun { file, audience, recipe, start, end, bytes, serial }: &KeptRun) -> String {
+    let (is_in_catalog, file) = (u8::from(file.is_in_catalog), u128::from_be_bytes(file.hash));
+    let whose = format!("{is_in_catalog}-{file:x}-{:x}-{recipe:x}", audience.0);
+    format!("{FORMAT}-{whose}-{start:x}-{end:x}-{bytes:x}-{serial:x}")
+}
+
+fn parse(text: &str) -> Option<KeptRun> {
+    let numbers = text.split('-').skip(1).map(|number| u128::from_str_radix(number, 16).ok());
+    let [is_in_catalog, file, audience, recipe, rest @ ..]: [u128; 8] =
+        numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
+    let [start, end, bytes, serial] = rest.map(|number| number as u64);
+    let file = FileKey { hash: file.to_be_bytes(), is_in_catalog: is_in_catalog == 1 };
+    let run = KeptRun { file, audience: Audience(audience), recipe, start, end, bytes, serial };
+    (name(&run) == text && start < end).then_some(run)
+}

@@ -1,0 +1,262 @@
+//! The runs that a worker keeps for later jobs: which there are, whom each serves, and which go
+//! first when room is needed.
+//!
+//! A run is kept as soon as it is mapped, and replaces those that it overlaps. The table holds only
+//! names. Whether a run suits a job, and whether it is sound, is for the task that
+//! [offers](super::Work::Offer) it to find out.
+
+use super::{Disk, Effect, Garbage, MappedRun, Work, WorkerState};
+use sluice_protocol::*;
+use std::collections::BTreeMap;
+
+/// When runs have to go, this part of the limit is freed besides, so that it is not done each time.
+const SPARE_PART: u64 = 32;
+
+/// A kept run's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct KeptRun {
+    /// The file that was mapped.
+    pub file: FileKey,
+    /// Whose jobs may use it.
+    pub audience: Audience,
+    /// Stands for the job's kind and revision, and the options that its map depends on.
+    pub recipe: u128,
+    /// Where its split begins.
+    pub start: u64,
+    /// Where its split ends.
+    pub end: u64,
+    /// The room that it takes.
+    pub bytes: u64,
+    /// Tells it from any other run of that split. Later runs tend to have higher ones.
+    pub serial: u64,
+}
+
+/// Whose jobs may use a kept run: one user's, by a hash of the name, or everyone's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Audience(pub u128);
+
+impl Audience {
+    /// All who may read the file.
+    pub const ALL: Audience = Audience(0);
+
+    /// This user alone.
+    pub fn of(user: &str) -> Audience {
+        Audience(short_hash(user.as_bytes()))
+    }
+}
+
+/// The first half of a content hash.
+pub fn short_hash(bytes: &[u8]) -> u128 {
+    u128::from_le_bytes(*ContentHash::of(bytes).0.first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// What came of looking at kept runs for a job.
+pub struct FoundRuns<D: Disk> {
+    /// Those that suit the job. Of two that overlap, the first is preferred.
+    pub runs: Vec<MappedRun<D>>,
+    /// See [`Offer::samples`].
+    pub samples: Vec<Mapped>,
+}
+
+#[derive(Default)]
+pub(super) struct KeptRuns {
+    /// The runs of each file, and when each was last used, by `clock`.
+    files: BTreeMap<FileKey, BTreeMap<KeptRun, u64>>,
+    bytes: u64,
+    limit_bytes: u64,
+    clock: u64,
+}
+
+impl KeptRuns {
+    pub fn files(&self) -> Vec<FileKey> {
+        self.files.keys().copied().collect()
+    }
+
+    fn of(&self, file: &FileKey) -> impl Iterator<Item = &KeptRun> + use<'_> {
+        self.files.get(file).into_iter().flat_map(BTreeMap::keys)
+    }
+
+    fn touch(&mut self, run: &KeptRun) {
+        self.clock += 1;
+        if let Some(used) = self.files.get_mut(&run.file).and_then(|runs| runs.get_mut(run)) {
+            *used = self.clock;
+        }
+    }
+
+    /// The runs that were used longest ago, as many as must go for the rest to fit.
+    fn surplus(&self) -> Vec<KeptRun> {
+        if self.bytes <= self.limit_bytes {
+            return Vec::new();
+        }
+        let mut runs = Vec::from_iter(self.files.values().flatten());
+        runs.sort_unstable_by_key(|(_, used)| **used);
+        let (mut left, target) = (self.bytes, self.limit_bytes - self.limit_bytes / SPARE_PART);
+        let must_go = |run: &KeptRun| {
+            left -= run.bytes;
+            left + run.bytes > target
+        };
+        runs.into_iter().map(|(run, _)| *run).take_while(must_go).collect()
+    }
+}
+
+impl<D: Disk> WorkerState<D> {
+    /// The room that kept runs take.
+    pub fn kept_bytes(&self) -> u64 {
+        self.kept.bytes
+    }
+
+    /// All kept runs, in ascending order.
+    pub fn kept_runs(&self) -> impl Iterator<Item = &KeptRun> {
+        self.kept.files.values().flat_map(BTreeMap::keys)
+    }
+
+    /// Whether maps should keep their runs. They do not until the driver has set a limit.
+    pub fn keeps_runs(&self) -> bool {
+        self.kept.limit_bytes > 0
+    }
+
+    /// Deletes the runs that were used longest ago, now and from now on, until the rest fit.
+    pub fn limit_kept(&mut self, bytes: u64) {
+        self.kept.limit_bytes = bytes;
+        self.drop_kept(&self.kept.surplus());
+    }
+
+    /// Takes in the runs that an earlier process left on the disk.
+    pub fn restore_kept(&mut self, mut runs: Vec<KeptRun>) {
+        runs.sort_unstable_by_key(|run| run.serial);
+        runs.into_iter().for_each(|run| self.enter_kept(run));
+    }
+
+    /// Deletes kept runs. A job that has taken one up can still read it.
+    pub fn drop_kept(&mut self, runs: &[KeptRun]) {
+        let (mut dropped, mut lost) = (Vec::new(), Vec::new());
+        for run in runs {
+            let Some(others) = self.kept.files.get_mut(&run.file) else { continue };
+            if others.remove(run).is_some() {
+                self.kept.bytes -= run.bytes;
+                dropped.push(*run);
+            }
+            if others.is_empty() {
+                self.kept.files.remove(&run.file);
+                lost.push(run.file);
+            }
+        }
+        self.effects.extend((!dropped.is_empty()).then_some(Effect::DeleteKept(dropped)));
+        if !lost.is_empty() {
+            self.report(ToLeader::KeptFiles { gained: Vec::new(), lost });
+        }
+    }
+
+    /// The kept runs that a job has taken up since this was last asked. When one of its tasks meets
+    /// damage, the driver checks these.
+    pub fn take_suspects(&mut self, job: JobId) -> Vec<KeptRun> {
+        self.jobs.get_mut(&job).map(|job| std::mem::take(&mut job.reused)).unwrap_or_default()
+    }
+
+    /// A map has kept its run.
+    pub(super) fn add_kept(&mut self, run: KeptRun) {
+        self.enter_kept(run);
+        self.drop_kept(&self.kept.surplus());
+    }
+
+    fn enter_kept(&mut self, run: KeptRun) {
+        let runs = self.kept.files.entry(run.file).or_default();
+        let is_first = runs.is_empty();
+        // The runs of one recipe do not overlap, so those in the way come just before the end.
+        let earlier = runs.range(..KeptRun { start: run.end, end: 0, ..run }).rev();
+        let is_in_the_way = |it: &KeptRun| {
+            (it.audience, it.recipe) == (run.audience, run.recipe) && it.end > run.start
+        };
+        let replaced = Vec::from_iter(earlier.map(|(it, _)| *it).take_while(is_in_the_way));
+        runs.insert(run, 0);
+        self.kept.touch(&run);
+        self.kept.bytes += run.bytes;
+        self.drop_kept(&replaced);
+        if is_first {
+            self.report(ToLeader::KeptFiles { gained: vec![run.file], lost: Vec::new() });
+        }
+    }
+
+    pub(super) fn drop_kept_files(&mut self, files: &[FileKey], user: Option<&str>) {
+        let (audience, runs) = (user.map(Audience::of), files.iter().flat_map(|it| self.kept.of(it)));
+        let runs = runs.filter(|run| audience.is_none_or(|it| it == run.audience));
+        self.drop_kept(&Vec::from_iter(runs.copied()));
+    }
+
+    /// Starts to look at those runs of some files that the job's user may use.
+    pub(super) fn find_kept(&mut self, job: JobId, queries: Vec<KeptQuery>) {
+        let Some(user) = self.jobs.get(&job).map(|job| job.user) else { return };
+        let candidates = |KeptQuery { file, keys }| {
+            let runs = keys.iter().flat_map(|key| self.kept.of(key));
+            let allowed = runs.filter(|run| [user, Audience::ALL].contains(&run.audience));
+            Some((file, Vec::from_iter(allowed.copied()))).filter(|(_, runs)| !runs.is_empty())
+        };
+        let files = Vec::from_iter(queries.into_iter().filter_map(candidates));
+        match files.is_empty() {
+            true => self.offer(job, FoundRuns { runs: Vec::new(), samples: Vec::new() }),
+            false => self.start(job, Work::Offer(files)),
+        }
+    }
+
+    /// Holds the runs that were found until the leader has chosen, and offers them.
+    pub(super) fn offer(&mut self, id: JobId, FoundRuns { runs, samples }: FoundRuns<D>) {
+        let (mut offered, mut overlapping) = (BTreeMap::<_, MappedRun<D>>::new(), Vec::new());
+        for run in runs {
+            let Split { file, range } = run.mapped.split.clone();
+            let mut before_end = offered.range((file, 0)..(file, range.end));
+            match before_end.next_back().is_some_and(|it| it.1.mapped.split.range.end > range.start) {
+                true => overlapping.push(run),
+                false => _ = offered.insert((file, range.start), run),
+            }
+        }
+        let runs = offered.values().map(|run| run.mapped.clone()).collect();
+        self.jobs.entry(id).and_modify(|job| job.offers.push_back(offered));
+        self.effects.push_back(Effect::Drop(Garbage::Runs(overlapping)));
+        self.report(ToLeader::Offered(id, Offer { runs, samples }));
+    }
+
+    /// Takes the leader's answer to the oldest offer. If the runs do not make up one of the splits,
+    /// its attempt gets none, and the flush that names it fails.
+    pub(super) fn reuse(&mut self, job: JobId, splits: Vec<(AttemptId, Split)>) {
+        let Some(job) = self.jobs.get_mut(&job) else { return };
+        let (mut offered, mut unused) = (job.offers.pop_front().unwrap_or_default(), Vec::new());
+        for (attempt, Split { file, range }) in splits {
+            let within = (file, range.start)..(file, range.end.max(range.start));
+            let runs = Vec::from_iter(offered.extract_if(within, |_, _| true).map(|it| it.1));
+            let ends = runs.first().zip(runs.last());
+            let is_whole = runs.is_sorted_by(|a, b| a.mapped.is_followed_by(&b.mapped))
+                && ends.map(|(a, b)| a.mapped.split.range.start..b.mapped.split.range.end)
+                    == Some(range);
+            if !is_whole {
+                unused.extend(runs);
+                continue;
+            }
+            let mut run = runs.into_iter().reduce(MappedRun::join).expect("it has ends");
+            run.kept.iter().for_each(|it| self.kept.touch(it));
+            job.reused.extend(&run.kept);
+            run.mapped.attempt = attempt;
+            unused.extend(job.runs.insert(attempt, run));
+        }
+        unused.extend(offered.into_values());
+        self.effects.push_back(Effect::Drop(Garbage::Runs(unused)));
+    }
+
+    /// Lets go of the kept runs that jobs hold and have yet to flush. The next leader asks anew,
+    /// and so also gets the samples that it may need.
+    pub(super) fn withdraw_offers(&mut self) {
+        for job in self.jobs.values_mut() {
+            let mut runs = Vec::from_iter(job.offers.drain(..).flat_map(BTreeMap::into_values));
+            runs.extend(job.runs.extract_if(.., |_, run| run.is_reused).map(|(_, run)| run));
+            self.effects.extend((!runs.is_empty()).then(|| Effect::Drop(Garbage::Runs(runs))));
+        }
+    }
+}
+
+impl<D: Disk> MappedRun<D> {
+    fn join(mut self, next: MappedRun<D>) -> MappedRun<D> {
+        self.mapped.join(&next.mapped);
+        self.accumulators.absorb(&next.accumulators);
+        self.kept.extend(next.kept);
+        MappedRun { run: D::join(self.run, next.run), ..self }
+    }
+}

@@ -1,0 +1,135 @@
+//! The worker's half of keeping a run, and of using it again.
+
+use super::Runner;
+use crate::disk::RunFiles;
+use crate::executor::{Call, Services};
+use crate::input::Input;
+use crate::kept::Trailer;
+use crate::pieces::divide;
+use crate::state::{Audience, FoundRuns, KeptRun, MappedRun, short_hash};
+use sluice_mapreduce::kept::{Contents, ReusedRun, Rewrite};
+use sluice_mapreduce::{FlushInput, Result, Run};
+use sluice_protocol::*;
+use sluice_store::Store;
+use std::io::{self, ErrorKind};
+use std::time::SystemTime;
+
+/// A worker samples one of so many runs, which is about as much as a job maps before it is planned...
+const RUNS_PER_SAMPLE: usize = 12;
+/// ...but no more than this, since the job waits for it.
+const MAX_SAMPLES: usize = 8;
+
+impl Runner<'_> {
+    /// Keeps the run of a map. If that fails, the job goes on without.
+    pub(super) fn keep_for_later(
+        &self,
+        keep: KeepAs,
+        key: ContentHash,
+        run: &Run,
+        trailer: &Trailer,
+    ) -> Option<KeptRun> {
+        let (range, now) = (&trailer.mapped.split.range, SystemTime::UNIX_EPOCH.elapsed());
+        let name = KeptRun {
+            file: keep.file,
+            audience: if keep.is_for_all { Audience::ALL } else { Audience::of(&self.context.user) },
+            recipe: self.recipe(key),
+            start: range.start,
+            end: range.end,
+            bytes: 0,
+            serial: now.unwrap_or_default().as_nanos() as u64,
+        };
+        let kept = self.worker.kept.add(run.path(), name, trailer);
+        kept.inspect_err(|error| tracing::warn!(%error, "cannot keep a run")).ok()
+    }
+
+    fn recipe(&self, key: ContentHash) -> u128 {
+        let Program { kind, revision, .. } = self.context.program();
+        short_hash(&[&key.0[..], &revision.to_le_bytes(), kind.as_bytes()].concat())
+    }
+
+    /// Finds which of these runs can stand in for the job's maps. Whatever is wrong with a file is
+    /// left for its maps to meet, so that the job fails just as it would have without kept runs.
+    pub(super) fn offer(&mut self, files: &[(InputCheck, Vec<KeptRun>)]) -> FoundRuns<Store> {
+        let keys: Vec<ContentHash> = self.call(Call::Keys, Services::default()).unwrap_or_default();
+        let recipes = Vec::from_iter(keys.into_iter().map(|key| self.recipe(key)));
+        let rank = |run: &KeptRun| recipes.iter().position(|recipe| *recipe == run.recipe);
+        let mut runs = Vec::new();
+        for (file, candidates) in files {
+            let mut suited = Vec::from_iter(candidates.iter().filter(|run| rank(run).is_some()));
+            suited.sort_by_key(|run| rank(run));
+            if !suited.is_empty() {
+                runs.extend(self.take_up(file, &suited).unwrap_or_default());
+            }
+        }
+        let samples = self.sample(&runs);
+        FoundRuns { runs, samples }
+    }
+
+    fn take_up(&mut self, file: &InputCheck, runs: &[&KeptRun]) -> Result<Vec<MappedRun<Store>>> {
+        // This also refuses a user who may not read the file.
+        let input = Input::open(self.worker, self.job, &file.source, file.file_bytes)?;
+        let (mut found, mut contents) = (Vec::new(), Vec::new());
+        for &run in runs {
+            match self.worker.kept.trailer(run) {
+                Ok(Trailer { stamp, .. }) if !input.is_as_stamped(stamp.as_ref()) => {}
+                Ok(Trailer { contents: more, mapped, accumulators, .. }) => {
+                    found.push((run, mapped, accumulators));
+                    contents.push(more);
+                }
+                Err(error) => self.drop_if_damaged(run, &error),
+            }
+        }
+        let call = Call::Narrow { file: file.name.clone(), contents };
+        let contents: Vec<Option<Contents>> = self.call(call, Services::default())?;
+        let take_up = |((name, mapped, accumulators), contents): ((_, Mapped, _), Option<_>)| {
+            let contents: Contents = contents?;
+            let split = Split { file: file.file, range: mapped.split.range };
+            let mapped = Mapped { split, run_bytes: contents.bytes(), ..mapped };
+            let run = RunFiles::Reused(vec![self.worker.kept.attach(name, contents).ok()?]);
+            Some(MappedRun { mapped, run, accumulators, kept: vec![*name], is_reused: true })
+        };
+        Ok(found.into_iter().zip(contents).filter_map(take_up).collect())
+    }
+
+    /// Samples a few runs from all over, unless the job has its plan.
+    fn sample(&mut self, runs: &[MappedRun<Store>]) -> Vec<Mapped> {
+        let count = runs.len().div_ceil(RUNS_PER_SAMPLE).min(MAX_SAMPLES);
+        let mut samples = Vec::new();
+        for at in rand::seq::index::sample(&mut rand::rng(), runs.len(), count) {
+            let MappedRun { mapped, run: RunFiles::Reused(run), .. } = &runs[at] else { continue };
+            if self.plan().is_ok() {
+                break;
+            }
+            let whole = Rewrite::plan(MapOutputId::default(), run, |all| vec![all]).remove(0);
+            if let Ok((sample, skew_sample)) = self.call(Call::Sample(whole), Services::default()) {
+                samples.push(Mapped { sample, skew_sample, ..mapped.clone() });
+            }
+        }
+        samples
+    }
+
+    /// Gives kept runs the job's bounds. This reads every record, and so finds any damage.
+    pub(super) fn rewrite(&mut self, output: MapOutputId, runs: &[ReusedRun]) -> Result<Vec<Run>> {
+        let threads = self.worker.budget.threads;
+        let pieces = Rewrite::plan(output, runs, |all| divide(all, FlushInput::bytes, threads));
+        self.share(pieces.into_iter().map(Call::Rewrite), |it, call| it.write(call))
+    }
+
+    /// A task has met a damaged segment, which may be one of a kept run. Such runs are deleted
+    /// before the leader hears of the failure and asks for the others again.
+    pub(super) fn drop_damaged_runs(&self) {
+        for run in self.worker.update(|state| state.take_suspects(self.job)) {
+            if let Err(error) = self.worker.kept.verify(&run) {
+                self.drop_if_damaged(&run, &error);
+            }
+        }
+    }
+
+    fn drop_if_damaged(&self, run: &KeptRun, error: &io::Error) {
+        let is_damage = [ErrorKind::NotFound, ErrorKind::InvalidData, ErrorKind::UnexpectedEof];
+        if is_damage.contains(&error.kind()) || error.raw_os_error() == Some(libc::EIO) {
+            tracing::warn!(%error, "a kept run is lost or damaged, and will be made again");
+            self.worker.update(|state| state.drop_kept(&[*run]));
+        }
+    }
+}
