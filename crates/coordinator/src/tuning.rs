@@ -52,6 +52,12 @@ pub const UNKNOWN_SPEED: f64 = 100e6;
 /// speed.
 pub const MAX_GUESSED_SPEED_RATIO: f64 = 10.0;
 
+// Kept runs (`journal/kept-runs.md`).
+
+/// No file is mapped for this long while a worker looks at its kept runs of it. A later offer is
+/// still taken, as far as the input is then free.
+pub const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
+
 // The size of splits (`journal/shares.md`, `journal/small-jobs.md`).
 
 /// Smaller splits spend too much on finding their first record.

@@ -22,6 +22,7 @@ mod export;
 mod fair_share;
 mod faults;
 pub mod fleet;
+mod kept;
 mod named;
 mod nightly;
 mod randomized;

@@ -39,6 +39,9 @@ pub enum Variation {
     /// The jobs' data sets gain and lose files, before, while and after they are read. A job must
     /// read the version that it was accepted with.
     Edits,
+    /// Workers keep their runs, in more or less room, and each client runs its job three times.
+    /// Some kept runs are lost or damaged. Most runs also have stages, or else the edge cases.
+    Reuse,
     /// Bits flip in segments, and nobody knows until a merge reads them.
     Corruption,
     /// All schedulers are once rolled back, or restored from a backup. No blob that is newer than
@@ -72,6 +75,14 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
             }
         }
         Variation::Edits => world.edit_every_dataset(),
+        Variation::Reuse => {
+            world.run_every_job_again(workers);
+            match world.rng.random_range(0..4) {
+                0 => {}
+                1 => add_edge_cases(&mut world),
+                kind => add_stages(&mut world, workers, kind == 2),
+            }
+        }
         Variation::Corruption => corrupt_segments(&mut world, workers),
         Variation::LostHistory => world.lose_history_once(),
         Variation::Upgrade => upgrade_workers(&mut world, workers),

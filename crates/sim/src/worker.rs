@@ -5,6 +5,7 @@
 //! fractions of the key space. No two attempts at a split yield the same records, so the job is as
 //! far from deterministic as a job can be.
 
+use crate::kept::KeptContent;
 use crate::rows::Rows;
 use crate::sickness::Health;
 use crate::stages::{Content, HEADER_BYTES, StagedWork};
@@ -12,7 +13,7 @@ use crate::world::{World, ms};
 use rand::Rng;
 use sluice_protocol::*;
 use sluice_worker::state::{
-    Disk, Effect, Flush, MappedRun, OpenJob, PremergedRun, Product, SegmentId, Task, TaskKey, Work,
+    Disk, Effect, Flush, KeptRun, MappedRun, OpenJob, PremergedRun, Product, SegmentId, Task, TaskKey, Work,
     WorkerState,
 };
 use std::cell::RefCell;
@@ -59,6 +60,8 @@ pub(crate) struct Workload {
     /// The work of rendering a byte of a part, as the bytes that a core would map instead. Without
     /// this, the steps of a delivery take random times, and some fail.
     pub rendering_work: Option<f64>,
+    /// The room that each worker has for runs that it keeps for later jobs.
+    pub keep_limit: u64,
 }
 
 impl Workload {
@@ -109,6 +112,7 @@ pub(crate) enum Lanes {
 #[derive(Default)]
 pub(crate) struct ModelDisk {
     pub blobs: BTreeSet<BlobId>,
+    pub kept: BTreeMap<KeptRun, KeptContent>,
 }
 
 impl Disk for ModelDisk {
@@ -126,6 +130,10 @@ impl Disk for ModelDisk {
 
     fn segment(output: &Vec<Segment>, partition: Partition) -> Option<Segment> {
         output.binary_search_by_key(&partition, |it| it.partition).ok().map(|index| output[index])
+    }
+
+    fn join(first: Range<f64>, next: Range<f64>) -> Range<f64> {
+        first.start.min(next.start)..first.end.max(next.end)
     }
 
     fn blobs(&self) -> Vec<BlobId> {
@@ -155,6 +163,7 @@ impl Worker {
 
     pub fn crash(&mut self) {
         self.state = WorkerState::default();
+        self.restore_kept();
         self.corrupt.clear();
         self.pauses.clear();
         self.tasks_end.clear();
@@ -193,7 +202,6 @@ impl Worker {
     }
 
     pub fn take_inventory(&mut self) -> Inventory {
-        let (blobs, jobs) = self.state.take_inventory(&self.disk);
         Inventory {
             revisions: [("model".into(), 1 + u32::from(self.is_upgraded))].into(),
             address: String::new(),
@@ -201,8 +209,7 @@ impl Worker {
             // The real calibration times only the processor, and so can be far off.
             speed: 200e6,
             free_bytes: FREE_BYTES,
-            blobs,
-            jobs,
+            ..self.state.take_inventory(&self.disk)
         }
     }
 
@@ -249,6 +256,7 @@ impl World {
             match effect {
                 Effect::Start(Task { key, work }) => match work {
                     Work::Check(files) => self.check_input(node, key, &files),
+                    Work::Offer(files) => self.start_offer(node, key, files),
                     Work::Map(task) => self.start_map(node, key, task),
                     Work::Flush(flush) => self.start_flush(node, key, flush),
                     Work::Reduce(task) => self.start_reduce(node, key, task),
@@ -261,6 +269,9 @@ impl World {
                 Effect::Stop(_) | Effect::Drop(_) => {}
                 Effect::DeleteBlobs(blobs) => {
                     blobs.into_iter().for_each(|blob| self.delete(node, blob))
+                }
+                Effect::DeleteKept(runs) => {
+                    runs.iter().for_each(|run| _ = self.worker(node).disk.kept.remove(run))
                 }
                 Effect::Report(report) => self.send_report(node, report),
             }
@@ -284,7 +295,7 @@ impl World {
     pub fn obey(&mut self, node: usize, order: FromLeader) {
         let is_task = matches!(
             order,
-            FromLeader::Map(..) | FromLeader::Reduce(..) | FromLeader::RunStage(..)
+            FromLeader::Map(..) | FromLeader::FindKept(..) | FromLeader::Reduce(..) | FromLeader::RunStage(..)
         );
         assert!(!(is_task && self.worker(node).is_upgraded), "P1: two revisions share a job");
         self.check_attachments_came_first(node, &order);
@@ -360,7 +371,7 @@ impl World {
         self.worker(node).state.finish(key, Ok(Product::Checked(failures)));
     }
 
-    fn stale_mount(&self, node: usize, source: &Source) -> Option<Failure> {
+    pub fn stale_mount(&self, node: usize, source: &Source) -> Option<Failure> {
         let is_shared = matches!(source, Source::Plain(file) if file.path == SHARED_PATH);
         (self.has_edge_cases && node == 1 && is_shared)
             .then(|| Failure::Input("a stale mount".into()))
@@ -407,7 +418,7 @@ impl World {
 
     fn map(&mut self, node: usize, job: JobId, task: MapTask, took: Duration) -> TaskResult {
         self.read_attachments(node, job)?;
-        let MapTask { attempt, split, file_bytes, source, first, .. } = task;
+        let MapTask { attempt, split, file_bytes, source, first, keep, .. } = task;
         let (workload, Range { start, end }) = (self.workload, split.range.clone());
         if workload.poison.is_some_and(|(of, at)| of == job && split.range.contains(&at)) {
             return Err(Failure::Retryable("the task's process ran out of memory".into()));
@@ -442,21 +453,6 @@ impl World {
         if workload.lying_file == Some(split.file) {
             keys = 1.0 - keys.end..1.0 - keys.start;
         }
-        let needs_sample = self.job(node, job).bounds().is_none();
-        let steps = if needs_sample { 0..16 } else { 0..0 };
-        let jitter = (attempt.0 as f64 * 0.618).fract();
-        let sample = steps
-            .map(|step| {
-                key(keys.start + (keys.end - keys.start) * (f64::from(step) + jitter) / 16.0)
-            })
-            .collect();
-        let ends = needs_sample.then(|| [keys.start, keys.end].map(key));
-        let mut skew_sample = SkewSample { ends, records: 1, groups: 1, ..SkewSample::default() };
-        if let Some(staged) = workload.staged.filter(|_| needs_sample) {
-            let depth =
-                if is_sorted { 1.0 } else { (end - start) as f64 / file_bytes.max(1) as f64 };
-            Rows(staged.rows).sample(split.file, &keys, depth, &mut skew_sample);
-        }
         // A wrong guess spoils both ends, so a later split that is right may look wrong too.
         let boundaries = RecordBoundaries {
             first: start + u64::from(misguessed),
@@ -466,7 +462,7 @@ impl World {
             ((end - start) as f64 * workload.selectivity) as u64,
             took.mul_f64(self.worker(node).reading(&workload)),
         );
-        let mapped = Mapped {
+        let mut mapped = Mapped {
             attempt,
             split,
             boundaries,
@@ -474,13 +470,31 @@ impl World {
             watermark,
             took,
             reading,
-            sample,
-            skew_sample,
+            ..Mapped::default()
         };
+        if self.job(node, job).bounds().is_none() {
+            mapped = self.sampled(mapped, &keys, file_bytes);
+        }
         self.checker.mapped_bytes += end - start;
         let labels = [label(&mapped.split, boundaries)].into();
         let accumulators = Accumulators { labels, ..Accumulators::default() };
-        Ok(Product::Run(Box::new(MappedRun { mapped, run: keys, accumulators })))
+        let mut run = MappedRun { mapped, run: keys, accumulators, kept: vec![], is_reused: false };
+        self.keep_run(node, keep, &mut run);
+        Ok(Product::Run(Box::new(run)))
+    }
+
+    /// Adds the samples of a run that has these keys.
+    pub fn sampled(&self, mapped: Mapped, keys: &Range<f64>, file_bytes: u64) -> Mapped {
+        let (split, jitter) = (&mapped.split, (mapped.attempt.0 as f64 * 0.618).fract());
+        let at = |step| keys.start + (keys.end - keys.start) * (f64::from(step) + jitter) / 16.0;
+        let ends = Some([keys.start, keys.end].map(key));
+        let mut skew_sample = SkewSample { ends, records: 1, groups: 1, ..SkewSample::default() };
+        if let Some(staged) = self.workload.staged {
+            let part = split.bytes() as f64 / file_bytes.max(1) as f64;
+            let depth = if self.workload.is_sorted(split.file) { 1.0 } else { part };
+            Rows(staged.rows).sample(split.file, keys, depth, &mut skew_sample);
+        }
+        Mapped { sample: (0..16).map(at).map(key).collect(), skew_sample, ..mapped }
     }
 
     /// Takes a step when a split has run for `left`, not counting the time that it is preempted or
@@ -506,7 +520,7 @@ impl World {
 
     /// A measured core speed includes the flush, which then only has to be waited for. The threads
     /// that are not mapping share it.
-    fn flush_time(&mut self, node: usize, bytes: u64) -> Duration {
+    pub fn flush_time(&mut self, node: usize, bytes: u64) -> Duration {
         let (speedup, worker) = (self.workload.merge_speedup, self.worker(node));
         let threads = f64::from(worker.free_threads());
         let speed = worker.core_speed.map_or(worker.speed * speedup, |it| it * threads);
@@ -522,9 +536,14 @@ impl World {
             .map(|(partition, bytes)| Segment { partition, bytes, totals: totals(flush.id) })
             .collect();
         let took = self.flush_time(node, segments.iter().map(|segment| segment.bytes).sum());
+        let reused = flush.runs.iter().filter(|run| run.is_reused).flat_map(|run| &run.kept);
+        let reused = Vec::from_iter(reused.copied());
         let output = MapOutput { segments, ..flush.into_parts().0 };
         self.on(node, took, move |world| {
-            world.finish(node, key, |world| world.write_map_output(node, output));
+            world.finish(node, key, |world| {
+                world.read_kept(node, key.job, output.id, &reused)?;
+                world.write_map_output(node, output)
+            });
         });
     }
 

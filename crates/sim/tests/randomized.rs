@@ -104,6 +104,12 @@ fn every_promise_holds_when_lost_map_outputs_are_recomputed() {
 }
 
 #[test]
+fn every_promise_holds_when_runs_are_kept_and_reused() {
+    let rare = ["kept run was reused", "kept run was damaged", "staged job committed"];
+    check_all_seeds(Variation::Reuse, &rare);
+}
+
+#[test]
 fn every_promise_holds_when_jobs_have_attachments() {
     check_all_seeds(
         Variation::Attachments,

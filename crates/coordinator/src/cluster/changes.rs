@@ -110,6 +110,8 @@ impl Cluster {
             if self.replicas.follow(before.as_ref(), after, &mut self.workers) {
                 self.repair.review_soon(self.now);
             }
+            let removed = self.kept.follow(before.as_ref(), after);
+            self.drop_kept(removed);
         }
     }
 

@@ -12,12 +12,14 @@
 //! | [`workers`] | which workers are up, and how fast they are |
 //! | `health`, `reachability` | which workers to avoid |
 //! | [`replicas`], `repair`, `pending_uploads` | where each blob lies, and why it is kept |
+//! | [`kept`] | which workers have kept runs of which files |
 //! | `missing_files` | which workers wait for a job's files |
 //! | [`quota`] | how much of the leader each analyst has used |
 
 mod changes;
 mod flows;
 mod health;
+pub(crate) mod kept;
 mod missing_files;
 mod pending_uploads;
 pub(crate) mod quota;
@@ -36,6 +38,7 @@ use crate::network::{Admission, Flow, NodeId, SlotTable, Slotted};
 use crate::settings::Settings;
 use crate::strategy::{Installments, Strategy};
 use crate::tuning::*;
+use kept::KeptFiles;
 use missing_files::MissingFiles;
 use pending_uploads::PendingUploads;
 use quota::Quotas;
@@ -116,6 +119,7 @@ pub(crate) struct Cluster {
     reachability: ReachabilityChecks,
     replicas: Replicas,
     repair: Repair,
+    kept: KeptFiles,
     missing_files: MissingFiles,
     uploads: PendingUploads,
     table: SlotTable,
@@ -165,9 +169,11 @@ impl Cluster {
         );
         table.open(Flow::Repair, "", 0);
         let (mut workers, mut replicas) = (WorkerRegistry::default(), Replicas::default());
-        meta.datasets
-            .values()
-            .for_each(|entry| _ = replicas.follow(None, Some(entry), &mut workers));
+        let mut kept = KeptFiles::default();
+        for entry in meta.datasets.values() {
+            replicas.follow(None, Some(entry), &mut workers);
+            kept.follow(None, Some(entry));
+        }
         for name in &meta.draining {
             let worker = workers.named(name);
             workers[worker].draining = true;
@@ -189,6 +195,7 @@ impl Cluster {
             reachability: ReachabilityChecks::default(),
             replicas,
             repair: Repair::default(),
+            kept,
             missing_files: MissingFiles::new(),
             table,
             quotas: Quotas::default(),

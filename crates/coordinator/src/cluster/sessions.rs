@@ -140,6 +140,7 @@ impl Cluster {
             self.send(node, message);
         }
         self.replicas.set_inventory(node, &inventory.blobs);
+        self.note_kept(node, &inventory.kept, &[]);
         self.repair.review_soon(self.now);
         if !inventory.jobs.is_empty() && !self.is_settled() && self.awaits_returns() {
             self.settles = self.settles.max(self.now + QUIET_PERIOD);
@@ -160,6 +161,7 @@ impl Cluster {
         if self.workers.is_worker(node) {
             tracing::warn!(worker = self.workers[node].name, "worker left");
             self.workers.leave(self.now, node);
+            self.kept.worker_left(node);
             self.repair.review_soon(self.now);
         }
         Some(node)
@@ -213,6 +215,9 @@ impl Cluster {
                 }
             }
             ToLeader::SlowSync(took) if is_worker => self.note_slow_sync(node, took),
+            ToLeader::KeptFiles { gained, lost } if is_worker => {
+                self.note_kept(node, &gained, &lost)
+            }
             ToLeader::Kept(blob) if is_worker => self.replicas.add_unconfirmed(blob, node, now),
             ToLeader::Reduced(_, ref part) if is_worker => {
                 self.replicas.add(part.blob, node);

@@ -57,6 +57,9 @@ impl Leader {
             ToLeader::Checked(job, failures) if is_worker => {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::Checked(failures))
             }
+            ToLeader::Offered(job, offer) if is_worker => {
+                self.jobs.task_ended(cluster, job, node, TaskEvent::Offered(offer))
+            }
             ToLeader::Mapped(job, mapped) if is_worker => {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::Mapped(mapped))
             }

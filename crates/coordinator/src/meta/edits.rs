@@ -67,7 +67,7 @@ impl Entry {
     }
 
     /// Its files as they were when this unfinished job was accepted, or else as they are.
-    pub(super) fn files_for(&self, job: Option<JobId>) -> Vec<&DataFile> {
+    pub fn files_for(&self, job: Option<JobId>) -> Vec<&DataFile> {
         let mut files = Vec::from_iter(&self.dataset.files);
         let is_later = |undo: &&Undo| job.is_some_and(|job| job <= undo.last_job);
         for Undo { removed, added, .. } in self.history.undo.iter().rev().take_while(is_later) {

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::process::Command;
 
 /// Overwrites some bytes of a file, and sets its time of writing back.
-fn tamper(path: &Path, offset: u64, bytes: &[u8]) {
+pub fn tamper(path: &Path, offset: u64, bytes: &[u8]) {
     let file = File::options().write(true).open(path).unwrap();
     let modified = file.metadata().unwrap().modified().unwrap();
     file.write_all_at(bytes, offset).and_then(|()| file.set_modified(modified)).unwrap();

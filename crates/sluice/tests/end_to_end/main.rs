@@ -12,6 +12,7 @@ mod inputs;
 mod integrity;
 mod isolation;
 mod job_kinds;
+mod kept;
 mod lost_schedulers;
 mod old_disks;
 mod output_folder;

@@ -22,6 +22,8 @@ impl Disk for TestDisk {
         Some(output)
     }
 
+    fn join((): (), (): ()) {}
+
     fn blobs(&self) -> Vec<BlobId> {
         self.0.iter().copied().collect()
     }
@@ -56,7 +58,8 @@ impl Driver {
 
     fn inventory(&mut self) -> (Vec<BlobId>, Vec<JobHoldings>) {
         self.state.session_ended();
-        self.state.take_inventory(&self.disk)
+        let Inventory { blobs, jobs, .. } = self.state.take_inventory(&self.disk);
+        (blobs, jobs)
     }
 
     fn reconnect(&mut self) -> (Vec<BlobId>, Vec<JobHoldings>) {
@@ -79,6 +82,7 @@ impl Driver {
             source: Source::Blobs(Vec::new()),
             first: None,
             precedence: Precedence::NonPreemptible,
+ keep: None,
         };
         self.obey(FromLeader::Map(JOB, task));
     }
@@ -119,7 +123,7 @@ impl Driver {
             Work::Map(MapTask { attempt, split, .. }) => {
                 let mapped = Mapped { attempt, split, ..Mapped::default() };
                 let accumulators = Accumulators::default();
-                Product::Run(Box::new(MappedRun { mapped, run: (), accumulators }))
+                Product::Run(Box::new(MappedRun { mapped, run: (), accumulators, kept: vec![], is_reused: false }))
             }
             Work::Flush(flush) => Product::MapOutput(flush.into_parts().0, "own"),
             Work::Reduce(ReduceTask { partition, blob, digest, .. }) => {

@@ -162,6 +162,7 @@ pub fn task_over(attempt: u64, path: &Path) -> MapTask {
         }),
         first: None,
         precedence: Precedence::Preemptible,
+ keep: None,
     }
 }
 

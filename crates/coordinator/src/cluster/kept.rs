@@ -1,0 +1,141 @@
+//! Which workers have kept runs of which files, and the removal of those runs with their files.
+//!
+//! None of this is replicated. A worker lists its files when it joins, and is told to drop those
+//! that have left the catalog. So a removal also reaches a worker that was down at the time.
+
+use super::Cluster;
+use crate::meta::{Entry, MetaState, Origin};
+use crate::network::NodeId;
+use rustc_hash::{FxHashMap, FxHashSet};
+use sluice_protocol::*;
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(crate) struct KeptFiles {
+    /// The workers that are up and have runs of each file, and the same by worker.
+    holders: FxHashMap<FileKey, Vec<NodeId>>,
+    held: FxHashMap<NodeId, FxHashSet<FileKey>>,
+    /// How many files of the catalog have each key.
+    in_catalog: FxHashMap<FileKey, u32>,
+}
+
+/// How the runs of one of a job's input files are kept.
+#[derive(Clone, Default)]
+pub(crate) struct Keeping {
+    /// The data set's owner, unless the file is on shared storage.
+    owner: Option<String>,
+    is_for_all: bool,
+}
+
+impl Keeping {
+    /// All that a file's runs may be kept under.
+    pub fn keys(&self, file: &DataFile) -> Vec<FileKey> {
+        vec![self.keep_as(file).file]
+    }
+
+    pub fn keep_as(&self, file: &DataFile) -> KeepAs {
+        let file = match &self.owner {
+            Some(owner) => FileKey::in_catalog(owner, file.identity()),
+            None => FileKey::of_shared(file),
+        };
+        KeepAs { file, is_for_all: self.is_for_all }
+    }
+}
+
+impl MetaState {
+    /// For each file of [`MetaState::input_of`], how its runs are kept. Those of a job's output are
+    /// not.
+    pub(crate) fn keeping_of(&self, job: JobId, spec: &JobSpec) -> Vec<Option<Keeping>> {
+        let (is_operators, mut all) = (spec.program.folders.is_none(), Vec::new());
+        for input in &spec.inputs {
+            let Input::Dataset(name) = input else {
+                all.push(Some(Keeping { owner: None, is_for_all: is_operators }));
+                continue;
+            };
+            let Ok(entry) = self.entry(name) else { continue };
+            let is_for_all = is_operators || entry.owner == spec.user;
+            let keeping = keeping_in(entry).map(|it| Keeping { is_for_all, ..it });
+            all.extend(std::iter::repeat_n(keeping, entry.files_for(Some(job)).len()));
+        }
+        all
+    }
+}
+
+fn keeping_in(entry: &Entry) -> Option<Keeping> {
+    let keeping = || Keeping { owner: Some(entry.owner.clone()), is_for_all: false };
+    matches!(entry.origin, Origin::Client { .. }).then(keeping)
+}
+
+fn keys_in(entry: Option<&Entry>) -> Vec<FileKey> {
+    let Some((entry, keeping)) = entry.zip(entry.and_then(keeping_in)) else { return Vec::new() };
+    entry.kept_files().flat_map(|file| keeping.keys(file)).collect()
+}
+
+impl KeptFiles {
+    pub fn holders(&self, file: &FileKey) -> &[NodeId] {
+        self.holders.get(file).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn held_by(&self, worker: NodeId) -> impl Iterator<Item = &FileKey> {
+        self.held.get(&worker).into_iter().flatten()
+    }
+
+    /// Follows a change to a data set. Returns the keys that no file has any more.
+    pub(super) fn follow(&mut self, before: Option<&Entry>, after: Option<&Entry>) -> Vec<FileKey> {
+        keys_in(after).into_iter().for_each(|key| *self.in_catalog.entry(key).or_default() += 1);
+        let mut gone = keys_in(before);
+        gone.retain(|key| {
+            let count = self.in_catalog.get_mut(key).expect("it was counted");
+            *count -= 1;
+            *count == 0 && self.in_catalog.remove(key).is_some()
+        });
+        gone
+    }
+
+    pub(super) fn worker_left(&mut self, worker: NodeId) {
+        self.held.remove(&worker).iter().flatten().for_each(|key| self.remove(worker, key));
+    }
+
+    fn add(&mut self, worker: NodeId, file: FileKey) {
+        if self.held.entry(worker).or_default().insert(file) {
+            self.holders.entry(file).or_default().push(worker);
+        }
+    }
+
+    fn remove(&mut self, worker: NodeId, file: &FileKey) {
+        self.held.entry(worker).and_modify(|files| _ = files.remove(file));
+        let Some(holders) = self.holders.get_mut(file) else { return };
+        holders.retain(|holder| *holder != worker);
+        if holders.is_empty() {
+            self.holders.remove(file);
+        }
+    }
+}
+
+impl Cluster {
+    pub fn kept(&self) -> &KeptFiles {
+        &self.kept
+    }
+
+    /// A worker says of which files it has runs, and of which it has none any more.
+    pub(super) fn note_kept(&mut self, worker: NodeId, gained: &[FileKey], lost: &[FileKey]) {
+        lost.iter().for_each(|file| self.kept.remove(worker, file));
+        gained.iter().for_each(|file| self.kept.add(worker, *file));
+        let is_removed = |it: &&FileKey| it.is_in_catalog && !self.kept.in_catalog.contains_key(it);
+        let removed = Vec::from_iter(gained.iter().filter(is_removed).copied());
+        if !removed.is_empty() {
+            self.send(worker, FromLeader::DropKept(removed, None));
+        }
+    }
+
+    /// Has every worker drop its runs of these files.
+    pub(super) fn drop_kept(&mut self, files: Vec<FileKey>) {
+        let mut by_worker = BTreeMap::<_, Vec<_>>::new();
+        for file in files {
+            self.kept.holders(&file).iter().for_each(|it| by_worker.entry(*it).or_default().push(file));
+        }
+        for (worker, files) in by_worker {
+            self.send(worker, FromLeader::DropKept(files, None));
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! Pileups that workers keep from one job to the next. Whatever is reused, the output is what one
+//! machine makes from scratch.
+
+use crate::integrity::{cluster_with_own_disks, tamper};
+use crate::sandbox::{Sandbox, VARIANTS, until};
+use sluice::local_cluster::Signal;
+use std::fs;
+use std::path::PathBuf;
+
+/// Runs `variants` on the cluster and on this machine, and returns the part that was reused.
+#[track_caller]
+fn reused_as(sandbox: &Sandbox, options: &str, input: &str, files: &str) -> f64 {
+    let run = format!("run {VARIANTS} --overwrite");
+    let report = sandbox.ok(&format!("{run} {options} -o counts {input}"))["report"].take();
+    sandbox.ok(&format!("{run} {options} --cluster= -o here {files}"));
+    assert!(sandbox.vcf("counts") == sandbox.vcf("here"), "the VCF differs with `{options}`");
+    report["reused_bytes"].as_f64().unwrap() / report["input_bytes"].as_f64().unwrap()
+}
+
+#[track_caller]
+fn reused(sandbox: &Sandbox, options: &str, files: &str) -> f64 {
+    reused_as(sandbox, &format!("--reuse pileups {options}"), files, files)
+}
+
+fn kept_files(sandbox: &Sandbox) -> Vec<PathBuf> {
+    let folders = (1..=3).map(|worker| sandbox.path(&format!("cluster/worker-{worker}/kept")));
+    let entries = folders.flat_map(fs::read_dir).flatten().map(|entry| entry.unwrap().path());
+    entries.filter(|path| path.is_file()).collect()
+}
+
+fn cluster_and_cohort() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.cohort(6_000_000);
+    sandbox.up("--workers 3 --threads 2");
+    sandbox
+}
+
+/// A SAM file with five reads that have this letter at the contig's position `at`.
+fn write_reads(sandbox: &Sandbox, name: &str, groups: &str, reads: &[(u32, &str, &str)]) {
+    sandbox.write("cohort/reference.fa", format!(">c\n{}\n", "A".repeat(10_000)));
+    let read = |(at, letter, tags): &(u32, &str, &str)| {
+        format!("r\t0\tc\t{at}\t60\t1M\t*\t0\t0\t{letter}\tI{tags}\n").repeat(5)
+    };
+    let reads = String::from_iter(reads.iter().map(read));
+    sandbox.write(name, format!("@SQ\tSN:c\tLN:10000\n{groups}{reads}"));
+    // A file that has only just been written could change again unnoticed, and so is not kept.
+    std::thread::sleep(std::time::Duration::from_millis(50));
+}
+
+#[test]
+fn other_plans_thresholds_regions_and_subsets_reuse_them_and_other_filters_do_not() {
+    let sandbox = cluster_and_cohort();
+    assert_eq!(reused(&sandbox, "--split-size 100kB --reducers 50 --stages 1", "cohort"), 0.0);
+    for options in [
+        "--stages 1",
+        "--stages 2 --waves 3",
+        "--min-alt-reads 2 --min-alt-fraction 0.1 --genotypes",
+        "--regions chr1:3000-9300,chrX --stages 2",
+        "--regions chr2:1-10",
+    ] {
+        assert_eq!(reused(&sandbox, options, "cohort"), 1.0, "{options}");
+    }
+    let first = sandbox.names("cohort").into_iter().find(|name| name.ends_with(".bam")).unwrap();
+    assert_eq!(reused(&sandbox, "", &format!("cohort/{first}")), 1.0);
+    for options in ["--min-baseq 30", "--pooled", "--count-mates-once"] {
+        assert_eq!([0; 2].map(|_| reused(&sandbox, options, "cohort")), [0.0, 1.0], "{options}");
+    }
+    assert_eq!(reused(&sandbox, "", "cohort"), 1.0);
+    assert_eq!(reused_as(&sandbox, "--reuse none", "cohort", "cohort"), 0.0);
+    assert_eq!(reused(&sandbox, "", "cohort"), 1.0);
+}
+
+#[test]
+fn a_map_that_skipped_reads_serves_only_the_same_regions() {
+    let sandbox = cluster_and_cohort();
+    let options = ["--regions chr1", "--regions chr1", "--regions chr1,chr2", ""];
+    assert_eq!(options.map(|it| reused(&sandbox, it, "cohort")), [0.0, 1.0, 0.0, 0.0]);
+}
+
+#[test]
+fn they_outlast_their_workers_and_their_leader_and_a_worker_that_is_down_is_not_waited_for() {
+    let sandbox = cluster_and_cohort();
+    reused(&sandbox, "--split-size 100kB", "cohort");
+    let leader = sandbox.leader();
+    sandbox.signal("worker", Signal::KILL);
+    sandbox.signal(&leader, Signal::KILL);
+    sandbox.restart();
+    assert_eq!(reused(&sandbox, "", "cohort"), 1.0);
+    sandbox.signal("worker-1", Signal::KILL);
+    let part = reused(&sandbox, "", "cohort");
+    assert!(0.0 < part && part < 1.0, "{part}");
+    // Two workers now have runs of the same bytes.
+    sandbox.restart();
+    assert!(reused(&sandbox, "", "cohort") > 0.0);
+}
+
+#[test]
+fn one_that_is_lost_or_damaged_is_made_again_and_the_others_are_still_used() {
+    let sandbox = cluster_and_cohort();
+    reused(&sandbox, "--split-size 100kB", "cohort");
+    for plan in ["--stages 1", "--stages 2"] {
+        let mut files = kept_files(&sandbox);
+        files.sort_by_key(|path| std::cmp::Reverse(fs::metadata(path).unwrap().len()));
+        tamper(&files[0], 20, b"flipped bits");
+        fs::write(&files[1], "").unwrap();
+        fs::remove_file(&files[2]).unwrap();
+        fs::copy(&files[4], &files[3]).unwrap();
+        let part = reused(&sandbox, &format!("{plan} --split-size 100kB"), "cohort");
+        assert!(0.8 < part && part < 1.0, "{part}");
+        assert_eq!(reused(&sandbox, plan, "cohort"), 1.0);
+    }
+}
+
+#[test]
+fn a_changed_file_never_gives_old_counts_though_its_length_and_time_are_the_same() {
+    let sandbox = cluster_with_own_disks();
+    sandbox.reconfigure_workers(&format!(r#"s|\(".*root-."\)|\1, {:?}|"#, sandbox.path("cohort")));
+    let change = |name: &str| {
+        let at = fs::read_to_string(sandbox.path(name)).unwrap().rfind("C\tI").unwrap();
+        tamper(&sandbox.path(name), at as u64, b"G");
+    };
+    write_reads(&sandbox, "cohort/s.sam", "", &[(7, "C", "")]);
+    assert_eq!([0; 2].map(|_| reused(&sandbox, "", "cohort/s.sam")), [0.0, 1.0]);
+    change("cohort/s.sam");
+    assert_eq!(reused(&sandbox, "", "cohort/s.sam"), 0.0);
+
+    // The catalog knows nothing of a change to an adopted file, so only its holder can tell.
+    let (file, run) = ("root-1/reads/s.sam", "--reuse pileups");
+    write_reads(&sandbox, file, "", &[(7, "C", "")]);
+    sandbox.ok("data adopt hashed reads");
+    sandbox.ok("data adopt trusted reads --trust-copies");
+    for input in ["data:hashed", "data:trusted"] {
+        assert_eq!([0; 2].map(|_| reused_as(&sandbox, run, input, file)), [0.0, 1.0]);
+    }
+    sandbox.shell(&format!("chmod 600 {file}"));
+    assert_eq!(reused_as(&sandbox, run, "data:hashed", file), 1.0);
+    change(file);
+    sandbox.fails(&format!("run {VARIANTS} data:hashed"), "has changed");
+    assert_eq!(reused_as(&sandbox, run, "data:trusted", file), 0.0);
+}
+
+#[test]
+fn samples_are_named_as_they_would_be_from_scratch() {
+    let sandbox = Sandbox::new();
+    sandbox.up("--workers 2 --threads 1");
+    let group = "@RG\tID:g\tSM:own\n@RG\tID:h\tSM:without-reads\n";
+    write_reads(&sandbox, "a/grouped.sam", group, &[(7, "C", "\tRG:Z:g")]);
+    write_reads(&sandbox, "a/bare.sam", "", &[(7, "G", "")]);
+    write_reads(&sandbox, "a/stray.sam", group, &[(7, "T", "\tRG:Z:g"), (9000, "C", "")]);
+    let is_reused = |options: &str, file: &str, name: &str| {
+        let copy = format!("b/{name}.sam");
+        sandbox.write(&copy, fs::read(sandbox.path(&format!("a/{file}.sam"))).unwrap());
+        let set = sluice_client::new_token();
+        sandbox.ok(&format!("data put s{set} {copy}"));
+        reused_as(&sandbox, &format!("--reuse pileups {options}"), &format!("data:s{set}"), &copy)
+            == 1.0
+    };
+    for (file, has_own_name) in [("grouped", true), ("bare", false), ("stray", false)] {
+        assert!(!is_reused("", file, file) && is_reused("", file, file));
+        // Whether the stray reads' sample gets a column depends on where they lie.
+        assert_eq!(is_reused("--regions c:1-100", file, file), file != "stray");
+        assert_eq!(is_reused("", file, "renamed"), has_own_name);
+    }
+    let with_sheet = |lines: &str| {
+        sandbox.write("sheet.csv", format!("sample,read_group\n{lines}"));
+        is_reused("--sample-sheet sheet.csv", "grouped", "grouped")
+    };
+    assert_eq!(["own,g\n", "new,g\n", "new,g\nmore,i\n"].map(with_sheet), [true, false, true]);
+    sandbox.write("sheet.csv", "sample,read_group\nmore,i\n");
+    sandbox.ok("data put last a/grouped.sam");
+    sandbox.fails(&format!("run {VARIANTS} --sample-sheet sheet.csv data:last"), "names neither");
+}
+
+#[test]
+fn removing_a_sample_or_a_data_set_removes_them_even_from_a_worker_that_was_down() {
+    let sandbox = cluster_and_cohort();
+    let first = sandbox.names("cohort").into_iter().find(|name| name.ends_with(".bam")).unwrap();
+    sandbox.ok("data put all --block-size 200kB cohort/*.bam");
+    sandbox.ok(&format!("data put one --block-size 200kB cohort/{first}"));
+    sandbox.ok(&format!("run {VARIANTS} data:one"));
+    let of_first = kept_files(&sandbox);
+    sandbox.ok(&format!("run {VARIANTS} data:all"));
+    let others = kept_files(&sandbox).len() - of_first.len();
+
+    sandbox.ok("data rm one");
+    assert_eq!(reused_as(&sandbox, "--reuse pileups", "data:all", "cohort"), 1.0);
+    sandbox.signal("worker-1", Signal::KILL);
+    sandbox.ok(&format!("data drop all {first}"));
+    sandbox.restart();
+    until("the sample's are gone", || of_first.iter().all(|path| !path.exists()));
+    assert!(others > 0 && kept_files(&sandbox).len() == others);
+    sandbox.ok("data rm all");
+    until("all are gone", || kept_files(&sandbox).is_empty());
+}
+
+#[test]
+fn they_stay_within_their_limit() {
+    let sandbox = cluster_and_cohort();
+    let bytes = || kept_files(&sandbox).iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>();
+    reused(&sandbox, "--split-size 100kB", "cohort");
+    let limit = bytes() / 6;
+    sandbox.reconfigure_workers(&format!("1i keep-limit = \"{limit}\""));
+    until("they fit", || bytes() <= 3 * limit);
+    let part = reused(&sandbox, "--split-size 100kB", "cohort");
+    assert!(0.0 < part && part < 0.8, "{part}");
+    until("they still fit", || bytes() <= 3 * limit);
+    sandbox.reconfigure_workers("s/^keep-limit.*/keep-limit = \"0\"/");
+    assert_eq!(reused(&sandbox, "", "cohort"), 0.0);
+    until("none is left", || bytes() == 0);
+}
+
+#[test]
+fn an_analyst_gets_only_her_own_and_those_of_a_files_owner() {
+    let sandbox = Sandbox::new();
+    sandbox.up("--workers 2 --threads 1");
+    write_reads(&sandbox, "cohort/s.sam", "", &[(7, "C", "")]);
+    let folder = sandbox.path("cohort").display().to_string();
+    let by = |user: &str, line: &str| {
+        sandbox.ok(&format!("--credential cluster/credentials/client-{user}.pem {line}"))
+    };
+    let reuses = |user, options: &str| {
+        by(user, &format!("run {VARIANTS} {options}"))["report"]["reused_bytes"] != 0
+    };
+    for user in ["ada", "bob", "eve"] {
+        sandbox.ok(&format!("credentials issue cluster/credentials --user {user}"));
+        sandbox.ok(&format!("share {folder} {user}"));
+    }
+    by("ada", "data put hers cohort/s.sam");
+    by("ada", "share data:hers bob eve");
+    by("eve", "data put guess cohort/s.sam");
+    // What Eve makes of Ada's file, or of a shared one, serves Eve alone.
+    for input in ["data:hers", "cohort/s.sam"] {
+        assert_eq!(["eve", "eve", "ada"].map(|user| reuses(user, input)), [false, true, false]);
+    }
+    assert!(reuses("bob", "data:hers") && !reuses("bob", "cohort/s.sam"));
+    // Equal content in a data set of her own tells her nothing, and she cannot drop Ada's.
+    assert!(!reuses("eve", "data:guess"));
+    assert!(!reuses("eve", "--reuse none data:hers") && reuses("bob", "--reuse pileups data:hers"));
+}
