@@ -75,7 +75,8 @@ impl World {
             bytes: *run_bytes,
             serial: attempt.0,
         };
-        let mapped = Mapped { sample: Vec::new(), skew_sample: Default::default(), ..run.mapped.clone() };
+        let (sample, skew_sample, trial) = Default::default();
+        let mapped = Mapped { sample, skew_sample, trial, ..run.mapped.clone() };
         let (keys, accumulators) = (run.run.clone(), run.accumulators.clone());
         let Worker { state, disk, .. } = self.worker(node);
         disk.kept.insert(name, KeptContent { mapped, keys, accumulators, is_damaged: false });
@@ -103,11 +104,13 @@ impl World {
         let has_plan = self.job(node, key.job).plan().is_some();
         let count = if has_plan { 0 } else { runs.len().div_ceil(RUNS_PER_SAMPLE).min(MAX_SAMPLES) };
         let chosen = rand::seq::index::sample(&mut self.rng, runs.len(), count);
-        let sample = |at: usize| {
+        let sample = |(nth, at): (usize, usize)| {
             let MappedRun { mapped, run: keys, .. } = &runs[at];
-            self.sampled(mapped.clone(), keys, sizes[&mapped.split.file])
+            let file_bytes = sizes[&mapped.split.file];
+            let trial = (nth == 0).then(|| self.trial_of(node, mapped, keys, file_bytes)).flatten();
+            Mapped { trial, ..self.sampled(mapped.clone(), keys, file_bytes) }
         };
-        let samples = Vec::from_iter(chosen.into_iter().map(sample));
+        let samples = Vec::from_iter(chosen.into_iter().enumerate().map(sample));
         let took = ms(1) + self.flush_time(node, samples.iter().map(|it| it.run_bytes).sum());
         self.on(node, took, move |world| {
             world.finish(node, key, |_| Ok(Product::Found(FoundRuns { runs, samples })));

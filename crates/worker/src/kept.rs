@@ -8,9 +8,10 @@ use crate::state::{Audience, KeptRun};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::kept::{Contents, ReusedRun, read_trailer, write_trailer};
 use sluice_mapreduce::remove_tree;
-use sluice_protocol::{Accumulators, FileKey, Mapped, PlainFile};
+use sluice_protocol::{Accumulators, FileKey, Mapped, PlainFile, RecordBoundaries, Split};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
 /// Raise this if a [`Trailer`] changes after a release. Runs of another format are deleted.
@@ -21,11 +22,32 @@ const IN_USE: &str = "in-use";
 #[derive(Serialize, Deserialize)]
 pub struct Trailer {
     pub contents: Contents,
-    /// What the map reported, without its samples.
-    pub mapped: Mapped,
+    boundaries: RecordBoundaries,
+    watermark: Option<Vec<u8>>,
+    took: Duration,
+    reading: Duration,
     pub accumulators: Accumulators,
     /// The file as this worker found it, unless a content hash vouches for it.
     pub stamp: Option<PlainFile>,
+}
+
+impl Trailer {
+    pub fn new(
+        contents: Contents,
+        mapped: &Mapped,
+        accumulators: &Accumulators,
+        stamp: Option<PlainFile>,
+    ) -> Trailer {
+        let Mapped { boundaries, took, reading, .. } = *mapped;
+        let (watermark, accumulators) = (mapped.watermark.clone(), accumulators.clone());
+        Trailer { contents, boundaries, watermark, took, reading, accumulators, stamp }
+    }
+
+    /// What the map reported, without its samples.
+    pub fn mapped(&self, split: Split) -> Mapped {
+        let Trailer { boundaries, ref watermark, took, reading, .. } = *self;
+        Mapped { split, boundaries, watermark: watermark.clone(), took, reading, ..Mapped::default() }
+    }
 }
 
 #[derive(Clone)]

@@ -121,13 +121,14 @@ impl OpenJob {
                     kept,
                 ))
             }),
+            Call::Trial { run, labels } => worker.answer(|| trial(code, run, &labels, workspace)),
             Call::Keys => worker.answer(|| Ok(keys())),
             Call::Narrow { file, contents } => worker.answer(|| {
                 Ok(Vec::from_iter(contents.into_iter().map(|it| it.narrow(code, &file))))
             }),
             Call::Sample(rewrite) => worker.answer(|| {
-                let (_, sample, skew_sample) = rewrite.sample(code, workspace)?;
-                Ok((sample, skew_sample))
+                let (run, sample, skew_sample) = rewrite.sample(code, workspace)?;
+                Ok((run.detach(), sample, skew_sample))
             }),
             Call::Rewrite(rewrite) => {
                 worker.answer(|| rewrite.run(code, bounds(), workspace).map(Run::detach))
@@ -142,6 +143,9 @@ impl OpenJob {
             }
             Call::StageMap { stage, inputs } => {
                 worker.answer(|| stage_map(code, stage, bounds(), &inputs, workspace).map(detach))
+            }
+            Call::StageForward(inputs) => {
+                worker.answer(|| stage_forward(code, bounds(), &inputs, workspace).map(detach))
             }
             Call::StageReduce { stage, input } => worker.answer(|| {
                 stage_reduce(code, stage, &about(&input, &no_labels), &input).map(detach)

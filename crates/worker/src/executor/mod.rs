@@ -78,10 +78,12 @@ pub enum Call {
     Keys,
     /// `Vec<Option<Contents>>`
     Narrow { file: String, contents: Vec<Contents> },
-    /// `(Vec<Vec<u8>>, SkewSample)`
+    /// `(DetachedRun, Vec<Vec<u8>>, SkewSample)`
     Sample(Rewrite),
     /// `DetachedRun`
     Rewrite(Rewrite),
+    /// `Option<Trial>`
+    Trial { run: Vec<Extent>, labels: BTreeSet<String> },
     /// `DetachedRun`
     Repartition(Vec<Extent>),
     /// `DetachedRun`
@@ -90,6 +92,8 @@ pub enum Call {
     MergeAhead(Vec<(MapOutputId, Extent)>),
     /// `(DetachedRun, RecordTotals)`
     StageMap { stage: u32, inputs: Vec<StageInput> },
+    /// `(DetachedRun, RecordTotals)`
+    StageForward(Vec<StageInput>),
     /// `(DetachedRun, RecordTotals)`
     StageReduce { stage: u32, input: StageInput },
     /// `(RecordTotals, u64, ContentHash)`: what was read, and the part's length and hash.

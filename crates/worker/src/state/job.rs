@@ -131,7 +131,7 @@ impl<D: Disk> OpenJob<D> {
         task: &StageTask,
         partition: Partition,
     ) -> Result<Vec<(MapOutputId, D::Segment)>, Failure> {
-        let is_map = matches!(task.step, StageStep::Map(_));
+        let is_map = !matches!(task.step, StageStep::Reduce(_));
         let mut inputs = Vec::new();
         for &id in &task.inputs {
             match self.segments.own(id).filter(|_| is_map) {

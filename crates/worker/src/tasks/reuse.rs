@@ -25,10 +25,11 @@ impl Runner<'_> {
         &self,
         keep: KeepAs,
         key: ContentHash,
+        split: &Split,
         run: &Run,
         trailer: &Trailer,
     ) -> Option<KeptRun> {
-        let (range, now) = (&trailer.mapped.split.range, SystemTime::UNIX_EPOCH.elapsed());
+        let (range, now) = (&split.range, SystemTime::UNIX_EPOCH.elapsed());
         let name = KeptRun {
             file: keep.file,
             audience: if keep.is_for_all { Audience::ALL } else { Audience::of(&self.context.user) },
@@ -72,9 +73,10 @@ impl Runner<'_> {
         for &run in runs {
             match self.worker.kept.trailer(run) {
                 Ok(Trailer { stamp, .. }) if !input.is_as_stamped(stamp.as_ref()) => {}
-                Ok(Trailer { contents: more, mapped, accumulators, .. }) => {
-                    found.push((run, mapped, accumulators));
-                    contents.push(more);
+                Ok(trailer) => {
+                    let split = Split { file: file.file, range: run.start..run.end };
+                    found.push((run, trailer.mapped(split), trailer.accumulators));
+                    contents.push(trailer.contents);
                 }
                 Err(error) => self.drop_if_damaged(run, &error),
             }
@@ -83,29 +85,33 @@ impl Runner<'_> {
         let contents: Vec<Option<Contents>> = self.call(call, Services::default())?;
         let take_up = |((name, mapped, accumulators), contents): ((_, Mapped, _), Option<_>)| {
             let contents: Contents = contents?;
-            let split = Split { file: file.file, range: mapped.split.range };
-            let mapped = Mapped { split, run_bytes: contents.bytes(), ..mapped };
+            let mapped = Mapped { run_bytes: contents.bytes(), ..mapped };
             let run = RunFiles::Reused(vec![self.worker.kept.attach(name, contents).ok()?]);
             Some(MappedRun { mapped, run, accumulators, kept: vec![*name], is_reused: true })
         };
         Ok(found.into_iter().zip(contents).filter_map(take_up).collect())
     }
 
-    /// Samples a few runs from all over, unless the job has its plan.
+    /// Samples a few runs and tries the job's stages on one, unless the job has its plan.
     fn sample(&mut self, runs: &[MappedRun<Store>]) -> Vec<Mapped> {
         let count = runs.len().div_ceil(RUNS_PER_SAMPLE).min(MAX_SAMPLES);
-        let mut samples = Vec::new();
+        let mut samples: Vec<Mapped> = Vec::new();
         for at in rand::seq::index::sample(&mut rand::rng(), runs.len(), count) {
-            let MappedRun { mapped, run: RunFiles::Reused(run), .. } = &runs[at] else { continue };
-            if self.plan().is_ok() {
-                break;
-            }
-            let whole = Rewrite::plan(MapOutputId::default(), run, |all| vec![all]).remove(0);
-            if let Ok((sample, skew_sample)) = self.call(Call::Sample(whole), Services::default()) {
-                samples.push(Mapped { sample, skew_sample, ..mapped.clone() });
+            if self.plan().is_err() {
+                let wants_trial = samples.iter().all(|it| it.trial.is_none());
+                samples.extend(self.sample_one(&runs[at], wants_trial).ok().flatten());
             }
         }
         samples
+    }
+
+    fn sample_one(&mut self, of: &MappedRun<Store>, wants_trial: bool) -> Result<Option<Mapped>> {
+        let RunFiles::Reused(kept) = &of.run else { return Ok(None) };
+        let whole = Rewrite::plan(MapOutputId::default(), kept, |all| vec![all]).remove(0);
+        let (run, sample, skew_sample) = self.call(Call::Sample(whole), Services::default())?;
+        let run = self.keep(run)?;
+        let trial = wants_trial.then(|| self.trial(&run, &of.accumulators)).flatten();
+        Ok(Some(Mapped { sample, skew_sample, trial, run_bytes: run.bytes(), ..of.mapped.clone() }))
     }
 
     /// Gives kept runs the job's bounds. This reads every record, and so finds any damage.
