@@ -84,7 +84,12 @@ impl World {
         run.kept.push(name);
     }
 
-    pub fn start_offer(&mut self, node: usize, key: TaskKey, files: Vec<(InputCheck, Vec<KeptRun>)>) {
+    pub fn start_offer(
+        &mut self,
+        node: usize,
+        key: TaskKey,
+        files: Vec<(InputCheck, Vec<KeptRun>)>,
+    ) {
         let (mut runs, mut lost) = (Vec::new(), Vec::new());
         let sizes = BTreeMap::from_iter(files.iter().map(|(it, _)| (it.file, it.file_bytes)));
         for (file, names) in files {
@@ -102,7 +107,8 @@ impl World {
         }
         self.worker(node).state.drop_kept(&lost);
         let has_plan = self.job(node, key.job).plan().is_some();
-        let count = if has_plan { 0 } else { runs.len().div_ceil(RUNS_PER_SAMPLE).min(MAX_SAMPLES) };
+        let count =
+            if has_plan { 0 } else { runs.len().div_ceil(RUNS_PER_SAMPLE).min(MAX_SAMPLES) };
         let chosen = rand::seq::index::sample(&mut self.rng, runs.len(), count);
         let sample = |(nth, at): (usize, usize)| {
             let MappedRun { mapped, run: keys, .. } = &runs[at];

@@ -13,8 +13,8 @@ use crate::world::{World, ms};
 use rand::Rng;
 use sluice_protocol::*;
 use sluice_worker::state::{
-    Disk, Effect, Flush, KeptRun, MappedRun, OpenJob, PremergedRun, Product, SegmentId, Task, TaskKey, Work,
-    WorkerState,
+    Disk, Effect, Flush, KeptRun, MappedRun, OpenJob, PremergedRun, Product, SegmentId, Task,
+    TaskKey, Work, WorkerState,
 };
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -297,7 +297,10 @@ impl World {
     pub fn obey(&mut self, node: usize, order: FromLeader) {
         let is_task = matches!(
             order,
-            FromLeader::Map(..) | FromLeader::FindKept(..) | FromLeader::Reduce(..) | FromLeader::RunStage(..)
+            FromLeader::Map(..)
+                | FromLeader::FindKept(..)
+                | FromLeader::Reduce(..)
+                | FromLeader::RunStage(..)
         );
         assert!(!(is_task && self.worker(node).is_upgraded), "P1: two revisions share a job");
         self.check_attachments_came_first(node, &order);

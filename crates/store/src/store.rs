@@ -24,6 +24,7 @@ struct Shared {
     /// Blobs that have their name but are not yet durable. Held for every rename and unlink, so
     /// that deleting an old copy cannot take a new one with it.
     publishing: Mutex<Vec<BlobId>>,
+    make_room: OnceLock<Box<dyn Fn(u64) + Send + Sync>>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -55,6 +56,7 @@ impl Store {
             cluster,
             index: Mutex::new(index),
             publishing: Mutex::default(),
+            make_room: OnceLock::new(),
         })))
     }
 
@@ -91,9 +93,22 @@ impl Store {
         rustix::fs::statvfs(self.scratch()).map_or(0, |it| it.f_blocks.saturating_mul(it.f_frsize))
     }
 
-    /// Fails unless `bytes` more would fit.
+    /// Names what to call when the disk lacks so many bytes, to delete what can be made again. Only
+    /// the first call has an effect.
+    pub fn on_shortage(&self, make_room: impl Fn(u64) + Send + Sync + 'static) {
+        _ = self.0.make_room.set(Box::new(make_room));
+    }
+
+    /// Fails unless `bytes` more would fit, or can be [made](Store::on_shortage) to.
     pub fn check_room(&self, bytes: u64) -> Result<(), Failure> {
-        match self.0.folder.free_bytes() {
+        let mut free = self.0.folder.free_bytes();
+        if let (Ok(found), Some(make_room)) = (&free, self.0.make_room.get())
+            && *found <= bytes
+        {
+            make_room(bytes - found + 1);
+            free = self.0.folder.free_bytes();
+        }
+        match free {
             Ok(free) if free > bytes => Ok(()),
             Ok(_) => Err(self.failing("the disk is full; remove data sets or add workers")),
             Err(error) => Err(self.failing(error)),

@@ -260,7 +260,7 @@ fn mutants_of_an_opening_never_panic_or_balloon() {
         free_bytes: 9,
         blobs,
         jobs: vec![],
- kept: vec![],
+        kept: vec![],
     });
     let hello =
         Hello { name: "w".into(), machine: "m".into(), cluster: Some(7), clock: Time(5), worker };

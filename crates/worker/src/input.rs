@@ -125,25 +125,22 @@ impl Input {
         self.bytes
     }
 
-    fn plain(&self) -> Option<&Plain> {
+    fn times(&self) -> Option<PlainFile> {
         match &self.backing {
-            Backing::Plain(plain) => Some(plain),
-            Backing::Shared(shared) => shared.plain(),
+            Backing::Plain(plain) => Some(plain.stamp()),
+            Backing::Shared(shared) => Some(shared.stamp()),
             Backing::Blobs { .. } => None,
         }
     }
 
-    /// The file as it was when it was opened, unless a hash or an ETag says what its content is.
+    /// The file as it was when it was opened, unless a hash says what its content is.
     pub fn stamp(&self) -> Option<PlainFile> {
-        self.plain().filter(|plain| !plain.is_hashed()).map(Plain::stamp)
+        self.times().filter(|_| !matches!(&self.backing, Backing::Plain(it) if it.is_hashed()))
     }
 
     /// Whether the content is still that from which a run with this [`Input::stamp`] was made.
     pub fn is_as_stamped(&self, stamp: Option<&PlainFile>) -> bool {
-        match stamp {
-            Some(stamp) => self.plain().is_some_and(|plain| plain.stamp() == *stamp),
-            None => self.stamp().is_none(),
-        }
+        stamp.cloned() == if stamp.is_some() { self.times() } else { self.stamp() }
     }
 
     /// Whether any write from now on is sure to change the [`Input::stamp`].

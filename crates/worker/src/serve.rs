@@ -5,7 +5,7 @@ use crate::budget::{Budget, tune_allocator};
 use crate::context::remove_leftovers;
 use crate::export::Exports;
 use crate::item_store::WorkerItemStore;
-use crate::kept::KeptFolder;
+use crate::kept::{self, KeptFolder};
 use crate::list::Listing;
 use crate::pool::Pool;
 use crate::storage_slots::StorageSlots;
@@ -40,6 +40,8 @@ const SCRUB_EVERY: Duration = Duration::from_secs(10);
 const SCRUB_STEPS: u32 = 128;
 const SCRUB_STEP_BYTES: u64 = 64 << 10;
 const SCRUB_PAUSE: Duration = Duration::from_secs(3600);
+/// A mount may come up a little after the worker.
+const FIRST_SWEEP_AFTER: Duration = Duration::from_secs(10);
 /// How long a worker that is told to end waits for its tasks to stop.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -73,6 +75,7 @@ pub async fn serve_until(
     tokio::select! {
         never = node.keep_in_session() => match never {},
         never = scrub(&worker, &exchange) => match never {},
+        never = sweep_kept(&worker) => match never {},
         () = end => {}
     }
     node.exchange.detach();
@@ -135,10 +138,10 @@ impl Node {
         };
         let slots = StorageSlots::new(config.storage_behind_switch);
         let pool = Pool::new(budget, config.executor_arguments.clone());
-        let (kept, runs) = KeptFolder::open(config.dir.join("kept"))
+        let (folder, runs) = KeptFolder::open(config.dir.join("kept"))
             .with_context(|| format!("cannot use {}/kept", config.dir.display()))?;
-        let worker = Arc::new(Worker::new(store, kept, pool, registry, host, budget, slots));
-        worker.update(|state| state.restore_kept(runs));
+        let worker = Arc::new(Worker::new(store, folder, pool, registry, host, budget, slots));
+        kept::adopt(&worker, runs);
         let machine = config.machine();
         let name =
             config.name(&security)?.unwrap_or_else(|| format!("{machine}:{}", listening.port()));
@@ -196,7 +199,7 @@ impl Node {
     async fn connect(&mut self) -> io::Result<Session> {
         let address = self.config.advertise(self.listening).await?;
         let store = self.worker.store.clone();
-        let free_bytes = measure_room(&self.worker, &self.config);
+        let free_bytes = kept::measure_room(&self.worker, self.config.keep_limit);
         let hello = || {
             let held = self.worker.update(|state| state.take_inventory(&store));
             let (threads, speed) = (self.worker.budget.threads as u32, self.speed);
@@ -242,7 +245,7 @@ impl Node {
                 _ = renew.tick(), if storage_slots.is_behind_switch() => storage_slots.renew(),
                 order = session.recv() => self.obey(order?, &session)?,
                 _ = measure.tick() => {
-                    session.set_free_bytes(measure_room(&self.worker, &self.config));
+                    session.set_free_bytes(kept::measure_room(&self.worker, self.config.keep_limit));
                     self.exports.trim_renderings(&self.worker.store);
                 }
                 _ = watch.tick() => for job in self.worker.pool.advancing_jobs() {
@@ -294,16 +297,17 @@ impl Node {
     }
 }
 
-/// Fits the kept runs to the room on the disk. Returns that room, counting theirs, since they give
-/// way to all else.
-fn measure_room(worker: &Arc<Worker>, config: &Config) -> u64 {
-    let free_bytes = worker.store.free_bytes();
-    let limit = config.keep_limit.unwrap_or_else(|| worker.store.disk_bytes() / 10);
-    worker.update(|state| {
-        let room = free_bytes.saturating_add(state.kept_bytes());
-        state.limit_kept(limit.min(room / 2));
-        room
-    })
+/// Looks now and then for kept runs whose files are gone.
+async fn sweep_kept(worker: &Arc<Worker>) -> Infallible {
+    sleep(FIRST_SWEEP_AFTER).await;
+    loop {
+        while !worker.pool.is_idle() {
+            sleep(SCRUB_EVERY).await;
+        }
+        let worker = worker.clone();
+        _ = spawn_blocking(move || kept::drop_orphans(&worker)).await;
+        sleep(SCRUB_PAUSE.mul_f64(rand::random_range(0.5..1.0))).await;
+    }
 }
 
 /// Checks the blobs slowly, and only while no task or transfer wants the disk.

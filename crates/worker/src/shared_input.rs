@@ -14,6 +14,7 @@ const MAX_STEP_BYTES: u64 = 8 << 20;
 
 pub struct SharedInput {
     origin: Origin,
+    listed: PlainFile,
     bytes: u64,
     slots: Arc<StorageSlots>,
     /// What was read last, and where it begins.
@@ -43,7 +44,7 @@ impl SharedInput {
         } else {
             Origin::File(Plain::open(host, listed, bytes)?)
         };
-        Ok(SharedInput { origin, bytes, slots, window: Mutex::default() })
+        Ok(SharedInput { origin, listed: listed.clone(), bytes, slots, window: Mutex::default() })
     }
 
     /// Reads at an offset that lies before the file's end.
@@ -64,12 +65,13 @@ impl SharedInput {
         Ok(bytes)
     }
 
-    pub fn plain(&self) -> Option<&Plain> {
-        if let Origin::File(plain) = &self.origin { Some(plain) } else { None }
+    /// Its times when it was opened. An object's were found to be as they were listed.
+    pub fn stamp(&self) -> PlainFile {
+        if let Origin::File(plain) = &self.origin { plain.stamp() } else { self.listed.clone() }
     }
 
     pub fn check_unchanged(&self) -> Result<()> {
-        self.plain().map_or(Ok(()), Plain::check_unchanged)
+        if let Origin::File(plain) = &self.origin { plain.check_unchanged() } else { Ok(()) }
     }
 }
 

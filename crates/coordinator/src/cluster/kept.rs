@@ -132,7 +132,10 @@ impl Cluster {
     pub(super) fn drop_kept(&mut self, files: Vec<FileKey>) {
         let mut by_worker = BTreeMap::<_, Vec<_>>::new();
         for file in files {
-            self.kept.holders(&file).iter().for_each(|it| by_worker.entry(*it).or_default().push(file));
+            self.kept
+                .holders(&file)
+                .iter()
+                .for_each(|it| by_worker.entry(*it).or_default().push(file));
         }
         for (worker, files) in by_worker {
             self.send(worker, FromLeader::DropKept(files, None));

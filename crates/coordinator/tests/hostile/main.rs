@@ -190,7 +190,7 @@ fn a_map_output_that_claims_bytes_twice_is_not_taken() {
         split: Split { file: 0, range },
         boundaries: RecordBoundaries::default(),
         watermark: None,
- is_reused: false,
+        is_reused: false,
     };
     let splits = vec![split(1, 0..60), split(2, 40..100)];
     let flushed = vec![MapOutput { id: MapOutputId(3), splits, ..MapOutput::default() }];

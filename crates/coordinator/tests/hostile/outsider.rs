@@ -21,7 +21,13 @@ fn answer(order: FromLeader, runs: &mut BTreeMap<AttemptId, FlushedSplit>) -> Op
             let watermark = None;
             runs.insert(
                 attempt,
-                FlushedSplit { attempt, split: split.clone(), boundaries, watermark, is_reused: false },
+                FlushedSplit {
+                    attempt,
+                    split: split.clone(),
+                    boundaries,
+                    watermark,
+                    is_reused: false,
+                },
             );
             Some(ToLeader::Mapped(job, Mapped { attempt, split, boundaries, ..Mapped::default() }))
         }

@@ -194,9 +194,25 @@ fn removing_a_sample_or_a_data_set_removes_them_even_from_a_worker_that_was_down
 }
 
 #[test]
+fn those_of_a_file_that_was_deleted_from_shared_storage_go_too() {
+    let sandbox = Sandbox::new();
+    sandbox.up("--workers 2 --threads 1");
+    ["a", "b"]
+        .map(|name| write_reads(&sandbox, &format!("cohort/{name}.sam"), "", &[(7, "C", "")]));
+    reused(&sandbox, "", "cohort");
+    assert_eq!(kept_files(&sandbox).len(), 2);
+    fs::remove_file(sandbox.path("cohort/a.sam")).unwrap();
+    // A worker looks soon after its start, and from then on only once an hour.
+    sandbox.reconfigure_workers("");
+    until("one is gone", || kept_files(&sandbox).len() == 1);
+    assert_eq!(reused(&sandbox, "", "cohort"), 1.0);
+}
+
+#[test]
 fn they_stay_within_their_limit() {
     let sandbox = cluster_and_cohort();
-    let bytes = || kept_files(&sandbox).iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>();
+    let bytes =
+        || kept_files(&sandbox).iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>();
     reused(&sandbox, "--split-size 100kB", "cohort");
     let limit = bytes() / 6;
     sandbox.reconfigure_workers(&format!("1i keep-limit = \"{limit}\""));

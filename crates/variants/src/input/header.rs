@@ -126,15 +126,7 @@ impl Header {
         let says_sorted =
             lines(text, b"@HD\t").any(|line| tag(line, b"SO:") == Some(b"coordinate"));
         let has_reference_order = OnceLock::new();
-        Ok(Header {
-            contigs,
-            samples,
-            read_groups,
-            ids,
-            end,
-            says_sorted,
-            has_reference_order,
-        })
+        Ok(Header { contigs, samples, read_groups, ids, end, says_sorted, has_reference_order })
     }
 
     /// Whether it says that the reads are sorted, and lists its contigs in the reference's order.

@@ -104,7 +104,8 @@ impl OpenJob {
             }),
             Call::Map { file, range, first, keep } => worker.answer(|| {
                 let file = SplitFile::new(file, worker);
-                let (split, bounds) = (&file.split(range, first, workspace), self.bounds.as_deref());
+                let (split, bounds) =
+                    (&file.split(range, first, workspace), self.bounds.as_deref());
                 let (result, kept) = match keys().first().filter(|_| keep) {
                     Some(key) => {
                         let (result, contents) = kept::map_to_keep(code, split, bounds)?;

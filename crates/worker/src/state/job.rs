@@ -135,7 +135,9 @@ impl<D: Disk> OpenJob<D> {
         let mut inputs = Vec::new();
         for &id in &task.inputs {
             match self.segments.own(id).filter(|_| is_map) {
-                Some(own) => inputs.extend(D::segments(own, partition).into_iter().map(|it| (id, it))),
+                Some(own) => {
+                    inputs.extend(D::segments(own, partition).into_iter().map(|it| (id, it)))
+                }
                 None => inputs.push((id, self.segment((id, partition))?)),
             }
         }

@@ -121,6 +121,16 @@ impl<D: Disk> WorkerState<D> {
         self.drop_kept(&self.kept.surplus());
     }
 
+    /// Gives up at least so much room if kept runs have it, and at least half of theirs. Returns the
+    /// runs that go, for a driver that cannot wait for the effect.
+    pub fn yield_room(&mut self, bytes: u64) -> Vec<KeptRun> {
+        let Some(left) = self.kept.bytes.checked_sub(bytes) else { return Vec::new() };
+        self.kept.limit_bytes = self.kept.limit_bytes.min(left).min(self.kept.bytes / 2);
+        let surplus = self.kept.surplus();
+        self.drop_kept(&surplus);
+        surplus
+    }
+
     /// Takes in the runs that an earlier process left on the disk.
     pub fn restore_kept(&mut self, mut runs: Vec<KeptRun>) {
         runs.sort_unstable_by_key(|run| run.serial);
@@ -178,7 +188,8 @@ impl<D: Disk> WorkerState<D> {
     }
 
     pub(super) fn drop_kept_files(&mut self, files: &[FileKey], user: Option<&str>) {
-        let (audience, runs) = (user.map(Audience::of), files.iter().flat_map(|it| self.kept.of(it)));
+        let (audience, runs) =
+            (user.map(Audience::of), files.iter().flat_map(|it| self.kept.of(it)));
         let runs = runs.filter(|run| audience.is_none_or(|it| it == run.audience));
         self.drop_kept(&Vec::from_iter(runs.copied()));
     }
@@ -204,7 +215,8 @@ impl<D: Disk> WorkerState<D> {
         for run in runs {
             let Split { file, range } = run.mapped.split.clone();
             let mut before_end = offered.range((file, 0)..(file, range.end));
-            match before_end.next_back().is_some_and(|it| it.1.mapped.split.range.end > range.start) {
+            match before_end.next_back().is_some_and(|it| it.1.mapped.split.range.end > range.start)
+            {
                 true => overlapping.push(run),
                 false => _ = offered.insert((file, range.start), run),
             }

@@ -83,7 +83,7 @@ impl Driver {
             source: Source::Blobs(Vec::new()),
             first: None,
             precedence: Precedence::NonPreemptible,
- keep: None,
+            keep: None,
         };
         self.obey(FromLeader::Map(JOB, task));
     }
@@ -124,7 +124,13 @@ impl Driver {
             Work::Map(MapTask { attempt, split, .. }) => {
                 let mapped = Mapped { attempt, split, ..Mapped::default() };
                 let accumulators = Accumulators::default();
-                Product::Run(Box::new(MappedRun { mapped, run: (), accumulators, kept: vec![], is_reused: false }))
+                Product::Run(Box::new(MappedRun {
+                    mapped,
+                    run: (),
+                    accumulators,
+                    kept: vec![],
+                    is_reused: false,
+                }))
             }
             Work::Flush(flush) => Product::MapOutput(flush.into_parts().0, "own"),
             Work::Reduce(ReduceTask { partition, blob, digest, .. }) => {

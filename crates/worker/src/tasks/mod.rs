@@ -95,7 +95,8 @@ impl Runner<'_> {
             && input.would_show_changes()
             && self.worker.update(|state| state.keeps_runs());
         let keep = task.keep.filter(|_| can_keep);
-        let call = |file| Call::Map { file, range: split.range.clone(), first, keep: keep.is_some() };
+        let call =
+            |file| Call::Map { file, range: split.range.clone(), first, keep: keep.is_some() };
         let (result, reading, contents): (_, Duration, Option<_>) =
             self.read(split.file, name, &input, call)?;
         let MapResult { run, boundaries, accumulators, sample, skew_sample, watermark } = result;
@@ -292,7 +293,9 @@ impl Runner<'_> {
         };
         let segments = self.worker.with_job(self.job, locate)??;
         let bytes: u64 = segments.iter().map(|(_, segment)| segment.bytes).sum();
-        self.worker.store.check_room(PREMERGE_ROOM_FACTOR * bytes)?;
+        if self.worker.store.free_bytes() <= PREMERGE_ROOM_FACTOR * bytes {
+            return Err(Failure::Retryable("there is too little room to merge ahead".into()));
+        }
         let (file, read) = self.merge(Call::MergeAhead(segments))?;
         let mut written = RecordTotals::default();
         file.segments().iter().for_each(|segment| written += segment.totals);

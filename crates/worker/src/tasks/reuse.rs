@@ -32,7 +32,11 @@ impl Runner<'_> {
         let (range, now) = (&split.range, SystemTime::UNIX_EPOCH.elapsed());
         let name = KeptRun {
             file: keep.file,
-            audience: if keep.is_for_all { Audience::ALL } else { Audience::of(&self.context.user) },
+            audience: if keep.is_for_all {
+                Audience::ALL
+            } else {
+                Audience::of(&self.context.user)
+            },
             recipe: self.recipe(key),
             start: range.start,
             end: range.end,

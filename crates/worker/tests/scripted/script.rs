@@ -163,7 +163,7 @@ pub fn task_over(attempt: u64, path: &Path) -> MapTask {
         }),
         first: None,
         precedence: Precedence::Preemptible,
- keep: None,
+        keep: None,
     }
 }
 
