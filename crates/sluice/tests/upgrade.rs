@@ -102,7 +102,9 @@ fn every_node_is_replaced_while_jobs_run() {
         // The job cannot end too early, because its third copy has to wait for a drained worker.
         let spare = if node == "worker-3" { "worker-1" } else { "worker-3" };
         sandbox.ok(&format!("admin drain {spare}"));
-        sandbox.ok(&format!("submit {VARIANTS} --copies 3 --split-size 20kB data:cohort"));
+        sandbox.ok(&format!(
+            "submit {VARIANTS} --reuse none --copies 3 --split-size 20kB data:cohort"
+        ));
         until("the job is under way", || sandbox.status(job).report.mapped_bytes > 0);
         let report = sandbox.status(job).report;
         println!("replacing {node} at {} of {} bytes", report.mapped_bytes, report.input_bytes);

@@ -21,7 +21,9 @@ fn cluster(sandbox: &Sandbox, lacking: usize) {
 
 /// Runs a job in which every worker reduces, and returns its report.
 fn count(sandbox: &Sandbox, expected: &[u8]) -> Value {
-    let line = format!("run {VARIANTS} --reducers 4 --stages 1 -o out --overwrite cohort/*.bam");
+    let line = format!(
+        "run {VARIANTS} --reuse none --reducers 4 --stages 1 -o out --overwrite cohort/*.bam"
+    );
     let mut status = sandbox.ok(&line);
     assert!(sandbox.vcf("out") == expected);
     status["report"].take()
@@ -71,7 +73,7 @@ fn a_submitted_job_says_what_it_lacks_and_gets_it_under_a_new_leader_though_the_
     let sandbox = Sandbox::new();
     let expected = sandbox.cohort(4_000_000);
     cluster(&sandbox, 4);
-    sandbox.ok(&format!("submit {VARIANTS} cohort/*.bam"));
+    sandbox.ok(&format!("submit {VARIANTS} --reuse none cohort/*.bam"));
     until("the job asks for its reference", || {
         sandbox.status(1).message.is_some_and(|message| message.contains("`sluice wait 1`"))
     });

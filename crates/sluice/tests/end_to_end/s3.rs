@@ -109,7 +109,9 @@ fn a_job_reads_and_writes_s3_and_tells_no_secrets() {
     s3(&sandbox, "cd cohort; for f in *.sam; do s3 /in/$f -T $f; done; s3 /ref.fa -T reference.fa");
     sandbox.up("--threads 2");
 
-    let run = format!("run variants --reference s3://lab/ref.fa {dense} --reducers 2 s3://lab/in");
+    let run = format!(
+        "run variants --reference s3://lab/ref.fa {dense} --reuse none --reducers 2 s3://lab/in"
+    );
     sandbox.ok(&format!("{run} -o s3://lab/out"));
     let whole = ["out/_SUCCESS", "out/variants.vcf.gz", "out/variants.vcf.gz.csi"];
     assert_eq!(

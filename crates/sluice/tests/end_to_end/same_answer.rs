@@ -7,7 +7,8 @@ use std::fs;
 
 #[track_caller]
 fn same(sandbox: &Sandbox, expected: &[u8], arguments: &str) -> Value {
-    let mut status = sandbox.ok(&format!("run {VARIANTS} -o counts --overwrite {arguments}"));
+    let mut status =
+        sandbox.ok(&format!("run {VARIANTS} --reuse none -o counts --overwrite {arguments}"));
     assert!(sandbox.vcf("counts") == expected, "the VCF differs with `{arguments}`");
     status["report"].take()
 }

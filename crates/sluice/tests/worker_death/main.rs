@@ -132,7 +132,7 @@ fn but_a_crash_fails_only_its_job(scenario: Scenario) {
     let range = start.parse().unwrap()..rest.split_once(',').unwrap().0.parse().unwrap();
     assert!(range.contains(&POISON_AT) && reason.contains("crashed with signal 6"), "{reason}");
     std::fs::remove_file(sandbox.path("cluster/deadly")).unwrap();
-    scenario.ends_well(sandbox.start(&format!("run {VARIANTS} -o out data:cohort")));
+    scenario.ends_well(sandbox.start(&format!("run {VARIANTS} --reuse none -o out data:cohort")));
 }
 
 fn and_so_does_one_in_any_other_task(Scenario { sandbox, .. }: Scenario) {
@@ -168,7 +168,9 @@ fn and_a_bad_file_fails_the_job_before_any_map(Scenario { sandbox, .. }: Scenari
         let inputs =
             [format!("{name}/bad.bam"), format!("data:put-{name}"), format!("data:adopted-{name}")];
         for input in inputs {
-            let line = format!("run {VARIANTS} --split-size 200kB -o out data:cohort {input}");
+            let line = format!(
+                "run {VARIANTS} --reuse none --split-size 200kB -o out data:cohort {input}"
+            );
             sandbox.fails(&line, complaint);
         }
     }

@@ -169,3 +169,33 @@ fn a_mapper_foresees_the_rows_that_its_reads_earn() {
         assert!(rows > 20.0 && (0.8..1.25).contains(&(foreseen / rows)), "{foreseen} for {rows}");
     }
 }
+
+#[test]
+fn a_run_that_was_kept_under_other_bounds_gives_the_records_of_a_new_map() {
+    use sluice_mapreduce::kept::{Rewrite, map_to_keep};
+
+    let bench = bench!();
+    let mut rng = write_files(&bench, 92);
+    let (job, workspace) = (&*bench.job("").unwrap(), &Workspace::new(bench.path(""), 64 << 20));
+    let (file, name) = (&bench.read(FILES[0]), &bench.path(FILES[0]).display().to_string());
+    let split = InputSplit::whole(name, file, file.len() as u64, workspace);
+    for partitions_at_once in [1, 7, 1000] {
+        let (then, now) = (&awkward_bounds(&mut rng), &awkward_bounds(&mut rng));
+        let (made, contents) = map_to_keep(job, &split, Some(then)).unwrap();
+        std::fs::hard_link(made.run.path(), bench.path("kept")).unwrap();
+        contents.verify(&bench.path("kept")).unwrap();
+        let kept = contents.narrow(job, name).unwrap().attach(bench.path("kept")).unwrap();
+        let pieces = Rewrite::plan(MapOutputId(0), [&kept], |mut all| {
+            let mut next = || Vec::from_iter(all.drain(..all.len().min(partitions_at_once)));
+            std::iter::from_fn(|| Some(next()).filter(|piece| !piece.is_empty())).collect()
+        });
+        let runs = pieces.iter().map(|piece| piece.run(job, now, workspace).unwrap()).collect();
+        let totals = |run: sluice_mapreduce::Run| {
+            Vec::from_iter(run.segments().iter().map(|it| (it.partition, it.totals)))
+        };
+        assert_eq!(
+            totals(flush(job, runs, now, workspace).unwrap()),
+            totals(map_file(&bench, job, FILES[0], Some(now)).run)
+        );
+    }
+}

@@ -223,7 +223,7 @@ impl<D: Disk> WorkerState<D> {
         }
         let runs = offered.values().map(|run| run.mapped.clone()).collect();
         self.jobs.entry(id).and_modify(|job| job.offers.push_back(offered));
-        self.effects.push_back(Effect::Drop(Garbage::Runs(overlapping)));
+        self.effects.extend(dropping(overlapping));
         self.report(ToLeader::Offered(id, Offer { runs, samples }));
     }
 
@@ -250,7 +250,7 @@ impl<D: Disk> WorkerState<D> {
             unused.extend(job.runs.insert(attempt, run));
         }
         unused.extend(offered.into_values());
-        self.effects.push_back(Effect::Drop(Garbage::Runs(unused)));
+        self.effects.extend(dropping(unused));
     }
 
     /// Lets go of the kept runs that jobs hold and have yet to flush. The next leader asks anew,
@@ -259,9 +259,13 @@ impl<D: Disk> WorkerState<D> {
         for job in self.jobs.values_mut() {
             let mut runs = Vec::from_iter(job.offers.drain(..).flat_map(BTreeMap::into_values));
             runs.extend(job.runs.extract_if(.., |_, run| run.is_reused).map(|(_, run)| run));
-            self.effects.extend((!runs.is_empty()).then(|| Effect::Drop(Garbage::Runs(runs))));
+            self.effects.extend(dropping(runs));
         }
     }
+}
+
+fn dropping<D: Disk>(runs: Vec<MappedRun<D>>) -> Option<Effect<D>> {
+    (!runs.is_empty()).then(|| Effect::Drop(Garbage::Runs(runs)))
 }
 
 impl<D: Disk> MappedRun<D> {

@@ -121,6 +121,11 @@ impl Driver {
         let Task { key, work } = self.tasks.pop_front().unwrap();
         let product = match work {
             Work::Check(_) => Product::Checked(Vec::new()),
+            Work::Offer(files) => {
+                let names = files.into_iter().flat_map(|(_, names)| names);
+                let runs = names.map(|name| run_of(name, true)).collect();
+                Product::Found(FoundRuns { runs, samples: Vec::new() })
+            }
             Work::Map(MapTask { attempt, split, .. }) => {
                 let mapped = Mapped { attempt, split, ..Mapped::default() };
                 let accumulators = Accumulators::default();
@@ -164,7 +169,9 @@ impl Driver {
         while let Some(effect) = self.state.next_effect() {
             self.log.push(match effect {
                 Effect::Start(task) => {
-                    let name = task.work.id().map_or("pre-merge".into(), name);
+                    let unnamed =
+                        if let Work::Offer(_) = task.work { "offer" } else { "pre-merge" };
+                    let name = task.work.id().map_or(unnamed.into(), name);
                     self.tasks.push_back(task);
                     format!("start {name}")
                 }
@@ -173,6 +180,16 @@ impl Driver {
                 Effect::Drop(Garbage::Runs(runs)) => format!("drop {} runs", runs.len()),
                 Effect::Drop(Garbage::Output(file)) => format!("drop {file} file"),
                 Effect::DeleteBlobs(blobs) => format!("delete blob {}", blobs[0]),
+                Effect::DeleteKept(runs) => {
+                    format!(
+                        "delete kept {:?}",
+                        Vec::from_iter(runs.iter().map(|it| it.start..it.end))
+                    )
+                }
+                Effect::Report(ToLeader::KeptFiles { gained, lost }) => {
+                    format!("gained {}, lost {}", gained.len(), lost.len())
+                }
+                Effect::Report(ToLeader::Offered(_, it)) => format!("offered {}", it.runs.len()),
                 Effect::Report(ToLeader::Mapped(_, it)) => format!("mapped {}", it.attempt),
                 Effect::Report(ToLeader::Flushed(_, it)) => format!("flushed {}", it.id),
                 Effect::Report(ToLeader::Reduced(_, it)) => format!("reduced {}", it.blob),
@@ -385,4 +402,97 @@ fn a_premerged_run_stands_in_only_where_all_its_segments_are_named() {
     assert_eq!(all.correction, records(70));
     let fewer = worker.job().merge_inputs(&ids[1..], 0).unwrap();
     assert_eq!((fewer.segments.len(), fewer.correction), (SEGMENTS_PER_PREMERGE, records(0)));
+}
+
+const FILE: FileKey = FileKey { hash: [1; 16], is_in_catalog: true };
+
+/// A kept run of one byte for each byte of its split.
+fn kept(start: u64, end: u64) -> KeptRun {
+    let (audience, bytes) = (Audience::ALL, end - start);
+    KeptRun { file: FILE, audience, recipe: 0, start, end, bytes, serial: start }
+}
+
+fn run_of(name: KeptRun, is_reused: bool) -> MappedRun<TestDisk> {
+    let (attempt, split) = (AttemptId(name.start), Split { file: 0, range: name.start..name.end });
+    let boundaries = RecordBoundaries { first: name.start, next: name.end };
+    let mapped = Mapped { attempt, split, boundaries, ..Mapped::default() };
+    MappedRun { mapped, run: (), accumulators: Default::default(), kept: vec![name], is_reused }
+}
+
+impl Driver {
+    fn with_kept(runs: &[KeptRun], limit_bytes: u64) -> Driver {
+        let mut worker = Driver::new();
+        worker.state.restore_kept(runs.into());
+        worker.state.limit_kept(limit_bytes);
+        worker.expect(&["gained 1, lost 0"]);
+        worker
+    }
+
+    fn map_and_keep(&mut self, name: KeptRun) {
+        self.map(name.start);
+        let Task { key, .. } = self.tasks.pop_front().unwrap();
+        self.log.clear();
+        self.state.finish(key, Ok(Product::Run(Box::new(run_of(name, false)))));
+    }
+
+    fn offer(&mut self) {
+        let (name, source) = (String::new(), Source::Blobs(Vec::new()));
+        let file = InputCheck { file: 0, name, file_bytes: 100, source };
+        self.obey(FromLeader::FindKept(JOB, vec![KeptQuery { file, keys: vec![FILE] }]));
+        self.succeed();
+    }
+
+    fn reuse(&mut self, attempt: u64, range: std::ops::Range<u64>) {
+        self.obey(FromLeader::Reuse(JOB, vec![(AttemptId(attempt), Split { file: 0, range })]));
+    }
+}
+
+#[test]
+fn a_kept_run_replaces_those_of_its_recipe_that_it_overlaps_unless_it_is_abandoned() {
+    let other = KeptRun { recipe: 1, ..kept(10, 20) };
+    let mut worker = Driver::with_kept(&[kept(0, 10), kept(10, 20), kept(20, 30), other], 100);
+    worker.map_and_keep(kept(9, 20));
+    worker.expect(&["mapped 9", "delete kept [10..20, 0..10]"]);
+    worker.obey(FromLeader::Abandon(JOB, AttemptId(9)));
+    worker.expect(&["delete kept [9..20]", "drop 1 runs"]);
+    assert!(worker.state.kept_runs().eq(&[kept(20, 30), other]));
+}
+
+#[test]
+fn the_kept_runs_that_were_used_longest_ago_make_room() {
+    let mut worker = Driver::with_kept(&[kept(0, 10), kept(10, 20), kept(20, 30)], 35);
+    worker.offer();
+    worker.reuse(1, 0..10);
+    worker.map_and_keep(kept(30, 40));
+    worker.expect(&["mapped 30", "delete kept [10..20]"]);
+    assert_eq!(worker.state.yield_room(31), []);
+    assert_eq!(worker.state.yield_room(1), [kept(20, 30), kept(0, 10)]);
+    worker.state.limit_kept(0);
+    worker.expect(&["delete kept [20..30, 0..10]", "delete kept [30..40]", "gained 0, lost 1"]);
+}
+
+#[test]
+fn offered_runs_are_joined_only_if_they_make_up_the_split() {
+    let anothers = KeptRun { audience: Audience::of("eve"), ..kept(20, 30) };
+    let mut worker = Driver::with_kept(&[kept(0, 10), kept(10, 20), kept(30, 40), anothers], 100);
+    worker.offer();
+    worker.reuse(1, 0..40);
+    worker.flush(5, &[1]);
+    worker.expect(&["start offer", "offered 3", "drop 3 runs", "drop 0 runs", "failed flush 5"]);
+    worker.offer();
+    worker.reuse(2, 0..20);
+    worker.flush(6, &[2]);
+    worker.succeed();
+    let FlushedSplit { split, is_reused, .. } =
+        &worker.job().map_outputs().next().unwrap().splits[0];
+    assert_eq!((&split.range, is_reused), (&(0..20), &true));
+}
+
+#[test]
+fn a_new_leader_hears_of_kept_files_and_not_of_what_the_last_had_yet_to_flush() {
+    let mut worker = Driver::with_kept(&[kept(0, 10)], 100);
+    worker.offer();
+    worker.reuse(1, 0..10);
+    let Inventory { kept, jobs, .. } = worker.state.take_inventory(&worker.disk);
+    assert_eq!((kept, jobs[0].mapped.len()), (vec![FILE], 0));
 }
