@@ -93,6 +93,7 @@ impl World {
         let (mut runs, mut lost) = (Vec::new(), Vec::new());
         let sizes = BTreeMap::from_iter(files.iter().map(|(it, _)| (it.file, it.file_bytes)));
         for (file, names) in files {
+            self.checker.file_names.insert((key.job, file.file), file.name.clone());
             let is_readable = self.stale_mount(node, &file.source).is_none();
             for name in names.into_iter().filter(|_| is_readable) {
                 let Some(kept) = self.worker(node).disk.kept.get(&name).cloned() else {

@@ -24,7 +24,7 @@ pub(crate) struct KeptFiles {
 pub(crate) struct Keeping {
     /// The data set's owner, unless the file is on shared storage.
     owner: Option<String>,
-    is_for_all: bool,
+    pub is_for_all: bool,
 }
 
 impl Keeping {

@@ -197,8 +197,9 @@ fn removing_a_sample_or_a_data_set_removes_them_even_from_a_worker_that_was_down
 fn those_of_a_file_that_was_deleted_from_shared_storage_go_too() {
     let sandbox = Sandbox::new();
     sandbox.up("--workers 2 --threads 1");
-    ["a", "b"]
-        .map(|name| write_reads(&sandbox, &format!("cohort/{name}.sam"), "", &[(7, "C", "")]));
+    for name in ["cohort/a.sam", "cohort/b.sam"] {
+        write_reads(&sandbox, name, "", &[(7, "C", "")]);
+    }
     reused(&sandbox, "", "cohort");
     assert_eq!(kept_files(&sandbox).len(), 2);
     fs::remove_file(sandbox.path("cohort/a.sam")).unwrap();

@@ -96,12 +96,14 @@ impl MapStage {
         self.attempts.update_running(id, |it| it.state = AttemptState::Mapping(cx.now()));
         let Attempt { worker, split, needs, .. } = &self.attempts[id];
         let file = self.locality.file(split.file);
+        let source = self.locality.source(cx.cluster.replicas(), split.file, needs, *worker);
         let task = MapTask {
             attempt: id,
             split: split.clone(),
             name: file.name.clone(),
             file_bytes: file.bytes,
-            source: self.locality.source(cx.cluster.replicas(), split.file, needs, *worker),
+            keep: self.keep_as(split.file, &source),
+            source,
             first: self.input.known_start(split),
             wants_trial: (self.sample.as_ref()).is_some_and(|it| {
                 policy::partitioning::wants_trial(&self.view(cx.job, cx.cluster), it)
