@@ -12,6 +12,8 @@ use std::time::Duration;
 #[derive(Clone, Default)]
 pub(crate) struct Client {
     pub script: VecDeque<Request>,
+    /// The jobs that it submits when its script is done, each when the one before has ended.
+    pub later_jobs: VecDeque<JobSpec>,
     /// How long it lets its job run before it cancels it.
     pub cancels_after: Option<Duration>,
     pub fetches: bool,
@@ -186,6 +188,13 @@ impl World {
                 assert!(client.wanted.is_empty(), "a download was called done and is not")
             }
             _ => {}
+        }
+        let client = self.client_mut(node);
+        if client.is_done()
+            && let Some(spec) = client.later_jobs.pop_front()
+        {
+            client.status = None;
+            client.script.push_back(Request::Submit(spec));
         }
         self.ask(node);
     }

@@ -36,14 +36,16 @@ impl World {
     pub fn run_every_job_again(&mut self, workers: usize) {
         self.workload.keep_limit = 1 << self.rng.random_range(18..26);
         for client in self.nodes.iter_mut().flat_map(|node| &mut node.client) {
-            if let Some(Request::Put { files, .. }) = client.script.front_mut() {
-                files.iter_mut().for_each(|it| it.hash = ContentHash::of(it.name.as_bytes()));
+            for request in &mut client.script {
+                if let Request::Put { files, .. } = request {
+                    files.iter_mut().for_each(|it| it.hash = ContentHash::of(it.name.as_bytes()));
+                }
             }
             let Some(Request::Submit(first)) = client.script.back().cloned() else { continue };
             for again in 0..2 {
                 let reuse = if self.rng.random_bool(0.1) { Reuse::None } else { Reuse::All };
                 let token = format!("{}-{again}", first.token);
-                client.script.push_back(Request::Submit(JobSpec { token, reuse, ..first.clone() }));
+                client.later_jobs.push_back(JobSpec { token, reuse, ..first.clone() });
             }
         }
         for _ in 0..self.rng.random_range(0..10) {

@@ -99,12 +99,12 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
         }
         Variation::Edits => world.edit_every_dataset(),
         Variation::Reuse => {
-            world.run_every_job_again(workers);
             match world.rng.random_range(0..4) {
                 0 => {}
                 1 => add_edge_cases(&mut world),
                 kind => add_stages(&mut world, workers, kind == 2),
             }
+            world.run_every_job_again(workers);
         }
         Variation::Corruption => corrupt_segments(&mut world, workers),
         Variation::LostHistory => world.lose_history_once(),
