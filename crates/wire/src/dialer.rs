@@ -29,6 +29,7 @@ const TIMEOUT: Duration = Duration::from_secs(6);
 
 /// The first frame on a scheduler's port.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a connection has only one")]
 pub enum Opening {
     /// A worker or a client wants a session.
     Session(Hello),

@@ -4,7 +4,7 @@
 //! that have left the catalog. So a removal also reaches a worker that was down at the time.
 
 use super::Cluster;
-use crate::meta::{Entry, MetaState, Origin};
+use crate::meta::{Entry, Origin};
 use crate::network::NodeId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_protocol::*;
@@ -42,17 +42,17 @@ impl Keeping {
     }
 }
 
-impl MetaState {
-    /// For each file of [`MetaState::input_of`], how its runs are kept. Those of a job's output are
+impl Cluster {
+    /// For each of a job's input files, how its runs are kept. Those of a job's output are
     /// not.
-    pub(crate) fn keeping_of(&self, job: JobId, spec: &JobSpec) -> Vec<Option<Keeping>> {
+    pub fn keeping_of(&self, job: JobId, spec: &JobSpec) -> Vec<Option<Keeping>> {
         let (is_operators, mut all) = (spec.program.folders.is_none(), Vec::new());
         for input in &spec.inputs {
             let Input::Dataset(name) = input else {
                 all.push(Some(Keeping { owner: None, is_for_all: is_operators }));
                 continue;
             };
-            let Ok(entry) = self.entry(name) else { continue };
+            let Ok(entry) = self.meta.entry(name) else { continue };
             let is_for_all = is_operators || entry.owner == spec.user;
             let keeping = keeping_in(entry).map(|it| Keeping { is_for_all, ..it });
             all.extend(std::iter::repeat_n(keeping, entry.files_for(Some(job)).len()));

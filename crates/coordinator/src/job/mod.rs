@@ -118,7 +118,7 @@ impl RunningJob {
         };
         let strata = policy::partitioning::strata(cluster, &record.spec, &files);
         let mut map = MapStage::new(files, strata, cluster);
-        map.expect_kept(cluster, cluster.meta().keeping_of(id, &record.spec));
+        map.expect_kept(cluster, cluster.keeping_of(id, &record.spec));
         Ok(RunningJob {
             core,
             stages: Stages::new(map),
