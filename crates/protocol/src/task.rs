@@ -123,6 +123,8 @@ pub struct MapTask {
     pub precedence: Precedence,
     /// Whether to try the job's stages on its run.
     pub wants_trial: bool,
+    /// How to keep its run for later jobs, if at all.
+    pub keep: Option<crate::KeepAs>,
 }
 
 /// An input file whose header and end are to be looked at, ahead of its maps.
@@ -215,6 +217,8 @@ pub struct FlushedSplit {
     pub watermark: Option<Vec<u8>>,
     #[serde(with = "since::Field::<4>")]
     pub labels: BTreeSet<String>,
+    /// Whether it was not mapped, but taken from kept runs.
+    pub is_reused: bool,
 }
 
 /// The sorted records of one map output for one partition.

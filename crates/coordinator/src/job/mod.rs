@@ -82,6 +82,7 @@ pub(crate) struct RunningJob {
 /// Something that a worker reports of a job.
 pub(crate) enum TaskEvent {
     Checked(Vec<(u32, Failure)>),
+    Offered(Offer),
     Mapped(Mapped),
     Flushed(MapOutput),
     StageDone(StageOutput),
@@ -116,7 +117,8 @@ impl RunningJob {
             trace: report::trace::Trace::new(is_inherited),
         };
         let strata = policy::partitioning::strata(cluster, &record.spec, &files);
-        let map = MapStage::new(files, strata, cluster);
+        let mut map = MapStage::new(files, strata, cluster);
+        map.expect_kept(cluster, cluster.keeping_of(id, &record.spec));
         Ok(RunningJob {
             core,
             stages: Stages::new(map),

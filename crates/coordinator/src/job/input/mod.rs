@@ -10,7 +10,7 @@
 //! given up frees its claim to be mapped again.
 //!
 //! [`MapStage`] joins the tables, and carries out what [`policy`] decides. Its steps are in
-//! [`planning`], [`start`], [`finish`], [`outputs`] and [`recompute`],
+//! [`planning`], [`reuse`], [`start`], [`finish`], [`outputs`] and [`recompute`],
 //! and what it does about faults is here.
 
 pub(super) mod attempts;
@@ -22,6 +22,7 @@ pub(super) mod order;
 mod outputs;
 mod planning;
 mod recompute;
+mod reuse;
 pub(super) mod shares;
 mod start;
 pub(super) mod strata;
@@ -44,6 +45,7 @@ use order::InputOrder;
 use outputs::{Labels, Lineage};
 use policy::partitioning::KeySample;
 use policy::speculation::Help;
+use reuse::KeptInput;
 use shares::{Piece, Shares};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,6 +59,7 @@ pub(super) struct MapStage {
     locality: InputLocality,
     order: InputOrder,
     checks: InputChecks,
+    kept: KeptInput,
     shares: Shares,
     attempts: AttemptTable,
     /// What each map output in use was made from.
@@ -81,6 +84,7 @@ impl MapStage {
             labels: Labels::default(),
             checks: InputChecks::new(files.len()),
             locality: InputLocality::new(files, cluster),
+            kept: KeptInput::default(),
             shares: Shares::default(),
             attempts: AttemptTable::default(),
             outputs: BTreeMap::new(),
@@ -168,9 +172,11 @@ impl MapStage {
     pub fn worker_left(&mut self, cx: &mut Context, worker: NodeId) {
         self.checks.finish(worker).into_iter().for_each(|file| self.checks.repeat(file));
         self.abandon_where(cx, |attempt| attempt.worker == worker);
+        self.stop_waiting_for(worker);
     }
 
-    pub fn worker_joined(&mut self, worker: NodeId) {
+    pub fn worker_joined(&mut self, cx: &mut Context, worker: NodeId) {
+        self.expect_kept_on(cx.cluster, worker);
         if self.locality.trust(worker) {
             self.shares.invalidate();
         }
@@ -221,6 +227,7 @@ impl MapStage {
     }
 
     fn release(&mut self, split: &Split) {
+        self.release_reused(split);
         if self.input.lost(split).is_none() {
             self.order.release(split);
         }
