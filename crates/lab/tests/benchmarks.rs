@@ -68,6 +68,9 @@ fn both_of_two_nights_are_counted_right() {
     assert_ascending(&figures, &["first_map_bound_s", "first_delivered_s"]);
     assert_ascending(&figures, &["first_input_bytes", "first_read_bytes"]);
     assert_ascending(&figures, &["new_bytes", "read_bytes"]);
+    let [read, input] = ["read_bytes", "input_bytes"].map(|name| number(&figures, name));
+    assert!(read < input / 2.0 && number(&figures, "reused_share") > 0.5, "{figures}");
+    assert_eq!(figures["base"]["settled_labels"], 16, "{figures}");
 }
 
 #[test]

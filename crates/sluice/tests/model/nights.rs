@@ -20,6 +20,15 @@ fn every_night_gives_the_models_table() {
     if tally.of("cases") >= 40 {
         assert!(tally.of("rows") > 10 * tally.of("nights"), "the cases show too little");
         assert!(tally.of("forged files") > tally.of("cases") / 5, "too few files were forged");
+        assert!(tally.of("damages") > tally.of("cases") / 2, "too little was damaged");
+        for (what, least_percent) in [
+            ("nights that reused pileups", 50),
+            ("and mapped too", 20),
+            ("nights on a base", 15),
+            ("with new samples", 5),
+        ] {
+            assert!(100 * tally.of(what) > least_percent * tally.of("nights"), "too few {what}");
+        }
     }
 }
 
