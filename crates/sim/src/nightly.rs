@@ -124,6 +124,7 @@ impl NightlyJob {
             ..Settings::default()
         };
         let workload = Workload {
+            keep_limit: 0,
             poison: None,
             selectivity: load.selectivity(),
             output: load.output_bytes / load.shuffle_bytes,
