@@ -209,7 +209,7 @@ fn storage_behind_the_switch_is_read_and_written_in_slots() {
     sandbox.ok("fetch 1 -o second");
     let output_bytes = sandbox.path("second/variants.vcf.gz").metadata().unwrap().len();
     assert!(sandbox.moved(Purpose::Storage) >= output_bytes);
-    let run = sandbox.ok(&format!("run {VARIANTS} -o third cohort/*.bam"));
+    let run = sandbox.ok(&format!("run {VARIANTS} --reuse none -o third cohort/*.bam"));
     assert!(sandbox.moved(Purpose::Storage) > run["report"]["input_bytes"].as_u64().unwrap());
     assert!(sandbox.vcf("second") == expected && sandbox.vcf("third") == expected);
 }
