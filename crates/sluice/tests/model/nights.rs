@@ -20,6 +20,15 @@ fn every_night_gives_the_models_table() {
     if tally.of("cases") >= 40 {
         assert!(tally.of("rows") > 10 * tally.of("nights"), "the cases show too little");
         assert!(tally.of("forged files") > tally.of("cases") / 5, "too few files were forged");
+        assert!(tally.of("damages") > tally.of("cases") / 2, "too little was damaged");
+        for (what, least_percent) in [
+            ("nights that reused pileups", 50),
+            ("and mapped too", 20),
+            ("nights on a base", 15),
+            ("with new samples", 5),
+        ] {
+            assert!(100 * tally.of(what) > least_percent * tally.of("nights"), "too few {what}");
+        }
     }
 }
 
@@ -39,6 +48,8 @@ enum Place {
     Shared,
     Uploaded,
     Adopted,
+    /// Adopted without a hash, so that only its holders can tell when it changes.
+    Trusted,
 }
 
 #[derive(Clone)]
@@ -81,8 +92,8 @@ impl<'a> Study<'a> {
             (options.regions, options.only_sites, options.pooled) = (None, false, false);
             (options.cohort_threshold, options.sample_sheet) = (None, Vec::new());
         }
-        let places: [&[Place]; 4] =
-            [&[Shared], &[Uploaded], &[Adopted], &[Shared, Uploaded, Adopted]];
+        let places: [&[Place]; 5] =
+            [&[Shared], &[Uploaded], &[Adopted], &[Trusted], &[Shared, Uploaded, Adopted, Trusted]];
         let mut study = Study {
             sandbox,
             tally,
@@ -125,11 +136,18 @@ impl<'a> Study<'a> {
         }
         let report = expected.run(self.format, &format!("{plan} {}", self.input()));
         assert!(report.reused_bytes == 0 || !plan.contains("none"), "{}", self.story);
+        assert!(report.base.is_none() || !plan.contains("--reuse"), "{}", self.story);
+        let (settled, labels) = report.base.map_or((0, 0), |it| (it.settled_labels, it.labels));
+        self.tally.add("nights on a base", settled > 0);
+        self.tally.add("with new samples", (1..labels).contains(&settled));
         self.tally.add("nights", true);
         self.tally.add("rows", expected.table.rows.len() as u64);
         self.tally.add("nights that reused pileups", report.reused_bytes > 0);
         self.tally.add("and mapped too", (1..bytes).contains(&report.reused_bytes));
-        self.tell(&format!("counted with `{plan}`, reusing {} of {bytes}", report.reused_bytes));
+        self.tell(&format!(
+            "counted with `{plan}`, reusing {} of {bytes} bytes and {settled} samples",
+            report.reused_bytes
+        ));
     }
 
     fn files(&self) -> Vec<SamFile> {
@@ -213,14 +231,15 @@ impl<'a> Study<'a> {
         self.tell(&format!("{name} joined as {:?}", member.place));
         let (dataset, folder) = (&self.dataset, self.sandbox.path("case/reads"));
         let (folder, block) = (folder.display(), pick(&mut self.rng, &["64KiB", "1GiB"]));
+        let trust = if member.place == Place::Trusted { "--trust-copies" } else { "" };
         let command = match (member.place, self.in_dataset()) {
             (Place::Shared, _) => None,
             (Place::Uploaded, 0) => {
                 Some(format!("put {dataset} {folder}/{name} --block-size {block}"))
             }
             (Place::Uploaded, _) => Some(format!("add {dataset} {folder}/{name} --replace")),
-            (Place::Adopted, 0) => Some(format!("adopt {dataset} {folder} {name}")),
-            (Place::Adopted, _) => Some(format!("add {dataset} --adopt {folder} {name} --replace")),
+            (_, 0) => Some(format!("adopt {dataset} {folder} {name} {trust}")),
+            _ => Some(format!("add {dataset} --adopt {folder} {name} {trust} --replace")),
         };
         command.iter().for_each(|command| drop(self.sandbox.ok(&format!("data {command}"))));
         member.reads.name = name.clone();
@@ -258,8 +277,10 @@ impl<'a> Study<'a> {
         let has_changed = fs::read(self.sandbox.path(&path)).unwrap() != before;
         self.tally.add("forged files", is_as_long && has_changed);
         self.tell(&format!("{name} was forged"));
-        if member.place == Place::Adopted && has_changed {
-            self.expect_a_refusal(name);
+        match member.place {
+            Place::Trusted if is_as_long => return drop(self.members.insert(name.into(), member)),
+            Place::Adopted | Place::Trusted if has_changed => self.expect_a_refusal(name),
+            _ => {}
         }
         self.join(name.into(), member);
     }
