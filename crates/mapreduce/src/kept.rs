@@ -20,6 +20,7 @@ use crate::segment::{self, SegmentReader, Width};
 use crate::tasks::{catching_panics, half_of, map_into};
 use crate::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use sluice_protocol::encoding::{Versions, encode_versioned};
 use sluice_protocol::{MapOutputId, Segment};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -108,7 +109,7 @@ pub fn map_to_keep(
 
 /// Ends a run's file with a description of it, which can be read only under the same `name`.
 pub fn write_trailer(path: &Path, name: &str, trailer: &impl Serialize) -> io::Result<()> {
-    let mut bytes = postcard::to_stdvec(trailer).map_err(io::Error::other)?;
+    let mut bytes = encode_versioned(Versions::SUPPORTED.newest, trailer)?;
     let footer = [bytes.len() as u64, checksum(name, &bytes)];
     bytes.extend(footer.map(u64::to_le_bytes).as_flattened());
     File::options().append(true).open(path)?.write_all(&bytes)
@@ -127,7 +128,8 @@ pub fn read_trailer<T: DeserializeOwned>(path: &Path, name: &str) -> io::Result<
     if checksum(name, &bytes) != expected {
         return Err(damaged("a kept run's trailer fails its checksum"));
     }
-    postcard::from_bytes(&bytes).map_err(|_| damaged("a kept run is of another format"))
+    let decoded = Versions::SUPPORTED.decode_versioned(&bytes);
+    decoded.map(|(_, trailer)| trailer).map_err(|_| damaged("a kept run is of another release"))
 }
 
 fn checksum(name: &str, trailer: &[u8]) -> u64 {
@@ -139,6 +141,7 @@ impl Contents {
     pub fn narrow(mut self, job: &dyn Job, file: &str) -> Option<Contents> {
         let job = job.reusable().filter(|job| job.accepts(file, &self.note))?;
         self.segments.retain(|it| job.needs(&it.first, it.last.as_deref()));
+        self.undivided.take_if(|_| !self.divided.iter().any(|it| job.needs(it, Some(it))));
         self.note = Vec::new();
         Some(self)
     }
@@ -146,6 +149,11 @@ impl Contents {
     /// The size of its segments.
     pub fn bytes(&self) -> u64 {
         self.segments.iter().map(|it| it.segment.bytes).sum()
+    }
+
+    /// Whether it has no records.
+    pub fn is_empty(&self) -> bool {
+        self.segments.is_empty() && self.undivided.is_none()
     }
 
     /// Reads every record of the run in this file, and fails if any is missing or damaged.

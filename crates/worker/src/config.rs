@@ -47,7 +47,7 @@ pub struct Config {
     pub memory: u64,
     /// The room for pileups that are kept for later jobs; 0 keeps none. They never take more than
     /// half of what is otherwise free [default: a tenth of the disk]
-    #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
+    #[arg(long, env = "SLUICE_KEEP_LIMIT", value_name = "BYTES", value_parser = parse_bytes)]
     pub keep_limit: Option<u64>,
     /// A folder or s3://BUCKET/PREFIX where jobs may read and output may be delivered; give it
     /// once for each

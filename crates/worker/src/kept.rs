@@ -22,7 +22,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-/// Raise this if a [`Trailer`] changes after a release. Runs of another format are deleted.
+/// Raise this if a run's name changes after a release, or its [`Trailer`] does in a way that the
+/// [versioned encoding](sluice_protocol::encoding) does not cover. Runs of another format are deleted.
 const FORMAT: &str = "1";
 const IN_USE: &str = "in-use";
 /// Pileups are a twenty-fifth of their input, which is on the same disk.
@@ -198,4 +199,25 @@ fn parse(text: &str) -> Option<KeptRun> {
     let file = FileKey { hash: file.to_be_bytes(), is_in_catalog: is_in_catalog == 1 };
     let run = KeptRun { file, audience: Audience(audience), recipe, start, end, bytes, serial };
     (name(&run) == text && start < end).then_some(run)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restart_finds_the_runs_by_their_names_and_removes_all_else() {
+        let (folder, file) =
+            (tempfile::tempdir().unwrap(), FileKey::in_catalog("", <_>::default()));
+        let (audience, recipe) = (Audience::of("ada"), u128::MAX);
+        let run = KeptRun { file, audience, recipe, start: 0, end: 1 << 40, bytes: 9, serial: 7 };
+        let open = || KeptFolder::open(folder.path().into()).unwrap().1;
+        assert_eq!(open(), []);
+        let others = [name(&run).replacen(FORMAT, "0", 1), format!("{IN_USE}/link"), "1-2".into()];
+        for name in others.iter().chain([&name(&run)]) {
+            fs::write(folder.path().join(name), "").unwrap();
+        }
+        assert_eq!(open(), [run]);
+        assert!(others.iter().all(|name| !folder.path().join(name).exists()));
+    }
 }

@@ -12,7 +12,8 @@ use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(crate) struct KeptFiles {
-    /// The workers that are up and have runs of each file, and the same by worker.
+    /// The workers that have runs of each file, and the same by worker. One that is down is taken to
+    /// have what it had.
     holders: FxHashMap<FileKey, Vec<NodeId>>,
     held: FxHashMap<NodeId, FxHashSet<FileKey>>,
     /// How many files of the catalog have each key.
@@ -92,7 +93,7 @@ impl KeptFiles {
         gone
     }
 
-    pub(super) fn worker_left(&mut self, worker: NodeId) {
+    pub(super) fn forget(&mut self, worker: NodeId) {
         self.held.remove(&worker).iter().flatten().for_each(|key| self.remove(worker, key));
     }
 

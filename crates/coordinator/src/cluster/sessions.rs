@@ -140,6 +140,7 @@ impl Cluster {
             self.send(node, message);
         }
         self.replicas.set_inventory(node, &inventory.blobs);
+        self.kept.forget(node);
         self.note_kept(node, &inventory.kept, &[]);
         self.repair.review_soon(self.now);
         if !inventory.jobs.is_empty() && !self.is_settled() && self.awaits_returns() {
@@ -161,7 +162,6 @@ impl Cluster {
         if self.workers.is_worker(node) {
             tracing::warn!(worker = self.workers[node].name, "worker left");
             self.workers.leave(self.now, node);
-            self.kept.worker_left(node);
             self.repair.review_soon(self.now);
         }
         Some(node)

@@ -90,7 +90,9 @@ impl Runner<'_> {
         let take_up = |((name, mapped, accumulators), contents): ((_, Mapped, _), Option<_>)| {
             let contents: Contents = contents?;
             let mapped = Mapped { run_bytes: contents.bytes(), ..mapped };
-            let run = RunFiles::Reused(vec![self.worker.kept.attach(name, contents).ok()?]);
+            // A job with narrow regions needs nothing of most runs.
+            let attached = (!contents.is_empty()).then(|| self.worker.kept.attach(name, contents));
+            let run = RunFiles::Reused(Vec::from_iter(attached.transpose().ok()?));
             Some(MappedRun { mapped, run, accumulators, kept: vec![*name], is_reused: true })
         };
         Ok(found.into_iter().zip(contents).filter_map(take_up).collect())
@@ -111,7 +113,8 @@ impl Runner<'_> {
 
     fn sample_one(&mut self, of: &MappedRun<Store>, wants_trial: bool) -> Result<Option<Mapped>> {
         let RunFiles::Reused(kept) = &of.run else { return Ok(None) };
-        let whole = Rewrite::plan(MapOutputId::default(), kept, |all| vec![all]).remove(0);
+        let whole = Rewrite::plan(MapOutputId::default(), kept, |all| vec![all]).pop();
+        let Some(whole) = whole else { return Ok(Some(of.mapped.clone())) };
         let (run, sample, skew_sample) = self.call(Call::Sample(whole), Services::default())?;
         let run = self.keep(run)?;
         let trial = wants_trial.then(|| self.trial(&run, &of.accumulators)).flatten();
