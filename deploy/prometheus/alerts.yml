@@ -26,6 +26,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Lost copies have not been replaced. See `sluice data ls`, and add workers or room.
+      - alert: SluiceCopiesDiffer
+        expr: sluice_differing_files > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Copies of an adopted file differ. `sluice data ls NAME` names the jobs that read them.
       - alert: SluiceDisksAreNearlyFull
         expr: sluice_free_bytes / (sluice_free_bytes + sluice_stored_bytes) < 0.1
         for: 15m

@@ -78,7 +78,7 @@ impl LocalFile {
             modified_ns: self.modified_ns,
             changed_ns: self.changed_ns,
         });
-        Ok(DataFile { name, bytes: self.bytes, hash: None, location })
+        Ok(DataFile::new(name, self.bytes, None, location))
     }
 }
 

@@ -64,7 +64,7 @@ pub(crate) fn input_files(urls: &[&Path]) -> Result<Vec<DataFile>> {
         let listed =
             PlainFile { path: object.url.clone(), modified_ns: 0, changed_ns: object.version() };
         let location = Location::Shared(listed);
-        DataFile { name: object.url, bytes: object.bytes, hash: None, location }
+        DataFile::new(object.url, object.bytes, None, location)
     };
     Ok(list(urls)?.into_iter().map(file).collect())
 }

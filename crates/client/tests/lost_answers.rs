@@ -103,6 +103,7 @@ async fn a_removal_whose_answer_was_lost_has_succeeded() {
         bytes: 1,
         copies: 2,
         wanted_copies: 2,
+        ..DatasetSummary::default()
     };
     let catalog = |datasets| Some(Ok(Reply::Datasets(datasets)));
     let gone = || Some(Err(Refusal::not_found("there is no data set reads")));
@@ -127,7 +128,7 @@ async fn nothing_is_published_on_the_leaders_word_alone() {
         let dataset = Dataset {
             copies: DEFAULT_COPIES,
             name: "reads".into(),
-            files: vec![DataFile { name: name.into(), bytes: 10, hash: None, location }],
+            files: vec![DataFile::new(name.into(), 10, None, location)],
         };
         let (mut client, _) =
             leader(vec![Some(Ok(Reply::Dataset(dataset, None))), Some(Ok(Reply::Done))]).await;

@@ -31,6 +31,6 @@ mod tuning;
 
 pub use cluster::{Command, Effort, LeaderInit, SessionId};
 pub use leader::{Event, Leader};
-pub use meta::{Change, DatasetEdit, Ending, MetaState, PendingUpload};
+pub use meta::{AdoptionStep, Change, DatasetEdit, Ending, LazyAdoption, MetaState, PendingUpload};
 pub use network::{Admission, Slotted};
 pub use settings::Settings;

@@ -52,6 +52,18 @@ pub const UNKNOWN_SPEED: f64 = 100e6;
 /// speed.
 pub const MAX_GUESSED_SPEED_RATIO: f64 = 10.0;
 
+// Lazy adoptions (`journal/first-night.md`).
+
+/// Without news, the leader looks this often whether an adoption is complete or overdue.
+pub const JUDGE_ADOPTION_EVERY: Duration = Duration::from_millis(250);
+/// The hashes of copies are committed together, since each such change goes over the catalog.
+pub const PROPOSE_HASHES_EVERY: Duration = Duration::from_millis(250);
+/// An order to hash names at most so many copies, which keeps it within one frame.
+pub const COPIES_PER_HASH_ORDER: usize = 1000;
+/// While workers are coming, a file with one known copy counts as this part of itself in its holder's
+/// load, since a worker that is yet to come may take it.
+pub const LONE_COPY_WEIGHT: f64 = 0.5;
+
 // The size of splits (`journal/shares.md`, `journal/small-jobs.md`).
 
 /// Smaller splits spend too much on finding their first record.

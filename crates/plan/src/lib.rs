@@ -13,6 +13,7 @@ mod reducers;
 mod sample;
 mod stages;
 mod tiling;
+mod whole_files;
 
 pub use balance::{Pool, balance};
 pub use bound::{lower_bound, map_time};
@@ -23,6 +24,7 @@ pub use reducers::{Layout, choose_layout};
 pub use sample::Sample;
 pub use stages::{StagedLayout, StagedLoad, choose_staged_layout};
 pub use tiling::Tiling;
+pub use whole_files::{WholeFile, assign_whole_files};
 
 /// A worker, as the theory sees it.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -1,7 +1,8 @@
 //! Data sets: named files whose bytes lie on the workers' disks. A job's committed output is one
 //! too.
 
-use crate::{BlobId, ContentHash};
+use crate::encoding::since;
+use crate::{BlobId, ContentHash, JobId};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -33,9 +34,70 @@ pub struct DataFile {
     pub hash: Option<ContentHash>,
     /// Where its bytes lie.
     pub location: Location,
+    /// Its further copies, if it was adopted lazily and they are not known to be equal.
+    #[serde(default, with = "since::Field::<4>")]
+    pub unproved: Unproved,
+}
+
+/// The copies of an adopted file that are not proved to have its [hash](DataFile::hash).
+///
+/// The first copy to be hashed gives the file its hash. It and each copy that turns out equal move
+/// to the file's [`Location`]. Until then a job may read a copy only if it reads no other.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Unproved {
+    /// The copies that have yet to be hashed, with their workers.
+    pub copies: Vec<(String, PlainFile)>,
+    /// The workers whose copies have turned out to differ. No job may read such a file.
+    pub differing: Vec<String>,
+    /// The latest jobs that have counted the file meanwhile, and whose copy each of them read.
+    pub readers: Vec<(JobId, String)>,
 }
 
 impl DataFile {
+    /// A file that has no unproved copies.
+    pub fn new(name: String, bytes: u64, hash: Option<ContentHash>, location: Location) -> Self {
+        DataFile { name, bytes, hash, location, unproved: Unproved::default() }
+    }
+
+    /// The adopted copies that are known or trusted to be equal, with their workers.
+    pub fn proved_copies(&self) -> &[(String, PlainFile)] {
+        if let Location::Adopted(copies) = &self.location { copies } else { &[] }
+    }
+
+    /// Those and the copies that have yet to be hashed.
+    pub fn adopted_copies(&self) -> impl Iterator<Item = &(String, PlainFile)> + Clone {
+        self.proved_copies().iter().chain(&self.unproved.copies)
+    }
+
+    /// What stands for the content of one adopted copy, for as long as nothing touches it.
+    pub fn identity_of_copy(&self, (worker, file): &(String, PlainFile)) -> ContentHash {
+        let PlainFile { path, modified_ns, changed_ns } = file;
+        let described = format!("{} copy {:?}", self.bytes, (worker, path, modified_ns, changed_ns));
+        ContentHash::of(described.as_bytes())
+    }
+
+    /// Every value that stands for the file's content: its identity, and that of each copy which is
+    /// proved equal. What was made from a copy before it was hashed can be found by these.
+    pub fn identities(&self) -> impl Iterator<Item = ContentHash> {
+        let proved = self.proved_copies().iter().filter(|_| self.hash.is_some());
+        std::iter::once(self.identity()).chain(proved.map(|copy| self.identity_of_copy(copy)))
+    }
+
+    /// The identities of the copies that have yet to be hashed.
+    pub fn unproved_identities(&self) -> impl Iterator<Item = ContentHash> {
+        self.unproved.copies.iter().map(|copy| self.identity_of_copy(copy))
+    }
+
+    /// Says which copies differ, if any do.
+    pub fn difference(&self) -> Option<String> {
+        let DataFile { name, unproved: Unproved { differing, .. }, .. } = self;
+        let differing = Some(differing.join(", ")).filter(|it| !it.is_empty())?;
+        Some(match self.adopted_copies().next() {
+            Some((other, _)) => format!("{name} differs between {other} and {differing}"),
+            None => format!("{name} has changed on {differing} since it was listed"),
+        })
+    }
+
     /// A value that differs whenever the content does, and so can serve as the key of a cache. It
     /// is the content hash if there is one, and otherwise stands for the file's paths, length and
     /// times as they were when it was listed.
@@ -44,8 +106,8 @@ impl DataFile {
         self.hash.unwrap_or_else(|| {
             let described = match &self.location {
                 Location::Shared(file) => format!("shared {:?}", stamp(file)),
-                Location::Adopted(copies) => {
-                    let copies = copies.iter().map(|(worker, file)| (worker, stamp(file)));
+                Location::Adopted(_) => {
+                    let copies = self.adopted_copies().map(|(worker, file)| (worker, stamp(file)));
                     format!("adopted {:?}", Vec::from_iter(copies))
                 }
                 Location::Blocks(blocks) => {
@@ -70,7 +132,7 @@ pub enum Location {
 }
 
 /// An ordinary file, as it was when it was listed. A task that finds it changed fails its job.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PlainFile {
     /// Its absolute path, or its `s3://` URL.
     pub path: String,
@@ -123,6 +185,9 @@ pub enum Source {
     /// These blobs of its store, each with its hash and the ranges of the file that it holds. May
     /// be empty.
     Blobs(Vec<(BlobId, ContentHash, Vec<Range<u64>>)>),
+    /// The worker's own copy of an adopted file, which has yet to be hashed. Nothing may have touched
+    /// it since it was listed, and whatever is read of it is hashed on the way.
+    Unproved(PlainFile),
 }
 
 /// A file that a client wants to upload.
@@ -159,8 +224,20 @@ pub struct FoundFile {
     pub name: String,
     /// Its length.
     pub bytes: u64,
-    /// The hash of all of it or, if copies are to be trusted, of its first and last bytes only.
+    /// The hash of all of it or, if copies are to be trusted, of its first and last bytes only. A
+    /// lazy listing leaves it zero.
     pub hash: ContentHash,
     /// Where it is on this worker.
     pub file: PlainFile,
+}
+
+/// What a worker found when it hashed one of its [unproved](Unproved) copies.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HashedCopy {
+    /// The copy as it was listed.
+    pub listed: PlainFile,
+    /// The copy as it was hashed, which differs if something has touched it since.
+    pub found: PlainFile,
+    /// The hash of its content.
+    pub hash: ContentHash,
 }

@@ -4,6 +4,7 @@
 //! hashed, and the root is the hash of those hashes and of the length. A reader who knows the root
 //! and has the chunk hashes can therefore verify any range without reading the rest.
 
+use crate::ContentId;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -20,6 +21,11 @@ impl ContentHash {
         let mut hasher = ContentHasher::default();
         hasher.update(content);
         hasher.finish()
+    }
+
+    /// Enough of it to tell apart the few contents that one file of a job may have.
+    pub fn id(&self) -> ContentId {
+        ContentId(u64::from_le_bytes(std::array::from_fn(|at| self.0[at])))
     }
 
     /// The hash of one chunk, which is a leaf of the tree.
@@ -72,6 +78,19 @@ impl ContentHasher {
             }
             content = later;
         }
+    }
+
+    /// Adds the next chunk by its [hash](ContentHash::of_chunk) and its length. All that was added
+    /// before must be whole chunks.
+    pub fn add_chunk(&mut self, hash: &[u8; 32], bytes: u64) {
+        assert_eq!(self.bytes % HASH_CHUNK_BYTES as u64, 0, "a chunk is unfinished");
+        self.root.update(hash);
+        self.bytes += bytes;
+    }
+
+    /// How much has been added.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
     }
 
     /// The hash of all that was added.

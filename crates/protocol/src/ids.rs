@@ -42,6 +42,12 @@ id! {
 }
 
 id! {
+    /// Which content of an input file a split was read from: the first bytes of the
+    /// [identity](crate::DataFile::identity) of the file, or of a copy that may differ from it.
+    ContentId
+}
+
+id! {
     /// One session of one worker, as the other end of a transfer knows it.
     PeerId
 }

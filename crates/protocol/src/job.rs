@@ -366,6 +366,10 @@ pub struct JobReport {
     pub bytes: BTreeMap<Purpose, u64>,
     /// The job's own counters, once it is committed.
     pub counters: BTreeMap<String, u64>,
+    /// The first few of its input files whose copies were found to differ after it had read one.
+    /// Each is described with the copy that it read.
+    #[serde(default, with = "since::Field::<4>")]
+    pub differing_files: BTreeMap<String, String>,
 }
 
 /// When one wave passed each of its steps, in seconds from submission. A step that a fault or a

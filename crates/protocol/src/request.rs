@@ -105,6 +105,9 @@ pub struct AdoptOptions {
     /// Do not hash whole files. Files of one name are then taken for copies if their lengths and
     /// their first and last bytes agree.
     pub trust_copies: bool,
+    /// Make the data set at once, and let it gain its files as the workers list them. Jobs can read
+    /// it meanwhile. The files are hashed as they are mapped, or else when their workers are idle.
+    pub is_lazy: bool,
 }
 
 /// Something that an operator can change while the cluster runs.
@@ -161,7 +164,7 @@ pub struct BackupPiece {
 }
 
 /// An entry of the catalog.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DatasetSummary {
     /// Its name.
     pub name: String,
@@ -175,6 +178,16 @@ pub struct DatasetSummary {
     pub copies: u32,
     /// How many machines should.
     pub wanted_copies: u8,
+    /// If it is adopted lazily and does not have all of its files: what it waits for, or why it never
+    /// will have them.
+    #[serde(default)]
+    pub incomplete: Option<String>,
+    /// How many copies of its files have yet to be hashed.
+    #[serde(default)]
+    pub unproved_copies: u64,
+    /// How many of its files have copies that differ.
+    #[serde(default)]
+    pub differing_files: u64,
 }
 
 /// The cluster as its leader sees it.

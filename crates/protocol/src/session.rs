@@ -108,6 +108,8 @@ pub enum ToLeader {
     /// The worker's syncs take at least this long. It says so every second, and says nothing while
     /// they take less than one.
     SlowSync(std::time::Duration),
+    /// The worker has hashed an unproved copy, by mapping it or as [`FromLeader::Hash`] asked.
+    HashedCopy(HashedCopy),
 }
 
 /// From the leader to a node.
@@ -178,6 +180,8 @@ pub enum FromLeader {
     Delivered(BlobId),
     /// To a client: why the schedulers are slow to commit, which may be holding up its request.
     SlowCommit(String),
+    /// Hash these unproved copies, whenever no job wants the worker.
+    Hash(Vec<PlainFile>),
 }
 
 /// How much of some files has been hashed.

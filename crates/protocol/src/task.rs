@@ -1,6 +1,6 @@
 //! The three tasks of a worker (map, flush, reduce) and what it reports of them.
 
-use crate::{AttemptId, BlobId, ContentHash, JobId, MapOutputId, Partition, Source, StageOutput};
+use crate::{AttemptId, BlobId, ContentHash, ContentId, JobId, MapOutputId, Partition, Source, StageOutput};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{AddAssign, Range};
@@ -114,6 +114,8 @@ pub struct MapTask {
     pub file_bytes: u64,
     /// Where to read it, besides the remote ranges of it that this worker was sent.
     pub source: Source,
+    /// Which content that is. Only remote ranges of the same content may be used.
+    pub content: ContentId,
     /// The split's [`RecordBoundaries::first`], if it is known for certain.
     pub first: Option<u64>,
     /// How it stands to the worker's other splits.
@@ -151,6 +153,8 @@ pub struct Mapped {
     pub attempt: AttemptId,
     /// What was mapped.
     pub split: Split,
+    /// The [`MapTask::content`]. All splits of one file must have the same.
+    pub content: ContentId,
     /// Where its records began and ended.
     pub boundaries: RecordBoundaries,
     /// The size of its run.
@@ -203,6 +207,7 @@ pub struct MapOutput {
 pub struct FlushedSplit {
     pub attempt: AttemptId,
     pub split: Split,
+    pub content: ContentId,
     pub boundaries: RecordBoundaries,
     pub watermark: Option<Vec<u8>>,
 }

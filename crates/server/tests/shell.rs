@@ -191,7 +191,7 @@ async fn a_client_is_who_its_credential_says_and_no_more() {
     let mut session = dial(cluster.addresses.clone(), ada.clone()).await;
     assert!(ask(&mut session, Request::Configure(Setting::Slots(7))).await.is_err());
     let location = Location::Shared(PlainFile { path: "/text".into(), ..PlainFile::default() });
-    let file = DataFile { name: "text".into(), bytes: 1, hash: None, location };
+    let file = DataFile::new("text".into(), 1, None, location);
     let spec = JobSpec::new("once", Program::new("wordcount", "{}"), vec![Input::File(file)]);
     let spec = JobSpec { user: "mallory".into(), ..spec };
     let reply = ask(&mut session, Request::Submit(spec)).await;

@@ -62,7 +62,7 @@ pub(crate) fn put(name: &str, files: Vec<(String, u64)>, block_bytes: u64) -> Re
 pub(crate) fn shared_files(lengths: &[u64], path: &str) -> Vec<Input> {
     let file = |(index, &bytes)| {
         let location = Location::Shared(PlainFile { path: path.into(), ..PlainFile::default() });
-        Input::File(DataFile { name: format!("f{index}"), bytes, hash: None, location })
+        Input::File(DataFile::new(format!("f{index}"), bytes, None, location))
     };
     lengths.iter().enumerate().map(file).collect()
 }

@@ -274,7 +274,7 @@ impl NightlyJob {
                 true => Location::Adopted(adopters),
                 false => Location::Blocks(blocks),
             };
-            files.push(DataFile { name: format!("f{file}"), bytes, hash: None, location });
+            files.push(DataFile::new(format!("f{file}"), bytes, None, location));
         }
         world.checker.input = sizes;
         world.add_public(Arc::new(Dataset {

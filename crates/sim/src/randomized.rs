@@ -248,7 +248,7 @@ fn client(world: &mut World, name: String, workers: usize) -> Client {
                 let location = Location::Adopted(
                     holders.iter().map(|index| (format!("w{index}"), plain.clone())).collect(),
                 );
-                DataFile { name, bytes, hash: None, location }
+                DataFile::new(name, bytes, None, location)
             };
             let dataset = Arc::new(Dataset {
                 name: name.clone(),

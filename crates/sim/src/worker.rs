@@ -407,7 +407,7 @@ impl World {
 
     fn map(&mut self, node: usize, job: JobId, task: MapTask, took: Duration) -> TaskResult {
         self.read_attachments(node, job)?;
-        let MapTask { attempt, split, file_bytes, source, first, .. } = task;
+        let MapTask { attempt, split, file_bytes, source, content, first, .. } = task;
         let (workload, Range { start, end }) = (self.workload, split.range.clone());
         if workload.poison.is_some_and(|(of, at)| of == job && split.range.contains(&at)) {
             return Err(Failure::Retryable("the task's process ran out of memory".into()));
@@ -469,6 +469,7 @@ impl World {
         let mapped = Mapped {
             attempt,
             split,
+            content,
             boundaries,
             run_bytes,
             watermark,

@@ -1,7 +1,7 @@
 //! The commands, and what `--help` says of them.
 
 use crate::global::Global;
-use crate::job_args::{JobArgs, OutputArgs, PieceArgs, RunArgs};
+use crate::job_args::{FirstNightArgs, JobArgs, OutputArgs, PieceArgs, RunArgs};
 use crate::{admin, data};
 use clap::{Args, CommandFactory, Parser, Subcommand};
 use sluice_mapreduce::Registry;
@@ -184,8 +184,8 @@ pub fn grammar(registry: &Registry) -> clap::Command {
         }
     };
     Cli::command()
-        .mut_subcommand("run", jobs_with(RunArgs::augment_args))
-        .mut_subcommand("submit", jobs_with(std::convert::identity))
+        .mut_subcommand("run", jobs_with(|job| RunArgs::augment_args(FirstNightArgs::augment_args(job))))
+        .mut_subcommand("submit", jobs_with(FirstNightArgs::augment_args))
         .mut_subcommand("plan", jobs_with(std::convert::identity))
 }
 

@@ -10,7 +10,8 @@ use serde_json::json;
 use sluice_client::{Client, LocalFile, new_token};
 use sluice_mapreduce::Registry;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{AdoptOptions, DEFAULT_COPIES, Edit};
+use sluice_protocol::{AdoptOptions, DEFAULT_COPIES, DataFile, DatasetSummary, Edit};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -53,6 +54,10 @@ pub enum Command {
         files: FileArgs,
         #[command(flatten)]
         checks: AdoptArgs,
+        /// Return at once. The data set gains its files as the workers come, jobs can count them
+        /// meanwhile, and the copies are compared later
+        #[arg(long, conflicts_with = "trust_copies")]
+        lazy: bool,
         /// Requests with one token are one request, so a retry is safe [default: a new one]
         #[arg(long)]
         token: Option<String>,
@@ -159,10 +164,15 @@ impl FileArgs {
 
 impl AdoptArgs {
     fn options(self, files: FileArgs) -> Result<AdoptOptions> {
-        let name = |path: PathBuf| path.strip_prefix(".").unwrap_or(&path).display().to_string();
-        let only = Arc::new(files.paths()?.into_iter().map(name).collect());
-        Ok(AdoptOptions { only, allow_absent: self.allow_absent, trust_copies: self.trust_copies })
+        let AdoptArgs { allow_absent, trust_copies } = self;
+        Ok(AdoptOptions { only: names(files.paths()?), allow_absent, trust_copies, is_lazy: false })
     }
+}
+
+/// The names under which an adoption looks for these files.
+pub fn names(paths: Vec<PathBuf>) -> Arc<BTreeSet<String>> {
+    let name = |path: PathBuf| path.strip_prefix(".").unwrap_or(&path).display().to_string();
+    Arc::new(paths.into_iter().map(name).collect())
 }
 
 fn bare_name(text: &str) -> Result<String, Infallible> {
@@ -181,8 +191,9 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
                 Err(error) => Outcome::of_request(error.into(), &token),
             }
         }
-        Command::Adopt { name, folder, files, checks, token } => {
-            adopt(&mut client, &name, &folder, checks.options(files)?, None, token).await
+        Command::Adopt { name, folder, files, checks, lazy, token } => {
+            let options = AdoptOptions { is_lazy: lazy, ..checks.options(files)? };
+            adopt(&mut client, &name, &folder, options, None, token).await
         }
         Command::Add {
             name, files, adopt: Some(folder), replace, remove, checks, token, ..
@@ -216,8 +227,8 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
         }
         Command::Ls { name: Some(name) } => {
             let files = client.dataset(&name).await?.0.files;
-            let list = files.iter().map(|it| json!({ "name": it.name, "bytes": it.bytes }));
-            Outcome::new(json!({ "files": Vec::from_iter(list) }), show::files(&files))
+            let list = Vec::from_iter(files.iter().map(file_as_json));
+            Outcome::new(json!({ "files": list }), show::files(&files))
         }
         Command::Ls { name: None } => {
             let datasets = client.datasets().await?;
@@ -228,6 +239,16 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
             Outcome::done(format!("data:{name} is removed"))
         }
     })
+}
+
+fn file_as_json(file: &DataFile) -> serde_json::Value {
+    let mut json = json!({ "name": file.name, "bytes": file.bytes });
+    if let Some(difference) = file.difference() {
+        let reader = |(job, worker): &_| json!({ "job": job, "copy_on": worker });
+        json["difference"] = difference.into();
+        json["read_by"] = file.unproved.readers.iter().map(reader).collect();
+    }
+    json
 }
 
 async fn adopt(
@@ -256,6 +277,9 @@ async fn adopt(
 /// What a data set now holds. The request has succeeded, whether or not this can be learned.
 async fn describe(client: &mut Client, name: &str) -> Outcome {
     match client.datasets().await.unwrap_or_default().iter().find(|it| it.name == name) {
+        Some(DatasetSummary { incomplete: Some(why), .. }) => {
+            Outcome::new(json!({ "name": name, "incomplete": why }), format!("data:{name}: {why}"))
+        }
         Some(dataset) => made(name, dataset.files, dataset.bytes),
         None => Outcome::new(json!({ "name": name }), format!("data:{name} is ready")),
     }

@@ -1,14 +1,14 @@
 //! The options that all jobs share, and the submission that they describe.
 
-use crate::{input_args, progress};
-use anyhow::{Context, Result};
+use crate::{data, input_args, progress};
+use anyhow::{Context, Result, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgMatches, Args, FromArgMatches, value_parser};
 use serde::Deserialize;
 use sluice_client::Destination;
 use sluice_mapreduce::{Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
-use sluice_protocol::{DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, OnDemand, Program, Strategy};
+use sluice_protocol::{AdoptOptions, DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, OnDemand, Program, Strategy};
 use std::path::PathBuf;
 
 #[derive(Args)]
@@ -57,6 +57,30 @@ pub struct JobArgs {
     /// Submissions with one token are one job, so a retry is safe [default: a new one]
     #[arg(long, help_heading = "Scheduling")]
     token: Option<String>,
+}
+
+/// The options of `run` and `submit` for files that the cluster has never seen.
+#[derive(Args)]
+pub struct FirstNightArgs {
+    /// Make the input data:NAME from this folder on the workers, and count it as they come. Their
+    /// files are hashed as they are mapped, and the other copies are compared later
+    #[arg(long, value_name = "FOLDER", help_heading = "Files on the workers")]
+    adopt: Option<String>,
+    /// A text file that names the files below that folder, one on each line. The job waits for each
+    /// [default: all that the expected workers have]
+    #[arg(long, value_name = "FILE", requires = "adopt", help_heading = "Files on the workers")]
+    adopt_list: Option<PathBuf>,
+    /// Do without the workers that do not come, and the files that only they have
+    #[arg(long, requires = "adopt", conflicts_with = "adopt_list")]
+    #[arg(help_heading = "Files on the workers")]
+    allow_absent: bool,
+}
+
+/// A lazy adoption that is to begin just before its job is submitted.
+pub struct Adoption {
+    pub name: String,
+    pub folder: String,
+    pub options: AdoptOptions,
 }
 
 #[derive(Args)]
@@ -134,6 +158,23 @@ impl Submission {
         let prepare = || registry.prepare(kind, matches, &Vec::from_iter(files));
         let program = progress::preparing(registry.preparation(kind)?, prepare)?;
         Ok(Submission { program, args, inputs, matches: matches.clone() })
+    }
+
+    /// The adoption that `run` or `submit` asks for, if any.
+    pub fn adoption(&self) -> Result<Option<Adoption>> {
+        let args = FirstNightArgs::from_arg_matches(&self.matches)?;
+        let Some(folder) = args.adopt else { return Ok(None) };
+        let mut names = self.inputs.iter().filter_map(|input| match input {
+            Input::Dataset(name) => Some(name.clone()),
+            Input::File(_) => None,
+        });
+        let (Some(name), None) = (names.next(), names.next()) else {
+            bail!("--adopt needs exactly one data:NAME among the inputs, to name the new data set");
+        };
+        let listed = args.adopt_list.as_deref().map(input_args::read_list).transpose()?;
+        let (only, allow_absent) = (data::names(listed.unwrap_or_default()), args.allow_absent);
+        let options = AdoptOptions { only, allow_absent, trust_copies: false, is_lazy: true };
+        Ok(Some(Adoption { name, folder, options }))
     }
 
     /// The further options of `run`, and its checked destination.

@@ -2,7 +2,7 @@
 
 use crate::global::Global;
 use crate::interrupt::{Interrupted, Interrupts};
-use crate::job_args::{OutputArgs, PieceArgs, Submission};
+use crate::job_args::{Adoption, OutputArgs, PieceArgs, Submission};
 use crate::outcome::{Outcome, say};
 use crate::progress::Progress;
 use crate::show;
@@ -23,8 +23,11 @@ pub async fn run(
     interrupts: &mut Interrupts,
 ) -> Result<Outcome> {
     let (_, destination) = submission.run_args()?;
-    let mut client = global.client()?;
+    let (mut client, adoption) = (global.client()?, submission.adoption()?);
     let (spec, format) = submission.spec(&client.user, registry)?;
+    if let Err(error) = interrupts.or(adopt(&mut client, adoption, &spec.token)).await {
+        return Ok(Outcome::of_request(error, &spec.token));
+    }
     let by_workers = destination.as_ref().is_some_and(|it| !it.through_client);
     let to_render = (by_workers && !format.is_verbatim()).then(|| format.name());
     let job = match interrupts.or(client.submit(&spec)).await {
@@ -48,6 +51,16 @@ pub async fn run(
         }
         Err(error) => Ok(Outcome::default().with("job", job).failing(error)),
     }
+}
+
+/// Makes the data set that a job is to count, if it is a new one. The job's token covers this too.
+async fn adopt(
+    client: &mut Client,
+    adoption: Option<Adoption>,
+    token: &str,
+) -> sluice_client::Result<()> {
+    let Some(Adoption { name, folder, options }) = adoption else { return Ok(()) };
+    client.adopt(&name, &folder, options, None, token).await
 }
 
 /// Cancels an interrupted run. If its submission was never answered, repeating it is how to learn
@@ -142,8 +155,11 @@ pub async fn submit(
     registry: &Registry,
     interrupts: &mut Interrupts,
 ) -> Result<Outcome> {
-    let mut client = global.client()?;
+    let (mut client, adoption) = (global.client()?, submission.adoption()?);
     let (spec, _) = submission.spec(&client.user, registry)?;
+    if let Err(error) = interrupts.or(adopt(&mut client, adoption, &spec.token)).await {
+        return Ok(Outcome::of_request(error, &spec.token));
+    }
     Ok(match interrupts.or(client.submit(&spec)).await {
         Ok(status) => Outcome::new(&status, status.job.to_string()).with("token", spec.token),
         Err(error) => Outcome::of_request(error, &spec.token),

@@ -18,7 +18,8 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
     let started = Instant::now();
     let (args, destination) = submission.run_args()?;
     let destination = destination.context("say where the output goes, with -o DIR")?;
-    if submission.inputs.iter().any(|input| matches!(input, Input::Dataset(_))) {
+    let is_dataset = |input: &Input| matches!(input, Input::Dataset(_));
+    if submission.adoption()?.is_some() || submission.inputs.iter().any(is_dataset) {
         bail!("data sets lie on a cluster: give --cluster or set SLUICE_CLUSTER");
     }
     let staging = destination.stage()?;

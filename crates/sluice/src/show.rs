@@ -59,7 +59,8 @@ pub fn status(status: &JobStatus) -> String {
     let sick = report.sick_workers.iter();
     let sick =
         sick.map(|SickWorker { worker, symptom }| format!("\n  {worker} is sick: {symptom}"));
-    let headline = headline(status) + &String::from_iter(sick);
+    let differing = report.differing_files.values().map(|what| format!("\n  warning: {what}"));
+    let headline = headline(status) + &String::from_iter(sick.chain(differing));
     match status.state {
         JobState::Committed => {
             format!(
@@ -194,8 +195,8 @@ pub fn forecast(forecast: &Forecast) -> String {
 pub fn jobs(jobs: &[JobStatus]) -> String {
     let rows =
         jobs.iter().map(|JobStatus { job, user, kind, state: now, message, report, .. }| {
-            let note =
-                message.as_deref().and_then(|message| message.lines().next()).unwrap_or_default();
+            let note = message.as_ref().or(report.differing_files.values().next());
+            let note = note.and_then(|note| note.lines().next()).unwrap_or_default();
             let (input, time) = (show_bytes(report.input_bytes), seconds(report.elapsed_s));
             [
                 job.to_string(),
@@ -211,28 +212,47 @@ pub fn jobs(jobs: &[JobStatus]) -> String {
 }
 
 pub fn datasets(datasets: &[DatasetSummary]) -> String {
-    let rows = datasets.iter().map(
-        |DatasetSummary { name, owner, files, bytes, copies, wanted_copies }| {
-            let copies = match *copies < u32::from(*wanted_copies) {
-                true => format!("{copies} of {wanted_copies}"),
-                false => copies.to_string(),
-            };
-            [name.clone(), owner.clone(), files.to_string(), show_bytes(*bytes), copies]
-        },
-    );
-    headed(["NAME", "OWNER", "FILES", "SIZE", "COPIES"], rows)
+    let rows = datasets.iter().map(|dataset| {
+        let DatasetSummary { name, owner, files, bytes, copies, wanted_copies, .. } = dataset;
+        let copies = match *copies < u32::from(*wanted_copies) {
+            true => format!("{copies} of {wanted_copies}"),
+            false => copies.to_string(),
+        };
+        [name.clone(), owner.clone(), files.to_string(), show_bytes(*bytes), copies]
+    });
+    let notes = datasets.iter().flat_map(|dataset| {
+        let DatasetSummary { name, incomplete, unproved_copies, differing_files, .. } = dataset;
+        let differing = (*differing_files > 0).then(|| {
+            let files = count(*differing_files, "file");
+            format!("the copies of {files} differ; see `sluice data ls {name}`")
+        });
+        let unproved = (*unproved_copies > 0).then(|| format!("copies to hash: {unproved_copies}"));
+        let notes = [incomplete.clone(), differing, unproved].into_iter().flatten();
+        notes.map(move |note| format!("{name}: {note}\n"))
+    });
+    headed(["NAME", "OWNER", "FILES", "SIZE", "COPIES"], rows) + &String::from_iter(notes)
 }
 
 pub fn files(files: &[DataFile]) -> String {
-    let rows = files.iter().map(|DataFile { name, bytes, location, .. }| {
+    let rows = files.iter().map(|file @ DataFile { name, bytes, location, unproved, .. }| {
         let place = match location {
-            Location::Adopted(copies) => Vec::from_iter(copies.iter().map(|it| &*it.0)).join(" "),
+            Location::Adopted(_) => {
+                let proved = file.proved_copies().iter().map(|it| it.0.clone());
+                let waiting = unproved.copies.iter().map(|it| format!("{} (not hashed)", it.0));
+                let differing = unproved.differing.iter().map(|it| format!("{it} (differs)"));
+                Vec::from_iter(proved.chain(waiting).chain(differing)).join(" ")
+            }
             Location::Blocks(blocks) => count(blocks.len() as u64, "block"),
             Location::Shared(file) => file.path.clone(),
         };
         [name.clone(), show_bytes(*bytes), place]
     });
-    headed(["NAME", "SIZE", "WHERE"], rows)
+    let differences = files.iter().filter_map(|file| {
+        let readers = file.unproved.readers.iter();
+        let readers = readers.map(|(job, worker)| format!("  job {job} read the copy on {worker}\n"));
+        Some(format!("{}\n{}", file.difference()?, String::from_iter(readers)))
+    });
+    headed(["NAME", "SIZE", "WHERE"], rows) + &String::from_iter(differences)
 }
 
 pub fn nodes(cluster: &ClusterStatus) -> String {

@@ -130,6 +130,17 @@ impl Exposition {
             "Those of which some part has fewer copies than it should.",
             at_risk as f64,
         );
+        let sum = |count: fn(&DatasetSummary) -> u64| all.iter().map(count).sum::<u64>() as f64;
+        self.single(
+            "unproved_copies",
+            "Copies of adopted files that have yet to be hashed and compared.",
+            sum(|it| it.unproved_copies),
+        );
+        self.single(
+            "differing_files",
+            "Adopted files whose copies have been found to differ.",
+            sum(|it| it.differing_files),
+        );
     }
 
     fn single(&mut self, name: &str, help: &str, value: f64) {

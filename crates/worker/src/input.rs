@@ -3,12 +3,12 @@
 
 use crate::lock;
 use crate::plain::{FileIdentity, Plain};
-use crate::remote_ranges::{RemoteRange, RemoteRanges};
+use crate::remote_ranges::{FileKey, RemoteRange, RemoteRanges};
 use crate::shared_input::SharedInput;
 use crate::worker::Worker;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Host, Result, disk};
-use sluice_protocol::{BlobId, ContentHash, Failure, JobId, Source};
+use sluice_protocol::{BlobId, ContentHash, Failure, JobId, PlainFile, Source};
 use sluice_store::{Blob, Store, checked};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -47,6 +47,13 @@ struct Open {
 impl Input {
     pub fn open(worker: &Worker, job: JobId, source: &Source, bytes: u64) -> Result<Input> {
         let host = || Ok(worker.context(job)?.host(&worker.host));
+        // Whoever may read a data set may read its adopted file, but not one that a link has since put
+        // in its place.
+        let host_with = |listed: &PlainFile| {
+            let mut host: Host = host()?;
+            host.shared.iter_mut().for_each(|shared| shared.push(listed.path.clone().into()));
+            Ok(host)
+        };
         let backing = match source {
             Source::Plain(listed)
                 if sluice_storage::is_s3(&listed.path)
@@ -56,15 +63,12 @@ impl Input {
                 Backing::Shared(SharedInput::open(&host()?, slots, listed, bytes)?)
             }
             Source::Plain(listed) => Backing::Plain(Plain::open(&host()?, listed, bytes)?),
-            Source::Adopted(listed, hash) => {
-                // Whoever may read the data set may read this file, but not one that a link has
-                // since put in its place.
-                let mut host: Host = host()?;
-                host.shared.iter_mut().for_each(|shared| shared.push(listed.path.clone().into()));
-                Backing::Plain(match hash {
-                    Some(hash) => Plain::open_adopted(&host, listed, bytes, *hash)?,
-                    None => Plain::open(&host, listed, bytes)?,
-                })
+            Source::Adopted(listed, hash) => Backing::Plain(match hash {
+                Some(hash) => Plain::open_adopted(&host_with(listed)?, listed, bytes, *hash)?,
+                None => Plain::open(&host_with(listed)?, listed, bytes)?,
+            }),
+            Source::Unproved(listed) => {
+                Backing::Plain(Plain::open_unproved(&host_with(listed)?, listed, bytes)?)
             }
             Source::Blobs(blobs) => {
                 let mut extents = Vec::new();
@@ -83,12 +87,12 @@ impl Input {
     }
 
     /// Reads up to the end of one piece, which may be among the `remote_ranges` of the file with
-    /// that number.
+    /// that key.
     pub fn read_at(
         &self,
         offset: u64,
         buffer: &mut [u8],
-        remote_ranges: Option<(&RemoteRanges, u32)>,
+        remote_ranges: Option<(&RemoteRanges, FileKey)>,
     ) -> Result<usize> {
         let buffer = clip(buffer, offset, self.bytes);
         match &self.backing {
@@ -121,6 +125,11 @@ impl Input {
         }
     }
 
+    /// See [`Plain::finish_hashing`].
+    pub fn finish_hashing(&self, split: &Range<u64>) -> Option<ContentHash> {
+        if let Backing::Plain(plain) = &self.backing { plain.finish_hashing(split) } else { None }
+    }
+
     /// Nothing that was read counts until this has passed.
     pub fn check_unchanged(&self) -> Result<()> {
         match &self.backing {
@@ -151,7 +160,7 @@ impl Open {
     fn read_remote_range(
         &mut self,
         remote_ranges: &RemoteRanges,
-        file: u32,
+        file: FileKey,
         offset: u64,
         buffer: &mut [u8],
     ) -> Result<usize> {

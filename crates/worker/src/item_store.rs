@@ -81,10 +81,10 @@ impl ItemStore for WorkerItemStore {
                     worker: worker.clone(),
                 }))
             }
-            Item::RemoteRange { job, file, ref range, .. } => {
+            Item::RemoteRange { job, file, content, ref range, .. } => {
                 let context = worker.context(job)?;
                 Ok(Box::new(RemoteRangeIn {
-                    writer: RemoteRangeWriter::create(context.folder()?, file, range.clone())?,
+                    writer: RemoteRangeWriter::create(context.folder()?, (file, content), range.clone())?,
                     context,
                 }))
             }

@@ -38,6 +38,7 @@ pub mod state;
 mod storage_slots;
 mod sync_timer;
 mod tasks;
+mod unproved;
 mod worker;
 
 pub use config::Config;

@@ -106,19 +106,24 @@ impl Listing {
         Ok(files)
     }
 
-    /// Fills in the file's hash, with the length and the times that go with it.
+    /// Fills in the file's hash, unless the listing is lazy, with the length and the times that go with it.
     fn hash(&self, found: &mut FoundFile, progress: &Progress) -> Result<()> {
         let path = Path::new(&found.file.path);
         let (file, metadata) = open_regular(&self.host, path)?;
         let stamp;
-        (stamp, found.hash) = if self.options.trust_copies {
+        (stamp, found.hash) = if self.options.is_lazy {
+            (Stamp::of(&metadata), ContentHash::default())
+        } else if self.options.trust_copies {
             let hash = hash_ends(&file, metadata.len()).map_err(|error| unreadable(path, error))?;
             (Stamp::of(&metadata), hash)
         } else {
-            file_hashes::hash(&file, path, &|more| _ = progress.bytes.fetch_add(more, Relaxed))?
+            file_hashes::hash(&file, path, &|more| {
+                progress.total_bytes.fetch_add(more.total_bytes, Relaxed);
+                progress.bytes.fetch_add(more.bytes, Relaxed);
+            })?
         };
         found.bytes = stamp.bytes;
-        (found.file.modified_ns, found.file.changed_ns) = (stamp.modified_ns, stamp.changed_ns);
+        found.file = stamp.listed(found.file.path.clone());
         Ok(())
     }
 }

@@ -1,15 +1,18 @@
 //! Ordinary files that are not ours: read only under the roots, and only while they stay as they
 //! were listed.
 
-use crate::file_hashes::{self, Stamp};
+use crate::file_hashes::{self, ReadHasher, Stamp};
+use crate::lock;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Host, Result};
 use sluice_protocol::{ContentHash, Failure, PlainFile};
 use std::fs::{File, Metadata};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 /// An input file that was unchanged when it was opened.
 pub struct Plain {
@@ -18,6 +21,8 @@ pub struct Plain {
     path: PathBuf,
     bytes: u64,
     expected: Expected,
+    /// Present if the file has yet to be hashed.
+    hasher: Option<Mutex<ReadHasher>>,
 }
 
 /// What tells that a file of the right length has not changed.
@@ -34,7 +39,7 @@ impl Plain {
         let path = PathBuf::from(&listed.path);
         let (file, _) = open_regular(host, &path)?;
         let expected = Expected::Modified(listed.modified_ns);
-        let plain = Plain { host: host.clone(), file, path, bytes, expected };
+        let plain = Plain { host: host.clone(), file, path, bytes, expected, hasher: None };
         plain.check_unchanged()?;
         Ok(plain)
     }
@@ -56,13 +61,37 @@ impl Plain {
             true => (stamp, hash),
             false => file_hashes::hash(&file, &path, &drop)?,
         };
-        let plain =
-            Plain { host: host.clone(), file, path, bytes, expected: Expected::Stamp(stamp) };
+        let expected = Expected::Stamp(stamp);
+        let plain = Plain { host: host.clone(), file, path, bytes, expected, hasher: None };
         if (stamp.bytes, found) == (bytes, hash) { Ok(plain) } else { Err(plain.changed()) }
     }
 
+    /// Opens a copy that has yet to be hashed. Only its stamp says that it is what the job's other
+    /// splits have read, so nothing may have touched it.
+    pub fn open_unproved(host: &Host, listed: &PlainFile, bytes: u64) -> Result<Plain> {
+        let path = PathBuf::from(&listed.path);
+        let (file, metadata) = open_regular(host, &path)?;
+        let stamp = Stamp::of(&metadata);
+        let (expected, hasher) = (Expected::Stamp(stamp), Some(ReadHasher::new(stamp).into()));
+        let plain = Plain { host: host.clone(), file, path, bytes, expected, hasher };
+        let is_untouched = stamp.listed(listed.path.clone()) == *listed && stamp.bytes == bytes;
+        if is_untouched { Ok(plain) } else { Err(plain.changed()) }
+    }
+
+    /// A split of an unproved copy has been mapped. Returns the file's hash, if that is now known.
+    pub fn finish_hashing(&self, split: &Range<u64>) -> Option<ContentHash> {
+        let hasher = self.hasher.as_ref()?;
+        let remainder = lock(hasher).remainder(split);
+        for Range { start, end } in remainder {
+            self.read_exact_at(start, &mut vec![0; (end - start) as usize]).ok()?;
+        }
+        let hash = lock(hasher).hash()?;
+        self.check_unchanged().ok().map(|()| hash)
+    }
+
+    /// A file that has yet to be hashed has none, so that all reads of it pass through here.
     pub fn identity(&self) -> Option<FileIdentity> {
-        let metadata = self.file.metadata().ok()?;
+        let metadata = self.file.metadata().ok().filter(|_| self.hasher.is_none())?;
         Some(FileIdentity { path: self.path.clone(), inode: (metadata.dev(), metadata.ino()) })
     }
 
@@ -70,7 +99,9 @@ impl Plain {
         self.file.read_exact_at(buffer, offset).map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => self.changed(),
             _ => unreadable(&self.path, error),
-        })
+        })?;
+        self.hasher.iter().for_each(|hasher| lock(hasher).saw(offset, buffer));
+        Ok(())
     }
 
     /// Looks at the open file, which may have been written, and at its name, which may now be

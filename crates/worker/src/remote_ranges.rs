@@ -5,6 +5,7 @@
 
 use crate::lock;
 use sluice_mapreduce::{Result, disk};
+use sluice_protocol::ContentId;
 use sluice_store::checked;
 use std::collections::HashMap;
 use std::fs::File;
@@ -14,12 +15,15 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use tempfile::{NamedTempFile, TempPath};
 
+/// An input file by its number, and which content of it. Ranges of two copies are never mixed.
+pub type FileKey = (u32, ContentId);
+
 /// A job's remote ranges, by input file.
 #[derive(Default)]
-pub struct RemoteRanges(Mutex<HashMap<u32, Vec<Arc<RemoteRange>>>>);
+pub struct RemoteRanges(Mutex<HashMap<FileKey, Vec<Arc<RemoteRange>>>>);
 
 pub struct RemoteRange {
-    file: u32,
+    file: FileKey,
     pub range: Range<u64>,
     path: TempPath,
 }
@@ -39,7 +43,7 @@ impl RemoteRanges {
     }
 
     /// Of those that hold the byte at `offset`, the one that reaches furthest.
-    pub fn find(&self, file: u32, offset: u64) -> Option<Arc<RemoteRange>> {
+    pub fn find(&self, file: FileKey, offset: u64) -> Option<Arc<RemoteRange>> {
         let files = lock(&self.0);
         let holders =
             files.get(&file)?.iter().filter(|remote_range| remote_range.range.contains(&offset));
@@ -64,12 +68,12 @@ impl RemoteRange {
     }
 
     fn label(&self) -> u64 {
-        u64::from(self.file).rotate_right(20) ^ self.range.start
+        u64::from(self.file.0).rotate_right(20) ^ self.range.start
     }
 }
 
 impl RemoteRangeWriter {
-    pub fn create(folder: &Path, file: u32, range: Range<u64>) -> Result<RemoteRangeWriter> {
+    pub fn create(folder: &Path, file: FileKey, range: Range<u64>) -> Result<RemoteRangeWriter> {
         let (out, path) = NamedTempFile::with_prefix_in("remote-range-", folder)
             .map_err(disk(folder))?
             .into_parts();

@@ -9,6 +9,7 @@ use crate::list::Listing;
 use crate::pool::Pool;
 use crate::storage_slots::StorageSlots;
 use crate::sync_timer::{self, SyncTimer};
+use crate::unproved::UnprovedCopies;
 use crate::worker::Worker;
 use crate::{Config, speed};
 use anyhow::Context;
@@ -69,7 +70,9 @@ pub async fn serve_until(
 ) -> anyhow::Result<()> {
     let mut node = Node::start(config, registry)?;
     let (worker, exchange) = (node.worker.clone(), node.exchange.clone());
+    let hashing = node.unproved.clone().hash(worker.clone(), exchange.clone());
     tokio::select! {
+        never = hashing => match never {},
         never = node.keep_in_session() => match never {},
         never = scrub(&worker, &exchange) => match never {},
         () = end => {}
@@ -95,6 +98,7 @@ struct Node {
     exchange: Arc<Exchange>,
     /// The listings that were ordered in this session.
     listings: JoinSet<()>,
+    unproved: Arc<UnprovedCopies>,
     exports: Exports,
     sync_timer: SyncTimer,
 }
@@ -156,6 +160,7 @@ impl Node {
             sync_timer: SyncTimer::new(worker.store.scratch()),
             worker,
             listings: JoinSet::new(),
+            unproved: Arc::default(),
         })
     }
 
@@ -277,6 +282,7 @@ impl Node {
                 // The number means nothing outside this session, so the answer bypasses the outbox.
                 self.listings.spawn(listing.run(session.uplink()));
             }
+            FromLeader::Hash(copies) => self.unproved.add(copies),
             FromLeader::Revoked(serials) => self.security.revoke(serials),
             FromLeader::Attach(file) => worker.arrivals.add(file),
             FromLeader::Goodbye(why) => {

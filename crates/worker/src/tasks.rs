@@ -68,7 +68,7 @@ impl Runner<'_> {
         let mut failures = Vec::new();
         for &InputCheck { file, ref name, file_bytes, ref source } in files {
             self.executor()?;
-            let checked = self.read::<()>(file, name, file_bytes, source, Call::Check);
+            let checked = self.read::<()>(None, name, file_bytes, source, Call::Check);
             failures.extend(checked.err().map(|failure| (file, failure)));
         }
         Ok(Product::Checked(failures))
@@ -79,16 +79,17 @@ impl Runner<'_> {
         // The job's code is opened only once, so timing that would make the worker look slow.
         self.executor()?;
         let (began, paused_before) = (Instant::now(), self.thread.paused_for());
-        let MapTask { attempt, ref split, ref name, file_bytes, ref source, first, .. } = *task;
+        let MapTask { attempt, ref split, ref name, file_bytes, ref source, content, first, .. } = *task;
         let call = |file| Call::Map { file, range: split.range.clone(), first };
         let (result, reading): (_, Duration) =
-            self.read(split.file, name, file_bytes, source, call)?;
+            self.read(Some(task), name, file_bytes, source, call)?;
         let MapResult { run, boundaries, accumulators, sample, skew_sample, watermark } = result;
         let (run, elapsed) = (self.keep(run)?, began.elapsed());
         let took = elapsed.saturating_sub(self.thread.paused_for().saturating_sub(paused_before));
         let mapped = Mapped {
             attempt,
             split: split.clone(),
+            content,
             boundaries,
             run_bytes: run.bytes(),
             took,
@@ -101,10 +102,10 @@ impl Runner<'_> {
         Ok(Product::Run(Box::new(MappedRun { mapped, run, accumulators })))
     }
 
-    /// Makes a call that reads an input file.
+    /// Makes a call that reads an input file, for a map or else for a check.
     fn read<T: DeserializeOwned>(
         &mut self,
-        file: u32,
+        map: Option<&MapTask>,
         name: &str,
         bytes: u64,
         source: &Source,
@@ -112,11 +113,18 @@ impl Runner<'_> {
     ) -> Result<T> {
         let (input, context) =
             (Input::open(self.worker, self.job, source, bytes)?, self.context.clone());
+        let remote_ranges = map.map(|it| (&context.remote_ranges, (it.split.file, it.content)));
         let read = |offset, buffer: &mut [u8]| {
-            input.read_at(offset, buffer, Some((&context.remote_ranges, file)))
+            input.read_at(offset, buffer, remote_ranges)
         };
         let call = call(InputFile { name: name.into(), bytes, shortcut: input.shortcut() });
         let result = self.call(call, Services { read: Some(&read), ..Services::default() });
+        if let (Ok(_), Some(map), Source::Unproved(listed)) = (&result, map, source)
+            && let Some(hash) = input.finish_hashing(&map.split.range)
+        {
+            let copy = HashedCopy { listed: listed.clone(), found: listed.clone(), hash };
+            self.worker.report(ToLeader::HashedCopy(copy));
+        }
         // This failure comes first, because a file that is being rewritten also looks damaged.
         input.check_unchanged().and(result)
     }

@@ -3,7 +3,7 @@
 
 use super::quota::cost_of_audit;
 use super::{Cluster, Command, RequestId};
-use crate::meta::access::{Facts, authorize, listing_entry, output_entry};
+use crate::meta::access::{Caller, Facts, authorize, listing_entry, output_entry};
 use crate::meta::limits::shorten;
 use crate::meta::{Change, Ending, Entry, Origin, dataset_names, output_name};
 use sluice_protocol::{Action, AuditEntry, Refusal, Request, Resource, Setting};
@@ -19,8 +19,8 @@ impl Cluster {
     }
 
     /// Records in the audit log whether the workers have listed an adoption's folder.
-    pub fn audit_listing(&mut self, id: RequestId, folder: &str, allowed: bool) {
-        let entry = self.with_facts(|it| listing_entry(it, &self.caller(id), folder, allowed));
+    pub fn audit_listing(&mut self, caller: &Caller, folder: &str, allowed: bool) {
+        let entry = self.with_facts(|it| listing_entry(it, caller, folder, allowed));
         self.propose(Change::Audit(vec![entry]), None);
     }
 

@@ -206,5 +206,5 @@ fn weigh(file: &DataFile) -> u64 {
         Location::Blocks(blocks) => ITEM_BYTES * blocks.len() as u64,
         location => size_of(location),
     };
-    ITEM_BYTES + file.name.len() as u64 + location_bytes
+    ITEM_BYTES + file.name.len() as u64 + location_bytes + size_of(&file.unproved)
 }

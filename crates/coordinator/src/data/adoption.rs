@@ -5,13 +5,15 @@
 //!
 //! No file may be left out unnoticed. So either the request names the files, and each must be found
 //! on some worker, or else every worker must answer.
+//!
+//! A [lazy adoption](super::lazy_adoption) is only begun here, and has its repeats checked here.
 
 use super::operation::{OperationResult, Success, Target};
 use crate::cluster::quota::cost_of_bytes;
 use crate::cluster::workers::WorkerInfo;
 use crate::cluster::{Cluster, RequestId};
-use crate::meta::Entry;
 use crate::meta::limits::size_of;
+use crate::meta::{AdoptionState, AdoptionStep, Change, Entry, LazyAdoption};
 use crate::network::NodeId;
 use crate::tuning::*;
 use sluice_protocol::*;
@@ -123,11 +125,16 @@ impl Adoption {
             Ok(earlier) => earlier.cloned(),
             Err(refusal) => return Some(Err(refusal)),
         };
+        // Once it has all of its files, a repeat is checked against the folder like any other.
+        let is_whole = earlier.as_ref().is_some_and(|it| it.check_whole().is_ok());
+        if self.options.is_lazy && !is_whole && !self.is_repeat {
+            return Some(self.begin_lazily(cluster, request_id).map(Success::Change));
+        }
         self.is_repeat |= earlier.is_some();
         // Otherwise only the workers that answer matter.
         let needs_all = !self.is_repeat && self.options.only.is_empty();
         if self.number.is_none() && cluster.is_settled() && cluster.coming() == 0 {
-            if let Some(who) = absent(cluster).filter(|_| needs_all && !self.options.allow_absent) {
+            if let Some(who) = absent(cluster, is_up).filter(|_| needs_all && !self.options.allow_absent) {
                 let reason = format!(
                     "files would be left out if only absent workers have them ({who}); name the \
                      files that you expect, start those workers, drain any that are gone for good, \
@@ -167,7 +174,7 @@ impl Adoption {
         if self.number.is_none() || !self.awaited.is_empty() {
             return None;
         }
-        cluster.audit_listing(request_id, &self.folder, self.error.is_none());
+        cluster.audit_listing(&cluster.caller(request_id), &self.folder, self.error.is_none());
         Some(match (&self.error, earlier) {
             (Some(error), _) => Err(Refusal::failed(error)),
             (None, Some(earlier)) => {
@@ -177,6 +184,22 @@ impl Adoption {
         })
     }
 
+    fn begin_lazily(&self, cluster: &Cluster, request_id: RequestId) -> Result<Change, Refusal> {
+        let (folder, options) = (self.folder.clone(), self.options.clone());
+        if cluster.settings().expect_workers == 0 && options.only.is_empty() && !options.allow_absent {
+            return Err(Refusal::invalid(
+                "nothing says when all files have been found; name them, start the schedulers with \
+                 --expect-workers, or give --allow-absent to take those of the workers that are up",
+            ));
+        }
+        let (answered, state) = (BTreeSet::new(), AdoptionState::Growing);
+        let by_operator = cluster.caller(request_id).is_operator;
+        let adoption = LazyAdoption { folder, options, by_operator, answered, state };
+        let Target { name, owner, token, .. } = &self.dataset;
+        let (name, owner, token) = (name.clone(), owner.clone(), token.clone());
+        Ok(Change::Adoption(AdoptionStep::Begin { name, owner, token, adoption }.into()))
+    }
+
     fn has_answered(&self, cluster: &Cluster, worker: &str) -> bool {
         cluster.workers().find(worker).is_some_and(|id| self.answered.contains(&id))
     }
@@ -184,10 +207,18 @@ impl Adoption {
     /// Checks that the workers that answered found the files of the `earlier` request, and no more.
     fn check_repeat(&self, cluster: &Cluster, earlier: &Entry) -> Result<(), Refusal> {
         let is_as_adopted = |file: &DataFile| {
-            let Location::Adopted(copies) = &file.location else { return false };
+            let Location::Adopted(_) = &file.location else { return false };
+            let copies = Vec::from_iter(file.adopted_copies());
             let Some(found) = self.found.get(&file.name) else {
                 return !copies.iter().all(|(worker, _)| self.has_answered(cluster, worker));
             };
+            if self.options.is_lazy {
+                // Nothing was hashed, and a copy may be one that the data set has yet to hear of.
+                return found.iter().all(|(id, found)| {
+                    let mut here = copies.iter().filter(|it| it.0 == cluster.workers()[*id].name);
+                    found.bytes == file.bytes && here.all(|(_, adopted)| *adopted == found.file)
+                });
+            }
             let is_same = |found: &FoundFile, adopted: &PlainFile| match file.hash {
                 Some(hash) if !self.options.trust_copies => {
                     found.hash == hash && found.file.path == adopted.path
@@ -231,7 +262,7 @@ impl Adoption {
             |(id, worker): (NodeId, &WorkerInfo)| worker.up && !self.answered.contains(&id);
         let silent =
             || cluster.workers().iter().find(|it| is_silent(*it)).map(|it| it.1.name.clone());
-        Err(match absent(cluster).or_else(silent) {
+        Err(match absent(cluster, is_up).or_else(silent) {
             Some(who) => Refusal::unavailable(
                 format!("no worker that answered has {missing} in {folder}; absent are {who}"),
                 SESSION_TIMEOUT,
@@ -271,21 +302,26 @@ impl Adoption {
                 bytes: first.bytes,
                 hash: (!self.options.trust_copies).then_some(first.hash),
                 location: Location::Adopted(held),
+unproved: Default::default(),
             });
         }
         Ok(files)
     }
 }
 
-/// Says which workers are not up, of those that have ever joined or are expected. A drained one is
-/// retired.
-fn absent(cluster: &Cluster) -> Option<String> {
+fn is_up(cluster: &Cluster, worker: &str) -> bool {
+    cluster.workers().find(worker).is_some_and(|id| cluster.workers()[id].up)
+}
+
+/// Says which workers are not present, of those that have ever joined or are expected. One that is
+/// drained and down is retired.
+pub(super) fn absent(cluster: &Cluster, is_present: impl Fn(&Cluster, &str) -> bool) -> Option<String> {
     let (workers, meta, settings) = (cluster.workers(), cluster.meta(), cluster.settings());
     let mut names: BTreeSet<_> =
         meta.workers.iter().chain(workers.iter().map(|(_, it)| &it.name)).collect();
     let unseen = (settings.expect_workers as usize).saturating_sub(names.len());
     names.retain(|name| {
-        !meta.draining.contains(*name) && workers.find(name).is_none_or(|id| !workers[id].up)
+        !is_present(cluster, name) && (is_up(cluster, name) || !meta.draining.contains(*name))
     });
     let mut who = Vec::from_iter((!names.is_empty()).then(|| list(names.into_iter())));
     who.extend((unseen > 0).then(|| format!("{unseen} of --expect-workers that never joined")));
@@ -293,7 +329,7 @@ fn absent(cluster: &Cluster) -> Option<String> {
 }
 
 /// Lists some names, or the first of them if they are many.
-fn list<'a>(mut names: impl Iterator<Item = &'a String>) -> String {
+pub(super) fn list<'a>(mut names: impl Iterator<Item = &'a String>) -> String {
     let mut listed = Vec::from_iter(names.by_ref().take(MAX_NAMED).cloned());
     listed.extend(Some(names.count()).filter(|more| *more > 0).map(|more| format!("{more} more")));
     listed.join(", ")

@@ -3,6 +3,7 @@
 mod adoption;
 mod download;
 mod export;
+mod lazy_adoption;
 mod operation;
 mod render_ahead;
 mod upload;
@@ -10,6 +11,7 @@ mod upload;
 pub(crate) use adoption::Adoption;
 pub(crate) use download::Download;
 pub(crate) use export::RunningExport;
+pub(crate) use lazy_adoption::{LazyAdoptions, awaited, unfound_bytes};
 pub(crate) use operation::{Operation, OperationResult, Success, Target};
 pub(crate) use render_ahead::RenderAhead;
 pub(crate) use upload::Upload;

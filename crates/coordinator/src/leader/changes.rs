@@ -12,6 +12,7 @@ impl Leader {
             Change::Configure(Setting::Drain(..)) => self.jobs.reconsider(),
             Change::Add { dataset, .. } => self.end_uploads_of(dataset, &verdict),
             Change::Edit(edit) => self.end_uploads_of(&edit.added, &verdict),
+            Change::Adoption(step) => self.adoptions.applied(&mut self.cluster, step),
             // A job may have been allowed just before its input was unshared, and come after.
             Change::Unshare(_) | Change::Submit { .. } => self.must_review_rights = true,
             Change::Audit(_) => {

@@ -16,7 +16,7 @@ mod sessions;
 mod transfers;
 
 use crate::cluster::{Cluster, Command, Effort, LeaderInit, RequestId, SessionId};
-use crate::data::{Operation, RenderAhead};
+use crate::data::{LazyAdoptions, Operation, RenderAhead};
 use crate::job::Jobs;
 use crate::meta::Change;
 use crate::meta::backup::Backups;
@@ -56,6 +56,7 @@ pub struct Leader {
     cluster: Cluster,
     jobs: Jobs,
     attachments: Attachments,
+    adoptions: LazyAdoptions,
     operations: BTreeMap<RequestId, Operation>,
     /// Clients that wait for a job to end, and until when.
     watchers: Vec<(RequestId, JobId, Time)>,
@@ -76,6 +77,7 @@ impl Leader {
         let mut cluster = Cluster::new(init);
         Leader {
             attachments: Attachments::default(),
+            adoptions: LazyAdoptions::inherit(&cluster),
             jobs: Jobs::inherit(&mut cluster),
             next_housekeeping: cluster.now(),
             cluster,
@@ -136,6 +138,7 @@ impl Leader {
         self.jobs.tick(&mut self.cluster);
         self.deliver_attachments();
         self.advance_operations();
+        self.adoptions.advance(&mut self.cluster);
         self.render_ahead.advance(&mut self.cluster);
         self.wake_watchers();
         if self.cluster.is_settled() {

@@ -3,7 +3,7 @@
 use super::Leader;
 use crate::cluster::RequestId;
 use crate::cluster::quota::{cost_of_items, cost_of_request};
-use crate::data::{Adoption, Download, Operation, RunningExport, Target, Upload};
+use crate::data::{Adoption, Download, Operation, RunningExport, Target, Upload, awaited};
 use crate::job::forecast;
 use crate::meta::access::Caller;
 use crate::meta::attachments;
@@ -58,6 +58,8 @@ impl Leader {
         Ok(Some(match request {
             Request::Submit(spec) => return self.submit(request_id, spec),
             Request::Plan(spec) => {
+                meta.growing_input(&spec).map_or(Ok(()), Entry::check_whole)?;
+                meta.check_countable(None, &spec)?;
                 let plan_size = check_job(meta, &spec)?;
                 self.cluster.charge(request_id.0, cost_of_items(plan_size));
                 Reply::Forecast(forecast(&mut self.cluster, spec)?)
@@ -332,7 +334,15 @@ impl Leader {
             let name = workers.is_worker(node).then(|| &workers[node].name)?;
             Some(format!("a transfer is waiting for the disk of {name}"))
         };
-        let message = if state == JobState::Running { message.or_else(slow_disk) } else { message };
+        // While workers keep coming, the job has something to map and is not held up.
+        let unfound = || {
+            let growing = meta.growing_input(&record.spec).filter(|_| self.cluster.coming() == 0);
+            awaited(&self.cluster, growing?)
+        };
+        let message = match state {
+            JobState::Running => unfound().or(message).or_else(slow_disk),
+            _ => message,
+        };
         Ok(JobStatus {
             job,
             user: record.spec.user.clone(),
@@ -350,20 +360,21 @@ impl Leader {
         })
     }
 
-    fn summary(&self, Entry { dataset, owner, .. }: &Entry) -> DatasetSummary {
+    fn summary(&self, entry @ Entry { dataset, owner, .. }: &Entry) -> DatasetSummary {
         let (workers, replicas) = (self.cluster.workers(), self.cluster.replicas());
         let machines = |holders: &mut dyn Iterator<Item = _>| {
             workers.machines(holders.filter(|id| workers[*id].up))
         };
         let fewest = |file: &DataFile| match &file.location {
             Location::Shared(_) => None,
-            Location::Adopted(held) => {
-                Some(machines(&mut held.iter().filter_map(|(name, _)| workers.find(name))))
+            Location::Adopted(_) => {
+                Some(machines(&mut file.adopted_copies().filter_map(|(name, _)| workers.find(name))))
             }
             Location::Blocks(blocks) => {
                 blocks.iter().map(|b| machines(&mut replicas.holders(b.blob).iter().copied())).min()
             }
         };
+        let unproved = || dataset.files.iter().map(|file| &file.unproved);
         DatasetSummary {
             name: dataset.name.clone(),
             owner: owner.clone(),
@@ -371,6 +382,12 @@ impl Leader {
             bytes: dataset.files.iter().map(|file| file.bytes).sum(),
             copies: dataset.files.iter().filter_map(fewest).min().unwrap_or(0),
             wanted_copies: dataset.copies,
+            incomplete: match entry.failure() {
+                Some(reason) => Some(format!("not adopted: {reason}")),
+                None => entry.is_growing().then(|| awaited(&self.cluster, entry).unwrap_or_default()),
+            },
+            unproved_copies: unproved().map(|it| it.copies.len() as u64).sum(),
+            differing_files: unproved().filter(|it| !it.differing.is_empty()).count() as u64,
         }
     }
 
@@ -383,9 +400,8 @@ impl Leader {
             workers.find(name).is_some_and(|id| workers[id].up && !workers[id].draining)
         };
         let goes_with_it = |file: &DataFile| {
-            matches!(&file.location, Location::Adopted(held)
-                if held.iter().any(|(name, _)| *name == workers[worker].name)
-                    && !held.iter().any(|(name, _)| stays(name)))
+            file.adopted_copies().any(|(name, _)| *name == workers[worker].name)
+                && !file.adopted_copies().any(|(name, _)| stays(name))
         };
         !self.jobs.depend_on(worker)
             && replicas.held_by(worker).all(|(blob, _)| replicas.is_safe(blob, workers))

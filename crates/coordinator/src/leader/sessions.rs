@@ -21,6 +21,7 @@ impl Leader {
         }
         self.cluster.open_session(node, session, &hello, role);
         if let Some(inventory) = hello.worker {
+            self.adoptions.worker_joined(&mut self.cluster, node);
             self.jobs.worker_joined(&mut self.cluster, node, inventory.jobs);
         }
     }
@@ -100,7 +101,9 @@ impl Leader {
                         adoption.listed(cluster, node, number, &files);
                     }
                 }
+                self.adoptions.listed(cluster, node, number, files);
             }
+            ToLeader::HashedCopy(copy) if is_worker => self.adoptions.hashed(cluster, node, copy),
             ToLeader::Hashed(number, progress) if is_worker => {
                 for operation in self.operations.values_mut() {
                     if let Operation::Adoption(adoption) = operation {

@@ -13,7 +13,7 @@
 //! judge paths, but sends the user's [folders](Caller::folders) with each job and adoption, and the
 //! worker opens nothing outside them.
 
-use crate::meta::{Change, MetaState};
+use crate::meta::{AdoptionStep, Change, MetaState};
 use crate::meta::{dataset_names, output_name};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
@@ -429,6 +429,8 @@ fn check_settled(facts: &Facts, resource: &Resource, owners: &[&String]) -> Resu
         (Change::Add { dataset, owner, .. }, Resource::Dataset(name)) => {
             dataset.name == *name && !owners.contains(&owner)
         }
+        (Change::Adoption(step), Resource::Dataset(name)) => matches!(&**step,
+            AdoptionStep::Begin { name: new, owner, .. } if new == name && !owners.contains(&owner)),
         _ => false,
     };
     match facts.proposed.iter().copied().any(changes_hands) {

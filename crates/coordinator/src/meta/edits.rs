@@ -137,6 +137,7 @@ impl MetaState {
         if matches!(entry.origin, Origin::Job { .. }) || Attachment::is_dataset(name) {
             return Err(Refusal::invalid(format!("{name} belongs to a job, and cannot be edited")));
         }
+        entry.check_whole()?;
         Ok(entry)
     }
 
@@ -177,7 +178,8 @@ impl MetaState {
         let (removed, staying): (Vec<_>, Vec<_>) =
             files.drain(..).enumerate().partition(|(_, file)| displaced.contains(&file.name));
         files.extend(staying.into_iter().map(|(_, file)| file).chain(added.iter().cloned()));
-        entry.identity = dataset_identity(&entry.dataset);
+        // A worker that answered only now might have a file as it was before this edit.
+        (entry.identity, entry.adoption) = (dataset_identity(&entry.dataset), None);
 
         let History { made, undo } = &mut entry.history;
         undo.push_back(Undo { last_job: JobId(self.last_job), removed, added: added.len() });

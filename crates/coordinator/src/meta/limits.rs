@@ -26,13 +26,17 @@ const MAX_BLOCK_BYTES: u64 = 1 << 30;
 const MAX_NAMED_FILES_BYTES: u64 = 1 << 20;
 /// A repeat of an edit is recognized for as long as fewer than this many have followed it.
 pub(crate) const MAX_REMEMBERED_EDITS: usize = 1000;
+/// So many of the jobs that count a file before its copies are compared are told if those differ.
+pub(crate) const MAX_REMEMBERED_READERS: usize = 256;
+/// A job's report names at most so many files whose copies differ.
+pub(crate) const MAX_NOTED_DIFFERENCES: usize = 10;
 const MAX_ATTACHMENTS: usize = 8;
 const MAX_STAGES: u32 = 8;
 const MAX_WAVES: u32 = 64;
 const MAX_REDUCERS: u32 = 100_000;
 /// The leader keeps a record of each split.
 const MAX_SPLITS: u64 = 1 << 22;
-const MAX_FILES: usize = 500_000;
+pub(crate) const MAX_FILES: usize = 500_000;
 /// The planner's own splits are no larger than this.
 const PLANNED_SPLIT_BYTES: u64 = 256 << 20;
 const MAX_INPUT_BYTES: u64 = MAX_SPLITS * PLANNED_SPLIT_BYTES;
@@ -84,6 +88,11 @@ pub(crate) fn check_request(request: &Request) -> Result<(), Refusal> {
             Err(Refusal::too_large(format!(
                 "the names of the files may take {limit} at most; add them in parts"
             )))
+        }
+        Request::Adopt { options, edit, .. }
+            if options.is_lazy && (options.trust_copies || edit.is_some()) =>
+        {
+            Err(Refusal::invalid("a lazy adoption makes a new data set, and trusts no copies"))
         }
         Request::Adopt { folder, .. } => check_path(folder),
         Request::Share(sharing) | Request::Unshare(sharing) => check_sharing(sharing),

@@ -9,9 +9,12 @@ pub(crate) mod attachments;
 mod audit;
 pub(crate) mod backup;
 mod edits;
+mod lazy_adoption;
 pub(crate) mod limits;
 
 pub use edits::DatasetEdit;
+pub(crate) use lazy_adoption::AdoptionState;
+pub use lazy_adoption::{AdoptionStep, LazyAdoption};
 
 use crate::meta::access::{AccessLists, output_entry};
 use crate::meta::audit::AuditLog;
@@ -85,12 +88,14 @@ impl Fingerprint {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub dataset: Arc<Dataset>,
-    /// The [`identity`] of its files.
+    /// The [`identity`] of its files or, from a lazy adoption until the first edit, of that request.
     pub identity: ContentHash,
     pub owner: String,
     pub origin: Origin,
     #[serde(with = "since::Field::<4>")]
     history: edits::History,
+    #[serde(with = "since::Field::<4>")]
+    pub adoption: Option<LazyAdoption>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -162,6 +167,9 @@ pub enum Change {
     /// Edits a data set, unless the same request has done so.
     #[serde(with = "since::Variant::<4>")]
     Edit(Arc<DatasetEdit>),
+    /// Takes a step of a lazy adoption.
+    #[serde(with = "since::Variant::<4>")]
+    Adoption(Arc<AdoptionStep>),
 }
 
 /// How a job ends.
@@ -195,7 +203,7 @@ fn dataset_identity(dataset: &Dataset) -> ContentHash {
 impl Entry {
     fn new(dataset: Arc<Dataset>, owner: &str, origin: Origin) -> Entry {
         let (identity, history) = (dataset_identity(&dataset), Default::default());
-        Entry { identity, dataset, owner: owner.into(), origin, history }
+        Entry { identity, dataset, owner: owner.into(), origin, history, adoption: None }
     }
 
     /// Refuses a request that has the token of the one that added this data set, but other files.
@@ -283,10 +291,10 @@ impl MetaState {
             }
             Change::Add { dataset, owner, token } => {
                 let origin = Origin::Client { token: token.clone() };
-                let entry = Entry::new(dataset.clone(), owner, origin);
-                self.datasets.entry(dataset.name.clone()).or_insert(entry);
+                self.add(Entry::new(dataset.clone(), owner, origin));
             }
             Change::Edit(edit) => self.edit(edit),
+            Change::Adoption(step) => self.take_step(step),
             Change::Remove(name) => self.remove(name),
             Change::Revoke(all) => self.revoked.extend(all.iter().map(|it| (it.serial, it.role))),
             Change::Share(sharing) => self.access.share(sharing),
@@ -314,6 +322,7 @@ impl MetaState {
     pub(crate) fn check(&self, change: &Change) -> Result<(), Refusal> {
         match change {
             Change::Submit { spec, .. } if self.repeated_job(spec)?.is_none() => {
+                self.check_countable(None, spec)?;
                 self.files(spec)?;
                 let attachments = &spec.program.attachments;
                 attachments.iter().try_for_each(|it| self.attachment_block(it).map(drop))
@@ -336,6 +345,7 @@ impl MetaState {
                 Err(Refusal::conflict(format!("job {job} reads {name}; wait for it or cancel it")))
             }
             Change::Edit(edit) => self.check_edit(edit),
+            Change::Adoption(step) => self.check_step(step),
             Change::Share(sharing) => match &sharing.resource {
                 Resource::Dataset(name) if !self.datasets.contains_key(name) => {
                     Err(MetaState::no_dataset(name))
@@ -389,6 +399,7 @@ impl MetaState {
     pub(crate) fn added_by(&self, name: &str, token: &str) -> Result<Option<&Entry>, Refusal> {
         match self.datasets.get(name) {
             None => Ok(None),
+            Some(_) if self.is_vacant(name) => Ok(None),
             Some(entry @ Entry { origin: Origin::Client { token: earlier }, .. })
                 if earlier == token =>
             {
@@ -398,6 +409,20 @@ impl MetaState {
                 "a data set {name} exists; remove it or choose another name"
             ))),
         }
+    }
+
+    /// Whether a data set of this name is only what a failed adoption has left.
+    fn is_vacant(&self, name: &str) -> bool {
+        let has_failed = self.datasets.get(name).is_some_and(|entry| entry.failure().is_some());
+        has_failed && self.first_reader(name).is_none()
+    }
+
+    /// Adds a data set, unless its name is taken.
+    fn add(&mut self, entry: Entry) {
+        if self.is_vacant(&entry.dataset.name) {
+            self.remove(&entry.dataset.name);
+        }
+        self.datasets.entry(entry.dataset.name.clone()).or_insert(entry);
     }
 
     pub(crate) fn entry(&self, name: &str) -> Result<&Entry, Refusal> {
@@ -456,7 +481,11 @@ impl MetaState {
             }
             files.extend(more);
         }
-        if files.is_empty() { Err(Refusal::invalid("the job has no input")) } else { Ok(files) }
+        let is_adopting = |name| self.datasets.get(name).is_some_and(|it| it.adoption.is_some());
+        match files.is_empty() && !dataset_names(&spec.inputs).any(is_adopting) {
+            true => Err(Refusal::invalid("the job has no input")),
+            false => Ok(files),
+        }
     }
 
     fn unfinished(&mut self, job: JobId) -> Option<&mut JobRecord> {
@@ -469,6 +498,11 @@ impl MetaState {
         }
         self.last_job += 1;
         let mut accepted = spec.clone();
+        // Files that are found later must not change the numbers of the others.
+        if let Some(growing) = self.growing_input(spec) {
+            let growing = Input::Dataset(growing.dataset.name.clone());
+            Arc::make_mut(&mut accepted).inputs.sort_by_key(|input| *input == growing);
+        }
         if !spec.program.attachments.is_empty() {
             for attachment in &mut Arc::make_mut(&mut accepted).program.attachments {
                 attachment.block = self.attachment_block(attachment).ok().cloned();
@@ -521,7 +555,10 @@ impl MetaState {
             self.audit.append(output_entry(job, &entry.owner, Action::Write, committed_unix_ms));
             self.datasets.insert(output_name(job), entry);
         }
-        dataset_names(&inputs).for_each(|name| self.forget_old_versions(name));
+        for name in dataset_names(&inputs) {
+            self.review_readers(name);
+            self.forget_old_versions(name);
+        }
     }
 
     fn remove(&mut self, name: &str) {

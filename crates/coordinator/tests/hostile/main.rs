@@ -76,7 +76,7 @@ fn inventory(address: &str) -> Inventory {
 
 fn spec(bytes: u64) -> JobSpec {
     let location = Location::Shared(PlainFile { path: "/reads".into(), ..PlainFile::default() });
-    let file = DataFile { name: "reads".into(), bytes, hash: None, location };
+    let file = DataFile::new("reads".into(), bytes, None, location);
     JobSpec::new("once", Program::new("sort", ""), vec![Input::File(file)])
 }
 
@@ -185,7 +185,9 @@ fn a_namesake_on_the_same_machine_does_not_oust_a_worker() {
 fn a_map_output_that_claims_bytes_twice_is_not_taken() {
     let mut scenario = Scenario::new();
     scenario.refusal(Request::Submit(spec(100)));
+    let Input::File(file) = spec(100).inputs.remove(0) else { unreachable!() };
     let split = |attempt, range| FlushedSplit {
+        content: file.identity().id(),
         attempt: AttemptId(attempt),
         split: Split { file: 0, range },
         boundaries: RecordBoundaries::default(),

@@ -16,14 +16,14 @@ fn join(scenario: &mut Scenario, session: SessionId) {
 /// What a worker answers to an order, if it maps at once and cannot reach any other worker.
 fn answer(order: FromLeader, runs: &mut BTreeMap<AttemptId, FlushedSplit>) -> Option<ToLeader> {
     match order {
-        FromLeader::Map(job, MapTask { attempt, split, .. }) => {
+        FromLeader::Map(job, MapTask { attempt, split, content, .. }) => {
             let boundaries = RecordBoundaries { first: split.range.start, next: split.range.end };
             let watermark = None;
             runs.insert(
                 attempt,
-                FlushedSplit { attempt, split: split.clone(), boundaries, watermark },
+                FlushedSplit { attempt, split: split.clone(), content, boundaries, watermark },
             );
-            Some(ToLeader::Mapped(job, Mapped { attempt, split, boundaries, ..Mapped::default() }))
+            Some(ToLeader::Mapped(job, Mapped { attempt, split, content, boundaries, ..Mapped::default() }))
         }
         FromLeader::Flush(job, id, attempts) => {
             let splits = attempts.iter().map(|attempt| runs[attempt].clone()).collect();

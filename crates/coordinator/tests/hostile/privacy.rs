@@ -15,7 +15,7 @@ const ATTACHMENT: &str = ".attachment-of-ada";
 
 fn file(blob: BlobId) -> DataFile {
     let block = Block { blob, hash: ContentHash::default(), range: 0..9, holders: Vec::new() };
-    DataFile { name: "f".into(), bytes: 9, hash: None, location: Location::Blocks(vec![block]) }
+    DataFile::new("f".into(), 9, None, Location::Blocks(vec![block]))
 }
 
 fn add(name: &str, owner: &str, blob: BlobId) -> Change {

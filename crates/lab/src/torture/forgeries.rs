@@ -29,6 +29,7 @@ fn catalog(names: &[&str]) -> Answer {
         files: 1,
         bytes: 1,
         copies: 2,
+        ..DatasetSummary::default()
     };
     Answer::Catalog(names.iter().map(set).collect())
 }

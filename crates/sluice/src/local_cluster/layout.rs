@@ -67,6 +67,7 @@ pub fn write(dir: &Path, shape: &Shape) -> Result<Vec<String>> {
             listen = (listen.as_str())
             http = (address()?)
             slots = (shape.slots)
+            expect-workers = (shape.workers)
             port-rate = (format!("{}bit", shape.port_rate * 8))
             credential = (credential(Role::Scheduler, &name)?)
         };

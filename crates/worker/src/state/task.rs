@@ -115,8 +115,8 @@ impl<D: Disk> Flush<D> {
         let (mut splits, mut runs) = (Vec::new(), Vec::new());
         let mut all = Accumulators::default();
         for MappedRun { mapped, run, accumulators } in self.runs {
-            let Mapped { attempt, split, boundaries, watermark, .. } = mapped;
-            splits.push(FlushedSplit { attempt, split, boundaries, watermark });
+            let Mapped { attempt, split, content, boundaries, watermark, .. } = mapped;
+            splits.push(FlushedSplit { attempt, split, content, boundaries, watermark });
             runs.push(run);
             all.absorb(&accumulators);
         }

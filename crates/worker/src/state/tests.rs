@@ -77,6 +77,7 @@ impl Driver {
             name: String::new(),
             file_bytes: 100,
             source: Source::Blobs(Vec::new()),
+            content: ContentId(0),
             first: None,
             precedence: Precedence::NonPreemptible,
         };

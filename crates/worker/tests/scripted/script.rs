@@ -160,6 +160,7 @@ pub fn task_over(attempt: u64, path: &Path) -> MapTask {
             modified_ns,
             changed_ns: 0,
         }),
+        content: ContentId(0),
         first: None,
         precedence: Precedence::Preemptible,
     }

@@ -74,6 +74,7 @@ async fn a_mapper_reads_across_blobs_and_remote_ranges_and_asks_for_the_rest() {
         [Item::RemoteRange {
             job: JOB,
             file: 0,
+            content: whole.content,
             file_bytes: 12,
             source: whole.source.clone(),
             range,
@@ -86,6 +87,8 @@ async fn a_mapper_reads_across_blobs_and_remote_ranges_and_asks_for_the_rest() {
     flip_a_bit(&mapper.scratch_files("remote-range")[0]);
     assert_eq!(to.map(task(4)).await, Err(Failure::NotLocal(3)));
     from.transfer(&mut to, &[remote_range(3..6), remote_range(9..12)].concat()).await;
+    let of_another_copy = MapTask { content: ContentId(1), ..task(7) };
+    assert_eq!(to.map(of_another_copy).await, Err(Failure::NotLocal(3)));
     to.map(task(5)).await.unwrap();
     to.flush(11, &[5]).await.unwrap();
     to.reduce(21, 0, &[11]).await.unwrap();

@@ -1,0 +1,271 @@
+//! The leader's part in lazy adoptions, whose [state](crate::meta::AdoptionStep) is in the metadata.
+//!
+//! It asks each worker for its listing when it joins, commits the answers, and decides when no file
+//! can be missing: every file that the request names is found, or else every expected worker has
+//! answered. It also has the workers hash their unproved copies. A new leader just asks again.
+
+use super::adoption::{absent, list};
+use crate::cluster::Cluster;
+use crate::meta::access::Caller;
+use crate::meta::limits::shorten;
+use crate::meta::{AdoptionStep, Change, Entry, LazyAdoption};
+use crate::network::NodeId;
+use crate::tuning::*;
+use sluice_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub(crate) struct LazyAdoptions {
+    /// By the names of their data sets.
+    open: BTreeMap<String, Search>,
+    /// Hashes that wait to be proposed together, and when the last were.
+    hashed: Vec<(String, HashedCopy)>,
+    proposed_hashes: Time,
+}
+
+/// What this leader has done for one adoption.
+struct Search {
+    dataset: ContentHash,
+    /// The workers that have been asked in their present sessions: the number that each answer will
+    /// carry, and the folders that the worker was told it may look in.
+    asked: BTreeMap<NodeId, (u64, Option<Vec<String>>)>,
+    /// When it began, or last had an answer.
+    last_news: Time,
+    /// When to look again whether it can be sealed or closed.
+    judge_at: Time,
+}
+
+impl LazyAdoptions {
+    pub fn inherit(cluster: &Cluster) -> LazyAdoptions {
+        let mut adoptions = LazyAdoptions::default();
+        cluster.meta().datasets.keys().for_each(|name| adoptions.follow(cluster, name));
+        adoptions
+    }
+
+    fn follow(&mut self, cluster: &Cluster, name: &str) {
+        let Some((entry, _)) = open_adoption(cluster, name) else { return };
+        if self.open.get(name).is_none_or(|search| search.dataset != entry.identity) {
+            let (dataset, asked, now) = (entry.identity, BTreeMap::new(), cluster.now());
+            self.open.insert(name.into(), Search { dataset, asked, last_news: now, judge_at: now });
+        }
+    }
+
+    pub fn worker_joined(&mut self, cluster: &mut Cluster, worker: NodeId) {
+        self.open.values_mut().for_each(|search| _ = search.asked.remove(&worker));
+        self.ask(cluster, [worker]);
+        order_hashing(cluster, worker);
+    }
+
+    /// Asks those of these workers that have yet to answer for their listings.
+    fn ask(&mut self, cluster: &mut Cluster, workers: impl IntoIterator<Item = NodeId> + Clone) {
+        for (name, search) in &mut self.open {
+            for id in workers.clone() {
+                let Some((entry, adoption)) = open_adoption(cluster, name) else { break };
+                let worker = &cluster.workers()[id];
+                if !worker.up || search.asked.contains_key(&id) || adoption.answered.contains(&worker.name) {
+                    continue;
+                }
+                let folders = owner(entry, adoption).folders(cluster.meta());
+                let (folder, options) = (adoption.folder.clone(), adoption.options.clone());
+                let number = cluster.fresh_id();
+                search.asked.insert(id, (number, folders.clone()));
+                cluster.send(id, FromLeader::List(number, folder, options, folders));
+            }
+        }
+    }
+
+    pub fn listed(
+        &mut self,
+        cluster: &mut Cluster,
+        id: NodeId,
+        number: u64,
+        listing: Result<Vec<FoundFile>, String>,
+    ) {
+        let is_asked = |it: &Search| it.asked.get(&id).is_some_and(|(asked, _)| *asked == number);
+        let Some((name, search)) = self.open.iter_mut().find(|it| is_asked(it.1)) else { return };
+        let Some((entry, adoption)) = open_adoption(cluster, name) else { return };
+        let (caller, folder) = (owner(entry, adoption), adoption.folder.clone());
+        if search.asked[&id].1 != caller.folders(cluster.meta()) {
+            search.asked.remove(&id);
+            return self.ask(cluster, [id]);
+        }
+        let (dataset, worker) = (search.dataset, cluster.workers()[id].name.clone());
+        let (step, audit) = match listing {
+            Err(error) if entry.is_growing() => {
+                (failure(dataset, format!("{worker}: {error}")), Some(false))
+            }
+            listing => {
+                let unlisted = |error| tracing::warn!(worker, error, "copies are left unused");
+                let files = listing.map_err(unlisted).unwrap_or_default();
+                let audit = (entry.dataset.files.is_empty() && !files.is_empty()).then_some(true);
+                (AdoptionStep::Listed { dataset, worker, files }, audit)
+            }
+        };
+        audit.into_iter().for_each(|allowed| cluster.audit_listing(&caller, &folder, allowed));
+        cluster.propose(Change::Adoption(step.into()), None);
+    }
+
+    pub fn hashed(&mut self, cluster: &Cluster, worker: NodeId, copy: HashedCopy) {
+        self.hashed.push((cluster.workers()[worker].name.clone(), copy));
+    }
+
+    pub fn applied(&mut self, cluster: &mut Cluster, step: &AdoptionStep) {
+        match step {
+            AdoptionStep::Begin { name, .. } => {
+                self.follow(cluster, name);
+                self.ask(cluster, Vec::from_iter(cluster.workers().ids()));
+            }
+            AdoptionStep::Listed { dataset, worker, files } => {
+                for search in self.open.values_mut().filter(|it| it.dataset == *dataset) {
+                    (search.last_news, search.judge_at) = (cluster.now(), cluster.now());
+                }
+                cluster.workers().find(worker).into_iter().for_each(|id| order_hashing(cluster, id));
+                log_differences(cluster, |file, on| {
+                    on == worker && files.iter().any(|it| it.name == file.name)
+                });
+            }
+            AdoptionStep::Hashed(copies) => log_differences(cluster, |file, on| {
+                copies.iter().any(|(worker, it)| worker == on && it.listed.path.ends_with(&file.name))
+            }),
+            _ => {}
+        }
+        self.advance(cluster);
+    }
+
+    pub fn advance(&mut self, cluster: &mut Cluster) {
+        let now = cluster.now();
+        self.open.retain(|name, search| {
+            let Some((entry, adoption)) = open_adoption(cluster, name) else { return false };
+            // A listing that is on its way into the log may be the one that was missing.
+            if now >= search.judge_at && !is_proposing(cluster) {
+                search.judge_at = now + JUDGE_ADOPTION_EVERY;
+                let is_overdue = now - search.last_news > cluster.settings().input_timeout;
+                let step = next_step(cluster, entry, adoption, is_overdue);
+                step.into_iter().for_each(|it| cluster.propose(Change::Adoption(it.into()), None));
+            }
+            true
+        });
+        if !self.hashed.is_empty() && now - self.proposed_hashes >= PROPOSE_HASHES_EVERY {
+            self.proposed_hashes = now;
+            let step = AdoptionStep::Hashed(std::mem::take(&mut self.hashed));
+            cluster.propose(Change::Adoption(step.into()), None);
+        }
+    }
+}
+
+fn open_adoption<'a>(cluster: &'a Cluster, name: &str) -> Option<(&'a Entry, &'a LazyAdoption)> {
+    let entry = cluster.meta().datasets.get(name).filter(|entry| entry.failure().is_none())?;
+    Some((entry, entry.adoption.as_ref()?))
+}
+
+/// On whose rights the workers list the folder.
+fn owner(entry: &Entry, adoption: &LazyAdoption) -> Caller {
+    Caller { user: entry.owner.clone(), is_operator: adoption.by_operator }
+}
+
+fn is_proposing(cluster: &Cluster) -> bool {
+    let is_hashes = |step: &AdoptionStep| matches!(step, AdoptionStep::Hashed(_));
+    cluster.proposed().any(|change| matches!(change, Change::Adoption(step) if !is_hashes(step)))
+}
+
+fn failure(dataset: ContentHash, mut reason: String) -> AdoptionStep {
+    shorten(&mut reason);
+    AdoptionStep::Fail(dataset, reason)
+}
+
+/// Seals, fails or closes an adoption, if it is time to.
+fn next_step(
+    cluster: &Cluster,
+    entry: &Entry,
+    adoption: &LazyAdoption,
+    is_overdue: bool,
+) -> Option<AdoptionStep> {
+    let (dataset, LazyAdoption { folder, options, .. }) = (entry.identity, adoption);
+    let all_have_answered = silent_workers(cluster, adoption).is_none();
+    if !entry.is_growing() {
+        return (all_have_answered || is_overdue).then_some(AdoptionStep::Close(dataset));
+    }
+    Some(match missing_files(entry, adoption) {
+        None if !options.only.is_empty() => AdoptionStep::Seal(dataset),
+        Some(missing) if all_have_answered => {
+            failure(dataset, format!("no worker has {missing} in {folder}"))
+        }
+        None if all_have_answered && entry.dataset.files.is_empty() => {
+            failure(dataset, format!("no worker has any files in {folder}"))
+        }
+        None if all_have_answered => AdoptionStep::Seal(dataset),
+        _ if is_overdue => {
+            let (timeout, waiting) = (cluster.settings().input_timeout, awaited(cluster, entry)?);
+            failure(dataset, format!("gave up after {timeout:?} of {waiting}"))
+        }
+        _ => return None,
+    })
+}
+
+/// Says which workers may have files that are not yet listed, if any may.
+fn silent_workers(cluster: &Cluster, adoption: &LazyAdoption) -> Option<String> {
+    let LazyAdoption { options, answered, .. } = adoption;
+    if options.allow_absent && cluster.is_settled() && cluster.coming() == 0 {
+        let up = cluster.workers().iter().filter(|(_, it)| it.up).map(|(_, it)| &it.name);
+        return Some(list(up.filter(|name| !answered.contains(*name)))).filter(|it| !it.is_empty());
+    }
+    let is_open_ended = cluster.settings().expect_workers == 0;
+    absent(cluster, |_, worker| answered.contains(worker))
+        .or_else(|| is_open_ended.then(|| "any further workers".into()))
+}
+
+/// Says which of the files that an adoption names are not yet found, if any are not.
+fn missing_files(entry: &Entry, adoption: &LazyAdoption) -> Option<String> {
+    let found = BTreeSet::from_iter(entry.dataset.files.iter().map(|file| &file.name));
+    let missing = adoption.options.only.iter().filter(|name| !found.contains(name));
+    Some(list(missing)).filter(|it| !it.is_empty())
+}
+
+/// What a data set that is still growing waits for.
+pub(crate) fn awaited(cluster: &Cluster, entry: &Entry) -> Option<String> {
+    let adoption = entry.adoption.as_ref().filter(|_| entry.is_growing())?;
+    let (folder, workers) = (&adoption.folder, silent_workers(cluster, adoption)?);
+    Some(match missing_files(entry, adoption) {
+        Some(missing) => format!("waiting for {missing}, which may be in {folder} on {workers}"),
+        None => format!("waiting to hear what is in {folder} on {workers}"),
+    })
+}
+
+/// A guess at the size of the files that a growing data set has yet to gain.
+pub(crate) fn unfound_bytes(cluster: &Cluster, entry: &Entry) -> u64 {
+    let (Some(adoption), files) = (&entry.adoption, &entry.dataset.files) else { return 0 };
+    let found_part = match adoption.options.only.len() {
+        // A file is taken to have its copies on any of the workers, with equal chances.
+        0 => {
+            let workers = cluster.meta().workers.len().max(cluster.settings().expect_workers as _);
+            let silent = 1.0 - adoption.answered.len() as f64 / workers.max(1) as f64;
+            1.0 - silent.max(0.0).powi(DEFAULT_COPIES.into())
+        }
+        named => files.len() as f64 / named as f64,
+    };
+    let found_bytes: f64 = files.iter().map(|file| file.bytes as f64).sum();
+    (found_bytes / found_part - found_bytes) as u64
+}
+
+/// Has a worker hash all of its unproved copies, in its own time.
+fn order_hashing(cluster: &mut Cluster, id: NodeId) {
+    let (worker, entries) = (&cluster.workers()[id].name, cluster.meta().datasets.values());
+    let files = entries.filter(|entry| entry.failure().is_none()).flat_map(Entry::kept_files);
+    let copies = files.flat_map(|file| &file.unproved.copies).filter(|(on, _)| on == worker);
+    let copies = Vec::from_iter(copies.map(|(_, file)| file.clone()));
+    for some in copies.chunks(COPIES_PER_HASH_ORDER) {
+        cluster.send(id, FromLeader::Hash(some.to_vec()));
+    }
+}
+
+/// Logs the files of which a worker's copy has just turned out to differ.
+fn log_differences(cluster: &Cluster, is_new: impl Fn(&DataFile, &String) -> bool) {
+    for (dataset, entry) in &cluster.meta().datasets {
+        for file in entry.kept_files() {
+            if file.unproved.differing.iter().any(|worker| is_new(file, worker)) {
+                let (difference, read_by) = (file.difference(), &file.unproved.readers);
+                tracing::error!(dataset, difference, ?read_by, "the copies of a file differ");
+            }
+        }
+    }
+}

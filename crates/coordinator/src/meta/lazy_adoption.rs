@@ -1,0 +1,275 @@
+//! Data sets that are adopted lazily: they gain their files as the workers list them, and their
+//! hashes later still.
+//!
+//! ```text
+//! Begin ─► Listed, for each worker ─► Seal ─► Listed, with further copies only ─► Close
+//!                                 └─► Fail
+//! ```
+//!
+//! Files are only appended, so every leader numbers them alike. A job can start on such a data set,
+//! but cannot commit before the seal says that no file is missing. Each copy is
+//! [unproved](Unproved) until it has been hashed.
+
+use super::limits::{MAX_FILES, MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
+use super::{Entry, MetaState, Origin, dataset_names, hash_of};
+use serde::{Deserialize, Serialize};
+use sluice_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// A lazy adoption that may still hear from workers, or that has failed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LazyAdoption {
+    pub(crate) folder: String,
+    pub(crate) options: AdoptOptions,
+    /// Whether the data set's owner asked as an operator, who may read all of the workers' roots.
+    pub(crate) by_operator: bool,
+    /// The workers whose listings are in the data set.
+    pub(crate) answered: BTreeSet<String>,
+    pub(crate) state: AdoptionState,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum AdoptionState {
+    Growing,
+    Sealed,
+    /// The data set is kept only to give this reason, and another may take its name.
+    Failed(String),
+}
+
+/// One step of a lazy adoption. Those that follow `Begin` name the data set by its identity, so that
+/// none can reach a later data set of the same name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum AdoptionStep {
+    /// Adds a data set without files, unless its name is taken.
+    Begin { name: String, owner: String, token: String, adoption: LazyAdoption },
+    /// Takes in a worker's listing.
+    Listed { dataset: ContentHash, worker: String, files: Vec<FoundFile> },
+    /// The data set has all of its files.
+    Seal(ContentHash),
+    /// It never will, for this reason.
+    Fail(ContentHash, String),
+    /// No more workers are asked.
+    Close(ContentHash),
+    /// These workers have hashed these copies, of whichever data sets.
+    Hashed(Vec<(String, HashedCopy)>),
+    /// A job is about to commit. It has read these of its files, by their numbers, from these workers.
+    Read(JobId, Vec<(u32, String)>),
+}
+
+impl Entry {
+    /// Whether it may yet gain files.
+    pub fn is_growing(&self) -> bool {
+        self.adoption.as_ref().is_some_and(|it| it.state == AdoptionState::Growing)
+    }
+
+    /// Why its adoption has failed, if it has.
+    pub fn failure(&self) -> Option<&String> {
+        match &self.adoption.as_ref()?.state {
+            AdoptionState::Failed(reason) => Some(reason),
+            _ => None,
+        }
+    }
+
+    /// Whether copies of its files may yet be found to differ.
+    pub fn is_in_doubt(&self) -> bool {
+        self.adoption.is_some() || self.kept_files().any(|it| !it.unproved.copies.is_empty())
+    }
+
+    /// Refuses what needs all of its files.
+    pub fn check_whole(&self) -> Result<(), Refusal> {
+        let name = &self.dataset.name;
+        match self.failure() {
+            Some(reason) => Err(Refusal::failed(format!("{name} was not adopted: {reason}"))),
+            None if self.is_growing() => Err(Refusal::unavailable(
+                format!("{name} is still being adopted; `sluice data ls` says what it waits for"),
+                SESSION_TIMEOUT,
+            )),
+            None => Ok(()),
+        }
+    }
+
+    fn take_listing(&mut self, worker: &str, listing: &[FoundFile]) {
+        let is_growing = self.is_growing();
+        let Some(adoption) = self.adoption.as_mut() else { return };
+        if !adoption.answered.insert(worker.into()) {
+            return;
+        }
+        let files = &mut Arc::make_mut(&mut self.dataset).files;
+        let mut new = BTreeMap::from_iter(listing.iter().map(|found| (&found.name, found)));
+        let copy = |found: &FoundFile| (worker.to_owned(), found.file.clone());
+        for file in files.iter_mut() {
+            match new.remove(&file.name) {
+                Some(found) if found.bytes == file.bytes => file.unproved.copies.push(copy(found)),
+                Some(_) => file.unproved.differing.push(worker.into()),
+                None => {}
+            }
+        }
+        files.extend(new.into_values().filter(|_| is_growing).map(|found| DataFile {
+            unproved: Unproved { copies: vec![copy(found)], ..Unproved::default() },
+            ..DataFile::new(found.name.clone(), found.bytes, None, Location::Adopted(Vec::new()))
+        }));
+        if files.len() > MAX_FILES {
+            let reason = format!("it has over {MAX_FILES} files; adopt it in parts");
+            self.fail(&reason);
+        }
+    }
+
+    fn fail(&mut self, reason: &str) {
+        if let Some(adoption) = &mut self.adoption {
+            adoption.state = AdoptionState::Failed(reason.into());
+        }
+    }
+}
+
+/// Compares a copy with the others, now that it is hashed.
+fn prove(file: &mut DataFile, worker: String, HashedCopy { listed, found, hash }: &HashedCopy) {
+    // What a copy held before it was written is lost. That matters unless nothing rests on it.
+    let is_written = found.modified_ns != listed.modified_ns;
+    let was_read = file.unproved.readers.iter().any(|(_, read)| *read == worker);
+    let is_equal = match file.hash {
+        Some(known) => known == *hash && !(is_written && was_read),
+        None => !is_written,
+    };
+    match &mut file.location {
+        Location::Adopted(proved) if is_equal => {
+            proved.push((worker, PlainFile { path: listed.path.clone(), ..*found }));
+            file.hash = Some(*hash);
+        }
+        _ => file.unproved.differing.push(worker),
+    }
+}
+
+impl MetaState {
+    pub(super) fn check_step(&self, step: &AdoptionStep) -> Result<(), Refusal> {
+        let AdoptionStep::Begin { name, token, adoption, .. } = step else { return Ok(()) };
+        let Some(entry) = self.added_by(name, token)? else { return Ok(()) };
+        let is_same =
+            |it: &LazyAdoption| (&it.folder, &it.options) == (&adoption.folder, &adoption.options);
+        entry.adoption.as_ref().is_none_or(is_same).then_some(()).ok_or(entry.token_conflict())
+    }
+
+    pub(super) fn take_step(&mut self, step: &AdoptionStep) {
+        match step {
+            AdoptionStep::Begin { name, owner, token, adoption } => {
+                let dataset = Dataset { name: name.clone(), files: vec![], copies: DEFAULT_COPIES };
+                let entry = Entry::new(dataset.into(), owner, Origin::Client { token: token.clone() });
+                // Its content is not known, so no job of an earlier data set may pass for one of its.
+                let LazyAdoption { folder, options, .. } = adoption;
+                let identity = hash_of(&(name, owner, token, folder, options, self.last_job));
+                self.add(Entry { identity, adoption: Some(adoption.clone()), ..entry });
+            }
+            AdoptionStep::Listed { dataset, worker, files } => {
+                self.with_adoption(dataset, |entry| entry.take_listing(worker, files))
+            }
+            AdoptionStep::Seal(dataset) => self.with_adoption(dataset, |entry| {
+                entry.adoption.iter_mut().for_each(|it| it.state = AdoptionState::Sealed)
+            }),
+            AdoptionStep::Fail(dataset, reason) => self.with_adoption(dataset, |it| it.fail(reason)),
+            AdoptionStep::Close(dataset) => self.with_adoption(dataset, |entry| {
+                entry.adoption.take_if(|it| it.state == AdoptionState::Sealed);
+            }),
+            AdoptionStep::Hashed(copies) => self.take_hashes(copies),
+            AdoptionStep::Read(job, copies) => self.note_reads(*job, copies),
+        }
+    }
+
+    fn with_adoption(&mut self, dataset: &ContentHash, change: impl FnOnce(&mut Entry)) {
+        let is_open = |it: &&mut Entry| it.adoption.is_some() && it.failure().is_none();
+        let mut open = self.datasets.values_mut().filter(is_open);
+        if let Some(entry) = open.find(|entry| entry.identity == *dataset) {
+            change(entry);
+            let name = entry.dataset.name.clone();
+            self.review_readers(&name);
+        }
+    }
+
+    fn take_hashes(&mut self, copies: &[(String, HashedCopy)]) {
+        let hashed = BTreeMap::from_iter(copies.iter().map(|(on, it)| ((on, &it.listed), it)));
+        let find = |(worker, listed): &(String, PlainFile)| hashed.get(&(worker, listed)).copied();
+        let has_any = |file: &DataFile| file.unproved.copies.iter().any(|it| find(it).is_some());
+        let mut changed = Vec::new();
+        for (name, entry) in self.datasets.iter_mut().filter(|it| it.1.kept_files().any(has_any)) {
+            for file in entry.kept_files_mut() {
+                for copy in std::mem::take(&mut file.unproved.copies) {
+                    match find(&copy) {
+                        Some(hashed) => prove(file, copy.0, hashed),
+                        None => file.unproved.copies.push(copy),
+                    }
+                }
+            }
+            changed.push(name.clone());
+        }
+        changed.iter().for_each(|name| self.review_readers(name));
+    }
+
+    fn note_reads(&mut self, job: JobId, copies: &[(u32, String)]) {
+        let Some(spec) = self.jobs.get(&job).map(|record| record.spec.clone()) else { return };
+        let Ok(files) = self.input_of(job, &spec) else { return };
+        // A name is not enough, since an edit may have given it to another file.
+        let key = |file: &DataFile| (file.name.clone(), file.identity());
+        let read = copies.iter().filter_map(|(at, on)| Some((key(files.get(*at as usize)?), on)));
+        let read = BTreeMap::from_iter(read);
+        for name in dataset_names(&spec.inputs) {
+            for file in self.datasets.get_mut(name).into_iter().flat_map(Entry::kept_files_mut) {
+                let Some(worker) = read.get(&key(file)) else { continue };
+                let readers = &mut file.unproved.readers;
+                readers.retain(|(other, _)| *other != job);
+                readers.push((job, worker.to_string()));
+                readers.drain(..readers.len().saturating_sub(MAX_REMEMBERED_READERS));
+            }
+        }
+    }
+
+    /// Tells the committed readers of a data set which of their files have copies that differ, and
+    /// forgets the readers of files that can no longer turn out to have any.
+    pub(super) fn review_readers(&mut self, name: &str) {
+        let Some(entry) = self.datasets.get_mut(name) else { return };
+        if entry.kept_files().all(|file| file.unproved.readers.is_empty()) {
+            return;
+        }
+        let may_gain_copies = entry.adoption.is_some();
+        for file in entry.kept_files_mut() {
+            let Some(difference) = file.difference() else {
+                if file.unproved.copies.is_empty() && !may_gain_copies {
+                    file.unproved.readers = Vec::new();
+                }
+                continue;
+            };
+            for (job, worker) in &file.unproved.readers {
+                if let Some((JobState::Committed, _, report)) =
+                    self.jobs.get_mut(job).and_then(|record| record.end.as_mut())
+                    && report.differing_files.len() < MAX_NOTED_DIFFERENCES
+                {
+                    let what = format!("{difference}, and this job read the copy on {worker}");
+                    report.differing_files.insert(file.name.clone(), what);
+                }
+            }
+        }
+    }
+
+    /// The data set among these inputs that may yet gain files. A job has one at most.
+    pub(crate) fn growing_input(&self, spec: &JobSpec) -> Option<&Entry> {
+        let mut entries = dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name));
+        entries.find(|entry| entry.is_growing())
+    }
+
+    /// Refuses input that a job could only count by guessing, or by leaving some of it out.
+    pub(crate) fn check_countable(&self, job: Option<JobId>, spec: &JobSpec) -> Result<(), Refusal> {
+        let growing = self.growing_input(spec).map(|entry| &entry.dataset.name);
+        for name in dataset_names(&spec.inputs) {
+            let entry = self.entry(name)?;
+            if Some(name) != growing {
+                entry.check_whole()?;
+            }
+            if let Some(difference) = entry.files_for(job).iter().find_map(|it| it.difference()) {
+                return Err(Refusal::conflict(format!(
+                    "{difference}; mend or delete the wrong copy, and then adopt the file again \
+                     with `sluice data add {name} --replace --adopt FOLDER FILE`"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
