@@ -131,21 +131,29 @@ pub enum Input {
     Dataset(String),
 }
 
-/// How the input is shared out.
+/// How a job of version 3 asked for its input to be shared out. Nothing acts on it any more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum Strategy {
-    /// Shares follow measured speeds to the end, and map output is flushed whenever a slot would
-    /// idle.
+#[allow(missing_docs, reason = "only their order matters")]
+pub enum RetiredStrategy {
     #[default]
     Installments,
-    /// The classic divisible-load split: each mapper sends once, when its share is done.
     OneInstallment,
-    /// Equal shares whatever the speeds, each sent once. For comparison.
     Equal,
-    /// As in Hadoop and Spark: an idle thread takes a block of a fixed size that its worker holds,
-    /// and each task's output is sent when the task ends. For comparison.
     Dynamic,
+}
+
+/// What a job may take from earlier jobs. Its output is the same in every case.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reuse {
+    /// Whatever saves work.
+    #[default]
+    All,
+    /// Only the runs that workers have kept of its files.
+    Pileups,
+    /// Nothing. All input is mapped again, and replaces what was kept of it.
+    None,
 }
 
 /// The bytes that a job makes for each byte of input.
@@ -211,8 +219,9 @@ pub struct JobSpec {
     pub bound_hints: Vec<Vec<u8>>,
     /// What the job expects to make of its input, until one of its kind has been measured.
     pub selectivity: Selectivity,
-    /// How to share the input out.
-    pub strategy: Strategy,
+    /// Read from old disks, and never sent.
+    #[serde(with = "since::Removed::<4>")]
+    pub strategy: RetiredStrategy,
     /// The largest split, if not the planner's choice.
     pub split_bytes: Option<u64>,
     /// The number of reducers of each wave, if not the planner's choice.
@@ -228,6 +237,9 @@ pub struct JobSpec {
     /// How to speak of its progress.
     #[serde(default, with = "since::OptionalField::<4>")]
     pub legend: Box<crate::Legend>,
+    /// What it may take from earlier jobs.
+    #[serde(default, with = "since::Field::<4>")]
+    pub reuse: Reuse,
 }
 
 impl JobSpec {
@@ -241,7 +253,7 @@ impl JobSpec {
             inputs,
             bound_hints: Vec::new(),
             selectivity: Selectivity::default(),
-            strategy: Strategy::default(),
+            strategy: RetiredStrategy::default(),
             split_bytes: None,
             reducers: None,
             staged: None,
@@ -249,6 +261,7 @@ impl JobSpec {
             waves: None,
             copies: crate::DEFAULT_COPIES,
             legend: Box::default(),
+            reuse: Reuse::default(),
         }
     }
 }
@@ -357,6 +370,12 @@ pub struct JobReport {
     pub map_outputs: u64,
     /// Input that had to be mapped again.
     pub remapped_bytes: u64,
+    /// The part of `mapped_bytes` that was not read, because a worker had kept its runs.
+    #[serde(default, with = "since::OptionalField::<4>")]
+    pub reused_bytes: u64,
+    /// The files of which no byte had to be mapped.
+    #[serde(default, with = "since::OptionalField::<4>")]
+    pub reused_files: u32,
     /// The first few of its workers that are sick, or were at its end.
     #[serde(default)]
     pub sick_workers: Vec<SickWorker>,
