@@ -1,7 +1,7 @@
 //! The generators repeat themselves, samtools accepts their files, and each checker can fail.
 
 use flate2::{Compression, write::GzEncoder};
-use sluice_cohort::{Cohort, Population, Records, Shape, Text};
+use sluice_cohort::{Cohort, NextNight, Population, Records, Shape, Text};
 use std::collections::BTreeMap;
 use std::{fs, io::Write, path::PathBuf, process::Command, slice::from_ref};
 use tempfile::tempdir;
@@ -30,6 +30,21 @@ fn a_sample_made_alone_has_the_same_files_as_in_the_whole_cohort() {
     let made = Cohort::generate_some(some.path(), shape, |number| number == 2).unwrap().files;
     let contents = |files: &[PathBuf]| Vec::from_iter(files.iter().map(|it| fs::read(it).unwrap()));
     assert!(!made.is_empty() && contents(&made) == contents(&expected));
+}
+
+#[test]
+fn a_next_night_replaces_samples_and_leaves_the_first_as_it_was() {
+    let (changing, steady) = (tempdir().unwrap(), tempdir().unwrap());
+    let shape = Shape { file_bytes: None, ..SHAPE };
+    let cohort = Cohort::generate(changing.path(), Shape { replaced: 1, ..shape }).unwrap();
+    assert!(vcf_of(&cohort) == vcf_of(&Cohort::generate(steady.path(), shape).unwrap()));
+
+    let NextNight { dropped, added, truth } = cohort.next_night().unwrap();
+    assert_eq!((dropped.len(), added.len()), (1, 1));
+    let files = cohort.files.iter().filter(|file| **file != dropped[0]).chain(&added);
+    let samples = Vec::from_iter(files.map(|file| file.file_prefix().unwrap().to_str().unwrap()));
+    let heading = format!("FORMAT\t{}\n", samples.join("\t"));
+    assert!(vcf_of(&Cohort { truth, ..cohort }).contains(&heading), "{heading}");
 }
 
 fn samtools(arguments: &[&str], files: &[PathBuf]) -> String {

@@ -14,6 +14,7 @@ mod sample;
 mod stages;
 mod tiling;
 mod whole_files;
+mod trials;
 
 pub use balance::{Pool, balance};
 pub use bound::{lower_bound, map_time};
@@ -25,6 +26,7 @@ pub use sample::Sample;
 pub use stages::{StagedLayout, StagedLoad, choose_staged_layout};
 pub use tiling::Tiling;
 pub use whole_files::{WholeFile, assign_whole_files};
+pub use trials::Trials;
 
 /// A worker, as the theory sees it.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -21,6 +21,7 @@ mod export;
 #[cfg(test)]
 mod fair_share;
 mod faults;
+mod first_night;
 pub mod fleet;
 mod named;
 mod nightly;

@@ -3,7 +3,7 @@
 use crate::bound::{self, HeldFile};
 use crate::client::{Client, spec};
 use crate::consensus::LeaderWork;
-use crate::fleet;
+use crate::{first_night, fleet};
 use crate::sickness::Sickness;
 use crate::stages::StagedWork;
 use crate::transfers::Overheads;
@@ -45,6 +45,8 @@ pub struct NightlyJob {
     pub laned_share: f64,
     /// Files are adopted whole, but a larger one lies in blocks of this size.
     pub block_bytes: u64,
+    /// Whether the files have never been seen, and are adopted lazily when the job is submitted.
+    pub is_first_night: bool,
     /// How many workers hold each file or block.
     pub copies: usize,
     /// Each file is sorted, and so many of them make up one sample's genome. With 0, the input is
@@ -68,7 +70,7 @@ pub struct NightlyJob {
     pub unsorted_every: u32,
     /// How many times as long as a sorted file such a file takes a core.
     pub unsorted_slowdown: f64,
-    /// The job tells the planner that a cell costs this many times the bytes that it does.
+    /// Its trials tell the planner that a cell costs this many times the bytes that it does.
     pub overstated: f64,
     /// The stages and the waves, where they are not left to the planner.
     pub forced_plan: (Option<u32>, Option<u32>),
@@ -131,6 +133,7 @@ impl NightlyJob {
             overhead_bytes: 15e3,
             hot_share: self.hot_share,
             staged: self.staged,
+            overstated: Some(self.overstated),
             unsorted_every: self.unsorted_every,
             unsorted_slowdown: self.unsorted_slowdown,
             lying_file: None,
@@ -149,19 +152,14 @@ impl NightlyJob {
         let bound_hints = (0..4096).map(|step| key(f64::from(step) / 4096.0)).collect();
         let spec = JobSpec {
             bound_hints,
-            staged: self.staged.map(|work| {
-                let samples = load.input_bytes
-                    / self.file_bytes as f64
-                    / f64::from(self.files_per_sample.max(1));
-                let cells = work.rows * samples / self.overstated;
-                work.cost(load.shuffle_bytes / cells, load.output_bytes / cells)
-            }),
+            staged: self.staged.map(|work| work.staging()),
             stages: self.forced_plan.0,
             waves: self.forced_plan.1,
             ..spec(format!("{}:nightly", self.strategy), vec![Input::Dataset("input".into())])
         };
         let script = [Request::Submit(spec.clone()), Request::Trace(JobId(1)), Request::Plan(spec)];
-        let mut analyst = Client::new(script);
+        let adoption = self.is_first_night.then(|| first_night::adopt("input", Default::default()));
+        let mut analyst = Client::new(adoption.into_iter().chain(script));
         (analyst.fetches, analyst.delivery.uses_workers, analyst.delivery.renders) =
             (true, true, true);
         let client = world.add(Node::client("analyst", "client", analyst));
@@ -261,7 +259,10 @@ impl NightlyJob {
                     holders.iter().map(|it| world.worker(*it).slowdown(&workload, file));
                 let work = (range.end - range.start) as f64 * slowdowns.fold(f64::MAX, f64::min);
                 let names = holders.iter().map(|holder| format!("w{holder}"));
-                if bytes <= self.block_bytes {
+                if self.is_first_night {
+                    let (folders, name) = (&mut world.checker.folders, format!("f{file}"));
+                    holders.iter().for_each(|holder| folders.lay("input", &name, *holder, bytes, 0));
+                } else if bytes <= self.block_bytes {
                     adopters.extend(names.map(|name| (name, PlainFile::default())));
                 } else {
                     holders.iter().for_each(|holder| world.store(*holder, blob));
@@ -276,11 +277,9 @@ impl NightlyJob {
             files.push(DataFile::new(format!("f{file}"), bytes, None, location));
         }
         world.checker.input = sizes;
-        world.add_public(Arc::new(Dataset {
-            name: "input".into(),
-            files,
-            copies: self.copies as _,
-        }));
+        if !self.is_first_night {
+            world.add_public(Arc::new(Dataset { name: "input".into(), files, copies: self.copies as _ }));
+        }
         held
     }
 }

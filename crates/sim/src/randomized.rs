@@ -32,6 +32,9 @@ pub enum Variation {
     /// The same with deterministic mappers, so that lost map outputs are recomputed and finished
     /// waves are kept. More workers are killed, each soon after it has mapped a wave in a later stage.
     Recomputation,
+    /// The jobs begin in stages, and their broadcasts are so large that some or
+    /// all of their waves go direct. Half of the runs recompute what is lost.
+    ChangeOfPlan,
     /// The clients have the workers deliver their output, or select from it.
     Exports,
     /// The workers render the output, beginning before its commit, and then deliver it.
@@ -39,6 +42,9 @@ pub enum Variation {
     /// The jobs' data sets gain and lose files, before, while and after they are read. A job must
     /// read the version that it was accepted with.
     Edits,
+    /// The jobs count files that are adopted lazily, of which some are missing or have copies that
+    /// differ. Some runs also have stages, the edge cases or a lost history.
+    FirstNight,
     /// Bits flip in segments, and nobody knows until a merge reads them.
     Corruption,
     /// All schedulers are once rolled back, or restored from a backup. No blob that is newer than
@@ -60,10 +66,12 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
         Variation::EdgeCases => add_edge_cases(&mut world),
         Variation::Attachments => world.attach_to_every_job(),
         Variation::Stages => add_stages(&mut world, workers, false),
-        Variation::Recomputation => {
-            world.workload.files_per_sample = world.workload.files_per_sample.max(1);
-            world.kills_after_stage_maps = world.rng.random_range(0..6);
-            add_stages(&mut world, workers, true);
+        Variation::Recomputation => add_recomputation(&mut world, workers),
+        Variation::ChangeOfPlan => {
+            let is_deterministic = world.rng.random();
+            world.kills_after_stage_maps = world.rng.random_range(0..4);
+            add_stages(&mut world, workers, is_deterministic);
+            enlarge_broadcasts(&mut world, workers);
         }
         Variation::Exports | Variation::Rendering => {
             for client in world.nodes.iter_mut().flat_map(|node| &mut node.client) {
@@ -72,6 +80,16 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
             }
         }
         Variation::Edits => world.edit_every_dataset(),
+        Variation::FirstNight => {
+            world.count_unseen_files(workers);
+            match world.rng.random_range(0..6) {
+                0 => add_edge_cases(&mut world),
+                1 => world.lose_history_once(),
+                2 => add_stages(&mut world, workers, false),
+                3 | 4 => add_recomputation(&mut world, workers),
+                _ => {}
+            }
+        }
         Variation::Corruption => corrupt_segments(&mut world, workers),
         Variation::LostHistory => world.lose_history_once(),
         Variation::Upgrade => upgrade_workers(&mut world, workers),
@@ -80,6 +98,12 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
         add_edge_cases(&mut world);
     }
     inject_faults_and_check(world, workers)
+}
+
+fn add_recomputation(world: &mut World, workers: usize) {
+    world.workload.files_per_sample = world.workload.files_per_sample.max(1);
+    world.kills_after_stage_maps = world.rng.random_range(0..6);
+    add_stages(world, workers, true);
 }
 
 fn add_stages(world: &mut World, workers: usize, is_deterministic: bool) {
@@ -99,7 +123,7 @@ fn add_stages(world: &mut World, workers: usize, is_deterministic: bool) {
     let clients = world.nodes.iter_mut().filter_map(|node| node.client.as_mut());
     for request in clients.flat_map(|client| &mut client.script) {
         if let Request::Submit(spec) = request {
-            spec.staged = Some(work.cost(100.0, 30.0));
+            spec.staged = Some(work.staging());
             spec.stages = rng.random_bool(0.9).then_some(work.stages);
             spec.waves = rng.random_bool(0.9).then(|| rng.random_range(1..6));
         }
@@ -109,6 +133,21 @@ fn add_stages(world: &mut World, workers: usize, is_deterministic: bool) {
         1 => world.attach_to_every_job(),
         2 => corrupt_segments(world, workers),
         _ => {}
+    }
+}
+
+/// Makes the broadcasts cost about as much as one shuffle, and leaves the stages to the planner.
+fn enlarge_broadcasts(world: &mut World, workers: usize) {
+    let shuffle_bytes = world.checker.input.iter().sum::<u64>() as f64 * world.workload.selectivity;
+    let work = world.workload.staged.as_mut().expect("the jobs have stages");
+    work.broadcast_bytes_per_row =
+        shuffle_bytes / work.rows / workers as f64 * 2f64.powf(world.rng.random_range(-4.0..2.0));
+    let clients = world.nodes.iter_mut().filter_map(|node| node.client.as_mut());
+    for request in clients.flat_map(|client| &mut client.script) {
+        if let Request::Submit(spec) = request {
+            spec.stages = None;
+            spec.waves = Some(world.rng.random_range(1..8));
+        }
     }
 }
 
@@ -182,6 +221,7 @@ fn inject_faults_and_check(mut world: World, workers: usize) -> Marks {
     for _ in 0..300 {
         world.run(ms(1000), |_| false);
         if world.leftover(workers).is_none() {
+            world.check_differences_are_reported();
             return world.marks;
         }
     }

@@ -50,6 +50,8 @@ pub(crate) struct Workload {
     pub poison: Option<(JobId, u64)>,
     /// What the job does in a plan of several stages, if it can have one.
     pub staged: Option<StagedWork>,
+    /// Its trials make so many times the bytes in the last stage that the real job does.
+    pub overstated: Option<f64>,
     /// One file in so many is not sorted, and says so. With 0, none is.
     pub unsorted_every: u32,
     /// How many times as long as a sorted file such a file takes a core.
@@ -113,7 +115,7 @@ pub(crate) struct ModelDisk {
 
 impl Disk for ModelDisk {
     /// The remote ranges that the worker has been sent.
-    type Context = RefCell<Vec<Split>>;
+    type Context = RefCell<Vec<(ContentId, Split)>>;
     /// The keys over which the run's records are evenly spread.
     type Run = Range<f64>;
     /// By ascending partition.
@@ -207,18 +209,18 @@ impl Worker {
     }
 
     /// Why this worker cannot read all of a split, if it cannot.
-    pub fn lacks(&self, job: JobId, source: &Source, split: &Split) -> Option<Failure> {
+    pub fn lacks(&self, job: JobId, source: &Source, content: ContentId, split: &Split) -> Option<Failure> {
         let Source::Blobs(blobs) = source else { return None };
         if let Some((blob, ..)) = blobs.iter().find(|(blob, ..)| !self.disk.has_blob(*blob)) {
             return Some(Failure::LostBlob(*blob));
         }
         let remote_ranges = self.state.job(job).ok().map(|job| job.context().borrow());
         let remote_ranges =
-            remote_ranges.iter().flat_map(|all| all.iter()).filter(|it| it.file == split.file);
+            remote_ranges.iter().flat_map(|all| all.iter()).filter(|it| (it.0, it.1.file) == (content, split.file));
         let mut held: Vec<_> = blobs
             .iter()
             .flat_map(|(.., extents)| extents)
-            .chain(remote_ranges.map(|it| &it.range))
+            .chain(remote_ranges.map(|it| &it.1.range))
             .collect();
         held.sort_by_key(|range| range.start);
         let reached = held
@@ -296,10 +298,15 @@ impl World {
             | FromLeader::Reduce(job, _)
             | FromLeader::RunStage(job, _) => _ = self.plan(node, *job),
             FromLeader::Export(order) => return self.run_export_step(node, (**order).clone()),
+            FromLeader::List(number, folder, options, _) => {
+                return self.list_folder(node, *number, folder, options);
+            }
+            FromLeader::Hash(files) => {
+                return files.iter().for_each(|file| self.hash_when_idle(node, file.clone()));
+            }
             FromLeader::Redirect(_)
             | FromLeader::NoLeader(_)
             | FromLeader::Loan(..)
-            | FromLeader::List(..)
             | FromLeader::Revoked(_)
             | FromLeader::Hashed(..) => {
                 panic!("a worker was sent {order:?}")
@@ -407,7 +414,7 @@ impl World {
 
     fn map(&mut self, node: usize, job: JobId, task: MapTask, took: Duration) -> TaskResult {
         self.read_attachments(node, job)?;
-        let MapTask { attempt, split, file_bytes, source, content, first, .. } = task;
+        let MapTask { attempt, split, file_bytes, source, content, first, wants_trial, .. } = task.clone();
         let (workload, Range { start, end }) = (self.workload, split.range.clone());
         if workload.poison.is_some_and(|(of, at)| of == job && split.range.contains(&at)) {
             return Err(Failure::Retryable("the task's process ran out of memory".into()));
@@ -424,13 +431,14 @@ impl World {
             .then(|| Failure::UncertainBoundary("not a record".into()));
         if let Some(failure) = self
             .worker(node)
-            .lacks(job, &source, &read)
+            .lacks(job, &source, content, &read)
             .or(bad_guess)
             .or(self.disk_failure(node))
             .or(edge_case)
         {
             return Err(failure);
         }
+        self.note_read(node, job, &task);
         let place = |offset: u64| {
             f64::from(split.file % workload.files_per_sample)
                 + offset as f64 / file_bytes.max(1) as f64
@@ -452,9 +460,8 @@ impl World {
             .collect();
         let ends = needs_sample.then(|| [keys.start, keys.end].map(key));
         let mut skew_sample = SkewSample { ends, records: 1, groups: 1, ..SkewSample::default() };
+        let depth = if is_sorted { 1.0 } else { (end - start) as f64 / file_bytes.max(1) as f64 };
         if let Some(staged) = workload.staged.filter(|_| needs_sample) {
-            let depth =
-                if is_sorted { 1.0 } else { (end - start) as f64 / file_bytes.max(1) as f64 };
             Rows(staged.rows).sample(split.file, &keys, depth, &mut skew_sample);
         }
         // A wrong guess spoils both ends, so a later split that is right may look wrong too.
@@ -466,7 +473,7 @@ impl World {
             ((end - start) as f64 * workload.selectivity) as u64,
             took.mul_f64(self.worker(node).reading(&workload)),
         );
-        let mapped = Mapped {
+        let mut mapped = Mapped {
             attempt,
             split,
             content,
@@ -477,7 +484,12 @@ impl World {
             reading,
             sample,
             skew_sample,
+            trial: None,
         };
+        if wants_trial {
+            let part = depth * (keys.end - keys.start);
+            mapped.trial = workload.trial(&mapped, part, self.worker(node).core_speed());
+        }
         self.checker.mapped_bytes += end - start;
         let labels = [label(&mapped.split, boundaries)].into();
         let accumulators = Accumulators { labels, ..Accumulators::default() };
@@ -561,21 +573,22 @@ impl World {
         start + took - now
     }
 
-    /// The job's stages, if its plan uses them.
-    fn staged_work(&self, job: JobId) -> Option<StagedWork> {
-        self.workload.staged.filter(|_| self.checker.plans[&job].is_staged())
+    /// The job's stages, if a reduce is the end of them.
+    fn staged_work(&self, job: JobId, task: &ReduceTask) -> Option<StagedWork> {
+        self.workload.staged.filter(|_| self.checker.plans[&job].is_staged() && !task.is_direct)
     }
 
-    /// The output for so many bytes of the last stage's input.
-    fn output_bytes(&self, job: JobId, bytes: u64) -> f64 {
-        bytes as f64 * self.workload.output / self.staged_work(job).map_or(1.0, |it| it.last_part)
+    /// The output of a reduce that reads so many bytes.
+    fn output_bytes(&self, job: JobId, task: &ReduceTask, bytes: u64) -> f64 {
+        let last_part = self.staged_work(job, task).map_or(1.0, |it| it.last_part);
+        bytes as f64 * self.workload.output / last_part
     }
 
     fn start_reduce(&mut self, node: usize, key: TaskKey, task: ReduceTask) {
         let size = |id| self.checker.segment(id, task.partition).bytes;
         let bytes = task.map_outputs.iter().map(size).sum::<u64>();
-        let work = match self.staged_work(key.job) {
-            Some(staged) => self.output_bytes(key.job, bytes) / staged.speedups.output,
+        let work = match self.staged_work(key.job, &task) {
+            Some(staged) => self.output_bytes(key.job, &task, bytes) / staged.speedups.output,
             None => bytes as f64 / self.workload.merge_speedup,
         };
         let delay = self.queue_task(node, Lanes::Threads, work) + self.sync_delay(node);
@@ -593,9 +606,9 @@ impl World {
         self.disk_failure(node).map_or(Ok(()), Err)?;
         let (bytes, mut totals) = add_up(&inputs.segments);
         totals += inputs.correction;
+        let bytes = self.output_bytes(job, &task, bytes) as u64;
         self.checker.parts.insert(blob, task);
         self.store(node, blob);
-        let bytes = self.output_bytes(job, bytes) as u64;
         self.checker.part_bytes.insert(blob, bytes);
         Ok(Product::Part(Part {
             partition,

@@ -104,6 +104,21 @@ fn every_promise_holds_when_lost_map_outputs_are_recomputed() {
 }
 
 #[test]
+fn every_promise_holds_when_waves_leave_the_stages() {
+    check_all_seeds(
+        Variation::ChangeOfPlan,
+        &[
+            "every wave went direct",
+            "only some waves went direct",
+            "a wave went direct before its first stage",
+            "a wave went direct after its last stage had begun",
+            "a split was used from two map outputs",
+            "leader killed",
+        ],
+    );
+}
+
+#[test]
 fn every_promise_holds_when_jobs_have_attachments() {
     check_all_seeds(
         Variation::Attachments,
@@ -142,6 +157,19 @@ fn every_promise_holds_when_data_sets_are_edited() {
         Variation::Edits,
         &["data set edited beside a job", "repeat came after an edit"],
     );
+}
+
+#[test]
+fn every_promise_holds_when_files_are_counted_as_they_are_found() {
+    let rare = [
+        "a committed job was told that copies differ",
+        "job failed for its adoption",
+        "job was refused for its adoption",
+        "a split was used from two map outputs",
+        "remote read",
+        "schedulers rolled back",
+    ];
+    check_all_seeds(Variation::FirstNight, &rare);
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! | [`assignment`] | how fast and how soon each worker can map, and which input it takes next |
 //! | [`split_size`] | how much of that input goes into one split |
 //! | [`partitioning`] | the plan: its stages, its waves and its partition bounds |
+//! | [`direct`] | which waves leave the stages, and are shuffled as in one stage |
 //! | [`flush`] | when a worker turns its runs into a map output |
 //! | [`placement`] | which worker reduces each partition |
 //! | [`speculation`] | work stealing, speculative attempts, and tasks that seem to hang |
@@ -14,6 +15,7 @@
 //! are all in [`crate::tuning`].
 
 pub mod assignment;
+pub mod direct;
 pub mod fair_share;
 pub mod flush;
 pub mod partitioning;
@@ -68,7 +70,8 @@ pub(super) struct Measured {
 impl Measured {
     /// Takes in the report of a map that was ordered so long ago.
     pub fn add(&mut self, worker: NodeId, mapped: &Mapped, age: Option<Duration>) {
-        let round_trip = age.and_then(|age| age.checked_sub(mapped.took));
+        let tried = mapped.trial.as_ref().map_or(Duration::ZERO, |trial| trial.took);
+        let round_trip = age.and_then(|age| age.checked_sub(mapped.took.saturating_add(tried)));
         self.round_trip = self.round_trip.into_iter().chain(round_trip).min();
         let (bytes, took_s) = self.by_worker.entry(worker).or_default();
         *bytes += mapped.split.bytes() as f64;
