@@ -7,6 +7,7 @@ mod dashboard;
 mod delivery;
 mod documents;
 mod edits;
+mod first_night;
 mod http_api;
 mod inputs;
 mod integrity;

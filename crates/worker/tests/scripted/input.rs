@@ -5,7 +5,7 @@ use crate::script::*;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use sluice_protocol::*;
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{FileExt, MetadataExt, symlink};
 
 #[tokio::test]
 async fn a_job_reads_under_the_roots_but_never_the_workers_own_files() {
@@ -107,4 +107,53 @@ async fn a_folder_that_is_swapped_for_a_link_during_a_listing_reveals_no_name() 
         assert!(!format!("{found:?}").contains("secret"), "{found:?}");
         outcomes[usize::from(found.is_ok())] += 1;
     }
+}
+
+/// A task over all of a file that is listed as an unproved copy, and that listing.
+fn unproved(rig: &Rig, attempt: u64, text: &str) -> (MapTask, PlainFile) {
+    let task = rig.task(attempt, text);
+    let Source::Plain(file) = &task.source else { unreachable!() };
+    let metadata = fs::metadata(&file.path).unwrap();
+    let changed_ns = metadata.ctime() * 1_000_000_000 + metadata.ctime_nsec();
+    let listed = PlainFile { changed_ns, ..file.clone() };
+    (MapTask { source: Source::Unproved(listed.clone()), ..task }, listed)
+}
+
+#[tokio::test]
+async fn the_maps_of_an_unproved_copy_hash_it_in_any_order() {
+    let rig = Rig::start().await;
+    let (mut leader, text) = (rig.session().await, "fig\n".repeat(200_000));
+    let (whole, listed) = unproved(&rig, 1, &text);
+    let part = |attempt, range| MapTask {
+        attempt: AttemptId(attempt),
+        split: Split { file: 0, range },
+        ..whole.clone()
+    };
+    leader.map(part(1, 500_001..800_000)).await.unwrap();
+    leader.map(part(2, 0..100_000)).await.unwrap();
+    leader.send(FromLeader::Map(JOB, part(3, 100_000..500_001)));
+    let hashed = HashedCopy { found: listed.clone(), listed, hash: ContentHash::of(text.as_bytes()) };
+    assert_eq!(leader.hear().await, Some(ToLeader::HashedCopy(hashed)));
+}
+
+#[tokio::test]
+async fn an_unproved_copy_that_is_touched_is_neither_counted_nor_taken_for_what_was_listed() {
+    let rig = Rig::start().await;
+    let (mut leader, gate) = (rig.session().await, Gate::new(rig.root.path()));
+    let (task, listed) = unproved(&rig, 1, &gate.line("map"));
+    leader.send(FromLeader::Map(JOB, task.clone()));
+    gate.reached().await;
+    let file = fs::File::options().write(true).open(&listed.path).unwrap();
+    let modified = file.metadata().unwrap().modified().unwrap();
+    file.write_all_at(b"x", 0).and_then(|()| file.set_modified(modified)).unwrap();
+    gate.open();
+    assert!(matches!(leader.hear().await, Some(ToLeader::Failed(..))));
+    let again = leader.map(MapTask { attempt: AttemptId(2), ..task }).await;
+    assert!(matches!(again, Err(Failure::Fatal(why)) if why.contains("has changed")));
+
+    leader.send(FromLeader::Close(JOB));
+    leader.send(FromLeader::Hash(vec![listed.clone()]));
+    let Some(ToLeader::HashedCopy(copy)) = leader.hear().await else { panic!("it is not hashed") };
+    assert_eq!(copy.hash, ContentHash::of(&fs::read(&listed.path).unwrap()));
+    assert!(copy.listed == listed && copy.found != listed);
 }

@@ -1,0 +1,151 @@
+//! Counting files that lie on the workers and were never seen.
+
+use crate::sandbox::{Sandbox, VARIANTS, until};
+use sluice::local_cluster::Signal;
+use sluice_protocol::JobState;
+use std::fs;
+
+const COUNT: &str = "run wordcount -o out --overwrite data:reads";
+
+/// Three workers that each have a disk of their own, of which these are down.
+fn cluster_without(down: &[u32]) -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.up("--threads 1 --workers 3");
+    for worker in 1..=3 {
+        let root = sandbox.path(&format!("root-{worker}"));
+        fs::create_dir_all(root.join("reads")).unwrap();
+        let root = format!("root = [\"{}\"]", root.display());
+        sandbox.shell(&format!("sed -i 's|^root = .*|{root}|' cluster/worker-{worker}.toml"));
+    }
+    sandbox.reconfigure_workers("");
+    down.iter().for_each(|worker| sandbox.signal(&format!("worker-{worker}"), Signal::KILL));
+    until("they have left", || sandbox.workers_up() == 3 - down.len());
+    sandbox
+}
+
+fn lay(sandbox: &Sandbox, workers: &[u32], name: &str, content: impl AsRef<[u8]>) {
+    for worker in workers {
+        sandbox.write(&format!("root-{worker}/reads/{name}"), &content);
+    }
+}
+
+fn summary(sandbox: &Sandbox) -> serde_json::Value {
+    let all = sandbox.ok("data ls")["datasets"].as_array().unwrap().clone();
+    all.into_iter().find(|dataset| dataset["name"] == "reads").unwrap()
+}
+
+/// Waits until the first job has mapped so much, and says that it waits for this.
+fn until_it_waits(sandbox: &Sandbox, mapped_bytes: u64, what: &str) {
+    until("the job is submitted", || sandbox.ok("jobs")["jobs"][0].is_object());
+    until("the job waits", || {
+        let status = sandbox.status(1);
+        assert_eq!(status.state, JobState::Running, "{:?}", status.message);
+        status.report.mapped_bytes == mapped_bytes
+            && status.message.is_some_and(|it| it.contains(what))
+    });
+}
+
+#[test]
+fn a_job_starts_with_the_first_worker_waits_for_the_last_and_leaves_a_data_set() {
+    let sandbox = cluster_without(&[2, 3]);
+    lay(&sandbox, &[1, 2], "a", "a ".repeat(200_000));
+    lay(&sandbox, &[3], "c", "c");
+    let first_night = format!("{COUNT} --adopt reads --token night-1");
+    let running = sandbox.start(&first_night);
+    until_it_waits(&sandbox, 400_000, "on worker-2, worker-3");
+    sandbox.exits(3, "data drop reads a --timeout 1s", "still being adopted");
+    sandbox.restart();
+    running.ends_with(0);
+    assert_eq!(sandbox.parts("out"), b"a\t200000\nc\t1\n");
+
+    assert_eq!(sandbox.ok(&first_night)["job"], 1);
+    sandbox.fails(&format!("{COUNT} --adopt reads"), "a data set reads exists");
+    until("all copies are compared", || summary(&sandbox)["unproved_copies"] == 0);
+    lay(&sandbox, &[2], "d", "d");
+    sandbox.fails(&first_night, "other files");
+    // This would be refused if a hash from the maps were not the one that an adoption finds.
+    sandbox.ok("data add reads --adopt reads --remove c");
+    sandbox.ok(COUNT);
+    assert_eq!(sandbox.parts("out"), b"a\t200000\nd\t1\n");
+}
+
+#[test]
+fn a_named_file_is_waited_for_and_one_that_is_nowhere_fails_the_job() {
+    let sandbox = cluster_without(&[3]);
+    lay(&sandbox, &[1], "a", "a");
+    lay(&sandbox, &[2], "unwanted", "x");
+    sandbox.write("list", "a\ntypo\n");
+    let mut running = sandbox.start(&format!("{COUNT} --adopt reads --adopt-list list"));
+    until_it_waits(&sandbox, 1, "waiting for typo");
+    sandbox.restart();
+    assert!(running.ends()["error"].to_string().contains("no worker has typo"));
+    sandbox.fails(COUNT, "no worker has typo");
+
+    sandbox.signal("worker-3", Signal::KILL);
+    sandbox.write("list", "a\n");
+    sandbox.ok(&format!("{COUNT} --adopt reads --adopt-list list"));
+    assert_eq!(sandbox.parts("out"), b"a\t1\n");
+}
+
+#[test]
+fn copies_that_turn_out_to_differ_are_reported_with_the_job_that_read_one() {
+    let sandbox = cluster_without(&[3]);
+    let text = |middle: &str| ["a ".repeat(100_000), middle.into(), " a".repeat(100_000)].concat();
+    lay(&sandbox, &[1], "text", text("b"));
+    lay(&sandbox, &[3], "text", text("c"));
+    sandbox.write("list", "text");
+    sandbox.ok(&format!("{COUNT} --adopt reads --adopt-list list"));
+    sandbox.restart();
+    until("they are compared", || summary(&sandbox)["differing_files"] == 1);
+    let warning = "text differs between worker-1 and worker-3, and this job read the copy on worker-1";
+    assert!(sandbox.shell("sluice status 1").contains(warning));
+    assert!(sandbox.shell("sluice data ls reads").contains("job 1 read the copy on worker-1"));
+    sandbox.shell("grep -q 'the copies of a file differ' cluster/scheduler-*.log");
+    sandbox.fails(COUNT, "text differs between");
+
+    lay(&sandbox, &[1], "text", text("c"));
+    sandbox.ok("data add reads --replace --adopt reads text");
+    sandbox.ok(COUNT);
+    assert_eq!(sandbox.parts("out"), b"a\t200000\nc\t1\n");
+    assert_eq!(sandbox.status(1).report.differing_files["text"], warning);
+}
+
+#[test]
+fn the_files_of_a_killed_holder_are_mapped_from_their_other_copies_under_a_new_leader() {
+    let sandbox = cluster_without(&[2, 3]);
+    let (expected, mut bytes) = (sandbox.cohort(6_000_000), 0);
+    let names = sandbox.names("cohort").into_iter().filter(|name| name.ends_with(".bam"));
+    for (other, name) in [2, 3].into_iter().cycle().zip(names) {
+        let content = fs::read(sandbox.path("cohort").join(&name)).unwrap();
+        bytes += content.len() as u64;
+        lay(&sandbox, &[1, other], &name, content);
+    }
+    let running = sandbox.start(&format!("run {VARIANTS} -o out --adopt reads data:reads"));
+    until_it_waits(&sandbox, bytes, "worker-3");
+    sandbox.signal(&sandbox.leader(), Signal::KILL);
+    until_it_waits(&sandbox, bytes, "worker-3");
+    assert_eq!(sandbox.status(1).report.remapped_bytes, 0);
+    sandbox.signal("worker-1", Signal::KILL);
+    for worker in ["worker-2", "worker-3"] {
+        sandbox.cluster().start_node(worker).unwrap();
+    }
+    running.ends_with(0);
+    assert!(sandbox.vcf("out") == expected);
+}
+
+#[test]
+fn only_a_folder_that_is_shared_with_the_analyst_is_counted() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "a", "a");
+    sandbox.ok("credentials issue cluster/credentials --user eve");
+    let folder = sandbox.path("root-1").display().to_string();
+    let eve = "--credential cluster/credentials/client-eve.pem";
+    let count = format!("{eve} {COUNT} --adopt reads");
+    sandbox.fails(&count, "outside the folders that are shared with you");
+    assert!(sandbox.ok("audit").to_string().contains("\"allowed\":false"));
+    for worker in 1..=3 {
+        sandbox.ok(&format!("share {} eve", folder.replace("root-1", &format!("root-{worker}"))));
+    }
+    sandbox.ok(&count);
+    assert_eq!(sandbox.parts("out"), b"a\t1\n");
+}
