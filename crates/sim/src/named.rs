@@ -101,6 +101,7 @@ impl NightlyJob {
             },
             file_bytes: sample_bytes as u64,
             laned_share: LANED_SHARE,
+            unsplittable_bytes: None,
             block_bytes: u64::MAX,
             is_first_night: false,
             copies: 2,
