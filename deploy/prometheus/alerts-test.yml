@@ -7,6 +7,7 @@ tests:
       - { series: 'sluice_schedulers{state="down"}', values: 0x60 1x60 }
       - { series: sluice_term, values: 1x50 2x9 3+1x60 }
       - { series: sluice_datasets_at_risk, values: 0x40 1x19 0 1x60 }
+      - { series: sluice_differing_files, values: 0x60 1x60 }
       - { series: sluice_free_bytes, values: 50x60 5x60 }
       - { series: sluice_stored_bytes, values: 50x60 95x60 }
       - { series: sluice_jobs_held_up, values: 0x60 1x60 }
@@ -26,6 +27,7 @@ tests:
           - { labels: '{alertname="SluiceSchedulerIsDown"}', value: 1 }
           - { labels: '{alertname="SluiceLeaderKeepsChanging"}', value: 1 }
           - { labels: '{alertname="SluiceDataIsAtRisk"}', value: 1 }
+          - { labels: '{alertname="SluiceCopiesDiffer"}', value: 1 }
           - { labels: '{alertname="SluiceDisksAreNearlyFull"}', value: 1 }
           - { labels: '{alertname="SluiceJobIsHeldUp"}', value: 1 }
           - { labels: '{alertname="SluiceTransfersAreSlow"}', value: 1 }

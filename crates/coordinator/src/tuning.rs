@@ -56,8 +56,10 @@ pub const MAX_GUESSED_SPEED_RATIO: f64 = 10.0;
 
 /// Without news, the leader looks this often whether an adoption is complete or overdue.
 pub const JUDGE_ADOPTION_EVERY: Duration = Duration::from_millis(250);
-/// The hashes of copies are committed together, since each such change goes over the catalog.
-pub const PROPOSE_HASHES_EVERY: Duration = Duration::from_millis(250);
+/// The hashes of copies are committed together, at least this far apart...
+pub const HASHES_PAUSE: Duration = Duration::from_millis(250);
+/// ...and this far for each file in the catalog, since such a change goes over all of them.
+pub const HASHES_PAUSE_PER_FILE: Duration = Duration::from_micros(50);
 /// An order to hash names at most so many copies, which keeps it within one frame.
 pub const COPIES_PER_HASH_ORDER: usize = 1000;
 /// While workers are coming, a file with one known copy counts as this part of itself in its holder's

@@ -18,9 +18,9 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct LazyAdoptions {
     /// By the names of their data sets.
     open: BTreeMap<String, Search>,
-    /// Hashes that wait to be proposed together, and when the last were.
+    /// Hashes that wait to be proposed together, and when that may next be.
     hashed: Vec<(String, HashedCopy)>,
-    proposed_hashes: Time,
+    propose_hashes_at: Time,
 }
 
 /// What this leader has done for one adoption.
@@ -145,8 +145,9 @@ impl LazyAdoptions {
             }
             true
         });
-        if !self.hashed.is_empty() && now - self.proposed_hashes >= PROPOSE_HASHES_EVERY {
-            self.proposed_hashes = now;
+        if !self.hashed.is_empty() && now >= self.propose_hashes_at {
+            let files: usize = cluster.meta().datasets.values().map(|it| it.dataset.files.len()).sum();
+            self.propose_hashes_at = now + HASHES_PAUSE.max(HASHES_PAUSE_PER_FILE * files as u32);
             let step = AdoptionStep::Hashed(std::mem::take(&mut self.hashed));
             cluster.propose(Change::Adoption(step.into()), None);
         }

@@ -10,7 +10,7 @@
 //! but cannot commit before the seal says that no file is missing. Each copy is
 //! [unproved](Unproved) until it has been hashed.
 
-use super::limits::{MAX_FILES, MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
+use super::limits::{MAX_LAZY_FILES, MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
 use super::{Entry, MetaState, Origin, dataset_names, hash_of};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
@@ -110,8 +110,8 @@ impl Entry {
             unproved: Unproved { copies: vec![copy(found)], ..Unproved::default() },
             ..DataFile::new(found.name.clone(), found.bytes, None, Location::Adopted(Vec::new()))
         }));
-        if files.len() > MAX_FILES {
-            let reason = format!("it has over {MAX_FILES} files; adopt it in parts");
+        if files.len() > MAX_LAZY_FILES {
+            let reason = format!("it has over {MAX_LAZY_FILES} files; use `sluice data adopt`");
             self.fail(&reason);
         }
     }

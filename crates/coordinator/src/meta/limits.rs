@@ -26,6 +26,8 @@ const MAX_BLOCK_BYTES: u64 = 1 << 30;
 const MAX_NAMED_FILES_BYTES: u64 = 1 << 20;
 /// A repeat of an edit is recognized for as long as fewer than this many have followed it.
 pub(crate) const MAX_REMEMBERED_EDITS: usize = 1000;
+/// Each step of a lazy adoption goes over all of its files on the leader's thread.
+pub(crate) const MAX_LAZY_FILES: usize = 50_000;
 /// So many of the jobs that count a file before its copies are compared are told if those differ.
 pub(crate) const MAX_REMEMBERED_READERS: usize = 256;
 /// A job's report names at most so many files whose copies differ.
@@ -36,7 +38,7 @@ const MAX_WAVES: u32 = 64;
 const MAX_REDUCERS: u32 = 100_000;
 /// The leader keeps a record of each split.
 const MAX_SPLITS: u64 = 1 << 22;
-pub(crate) const MAX_FILES: usize = 500_000;
+const MAX_FILES: usize = 500_000;
 /// The planner's own splits are no larger than this.
 const PLANNED_SPLIT_BYTES: u64 = 256 << 20;
 const MAX_INPUT_BYTES: u64 = MAX_SPLITS * PLANNED_SPLIT_BYTES;

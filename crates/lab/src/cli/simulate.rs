@@ -10,8 +10,8 @@ use std::time::UNIX_EPOCH;
 /// Run the nightly job in virtual time, with the real planner and slot table
 #[derive(Debug, clap::Args)]
 pub struct Simulate {
-    /// customer, customer-10g, customer-fast or thousand; machines-64 or machines-192; or, to
-    /// compare with `bench`, lab-congested, lab-congested-400, lab-one-copy, lab-nightly, lab-tight
+    /// customer, customer-first-night, customer-10g, customer-fast or thousand; machines-64 or machines-192; or, to
+    /// compare with `bench`, lab-congested, lab-congested-400, lab-first-night, lab-one-copy, lab-nightly, lab-tight
     /// or lab-thousand
     name: String,
     /// Draws the speeds, the order of starts and the places of the blocks
