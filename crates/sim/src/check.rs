@@ -252,8 +252,7 @@ impl World {
             let sources = checker.sources_of(part, &checker.plans[&job]);
             sources.iter().for_each(|id| reduced.entry(*id).or_default().push(partition));
         }
-        let splits = reduced.keys().flat_map(|id| &checker.map_outputs[id].splits);
-        self.check_copies(job, &Vec::from_iter(splits.map(|it| (it.split.file, it.attempt))));
+        self.check_copies(job, reduced.keys().copied());
         let checker = &self.checker;
         let input = checker.other_inputs.get(&job).unwrap_or(&checker.input);
         let plan = &checker.plans[&job];

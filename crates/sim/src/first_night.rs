@@ -1,11 +1,11 @@
 //! Files that lie on the workers and are adopted lazily, and a record of which copy each map has
 //! really read. Nothing here relies on what the leader or the reports call a copy.
 
+use crate::check::Checker;
 use crate::client::Client;
 use crate::world::{Node, OPERATOR, World, ms};
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use rustc_hash::FxHashMap;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,8 +28,7 @@ pub(crate) struct Folders {
     copies: BTreeMap<String, Copy>,
     /// The folders whose adoption names a file that no worker has.
     lacking: BTreeSet<String>,
-    /// The copies that each map has read, and those of which each worker has been sent ranges.
-    read: FxHashMap<AttemptId, Vec<String>>,
+    /// The copies of which each worker has been sent ranges.
     sent: BTreeMap<(usize, JobId, u32, ContentId), Vec<String>>,
     /// The folder that each job is to count, and the copy of each file that it has counted.
     jobs: BTreeMap<JobId, (String, Vec<Copy>)>,
@@ -144,12 +143,12 @@ impl World {
         self.report(node, ToLeader::HashedCopy(HashedCopy { found: listed.clone(), listed, hash }));
     }
 
-    /// Notes what a map has read. A copy is hashed by the time that all of it is mapped.
-    pub fn note_read(&mut self, node: usize, job: JobId, task: &MapTask) {
+    /// Returns counters that say which copies a map has read, each named by the file's number and the
+    /// copy's path. A copy is hashed by the time that all of it is mapped.
+    pub fn note_read(&mut self, node: usize, job: JobId, task: &MapTask) -> BTreeMap<String, u64> {
         let folders = &mut self.checker.folders;
         let sent = || folders.sent.get(&(node, job, task.split.file, task.content)).cloned();
-        let Some(paths) = folders.path(&task.source).map(|it| vec![it]).or_else(sent) else { return };
-        folders.read.insert(task.attempt, paths);
+        let paths = folders.path(&task.source).map(|it| vec![it]).or_else(sent).unwrap_or_default();
         if let Source::Unproved(file) = &task.source
             && let Some(copy) = folders.copies.get_mut(&file.path)
         {
@@ -159,6 +158,7 @@ impl World {
                 self.report_hash(node, file.clone());
             }
         }
+        paths.iter().map(|path| (format!("{} {path}", task.split.file), 1)).collect()
     }
 
     /// Whether a job on this data set, or its adoption, may fail for this reason.
@@ -176,26 +176,27 @@ impl World {
 
     /// P1: a job on a lazily adopted folder has read each of its files, and only one content of each.
     /// Notes their lengths, by their numbers.
-    pub fn check_copies(&mut self, job: JobId, attempts: &[(u32, AttemptId)]) {
-        let folders = &mut self.checker.folders;
+    pub fn check_copies(&mut self, job: JobId, used: impl Iterator<Item = MapOutputId>) {
+        let Checker { folders, map_outputs, other_inputs, .. } = &mut self.checker;
         let Some((folder, _)) = folders.jobs.get(&job) else { return };
-        let mut counted = BTreeMap::new();
-        for (file, attempt) in attempts {
-            // A helper is sent nothing of an empty file.
-            for copy in folders.read.get(attempt).into_iter().flatten().map(|it| &folders.copies[it]) {
-                let first: &Copy = counted.entry(*file).or_insert(copy);
-                assert_eq!(first.hash, copy.hash, "P1: copies of {} were mixed", copy.name);
-            }
+        let (used, mut counted) = (Vec::from_iter(used.map(|id| &map_outputs[&id])), BTreeMap::new());
+        for counter in used.iter().flat_map(|output| output.accumulators.counters.keys()) {
+            let (file, path) = counter.split_once(' ').expect("`note_read` has named it");
+            let (file, copy) = (file.parse().expect("it is a number"), &folders.copies[path]);
+            let first: &Copy = counted.entry(file).or_insert(copy);
+            assert_eq!(first.hash, copy.hash, "P1: copies of {} were mixed", copy.name);
         }
         let names = BTreeSet::from_iter(counted.values().map(|copy| &copy.name));
         assert_eq!(names.len(), counted.len(), "P1: a file was counted twice");
         assert!(!folders.lacking.contains(folder), "P1: a file that was named is left out");
+        // A helper reads nothing of an empty file.
         for copy in folders.of(folder).filter(|it| it.bytes > 0 && !(self.has_edge_cases && it.node == 0)) {
             assert!(names.contains(&copy.name), "P1: {} was left out", copy.name);
         }
-        let files = 0..=attempts.iter().map(|(file, _)| *file).max().unwrap_or(0);
+        let files = used.iter().flat_map(|output| &output.splits).map(|it| it.split.file);
+        let files = 0..=files.max().unwrap_or(0);
         let lengths = files.map(|file| counted.get(&file).map_or(0, |copy| copy.bytes));
-        self.checker.other_inputs.insert(job, lengths.collect());
+        other_inputs.insert(job, lengths.collect());
         let record = (folder.clone(), counted.into_values().cloned().collect());
         folders.jobs.insert(job, record);
     }

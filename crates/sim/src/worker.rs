@@ -444,7 +444,7 @@ impl World {
         {
             return Err(failure);
         }
-        self.note_read(node, job, &task);
+        let counters = self.note_read(node, job, &task);
         let place = |offset: u64| {
             f64::from(split.file % workload.files_per_sample)
                 + offset as f64 / file_bytes.max(1) as f64
@@ -498,7 +498,7 @@ impl World {
         }
         self.checker.mapped_bytes += end - start;
         let labels = [label(&mapped.split, boundaries)].into();
-        let accumulators = Accumulators { labels, ..Accumulators::default() };
+        let accumulators = Accumulators { labels, counters };
         Ok(Product::Run(Box::new(MappedRun { mapped, run: keys, accumulators })))
     }
 

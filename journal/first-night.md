@@ -1,0 +1,61 @@
+# The first night
+
+**The problem.** Our benchmarks started the clock after `data adopt`, which reads both copies of every file. On
+workers that their disks limit, that took 20.4 s before a job of 10.0 s. It was also refused until the last worker was
+up, which threw away all that the shares gain from a staggered start. So the first run on a new cohort, which is the one
+that a customer judges us by, took about three times as long as we said.
+
+Three things had made that simple, and had to go: a job knew its files from the start, the copies of a file were known to
+be equal, and every file had a hash before anything was made from it.
+
+## A list of files that grows
+
+Splits name their files by index, so every leader must number them alike.
+
+- *Let the job own the list,* and make the data set at its commit. A second job could not share it, a failed job would leave
+  nothing, and rights, tokens and limits would each need a second path.
+- *Let the client name the files and their lengths.* It cannot see the workers' disks.
+- *A data set that is still being adopted.* We chose this. Each worker's listing is an entry in the log, and files are only
+  appended. A job on it is an ordinary job whose input is not yet *sealed*, so it closes no wave and cannot commit.
+
+The planner needs the size of the input when a third of the workers have answered. If a share f of them has, and a file
+lies on two, then 1 − (1 − f)² of the bytes have been seen. With one copy of each file this guesses up to half too low, which costs only time.
+
+Without a list, "all files" means "all expected workers". `data adopt` takes those that have ever joined. That would be a
+trap here, where the first worker of a new cluster is all that has ever joined, so the request is refused unless
+`--expect-workers` is set. We first removed a data set whose adoption had failed. But the failure can come before the client has
+submitted its job, which was then told only that there is no such data set. So it stays, to give the reason.
+
+`data adopt` itself stays as it was. It promises that a data set whose copies differ never exists, and as a lazy adoption
+followed by a wait it would need a hidden state and a rollback. The two share the listing, the hashing and the check of a repeat.
+
+## Never a mixture
+
+Until two copies are proved equal, all splits of a file must come from one, also after a change of leader.
+
+- *Commit each choice.* That is an entry for each file, and it is not enough: a worker that returns after the choice has
+  changed still has map outputs, and somebody has to know which copy those came from.
+- *Forbid remote reads, so that the mapper is the copy.* A holder that is draining could then not be helped, and the rule
+  breaks when a copy is proved halfway through a job.
+- *Have every report say which content it was read from.* We chose this. It takes eight bytes a split. The leader refuses any
+  other content than the file's present one, which can change only while nothing of the file is claimed. A new leader
+  follows the first worker that reports. Remote ranges are filed under the same id, or a helper could read stale ones.
+
+The same check covers a case that we had not thought of. After a rollback of the schedulers, the workers may be listed in
+another order, so that file 5 of a returning worker's map output is now another file.
+
+A copy is known by its worker, path, length and times, and a hashed file by its hash *and* by each proved copy. So kept runs and
+last night's output are found on the second night without being renamed.
+
+## Hashing on the way
+
+The hash is a Merkle tree over chunks of 64 KiB, so splits can hash their chunks in any order. The worker folds each file's
+finished prefix into the root, and remembers only the chunks beyond the first gap. A split seldom ends where a chunk does. We
+considered keeping both halves of such chunks in memory, but it is simpler for each task to read on to the end of its last chunk.
+The hash is then complete with the file's last split, and so is not lost if the workers are stopped after the job.
+
+An executor usually reads its input by itself. For an unproved copy it reads through its worker instead, which costs a
+copy through a socket, but keeps the hash out of the hands of a job's code.
+
+A difference that is found while a job runs fails it, though it has read one whole copy. We could have let it commit with a warning.
+But `data adopt` would have refused, and with kept runs the second try is cheap.
