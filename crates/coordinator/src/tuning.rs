@@ -66,6 +66,12 @@ pub const COPIES_PER_HASH_ORDER: usize = 1000;
 /// load, since a worker that is yet to come may take it.
 pub const LONE_COPY_WEIGHT: f64 = 0.5;
 
+// Kept runs (`journal/kept-runs.md`).
+
+/// No file is mapped for this long while a worker looks at its kept runs of it. A later offer is
+/// still taken, as far as the input is then free.
+pub const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
+
 // The size of splits (`journal/shares.md`, `journal/small-jobs.md`).
 
 /// Smaller splits spend too much on finding their first record.
@@ -372,3 +378,13 @@ pub const COST_PER_ITEM: Duration = Duration::from_nanos(250);
 pub const COST_PER_CHANGE: Duration = Duration::from_micros(200);
 /// An adoption makes every worker list a folder.
 pub const COST_PER_ADOPTION: Duration = Duration::from_millis(20);
+
+// Building on an earlier output.
+
+/// A transfer takes the leader about as long as a worker takes to make and render this much of a
+/// part.
+pub const TRANSFER_COST_IN_PART_BYTES: f64 = 4096.0;
+/// A copy that is being computed is waited for this many times as long as the original took, since
+/// its worker may be slower, and for this much more.
+pub const COMPUTED_COPY_FACTOR: u32 = 4;
+pub const COMPUTED_COPY_SLACK: Duration = Duration::from_secs(1);

@@ -5,7 +5,7 @@
 //! parts of any job, read in order, are sorted.
 
 use crate::{
-    Cache, ContentHash, Failure, Legend, OnDemand, OutputFormat, PartitionBounds, PlainParts,
+    Base, Cache, ContentHash, Failure, Legend, OnDemand, OutputFormat, PartitionBounds, PlainParts,
     RecordBoundaries, Selectivity, Staged, Workspace,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -157,6 +157,11 @@ pub trait Job: Send + Sync {
         None
     }
 
+    /// For a job whose runs workers should keep, so that later jobs need not map the same files.
+    fn reusable(&self) -> Option<&dyn crate::Reusable> {
+        None
+    }
+
     /// Up to 4,096 ascending groups that should divide the records evenly, if the job can tell
     /// beforehand.
     fn bound_hints(&self) -> Vec<Vec<u8>> {
@@ -260,6 +265,9 @@ pub trait Emit {
     /// have a group below `group`. The engine may then finish early partitions while later ones are
     /// still being mapped. A false claim costs time, but never changes the output.
     fn advance(&mut self, group: &[u8]);
+    /// Leaves a note with a run that is kept, for [`Reusable::accepts`](crate::Reusable::accepts).
+    /// It says what the map has made of the file's name, or of options that differ for each file.
+    fn note(&mut self, note: Vec<u8>);
 }
 
 /// What a reducer is to make.
@@ -270,6 +278,8 @@ pub struct PartitionContext<'a> {
     pub bounds: &'a PartitionBounds,
     /// Every label that any mapper gave.
     pub labels: &'a BTreeSet<String>,
+    /// What an earlier job has made of it, in the stages of a job that has a [`Staged::series`].
+    pub base: Base<'a>,
     /// What the job's own code may use.
     pub workspace: &'a Workspace,
 }
@@ -277,7 +287,8 @@ pub struct PartitionContext<'a> {
 impl<'a> PartitionContext<'a> {
     /// The one partition of keys that are not divided.
     pub fn sole(labels: &'a BTreeSet<String>, workspace: &'a Workspace) -> Self {
-        PartitionContext { index: 0, bounds: &crate::run::UNPARTITIONED, labels, workspace }
+        let bounds = &crate::run::UNPARTITIONED;
+        PartitionContext { index: 0, bounds, labels, base: Base::NONE, workspace }
     }
 }
 

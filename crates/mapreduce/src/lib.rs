@@ -20,6 +20,7 @@ mod block;
 mod buffer;
 mod cache;
 mod input;
+pub mod kept;
 mod local;
 mod merge;
 mod output;
@@ -40,6 +41,7 @@ mod workspace;
 pub use api::*;
 pub use cache::{Cache, Make};
 pub use input::{Lines, Reader};
+pub use kept::Reusable;
 pub use local::{LocalOptions, LocalOutput, run_locally};
 pub use output::{Layout, OutputFormat, PartBytes, PartFile, Placement, PlainParts, assemble};
 pub use registry::Registry;
@@ -49,7 +51,7 @@ pub use sluice_protocol::{
     RecordBoundaries, RecordTotals, Selection, Selectivity, Sequence, SkewSample, Staging,
 };
 pub use stages::{
-    Append, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,
+    Append, Base, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,
 };
 pub use tasks::{
     FlushInput, MapResult, catching_panics, flush, map, merge_ahead, merge_partitions, reduce,

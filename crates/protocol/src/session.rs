@@ -51,6 +51,8 @@ pub struct Inventory {
     pub jobs: Vec<JobHoldings>,
     /// The [`Program::revision`] of each kind of job that it knows.
     pub revisions: BTreeMap<String, u32>,
+    /// The files of which it has kept runs.
+    pub kept: Vec<FileKey>,
 }
 
 /// From a node to the leader.
@@ -110,6 +112,15 @@ pub enum ToLeader {
     SlowSync(std::time::Duration),
     /// The worker has hashed an unproved copy, by mapping it or as [`FromLeader::Hash`] asked.
     HashedCopy(HashedCopy),
+    /// A change to [`Inventory::kept`].
+    KeptFiles {
+        /// The files of which it now has runs.
+        gained: Vec<FileKey>,
+        /// Those of which it no longer has any.
+        lost: Vec<FileKey>,
+    },
+    /// The answer to [`FromLeader::FindKept`].
+    Offered(JobId, Offer),
 }
 
 /// From the leader to a node.
@@ -182,6 +193,14 @@ pub enum FromLeader {
     SlowCommit(String),
     /// Hash these unproved copies, whenever no job wants the worker.
     Hash(Vec<PlainFile>),
+    /// Offer the kept runs of these input files.
+    FindKept(JobId, Vec<KeptQuery>),
+    /// The answer to [`ToLeader::Offered`]: the offered runs within each of these splits become the
+    /// run of its attempt. The others are not needed.
+    Reuse(JobId, Vec<(AttemptId, Split)>),
+    /// Delete the kept runs of these files. If a user is named, delete only those that serve nobody
+    /// else.
+    DropKept(Vec<FileKey>, Option<String>),
 }
 
 /// How much of some files has been hashed.

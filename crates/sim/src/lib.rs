@@ -11,6 +11,7 @@
 //! - [`rivals`] are the strategies that both compare Sluice's with.
 
 mod attachments;
+mod bases;
 mod benchmarks;
 pub mod bound;
 mod check;
@@ -23,6 +24,7 @@ mod fair_share;
 mod faults;
 mod first_night;
 pub mod fleet;
+mod kept;
 mod named;
 mod nightly;
 mod randomized;

@@ -35,6 +35,9 @@ pub enum Variation {
     /// The jobs begin in stages, and their broadcasts are so large that some or
     /// all of their waves go direct. Half of the runs recompute what is lost.
     ChangeOfPlan,
+    /// One user also runs a job on each of four nights, over mostly the same files, so that each can
+    /// build on the last one's output. Some runs have two revisions of the code and three copies.
+    Bases,
     /// The clients have the workers deliver their output, or select from it.
     Exports,
     /// The workers render the output, beginning before its commit, and then deliver it.
@@ -43,8 +46,11 @@ pub enum Variation {
     /// read the version that it was accepted with.
     Edits,
     /// The jobs count files that are adopted lazily, of which some are missing or have copies that
-    /// differ. Some runs also have stages, the edge cases or a lost history.
+    /// differ. Some runs also have stages, the edge cases, a lost history or kept runs.
     FirstNight,
+    /// Workers keep their runs, in more or less room, and each client runs its job three times.
+    /// Some kept runs are lost or damaged. Most runs also have stages, or else the edge cases.
+    Reuse,
     /// Bits flip in segments, and nobody knows until a merge reads them.
     Corruption,
     /// All schedulers are once rolled back, or restored from a backup. No blob that is newer than
@@ -73,6 +79,17 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
             add_stages(&mut world, workers, is_deterministic);
             enlarge_broadcasts(&mut world, workers);
         }
+        Variation::Bases => {
+            world.add_nights();
+            let is_deterministic = world.rng.random();
+            add_stages(&mut world, workers, is_deterministic);
+            // Three copies need three workers that are not draining, and attachments have only two.
+            let mut clients = world.nodes.iter().flat_map(|node| &node.client);
+            let is_plain = !world.has_edge_cases && clients.all(|it| it.attachments.is_empty());
+            if is_plain && world.rng.random_bool(0.3) {
+                upgrade_workers(&mut world, workers);
+            }
+        }
         Variation::Exports | Variation::Rendering => {
             for client in world.nodes.iter_mut().flat_map(|node| &mut node.client) {
                 client.delivery.uses_workers = true;
@@ -82,13 +99,24 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
         Variation::Edits => world.edit_every_dataset(),
         Variation::FirstNight => {
             world.count_unseen_files(workers);
-            match world.rng.random_range(0..6) {
+            let kind = world.rng.random_range(0..6);
+            match kind {
                 0 => add_edge_cases(&mut world),
                 1 => world.lose_history_once(),
                 2 => add_stages(&mut world, workers, false),
                 3 | 4 => add_recomputation(&mut world, workers),
                 _ => {}
             }
+if kind != 1 && world.rng.random_bool(0.3) {
+world.run_every_job_again(workers);}
+}
+        Variation::Reuse => {
+            match world.rng.random_range(0..4) {
+                0 => {}
+                1 => add_edge_cases(&mut world),
+                kind => add_stages(&mut world, workers, kind == 2),
+            }
+            world.run_every_job_again(workers);
         }
         Variation::Corruption => corrupt_segments(&mut world, workers),
         Variation::LostHistory => world.lose_history_once(),

@@ -104,6 +104,12 @@ fn every_promise_holds_when_lost_map_outputs_are_recomputed() {
 }
 
 #[test]
+fn every_promise_holds_when_runs_are_kept_and_reused() {
+    let rare = ["kept run was reused", "kept run was damaged", "staged job committed"];
+    check_all_seeds(Variation::Reuse, &rare);
+}
+
+#[test]
 fn every_promise_holds_when_waves_leave_the_stages() {
     check_all_seeds(
         Variation::ChangeOfPlan,
@@ -116,6 +122,19 @@ fn every_promise_holds_when_waves_leave_the_stages() {
             "leader killed",
         ],
     );
+}
+
+#[test]
+fn every_promise_holds_when_jobs_build_on_earlier_outputs() {
+    let rare = [
+        "a part was built on a base",
+        "an old label was counted afresh",
+        "a base was given up",
+        "a task found its base's part gone",
+        "a copy was computed",
+        "a computed copy differed",
+    ];
+    check_all_seeds(Variation::Bases, &rare);
 }
 
 #[test]

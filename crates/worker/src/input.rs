@@ -3,7 +3,7 @@
 
 use crate::lock;
 use crate::plain::{FileIdentity, Plain};
-use crate::remote_ranges::{FileKey, RemoteRange, RemoteRanges};
+use crate::remote_ranges::{FileContent, RemoteRange, RemoteRanges};
 use crate::shared_input::SharedInput;
 use crate::worker::Worker;
 use serde::{Deserialize, Serialize};
@@ -92,7 +92,7 @@ impl Input {
         &self,
         offset: u64,
         buffer: &mut [u8],
-        remote_ranges: Option<(&RemoteRanges, FileKey)>,
+        remote_ranges: Option<(&RemoteRanges, FileContent)>,
     ) -> Result<usize> {
         let buffer = clip(buffer, offset, self.bytes);
         match &self.backing {
@@ -130,6 +130,33 @@ impl Input {
         if let Backing::Plain(plain) = &self.backing { plain.finish_hashing(split) } else { None }
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    fn times(&self) -> Option<PlainFile> {
+        match &self.backing {
+            Backing::Plain(plain) => Some(plain.stamp()),
+            Backing::Shared(shared) => Some(shared.stamp()),
+            Backing::Blobs { .. } => None,
+        }
+    }
+
+    /// The file as it was when it was opened, unless a hash says what its content is.
+    pub fn stamp(&self) -> Option<PlainFile> {
+        self.times().filter(|_| !matches!(&self.backing, Backing::Plain(it) if it.is_hashed()))
+    }
+
+    /// Whether the content is still that from which a run with this [`Input::stamp`] was made.
+    pub fn is_as_stamped(&self, stamp: Option<&PlainFile>) -> bool {
+        stamp.cloned() == if stamp.is_some() { self.times() } else { self.stamp() }
+    }
+
+    /// Whether any write from now on is sure to change the [`Input::stamp`].
+    pub fn would_show_changes(&self) -> bool {
+        self.stamp().is_none_or(|stamp| !crate::file_hashes::is_recent(stamp.changed_ns))
+    }
+
     /// Nothing that was read counts until this has passed.
     pub fn check_unchanged(&self) -> Result<()> {
         match &self.backing {
@@ -160,7 +187,7 @@ impl Open {
     fn read_remote_range(
         &mut self,
         remote_ranges: &RemoteRanges,
-        file: FileKey,
+        file: FileContent,
         offset: u64,
         buffer: &mut [u8],
     ) -> Result<usize> {

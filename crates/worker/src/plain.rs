@@ -20,6 +20,7 @@ pub struct Plain {
     file: File,
     path: PathBuf,
     bytes: u64,
+    opened: Stamp,
     expected: Expected,
     /// Present if the file has yet to be hashed.
     hasher: Option<Mutex<ReadHasher>>,
@@ -37,9 +38,9 @@ impl Plain {
     /// Opens a file whose content has no known hash.
     pub fn open(host: &Host, listed: &PlainFile, bytes: u64) -> Result<Plain> {
         let path = PathBuf::from(&listed.path);
-        let (file, _) = open_regular(host, &path)?;
-        let expected = Expected::Modified(listed.modified_ns);
-        let plain = Plain { host: host.clone(), file, path, bytes, expected, hasher: None };
+        let (file, metadata) = open_regular(host, &path)?;
+        let (opened, expected) = (Stamp::of(&metadata), Expected::Modified(listed.modified_ns));
+        let plain = Plain { host: host.clone(), file, path, bytes, opened, expected, hasher: None };
         plain.check_unchanged()?;
         Ok(plain)
     }
@@ -62,7 +63,7 @@ impl Plain {
             false => file_hashes::hash(&file, &path, &drop)?,
         };
         let expected = Expected::Stamp(stamp);
-        let plain = Plain { host: host.clone(), file, path, bytes, expected, hasher: None };
+        let plain = Plain { host: host.clone(), file, path, bytes, opened: stamp, expected, hasher: None };
         if (stamp.bytes, found) == (bytes, hash) { Ok(plain) } else { Err(plain.changed()) }
     }
 
@@ -73,7 +74,7 @@ impl Plain {
         let (file, metadata) = open_regular(host, &path)?;
         let stamp = Stamp::of(&metadata);
         let (expected, hasher) = (Expected::Stamp(stamp), Some(ReadHasher::new(stamp).into()));
-        let plain = Plain { host: host.clone(), file, path, bytes, expected, hasher };
+        let plain = Plain { host: host.clone(), file, path, bytes, opened: stamp, expected, hasher };
         let is_untouched = stamp.listed(listed.path.clone()) == *listed && stamp.bytes == bytes;
         if is_untouched { Ok(plain) } else { Err(plain.changed()) }
     }
@@ -87,6 +88,16 @@ impl Plain {
         }
         let hash = lock(hasher).hash()?;
         self.check_unchanged().ok().map(|()| hash)
+    }
+
+    /// Whether its content is known to have a certain hash.
+    pub fn is_hashed(&self) -> bool {
+        matches!(self.expected, Expected::Stamp(_)) && self.hasher.is_none()
+    }
+
+    /// Its times when it was opened.
+    pub fn stamp(&self) -> PlainFile {
+        self.opened.listed(self.path.to_string_lossy().into())
     }
 
     /// A file that has yet to be hashed has none, so that all reads of it pass through here.

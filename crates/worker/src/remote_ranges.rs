@@ -16,14 +16,14 @@ use std::sync::{Arc, Mutex};
 use tempfile::{NamedTempFile, TempPath};
 
 /// An input file by its number, and which content of it. Ranges of two copies are never mixed.
-pub type FileKey = (u32, ContentId);
+pub type FileContent = (u32, ContentId);
 
 /// A job's remote ranges, by input file.
 #[derive(Default)]
-pub struct RemoteRanges(Mutex<HashMap<FileKey, Vec<Arc<RemoteRange>>>>);
+pub struct RemoteRanges(Mutex<HashMap<FileContent, Vec<Arc<RemoteRange>>>>);
 
 pub struct RemoteRange {
-    file: FileKey,
+    file: FileContent,
     pub range: Range<u64>,
     path: TempPath,
 }
@@ -43,7 +43,7 @@ impl RemoteRanges {
     }
 
     /// Of those that hold the byte at `offset`, the one that reaches furthest.
-    pub fn find(&self, file: FileKey, offset: u64) -> Option<Arc<RemoteRange>> {
+    pub fn find(&self, file: FileContent, offset: u64) -> Option<Arc<RemoteRange>> {
         let files = lock(&self.0);
         let holders =
             files.get(&file)?.iter().filter(|remote_range| remote_range.range.contains(&offset));
@@ -73,7 +73,7 @@ impl RemoteRange {
 }
 
 impl RemoteRangeWriter {
-    pub fn create(folder: &Path, file: FileKey, range: Range<u64>) -> Result<RemoteRangeWriter> {
+    pub fn create(folder: &Path, file: FileContent, range: Range<u64>) -> Result<RemoteRangeWriter> {
         let (out, path) = NamedTempFile::with_prefix_in("remote-range-", folder)
             .map_err(disk(folder))?
             .into_parts();

@@ -8,10 +8,12 @@ pub(crate) mod access;
 pub(crate) mod attachments;
 mod audit;
 pub(crate) mod backup;
+pub(crate) mod bases;
 mod edits;
 mod lazy_adoption;
 pub(crate) mod limits;
 
+pub use bases::Provenance;
 pub use edits::DatasetEdit;
 pub(crate) use lazy_adoption::AdoptionState;
 pub use lazy_adoption::{AdoptionStep, LazyAdoption};
@@ -96,6 +98,9 @@ pub(crate) struct Entry {
     history: edits::History,
     #[serde(with = "since::Field::<4>")]
     pub adoption: Option<LazyAdoption>,
+    /// For an output on which later jobs may build, what it was made from.
+    #[serde(with = "since::OptionalField::<4>")]
+    provenance: Option<Arc<Provenance>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -131,7 +136,14 @@ pub enum Change {
     /// Fixes a job's plan, unless it has one.
     Plan { job: JobId, plan: Arc<JobPlan> },
     /// Ends a job, unless it has ended.
-    End { job: JobId, ending: Ending, report: Box<JobReport>, unix_ms: u64 },
+    End {
+        job: JobId,
+        ending: Ending,
+        report: Box<JobReport>,
+        unix_ms: u64,
+        #[serde(with = "since::OptionalField::<4>")]
+        provenance: Option<Arc<Provenance>>,
+    },
     /// Adds a data set, unless its name is taken.
     Add { dataset: Arc<Dataset>, owner: String, token: String },
     /// Removes a data set, unless a job has yet to read it or it is an attachment in use.
@@ -203,7 +215,7 @@ fn dataset_identity(dataset: &Dataset) -> ContentHash {
 impl Entry {
     fn new(dataset: Arc<Dataset>, owner: &str, origin: Origin) -> Entry {
         let (identity, history) = (dataset_identity(&dataset), Default::default());
-        Entry { identity, dataset, owner: owner.into(), origin, history, adoption: None }
+        Entry { identity, dataset, owner: owner.into(), origin, history, adoption: None, provenance: None }
     }
 
     /// Refuses a request that has the token of the one that added this data set, but other files.
@@ -267,7 +279,7 @@ impl MetaState {
         self.keep_outputs = Some(None);
         let reason = "it had not ended when the schedulers' backup was taken; submit it again";
         for &job in backup.jobs.keys() {
-            self.end(job, &Ending::Failed(reason.into()), &JobReport::default(), 0);
+            self.end(job, &Ending::Failed(reason.into()), &JobReport::default(), 0, &None);
         }
     }
 
@@ -286,8 +298,8 @@ impl MetaState {
                     record.plan.get_or_insert_with(|| plan.clone());
                 }
             }
-            Change::End { job, ending, report, unix_ms } => {
-                self.end(*job, ending, report, *unix_ms)
+            Change::End { job, ending, report, unix_ms, provenance } => {
+                self.end(*job, ending, report, *unix_ms, provenance)
             }
             Change::Add { dataset, owner, token } => {
                 let origin = Origin::Client { token: token.clone() };
@@ -529,7 +541,14 @@ impl MetaState {
         }
     }
 
-    fn end(&mut self, job: JobId, ending: &Ending, report: &JobReport, committed_unix_ms: u64) {
+    fn end(
+        &mut self,
+        job: JobId,
+        ending: &Ending,
+        report: &JobReport,
+        committed_unix_ms: u64,
+        provenance: &Option<Arc<Provenance>>,
+    ) {
         let Some(record) = self.unfinished(job) else { return };
         let (state, message) = match ending {
             Ending::Committed(_) => (JobState::Committed, None),
@@ -553,7 +572,12 @@ impl MetaState {
             });
             let entry = Entry::new(dataset, &spec.user, Origin::Job { program, committed_unix_ms });
             self.audit.append(output_entry(job, &entry.owner, Action::Write, committed_unix_ms));
-            self.datasets.insert(output_name(job), entry);
+            let owner = entry.owner.clone();
+            self.datasets
+                .insert(output_name(job), Entry { provenance: provenance.clone(), ..entry });
+            if provenance.is_some() {
+                self.forget_old_provenances(&owner);
+            }
         }
         for name in dataset_names(&inputs) {
             self.review_readers(name);

@@ -188,10 +188,12 @@ fn a_map_output_that_claims_bytes_twice_is_not_taken() {
     let Input::File(file) = spec(100).inputs.remove(0) else { unreachable!() };
     let split = |attempt, range| FlushedSplit {
         content: file.identity().id(),
+        labels: Default::default(),
         attempt: AttemptId(attempt),
         split: Split { file: 0, range },
         boundaries: RecordBoundaries::default(),
         watermark: None,
+        is_reused: false,
     };
     let splits = vec![split(1, 0..60), split(2, 40..100)];
     let flushed = vec![MapOutput { id: MapOutputId(3), splits, ..MapOutput::default() }];

@@ -21,7 +21,14 @@ fn answer(order: FromLeader, runs: &mut BTreeMap<AttemptId, FlushedSplit>) -> Op
             let watermark = None;
             runs.insert(
                 attempt,
-                FlushedSplit { attempt, split: split.clone(), content, boundaries, watermark },
+                FlushedSplit {
+                    attempt,
+                    split: split.clone(), content,
+                    boundaries,
+                    watermark,
+                    labels: Default::default(),
+                    is_reused: false,
+                },
             );
             Some(ToLeader::Mapped(job, Mapped { attempt, split, content, boundaries, ..Mapped::default() }))
         }

@@ -6,8 +6,8 @@ use crate::mpileup::{DEFAULTS, Rules, check};
 use parquet::file::reader::SerializedFileReader;
 use rand::{Rng, rngs::StdRng};
 use sluice_mapreduce::{
-    Accumulators, InputSplit, Job, MapResult, PartitionBounds, PartitionContext, RecordTotals,
-    Workspace, flush, map, reduce,
+    Accumulators, Base, InputSplit, Job, MapResult, PartitionBounds, PartitionContext,
+    RecordTotals, Workspace, flush, map, reduce,
 };
 use sluice_protocol::MapOutputId;
 use std::collections::BTreeSet;
@@ -74,7 +74,13 @@ fn run_divided(bench: &Bench, options: &str, rng: &mut StdRng) {
     flushed.iter().flat_map(|run| run.segments()).for_each(|segment| written += segment.totals);
     let part = |index| {
         let segments = flushed.iter().filter_map(|run| Some((MapOutputId(0), run.extent(index)?)));
-        let partition = PartitionContext { index, bounds, labels: &accumulators.labels, workspace };
+        let partition = PartitionContext {
+            index,
+            bounds,
+            labels: &accumulators.labels,
+            base: Base::NONE,
+            workspace,
+        };
         let path = bench.path(&format!("part-{index}"));
         read +=
             reduce(job, &partition, &Vec::from_iter(segments), &mut File::create(&path).unwrap())
@@ -167,5 +173,35 @@ fn a_mapper_foresees_the_rows_that_its_reads_earn() {
         let foreseen =
             skew_sample.rows.len() as f64 * f64::from(u32::MAX) / f64::from(skew_sample.threshold);
         assert!(rows > 20.0 && (0.8..1.25).contains(&(foreseen / rows)), "{foreseen} for {rows}");
+    }
+}
+
+#[test]
+fn a_run_that_was_kept_under_other_bounds_gives_the_records_of_a_new_map() {
+    use sluice_mapreduce::kept::{Rewrite, map_to_keep};
+
+    let bench = bench!();
+    let mut rng = write_files(&bench, 92);
+    let (job, workspace) = (&*bench.job("").unwrap(), &Workspace::new(bench.path(""), 64 << 20));
+    let (file, name) = (&bench.read(FILES[0]), &bench.path(FILES[0]).display().to_string());
+    let split = InputSplit::whole(name, file, file.len() as u64, workspace);
+    for partitions_at_once in [1, 7, 1000] {
+        let (then, now) = (&awkward_bounds(&mut rng), &awkward_bounds(&mut rng));
+        let (made, contents) = map_to_keep(job, &split, Some(then)).unwrap();
+        std::fs::hard_link(made.run.path(), bench.path("kept")).unwrap();
+        contents.verify(&bench.path("kept")).unwrap();
+        let kept = contents.narrow(job, name).unwrap().attach(bench.path("kept")).unwrap();
+        let pieces = Rewrite::plan(MapOutputId(0), [&kept], |mut all| {
+            let mut next = || Vec::from_iter(all.drain(..all.len().min(partitions_at_once)));
+            std::iter::from_fn(|| Some(next()).filter(|piece| !piece.is_empty())).collect()
+        });
+        let runs = pieces.iter().map(|piece| piece.run(job, now, workspace).unwrap()).collect();
+        let totals = |run: sluice_mapreduce::Run| {
+            Vec::from_iter(run.segments().iter().map(|it| (it.partition, it.totals)))
+        };
+        assert_eq!(
+            totals(flush(job, runs, now, workspace).unwrap()),
+            totals(map_file(&bench, job, FILES[0], Some(now)).run)
+        );
     }
 }

@@ -1,7 +1,7 @@
 //! The executor's side: a process that does as its worker says, until that hangs up.
 
 use super::channel::Channel;
-use super::{Call, Greeting, InputFile, MAX_READ_BYTES, Order, Request};
+use super::{BaseFile, Call, Greeting, InputFile, MAX_READ_BYTES, Order, Request};
 use crate::budget::{Budget, tune_allocator};
 use crate::input::ShortcutReader;
 use crate::lock;
@@ -50,7 +50,7 @@ pub fn run_executor(registry: &Registry) -> io::Result<()> {
                 jobs.entry(job).and_modify(|job| job.bounds = Some(bounds));
             }
             Order::Close { job } => _ = jobs.remove::<PathBuf>(&job),
-            Order::Call { job, call } => jobs[&job].call(call, &worker),
+            Order::Call { job, call } => jobs[&job].call(*call, &worker),
         }
     }
 }
@@ -92,26 +92,47 @@ impl OpenJob {
         let about = |input: &StageInput, labels| PartitionContext {
             index: input.partition,
             bounds: bounds(),
-            labels,
-            workspace,
+            ..PartitionContext::sole(labels, workspace)
         };
         let detach = |(run, read): (Run, RecordTotals)| (run.detach(), read);
+        let keys = || code.reusable().map_or(&[][..], Reusable::keys);
         match call {
             Call::Check(file) => worker.answer(|| {
                 let file = SplitFile::new(file, worker);
                 code.check_input(&file.split(0..file.bytes, None, workspace))
             }),
-            Call::Map { file, range, first } => worker.answer(|| {
+            Call::Map { file, range, first, keep } => worker.answer(|| {
                 let file = SplitFile::new(file, worker);
+                let (split, bounds) =
+                    (&file.split(range, first, workspace), self.bounds.as_deref());
+                let (result, kept) = match keys().first().filter(|_| keep) {
+                    Some(key) => {
+                        let (result, contents) = kept::map_to_keep(code, split, bounds)?;
+                        (result, Some((*key, contents)))
+                    }
+                    None => (map(code, split, bounds)?, None),
+                };
                 let MapResult { run, boundaries, accumulators, sample, skew_sample, watermark } =
-                    map(code, &file.split(range, first, workspace), self.bounds.as_deref())?;
+                    result;
                 let (run, reading) = (run.detach(), *lock(&file.reading));
                 Ok((
                     MapResult { run, boundaries, accumulators, sample, skew_sample, watermark },
                     reading,
+                    kept,
                 ))
             }),
             Call::Trial { run, labels } => worker.answer(|| trial(code, run, &labels, workspace)),
+            Call::Keys => worker.answer(|| Ok(keys())),
+            Call::Narrow { file, contents } => worker.answer(|| {
+                Ok(Vec::from_iter(contents.into_iter().map(|it| it.narrow(code, &file))))
+            }),
+            Call::Sample(rewrite) => worker.answer(|| {
+                let (run, sample, skew_sample) = rewrite.sample(code, workspace)?;
+                Ok((run.detach(), sample, skew_sample))
+            }),
+            Call::Rewrite(rewrite) => {
+                worker.answer(|| rewrite.run(code, bounds(), workspace).map(Run::detach))
+            }
             Call::Repartition(extents) => {
                 worker.answer(|| repartition(code, extents, bounds(), workspace).map(Run::detach))
             }
@@ -120,21 +141,24 @@ impl OpenJob {
             Call::MergeAhead(segments) => {
                 worker.answer(|| merge_ahead(code, &segments, workspace).map(detach))
             }
-            Call::StageMap { stage, inputs } => {
-                worker.answer(|| stage_map(code, stage, bounds(), &inputs, workspace).map(detach))
-            }
+            Call::StageMap { stage, inputs, settled } => worker.answer(|| {
+                stage_map(code, stage, bounds(), &inputs, &settled, workspace).map(detach)
+            }),
             Call::StageForward(inputs) => {
                 worker.answer(|| stage_forward(code, bounds(), &inputs, workspace).map(detach))
             }
-            Call::StageReduce { stage, input } => worker.answer(|| {
-                stage_reduce(code, stage, &about(&input, &no_labels), &input).map(detach)
+            Call::StageReduce { stage, input, base } => worker.answer(|| {
+                let base = OpenBase::new(base, worker);
+                let about = PartitionContext { base: base.get(), ..about(&input, &no_labels) };
+                stage_reduce(code, stage, &about, &input).map(detach)
             }),
-            Call::Reduce { is_staged, input, ref labels, part: (blob, path) } => {
+            Call::Reduce { is_staged, input, ref labels, base, part: (blob, path) } => {
                 worker.answer(|| {
                     let file = File::options().write(true).open(&path).map_err(disk(&path))?;
                     let writer = checked::Writer::new(file, blob.0);
                     let mut out = PartFile { writer, path: &path, worker, failure: None };
-                    let about = about(&input, labels);
+                    let base = OpenBase::new(base, worker);
+                    let about = PartitionContext { base: base.get(), ..about(&input, labels) };
                     let reduced = match is_staged {
                         true => stage_finish(code, &about, &input, &mut out),
                         false => reduce(code, &about, &input.segments, &mut out),
@@ -188,6 +212,23 @@ impl MemoryPool for Worker {
 impl fmt::Debug for Worker {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.1.fmt(f)
+    }
+}
+
+/// What a reducer reads of the job's base.
+struct OpenBase<'a> {
+    settled: BTreeSet<String>,
+    part: Option<SplitFile<'a>>,
+}
+
+impl<'a> OpenBase<'a> {
+    fn new(BaseFile { settled, part }: BaseFile, worker: &'a Worker) -> Self {
+        OpenBase { settled, part: part.map(|file| SplitFile::new(file, worker)) }
+    }
+
+    fn get(&self) -> Base<'_> {
+        let part = self.part.as_ref().map(|file| PartBytes { file, bytes: file.bytes });
+        Base { settled: &self.settled, part }
     }
 }
 

@@ -27,6 +27,7 @@ pub use parent::{Executor, Services, kill_tree, process_tree};
 
 use crate::input::Shortcut;
 use serde::{Deserialize, Serialize};
+use sluice_mapreduce::kept::{Contents, Rewrite};
 use sluice_mapreduce::{Extent, FlushInput, Host, StageInput};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
@@ -61,7 +62,7 @@ enum Order {
     },
     Call {
         job: PathBuf,
-        call: Call,
+        call: Box<Call>,
     },
 }
 
@@ -70,8 +71,17 @@ enum Order {
 pub enum Call {
     /// `()`
     Check(InputFile),
-    /// `(MapResult<DetachedRun>, Duration)`: the result, and how long the mapper waited for input.
-    Map { file: InputFile, range: Range<u64>, first: Option<u64> },
+    /// `(MapResult<DetachedRun>, Duration, Option<(ContentHash, Contents)>)`: the result, how long
+    /// the mapper waited for input, and the run's key and contents if it is to be kept and can be.
+    Map { file: InputFile, range: Range<u64>, first: Option<u64>, keep: bool },
+    /// `Vec<ContentHash>`: the keys of the kept runs that the job can use.
+    Keys,
+    /// `Vec<Option<Contents>>`
+    Narrow { file: String, contents: Vec<Contents> },
+    /// `(DetachedRun, Vec<Vec<u8>>, SkewSample)`
+    Sample(Rewrite),
+    /// `DetachedRun`
+    Rewrite(Rewrite),
     /// `Option<Trial>`
     Trial { run: Vec<Extent>, labels: BTreeSet<String> },
     /// `DetachedRun`
@@ -81,13 +91,19 @@ pub enum Call {
     /// `(DetachedRun, RecordTotals)`
     MergeAhead(Vec<(MapOutputId, Extent)>),
     /// `(DetachedRun, RecordTotals)`
-    StageMap { stage: u32, inputs: Vec<StageInput> },
+    StageMap { stage: u32, inputs: Vec<StageInput>, settled: BTreeSet<String> },
     /// `(DetachedRun, RecordTotals)`
     StageForward(Vec<StageInput>),
     /// `(DetachedRun, RecordTotals)`
-    StageReduce { stage: u32, input: StageInput },
+    StageReduce { stage: u32, input: StageInput, base: BaseFile },
     /// `(RecordTotals, u64, ContentHash)`: what was read, and the part's length and hash.
-    Reduce { is_staged: bool, input: StageInput, labels: BTreeSet<String>, part: (BlobId, PathBuf) },
+    Reduce {
+        is_staged: bool,
+        input: StageInput,
+        labels: BTreeSet<String>,
+        base: BaseFile,
+        part: (BlobId, PathBuf),
+    },
 }
 
 /// The file that a call reads.
@@ -96,6 +112,13 @@ pub struct InputFile {
     pub name: String,
     pub bytes: u64,
     pub shortcut: Option<Shortcut>,
+}
+
+/// What a reduce takes from the job's base. Its part is the file that the call reads.
+#[derive(Serialize, Deserialize)]
+pub struct BaseFile {
+    pub settled: BTreeSet<String>,
+    pub part: Option<InputFile>,
 }
 
 /// From an executor to its worker, during a call.

@@ -34,6 +34,9 @@ impl MapStage {
 
     /// What is free of some input, in pieces that each have the same holders throughout.
     fn free_pieces(&self, cluster: &Cluster, within: &Split) -> Vec<(Split, Holders)> {
+        if self.kept.awaits(within.file) {
+            return Vec::new();
+        }
         let max_bytes =
             (self.input.bytes() / PIECES_PER_JOB).clamp(MIN_PIECE_BYTES, MAX_SPLIT_BYTES);
         let (file, mut pieces) = (within.file, Vec::new());
@@ -73,9 +76,23 @@ impl MapStage {
         cx.stall(format!("waiting for {name}, of which no worker that is up has a good copy"));
     }
 
+    /// Proposes a plan at once, if the job has none and can build on an earlier output.
+    pub fn propose_base(&mut self, cx: &mut Context) {
+        if self.sample.is_some()
+            && cx.job.spec.series.is_some()
+            && let Some(plan) = policy::base::plan(cx.cluster, &cx.job.spec, &self.file_keys())
+        {
+            self.sample = None;
+            cx.cluster.propose(Change::Plan { job: cx.job.id, plan: plan.into() }, None);
+        }
+    }
+
     pub fn propose_plan_if_due(&mut self, cx: &mut Context) {
         let is_due = |sample| policy::partitioning::is_due(&self.view(cx.job, cx.cluster), sample);
-        if cx.job.is_running() && self.sample.as_ref().is_some_and(is_due) {
+        if cx.job.is_running()
+            && !self.kept.awaits_any()
+            && self.sample.as_ref().is_some_and(is_due)
+        {
             let sample = self.sample.take().unwrap_or_default();
             let plan;
             (plan, cx.job.expected) =

@@ -14,6 +14,11 @@ use super::*;
 impl MapStage {
     /// Has the splits of a map output mapped again, without taking it out of the job.
     pub fn recompute(&mut self, id: MapOutputId) {
+        // A split that was joined from kept runs may be far too large to map as one.
+        let is_reused = |split| self.kept.is_reused(split);
+        if self.outputs.get(&id).is_some_and(|lineage| lineage.splits.iter().any(is_reused)) {
+            return self.invalidate(id);
+        }
         let Some(lineage) = self.outputs.remove(&id) else { return };
         for split in &lineage.splits {
             self.input.mark_lost(split, id);
@@ -53,7 +58,7 @@ impl MapStage {
 
     /// Returns the splits that are in no replacement.
     fn forget_lost(&mut self, id: MapOutputId) -> Option<Vec<Split>> {
-        let Lineage { splits, accumulators } = self.lost.remove(&id)?;
+        let Lineage { splits, accumulators, .. } = self.lost.remove(&id)?;
         accumulators.labels.iter().for_each(|label| self.labels.remove(label));
         Some(splits)
     }

@@ -56,6 +56,7 @@ impl Fixture {
     fn add_worker(&mut self, speed: u64) {
         let name = format!("w{}", self.cluster.workers().len());
         let inventory = Inventory {
+            kept: Vec::new(),
             address: name.clone(),
             threads: 1,
             speed: speed as f64,
@@ -140,6 +141,7 @@ fn running_job() -> JobCore {
     let program = Program::new(KIND, "");
     let spec = JobSpec::new("", program.clone(), Vec::new());
     JobCore {
+        base: None,
         id: JobId(1),
         spec: Arc::new(spec),
         program: Arc::new(program),

@@ -109,10 +109,16 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
         map_outputs: stages.map.output_count() as u64,
         sick_workers: sick_workers(job, cluster),
         remapped_bytes: view.input.remapped_bytes(),
-        reused_bytes: 0,
-        reused_files: 0,
+        reused_bytes: stages.map.kept().reused_bytes(),
+        reused_files: stages.map.kept().reused_files(),
         transfers: trace.transfers.clone(),
         bytes: trace.bytes.clone(),
+        base: job.core.base.as_ref().map(|base| BaseReport {
+            job: base.job,
+            settled_labels: base.settled().len() as u32,
+            labels: stages.map.labels().count().max(base.settled().len()) as u32,
+            computed_copies: last.map_or(0, |stage| stage.copies_computed),
+        }),
         counters: match job.core.is_over() && stages.map.is_complete() {
             true => stages.map.accumulators().counters,
             false => Default::default(),

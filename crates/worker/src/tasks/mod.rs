@@ -1,16 +1,22 @@
 //! The worker's half of each task. It finds what the task reads, has an executor run the job's code
 //! on that, and keeps the result. It may take as long as it needs.
 
+mod reuse;
+
 use crate::attachments::with_options;
 use crate::context::JobContext;
-use crate::executor::{Call, Executor, InputFile, Services};
+use crate::disk::RunFiles;
+use crate::executor::{BaseFile, Call, Executor, InputFile, Services};
 use crate::input::Input;
+use crate::kept::Trailer;
 use crate::lock;
 use crate::pieces::divide;
 use crate::pool::TaskThread;
+use crate::remote_ranges::FileContent;
 use crate::state::{Flush, MappedRun, MergeInputs, OpenJob, PremergedRun, Product, Work};
 use crate::worker::Worker;
 use serde::de::DeserializeOwned;
+use sluice_mapreduce::kept::ReusedRun;
 use sluice_mapreduce::{
     DetachedRun, Extent, FlushInput, MapResult, Result, Run, StageInput, catching_panics,
 };
@@ -35,6 +41,7 @@ pub fn run(
         let product = match work {
             Work::Map(task) => runner.map(&task),
             Work::Check(files) => runner.check(&files),
+            Work::Offer(files) => Ok(Product::Found(runner.offer(&files))),
             Work::Flush(flush) => runner.flush(flush),
             Work::Stage(task) => runner.stage(task),
             Work::Premerge { partition, map_outputs } => runner.premerge(partition, map_outputs),
@@ -42,6 +49,9 @@ pub fn run(
                 return runner.reduce(task).map(|(part, draft)| (Product::Part(part), Some(draft)));
             }
         };
+        if let Err(Failure::LostSegment(_)) = product {
+            runner.drop_damaged_runs();
+        }
         Ok((product?, None))
     })
 }
@@ -66,9 +76,10 @@ struct Runner<'a> {
 impl Runner<'_> {
     fn check(&mut self, files: &[InputCheck]) -> Result<Product<Store>> {
         let mut failures = Vec::new();
-        for &InputCheck { file, ref name, file_bytes, ref source } in files {
+        for &InputCheck { file, ref name, file_bytes, content, ref source } in files {
             self.executor()?;
-            let checked = self.read::<()>(None, name, file_bytes, source, Call::Check);
+            let checked = Input::open(self.worker, self.job, source, file_bytes)
+                .and_then(|input| self.read::<()>((file, content), name, &input, Call::Check));
             failures.extend(checked.err().map(|failure| (file, failure)));
         }
         Ok(Product::Checked(failures))
@@ -80,9 +91,19 @@ impl Runner<'_> {
         self.executor()?;
         let (began, paused_before) = (Instant::now(), self.thread.paused_for());
         let MapTask { attempt, ref split, ref name, file_bytes, ref source, content, first, .. } = *task;
-        let call = |file| Call::Map { file, range: split.range.clone(), first };
-        let (result, reading): (_, Duration) =
-            self.read(Some(task), name, file_bytes, source, call)?;
+        let input = Input::open(self.worker, self.job, source, file_bytes)?;
+        let can_keep = !split.range.is_empty()
+            && input.would_show_changes()
+            && self.worker.update(|state| state.keeps_runs());
+        let keep = task.keep.filter(|_| can_keep);
+        let call =
+            |file| Call::Map { file, range: split.range.clone(), first, keep: keep.is_some() };
+        let (result, reading, contents): (_, Duration, Option<_>) =
+            self.read((split.file, content), name, &input, call)?;
+        if let (Source::Unproved(listed), Some(hash)) = (source, input.finish_hashing(&split.range)) {
+            let copy = HashedCopy { listed: listed.clone(), found: listed.clone(), hash };
+            self.worker.report(ToLeader::HashedCopy(copy));
+        }
         let MapResult { run, boundaries, accumulators, sample, skew_sample, watermark } = result;
         let (run, elapsed) = (self.keep(run)?, began.elapsed());
         let took = elapsed.saturating_sub(self.thread.paused_for().saturating_sub(paused_before));
@@ -100,7 +121,17 @@ impl Runner<'_> {
             sample,
             skew_sample,
         };
-        Ok(Product::Run(Box::new(MappedRun { mapped, run, accumulators })))
+        let kept = keep.zip(contents).and_then(|(keep, (key, contents))| {
+            let trailer = Trailer::new(contents, &mapped, &accumulators, input.stamp());
+            self.keep_for_later(keep, key, split, &run, &trailer)
+        });
+        Ok(Product::Run(Box::new(MappedRun {
+            mapped,
+            run: RunFiles::Mapped(run),
+            accumulators,
+            kept: Vec::from_iter(kept),
+            is_reused: false,
+        })))
     }
 
     /// Tries the job's stages on a run. If they fail, the planner does without them.
@@ -111,38 +142,41 @@ impl Runner<'_> {
         tried.inspect_err(|failure| tracing::warn!(%failure, "a trial failed")).ok()?
     }
 
-    /// Makes a call that reads an input file, for a map or else for a check.
+    /// Makes a call that reads an input file.
     fn read<T: DeserializeOwned>(
         &mut self,
-        map: Option<&MapTask>,
+        file: FileContent,
         name: &str,
-        bytes: u64,
-        source: &Source,
+        input: &Input,
         call: impl FnOnce(InputFile) -> Call,
     ) -> Result<T> {
-        let (input, context) =
-            (Input::open(self.worker, self.job, source, bytes)?, self.context.clone());
-        let remote_ranges = map.map(|it| (&context.remote_ranges, (it.split.file, it.content)));
+        let (context, bytes) = (self.context.clone(), input.bytes());
         let read = |offset, buffer: &mut [u8]| {
-            input.read_at(offset, buffer, remote_ranges)
+            input.read_at(offset, buffer, Some((&context.remote_ranges, file)))
         };
         let call = call(InputFile { name: name.into(), bytes, shortcut: input.shortcut() });
         let result = self.call(call, Services { read: Some(&read), ..Services::default() });
-        if let (Ok(_), Some(map), Source::Unproved(listed)) = (&result, map, source)
-            && let Some(hash) = input.finish_hashing(&map.split.range)
-        {
-            let copy = HashedCopy { listed: listed.clone(), found: listed.clone(), hash };
-            self.worker.report(ToLeader::HashedCopy(copy));
-        }
         // This failure comes first, because a file that is being rewritten also looks damaged.
         input.check_unchanged().and(result)
     }
 
     fn flush(&mut self, flush: Flush<Store>) -> Result<Product<Store>> {
-        let (output, runs) = flush.into_parts();
-        let bounds = self.plan()?.bounds.clone();
+        let ((output, files), plan) = (flush.into_parts(), self.plan()?);
+        let (mut mapped, mut reused) = (Vec::new(), Vec::new());
+        for file in files {
+            match file {
+                RunFiles::Mapped(run) => mapped.push(run),
+                RunFiles::Reused(runs) => reused.extend(runs),
+            }
+        }
+        // A stage's map merges its input anyway, and so can read kept runs as they are.
+        let fits = |it: &mut ReusedRun| plan.is_staged() && it.run.is_partitioned_by(&plan.bounds);
+        let mut unmerged = Vec::from_iter(reused.extract_if(.., fits).map(|it| it.run));
+        let rewritten = self.rewrite(output.id, &reused)?;
+        if plan.is_staged() { &mut unmerged } else { &mut mapped }.extend(rewritten);
+
         let (mut runs, others): (Vec<_>, Vec<_>) =
-            runs.into_iter().partition(|run| run.is_partitioned_by(&bounds));
+            mapped.into_iter().partition(|run| run.is_partitioned_by(&plan.bounds));
         if !others.is_empty() {
             runs.push(
                 self.write(Call::Repartition(others.iter().flat_map(Run::extents).collect()))?,
@@ -155,12 +189,22 @@ impl Runner<'_> {
             runs = self
                 .share(pieces.into_iter().map(Call::MergePartitions), |it, call| it.write(call))?;
         }
+        runs.extend(unmerged);
         Ok(Product::MapOutput(MapOutput { segments: segments_of(&runs), ..output }, runs))
     }
 
     fn reduce(&mut self, task: ReduceTask) -> Result<(Part, Draft)> {
-        let ReduceTask { partition, map_outputs, labels, broadcast, is_direct, blob, digest } =
-            task;
+        let ReduceTask {
+            partition,
+            map_outputs,
+            labels,
+            broadcast,
+            is_direct,
+            base,
+            blob,
+            expected,
+            digest,
+        } = task;
         let inputs =
             self.worker.with_job(self.job, |job| job.merge_inputs(&map_outputs, partition))??;
         let segments = inputs.segments.iter().map(|(id, it)| (*id, it.into())).collect();
@@ -168,12 +212,34 @@ impl Runner<'_> {
         let input = StageInput { partition, segments, broadcast };
         let (is_staged, store) = (self.plan()?.is_staged() && !is_direct, &self.worker.store);
         let draft = Draft::create(store, blob)?;
-        let call = Call::Reduce { is_staged, input, labels, part: (blob, draft.path().into()) };
-        let reduced = self.call(call, Services { store: Some(store), ..Services::default() });
+        let part = (blob, draft.path().into());
+        let call = |base| Call::Reduce { is_staged, input, labels, base, part };
+        let reduced = self.call_with_base(base, Some(store), call);
         let (mut totals, bytes, hash): (RecordTotals, _, _) =
             reduced.inspect_err(|failure| self.forget_damaged(&inputs, partition, failure))?;
+        if expected.is_some_and(|expected| expected != hash) {
+            return Err(Failure::Retryable(format!("part {partition} came out otherwise here")));
+        }
         totals += inputs.correction;
         Ok((Part { partition, blob, bytes, hash, totals, digest }, draft))
+    }
+
+    /// Makes a call that may read a part of the job's base.
+    fn call_with_base<T: DeserializeOwned>(
+        &mut self,
+        BaseInput { settled, part }: BaseInput,
+        store: Option<&Store>,
+        call: impl FnOnce(BaseFile) -> Call,
+    ) -> Result<T> {
+        let services = Services { store, ..Services::default() };
+        let Some(BasePart { blob, bytes, hash }) = part else {
+            return self.call(call(BaseFile { settled, part: None }), services);
+        };
+        let source = Source::Blobs(vec![(blob, hash, std::iter::once(0..bytes).collect())]);
+        let input = Input::open(self.worker, self.job, &source, bytes)?;
+        let read = |offset, buffer: &mut [u8]| input.read_at(offset, buffer, None);
+        let part = Some(InputFile { name: blob.to_string(), bytes, shortcut: input.shortcut() });
+        self.call(call(BaseFile { settled, part }), Services { read: Some(&read), ..services })
     }
 
     /// Forgets a received segment that a reduce found damaged, so that no later inventory lists it.
@@ -195,19 +261,27 @@ impl Runner<'_> {
             let broadcast = self.broadcast(task.broadcast(partition), partition)?;
             inputs.push(StageInput { partition, segments, broadcast });
         }
+        let (threads, settled) = (self.worker.budget.threads, &task.base.settled);
         let in_pieces = |mut inputs: Vec<StageInput>| {
             inputs.retain(|input| !input.segments.is_empty());
-            divide(inputs, StageInput::bytes, self.worker.budget.threads).into_iter()
+            divide(inputs, StageInput::bytes, threads).into_iter()
         };
-        let calls = match task.step {
+        let results = match task.step {
             StageStep::Map(_) => {
-                in_pieces(inputs).map(|inputs| Call::StageMap { stage, inputs }).collect()
+                let call = |inputs| Call::StageMap { stage, inputs, settled: settled.clone() };
+                self.share(in_pieces(inputs).map(call), |it, call| it.merge(call))?
             }
-            StageStep::Forward(_) => in_pieces(inputs).map(Call::StageForward).collect(),
-            StageStep::Reduce(_) => vec![Call::StageReduce { stage, input: inputs.remove(0) }],
+            StageStep::Forward(_) => {
+                self.share(in_pieces(inputs).map(Call::StageForward), |it, call| it.merge(call))?
+            }
+            StageStep::Reduce(_) => {
+                let call = |base| Call::StageReduce { stage, input: inputs.remove(0), base };
+                let (run, read) = self.call_with_base(task.base.clone(), None, call)?;
+                vec![(self.keep(run)?, read)]
+            }
         };
         let (mut runs, mut all_read) = (Vec::new(), RecordTotals::default());
-        for (run, read) in self.share(calls, |it, call| it.merge(call))? {
+        for (run, read) in results {
             runs.push(run);
             all_read += read;
         }
@@ -264,7 +338,9 @@ impl Runner<'_> {
         };
         let segments = self.worker.with_job(self.job, locate)??;
         let bytes: u64 = segments.iter().map(|(_, segment)| segment.bytes).sum();
-        self.worker.store.check_room(PREMERGE_ROOM_FACTOR * bytes)?;
+        if self.worker.store.free_bytes() <= PREMERGE_ROOM_FACTOR * bytes {
+            return Err(Failure::Retryable("there is too little room to merge ahead".into()));
+        }
         let (file, read) = self.merge(Call::MergeAhead(segments))?;
         let mut written = RecordTotals::default();
         file.segments().iter().for_each(|segment| written += segment.totals);
@@ -320,6 +396,17 @@ impl Runner<'_> {
     }
 }
 
+/// What the runs have for each partition between them.
 fn segments_of(runs: &[Run]) -> Vec<Segment> {
-    runs.iter().flat_map(Run::segments).copied().collect()
+    let mut segments = Vec::from_iter(runs.iter().flat_map(Run::segments).copied());
+    segments.sort_by_key(|segment| segment.partition);
+    segments.dedup_by(|more, sum| {
+        let is_same = more.partition == sum.partition;
+        if is_same {
+            sum.bytes += more.bytes;
+            sum.totals += more.totals;
+        }
+        is_same
+    });
+    segments
 }
