@@ -244,7 +244,7 @@ mod tests {
             bytes,
             hash: None,
             location: Location::Blocks(blocks.clone()),
-unproved: Default::default(),
+            unproved: Default::default(),
         };
         let dataset = Dataset { name: "cohort".into(), files: vec![file], copies: 2 };
         let download = Download::new(&dataset, &[path.into()], Arc::new(drop))?;

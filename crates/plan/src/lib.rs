@@ -14,8 +14,8 @@ mod reducers;
 mod sample;
 mod stages;
 mod tiling;
-mod whole_files;
 mod trials;
+mod whole_files;
 
 pub use account::{Blame, Charge, Ledger, Slots};
 pub use balance::{Pool, balance};
@@ -27,8 +27,8 @@ pub use reducers::{Layout, choose_layout};
 pub use sample::Sample;
 pub use stages::{StagedLayout, StagedLoad, choose_staged_layout};
 pub use tiling::Tiling;
-pub use whole_files::{WholeFile, assign_whole_files};
 pub use trials::Trials;
+pub use whole_files::{WholeFile, assign_whole_files};
 
 /// A worker, as the theory sees it.
 #[derive(Clone, Copy, Debug, PartialEq)]

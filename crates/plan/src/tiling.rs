@@ -54,6 +54,11 @@ impl<T> Tiling<T> {
         self.covered == self.length
     }
 
+    /// How many bytes are not covered.
+    pub fn uncovered(&self) -> u64 {
+        self.length - self.covered
+    }
+
     /// The tiles, in order.
     pub fn tiles(&self) -> impl Iterator<Item = (Range<u64>, &T)> {
         self.tiles.iter().map(|(start, (end, value))| (*start..*end, value))

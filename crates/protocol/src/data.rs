@@ -72,7 +72,8 @@ impl DataFile {
     /// What stands for the content of one adopted copy, for as long as nothing touches it.
     pub fn identity_of_copy(&self, (worker, file): &(String, PlainFile)) -> ContentHash {
         let PlainFile { path, modified_ns, changed_ns } = file;
-        let described = format!("{} copy {:?}", self.bytes, (worker, path, modified_ns, changed_ns));
+        let described =
+            format!("{} copy {:?}", self.bytes, (worker, path, modified_ns, changed_ns));
         ContentHash::of(described.as_bytes())
     }
 

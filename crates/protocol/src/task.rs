@@ -2,7 +2,8 @@
 
 use crate::encoding::since;
 use crate::{
-    AttemptId, BaseInput, BlobId, ContentHash, ContentId, JobId, MapOutputId, Partition, Source, StageOutput,
+    AttemptId, BaseInput, BlobId, ContentHash, ContentId, JobId, MapOutputId, Partition, Source,
+    StageOutput,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -138,6 +139,8 @@ pub struct InputCheck {
     pub name: String,
     /// Its length.
     pub file_bytes: u64,
+    /// Which content of it the source has.
+    pub content: ContentId,
     /// Where to read its end.
     pub source: Source,
 }

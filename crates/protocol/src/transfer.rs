@@ -24,8 +24,9 @@
 //! A grant is not a token that could be forged or replayed: each end hears it from the leader
 //! itself.
 
-use crate::{ContentId, 
-    BlobId, ContentHash, Failure, JobId, MapOutputId, Partition, PeerId, Source, Time, TransferId,
+use crate::{
+    BlobId, ContentHash, ContentId, Failure, JobId, MapOutputId, Partition, PeerId, Source, Time,
+    TransferId,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -44,7 +45,14 @@ pub enum Item {
     Upload { file: u32, extents: Vec<Range<u64>>, blob: BlobId, hash: ContentHash },
     /// A range of an input file, read from the sender's `source`, for a mapper that does not hold
     /// it.
-    RemoteRange { job: JobId, file: u32, content: ContentId, file_bytes: u64, source: Source, range: Range<u64> },
+    RemoteRange {
+        job: JobId,
+        file: u32,
+        content: ContentId,
+        file_bytes: u64,
+        source: Source,
+        range: Range<u64>,
+    },
     /// Another engine's bytes, by the number of their [`Borrow`](crate::Borrow). No node is sent
     /// this item.
     Foreign { number: u64, bytes: u64 },

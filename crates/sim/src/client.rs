@@ -113,7 +113,8 @@ impl World {
     }
 
     pub fn answered(&mut self, node: usize, reply: Result<Reply, Refusal>) {
-        if let (Err(refusal), Some(Request::Submit(spec))) = (&reply, self.client(node).script.front())
+        if let (Err(refusal), Some(Request::Submit(spec))) =
+            (&reply, self.client(node).script.front())
             && let [Input::Dataset(name)] = &spec.inputs[..]
             && self.may_fail(name, &refusal.reason)
         {

@@ -38,7 +38,8 @@ impl Folders {
     /// Lays a copy on a worker. Those of one file are equal if they have the same `variant`.
     pub fn lay(&mut self, folder: &str, name: &str, node: usize, bytes: u64, variant: u8) {
         let hash = ContentHash::of(format!("{name} {bytes} {variant}").as_bytes());
-        let copy = Copy { folder: folder.into(), name: name.into(), node, bytes, hash, mapped_bytes: 0 };
+        let copy =
+            Copy { folder: folder.into(), name: name.into(), node, bytes, hash, mapped_bytes: 0 };
         self.copies.insert(format!("/w{node}/{folder}/{name}"), copy);
     }
 
@@ -48,7 +49,8 @@ impl Folders {
 
     /// The names of the files in a folder whose copies differ.
     fn differing<'a>(&'a self, folder: &'a str) -> BTreeSet<&'a String> {
-        let differs = |one: &&Copy| self.of(folder).any(|it| it.name == one.name && it.hash != one.hash);
+        let differs =
+            |one: &&Copy| self.of(folder).any(|it| it.name == one.name && it.hash != one.hash);
         self.of(folder).filter(differs).map(|copy| &copy.name).collect()
     }
 
@@ -76,10 +78,22 @@ impl Folders {
     }
 }
 
+/// A kept run is reused as the file of this number, which it may not have had in its own job.
+pub(crate) fn renumber(Accumulators { counters, .. }: &mut Accumulators, file: u32) {
+    let paths = counters.keys().filter_map(|counter| counter.split_once(' '));
+    *counters = paths.map(|(_, path)| (format!("{file} {path}"), 1)).collect();
+}
+
 /// The request to adopt a folder lazily, as the data set of its name.
 pub(crate) fn adopt(folder: &str, only: BTreeSet<String>) -> Request {
     let options = AdoptOptions { only: Arc::new(only), is_lazy: true, ..AdoptOptions::default() };
-    Request::Adopt { name: folder.into(), token: String::new(), folder: folder.into(), options, edit: None }
+    Request::Adopt {
+        name: folder.into(),
+        token: String::new(),
+        folder: folder.into(),
+        options,
+        edit: None,
+    }
 }
 
 impl World {
@@ -179,10 +193,12 @@ impl World {
     pub fn check_copies(&mut self, job: JobId, used: impl Iterator<Item = MapOutputId>) {
         let Checker { folders, map_outputs, other_inputs, .. } = &mut self.checker;
         let Some((folder, _)) = folders.jobs.get(&job) else { return };
-        let (used, mut counted) = (Vec::from_iter(used.map(|id| &map_outputs[&id])), BTreeMap::new());
+        let (used, mut counted) =
+            (Vec::from_iter(used.map(|id| &map_outputs[&id])), BTreeMap::new());
         for counter in used.iter().flat_map(|output| output.accumulators.counters.keys()) {
             let (file, path) = counter.split_once(' ').expect("`note_read` has named it");
-            let (file, copy) = (file.parse().expect("it is a number"), &folders.copies[path]);
+            let (file, copy) =
+                (file.parse::<u32>().expect("it is a number"), &folders.copies[path]);
             let first: &Copy = counted.entry(file).or_insert(copy);
             assert_eq!(first.hash, copy.hash, "P1: copies of {} were mixed", copy.name);
         }
@@ -190,7 +206,9 @@ impl World {
         assert_eq!(names.len(), counted.len(), "P1: a file was counted twice");
         assert!(!folders.lacking.contains(folder), "P1: a file that was named is left out");
         // A helper reads nothing of an empty file.
-        for copy in folders.of(folder).filter(|it| it.bytes > 0 && !(self.has_edge_cases && it.node == 0)) {
+        for copy in
+            folders.of(folder).filter(|it| it.bytes > 0 && !(self.has_edge_cases && it.node == 0))
+        {
             assert!(names.contains(&copy.name), "P1: {} was left out", copy.name);
         }
         let files = used.iter().flat_map(|output| &output.splits).map(|it| it.split.file);
@@ -227,7 +245,8 @@ impl World {
             assert_eq!(BTreeSet::from_iter(reported.keys()), folders.differing(folder));
             for (name, what) in reported {
                 let read = counted.iter().find(|it| it.name == *name).map(|it| it.hash);
-                let is_named = |it: &&Copy| it.name == *name && what.ends_with(&format!(" w{}", it.node));
+                let is_named =
+                    |it: &&Copy| it.name == *name && what.ends_with(&format!(" w{}", it.node));
                 let named = folders.of(folder).find(is_named).map(|it| it.hash);
                 assert!(read.is_none() || read == named, "the wrong copy is named: {what}");
                 marks.note("a committed job was told that copies differ");

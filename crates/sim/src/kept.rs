@@ -102,8 +102,9 @@ impl World {
                     lost.push(name);
                     continue;
                 };
-                let KeptContent { mut mapped, keys, accumulators, .. } = kept;
-                mapped.split.file = file.file;
+                let KeptContent { mut mapped, keys, mut accumulators, .. } = kept;
+ crate::first_night::renumber(&mut accumulators, file.file);
+                (mapped.split.file, mapped.content) = (file.file, file.content);
                 let kept = vec![name];
                 runs.push(MappedRun { mapped, run: keys, accumulators, kept, is_reused: true });
             }

@@ -3,12 +3,12 @@
 use crate::bound::{self, HeldFile};
 use crate::client::{Client, spec};
 use crate::consensus::LeaderWork;
-use crate::{first_night, fleet};
 use crate::sickness::Sickness;
 use crate::stages::StagedWork;
 use crate::transfers::Overheads;
 use crate::worker::{Worker, Workload, key};
 use crate::world::{Node, World, ms};
+use crate::{first_night, fleet};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde::Serialize;
@@ -266,7 +266,9 @@ impl NightlyJob {
                 let names = holders.iter().map(|holder| format!("w{holder}"));
                 if self.is_first_night {
                     let (folders, name) = (&mut world.checker.folders, format!("f{file}"));
-                    holders.iter().for_each(|holder| folders.lay("input", &name, *holder, bytes, 0));
+                    holders
+                        .iter()
+                        .for_each(|holder| folders.lay("input", &name, *holder, bytes, 0));
                 } else if bytes <= self.block_bytes {
                     adopters.extend(names.map(|name| (name, PlainFile::default())));
                 } else {
@@ -283,7 +285,11 @@ impl NightlyJob {
         }
         world.checker.input = sizes;
         if !self.is_first_night {
-            world.add_public(Arc::new(Dataset { name: "input".into(), files, copies: self.copies as _ }));
+            world.add_public(Arc::new(Dataset {
+                name: "input".into(),
+                files,
+                copies: self.copies as _,
+            }));
         }
         held
     }

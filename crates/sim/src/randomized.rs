@@ -107,9 +107,10 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
                 3 | 4 => add_recomputation(&mut world, workers),
                 _ => {}
             }
-if kind != 1 && world.rng.random_bool(0.3) {
-world.run_every_job_again(workers);}
-}
+            if kind != 1 && world.rng.random_bool(0.3) {
+                world.run_every_job_again(workers);
+            }
+        }
         Variation::Reuse => {
             match world.rng.random_range(0..4) {
                 0 => {}

@@ -278,9 +278,12 @@ impl World {
                 Item::Blob { blob, .. } => {
                     (!worker.disk.blobs.contains(blob)).then_some(Failure::LostBlob(*blob))
                 }
-                Item::RemoteRange { job, file, content, source, range, .. } => {
-                    worker.lacks(*job, source, *content, &Split { file: *file, range: range.clone() })
-                }
+                Item::RemoteRange { job, file, content, source, range, .. } => worker.lacks(
+                    *job,
+                    source,
+                    *content,
+                    &Split { file: *file, range: range.clone() },
+                ),
                 Item::Upload { .. } | Item::Foreign { .. } | Item::Filler { .. } => None,
             }
         };
@@ -418,7 +421,7 @@ impl World {
                     });
                 }
                 Item::RemoteRange { job, file, content, source, range, .. } => {
- self.checker.folders.note_sent((node, job, file, content), &source);
+                    self.checker.folders.note_sent((node, job, file, content), &source);
                     self.marks.note("remote read");
                     if let Ok(job) = self.worker(node).state.job(job) {
                         job.context().borrow_mut().push((content, Split { file, range }));

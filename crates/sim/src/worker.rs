@@ -219,14 +219,22 @@ impl Worker {
     }
 
     /// Why this worker cannot read all of a split, if it cannot.
-    pub fn lacks(&self, job: JobId, source: &Source, content: ContentId, split: &Split) -> Option<Failure> {
+    pub fn lacks(
+        &self,
+        job: JobId,
+        source: &Source,
+        content: ContentId,
+        split: &Split,
+    ) -> Option<Failure> {
         let Source::Blobs(blobs) = source else { return None };
         if let Some((blob, ..)) = blobs.iter().find(|(blob, ..)| !self.disk.has_blob(*blob)) {
             return Some(Failure::LostBlob(*blob));
         }
         let remote_ranges = self.state.job(job).ok().map(|job| job.context().borrow());
-        let remote_ranges =
-            remote_ranges.iter().flat_map(|all| all.iter()).filter(|it| (it.0, it.1.file) == (content, split.file));
+        let remote_ranges = remote_ranges
+            .iter()
+            .flat_map(|all| all.iter())
+            .filter(|it| (it.0, it.1.file) == (content, split.file));
         let mut held: Vec<_> = blobs
             .iter()
             .flat_map(|(.., extents)| extents)
@@ -436,7 +444,18 @@ impl World {
     fn map(&mut self, node: usize, job: JobId, task: MapTask, took: Duration) -> TaskResult {
         self.read_attachments(node, job)?;
         let mut labels = BTreeSet::from_iter(labels_of_split(&task));
-        let MapTask { attempt, split, name, file_bytes, source, content, first, wants_trial, keep, .. } = task.clone();
+        let MapTask {
+            attempt,
+            split,
+            name,
+            file_bytes,
+            source,
+            content,
+            first,
+            wants_trial,
+            keep,
+            ..
+        } = task.clone();
         let (workload, Range { start, end }) = (self.workload, split.range.clone());
         if workload.poison.is_some_and(|(of, at)| of == job && split.range.contains(&at)) {
             return Err(Failure::Retryable("the task's process ran out of memory".into()));

@@ -184,7 +184,10 @@ pub fn grammar(registry: &Registry) -> clap::Command {
         }
     };
     Cli::command()
-        .mut_subcommand("run", jobs_with(|job| RunArgs::augment_args(FirstNightArgs::augment_args(job))))
+        .mut_subcommand(
+            "run",
+            jobs_with(|job| RunArgs::augment_args(FirstNightArgs::augment_args(job))),
+        )
         .mut_subcommand("submit", jobs_with(FirstNightArgs::augment_args))
         .mut_subcommand("plan", jobs_with(std::convert::identity))
 }

@@ -7,7 +7,9 @@ use clap::{ArgMatches, Args, FromArgMatches, value_parser};
 use sluice_client::Destination;
 use sluice_mapreduce::{Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
-use sluice_protocol::{AdoptOptions, DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, OnDemand, Program, Reuse};
+use sluice_protocol::{
+    AdoptOptions, DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, OnDemand, Program, Reuse,
+};
 use std::path::PathBuf;
 
 #[derive(Args)]

@@ -280,7 +280,8 @@ pub fn files(files: &[DataFile]) -> String {
     });
     let differences = files.iter().filter_map(|file| {
         let readers = file.unproved.readers.iter();
-        let readers = readers.map(|(job, worker)| format!("  job {job} read the copy on {worker}\n"));
+        let readers =
+            readers.map(|(job, worker)| format!("  job {job} read the copy on {worker}\n"));
         Some(format!("{}\n{}", file.difference()?, String::from_iter(readers)))
     });
     headed(["NAME", "SIZE", "WHERE"], rows) + &String::from_iter(differences)

@@ -9,7 +9,9 @@
 use crate::lock;
 use crate::plain::unreadable;
 use sluice_mapreduce::Result;
-use sluice_protocol::{ContentHash, ContentHasher, Failure, HASH_CHUNK_BYTES, HashProgress, PlainFile};
+use sluice_protocol::{
+    ContentHash, ContentHasher, Failure, HASH_CHUNK_BYTES, HashProgress, PlainFile,
+};
 use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::mem::replace;
@@ -147,7 +149,11 @@ impl Tree {
     }
 
     fn prefix_bytes(&self) -> u64 {
-        if self.hash.is_some() { self.bytes } else { self.prefix.as_ref().map_or(0, |it| it.bytes()) }
+        if self.hash.is_some() {
+            self.bytes
+        } else {
+            self.prefix.as_ref().map_or(0, |it| it.bytes())
+        }
     }
 
     fn has(&self, offset: u64) -> bool {

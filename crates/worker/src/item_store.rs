@@ -84,7 +84,11 @@ impl ItemStore for WorkerItemStore {
             Item::RemoteRange { job, file, content, ref range, .. } => {
                 let context = worker.context(job)?;
                 Ok(Box::new(RemoteRangeIn {
-                    writer: RemoteRangeWriter::create(context.folder()?, (file, content), range.clone())?,
+                    writer: RemoteRangeWriter::create(
+                        context.folder()?,
+                        (file, content),
+                        range.clone(),
+                    )?,
                     context,
                 }))
             }

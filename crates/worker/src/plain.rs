@@ -63,7 +63,8 @@ impl Plain {
             false => file_hashes::hash(&file, &path, &drop)?,
         };
         let expected = Expected::Stamp(stamp);
-        let plain = Plain { host: host.clone(), file, path, bytes, opened: stamp, expected, hasher: None };
+        let plain =
+            Plain { host: host.clone(), file, path, bytes, opened: stamp, expected, hasher: None };
         if (stamp.bytes, found) == (bytes, hash) { Ok(plain) } else { Err(plain.changed()) }
     }
 
@@ -74,7 +75,8 @@ impl Plain {
         let (file, metadata) = open_regular(host, &path)?;
         let stamp = Stamp::of(&metadata);
         let (expected, hasher) = (Expected::Stamp(stamp), Some(ReadHasher::new(stamp).into()));
-        let plain = Plain { host: host.clone(), file, path, bytes, opened: stamp, expected, hasher };
+        let plain =
+            Plain { host: host.clone(), file, path, bytes, opened: stamp, expected, hasher };
         let is_untouched = stamp.listed(listed.path.clone()) == *listed && stamp.bytes == bytes;
         if is_untouched { Ok(plain) } else { Err(plain.changed()) }
     }

@@ -73,7 +73,11 @@ impl RemoteRange {
 }
 
 impl RemoteRangeWriter {
-    pub fn create(folder: &Path, file: FileContent, range: Range<u64>) -> Result<RemoteRangeWriter> {
+    pub fn create(
+        folder: &Path,
+        file: FileContent,
+        range: Range<u64>,
+    ) -> Result<RemoteRangeWriter> {
         let (out, path) = NamedTempFile::with_prefix_in("remote-range-", folder)
             .map_err(disk(folder))?
             .into_parts();

@@ -59,7 +59,9 @@ impl UnprovedCopies {
         for listed in std::iter::from_fn(|| lock(&self.waiting).pop_first()) {
             match hash_copy(worker, &listed, wait_until_idle) {
                 Ok(copy) => worker.report(ToLeader::HashedCopy(copy)),
-                Err(failure) => tracing::warn!(%failure, "a copy cannot be compared with the others"),
+                Err(failure) => {
+                    tracing::warn!(%failure, "a copy cannot be compared with the others")
+                }
             }
         }
     }

@@ -98,6 +98,11 @@ impl Cluster {
             Change::Add { dataset, .. } => vec![dataset.name.clone()],
             Change::Edit(edit) => vec![edit.added.name.clone()],
             Change::Remove(name) => vec![name.clone()],
+            // The keys of kept runs follow the copies and the hashes.
+            Change::Adoption(_) => {
+                let in_doubt = self.meta.datasets.iter().filter(|(_, entry)| entry.is_in_doubt());
+                in_doubt.map(|(name, _)| name.clone()).collect()
+            }
             // A job may have been the last to read some files.
             Change::End { job, .. } if let Some(record) = self.meta.jobs.get(job) => {
                 let has_retired = |it: &Entry| it.retired_files().next().is_some();

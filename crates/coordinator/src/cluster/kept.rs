@@ -30,12 +30,20 @@ pub(crate) struct Keeping {
 impl Keeping {
     /// All that a file's runs may be kept under.
     pub fn keys(&self, file: &DataFile) -> Vec<FileKey> {
-        vec![self.keep_as(file).file]
+        let identities = file.identities().chain(file.unproved_identities());
+        identities.map(|identity| self.keep_as(file, identity).file).collect()
     }
 
-    pub fn keep_as(&self, file: &DataFile) -> KeepAs {
+    /// Those of them that stand for one content of the file.
+    pub fn keys_of(&self, file: &DataFile, identity: ContentHash) -> Vec<FileKey> {
+        let is_proved = identity == file.identity();
+        let identities = if is_proved { file.identities().collect() } else { vec![identity] };
+        identities.into_iter().map(|identity| self.keep_as(file, identity).file).collect()
+    }
+
+    pub fn keep_as(&self, file: &DataFile, identity: ContentHash) -> KeepAs {
         let file = match &self.owner {
-            Some(owner) => FileKey::in_catalog(owner, file.identity()),
+            Some(owner) => FileKey::in_catalog(owner, identity),
             None => FileKey::of_shared(file),
         };
         KeepAs { file, is_for_all: self.is_for_all }

@@ -134,7 +134,9 @@ impl Adoption {
         // Otherwise only the workers that answer matter.
         let needs_all = !self.is_repeat && self.options.only.is_empty();
         if self.number.is_none() && cluster.is_settled() && cluster.coming() == 0 {
-            if let Some(who) = absent(cluster, is_up).filter(|_| needs_all && !self.options.allow_absent) {
+            if let Some(who) =
+                absent(cluster, is_up).filter(|_| needs_all && !self.options.allow_absent)
+            {
                 let reason = format!(
                     "files would be left out if only absent workers have them ({who}); name the \
                      files that you expect, start those workers, drain any that are gone for good, \
@@ -186,7 +188,10 @@ impl Adoption {
 
     fn begin_lazily(&self, cluster: &Cluster, request_id: RequestId) -> Result<Change, Refusal> {
         let (folder, options) = (self.folder.clone(), self.options.clone());
-        if cluster.settings().expect_workers == 0 && options.only.is_empty() && !options.allow_absent {
+        if cluster.settings().expect_workers == 0
+            && options.only.is_empty()
+            && !options.allow_absent
+        {
             return Err(Refusal::invalid(
                 "nothing says when all files have been found; name them, start the schedulers with \
                  --expect-workers, or give --allow-absent to take those of the workers that are up",
@@ -216,7 +221,7 @@ impl Adoption {
                 // Nothing was hashed, and a copy may be one that the data set has yet to hear of.
                 return found.iter().all(|(id, found)| {
                     let mut here = copies.iter().filter(|it| it.0 == cluster.workers()[*id].name);
-                    found.bytes == file.bytes && here.all(|(_, adopted)| *adopted == found.file)
+                    here.all(|(_, adopted)| (adopted, file.bytes) == (&found.file, found.bytes))
                 });
             }
             let is_same = |found: &FoundFile, adopted: &PlainFile| match file.hash {
@@ -302,7 +307,7 @@ impl Adoption {
                 bytes: first.bytes,
                 hash: (!self.options.trust_copies).then_some(first.hash),
                 location: Location::Adopted(held),
-unproved: Default::default(),
+                unproved: Default::default(),
             });
         }
         Ok(files)
@@ -315,7 +320,10 @@ fn is_up(cluster: &Cluster, worker: &str) -> bool {
 
 /// Says which workers are not present, of those that have ever joined or are expected. One that is
 /// drained and down is retired.
-pub(super) fn absent(cluster: &Cluster, is_present: impl Fn(&Cluster, &str) -> bool) -> Option<String> {
+pub(super) fn absent(
+    cluster: &Cluster,
+    is_present: impl Fn(&Cluster, &str) -> bool,
+) -> Option<String> {
     let (workers, meta, settings) = (cluster.workers(), cluster.meta(), cluster.settings());
     let mut names: BTreeSet<_> =
         meta.workers.iter().chain(workers.iter().map(|(_, it)| &it.name)).collect();

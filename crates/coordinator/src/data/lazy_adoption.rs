@@ -62,7 +62,10 @@ impl LazyAdoptions {
             for id in workers.clone() {
                 let Some((entry, adoption)) = open_adoption(cluster, name) else { break };
                 let worker = &cluster.workers()[id];
-                if !worker.up || search.asked.contains_key(&id) || adoption.answered.contains(&worker.name) {
+                if !worker.up
+                    || search.asked.contains_key(&id)
+                    || adoption.answered.contains(&worker.name)
+                {
                     continue;
                 }
                 let folders = owner(entry, adoption).folders(cluster.meta());
@@ -119,13 +122,19 @@ impl LazyAdoptions {
                 for search in self.open.values_mut().filter(|it| it.dataset == *dataset) {
                     (search.last_news, search.judge_at) = (cluster.now(), cluster.now());
                 }
-                cluster.workers().find(worker).into_iter().for_each(|id| order_hashing(cluster, id));
+                cluster
+                    .workers()
+                    .find(worker)
+                    .into_iter()
+                    .for_each(|id| order_hashing(cluster, id));
                 log_differences(cluster, |file, on| {
                     on == worker && files.iter().any(|it| it.name == file.name)
                 });
             }
             AdoptionStep::Hashed(copies) => log_differences(cluster, |file, on| {
-                copies.iter().any(|(worker, it)| worker == on && it.listed.path.ends_with(&file.name))
+                copies
+                    .iter()
+                    .any(|(worker, it)| worker == on && it.listed.path.ends_with(&file.name))
             }),
             _ => {}
         }
@@ -146,7 +155,8 @@ impl LazyAdoptions {
             true
         });
         if !self.hashed.is_empty() && now >= self.propose_hashes_at {
-            let files: usize = cluster.meta().datasets.values().map(|it| it.dataset.files.len()).sum();
+            let files: usize =
+                cluster.meta().datasets.values().map(|it| it.dataset.files.len()).sum();
             self.propose_hashes_at = now + HASHES_PAUSE.max(HASHES_PAUSE_PER_FILE * files as u32);
             let step = AdoptionStep::Hashed(std::mem::take(&mut self.hashed));
             cluster.propose(Change::Adoption(step.into()), None);

@@ -176,7 +176,7 @@ impl Upload {
                 bytes: file.bytes,
                 hash: Some(file.hash),
                 location: Location::Blocks(blocks),
-unproved: Default::default(),
+                unproved: Default::default(),
             })
             .collect()
     }

@@ -58,7 +58,7 @@ impl VerifiedOutput {
         let file = |Part { partition, blob, bytes, hash, .. }| {
             let holders = cluster.replicas().holder_names(blob, cluster.workers());
             let location = Location::Blocks(vec![Block { blob, hash, range: 0..bytes, holders }]);
-            DataFile { name: format!("part-{partition:05}"), bytes, hash: Some(hash), location }
+            DataFile::new(format!("part-{partition:05}"), bytes, Some(hash), location)
         };
         self.0.into_iter().map(file).collect()
     }

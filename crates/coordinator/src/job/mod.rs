@@ -23,7 +23,7 @@
 //! Each record is counted once because of four rules.
 //!
 //! 1. Attempts and map outputs claim each byte of the input at most once, and the records of
-//!    neighbouring splits join up.
+//!    neighbouring splits join up. All splits of a file come from copies that are proved equal.
 //! 2. A map output is used whole or not at all. When one is invalidated it leaves every partition,
 //!    its input is mapped again, and every part that was made from it is made again. Only a
 //!    deterministic mapper's may be [recomputed](input) instead, and each wave then reads either it
@@ -153,6 +153,7 @@ impl RunningJob {
             Conclusion::Fail(reason) => (Ending::Failed(reason), None),
             Conclusion::Commit(output) => {
                 self.remember_selectivity(cluster, output.bytes());
+                self.stages.map.record_copies(&self.core, cluster);
                 (Ending::Committed(output.into_files(cluster)), self.provenance().map(Arc::new))
             }
         };
@@ -213,6 +214,11 @@ impl RunningJob {
         }
         self.handle(cluster, Stages::tick);
         report::record_progress(self, cluster);
+    }
+
+    /// Takes in what a lazy adoption has found of the job's input.
+    fn follow_catalog(&mut self, cluster: &mut Cluster) {
+        self.handle(cluster, |stages, cx| stages.map.follow_catalog(cx));
     }
 
     /// Takes the plan from the metadata, if it is there.

@@ -106,6 +106,10 @@ impl Jobs {
             // It may have been a job's base.
             Change::Remove(_) => return self.reconsider(),
             Change::Plan { job, .. } => return self.with(cluster, *job, RunningJob::take_plan),
+            Change::Adoption(_) => {
+                let jobs = Vec::from_iter(self.running.keys().copied());
+                jobs.into_iter().for_each(|it| self.with(cluster, it, RunningJob::follow_catalog));
+            }
             Change::End { job, .. } => {
                 self.queued.remove(job);
                 if let Some(job) = self.running.remove(job) {
@@ -169,8 +173,11 @@ impl Jobs {
         self.served.retain(|user| *user != record.spec.user);
         self.served.push(record.spec.user.clone());
         cluster.open_flow_of(id, &record.spec);
+        job.follow_catalog(cluster);
         job.take_plan(cluster);
-        job.handle(cluster, |stages, cx| stages.map.propose_base(cx));
+        if job.view(cluster).input.is_sealed() {
+            job.handle(cluster, |stages, cx| stages.map.propose_base(cx));
+        }
         self.running.insert(id, job);
     }
 

@@ -373,9 +373,9 @@ impl Leader {
         };
         let fewest = |file: &DataFile| match &file.location {
             Location::Shared(_) => None,
-            Location::Adopted(_) => {
-                Some(machines(&mut file.adopted_copies().filter_map(|(name, _)| workers.find(name))))
-            }
+            Location::Adopted(_) => Some(machines(
+                &mut file.adopted_copies().filter_map(|(name, _)| workers.find(name)),
+            )),
             Location::Blocks(blocks) => {
                 blocks.iter().map(|b| machines(&mut replicas.holders(b.blob).iter().copied())).min()
             }
@@ -390,7 +390,9 @@ impl Leader {
             wanted_copies: dataset.copies,
             incomplete: match entry.failure() {
                 Some(reason) => Some(format!("not adopted: {reason}")),
-                None => entry.is_growing().then(|| awaited(&self.cluster, entry).unwrap_or_default()),
+                None => {
+                    entry.is_growing().then(|| awaited(&self.cluster, entry).unwrap_or_default())
+                }
             },
             unproved_copies: unproved().map(|it| it.copies.len() as u64).sum(),
             differing_files: unproved().filter(|it| !it.differing.is_empty()).count() as u64,

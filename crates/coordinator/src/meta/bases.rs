@@ -40,26 +40,38 @@ pub(crate) struct Layout {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct LabelledFile {
-    key: Option<ContentHash>,
+    key: ContentHash,
     bytes: u64,
     labels: BTreeSet<String>,
 }
 
 /// The keys by which a job's files are recognized. A file's name counts, since it can give a label.
-pub(crate) struct FileKeys(Vec<(Option<ContentHash>, u64)>);
+pub(crate) struct FileKeys(Vec<KeyedFile>);
+
+struct KeyedFile {
+    /// The key of the content that the job reads.
+    key: ContentHash,
+    /// All that an earlier job may have called that content.
+    known_as: Vec<ContentHash>,
+    bytes: u64,
+}
 
 impl FileKeys {
-    pub fn of<'a>(files: impl IntoIterator<Item = &'a DataFile>) -> FileKeys {
-        // Nothing here would tell if a file that was adopted without being read had changed since.
-        let is_known =
-            |it: &DataFile| it.hash.is_some() || !matches!(it.location, Location::Adopted(_));
-        let key =
-            |it: &DataFile| (is_known(it).then(|| hash_of(&(&it.name, it.identity()))), it.bytes);
-        FileKeys(files.into_iter().map(key).collect())
+    /// Those of some files, each with the identity of the content that is read of it.
+    pub fn of<'a>(files: impl IntoIterator<Item = (&'a DataFile, ContentHash)>) -> FileKeys {
+        let keyed = |(file, read): (&DataFile, ContentHash)| {
+            // Nothing here would tell if a copy that was never hashed had changed since.
+            let is_known =
+                file.hash == Some(read) || !matches!(file.location, Location::Adopted(_));
+            let key = |identity| hash_of(&(&file.name, identity));
+            let known_as = file.identities().filter(|_| is_known).map(key).collect();
+            KeyedFile { key: key(read), known_as, bytes: file.bytes }
+        };
+        FileKeys(files.into_iter().map(keyed).collect())
     }
 
     pub fn bytes(&self) -> u64 {
-        self.0.iter().map(|(_, bytes)| *bytes).fold(0, u64::saturating_add)
+        self.0.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
     }
 }
 
@@ -85,7 +97,7 @@ impl Provenance {
         labels: impl Iterator<Item = BTreeSet<String>>,
         layout: Layout,
     ) -> Option<Provenance> {
-        let labelled = |((key, bytes), labels)| LabelledFile { key, bytes, labels };
+        let labelled = |(KeyedFile { key, bytes, .. }, labels)| LabelledFile { key, bytes, labels };
         let (series, files) = (series_of(spec)?, files.0.into_iter().zip(labels).map(labelled));
         let provenance = Provenance { series, files: files.collect(), layout };
         (size_of(&provenance) <= MAX_PROVENANCE_BYTES / 2).then_some(provenance)
@@ -95,8 +107,9 @@ impl Provenance {
         // Two data sets may have the same file, which then counts twice.
         let mut unmatched = FxHashMap::<_, Vec<_>>::default();
         self.files.iter().for_each(|file| unmatched.entry(file.key).or_default().push(file));
-        let matched =
-            Vec::from_iter(files.0.iter().map(|(key, _)| unmatched.get_mut(&Some((*key)?))?.pop()));
+        let find =
+            |it: &KeyedFile| it.known_as.iter().find_map(|key| unmatched.get_mut(key)?.pop());
+        let matched = Vec::from_iter(files.0.iter().map(find));
         let lost = BTreeSet::from_iter(unmatched.values().flatten().flat_map(|it| &it.labels));
         let staying = || matched.iter().flatten();
         let whole = staying().filter(|file| !file.labels.iter().any(|it| lost.contains(it)));
@@ -166,11 +179,12 @@ mod tests {
     /// A file of 100 bytes, whose labels are the letters of its name before any digit.
     fn file(name: &str) -> DataFile {
         let location = Location::Shared(PlainFile { path: name.into(), ..PlainFile::default() });
-        DataFile { name: name.into(), bytes: 100, hash: None, location }
+        DataFile::new(name.into(), 100, None, location)
     }
 
     fn keys(names: &str) -> FileKeys {
-        FileKeys::of(&Vec::from_iter(names.split(' ').map(file)))
+        let files = Vec::from_iter(names.split(' ').map(file));
+        FileKeys::of(files.iter().map(|file| (file, file.identity())))
     }
 
     fn spec(user: &str, token: usize) -> JobSpec {
@@ -206,7 +220,7 @@ mod tests {
         let mut touched = file("c");
         let Location::Shared(plain) = &mut touched.location else { unreachable!() };
         plain.changed_ns += 1;
-        assert!(base.compare(&FileKeys::of([&touched])).intact.is_empty());
+        assert!(base.compare(&FileKeys::of([(&touched, touched.identity())])).intact.is_empty());
     }
 
     #[test]

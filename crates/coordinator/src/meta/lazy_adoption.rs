@@ -154,7 +154,8 @@ impl MetaState {
         match step {
             AdoptionStep::Begin { name, owner, token, adoption } => {
                 let dataset = Dataset { name: name.clone(), files: vec![], copies: DEFAULT_COPIES };
-                let entry = Entry::new(dataset.into(), owner, Origin::Client { token: token.clone() });
+                let entry =
+                    Entry::new(dataset.into(), owner, Origin::Client { token: token.clone() });
                 // Its content is not known, so no job of an earlier data set may pass for one of its.
                 let LazyAdoption { folder, options, .. } = adoption;
                 let identity = hash_of(&(name, owner, token, folder, options, self.last_job));
@@ -166,7 +167,9 @@ impl MetaState {
             AdoptionStep::Seal(dataset) => self.with_adoption(dataset, |entry| {
                 entry.adoption.iter_mut().for_each(|it| it.state = AdoptionState::Sealed)
             }),
-            AdoptionStep::Fail(dataset, reason) => self.with_adoption(dataset, |it| it.fail(reason)),
+            AdoptionStep::Fail(dataset, reason) => {
+                self.with_adoption(dataset, |it| it.fail(reason))
+            }
             AdoptionStep::Close(dataset) => self.with_adoption(dataset, |entry| {
                 entry.adoption.take_if(|it| it.state == AdoptionState::Sealed);
             }),
@@ -256,7 +259,11 @@ impl MetaState {
     }
 
     /// Refuses input that a job could only count by guessing, or by leaving some of it out.
-    pub(crate) fn check_countable(&self, job: Option<JobId>, spec: &JobSpec) -> Result<(), Refusal> {
+    pub(crate) fn check_countable(
+        &self,
+        job: Option<JobId>,
+        spec: &JobSpec,
+    ) -> Result<(), Refusal> {
         let growing = self.growing_input(spec).map(|entry| &entry.dataset.name);
         for name in dataset_names(&spec.inputs) {
             let entry = self.entry(name)?;

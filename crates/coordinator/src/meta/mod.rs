@@ -215,7 +215,15 @@ fn dataset_identity(dataset: &Dataset) -> ContentHash {
 impl Entry {
     fn new(dataset: Arc<Dataset>, owner: &str, origin: Origin) -> Entry {
         let (identity, history) = (dataset_identity(&dataset), Default::default());
-        Entry { identity, dataset, owner: owner.into(), origin, history, adoption: None, provenance: None }
+        Entry {
+            identity,
+            dataset,
+            owner: owner.into(),
+            origin,
+            history,
+            adoption: None,
+            provenance: None,
+        }
     }
 
     /// Refuses a request that has the token of the one that added this data set, but other files.

@@ -23,14 +23,18 @@ fn answer(order: FromLeader, runs: &mut BTreeMap<AttemptId, FlushedSplit>) -> Op
                 attempt,
                 FlushedSplit {
                     attempt,
-                    split: split.clone(), content,
+                    split: split.clone(),
+                    content,
                     boundaries,
                     watermark,
                     labels: Default::default(),
                     is_reused: false,
                 },
             );
-            Some(ToLeader::Mapped(job, Mapped { attempt, split, content, boundaries, ..Mapped::default() }))
+            Some(ToLeader::Mapped(
+                job,
+                Mapped { attempt, split, content, boundaries, ..Mapped::default() },
+            ))
         }
         FromLeader::Flush(job, id, attempts) => {
             let splits = attempts.iter().map(|attempt| runs[attempt].clone()).collect();

@@ -97,7 +97,8 @@ fn copies_that_turn_out_to_differ_are_reported_with_the_job_that_read_one() {
     sandbox.ok(&format!("{COUNT} --adopt reads --adopt-list list"));
     sandbox.restart();
     until("they are compared", || summary(&sandbox)["differing_files"] == 1);
-    let warning = "text differs between worker-1 and worker-3, and this job read the copy on worker-1";
+    let warning =
+        "text differs between worker-1 and worker-3, and this job read the copy on worker-1";
     assert!(sandbox.shell("sluice status 1").contains(warning));
     assert!(sandbox.shell("sluice data ls reads").contains("job 1 read the copy on worker-1"));
     sandbox.shell("grep -q 'the copies of a file differ' cluster/scheduler-*.log");

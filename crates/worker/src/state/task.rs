@@ -129,7 +129,15 @@ impl<D: Disk> Flush<D> {
             let Mapped { attempt, split, content, boundaries, watermark, .. } = mapped;
             all.absorb(&accumulators);
             let labels = accumulators.labels;
-            splits.push(FlushedSplit { attempt, split, content, boundaries, watermark, labels, is_reused });
+            splits.push(FlushedSplit {
+                attempt,
+                split,
+                content,
+                boundaries,
+                watermark,
+                labels,
+                is_reused,
+            });
             runs.push(run);
         }
         (MapOutput { id: self.id, splits, segments: Vec::new(), accumulators: all }, runs)

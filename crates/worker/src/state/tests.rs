@@ -448,7 +448,7 @@ impl Driver {
 
     fn offer(&mut self) {
         let (name, source) = (String::new(), Source::Blobs(Vec::new()));
-        let file = InputCheck { file: 0, name, file_bytes: 100, source };
+        let file = InputCheck { file: 0, name, file_bytes: 100, content: ContentId(0), source };
         self.obey(FromLeader::FindKept(JOB, vec![KeptQuery { file, keys: vec![FILE] }]));
         self.succeed();
     }

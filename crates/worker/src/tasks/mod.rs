@@ -90,7 +90,9 @@ impl Runner<'_> {
         // The job's code is opened only once, so timing that would make the worker look slow.
         self.executor()?;
         let (began, paused_before) = (Instant::now(), self.thread.paused_for());
-        let MapTask { attempt, ref split, ref name, file_bytes, ref source, content, first, .. } = *task;
+        let MapTask {
+            attempt, ref split, ref name, file_bytes, ref source, content, first, ..
+        } = *task;
         let input = Input::open(self.worker, self.job, source, file_bytes)?;
         let can_keep = !split.range.is_empty()
             && input.would_show_changes()
@@ -100,7 +102,8 @@ impl Runner<'_> {
             |file| Call::Map { file, range: split.range.clone(), first, keep: keep.is_some() };
         let (result, reading, contents): (_, Duration, Option<_>) =
             self.read((split.file, content), name, &input, call)?;
-        if let (Source::Unproved(listed), Some(hash)) = (source, input.finish_hashing(&split.range)) {
+        if let (Source::Unproved(listed), Some(hash)) = (source, input.finish_hashing(&split.range))
+        {
             let copy = HashedCopy { listed: listed.clone(), found: listed.clone(), hash };
             self.worker.report(ToLeader::HashedCopy(copy));
         }

@@ -79,7 +79,8 @@ impl Runner<'_> {
                 Ok(Trailer { stamp, .. }) if !input.is_as_stamped(stamp.as_ref()) => {}
                 Ok(trailer) => {
                     let split = Split { file: file.file, range: run.start..run.end };
-                    found.push((run, trailer.mapped(split), trailer.accumulators));
+                    let mapped = Mapped { content: file.content, ..trailer.mapped(split) };
+                    found.push((run, mapped, trailer.accumulators));
                     contents.push(trailer.contents);
                 }
                 Err(error) => self.drop_if_damaged(run, &error),

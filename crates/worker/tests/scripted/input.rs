@@ -132,7 +132,8 @@ async fn the_maps_of_an_unproved_copy_hash_it_in_any_order() {
     leader.map(part(1, 500_001..800_000)).await.unwrap();
     leader.map(part(2, 0..100_000)).await.unwrap();
     leader.send(FromLeader::Map(JOB, part(3, 100_000..500_001)));
-    let hashed = HashedCopy { found: listed.clone(), listed, hash: ContentHash::of(text.as_bytes()) };
+    let hashed =
+        HashedCopy { found: listed.clone(), listed, hash: ContentHash::of(text.as_bytes()) };
     assert_eq!(leader.hear().await, Some(ToLeader::HashedCopy(hashed)));
 }
 

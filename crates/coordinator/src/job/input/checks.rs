@@ -62,6 +62,7 @@ impl InputChecks {
             file,
             name: locality.file(file).name.clone(),
             file_bytes: locality.file(file).bytes,
+            content: locality.identity(file).id(),
             source: locality.source(replicas, file, &[end_of(locality, file)], worker),
         };
         let checks = files.iter().map(check).collect();
@@ -93,6 +94,11 @@ impl InputChecks {
     /// Has a file checked again, by whichever worker is then trusted with it.
     pub fn repeat(&mut self, file: u32) {
         self.waiting.insert(file);
+        self.relist();
+    }
+
+    /// Some file's holders have changed.
+    pub fn relist(&mut self) {
         self.listed_at = None;
     }
 }

@@ -9,9 +9,11 @@ use sluice_protocol::{MapOutputId, RecordBoundaries, Split};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+#[derive(Default)]
 pub(in crate::job) struct InputCoverage {
     files: Vec<File>,
     bytes: u64,
+    unfound_bytes: Option<u64>,
     mapped_bytes: u64,
     /// Bytes that were mapped, and then had to be given up.
     remapped_bytes: u64,
@@ -46,6 +48,24 @@ struct File {
     lost: BTreeMap<u64, (u64, LostSplit)>,
     /// How often the split that starts at an offset has failed.
     failures: BTreeMap<u64, u32>,
+    /// How often it was begun again from another copy.
+    restarts: u32,
+}
+
+impl File {
+    fn new(bytes: u64) -> File {
+        File {
+            bytes,
+            claims: Tiling::new(bytes.max(1)),
+            open_claims: 0,
+            is_verified: false,
+            is_indivisible: false,
+            known_starts: BTreeMap::new(),
+            lost: BTreeMap::new(),
+            failures: BTreeMap::new(),
+            restarts: 0,
+        }
+    }
 }
 
 /// An empty file has one split too, so that its job can object. It counts as if it had one byte.
@@ -55,28 +75,40 @@ pub(super) fn non_empty(range: &Range<u64>) -> Range<u64> {
 
 impl InputCoverage {
     pub fn new(file_bytes: impl Iterator<Item = u64>) -> InputCoverage {
-        let file = |bytes: u64| File {
-            bytes,
-            claims: Tiling::new(bytes.max(1)),
-            open_claims: 0,
-            is_verified: false,
-            is_indivisible: false,
-            known_starts: BTreeMap::new(),
-            lost: BTreeMap::new(),
-            failures: BTreeMap::new(),
-        };
-        let files: Vec<_> = file_bytes.map(file).collect();
-        let bytes = files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
-        let unverified_files = files.len();
-        InputCoverage { files, bytes, mapped_bytes: 0, remapped_bytes: 0, unverified_files }
+        let mut input = InputCoverage::default();
+        file_bytes.for_each(|bytes| input.add_file(bytes));
+        input
     }
 
+    pub fn add_file(&mut self, bytes: u64) {
+        self.files.push(File::new(bytes));
+        self.bytes = self.bytes.saturating_add(bytes);
+        self.unverified_files += 1;
+    }
+
+    /// Notes about how many bytes are in files that have yet to be found, or that there are none.
+    pub fn expect(&mut self, unfound_bytes: Option<u64>) {
+        self.unfound_bytes = unfound_bytes;
+    }
+
+    /// Whether the list of files is whole.
+    pub fn is_sealed(&self) -> bool {
+        self.unfound_bytes.is_none()
+    }
+
+    /// The size of the input, which is a guess until it is sealed.
     pub fn bytes(&self) -> u64 {
-        self.bytes
+        self.bytes.saturating_add(self.unfound_bytes.unwrap_or(0))
     }
 
     pub fn file_count(&self) -> usize {
         self.files.len()
+    }
+
+    /// How many files there will be, if the unfound ones are like the others.
+    pub fn expected_file_count(&self) -> usize {
+        let more = self.unfound_bytes.unwrap_or(0) as f64 / self.bytes.max(1) as f64;
+        (self.files.len() as f64 * (1.0 + more)) as usize
     }
 
     pub fn mapped_bytes(&self) -> u64 {
@@ -87,9 +119,9 @@ impl InputCoverage {
         self.remapped_bytes
     }
 
-    /// Whether every file is mapped, by splits whose records join up.
+    /// Whether every file is found and mapped, by splits whose records join up.
     pub fn is_verified(&self) -> bool {
-        self.unverified_files == 0
+        self.is_sealed() && self.unverified_files == 0
     }
 
     pub fn is_free(&self, split: &Split) -> bool {
@@ -100,6 +132,35 @@ impl InputCoverage {
     /// Whether every byte of a file is claimed.
     pub fn is_claimed(&self, file: u32) -> bool {
         self.files[file as usize].claims.is_complete()
+    }
+
+    pub fn unclaimed_bytes(&self, file: u32) -> u64 {
+        self.files[file as usize].claims.uncovered()
+    }
+
+    /// Whether no byte of a file is claimed, or is to be mapped again exactly as it was.
+    pub fn is_untouched(&self, file: u32) -> bool {
+        let file = &self.files[file as usize];
+        file.claims.tiles().next().is_none() && file.lost.is_empty()
+    }
+
+    /// Counts a restart of a file, and returns the splits that stand in the way.
+    pub fn begin_again(&mut self, index: u32) -> Vec<Split> {
+        let file = &mut self.files[index as usize];
+        file.restarts += 1;
+        let lost = file.lost.iter().map(|(start, (end, _))| *start..*end);
+        let claimed = file.claims.tiles().map(|(range, _)| range.start..range.end.min(file.bytes));
+        lost.chain(claimed).map(|range| Split { file: index, range }).collect()
+    }
+
+    pub fn restarts(&self, file: u32) -> u32 {
+        self.files[file as usize].restarts
+    }
+
+    /// Forgets where a file's records begin, since another copy of it is read from now on.
+    pub fn forget_content(&mut self, file: u32) {
+        assert!(self.is_untouched(file), "two copies of file {file} would be mixed");
+        self.files[file as usize].known_starts.clear();
     }
 
     /// The claim on exactly this split.

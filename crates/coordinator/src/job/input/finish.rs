@@ -11,6 +11,9 @@ impl MapStage {
         if attempt.worker != worker || attempt.split != *split || !attempt.holds_thread() {
             return;
         }
+        if !self.locality.reads(split.file, mapped.content) {
+            return self.abandon(cx, id);
+        }
         let age = attempt.mapping_since().map(|since| cx.now() - since);
         let lost = self.input.lost(split);
         if let Some(lost) = lost.filter(|lost| lost.boundaries != mapped.boundaries) {

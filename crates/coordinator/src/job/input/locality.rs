@@ -4,7 +4,7 @@ use super::coverage::non_empty;
 use crate::cluster::Cluster;
 use crate::cluster::replicas::Replicas;
 use crate::network::NodeId;
-use sluice_protocol::{Block, DataFile, Location, Source, Split};
+use sluice_protocol::{Block, ContentHash, ContentId, DataFile, Location, Source, Split};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -16,10 +16,32 @@ pub(in crate::job) struct InputLocality {
 
 struct File {
     data: DataFile,
-    /// The workers that have an adopted copy of it, and those of them whose copy has turned out
-    /// bad.
-    adopters: Vec<NodeId>,
+    /// The content that the job reads. Only the copies that have it count as holding the file.
+    identity: ContentHash,
+    /// Its [adopted copies](DataFile::adopted_copies), and the workers whose copy has turned out bad.
+    copies: Vec<AdoptedCopy>,
     bad_copies: BTreeSet<NodeId>,
+}
+
+struct AdoptedCopy {
+    worker: NodeId,
+    /// The file's identity if the copy is proved, and otherwise its own.
+    identity: ContentHash,
+    /// What the splits that were read from it before it was proved call its content.
+    unproved_id: ContentId,
+}
+
+impl File {
+    fn new(data: DataFile, cluster: &mut Cluster) -> File {
+        let (identity, proved) = (data.identity(), data.proved_copies().len());
+        let copies = Vec::from_iter(data.adopted_copies().enumerate().map(|(at, copy)| {
+            let own = data.identity_of_copy(copy);
+            let identity = if at < proved { identity } else { own };
+            AdoptedCopy { worker: cluster.worker_named(&copy.0), identity, unproved_id: own.id() }
+        }));
+        let identity = copies.first().map_or(identity, |copy| copy.identity);
+        File { data, identity, copies, bad_copies: BTreeSet::new() }
+    }
 }
 
 /// The workers that can read some bytes without a transfer.
@@ -45,21 +67,71 @@ impl Holders {
 
 impl InputLocality {
     pub fn new(files: Vec<DataFile>, cluster: &mut Cluster) -> InputLocality {
-        let file = |data: DataFile| File {
-            adopters: match &data.location {
-                Location::Adopted(copies) => {
-                    copies.iter().map(|(name, _)| cluster.worker_named(name)).collect()
-                }
-                _ => Vec::new(),
-            },
-            bad_copies: BTreeSet::new(),
-            data,
-        };
-        InputLocality { files: files.into_iter().map(file).collect(), excluded: BTreeSet::new() }
+        let files = files.into_iter().map(|data| File::new(data, cluster)).collect();
+        InputLocality { files, excluded: BTreeSet::new() }
+    }
+
+    pub fn add_file(&mut self, data: DataFile, cluster: &mut Cluster) {
+        self.files.push(File::new(data, cluster));
+    }
+
+    /// Takes in a file's new copies and hashes. Returns whether the content that was chosen is still
+    /// there, and otherwise chooses another.
+    pub fn update(&mut self, file: u32, data: DataFile, cluster: &mut Cluster) -> bool {
+        let old = std::mem::replace(&mut self.files[file as usize], File::new(data, cluster));
+        self.files[file as usize].bad_copies = old.bad_copies;
+        self.resolve(file, old.identity.id()).map(|it| self.choose(file, it)).is_some()
+    }
+
+    /// The present identity of some content of a file. That of a copy changes when it is proved.
+    pub fn resolve(&self, file: u32, content: ContentId) -> Option<ContentHash> {
+        let file = self.files.get(file as usize)?;
+        let mut copies = file.copies.iter();
+        let copy = copies.find(|it| it.identity.id() == content || it.unproved_id == content);
+        copy.map(|it| it.identity).or(Some(file.identity).filter(|it| it.id() == content))
+    }
+
+    /// Whether this is the content that the job reads of a file.
+    pub fn reads(&self, file: u32, content: ContentId) -> bool {
+        self.resolve(file, content).is_some_and(|identity| identity == self.identity(file))
+    }
+
+    pub fn choose(&mut self, file: u32, identity: ContentHash) {
+        self.files[file as usize].identity = identity;
+    }
+
+    /// The content of a worker's copy of an adopted file.
+    pub fn content_on(&self, file: u32, worker: NodeId) -> Option<ContentId> {
+        let mut copies = self.files[file as usize].copies.iter();
+        copies.find(|copy| copy.worker == worker).map(|copy| copy.identity.id())
+    }
+
+    /// The workers that have a good copy of an adopted file, and whether it has the chosen content.
+    pub fn copies(&self, file: u32) -> impl Iterator<Item = (NodeId, bool)> {
+        let file = &self.files[file as usize];
+        let good = file.copies.iter().filter(|copy| !file.bad_copies.contains(&copy.worker));
+        good.map(|copy| (copy.worker, copy.identity == file.identity))
+    }
+
+    /// The name of a worker whose copy of an adopted file has the chosen content.
+    pub fn chosen_copy(&self, file: u32) -> Option<&String> {
+        let File { data, copies, identity, .. } = &self.files[file as usize];
+        let at = copies.iter().position(|copy| copy.identity == *identity)?;
+        data.adopted_copies().nth(at).map(|(worker, _)| worker)
+    }
+
+    /// Whether a file has copies that have yet to be hashed.
+    pub fn is_unproved(&self, file: u32) -> bool {
+        !self.file(file).unproved.copies.is_empty()
     }
 
     pub fn file(&self, file: u32) -> &DataFile {
         &self.files[file as usize].data
+    }
+
+    /// What stands for the content that the job reads of a file.
+    pub fn identity(&self, file: u32) -> ContentHash {
+        self.files[file as usize].identity
     }
 
     /// Whether a worker has failed to read shared storage.
@@ -78,9 +150,9 @@ impl InputLocality {
                 // anyway.
                 self.excluded.len() == 1
             }
-            Location::Adopted(_) if file.adopters.contains(&worker) => {
+            Location::Adopted(_) if file.copies.iter().any(|copy| copy.worker == worker) => {
                 file.bad_copies.insert(worker);
-                file.bad_copies.len() < file.adopters.len()
+                file.bad_copies.len() < file.copies.len()
             }
             // Blocks and remote ranges are checksummed, so the worker saw what any other would.
             _ => false,
@@ -104,12 +176,11 @@ impl InputLocality {
         file: u32,
         range: &Range<u64>,
     ) -> Vec<(Range<u64>, Holders)> {
-        let file = &self.files[file as usize];
-        match &file.data.location {
+        match &self.file(file).location {
             Location::Shared(_) => vec![(range.clone(), Holders::Everyone)],
             Location::Adopted(_) => {
-                let good = file.adopters.iter().filter(|worker| !file.bad_copies.contains(worker));
-                vec![(range.clone(), Holders::only(good.copied().collect()))]
+                let chosen = self.copies(file).filter(|(_, is_chosen)| *is_chosen);
+                vec![(range.clone(), Holders::only(chosen.map(|(worker, _)| worker).collect()))]
             }
             Location::Blocks(blocks) => overlapping(blocks, range)
                 .map(|block| {
@@ -147,15 +218,21 @@ impl InputLocality {
         ranges: &[Range<u64>],
         worker: NodeId,
     ) -> Source {
+        let is_holder = self.copies(file).any(|copy| copy == (worker, true));
         let file = &self.files[file as usize];
         match &file.data.location {
             Location::Shared(plain) => Source::Plain(plain.clone()),
-            Location::Adopted(copies) => match file.adopters.iter().position(|it| *it == worker) {
-                Some(at) if !file.bad_copies.contains(&worker) => {
-                    Source::Adopted(copies[at].1.clone(), file.data.hash)
+            Location::Adopted(proved) => {
+                match file.copies.iter().position(|copy| is_holder && copy.worker == worker) {
+                    Some(at) if at < proved.len() => {
+                        Source::Adopted(proved[at].1.clone(), file.data.hash)
+                    }
+                    Some(at) => {
+                        Source::Unproved(file.data.unproved.copies[at - proved.len()].1.clone())
+                    }
+                    None => Source::Blobs(Vec::new()),
                 }
-                _ => Source::Blobs(Vec::new()),
-            },
+            }
             Location::Blocks(blocks) => {
                 let blocks = ranges.iter().flat_map(|range| overlapping(blocks, range));
                 let held = blocks.filter(|block| replicas.holders(block.blob).contains(&worker));

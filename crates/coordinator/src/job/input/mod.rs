@@ -10,11 +10,12 @@
 //! given up frees its claim to be mapped again.
 //!
 //! [`MapStage`] joins the tables, and carries out what [`policy`] decides. Its steps are in
-//! [`planning`], [`reuse`], [`start`], [`finish`], [`outputs`] and [`recompute`],
+//! [`planning`], [`reuse`], [`start`], [`finish`], [`outputs`], [`recompute`] and [`copies`],
 //! and what it does about faults is here.
 
 pub(super) mod attempts;
 mod checks;
+mod copies;
 pub(super) mod coverage;
 mod finish;
 pub(super) mod locality;
@@ -117,6 +118,7 @@ impl MapStage {
         // A map output that is being recomputed holds up only the stage maps that need it.
         match plan.wave_of(self.order.front()) {
             _ if self.is_complete() => plan.waves,
+            _ if !self.input.is_sealed() => 0,
             wave if self.lost.is_empty() => wave.min(plan.waves - 1),
             wave => wave,
         }
@@ -127,7 +129,8 @@ impl MapStage {
     }
 
     pub fn file_keys(&self) -> FileKeys {
-        FileKeys::of((0..self.input.file_count()).map(|file| self.locality.file(file as u32)))
+        let files = 0..self.input.file_count() as u32;
+        FileKeys::of(files.map(|file| (self.locality.file(file), self.locality.identity(file))))
     }
 
     /// The labels that each file has given to the map outputs in use.
@@ -191,6 +194,7 @@ impl MapStage {
         {
             return cx.cluster.send(worker, FromLeader::Abandon(cx.job.id, id));
         }
+        self.follow_copy(cx, split.file, self.locality.content_on(split.file, worker));
         self.input.claim(&split, Claim::Open);
         self.shares.invalidate();
         let state = AttemptState::Mapping(cx.now());

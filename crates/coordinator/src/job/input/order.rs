@@ -74,6 +74,11 @@ impl InputOrder {
         InputOrder { files, plan: None, fronts: Vec::new() }
     }
 
+    pub fn add_file(&mut self, bytes: u64) {
+        self.files.push(File { bytes, ..File::default() });
+        self.fronts.iter_mut().take(1).for_each(|files| *files += 1);
+    }
+
     /// Begins to follow the front.
     pub fn track(&mut self, plan: Arc<JobPlan>) {
         self.fronts = vec![0; plan.bounds.partitions() as usize + 1];
@@ -149,7 +154,7 @@ impl InputOrder {
     pub fn check(&self) -> usize {
         if let Some(plan) = &self.plan {
             let lowest = self.files.iter().map(|file| file.find_front(&plan.bounds)).min();
-            assert_eq!(Some(self.front()), lowest);
+            assert_eq!(self.front(), lowest.unwrap_or(0));
         }
         self.files.iter().map(|file| file.splits.len()).sum()
     }

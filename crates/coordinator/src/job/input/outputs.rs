@@ -121,6 +121,8 @@ impl MapStage {
         if self.outputs.contains_key(&id) {
             return self.events.push(MapEvent::Returned { id, holder: worker });
         }
+        splits.iter().for_each(|it| self.follow_copy(cx, it.split.file, Some(it.content)));
+        let is_unmixed = splits.iter().all(|it| self.locality.reads(it.split.file, it.content));
         let ours = |attempt| self.attempts.get(attempt).filter(|ours| ours.worker == worker);
         let fits = splits.iter().all(|FlushedSplit { attempt, split, .. }| match ours(*attempt) {
             Some(ours) => ours.split == *split,
@@ -140,7 +142,7 @@ impl MapStage {
             Some(lost) => replaces == Some(id) && lost.splits.len() == splits.len(),
             None => replaces.is_some() || !splits.iter().any(touches_lost),
         };
-        if !fits || !in_range || !agrees_with_lost || !are_distinct(&splits) {
+        if !fits || !is_unmixed || !in_range || !agrees_with_lost || !are_distinct(&splits) {
             return attempts.into_iter().for_each(|attempt| self.abandon(cx, attempt));
         }
         if attempts.len() < splits.len() {

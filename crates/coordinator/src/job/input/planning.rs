@@ -16,8 +16,9 @@ impl MapStage {
             self.list_unclaimed(cx.cluster);
         }
         cx.cluster.count_steps(self.shares.piece_count() as u64);
+        let mappers = policy::assignment::expected_mappers(&self.view(cx.job, cx.cluster));
+        self.choose_copies(cx, &mappers);
         let view = self.view(cx.job, cx.cluster);
-        let mappers = policy::assignment::expected_mappers(&view);
         let quotas = view.strategy().quotas(&view, &mappers);
         let readers =
             (0..mappers.len()).filter(|at| !self.locality.is_excluded(NodeId(*at as u32)));
@@ -50,7 +51,7 @@ impl MapStage {
 
     /// Returns the splits that were given up to their groups, so that a failure does not cost a
     /// listing of all input.
-    fn put_back_released(&mut self, cluster: &Cluster) {
+    pub(super) fn put_back_released(&mut self, cluster: &Cluster) {
         for split in self.shares.take_released() {
             for (piece, holders) in self.free_pieces(cluster, &split) {
                 let position = self.order.position(&piece);

@@ -104,12 +104,20 @@ impl MapStage {
     /// Notes how the runs of the job's next files are kept, and which workers have any.
     pub fn expect_kept(&mut self, cluster: &Cluster, keeping: Vec<Option<Keeping>>) {
         for keeping in keeping {
-            let file = self.kept.keeping.len() as u32;
-            for key in keeping.iter().flat_map(|it| it.keys(self.locality.file(file))) {
-                self.kept.files_by_key.entry(key).or_default().push(file);
+            self.kept.keeping.push(keeping);
+            self.expect_kept_of(cluster, self.kept.keeping.len() as u32 - 1);
+        }
+    }
+
+    /// The same for the keys that one file has gained.
+    pub(super) fn expect_kept_of(&mut self, cluster: &Cluster, file: u32) {
+        let keeping = self.kept.keeping[file as usize].as_ref();
+        for key in keeping.map(|it| it.keys(self.locality.file(file))).unwrap_or_default() {
+            let files = self.kept.files_by_key.entry(key).or_default();
+            if !files.contains(&file) {
+                files.push(file);
                 cluster.kept().holders(&key).iter().for_each(|worker| self.kept.ask(*worker, file));
             }
-            self.kept.keeping.push(keeping);
         }
     }
 
@@ -128,7 +136,10 @@ impl MapStage {
         let (data, keeping) = (self.locality.file(file), self.kept.keeping.get(file as usize)?);
         let is_remote =
             matches!((&data.location, source), (Location::Adopted(_), Source::Blobs(_)));
-        keeping.as_ref().filter(|_| !is_remote).map(|it| it.keep_as(data))
+        keeping
+            .as_ref()
+            .filter(|_| !is_remote)
+            .map(|it| it.keep_as(data, self.locality.identity(file)))
     }
 
     /// Sends the questions that can be sent, and gives up on those that take too long.
@@ -153,8 +164,9 @@ impl MapStage {
     /// The files of a worker's question, with the keys under which it has runs of each.
     fn files_asked(&self, cluster: &Cluster, worker: NodeId) -> Vec<(u32, Vec<FileKey>)> {
         let with_keys = |&file: &u32| {
-            let mut keys =
-                self.kept.keeping[file as usize].as_ref()?.keys(self.locality.file(file));
+            let mut keys = self.kept.keeping[file as usize]
+                .as_ref()?
+                .keys_of(self.locality.file(file), self.locality.identity(file));
             keys.retain(|key| cluster.kept().holders(key).contains(&worker));
             Some((file, keys))
         };
@@ -163,12 +175,18 @@ impl MapStage {
 
     /// Sends a worker its question, and says whether there was anything to ask.
     fn send(&mut self, cx: &mut Context, worker: NodeId) -> bool {
+        // Of a file that has no hash yet, the copy with the runs is the one to read.
+        for file in Vec::from_iter(self.kept.questions[&worker].files.iter().copied()) {
+            let content = self.locality.content_on(file, worker);
+            self.follow_copy(cx, file, content.filter(|_| self.locality.file(file).hash.is_none()));
+        }
         let query = |(file, keys): (u32, Vec<FileKey>)| {
             let source = self.locality.source(cx.cluster.replicas(), file, &[], worker);
             let is_due = !keys.is_empty() && !self.input.is_claimed(file);
             self.keep_as(file, &source).filter(|_| is_due)?;
             let DataFile { name, bytes, .. } = self.locality.file(file);
-            let file = InputCheck { file, name: name.clone(), file_bytes: *bytes, source };
+            let content = self.locality.identity(file).id();
+            let file = InputCheck { content, file, name: name.clone(), file_bytes: *bytes, source };
             Some(KeptQuery { file, keys })
         };
         let files = self.files_asked(cx.cluster, worker);
@@ -252,10 +270,11 @@ impl MapStage {
         }
     }
 
-    fn can_reuse(&self, Mapped { split, boundaries, .. }: &Mapped) -> bool {
+    fn can_reuse(&self, Mapped { split, content, boundaries, .. }: &Mapped) -> bool {
         let is_whole = || split.range == (0..self.locality.file(split.file).bytes);
         !split.range.is_empty()
             && self.input.is_free(split)
+            && self.locality.reads(split.file, *content)
             && self.input.known_start(split).is_none_or(|first| first == boundaries.first)
             && (!self.input.is_indivisible(split.file) || is_whole())
             // Neighbours may be joined, and a lost split has to be made exactly as it was.

@@ -171,6 +171,16 @@ impl Shares {
         std::mem::take(&mut self.released).into_values()
     }
 
+    /// Takes all of a file out of the group of these holders.
+    pub fn withdraw(&mut self, file: u32, holders: &Holders) {
+        self.released.retain(|(other, _), _| *other != file);
+        let Some(&group) = self.by_holders.get(holders) else { return };
+        for piece in self.groups[group].pieces.extract_if(.., |it| it.split.file == file) {
+            self.pools[group].bytes = (self.pools[group].bytes - weight(&piece.split)).max(0.0);
+            self.pieces -= 1;
+        }
+    }
+
     /// Adds a piece to its group. The next plan allots it.
     pub fn add(&mut self, piece: Piece, holders: Holders) {
         let group = self.by_holders.get(&holders).copied();
@@ -247,6 +257,14 @@ impl Shares {
         let pieces = &mut self.groups[group].pieces;
         if let Some(next) = pieces.pop() {
             pieces.insert(0, next);
+        }
+    }
+
+    /// Has a file's next piece mapped before all others of its group.
+    pub fn put_first(&mut self, group: usize, file: u32) {
+        let pieces = &mut self.groups[group].pieces;
+        if let Some(at) = pieces.iter().rposition(|piece| piece.split.file == file) {
+            pieces[at..].rotate_left(1);
         }
     }
 

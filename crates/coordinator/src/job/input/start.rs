@@ -7,6 +7,10 @@ impl MapStage {
     pub fn assign(&mut self, cx: &mut Context, worker: NodeId) {
         let view = self.view(cx.job, cx.cluster);
         if let Some(group) = view.strategy().next_group(&view, worker) {
+            if let Some(file) = policy::copies::next_file(&view, group, worker) {
+                self.shares.put_first(group, file);
+            }
+            let view = self.view(cx.job, cx.cluster);
             let bytes = view.strategy().split_bytes(&view, group, worker);
             self.start(cx, worker, group, bytes);
         }
@@ -75,6 +79,7 @@ impl MapStage {
             let item = Item::RemoteRange {
                 job: cx.job.id,
                 file,
+                content: self.locality.identity(file).id(),
                 file_bytes: self.locality.file(file).bytes,
                 source: self.locality.source(cx.cluster.replicas(), file, ranges, from),
                 range: range.clone(),
@@ -104,6 +109,7 @@ impl MapStage {
             file_bytes: file.bytes,
             keep: self.keep_as(split.file, &source),
             source,
+            content: self.locality.identity(split.file).id(),
             first: self.input.known_start(split),
             wants_trial: (self.sample.as_ref()).is_some_and(|it| {
                 policy::partitioning::wants_trial(&self.view(cx.job, cx.cluster), it)

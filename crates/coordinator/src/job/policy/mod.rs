@@ -3,6 +3,7 @@
 //! | module | decides |
 //! |---|---|
 //! | [`assignment`] | how fast and how soon each worker can map, and which input it takes next |
+//! | [`copies`] | which copy of a file is mapped, if its copies are not proved equal |
 //! | [`split_size`] | how much of that input goes into one split |
 //! | [`partitioning`] | the plan: its stages, its waves and its partition bounds |
 //! | [`base`] | whether the job builds on an earlier output, and who reads that |
@@ -17,6 +18,7 @@
 
 pub mod assignment;
 pub mod base;
+pub mod copies;
 pub mod direct;
 pub mod fair_share;
 pub mod flush;

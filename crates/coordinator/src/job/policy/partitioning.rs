@@ -172,11 +172,13 @@ fn staged_load(view: &MapView, sample: &KeySample) -> StagedLoad {
         mappers: (working.count() as u32).max(view.job.workers.len() as u32),
         workers,
         round_trip_s,
-        wave_map_s: split_s * view.input.file_count() as f64 / f64::from(workers) / threads,
+        wave_map_s: split_s * view.input.expected_file_count() as f64
+            / f64::from(workers)
+            / threads,
         map_output_bytes: load.shuffle_bytes,
         ..StagedLoad::default()
     };
-    let files_per_key = sample.trials.files_per_key(growth, view.input.file_count());
+    let files_per_key = sample.trials.files_per_key(growth, view.input.expected_file_count());
     sample.trials.estimate(load, sample.rows.extrapolate(growth), files_per_key, threads)
 }
 

@@ -105,7 +105,7 @@ fn helpers(view: &MapView) -> impl Iterator<Item = NodeId> {
     staying.into_iter().chain(draining.into_iter().filter(move |_| is_last_resort))
 }
 
-fn may_hang(attempt: &Attempt, now: Time) -> bool {
+pub(super) fn may_hang(attempt: &Attempt, now: Time) -> bool {
     attempt.mapping_since().is_some_and(|since| now - since > MIN_TASK_TIMEOUT)
 }
 

@@ -36,7 +36,7 @@ impl Fixture {
         let mut cluster = idle_cluster();
         let job = running_job();
         let location = Location::Shared(PlainFile::default());
-        let file = DataFile { name: "input".into(), bytes: input_bytes, hash: None, location };
+        let file = DataFile::new("input".into(), input_bytes, None, location);
         let mut fixture = Fixture {
             locality: InputLocality::new(vec![file], &mut cluster),
             input: InputCoverage::new([input_bytes].into_iter()),

@@ -123,6 +123,7 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
             true => stages.map.accumulators().counters,
             false => Default::default(),
         },
+        differing_files: Default::default(),
     }
 }
 

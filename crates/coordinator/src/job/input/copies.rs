@@ -1,0 +1,139 @@
+//! Input that is still being adopted: files that are found late, and copies that may differ.
+//!
+//! The job reads one *content* of each file: either that of all proved copies, or that of one unproved
+//! copy. It changes only while nothing of the file is claimed. Every report of a split says which
+//! content it was read from, and is refused if that is another. So no choice has to be replicated, and
+//! neither a returning worker nor a new leader can bring about a mixture.
+
+use super::*;
+use crate::data::unfound_bytes;
+use crate::meta::{AdoptionStep, dataset_names};
+use sluice_plan::Mapper;
+
+impl MapStage {
+    /// Takes in the files, the copies and the hashes that the catalog has gained.
+    pub fn follow_catalog(&mut self, cx: &mut Context) {
+        let (meta, spec) = (cx.cluster.meta(), &cx.job.spec);
+        let countable = meta.check_countable(Some(cx.job.id), spec);
+        let files = match countable.and_then(|()| meta.input_of(cx.job.id, spec)) {
+            Ok(files) => files,
+            Err(refusal) => return cx.job.fail(refusal.reason),
+        };
+        self.input.expect(meta.growing_input(spec).map(|it| unfound_bytes(cx.cluster, it)));
+        let known = self.input.file_count() as u32;
+        let is_news = |(file, data): &(u32, &DataFile)| {
+            let is_adopted = matches!(data.location, Location::Adopted(_));
+            *file >= known || (is_adopted && self.locality.file(*file) != *data)
+        };
+        let news = (0..).zip(files).filter(is_news).map(|(file, data)| (file, data.clone()));
+        let news = Vec::from_iter(news);
+        let keeping =
+            if news.is_empty() { Vec::new() } else { cx.cluster.keeping_of(cx.job.id, spec) };
+        for (file, data) in news {
+            if file >= known {
+                self.add_file(cx.cluster, file, data);
+                self.expect_kept(cx.cluster, vec![keeping[file as usize].clone()]);
+            } else {
+                self.withdraw(cx.cluster, file);
+                if !self.locality.update(file, data, cx.cluster) {
+                    self.restart(cx, file);
+                }
+                self.expect_kept_of(cx.cluster, file);
+            }
+            self.put_back(cx.cluster, file);
+        }
+    }
+
+    fn add_file(&mut self, cluster: &mut Cluster, file: u32, data: DataFile) {
+        self.input.add_file(data.bytes);
+        self.order.add_file(data.bytes);
+        self.locality.add_file(data, cluster);
+        self.checks.repeat(file);
+        // Pilots in the first files alone would only skew the sample.
+        if !std::mem::take(&mut self.strata).is_empty() {
+            self.shares.invalidate();
+        }
+    }
+
+    /// Plans anew which copy of each file is read.
+    pub(super) fn choose_copies(&mut self, cx: &mut Context, mappers: &[Mapper]) {
+        if !(0..self.input.file_count() as u32).any(|file| self.locality.is_unproved(file)) {
+            return;
+        }
+        let mut changes = policy::copies::changes(&self.view(cx.job, cx.cluster), mappers);
+        changes.retain(|(file, _)| !self.kept.awaits(*file));
+        for (file, worker) in changes {
+            if !self.input.is_untouched(file) {
+                let (name, worker) =
+                    (&self.locality.file(file).name, &cx.cluster.workers()[worker]);
+                tracing::info!(
+                    name,
+                    worker = worker.name,
+                    "mapping a file again from another copy"
+                );
+                self.restart(cx, file);
+            }
+            self.follow_copy(cx, file, self.locality.content_on(file, worker));
+        }
+        self.put_back_released(cx.cluster);
+    }
+
+    /// Reads a file from this content from now on, if it has one such and nothing of it is claimed.
+    pub(super) fn follow_copy(&mut self, cx: &mut Context, file: u32, content: Option<ContentId>) {
+        let content = content.filter(|it| !self.locality.reads(file, *it));
+        let Some(identity) = content.and_then(|it| self.locality.resolve(file, it)) else { return };
+        if self.input.is_untouched(file) {
+            self.withdraw(cx.cluster, file);
+            self.input.forget_content(file);
+            cx.note_other_copy(file);
+            self.locality.choose(file, identity);
+            self.checks.relist();
+            self.put_back(cx.cluster, file);
+        }
+    }
+
+    /// Undoes all that was done with a file.
+    fn restart(&mut self, cx: &mut Context, file: u32) {
+        for split in self.input.begin_again(file) {
+            if let Some(lost) = self.input.lost(&split) {
+                self.stop_recomputing(cx, lost.of);
+            }
+            self.revoke(cx, &split);
+        }
+        self.input.forget_content(file);
+        cx.note_other_copy(file);
+        cx.reconcile_in(std::time::Duration::ZERO);
+    }
+
+    fn whole(&self, file: u32) -> Split {
+        Split { file, range: 0..self.locality.file(file).bytes }
+    }
+
+    /// Takes an adopted file out of the shares, before its holders change.
+    fn withdraw(&mut self, cluster: &Cluster, file: u32) {
+        for (_, holders) in self.locality.holders(cluster.replicas(), file, &self.whole(file).range)
+        {
+            self.shares.withdraw(file, &holders);
+        }
+    }
+
+    /// Puts all that is free of it back.
+    fn put_back(&mut self, cluster: &Cluster, file: u32) {
+        self.withdraw(cluster, file);
+        self.shares.release(&self.whole(file));
+        self.put_back_released(cluster);
+    }
+
+    /// Has the catalog remember which copies the job has read, if they may yet turn out to differ.
+    pub fn record_copies(&self, job: &JobCore, cluster: &mut Cluster) {
+        let mut inputs = dataset_names(&job.spec.inputs).flat_map(|it| cluster.meta().entry(it));
+        let may_gain_copies = inputs.any(|entry| entry.adoption.is_some());
+        let files = 0..self.input.file_count() as u32;
+        let files = files.filter(|file| may_gain_copies || self.locality.is_unproved(*file));
+        let read = files.filter_map(|file| Some((file, self.locality.chosen_copy(file)?.clone())));
+        let read = Vec::from_iter(read);
+        if !read.is_empty() {
+            cluster.propose(Change::Adoption(AdoptionStep::Read(job.id, read).into()), None);
+        }
+    }
+}
