@@ -103,7 +103,7 @@ impl World {
                     continue;
                 };
                 let KeptContent { mut mapped, keys, mut accumulators, .. } = kept;
- crate::first_night::renumber(&mut accumulators, file.file);
+                crate::first_night::renumber(&mut accumulators, file.file);
                 (mapped.split.file, mapped.content) = (file.file, file.content);
                 let kept = vec![name];
                 runs.push(MappedRun { mapped, run: keys, accumulators, kept, is_reused: true });

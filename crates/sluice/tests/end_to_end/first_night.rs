@@ -7,14 +7,15 @@ use std::fs;
 
 const COUNT: &str = "run wordcount -o out --overwrite data:reads";
 
-/// Three workers that each have a disk of their own, of which these are down.
+/// Three workers that each have a disk of their own and can read the reference, of which these are down.
 fn cluster_without(down: &[u32]) -> Sandbox {
     let sandbox = Sandbox::new();
     sandbox.up("--threads 1 --workers 3");
+    fs::create_dir(sandbox.path("cohort")).unwrap();
     for worker in 1..=3 {
         let root = sandbox.path(&format!("root-{worker}"));
         fs::create_dir_all(root.join("reads")).unwrap();
-        let root = format!("root = [\"{}\"]", root.display());
+        let root = format!("root = {:?}", [root, sandbox.path("cohort")]);
         sandbox.shell(&format!("sed -i 's|^root = .*|{root}|' cluster/worker-{worker}.toml"));
     }
     sandbox.reconfigure_workers("");

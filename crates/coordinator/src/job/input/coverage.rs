@@ -124,9 +124,12 @@ impl InputCoverage {
         self.is_sealed() && self.unverified_files == 0
     }
 
+    /// Whether a split can be claimed. A part of a file that has to be mapped whole cannot.
     pub fn is_free(&self, split: &Split) -> bool {
-        let file = self.files.get(split.file as usize);
-        file.is_some_and(|file| file.claims.is_free(&non_empty(&split.range)))
+        self.files.get(split.file as usize).is_some_and(|file| {
+            file.claims.is_free(&non_empty(&split.range))
+                && (!file.is_indivisible || split.range == (0..file.bytes))
+        })
     }
 
     /// Whether every byte of a file is claimed.
@@ -401,6 +404,7 @@ mod tests {
         assert_eq!(input.free_pieces(0, 0..50, 40), []);
         input.release(&split(20..40));
         assert_eq!(input.free_pieces(0, 0..50, 40), [split(0..100)]);
+        assert!(!input.is_free(&split(20..40)), "a late report would block the whole file");
         assert_eq!(input.free_pieces(0, 50..100, 40), []);
     }
 

@@ -271,12 +271,10 @@ impl MapStage {
     }
 
     fn can_reuse(&self, Mapped { split, content, boundaries, .. }: &Mapped) -> bool {
-        let is_whole = || split.range == (0..self.locality.file(split.file).bytes);
         !split.range.is_empty()
             && self.input.is_free(split)
             && self.locality.reads(split.file, *content)
             && self.input.known_start(split).is_none_or(|first| first == boundaries.first)
-            && (!self.input.is_indivisible(split.file) || is_whole())
             // Neighbours may be joined, and a lost split has to be made exactly as it was.
             && self.input.lost(split).is_none()
             && self.input.cuts_lost(split).is_none()
