@@ -23,7 +23,7 @@ pub struct Plain {
     opened: Stamp,
     expected: Expected,
     /// Present if the file has yet to be hashed.
-    hasher: Option<Mutex<ReadHasher>>,
+    hasher: Option<Box<Mutex<ReadHasher>>>,
 }
 
 /// What tells that a file of the right length has not changed.
@@ -74,7 +74,8 @@ impl Plain {
         let path = PathBuf::from(&listed.path);
         let (file, metadata) = open_regular(host, &path)?;
         let stamp = Stamp::of(&metadata);
-        let (expected, hasher) = (Expected::Stamp(stamp), Some(ReadHasher::new(stamp).into()));
+        let (expected, hasher) =
+            (Expected::Stamp(stamp), Some(Box::new(ReadHasher::new(stamp).into())));
         let plain =
             Plain { host: host.clone(), file, path, bytes, opened: stamp, expected, hasher };
         let is_untouched = stamp.listed(listed.path.clone()) == *listed && stamp.bytes == bytes;
