@@ -31,6 +31,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [Two schedulers with one id](two-with-one-id.md), and [a split that kills its worker](deadly-splits.md)
 - [Tasks in processes of their own](executors.md), so that no job can stop the others
 - [Knowing what was read: tokens, hashes and rollbacks](identity-of-data.md)
+- [Editing data sets](editing-data-sets.md) while jobs read them, and [counting files that were never seen](first-night.md)
 - [Editing data sets](editing-data-sets.md) while jobs read them
 - [Keeping pileups](kept-runs.md) from one night to the next
 - [What a worker keeps on disk](store.md), and [resuming an upload](resuming-uploads.md)

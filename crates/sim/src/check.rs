@@ -60,6 +60,7 @@ pub(crate) struct Checker {
     pub input: Vec<u64>,
     pub other_inputs: BTreeMap<JobId, Vec<u64>>,
     pub versions: crate::edits::Versions,
+    pub folders: crate::first_night::Folders,
     pub ended: BTreeSet<JobId>,
     /// The attachments of each job that any worker has been told of.
     pub attachments: BTreeMap<JobId, Vec<Attachment>>,
@@ -206,11 +207,17 @@ impl World {
                 Ending::Failed(_) if self.workload.poison.is_some_and(|(of, _)| of == *job) => {
                     return;
                 }
+                Ending::Failed(reason) if self.may_job_fail(*job, reason) => {
+                    return self.marks.note("job failed for its adoption");
+                }
                 Ending::Failed(reason) => panic!("job {job} has sound input, and failed: {reason}"),
                 Ending::Cancelled => return self.marks.note("job cancelled"),
             },
             Change::Add { dataset, .. } if !self.checker.promised.contains_key(&dataset.name) => {
                 (dataset.name.clone(), &dataset.files)
+            }
+            Change::Submit { spec, .. } if let Some(job) = self.quorum.meta.job_of(spec) => {
+                return self.checker.folders.note_submitted(job, spec);
             }
             Change::Plan { job, plan } => {
                 self.checker.plans.entry(*job).or_insert_with(|| plan.clone());
@@ -243,14 +250,16 @@ impl World {
     /// and from its true start.
     fn check_output(&mut self, job: JobId, parts: &[DataFile]) {
         let checker = &self.checker;
-        let input = checker.other_inputs.get(&job).unwrap_or(&checker.input);
-        let made: Vec<_> = blobs(parts).map(|blob| &checker.parts[&blob]).collect();
+        let made: Vec<_> = blobs(parts).map(|blob| checker.parts[&blob].clone()).collect();
         let mut reduced: BTreeMap<MapOutputId, Vec<Partition>> = BTreeMap::new();
         for (partition, part) in (0..).zip(&made) {
             assert_eq!(part.partition, partition, "P1: the parts are out of order");
             let sources = checker.sources_of(part, &checker.plans[&job]);
             sources.iter().for_each(|id| reduced.entry(*id).or_default().push(partition));
         }
+        self.check_copies(job, reduced.keys().copied());
+        let checker = &self.checker;
+        let input = checker.other_inputs.get(&job).unwrap_or(&checker.input);
         let plan = &checker.plans[&job];
         let is_deterministic = self.workload.staged.is_some_and(|work| work.is_deterministic);
         let (mut splits, labels) = match is_deterministic && plan.is_staged() {

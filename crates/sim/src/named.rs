@@ -44,7 +44,7 @@ impl Cohort {
 }
 
 impl NightlyJob {
-    /// The cluster and job of this name: `customer`, `customer-10g`, `customer-fast` or `thousand`
+    /// The cluster and job of this name: `customer`, `customer-first-night`, `customer-10g`, `customer-fast` or `thousand`
     /// at full size, `machines-64` or `machines-192`, or `lab-` and the name of a benchmark.
     pub fn named(name: &str) -> Option<NightlyJob> {
         let customer = Self::customer(400);
@@ -53,8 +53,10 @@ impl NightlyJob {
             switch: Switch { port_rate, ..job.switch },
             ..job
         };
+        let first_night = |job| NightlyJob { is_first_night: true, ..job };
         Some(match name {
             "customer" => customer,
+            "customer-first-night" => first_night(customer),
             "customer-10g" => with_ports(customer, 1250e6),
             // Mapping takes seven tenths of these machines' cores.
             "customer-fast" => NightlyJob { mean_speed: 1e9, threads: 8, ..customer },
@@ -70,6 +72,7 @@ impl NightlyJob {
             }
             "lab-thousand" => Self::in_lab(Benchmark::THOUSAND),
             "lab-congested" => Self::in_lab(Benchmark::CONGESTED),
+            "lab-first-night" => first_night(Self::in_lab(Benchmark::CONGESTED)),
             "lab-congested-400" => Self::in_lab(Benchmark::CONGESTED_400),
             "lab-one-copy" => Self::in_lab(Benchmark::ONE_COPY),
             _ => return None,
@@ -100,6 +103,7 @@ impl NightlyJob {
             laned_share: LANED_SHARE,
             unsplittable_bytes: None,
             block_bytes: u64::MAX,
+            is_first_night: false,
             copies: 2,
             files_per_sample: 1,
             strategy: "installments",

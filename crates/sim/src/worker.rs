@@ -122,7 +122,7 @@ pub(crate) struct ModelDisk {
 
 impl Disk for ModelDisk {
     /// The remote ranges that the worker has been sent.
-    type Context = RefCell<Vec<Split>>;
+    type Context = RefCell<Vec<(ContentId, Split)>>;
     /// The keys over which the run's records are evenly spread.
     type Run = Range<f64>;
     /// By ascending partition.
@@ -219,18 +219,26 @@ impl Worker {
     }
 
     /// Why this worker cannot read all of a split, if it cannot.
-    pub fn lacks(&self, job: JobId, source: &Source, split: &Split) -> Option<Failure> {
+    pub fn lacks(
+        &self,
+        job: JobId,
+        source: &Source,
+        content: ContentId,
+        split: &Split,
+    ) -> Option<Failure> {
         let Source::Blobs(blobs) = source else { return None };
         if let Some((blob, ..)) = blobs.iter().find(|(blob, ..)| !self.disk.has_blob(*blob)) {
             return Some(Failure::LostBlob(*blob));
         }
         let remote_ranges = self.state.job(job).ok().map(|job| job.context().borrow());
-        let remote_ranges =
-            remote_ranges.iter().flat_map(|all| all.iter()).filter(|it| it.file == split.file);
+        let remote_ranges = remote_ranges
+            .iter()
+            .flat_map(|all| all.iter())
+            .filter(|it| (it.0, it.1.file) == (content, split.file));
         let mut held: Vec<_> = blobs
             .iter()
             .flat_map(|(.., extents)| extents)
-            .chain(remote_ranges.map(|it| &it.range))
+            .chain(remote_ranges.map(|it| &it.1.range))
             .collect();
         held.sort_by_key(|range| range.start);
         let reached = held
@@ -315,10 +323,15 @@ impl World {
             | FromLeader::Reduce(job, _)
             | FromLeader::RunStage(job, _) => _ = self.plan(node, *job),
             FromLeader::Export(order) => return self.run_export_step(node, (**order).clone()),
+            FromLeader::List(number, folder, options, _) => {
+                return self.list_folder(node, *number, folder, options);
+            }
+            FromLeader::Hash(files) => {
+                return files.iter().for_each(|file| self.hash_when_idle(node, file.clone()));
+            }
             FromLeader::Redirect(_)
             | FromLeader::NoLeader(_)
             | FromLeader::Loan(..)
-            | FromLeader::List(..)
             | FromLeader::Revoked(_)
             | FromLeader::Hashed(..) => {
                 panic!("a worker was sent {order:?}")
@@ -431,8 +444,18 @@ impl World {
     fn map(&mut self, node: usize, job: JobId, task: MapTask, took: Duration) -> TaskResult {
         self.read_attachments(node, job)?;
         let mut labels = BTreeSet::from_iter(labels_of_split(&task));
-        let MapTask { attempt, split, name, file_bytes, source, first, wants_trial, keep, .. } =
-            task;
+        let MapTask {
+            attempt,
+            split,
+            name,
+            file_bytes,
+            source,
+            content,
+            first,
+            wants_trial,
+            keep,
+            ..
+        } = task.clone();
         let (workload, Range { start, end }) = (self.workload, split.range.clone());
         if workload.poison.is_some_and(|(of, at)| of == job && split.range.contains(&at)) {
             return Err(Failure::Retryable("the task's process ran out of memory".into()));
@@ -449,13 +472,14 @@ impl World {
             .then(|| Failure::UncertainBoundary("not a record".into()));
         if let Some(failure) = self
             .worker(node)
-            .lacks(job, &source, &read)
+            .lacks(job, &source, content, &read)
             .or(bad_guess)
             .or(self.disk_failure(node))
             .or(edge_case)
         {
             return Err(failure);
         }
+        let counters = self.note_read(node, job, &task);
         let place = |offset: u64| {
             f64::from(split.file % workload.files_per_sample)
                 + offset as f64 / file_bytes.max(1) as f64
@@ -479,6 +503,7 @@ impl World {
         let mut mapped = Mapped {
             attempt,
             split,
+            content,
             boundaries,
             run_bytes,
             watermark,
@@ -497,7 +522,7 @@ impl World {
             labels.insert(label(&mapped.split, boundaries));
         }
         self.checker.file_names.insert((job, mapped.split.file), name);
-        let accumulators = Accumulators { labels, ..Accumulators::default() };
+        let accumulators = Accumulators { labels, counters };
         let mut run = MappedRun { mapped, run: keys, accumulators, kept: vec![], is_reused: false };
         self.keep_run(node, keep, &mut run);
         Ok(Product::Run(Box::new(run)))

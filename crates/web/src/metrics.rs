@@ -88,9 +88,13 @@ impl Exposition {
         let lacks_copies =
             |it: &&DatasetSummary| it.copies < it.wanted_copies.into() && it.files > 0;
         let at_risk = all.iter().filter(lacks_copies).count() as u64;
+        let unproved = all.iter().map(|it| it.unproved_copies).sum();
+        let differing = all.iter().map(|it| it.differing_files).sum();
         self.singles([
             ("datasets", "Data sets, outputs included.", all.len() as u64),
             ("datasets_at_risk", "Those of which some part has too few copies.", at_risk),
+            ("unproved_copies", "Copies of adopted files that have yet to be hashed.", unproved),
+            ("differing_files", "Adopted files whose copies were found to differ.", differing),
         ]);
     }
 
