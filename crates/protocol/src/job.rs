@@ -394,6 +394,10 @@ pub struct JobReport {
     pub bytes: BTreeMap<Purpose, u64>,
     /// The job's own counters, once it is committed.
     pub counters: BTreeMap<String, u64>,
+    /// The first few of its input files whose copies were found to differ after it had read one.
+    /// Each is described with the copy that it read.
+    #[serde(default, with = "since::Field::<4>")]
+    pub differing_files: BTreeMap<String, String>,
     /// The earlier output that it builds on, if any.
     #[serde(default, with = "since::OptionalField::<4>")]
     pub base: Option<BaseReport>,

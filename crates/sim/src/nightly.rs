@@ -3,12 +3,12 @@
 use crate::bound::{self, HeldFile};
 use crate::client::{Client, spec};
 use crate::consensus::LeaderWork;
-use crate::fleet;
 use crate::sickness::Sickness;
 use crate::stages::StagedWork;
 use crate::transfers::Overheads;
 use crate::worker::{Worker, Workload, key};
 use crate::world::{Node, World, ms};
+use crate::{first_night, fleet};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde::Serialize;
@@ -47,6 +47,8 @@ pub struct NightlyJob {
     pub unsplittable_bytes: Option<u64>,
     /// Files are adopted whole, but a larger one lies in blocks of this size.
     pub block_bytes: u64,
+    /// Whether the files have never been seen, and are adopted lazily when the job is submitted.
+    pub is_first_night: bool,
     /// How many workers hold each file or block.
     pub copies: usize,
     /// Each file is sorted, and so many of them make up one sample's genome. With 0, the input is
@@ -160,7 +162,8 @@ impl NightlyJob {
             ..spec(format!("{}:nightly", self.strategy), vec![Input::Dataset("input".into())])
         };
         let script = [Request::Submit(spec.clone()), Request::Trace(JobId(1)), Request::Plan(spec)];
-        let mut analyst = Client::new(script);
+        let adoption = self.is_first_night.then(|| first_night::adopt("input", Default::default()));
+        let mut analyst = Client::new(adoption.into_iter().chain(script));
         (analyst.fetches, analyst.delivery.uses_workers, analyst.delivery.renders) =
             (true, true, true);
         let client = world.add(Node::client("analyst", "client", analyst));
@@ -261,7 +264,12 @@ impl NightlyJob {
                     holders.iter().map(|it| world.worker(*it).slowdown(&workload, file));
                 let work = (range.end - range.start) as f64 * slowdowns.fold(f64::MAX, f64::min);
                 let names = holders.iter().map(|holder| format!("w{holder}"));
-                if bytes <= self.block_bytes {
+                if self.is_first_night {
+                    let (folders, name) = (&mut world.checker.folders, format!("f{file}"));
+                    holders
+                        .iter()
+                        .for_each(|holder| folders.lay("input", &name, *holder, bytes, 0));
+                } else if bytes <= self.block_bytes {
                     adopters.extend(names.map(|name| (name, PlainFile::default())));
                 } else {
                     holders.iter().for_each(|holder| world.store(*holder, blob));
@@ -273,14 +281,16 @@ impl NightlyJob {
                 true => Location::Adopted(adopters),
                 false => Location::Blocks(blocks),
             };
-            files.push(DataFile { name: format!("f{file}"), bytes, hash: None, location });
+            files.push(DataFile::new(format!("f{file}"), bytes, None, location));
         }
         world.checker.input = sizes;
-        world.add_public(Arc::new(Dataset {
-            name: "input".into(),
-            files,
-            copies: self.copies as _,
-        }));
+        if !self.is_first_night {
+            world.add_public(Arc::new(Dataset {
+                name: "input".into(),
+                files,
+                copies: self.copies as _,
+            }));
+        }
         held
     }
 }

@@ -45,6 +45,9 @@ pub enum Variation {
     /// The jobs' data sets gain and lose files, before, while and after they are read. A job must
     /// read the version that it was accepted with.
     Edits,
+    /// The jobs count files that are adopted lazily, of which some are missing or have copies that
+    /// differ. Some runs also have stages, the edge cases, a lost history or kept runs.
+    FirstNight,
     /// Workers keep their runs, in more or less room, and each client runs its job three times.
     /// Some kept runs are lost or damaged. Most runs also have stages, or else the edge cases.
     Reuse,
@@ -69,11 +72,7 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
         Variation::EdgeCases => add_edge_cases(&mut world),
         Variation::Attachments => world.attach_to_every_job(),
         Variation::Stages => add_stages(&mut world, workers, false),
-        Variation::Recomputation => {
-            world.workload.files_per_sample = world.workload.files_per_sample.max(1);
-            world.kills_after_stage_maps = world.rng.random_range(0..6);
-            add_stages(&mut world, workers, true);
-        }
+        Variation::Recomputation => add_recomputation(&mut world, workers),
         Variation::ChangeOfPlan => {
             let is_deterministic = world.rng.random();
             world.kills_after_stage_maps = world.rng.random_range(0..4);
@@ -98,6 +97,20 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
             }
         }
         Variation::Edits => world.edit_every_dataset(),
+        Variation::FirstNight => {
+            world.count_unseen_files(workers);
+            let kind = world.rng.random_range(0..6);
+            match kind {
+                0 => add_edge_cases(&mut world),
+                1 => world.lose_history_once(),
+                2 => add_stages(&mut world, workers, false),
+                3 | 4 => add_recomputation(&mut world, workers),
+                _ => {}
+            }
+            if kind != 1 && world.rng.random_bool(0.3) {
+                world.run_every_job_again(workers);
+            }
+        }
         Variation::Reuse => {
             match world.rng.random_range(0..4) {
                 0 => {}
@@ -114,6 +127,12 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
         add_edge_cases(&mut world);
     }
     inject_faults_and_check(world, workers)
+}
+
+fn add_recomputation(world: &mut World, workers: usize) {
+    world.workload.files_per_sample = world.workload.files_per_sample.max(1);
+    world.kills_after_stage_maps = world.rng.random_range(0..6);
+    add_stages(world, workers, true);
 }
 
 fn add_stages(world: &mut World, workers: usize, is_deterministic: bool) {
@@ -231,6 +250,7 @@ fn inject_faults_and_check(mut world: World, workers: usize) -> Marks {
     for _ in 0..300 {
         world.run(ms(1000), |_| false);
         if world.leftover(workers).is_none() {
+            world.check_differences_are_reported();
             return world.marks;
         }
     }
@@ -297,7 +317,7 @@ fn client(world: &mut World, name: String, workers: usize) -> Client {
                 let location = Location::Adopted(
                     holders.iter().map(|index| (format!("w{index}"), plain.clone())).collect(),
                 );
-                DataFile { name, bytes, hash: None, location }
+                DataFile::new(name, bytes, None, location)
             };
             let dataset = Arc::new(Dataset {
                 name: name.clone(),

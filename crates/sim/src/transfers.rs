@@ -278,9 +278,12 @@ impl World {
                 Item::Blob { blob, .. } => {
                     (!worker.disk.blobs.contains(blob)).then_some(Failure::LostBlob(*blob))
                 }
-                Item::RemoteRange { job, file, source, range, .. } => {
-                    worker.lacks(*job, source, &Split { file: *file, range: range.clone() })
-                }
+                Item::RemoteRange { job, file, content, source, range, .. } => worker.lacks(
+                    *job,
+                    source,
+                    *content,
+                    &Split { file: *file, range: range.clone() },
+                ),
                 Item::Upload { .. } | Item::Foreign { .. } | Item::Filler { .. } => None,
             }
         };
@@ -417,10 +420,11 @@ impl World {
                         state.segment_received(job, (map_output, partition), segment)
                     });
                 }
-                Item::RemoteRange { job, file, range, .. } => {
+                Item::RemoteRange { job, file, content, source, range, .. } => {
+                    self.checker.folders.note_sent((node, job, file, content), &source);
                     self.marks.note("remote read");
                     if let Ok(job) = self.worker(node).state.job(job) {
-                        job.context().borrow_mut().push(Split { file, range });
+                        job.context().borrow_mut().push((content, Split { file, range }));
                     }
                 }
                 Item::Foreign { .. } => unreachable!("no node is sent one"),
