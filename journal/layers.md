@@ -81,7 +81,7 @@ layering for 1,500 seeds of each of the eight kinds of run. The single delivery 
 own, because it changes the commands of jobs with attachments.
 
 **A wrong guess.** We expected to save about 2,200 lines. By git's count, with tests and documents but
-without `golden/`, **we removed 45.** The features of the same period added over 13,000.
+without `golden/`, **we removed 13.** The features of the same period added over 13,000.
 
 There was less to find than we had thought. We had the compiler list every use of each public function,
 field and variant in the workspace, and two functions had none. Most of what a search for repeated code
@@ -100,3 +100,4 @@ commands that edit data sets, would have saved a few dozen lines and read no bet
 | the rival strategies leave the scheduler | 446 | 298 | +148 |
 | the client's three ways to abort and its forwarding methods; the lab's unused flags | 167 | 342 | −175 |
 | a table of metrics; set-up that only passed its arguments on | 83 | 177 | −94 |
+| the lab's flags again: nothing in the tree used them, but its users do | 45 | 13 | +32 |
