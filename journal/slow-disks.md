@@ -95,6 +95,34 @@ in its cache. So the 30 MB are read three times: to map, to copy and to download
   or 1.7 s at 150 kB/s. That accounts for times of this size, though we did not trace each read. Sluice
   does not order one disk's reads among jobs, and does not promise to.
 
+## The misses, traced again
+
+Since those runs the workers have come to [write the output themselves](delivery.md), from all disks at once. That alone met no
+further limit, and two more causes showed.
+
+**5. The scrub took half of the disk from a delivery.** This was cause 3 again: it looked for tasks and transfers, and a step of a
+delivery is neither. It now looks for those too.
+
+**6. A small job's reads each waited for 256 kB of a large job's.** Its maps were quick, since they pause the large job's. But
+its copy and its delivery took 3.5 to 5.4 s each at 100 kB/s, for 60 kB. Opening and reading a part takes three reads, and a
+mapper's read of 2.6 s could come before each. A task now asks for only what its disk gave in 100 ms, once a read has taken over 200 ms.
+It doubles that again after each prompt read. On a real disk the kernel reads ahead by itself, so expect less gain there than in the lab.
+
+Seconds until the output was delivered, in single runs on a busy machine. No case, limit or seed was changed.
+
+| case, and disks in kB/s | limit | before | with 5 | with 5 and 6 | |
+|---|---|---|---|---|---|
+| 30 MB, 12 workers, one wiped, 100 | 270 | 286 | 218 | 241 | met |
+| three small jobs, 150 | 3 | 2.9 to 4.3 | 2.9 to 8.0 | 1.3 to 2.2 | met |
+| three small jobs, 100 | 3 | 10.0 to 11.3 | 5.0 to 13.3 | 1.8 to 2.7 | met |
+| 30 MB, 400 | 150 | 108 | 77 | 76 | met |
+| 30 MB, 150 | 150 | 272 | 201 | 201 | **missed** |
+| 30 MB, 100 | 150 | – | – | – | **missed** |
+
+The two large jobs now take what the arithmetic says: one round to map, two to copy and one to deliver, of 50 or 75 s each. Even with one round
+of copies they would miss. To meet the limits a worker would have to keep new parts in its own memory. A real kernel's cache does
+that already, so it would serve only the lab, and we did not build it.
+
 ## Left
 
 A receiver whose disk takes over 750 ms to *write* 256 kB still breaks a transfer of more than 2 MB,
