@@ -15,6 +15,7 @@ mod sample;
 mod stages;
 mod tiling;
 mod trials;
+mod whole_files;
 
 pub use account::{Blame, Charge, Ledger, Slots};
 pub use balance::{Pool, balance};
@@ -27,6 +28,7 @@ pub use sample::Sample;
 pub use stages::{StagedLayout, StagedLoad, choose_staged_layout};
 pub use tiling::Tiling;
 pub use trials::Trials;
+pub use whole_files::{WholeFile, assign_whole_files};
 
 /// A worker, as the theory sees it.
 #[derive(Clone, Copy, Debug, PartialEq)]

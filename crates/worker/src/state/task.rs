@@ -126,10 +126,18 @@ impl<D: Disk> Flush<D> {
         let (mut splits, mut runs) = (Vec::new(), Vec::new());
         let mut all = Accumulators::default();
         for MappedRun { mapped, run, accumulators, is_reused, .. } in self.runs {
-            let Mapped { attempt, split, boundaries, watermark, .. } = mapped;
+            let Mapped { attempt, split, content, boundaries, watermark, .. } = mapped;
             all.absorb(&accumulators);
             let labels = accumulators.labels;
-            splits.push(FlushedSplit { attempt, split, boundaries, watermark, labels, is_reused });
+            splits.push(FlushedSplit {
+                attempt,
+                split,
+                content,
+                boundaries,
+                watermark,
+                labels,
+                is_reused,
+            });
             runs.push(run);
         }
         (MapOutput { id: self.id, splits, segments: Vec::new(), accumulators: all }, runs)
