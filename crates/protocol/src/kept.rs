@@ -88,3 +88,26 @@ impl Mapped {
         };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::PlainFile;
+
+    #[test]
+    fn no_claimed_hash_leads_to_the_key_of_anothers_file() {
+        let hash = ContentHash::of(b"Ada's reads");
+        let shared = |path: &str, hash| {
+            let location =
+                Location::Shared(PlainFile { path: path.into(), ..PlainFile::default() });
+            DataFile { name: "reads".into(), bytes: 11, hash, location }
+        };
+        let hers = [FileKey::in_catalog("ada", hash), FileKey::of_shared(&shared("/ada", None))];
+        for claimed in [hash, shared("/ada", None).identity()] {
+            let forged = FileKey::of_shared(&shared("/eve", Some(claimed)));
+            assert!(
+                !hers.contains(&forged) && !hers.contains(&FileKey::in_catalog("eve", claimed))
+            );
+        }
+    }
+}

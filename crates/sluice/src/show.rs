@@ -153,8 +153,9 @@ fn figures(report: &JobReport) -> Vec<[String; 2]> {
         rows.push(("remote reads", moved(Purpose::RemoteRead)));
     }
     if report.reused_bytes > 0 {
-        let (bytes, files) = (show_bytes(report.reused_bytes), report.reused_files);
-        rows.push(("reused", format!("{bytes} of the input, with {files} whole files")));
+        let (bytes, files) =
+            (show_bytes(report.reused_bytes), count(report.reused_files, "whole file"));
+        rows.push(("reused", format!("the pileups of {bytes}, with {files}")));
     }
     if let Some(base) = report.base {
         let (job, settled, all) = (base.job, base.settled_labels, base.labels);

@@ -81,6 +81,13 @@ pub(crate) fn sentences(JobStatus { state, report, names, .. }: &JobStatus) -> V
     for SickWorker { worker, symptom } in &report.sick_workers {
         sentences.push(format!("{worker} was given less work, because {symptom}."));
     }
+    if report.reused_bytes > 0 {
+        sentences.push(format!(
+            "{} of its {} of input was not read again, because the workers had kept its pileups.",
+            show_bytes(report.reused_bytes),
+            show_bytes(report.input_bytes)
+        ));
+    }
     if report.remapped_bytes as f64 > NEGLIGIBLE * report.input_bytes as f64 {
         sentences.push(format!(
             "{} of input had to be mapped again.",

@@ -68,6 +68,8 @@ fn other_plans_thresholds_regions_and_subsets_reuse_them_and_other_filters_do_no
     assert_eq!(reused(&sandbox, "", "cohort"), 1.0);
     assert_eq!(reused_as(&sandbox, "--reuse none", "cohort", "cohort"), 0.0);
     assert_eq!(reused(&sandbox, "", "cohort"), 1.0);
+    let said = sandbox.shell(&format!("sluice run {VARIANTS} cohort; sluice report 2"));
+    assert!(said.contains("5 whole files") && said.contains("not read again"), "{said}");
 }
 
 #[test]
