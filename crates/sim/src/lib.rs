@@ -22,6 +22,7 @@ mod export;
 #[cfg(test)]
 mod fair_share;
 mod faults;
+mod first_night;
 pub mod fleet;
 mod kept;
 mod named;

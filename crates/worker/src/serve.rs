@@ -10,6 +10,7 @@ use crate::list::Listing;
 use crate::pool::Pool;
 use crate::storage_slots::StorageSlots;
 use crate::sync_timer::{self, SyncTimer};
+use crate::unproved::UnprovedCopies;
 use crate::worker::Worker;
 use crate::{Config, speed};
 use anyhow::Context;
@@ -71,10 +72,13 @@ pub async fn serve_until(
     end: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let mut node = Node::start(config, registry)?;
-    let (worker, exchange) = (node.worker.clone(), node.exchange.clone());
+    let (worker, exchange, exports) =
+        (node.worker.clone(), node.exchange.clone(), node.exports.clone());
+    let hashing = node.unproved.clone().hash(worker.clone(), exchange.clone());
     tokio::select! {
+        never = hashing => match never {},
         never = node.keep_in_session() => match never {},
-        never = scrub(&worker, &exchange) => match never {},
+        never = scrub(&worker, &exchange, &exports) => match never {},
         never = sweep_kept(&worker) => match never {},
         () = end => {}
     }
@@ -99,6 +103,7 @@ struct Node {
     exchange: Arc<Exchange>,
     /// The listings that were ordered in this session.
     listings: JoinSet<()>,
+    unproved: Arc<UnprovedCopies>,
     exports: Exports,
     sync_timer: SyncTimer,
 }
@@ -163,6 +168,7 @@ impl Node {
             sync_timer: SyncTimer::new(worker.store.scratch()),
             worker,
             listings: JoinSet::new(),
+            unproved: Arc::default(),
         })
     }
 
@@ -284,6 +290,7 @@ impl Node {
                 // The number means nothing outside this session, so the answer bypasses the outbox.
                 self.listings.spawn(listing.run(session.uplink()));
             }
+            FromLeader::Hash(copies) => self.unproved.add(copies),
             FromLeader::Revoked(serials) => self.security.revoke(serials),
             FromLeader::Attach(file) => worker.arrivals.add(file),
             FromLeader::Goodbye(why) => {
@@ -310,14 +317,15 @@ async fn sweep_kept(worker: &Arc<Worker>) -> Infallible {
     }
 }
 
-/// Checks the blobs slowly, and only while no task or transfer wants the disk.
-async fn scrub(worker: &Arc<Worker>, exchange: &Arc<Exchange>) -> Infallible {
+/// Checks the blobs slowly, and only while no task, transfer or export wants the disk.
+async fn scrub(worker: &Arc<Worker>, exchange: &Arc<Exchange>, exports: &Exports) -> Infallible {
     let mut pass = Scrub::new(&worker.store);
     loop {
         sleep(SCRUB_EVERY.mul_f64(rand::random_range(0.5..1.5))).await;
-        let (reporter, exchange) = (worker.clone(), exchange.clone());
+        let (reporter, exchange, exports) = (worker.clone(), exchange.clone(), exports.clone());
         let stepped = spawn_blocking(move || {
-            let is_idle = |_: &u32| reporter.pool.is_idle() && exchange.transfers() == 0;
+            let is_idle =
+                |_: &u32| reporter.pool.is_idle() && exchange.transfers() == 0 && exports.is_idle();
             for _ in (0..SCRUB_STEPS).take_while(is_idle) {
                 for blob in pass.step(SCRUB_STEP_BYTES) {
                     reporter.report(ToLeader::LostBlob(blob));

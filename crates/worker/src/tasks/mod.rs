@@ -12,6 +12,7 @@ use crate::kept::Trailer;
 use crate::lock;
 use crate::pieces::divide;
 use crate::pool::TaskThread;
+use crate::remote_ranges::FileContent;
 use crate::state::{Flush, MappedRun, MergeInputs, OpenJob, PremergedRun, Product, Work};
 use crate::worker::Worker;
 use serde::de::DeserializeOwned;
@@ -75,10 +76,10 @@ struct Runner<'a> {
 impl Runner<'_> {
     fn check(&mut self, files: &[InputCheck]) -> Result<Product<Store>> {
         let mut failures = Vec::new();
-        for &InputCheck { file, ref name, file_bytes, ref source } in files {
+        for &InputCheck { file, ref name, file_bytes, content, ref source } in files {
             self.executor()?;
             let checked = Input::open(self.worker, self.job, source, file_bytes)
-                .and_then(|input| self.read::<()>(file, name, &input, Call::Check));
+                .and_then(|input| self.read::<()>((file, content), name, &input, Call::Check));
             failures.extend(checked.err().map(|failure| (file, failure)));
         }
         Ok(Product::Checked(failures))
@@ -89,7 +90,9 @@ impl Runner<'_> {
         // The job's code is opened only once, so timing that would make the worker look slow.
         self.executor()?;
         let (began, paused_before) = (Instant::now(), self.thread.paused_for());
-        let MapTask { attempt, ref split, ref name, file_bytes, ref source, first, .. } = *task;
+        let MapTask {
+            attempt, ref split, ref name, file_bytes, ref source, content, first, ..
+        } = *task;
         let input = Input::open(self.worker, self.job, source, file_bytes)?;
         let can_keep = !split.range.is_empty()
             && input.would_show_changes()
@@ -98,7 +101,12 @@ impl Runner<'_> {
         let call =
             |file| Call::Map { file, range: split.range.clone(), first, keep: keep.is_some() };
         let (result, reading, contents): (_, Duration, Option<_>) =
-            self.read(split.file, name, &input, call)?;
+            self.read((split.file, content), name, &input, call)?;
+        if let (Source::Unproved(listed), Some(hash)) = (source, input.finish_hashing(&split.range))
+        {
+            let copy = HashedCopy { listed: listed.clone(), found: listed.clone(), hash };
+            self.worker.report(ToLeader::HashedCopy(copy));
+        }
         let MapResult { run, boundaries, accumulators, sample, skew_sample, watermark } = result;
         let (run, elapsed) = (self.keep(run)?, began.elapsed());
         let took = elapsed.saturating_sub(self.thread.paused_for().saturating_sub(paused_before));
@@ -106,6 +114,7 @@ impl Runner<'_> {
             trial: task.wants_trial.then(|| self.trial(&run, &accumulators)).flatten(),
             attempt,
             split: split.clone(),
+            content,
             boundaries,
             run_bytes: run.bytes(),
             took,
@@ -139,7 +148,7 @@ impl Runner<'_> {
     /// Makes a call that reads an input file.
     fn read<T: DeserializeOwned>(
         &mut self,
-        file: u32,
+        file: FileContent,
         name: &str,
         input: &Input,
         call: impl FnOnce(InputFile) -> Call,
