@@ -27,6 +27,7 @@ fn answer(order: FromLeader, runs: &mut BTreeMap<AttemptId, FlushedSplit>) -> Op
                     boundaries,
                     watermark,
                     labels: Default::default(),
+                    is_reused: false,
                 },
             );
             Some(ToLeader::Mapped(job, Mapped { attempt, split, boundaries, ..Mapped::default() }))

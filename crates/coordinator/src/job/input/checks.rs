@@ -100,7 +100,8 @@ impl InputChecks {
 impl MapStage {
     /// Gives files to check to each worker that takes part in the job and is checking none.
     pub fn start_checks(&mut self, cx: &mut Context) {
-        if self.checks.has_waiting() {
+        // A file that turns out to be kept needs no check.
+        if self.checks.has_waiting() && !self.kept.awaits_any() {
             let workers = Vec::from_iter(cx.job.workers.keys().copied());
             workers.into_iter().for_each(|worker| self.start_check(cx, worker));
         }
