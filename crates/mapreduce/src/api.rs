@@ -261,6 +261,9 @@ pub trait Emit {
     fn count(&mut self, counter: &str, amount: u64);
     /// Adds a name to the set that every reducer is given, in [`PartitionContext::labels`].
     fn label(&mut self, label: &str);
+    /// Adds a hash of something that has decided this split's records, and that is not in the job's
+    /// [`Staged::series`]. Only a file whose premises an earlier job had too is taken to be unchanged.
+    fn premise(&mut self, hash: u64);
     /// Claims that the input is ordered: no record that comes from a later place in this file will
     /// have a group below `group`. The engine may then finish early partitions while later ones are
     /// still being mapped. A false claim costs time, but never changes the output.

@@ -38,7 +38,8 @@ pub trait Staged: Sync {
     fn staging(&self) -> Staging;
 
     /// For a job that can build on a [`Base`], a hash of every option that decides what a part says
-    /// of a label. Only the output of a job with the same hash is offered.
+    /// of a label. Only the output of a job with the same hash is offered. An option that concerns
+    /// single files is better left out, and given as their [premises](crate::Emit::premise).
     ///
     /// Each record of such a job must belong to one label, and some split of the record's file must
     /// [give](crate::Emit::label) that label.

@@ -261,6 +261,10 @@ impl Emit for Collector<'_> {
         }
     }
 
+    fn premise(&mut self, hash: u64) {
+        self.accumulators.premises.insert(hash);
+    }
+
     fn advance(&mut self, group: &[u8]) {
         group[..group.len().min(MAX_KEY_BYTES)].clone_into(self.watermark.get_or_insert_default());
     }

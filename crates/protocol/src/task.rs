@@ -73,6 +73,32 @@ pub struct Accumulators {
     pub counters: BTreeMap<String, u64>,
     /// Names that every reducer is told, such as the samples of a cohort.
     pub labels: BTreeSet<String>,
+    /// Hashes of whatever else has decided the records, besides the file's name and identity and the
+    /// job's [series](crate::JobSpec::series).
+    #[serde(default, with = "since::Field::<4>")]
+    pub premises: BTreeSet<u64>,
+}
+
+/// The [`Accumulators`] that are recorded for each file of an output. A file that gives a later job a
+/// label or a premise that is not among these has changed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of `Accumulators`")]
+pub struct Labelling {
+    pub labels: BTreeSet<String>,
+    pub premises: BTreeSet<u64>,
+}
+
+impl Labelling {
+    /// Whether it has all that the other has.
+    pub fn includes(&self, other: &Labelling) -> bool {
+        other.labels.is_subset(&self.labels) && other.premises.is_subset(&self.premises)
+    }
+
+    /// Adds what another split of the file has given.
+    pub fn absorb(&mut self, other: &Labelling) {
+        self.labels.extend(other.labels.iter().cloned());
+        self.premises.extend(&other.premises);
+    }
 }
 
 impl Accumulators {
@@ -83,6 +109,7 @@ impl Accumulators {
             *sum = sum.saturating_add(*count);
         }
         self.labels.extend(other.labels.iter().cloned());
+        self.premises.extend(&other.premises);
     }
 }
 
@@ -117,6 +144,10 @@ pub struct MapTask {
     pub file_bytes: u64,
     /// Where to read it, besides the remote ranges of it that this worker was sent.
     pub source: Source,
+    /// Whether the file has no hash and lies on other workers, so that this one cannot tell if it has
+    /// changed since it was listed.
+    #[serde(with = "since::Field::<4>")]
+    pub is_unchecked: bool,
     /// The split's [`RecordBoundaries::first`], if it is known for certain.
     pub first: Option<u64>,
     /// How it stands to the worker's other splits.
@@ -207,7 +238,7 @@ pub struct MapOutput {
 }
 
 /// What a map output repeats of a split's [`Mapped`], for a leader that has not heard that, and the
-/// split's own [`Accumulators::labels`].
+/// split's own [`Labelling`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are those of `Mapped`")]
 pub struct FlushedSplit {
@@ -216,7 +247,7 @@ pub struct FlushedSplit {
     pub boundaries: RecordBoundaries,
     pub watermark: Option<Vec<u8>>,
     #[serde(with = "since::Field::<4>")]
-    pub labels: BTreeSet<String>,
+    pub labelling: Labelling,
     /// Whether it was not mapped, but taken from kept runs.
     pub is_reused: bool,
 }

@@ -29,6 +29,11 @@ pub(crate) fn labels_of_split(task: &MapTask) -> impl Iterator<Item = String> {
     labels.filter(move |(at, _)| is_given(*at)).map(|(_, label)| label)
 }
 
+/// Now and then a file changes though its name and its identity do not.
+pub(crate) fn version_of(job: JobId, file: u32) -> u64 {
+    (job.0 + 5 * u64::from(file)) / 16
+}
+
 impl World {
     /// Adds the clients of four nights. Each begins when the one before has ended, and has replaced
     /// some of its files.

@@ -124,13 +124,13 @@ impl Checker {
             }
         }
         let (mut splits, mut labels) = (Vec::new(), BTreeSet::new());
-        for (FlushedSplit { split, boundaries, labels: given, .. }, own, mut found) in
+        for (FlushedSplit { split, boundaries, labelling, .. }, own, mut found) in
             by_split.into_values()
         {
             found.sort_unstable();
             assert_eq!(found, Vec::from_iter(own), "P1: {split:?} was not used whole, once");
             splits.push((split, *boundaries));
-            labels.extend(given.iter().cloned());
+            labels.extend(labelling.labels.iter().cloned());
         }
         (splits, labels)
     }

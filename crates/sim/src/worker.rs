@@ -5,7 +5,7 @@
 //! fractions of the key space. No two attempts at a split yield the same records, so the job is as
 //! far from deterministic as a job can be.
 
-use crate::bases::{labels_in, labels_of_split};
+use crate::bases::{labels_in, labels_of_split, version_of};
 use crate::kept::KeptContent;
 use crate::rows::Rows;
 use crate::sickness::Health;
@@ -496,8 +496,11 @@ impl World {
         if misguessed || labels_in(&name).is_empty() {
             labels.insert(label(&mapped.split, boundaries));
         }
-        self.checker.file_names.insert((job, mapped.split.file), name);
-        let accumulators = Accumulators { labels, ..Accumulators::default() };
+        let version = version_of(job, mapped.split.file);
+        self.checker.file_names.insert((job, mapped.split.file), format!("{version}/{name}"));
+        // Any one split may be the only one to show a change.
+        let premises = (end == file_bytes).then_some(version).into_iter().collect();
+        let accumulators = Accumulators { labels, premises, ..Accumulators::default() };
         let mut run = MappedRun { mapped, run: keys, accumulators, kept: vec![], is_reused: false };
         self.keep_run(node, keep, &mut run);
         Ok(Product::Run(Box::new(run)))

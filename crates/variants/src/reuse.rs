@@ -38,9 +38,8 @@ impl Note<'_> {
 
 /// A hash of every name that can be in a run's keys or labels.
 fn names_in_use(samples: &Samples, groups: &[ReadGroup], saw_ungrouped: bool) -> ContentHash {
-    let name = |group| &samples.names[samples.of(group) as usize];
-    let by_group = Vec::from_iter(groups.iter().map(|group| name(Some(&group.id))));
-    hash(&(by_group, samples.declared(), saw_ungrouped.then(|| name(None))))
+    let ungrouped = saw_ungrouped.then(|| &samples.names[Samples::UNGROUPED as usize]);
+    hash(&(samples.by_group(groups), samples.declared(), ungrouped))
 }
 
 pub fn hash(value: &impl Serialize) -> ContentHash {

@@ -1,8 +1,8 @@
 //! The earlier output on which a job builds, and which labels it may take from there.
 //!
 //! At first every label counts as settled that has lost no file. A file's labels are known only once
-//! it is mapped, so one may yet turn out to have gained a file, and is then struck out. What is
-//! settled is thus a belief, like the front of the input, and is handled in the same way: its digest
+//! it is mapped, so one may yet turn out to have gained a file, or to have one that has changed. It is
+//! then struck out. What is settled is thus a belief, like the front of the input, and is handled in the same way: its digest
 //! is part of every broadcast's, so the results of an earlier belief are stale. By the commit all
 //! labels are known.
 //!
@@ -22,8 +22,8 @@ pub(super) struct Base {
     pub layout: Layout,
     /// One for each partition.
     parts: Arc<[BasePart]>,
-    /// The labels that each of this job's files had in the base, if it was there.
-    file_labels: Arc<[Option<BTreeSet<String>>]>,
+    /// What each of this job's files gave the base. That is nothing, if it was not there.
+    files: Arc<[Labelling]>,
     settled: BTreeSet<String>,
     /// The wrapping sum of the hashes of the parts and of the settled labels.
     digest: u64,
@@ -33,7 +33,7 @@ impl Base {
     /// A job's output as the base for these files, unless it has been removed.
     pub fn new(meta: &MetaState, job: JobId, files: &FileKeys) -> Option<Base> {
         let (output, provenance) = meta.base(job)?;
-        let Comparison { file_labels, intact, .. } = provenance.compare(files);
+        let Comparison { labellings, intact, .. } = provenance.compare(files);
         let part = |file: &DataFile| match &file.location {
             Location::Blocks(blocks) if let [Block { blob, hash, .. }] = blocks[..] => {
                 Some(BasePart { blob, bytes: file.bytes, hash })
@@ -47,7 +47,7 @@ impl Base {
         (parts.len() == provenance.layout.bounds.partitions() as usize).then(|| Base {
             job,
             layout: provenance.layout.clone(),
-            file_labels: file_labels.into_iter().map(|labels| labels.cloned()).collect(),
+            files: labellings.into_iter().map(|it| it.cloned().unwrap_or_default()).collect(),
             digest,
             settled: intact.into_iter().cloned().collect(),
             parts,
@@ -67,33 +67,34 @@ impl Base {
         &self.settled
     }
 
-    /// Whether a file has no labels but settled ones.
+    /// Whether a file was in the base, and has no labels but settled ones.
     pub fn settles(&self, file: u32) -> bool {
-        self.file_labels[file as usize].as_ref().is_some_and(|it| it.is_subset(&self.settled))
+        let labels = &self.files[file as usize].labels;
+        !labels.is_empty() && labels.is_subset(&self.settled)
     }
 
     /// The settled labels of these files.
     pub fn settled_in(&self, files: impl Iterator<Item = u32>) -> BTreeSet<String> {
-        let labels = files.flat_map(|file| self.file_labels[file as usize].iter().flatten());
+        let labels = files.flat_map(|file| &self.files[file as usize].labels);
         labels.filter(|label| self.settled.contains(*label)).cloned().collect()
     }
 }
 
 impl Context<'_> {
-    /// A split of a file has given these labels. Those that the file did not have in the base are
-    /// not settled.
-    pub fn learn_labels(&mut self, file: u32, labels: &BTreeSet<String>) {
-        for label in labels {
-            let Some(base) = &mut self.job.base else { return };
-            let had_it = base.file_labels[file as usize].iter().any(|it| it.contains(label));
-            if !had_it && base.settled.contains(label) {
-                let base = Arc::make_mut(base);
-                base.settled.remove(label);
-                base.digest = base.digest.wrapping_sub(xxh3_64(label.as_bytes()));
-                if base.settled.is_empty() {
-                    self.give_up_base("every label has changed");
-                }
-            }
+    /// Takes in what a split has given. If its file did not give the base all of that, the file is new
+    /// or has changed, and none of its labels is settled.
+    pub fn compare_with_base(&mut self, file: u32, given: &Labelling) {
+        let Some(base) = &mut self.job.base else { return };
+        let earlier = &base.files[file as usize];
+        let touched = earlier.labels.union(&given.labels).filter(|it| base.settled.contains(*it));
+        let touched = if earlier.includes(given) { Vec::new() } else { touched.cloned().collect() };
+        for label in touched {
+            let base = Arc::make_mut(base);
+            base.settled.remove(&label);
+            base.digest = base.digest.wrapping_sub(xxh3_64(label.as_bytes()));
+        }
+        if base.settled.is_empty() {
+            self.give_up_base("every label has changed");
         }
     }
 

@@ -169,7 +169,7 @@ impl RunningJob {
         let own =
             Layout { bounds: plan.bounds.clone(), input_bytes: files.bytes(), waves: plan.waves };
         let layout = base.as_ref().map_or(own, |base| base.layout.clone());
-        Provenance::new(spec, files, map.labels_by_file().into_iter(), layout)
+        Provenance::new(spec, files, map.labellings(), layout)
     }
 
     /// Notes what this job made of its input, for planning the next of its kind.

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// One user's outputs lose their provenance beyond this much, the oldest first. A file takes about
-/// 50 bytes.
+/// 60 bytes.
 const MAX_PROVENANCE_BYTES: u64 = 8 << 20;
 /// A job's files are compared with those of so many outputs at most, the newest first.
 const MAX_CANDIDATES: usize = 128;
@@ -25,6 +25,8 @@ const MAX_GROWTH: u64 = 2;
 pub struct Provenance {
     series: ContentHash,
     files: Vec<LabelledFile>,
+    /// Whether its job read every file afresh. Older outputs may rest on a change that went unnoticed.
+    supersedes: bool,
     pub(crate) layout: Layout,
 }
 
@@ -40,21 +42,17 @@ pub(crate) struct Layout {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct LabelledFile {
-    key: Option<ContentHash>,
+    key: ContentHash,
     bytes: u64,
-    labels: BTreeSet<String>,
+    labelling: Labelling,
 }
 
 /// The keys by which a job's files are recognized. A file's name counts, since it can give a label.
-pub(crate) struct FileKeys(Vec<(Option<ContentHash>, u64)>);
+pub(crate) struct FileKeys(Vec<(ContentHash, u64)>);
 
 impl FileKeys {
     pub fn of<'a>(files: impl IntoIterator<Item = &'a DataFile>) -> FileKeys {
-        // Nothing here would tell if a file that was adopted without being read had changed since.
-        let is_known =
-            |it: &DataFile| it.hash.is_some() || !matches!(it.location, Location::Adopted(_));
-        let key =
-            |it: &DataFile| (is_known(it).then(|| hash_of(&(&it.name, it.identity()))), it.bytes);
+        let key = |file: &DataFile| (hash_of(&(&file.name, file.identity())), file.bytes);
         FileKeys(files.into_iter().map(key).collect())
     }
 
@@ -65,8 +63,8 @@ impl FileKeys {
 
 /// How a job's files compare with those of its base.
 pub(crate) struct Comparison<'a> {
-    /// For each of the job's files, its labels in the base, if it is there.
-    pub file_labels: Vec<Option<&'a BTreeSet<String>>>,
+    /// For each of the job's files, what it gave the base, if it is there.
+    pub labellings: Vec<Option<&'a Labelling>>,
     /// The labels that have lost no file. One that turns out to have gained a file is not settled.
     pub intact: BTreeSet<&'a String>,
     /// The size of the files that are in the base, and have only such labels.
@@ -78,16 +76,21 @@ fn series_of(spec: &JobSpec) -> Option<ContentHash> {
 }
 
 impl Provenance {
-    /// That of a job's output, given each file's labels, unless no job could build on it.
+    /// That of a job's output, given what each file gave it, unless no job could build on it.
     pub(crate) fn new(
         spec: &JobSpec,
         files: FileKeys,
-        labels: impl Iterator<Item = BTreeSet<String>>,
+        labellings: Vec<Labelling>,
         layout: Layout,
     ) -> Option<Provenance> {
-        let labelled = |((key, bytes), labels)| LabelledFile { key, bytes, labels };
-        let (series, files) = (series_of(spec)?, files.0.into_iter().zip(labels).map(labelled));
-        let provenance = Provenance { series, files: files.collect(), layout };
+        let labelled = |((key, bytes), labelling)| LabelledFile { key, bytes, labelling };
+        let (series, files) = (series_of(spec)?, files.0.into_iter().zip(labellings).map(labelled));
+        let provenance = Provenance {
+            series,
+            files: files.collect(),
+            supersedes: spec.reuse == Reuse::None,
+            layout,
+        };
         (size_of(&provenance) <= MAX_PROVENANCE_BYTES / 2).then_some(provenance)
     }
 
@@ -95,15 +98,19 @@ impl Provenance {
         // Two data sets may have the same file, which then counts twice.
         let mut unmatched = FxHashMap::<_, Vec<_>>::default();
         self.files.iter().for_each(|file| unmatched.entry(file.key).or_default().push(file));
-        let matched =
-            Vec::from_iter(files.0.iter().map(|(key, _)| unmatched.get_mut(&Some((*key)?))?.pop()));
-        let lost = BTreeSet::from_iter(unmatched.values().flatten().flat_map(|it| &it.labels));
+        let matched = Vec::from_iter(files.0.iter().map(|(key, _)| unmatched.get_mut(key)?.pop()));
+        let lost =
+            BTreeSet::from_iter(unmatched.values().flatten().flat_map(|it| &it.labelling.labels));
         let staying = || matched.iter().flatten();
-        let whole = staying().filter(|file| !file.labels.iter().any(|it| lost.contains(it)));
+        let whole =
+            staying().filter(|file| !file.labelling.labels.iter().any(|it| lost.contains(it)));
         Comparison {
-            intact: staying().flat_map(|it| &it.labels).filter(|it| !lost.contains(it)).collect(),
+            intact: staying()
+                .flat_map(|it| &it.labelling.labels)
+                .filter(|it| !lost.contains(it))
+                .collect(),
             intact_bytes: whole.map(|file| file.bytes).fold(0, u64::saturating_add),
-            file_labels: matched.iter().map(|file| file.map(|it| &it.labels)).collect(),
+            labellings: matched.iter().map(|file| file.map(|it| &it.labelling)).collect(),
         }
     }
 
@@ -139,7 +146,14 @@ impl MetaState {
             (settled > 0 && settled >= bytes.max(it.bytes()).div_ceil(2)).then_some((job, settled))
         };
         let candidates = self.bases_of(&spec.user).filter(fits).take(MAX_CANDIDATES);
-        let mut bases = Vec::from_iter(candidates.filter_map(weigh));
+        let mut bases = Vec::new();
+        for (job, provenance) in candidates {
+            let Some(base) = weigh((job, provenance)) else { continue };
+            bases.push(base);
+            if provenance.supersedes {
+                break;
+            }
+        }
         bases.sort_by_key(|(_, settled)| std::cmp::Reverse(*settled));
         bases
     }
@@ -180,9 +194,13 @@ mod tests {
     }
 
     fn provenance(names: &str, input_bytes: u64) -> Provenance {
-        let letters = |name: &str| name.matches(char::is_alphabetic).map(String::from).collect();
+        let letters = |name: &str| Labelling {
+            labels: name.matches(char::is_alphabetic).map(String::from).collect(),
+            ..Labelling::default()
+        };
         let layout = Layout { bounds: Arc::default(), input_bytes, waves: 1 };
-        Provenance::new(&spec("", 0), keys(names), names.split(' ').map(letters), layout).unwrap()
+        Provenance::new(&spec("", 0), keys(names), names.split(' ').map(letters).collect(), layout)
+            .unwrap()
     }
 
     fn commit(meta: &mut MetaState, user: &str, provenance: Provenance) -> JobId {
@@ -197,10 +215,10 @@ mod tests {
     #[test]
     fn a_label_that_loses_a_file_is_not_intact_but_its_neighbours_in_other_files_are() {
         let base = provenance("a1 a2 ab c d d", 0);
-        let Comparison { file_labels, intact, intact_bytes } = base.compare(&keys("a1 ab c d e c"));
+        let Comparison { labellings, intact, intact_bytes } = base.compare(&keys("a1 ab c d e c"));
         assert_eq!(Vec::from_iter(intact), ["b", "c"]);
         assert_eq!(intact_bytes, 100);
-        let is_old = Vec::from_iter(file_labels.iter().map(Option::is_some));
+        let is_old = Vec::from_iter(labellings.iter().map(Option::is_some));
         assert_eq!(is_old, [true, true, true, true, false, false]);
 
         let mut touched = file("c");
@@ -221,6 +239,10 @@ mod tests {
         let (spec, files) = (spec("ada", 99), &keys("a b c e"));
         assert_eq!(meta.possible_bases(&spec, files), [(near, 300), (far, 200)]);
 
+        let checked = Provenance { supersedes: true, ..provenance("a b x y", 400) };
+        let checked = commit(&mut meta, "ada", checked);
+        assert_eq!(meta.possible_bases(&spec, files), [(checked, 200)]);
+
         let program = Program { revision: 2, ..spec.program.clone() };
         for other in [JobSpec { series: None, ..spec.clone() }, JobSpec { program, ..spec }] {
             assert_eq!(meta.possible_bases(&other, files), []);
@@ -230,7 +252,7 @@ mod tests {
     #[test]
     fn a_users_oldest_outputs_lose_their_provenance() {
         let (mut meta, mut large) = (MetaState::default(), provenance("a", 0));
-        large.files[0].labels.insert("x".repeat(MAX_PROVENANCE_BYTES as usize * 2 / 5));
+        large.files[0].labelling.labels.insert("x".repeat(MAX_PROVENANCE_BYTES as usize * 2 / 5));
         let jobs = ["ada", "eve", "ada", "ada"].map(|user| commit(&mut meta, user, large.clone()));
         assert_eq!(jobs.map(|job| meta.base(job).is_some()), [false, true, true, true]);
     }

@@ -186,7 +186,7 @@ fn a_map_output_that_claims_bytes_twice_is_not_taken() {
     let mut scenario = Scenario::new();
     scenario.refusal(Request::Submit(spec(100)));
     let split = |attempt, range| FlushedSplit {
-        labels: Default::default(),
+        labelling: Default::default(),
         attempt: AttemptId(attempt),
         split: Split { file: 0, range },
         boundaries: RecordBoundaries::default(),

@@ -26,7 +26,7 @@ fn answer(order: FromLeader, runs: &mut BTreeMap<AttemptId, FlushedSplit>) -> Op
                     split: split.clone(),
                     boundaries,
                     watermark,
-                    labels: Default::default(),
+                    labelling: Default::default(),
                     is_reused: false,
                 },
             );

@@ -36,7 +36,7 @@ fn cluster_and_cohort() -> Sandbox {
 }
 
 /// A SAM file with five reads that have this letter at the contig's position `at`.
-fn write_reads(sandbox: &Sandbox, name: &str, groups: &str, reads: &[(u32, &str, &str)]) {
+pub fn write_reads(sandbox: &Sandbox, name: &str, groups: &str, reads: &[(u32, &str, &str)]) {
     sandbox.write("cohort/reference.fa", format!(">c\n{}\n", "A".repeat(10_000)));
     let read = |(at, letter, tags): &(u32, &str, &str)| {
         format!("r\t0\tc\t{at}\t60\t1M\t*\t0\t0\t{letter}\tI{tags}\n").repeat(5)

@@ -1,6 +1,7 @@
 //! The `sluice` command as its users see it, on real clusters of separate processes.
 
 mod backup;
+mod bases;
 mod clusters;
 mod credentials;
 mod dashboard;

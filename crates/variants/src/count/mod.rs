@@ -16,6 +16,7 @@ use crate::Variants;
 use crate::input::{Header, Samples};
 use crate::reference::{PageCache, Reference};
 use crate::reuse::Note;
+use crate::selection::checksum;
 use crate::window::Window;
 use backlog::Backlog;
 use builder::PileupBuilders;
@@ -158,8 +159,13 @@ impl<'a> Counter<'a> {
         self.kernel.builders.flush()?;
         let out = self.kernel.builders.out;
         COUNTERS.iter().zip(self.outcomes).for_each(|(counter, reads)| out.count(counter, reads));
+        // A sample sheet grows every night, so each file says what the sheet has made of it.
+        let Header { samples, read_groups, .. } = self.header;
+        out.premise(checksum(&(samples.by_group(read_groups), samples.declared())));
         if self.saw_ungrouped {
-            out.label(&self.header.samples.names[Samples::UNGROUPED as usize]);
+            let name = &samples.names[Samples::UNGROUPED as usize];
+            out.label(name);
+            out.premise(checksum(name));
         }
         out.note(Note::write(self.options, self.file, self.header, self.saw_ungrouped));
         if let Some(window) = self.order.watermark(self.header, self.reference) {

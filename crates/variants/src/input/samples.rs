@@ -72,6 +72,11 @@ impl Samples {
         group.and_then(|group| self.by_group.get(group)).copied().unwrap_or(Samples::UNGROUPED)
     }
 
+    /// The name that each of these groups has.
+    pub fn by_group(&self, groups: &[ReadGroup]) -> Vec<&String> {
+        groups.iter().map(|group| &self.names[self.of(Some(&group.id)) as usize]).collect()
+    }
+
     /// Whether the first sample gets a column even if it has no reads.
     pub fn declares_ungrouped(&self) -> bool {
         self.by_group.is_empty() || self.by_group.values().any(|it| *it == Samples::UNGROUPED)

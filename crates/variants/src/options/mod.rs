@@ -132,12 +132,13 @@ impl Variants {
         selections.map(|regions| crate::reuse::hash(&(pileup, reference, regions))).collect()
     }
 
-    /// A hash of all that decides the rows and their counts. There is none if samples can earn a row
-    /// together, because an earlier output lacks the few reads that each has for a new allele.
+    /// A hash of all that decides the rows and their counts, except how each file's samples are named.
+    /// There is none if samples can earn a row together, because an earlier output lacks the few reads
+    /// that each has for a new allele.
     pub(crate) fn series(&self) -> Option<ContentHash> {
         let Variants { pileup, thresholds, only_sites, prepared, .. } = self;
-        let Prepared { reference, sheet, regions, sites, index_chunks: _ } = &prepared.0;
-        let all = (pileup, thresholds, only_sites, reference, sheet, regions, sites);
+        let Prepared { reference, regions, sites, sheet: _, index_chunks: _ } = &prepared.0;
+        let all = (pileup, thresholds, only_sites, reference, regions, sites);
         let bytes = postcard::to_stdvec(&all).expect("a vector can grow");
         thresholds.min_cohort_alt_reads.is_none().then(|| ContentHash::of(&bytes))
     }

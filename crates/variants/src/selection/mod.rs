@@ -56,7 +56,7 @@ impl<'de, T: DeserializeOwned> Deserialize<'de> for Compressed<T> {
     }
 }
 
-/// A hash of regions or sites, which is the same however they were written down.
+/// A hash of regions, sites or names, which is the same however they were written down.
 pub fn checksum(selection: &impl Serialize) -> u64 {
     xxh3_64(&postcard::to_stdvec(selection).expect("a vector can grow"))
 }

@@ -180,6 +180,7 @@ fn a_series_has_the_same_rows_and_counts_however_they_are_written() {
     bench.write("sheet.tsv", "sample\tfile\nx\ta.sam\n");
     let series = |options: &str| bench.job(options).unwrap().staged().unwrap().series();
     assert_eq!(series("--genotypes --terse"), series("--format parquet"));
+    assert_eq!(series("--sample-sheet @sheet.tsv"), series(""));
     assert_eq!(series("--min-cohort-alt-reads 5"), None);
     let different = [
         "",
@@ -188,7 +189,6 @@ fn a_series_has_the_same_rows_and_counts_however_they_are_written() {
         "--min-baseq 14",
         "--pooled",
         "--regions one",
-        "--sample-sheet @sheet.tsv",
     ];
     let mut all = BTreeSet::from(different.map(|options| series(options).unwrap()));
     bench.write("ref.fa", ">one\nACGT\n");

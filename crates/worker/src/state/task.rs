@@ -128,8 +128,16 @@ impl<D: Disk> Flush<D> {
         for MappedRun { mapped, run, accumulators, is_reused, .. } in self.runs {
             let Mapped { attempt, split, boundaries, watermark, .. } = mapped;
             all.absorb(&accumulators);
-            let labels = accumulators.labels;
-            splits.push(FlushedSplit { attempt, split, boundaries, watermark, labels, is_reused });
+            let labelling =
+                Labelling { labels: accumulators.labels, premises: accumulators.premises };
+            splits.push(FlushedSplit {
+                attempt,
+                split,
+                boundaries,
+                watermark,
+                labelling,
+                is_reused,
+            });
             runs.push(run);
         }
         (MapOutput { id: self.id, splits, segments: Vec::new(), accumulators: all }, runs)

@@ -76,6 +76,7 @@ impl Driver {
     fn map(&mut self, attempt: u64) {
         let task = MapTask {
             wants_trial: false,
+            is_unchecked: false,
             attempt: AttemptId(attempt),
             split: Split { file: 0, range: attempt..attempt + 1 },
             name: String::new(),

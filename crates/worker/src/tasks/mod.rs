@@ -99,7 +99,9 @@ impl Runner<'_> {
             |file| Call::Map { file, range: split.range.clone(), first, keep: keep.is_some() };
         let (result, reading, contents): (_, Duration, Option<_>) =
             self.read(split.file, name, &input, call)?;
-        let MapResult { run, boundaries, accumulators, sample, skew_sample, watermark } = result;
+        let MapResult { run, boundaries, mut accumulators, sample, skew_sample, watermark } =
+            result;
+        accumulators.premises.extend(premise_of(task, &input));
         let (run, elapsed) = (self.keep(run)?, began.elapsed());
         let took = elapsed.saturating_sub(self.thread.paused_for().saturating_sub(paused_before));
         let mapped = Mapped {
@@ -388,6 +390,15 @@ impl Runner<'_> {
             Failure::Retryable(format!("a task of job {} came before its plan", self.job))
         })
     }
+}
+
+/// What keeps a file that may differ from its listing from being taken for the same in another job.
+fn premise_of(task: &MapTask, input: &Input) -> Option<u64> {
+    if task.is_unchecked || !input.would_show_changes() {
+        return Some(rand::random());
+    }
+    let (Source::Plain(listed) | Source::Adopted(listed, _)) = &task.source else { return None };
+    input.stamp().map(|it| it.changed_ns).filter(|it| *it != listed.changed_ns).map(|it| it as u64)
 }
 
 /// What the runs have for each partition between them.

@@ -152,6 +152,7 @@ pub fn task_over(attempt: u64, path: &Path) -> MapTask {
     let modified_ns = metadata.mtime() * 1_000_000_000 + metadata.mtime_nsec();
     MapTask {
         wants_trial: false,
+        is_unchecked: false,
         attempt: AttemptId(attempt),
         split: Split { file: 0, range: 0..metadata.len() },
         name: "input".into(),

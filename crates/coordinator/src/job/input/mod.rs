@@ -130,11 +130,11 @@ impl MapStage {
         FileKeys::of((0..self.input.file_count()).map(|file| self.locality.file(file as u32)))
     }
 
-    /// The labels that each file has given to the map outputs in use.
-    pub fn labels_by_file(&self) -> Vec<BTreeSet<String>> {
-        let mut all = vec![BTreeSet::new(); self.input.file_count()];
-        for (file, label) in self.outputs.values().flat_map(|output| &output.file_labels) {
-            all[*file as usize].insert(label.clone());
+    /// What each file has given to the map outputs in use.
+    pub fn labellings(&self) -> Vec<Labelling> {
+        let mut all = vec![Labelling::default(); self.input.file_count()];
+        for (file, labelling) in self.outputs.values().flat_map(|output| &output.labellings) {
+            all[*file as usize].absorb(labelling);
         }
         all
     }

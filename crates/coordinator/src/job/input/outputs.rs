@@ -5,8 +5,8 @@ use super::*;
 pub(super) struct Lineage {
     pub splits: Vec<Split>,
     pub accumulators: Accumulators,
-    /// Each label of each split, with the split's file.
-    pub file_labels: Vec<(u32, String)>,
+    /// Each split's file, and what the split gave.
+    pub labellings: Vec<(u32, Labelling)>,
 }
 
 /// The labels of the map outputs in use.
@@ -150,13 +150,13 @@ impl MapStage {
             self.abandon_rival(cx, attempt);
             self.remove(cx, attempt);
         }
-        let mut file_labels = Vec::new();
-        let take = |FlushedSplit { split, boundaries, watermark, labels, is_reused, .. }| {
+        let mut labellings = Vec::new();
+        let take = |FlushedSplit { split, boundaries, watermark, labelling, is_reused, .. }| {
             if is_reused {
                 self.note_reused(&split, worker);
             }
-            cx.learn_labels(split.file, &labels);
-            file_labels.extend(labels.into_iter().map(|label| (split.file, label)));
+            cx.compare_with_base(split.file, &labelling);
+            labellings.push((split.file, labelling));
             self.input.set_mapped(&split, boundaries);
             self.order.mapped(&split, watermark, true);
             split
@@ -165,7 +165,7 @@ impl MapStage {
         let files = Vec::from_iter(splits.iter().map(|split| split.file));
         accumulators.labels.iter().for_each(|label| self.labels.add(label));
         let replaced = replaces.filter(|lost| self.replace(*lost, &splits));
-        self.outputs.insert(id, Lineage { splits, accumulators, file_labels });
+        self.outputs.insert(id, Lineage { splits, accumulators, labellings });
         if replaces == Some(id) {
             self.events.push(MapEvent::Returned { id, holder: worker });
         } else {

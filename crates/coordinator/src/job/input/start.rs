@@ -103,6 +103,8 @@ impl MapStage {
             name: file.name.clone(),
             file_bytes: file.bytes,
             keep: self.keep_as(split.file, &source),
+            is_unchecked: file.hash.is_none()
+                && matches!((&file.location, &source), (Location::Adopted(_), Source::Blobs(_))),
             source,
             first: self.input.known_start(split),
             wants_trial: (self.sample.as_ref()).is_some_and(|it| {

@@ -1,0 +1,116 @@
+//! Jobs that build on an earlier output. Whatever they take from it, their output is what one machine
+//! makes from scratch.
+
+use crate::integrity::{cluster_with_own_disks, tamper};
+use crate::kept::write_reads;
+use crate::sandbox::{Sandbox, VARIANTS, until};
+use sluice::local_cluster::Signal;
+use sluice_cohort::{Cohort, Shape};
+use sluice_protocol::{JobReport, Purpose};
+use std::fs;
+
+/// Runs `variants` on the cluster, and on this machine over the same files.
+#[track_caller]
+fn count_as(sandbox: &Sandbox, options: &str, input: &str, files: &str) -> JobReport {
+    let run = format!("run {VARIANTS} --overwrite {options}");
+    let report = sandbox.ok(&format!("{run} -o counts {input}"))["report"].take();
+    sandbox.ok(&format!("{run} --cluster= -o here {files}"));
+    assert!(sandbox.vcf("counts") == sandbox.vcf("here"), "the VCF differs with `{options}`");
+    serde_json::from_value(report).unwrap()
+}
+
+#[track_caller]
+fn count(sandbox: &Sandbox, options: &str, files: &[String]) -> JobReport {
+    count_as(sandbox, options, &files.join(" "), &files.join(" "))
+}
+
+/// The job that it built on, and the samples that it took from there.
+fn built_on(report: JobReport) -> Option<(u64, u32)> {
+    report.base.map(|base| (base.job.0, base.settled_labels))
+}
+
+/// Four workers, and the files of 40 samples.
+fn cluster_and_cohort() -> (Sandbox, Vec<String>) {
+    let sandbox = Sandbox::with_cluster("--workers 4 --threads 1");
+    Cohort::generate(&sandbox.path("cohort"), Shape::new(30_000_000, 40, 7)).unwrap();
+    let names = sandbox.names("cohort").into_iter().filter(|name| name.ends_with(".bam"));
+    // A file that has only just been written could change again unnoticed.
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    let files = names.map(|name| format!("cohort/{name}")).collect();
+    (sandbox, files)
+}
+
+#[test]
+fn a_later_night_sends_little_and_computes_its_copies() {
+    let (sandbox, files) = cluster_and_cohort();
+    let last = files.len() - 1;
+    let first = count(&sandbox, "--stages 2 --waves 2 --reducers 2", &files[..last]);
+    let second = count(&sandbox, "--genotypes", &files[1..]);
+    let base = second.base.expect("it has a base");
+    assert_eq!((first.base, base.job.0, base.labels), (None, 1, 40 - 1));
+    assert!(base.computed_copies > 0, "{base:?}");
+    let shuffled = |report: &JobReport| report.bytes[&Purpose::Shuffle];
+    assert!(shuffled(&second) < shuffled(&first) / 4, "{:?} {:?}", first.bytes, second.bytes);
+
+    assert_eq!(built_on(count(&sandbox, "--waves 3", &files[2..])).map(|it| it.0), Some(2));
+    for options in
+        ["--reuse pileups", "--stages 1", "--min-alt-reads 4", "--min-cohort-alt-reads 9"]
+    {
+        assert_eq!(count(&sandbox, options, &files).base, None, "{options}");
+    }
+    assert_eq!(count(&sandbox, "", &files[..last / 3]).base, None);
+}
+
+#[test]
+fn a_base_outlasts_the_leader_and_one_holder_and_a_job_outlasts_the_base() {
+    let (sandbox, files) = cluster_and_cohort();
+    count(&sandbox, "--reducers 6", &files[1..]);
+    let leader = sandbox.leader();
+    sandbox.signal(&leader, Signal::KILL);
+    sandbox.signal("worker-1", Signal::KILL);
+    until("it is missed", || sandbox.workers_up() == 3);
+    assert_eq!(built_on(count(&sandbox, "", &files)).map(|it| it.0), Some(1));
+
+    sandbox.restart();
+    sandbox.ok("data rm job-2");
+    let blobs =
+        (1..=4).flat_map(|it| fs::read_dir(sandbox.path(&format!("cluster/worker-{it}/blobs"))));
+    blobs.flatten().for_each(|blob| _ = fs::write(blob.unwrap().path(), "damaged"));
+    assert_eq!(count(&sandbox, "", &files).base, None);
+}
+
+#[test]
+fn a_sample_is_counted_afresh_if_anything_about_its_files_has_changed() {
+    let sandbox = cluster_with_own_disks();
+    sandbox.reconfigure_workers(&format!(r#"s|\(".*root-."\)|\1, {:?}|"#, sandbox.path("cohort")));
+    let write = |name: &str, samples: [&str; 2], at| {
+        let groups = format!("@RG\tID:g\tSM:{}\n@RG\tID:h\tSM:{}\n", samples[0], samples[1]);
+        let reads = [(at, "C", "\tRG:Z:g"), (at + 1, "G", "\tRG:Z:h")];
+        write_reads(&sandbox, &format!("root-1/reads/{name}.sam"), &groups, &reads);
+    };
+    for (at, name) in (1..).zip(["a", "b", "c", "d", "e", "f"]) {
+        write(name, [name, &name.to_uppercase()], 10 * at);
+    }
+    sandbox.ok("data adopt reads reads --trust-copies");
+    let night = |options| built_on(count_as(&sandbox, options, "data:reads", "root-1/reads"));
+    assert_eq!([night(""), night("")], [None, Some((1, 12))]);
+
+    // The catalog knows nothing of this change, and the file has its old length and time.
+    let at = fs::read_to_string(sandbox.path("root-1/reads/a.sam")).unwrap().rfind("C\tI").unwrap();
+    tamper(&sandbox.path("root-1/reads/a.sam"), at as u64, b"T");
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    assert_eq!([night(""), night("")], [Some((2, 10)), Some((3, 12))]);
+
+    // A sample sheet may grow, and it may also swap the two samples of a file.
+    let lines =
+        String::from_iter(["a", "c", "d", "e", "f"].map(|it| format!("{it}\t{it}.sam\tg\n")));
+    sandbox
+        .write("sheet.tsv", format!("sample\tfile\tread_group\n{lines}B\tb.sam\tg\nb\tb.sam\th\n"));
+    assert_eq!(night("--sample-sheet sheet.tsv"), Some((4, 10)));
+    assert_eq!(night(""), Some((5, 10)));
+
+    // One sample gains a lane.
+    write_reads(&sandbox, "cohort/lane.sam", "@RG\tID:g\tSM:c\n", &[(30, "C", "\tRG:Z:g")]);
+    let both = ["data:reads cohort/lane.sam", "root-1/reads cohort/lane.sam"];
+    assert_eq!(built_on(count_as(&sandbox, "", both[0], both[1])), Some((6, 11)));
+}
