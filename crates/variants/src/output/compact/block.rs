@@ -20,23 +20,27 @@ pub struct RowHead {
     pub letters: Letters,
 }
 
-/// A block as it is stored, after its annex. Each field is compressed.
+/// A block as it is stored, after its annex. The heads and each stream are compressed.
 #[derive(Serialize, Deserialize)]
 pub struct Body {
     /// Each [`RowHead`], one after another.
     heads: Vec<u8>,
+    /// It is not read. The form has room for several tables of counts, each for some ranges of rows
+    /// and of samples, but there has only ever been one, which has them all.
+    shape: [usize; 7],
     streams: [Vec<u8>; STREAMS],
 }
 
 impl Body {
-    pub fn new(heads: &[u8], counts: Encoder) -> io::Result<Body> {
+    pub fn new(heads: &[u8], [rows, samples]: [usize; 2], counts: Encoder) -> io::Result<Body> {
         let (mut streams, mut zstd) = (counts.finish(), zstd::bulk::Compressor::new(LEVEL)?);
         // A short repeat is chance, and costs more as a match than as literals.
         zstd.set_parameter(CParameter::MinMatch(7))?;
         for stream in streams.iter_mut().filter(|stream| !stream.is_empty()) {
             *stream = zstd.compress(stream)?;
         }
-        Ok(Body { heads: zstd::bulk::compress(heads, LEVEL)?, streams })
+        let shape = [1, 1, 0, rows, 1, 0, samples];
+Ok(Body { heads: zstd::bulk::compress(heads, LEVEL)?, shape, streams })
     }
 
     pub fn heads(&self) -> io::Result<Vec<RowHead>> {

@@ -78,8 +78,7 @@ impl<W: Write> Writer<W> {
     fn end_block(&mut self) -> io::Result<()> {
         let samples = self.manifest.samples.len();
         let counts = replace(&mut self.counts, Encoder::new(samples));
-        let body = Body::new(&take(&mut self.heads), counts)?;
-        self.rows = 0;
+        let body = Body::new(&take(&mut self.heads), [take(&mut self.rows), samples], counts)?;
         let body = postcard::to_stdvec(&body).map_err(io::Error::other)?;
         let body_bytes = body.len() as u64;
         self.manifest.blocks.push(BlockEntry { body_bytes, ..take(&mut self.entry) });
