@@ -32,7 +32,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [Tasks in processes of their own](executors.md), so that no job can stop the others
 - [Knowing what was read: tokens, hashes and rollbacks](identity-of-data.md)
 - [Editing data sets](editing-data-sets.md) while jobs read them
-- [Keeping pileups](kept-runs.md) from one night to the next
+- [Keeping pileups](kept-runs.md) from one night to the next, and [building on last night's output](building-on-last-night.md)
 - [What a worker keeps on disk](store.md), and [resuming an upload](resuming-uploads.md)
 - [The torture test](torture.md), [fuzzing](fuzzing.md), [a review](review.md) and [the independent check](independent-check.md)
 - [A plain model of the counting rules](plain-model.md), and the wrong answer that called for it

@@ -37,10 +37,8 @@ form is then simply one that has nothing but text, and so is a selection. One re
 
 **A region** is found from the manifest, which lists the positions of each block.
 
-**Samples can be added.** A block's counts are in *sheets*, each for some of its rows and some of its
-samples. Which ones is stored outside the coded streams. So new samples are one more sheet, the old
-samples at new rows are another, and the old sheet is copied as it is. Removing a sample means coding
-its sheets again, which it should, since her counts must then be gone.
+**Samples can be added,** we thought, without coding the old counts again. A block's counts were in *sheets*, each for
+some of its rows and some of its samples. [They were never needed](building-on-last-night.md), and are gone.
 
 ## Compressing the VCF
 
@@ -136,5 +134,4 @@ the same disks: the VCF, its index, the Parquet files and a selection were the s
 
 No time here was taken on a quiet machine, and the new way of uploading to S3 has not been timed at
 all. Parquet and selections are still made from rendered text, which they parse again. Reading the
-counts directly would be faster, but would repeat what the options for the text decide. Nothing adds
-sheets yet: only a test builds a block that has several.
+counts directly would be faster, but would repeat what the options for the text decide.

@@ -203,6 +203,9 @@ pub struct Options {
     /// How many waves, if not the planner's choice.
     #[arg(long)]
     pub(super) waves: Option<u32>,
+    /// What a second night may take from the first, as for `sluice run`.
+    #[arg(long, value_parser = ["all", "pileups", "none"])]
+    pub(super) reuse: Option<String>,
     /// How many reducers, if not the planner's choice.
     #[arg(long, help_heading = "Shape")]
     pub(super) reducers: Option<u32>,

@@ -215,6 +215,7 @@ impl<'a> Trial<'a> {
         output: &Path,
     ) -> Result<Outcome> {
         let mut job = [job, self.scheduling_flags(), vec![format!("data:{INPUT}")]].concat();
+        job.extend(self.options.reuse.iter().map(|reuse| format!("--reuse={reuse}")));
         job.extend(added.iter().map(|file| file.display().to_string()));
         let holders = (0..self.lab.shape().workers.len()).collect();
         let unread = vec![HeldFile { bytes: sizes(added)?.iter().sum(), holders }];

@@ -40,7 +40,7 @@ impl Body {
             *stream = zstd.compress(stream)?;
         }
         let shape = [1, 1, 0, rows, 1, 0, samples];
-Ok(Body { heads: zstd::bulk::compress(heads, LEVEL)?, shape, streams })
+        Ok(Body { heads: zstd::bulk::compress(heads, LEVEL)?, shape, streams })
     }
 
     pub fn heads(&self) -> io::Result<Vec<RowHead>> {
