@@ -17,6 +17,9 @@ use std::collections::BTreeSet;
 /// `journal/building-on-last-night.md`.
 pub(crate) const SETTLED_ANSWER_PART: f64 = 0.03;
 
+/// How many jobs follow each other in a randomized run.
+pub(crate) const NIGHTS: u32 = 4;
+
 pub(crate) fn labels_in(name: &str) -> Vec<String> {
     name.split(' ').skip(1).map(String::from).collect()
 }
@@ -35,11 +38,11 @@ pub(crate) fn version_of(job: JobId, file: u32) -> u64 {
 }
 
 impl World {
-    /// Adds the clients of four nights. Each begins when the one before has ended, and has replaced
+    /// Adds the clients of the nights. Each begins when the one before has ended, and has replaced
     /// some of its files.
     pub(crate) fn add_nights(&mut self) {
         let (mut inputs, mut earlier) = (shared_files(&self.checker.input, SHARED_PATH), None);
-        for night in 0..4 {
+        for night in 0..NIGHTS {
             for (index, input) in inputs.iter_mut().enumerate() {
                 let Input::File(file) = input else { continue };
                 if night == 0 || self.rng.random_bool(0.2) {

@@ -1,6 +1,7 @@
 //! Randomized runs: a small cluster works through random faults. When the faults stop, every job
 //! must finish, every promised blob must be back on two machines, and nothing else may be left.
 
+use crate::bases::NIGHTS;
 use crate::check::Marks;
 use crate::client::{Client, shared_files, spec};
 use crate::stages::{Speedups, StagedWork};
@@ -35,7 +36,7 @@ pub enum Variation {
     /// The jobs begin in stages, and their broadcasts are so large that some or
     /// all of their waves go direct. Half of the runs recompute what is lost.
     ChangeOfPlan,
-    /// One user also runs a job on each of four nights, over mostly the same files, so that each can
+    /// One user also runs a job on each of a few nights, over mostly the same files, so that each can
     /// build on the last one's output. Some runs have two revisions of the code and three copies.
     Bases,
     /// The clients have the workers deliver their output, or select from it.
@@ -113,7 +114,9 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
     if matches!(variation, Variation::Attachments | Variation::Exports) && world.rng.random() {
         add_edge_cases(&mut world);
     }
-    inject_faults_and_check(world, workers)
+    // Three jobs at most have ten minutes, and each further one has as much as they do.
+    let further_jobs = if let Variation::Bases = variation { NIGHTS } else { 0 };
+    inject_faults_and_check(world, workers, ms(600_000) + ms(200_000) * further_jobs)
 }
 
 fn add_stages(world: &mut World, workers: usize, is_deterministic: bool) {
@@ -206,7 +209,7 @@ fn upgrade_workers(world: &mut World, workers: usize) {
 
 /// Injects faults for a while, and then demands that every client ends and that nothing is left
 /// over.
-fn inject_faults_and_check(mut world: World, workers: usize) -> Marks {
+fn inject_faults_and_check(mut world: World, workers: usize, limit: Duration) -> Marks {
     world.faults_enabled = true;
     let fault_period = world.between(5_000, 40_000);
     let mean_gap_ms = world.rng.random_range(300..4000);
@@ -220,7 +223,7 @@ fn inject_faults_and_check(mut world: World, workers: usize) -> Marks {
 
     let clients_are_done =
         |world: &World| world.nodes.iter().flat_map(|node| &node.client).all(Client::is_done);
-    if !world.run(ms(600_000), clients_are_done) {
+    if !world.run(limit, clients_are_done) {
         let stuck =
             world.nodes.iter().flat_map(|node| &node.client).filter(|client| !client.is_done());
         panic!(
