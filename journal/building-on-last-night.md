@@ -21,6 +21,9 @@ What is settled is a belief that can only shrink, as files are mapped. Its diges
 turns out to have gained a lane makes the earlier results stale by the rule that a late record does. Giving the base up is the
 same change. A new leader needs nothing but the base's name in the plan.
 
+At first that digest was a sum of the labels' hashes, added to the sum for the job's own labels. In one of 10,000 simulated
+runs a label left the first sum just as it entered the second, and a stale part was committed. It is now hashed in.
+
 **A file's identity was not enough.** The first version put the sample sheet among the options that must be equal, so a sheet
 that grows every night never had a base. And a file that was adopted on trust can change while the catalog sees nothing: its
 old rows would have come from the base and its new ones from the new content. Both are now *premises*, which are hashes that a

@@ -210,6 +210,13 @@ impl Checker {
         broadcast.map_or(0, |id| self.segment(&id, partition).totals.checksum)
     }
 
+    /// Whether the task for a copy has the input of the original. A broadcast may have been made again.
+    pub fn repeats(&self, copy: &ReduceTask, original: &ReduceTask) -> bool {
+        let checksum = |task: &ReduceTask| self.broadcast_checksum(task.broadcast, task.partition);
+        *original == ReduceTask { expected: None, broadcast: original.broadcast, ..copy.clone() }
+            && checksum(copy) == checksum(original)
+    }
+
     /// The job's map outputs that a part was made from. In a plan of several stages, also checks
     /// that every stage of it had exactly those.
     pub fn sources_of(&self, part: &ReduceTask, plan: &JobPlan) -> Vec<MapOutputId> {

@@ -661,7 +661,7 @@ impl World {
         self.read_base(node, &task.base)?;
         if task.expected.is_none() {
             self.checker.parts.insert(blob, task);
-        } else if self.checker.parts[&blob] != (ReduceTask { expected: None, ..task }) {
+        } else if !self.checker.repeats(&task, &self.checker.parts[&blob]) {
             panic!("a copy of blob {blob} was computed from other input");
         } else if self.minor_fault(0.05) {
             self.marks.note("a computed copy differed");

@@ -15,7 +15,7 @@ use crate::network::{NodeId, Outcome, Route};
 use crate::transfers::broadcast::Broadcast;
 use sluice_protocol::*;
 use std::sync::Arc;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(super) const DIRECT_DIGEST: u64 = u64::MAX;
 
@@ -45,8 +45,10 @@ impl WaveBroadcast {
         let numbers = segments().flat_map(|(_, Segment { partition, totals, .. })| {
             [partition.into(), totals.records, totals.checksum]
         });
-        let digest = xxh3_64(&Vec::from_iter(numbers.flat_map(u64::to_le_bytes)));
-        let digest = digest.wrapping_add(Base::digest(&base));
+        // The base's digest must not be added. The labels' is, and a label that left the one sum as it
+        // entered the other would go unnoticed.
+        let bytes = Vec::from_iter(numbers.flat_map(u64::to_le_bytes));
+        let digest = xxh3_64_with_seed(&bytes, Base::digest(&base));
         let sizes = segments().map(|(_, segment)| segment.bytes).collect();
         WaveBroadcast { parts: names(parts), sizes, base, digest, spread }
     }
