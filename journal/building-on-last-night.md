@@ -22,7 +22,7 @@ turns out to have gained a lane makes the earlier results stale by the rule that
 same change. A new leader needs nothing but the base's name in the plan.
 
 At first that digest was a sum of the labels' hashes, added to the sum for the job's own labels. In one of 10,000 simulated
-runs a label left the first sum just as it entered the second, and a stale part was committed. It is now hashed in.
+runs a label left the first sum just as it entered the second, and a stale part was committed. Digests are now combined by hashing.
 
 **A file's identity was not enough.** The first version put the sample sheet among the options that must be equal, so a sheet
 that grows every night never had a base. And a file that was adopted on trust can change while the catalog sees nothing: its

@@ -2,7 +2,8 @@
 
 use crate::encoding::since;
 use crate::{
-    AttemptId, BaseInput, BlobId, ContentHash, JobId, MapOutputId, Partition, Source, StageOutput,
+    AttemptId, BaseInput, BlobId, ContentHash, ContentId, JobId, MapOutputId, Partition, Source,
+    StageOutput,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -144,6 +145,8 @@ pub struct MapTask {
     pub file_bytes: u64,
     /// Where to read it, besides the remote ranges of it that this worker was sent.
     pub source: Source,
+    /// Which content that is. Only remote ranges of the same content may be used.
+    pub content: ContentId,
     /// Whether the file has no hash and lies on other workers, so that this one cannot tell if it has
     /// changed since it was listed.
     #[serde(with = "since::Field::<4>")]
@@ -167,6 +170,8 @@ pub struct InputCheck {
     pub name: String,
     /// Its length.
     pub file_bytes: u64,
+    /// Which content of it the source has.
+    pub content: ContentId,
     /// Where to read its end.
     pub source: Source,
 }
@@ -189,6 +194,8 @@ pub struct Mapped {
     pub attempt: AttemptId,
     /// What was mapped.
     pub split: Split,
+    /// The [`MapTask::content`]. All splits of one file must have the same.
+    pub content: ContentId,
     /// Where its records began and ended.
     pub boundaries: RecordBoundaries,
     /// The size of its run.
@@ -244,6 +251,7 @@ pub struct MapOutput {
 pub struct FlushedSplit {
     pub attempt: AttemptId,
     pub split: Split,
+    pub content: ContentId,
     pub boundaries: RecordBoundaries,
     pub watermark: Option<Vec<u8>>,
     #[serde(with = "since::Field::<4>")]

@@ -250,6 +250,29 @@ fn no_leader_broadcasts_more_than_one_shuffle_would_send() {
     assert!(direct_waves.iter().all(|waves| (60..170).contains(waves)), "{direct_waves:?}");
 }
 
+/// The last splits of two files give the label `late`. It is settled until the new file does, and by
+/// then the first waves are finished without it.
+#[test]
+fn a_label_that_is_first_seen_as_it_stops_being_settled_makes_the_finished_waves_stale() {
+    for seed in 0..20 {
+        let mut world = staged_cluster(seed);
+        (0..WORKERS).for_each(|node| world.worker(node).speed = 2e4);
+        world.checker.input = vec![600_000; 4];
+        for (night, first) in ["old a", "new b late"].into_iter().enumerate() {
+            let client = world.submit("ada", 0);
+            let Request::Submit(spec) = &mut world.client_mut(client).script[0] else { continue };
+            (spec.series, spec.reducers) =
+                (Some(ContentHash::default()), (night == 0).then_some(2));
+            for (input, name) in spec.inputs.iter_mut().zip([first, "f c late", "g d", "h e"]) {
+                let Input::File(file) = input else { continue };
+                file.name = name.into();
+            }
+            world.commits_within(ms(600_000), client, &format!("seed {seed}"));
+            assert_eq!(world.status(client).report.base.is_some(), night > 0);
+        }
+    }
+}
+
 #[test]
 fn a_job_outlives_a_disk_that_is_full_for_good() {
     for (seed, mut world) in both_plans(200) {

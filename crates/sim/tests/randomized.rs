@@ -179,6 +179,19 @@ fn every_promise_holds_when_data_sets_are_edited() {
 }
 
 #[test]
+fn every_promise_holds_when_files_are_counted_as_they_are_found() {
+    let rare = [
+        "a committed job was told that copies differ",
+        "job failed for its adoption",
+        "job was refused for its adoption",
+        "a split was used from two map outputs",
+        "remote read",
+        "schedulers rolled back",
+    ];
+    check_all_seeds(Variation::FirstNight, &rare);
+}
+
+#[test]
 fn every_promise_holds_when_parts_are_rendered_before_the_commit() {
     check_all_seeds(
         Variation::Rendering,

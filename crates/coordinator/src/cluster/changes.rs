@@ -3,7 +3,7 @@
 
 use super::quota::cost_of_audit;
 use super::{Cluster, Command, RequestId};
-use crate::meta::access::{Facts, authorize, input_entry, listing_entry, output_entry};
+use crate::meta::access::{Caller, Facts, authorize, input_entry, listing_entry, output_entry};
 use crate::meta::limits::shorten;
 use crate::meta::{Change, Ending, Entry, Origin, dataset_names, output_name};
 use sluice_protocol::{Action, AuditEntry, Refusal, Request, Resource, Setting};
@@ -19,8 +19,8 @@ impl Cluster {
     }
 
     /// Records in the audit log whether the workers have listed an adoption's folder.
-    pub fn audit_listing(&mut self, id: RequestId, folder: &str, allowed: bool) {
-        let entry = self.with_facts(|it| listing_entry(it, &self.caller(id), folder, allowed));
+    pub fn audit_listing(&mut self, caller: &Caller, folder: &str, allowed: bool) {
+        let entry = self.with_facts(|it| listing_entry(it, caller, folder, allowed));
         self.propose(Change::Audit(vec![entry]), None);
     }
 
@@ -98,6 +98,11 @@ impl Cluster {
             Change::Add { dataset, .. } => vec![dataset.name.clone()],
             Change::Edit(edit) => vec![edit.added.name.clone()],
             Change::Remove(name) => vec![name.clone()],
+            // The keys of kept runs follow the copies and the hashes.
+            Change::Adoption(_) => {
+                let in_doubt = self.meta.datasets.iter().filter(|(_, entry)| entry.is_in_doubt());
+                in_doubt.map(|(name, _)| name.clone()).collect()
+            }
             // A job may have been the last to read some files.
             Change::End { job, .. } if let Some(record) = self.meta.jobs.get(job) => {
                 let has_retired = |it: &Entry| it.retired_files().next().is_some();

@@ -48,16 +48,32 @@ struct LabelledFile {
 }
 
 /// The keys by which a job's files are recognized. A file's name counts, since it can give a label.
-pub(crate) struct FileKeys(Vec<(ContentHash, u64)>);
+pub(crate) struct FileKeys(Vec<KeyedFile>);
+
+struct KeyedFile {
+    /// The key of the content that the job reads.
+    key: ContentHash,
+    /// All that an earlier job may have called that content.
+    known_as: Vec<ContentHash>,
+    bytes: u64,
+}
 
 impl FileKeys {
-    pub fn of<'a>(files: impl IntoIterator<Item = &'a DataFile>) -> FileKeys {
-        let key = |file: &DataFile| (hash_of(&(&file.name, file.identity())), file.bytes);
-        FileKeys(files.into_iter().map(key).collect())
+    /// Those of some files, each with the identity of the content that is read of it.
+    pub fn of<'a>(files: impl IntoIterator<Item = (&'a DataFile, ContentHash)>) -> FileKeys {
+        let keyed = |(file, read): (&DataFile, ContentHash)| {
+            let key = |identity| hash_of(&(&file.name, identity));
+            let known_as = match file.identities().any(|identity| identity == read) {
+                true => file.identities().map(key).collect(),
+                false => vec![key(read)],
+            };
+            KeyedFile { key: key(read), known_as, bytes: file.bytes }
+        };
+        FileKeys(files.into_iter().map(keyed).collect())
     }
 
     pub fn bytes(&self) -> u64 {
-        self.0.iter().map(|(_, bytes)| *bytes).fold(0, u64::saturating_add)
+        self.0.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
     }
 }
 
@@ -83,7 +99,8 @@ impl Provenance {
         labellings: Vec<Labelling>,
         layout: Layout,
     ) -> Option<Provenance> {
-        let labelled = |((key, bytes), labelling)| LabelledFile { key, bytes, labelling };
+        let labelled =
+            |(KeyedFile { key, bytes, .. }, labelling)| LabelledFile { key, bytes, labelling };
         let (series, files) = (series_of(spec)?, files.0.into_iter().zip(labellings).map(labelled));
         let provenance = Provenance {
             series,
@@ -98,7 +115,9 @@ impl Provenance {
         // Two data sets may have the same file, which then counts twice.
         let mut unmatched = FxHashMap::<_, Vec<_>>::default();
         self.files.iter().for_each(|file| unmatched.entry(file.key).or_default().push(file));
-        let matched = Vec::from_iter(files.0.iter().map(|(key, _)| unmatched.get_mut(key)?.pop()));
+        let find =
+            |it: &KeyedFile| it.known_as.iter().find_map(|key| unmatched.get_mut(key)?.pop());
+        let matched = Vec::from_iter(files.0.iter().map(find));
         let lost =
             BTreeSet::from_iter(unmatched.values().flatten().flat_map(|it| &it.labelling.labels));
         let staying = || matched.iter().flatten();
@@ -180,11 +199,12 @@ mod tests {
     /// A file of 100 bytes, whose labels are the letters of its name before any digit.
     fn file(name: &str) -> DataFile {
         let location = Location::Shared(PlainFile { path: name.into(), ..PlainFile::default() });
-        DataFile { name: name.into(), bytes: 100, hash: None, location }
+        DataFile::new(name.into(), 100, None, location)
     }
 
     fn keys(names: &str) -> FileKeys {
-        FileKeys::of(&Vec::from_iter(names.split(' ').map(file)))
+        let files = Vec::from_iter(names.split(' ').map(file));
+        FileKeys::of(files.iter().map(|file| (file, file.identity())))
     }
 
     fn spec(user: &str, token: usize) -> JobSpec {
@@ -224,7 +244,7 @@ mod tests {
         let mut touched = file("c");
         let Location::Shared(plain) = &mut touched.location else { unreachable!() };
         plain.changed_ns += 1;
-        assert!(base.compare(&FileKeys::of([&touched])).intact.is_empty());
+        assert!(base.compare(&FileKeys::of([(&touched, touched.identity())])).intact.is_empty());
     }
 
     #[test]

@@ -126,13 +126,14 @@ impl<D: Disk> Flush<D> {
         let (mut splits, mut runs) = (Vec::new(), Vec::new());
         let mut all = Accumulators::default();
         for MappedRun { mapped, run, accumulators, is_reused, .. } in self.runs {
-            let Mapped { attempt, split, boundaries, watermark, .. } = mapped;
+            let Mapped { attempt, split, content, boundaries, watermark, .. } = mapped;
             all.absorb(&accumulators);
             let labelling =
                 Labelling { labels: accumulators.labels, premises: accumulators.premises };
             splits.push(FlushedSplit {
                 attempt,
                 split,
+                content,
                 boundaries,
                 watermark,
                 labelling,

@@ -6,8 +6,8 @@
 //! A direct wave has an empty broadcast with a digest of its own. Its results repeat that digest like
 //! any other, which is how a new leader learns that the wave has gone direct.
 
-use super::Stage;
 use super::attempts::BroadcastPart;
+use super::{Stage, digest_of};
 use crate::job::base::Base;
 use crate::job::context::Context;
 use crate::job::policy::direct;
@@ -15,7 +15,6 @@ use crate::network::{NodeId, Outcome, Route};
 use crate::transfers::broadcast::Broadcast;
 use sluice_protocol::*;
 use std::sync::Arc;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(super) const DIRECT_DIGEST: u64 = u64::MAX;
 
@@ -45,10 +44,7 @@ impl WaveBroadcast {
         let numbers = segments().flat_map(|(_, Segment { partition, totals, .. })| {
             [partition.into(), totals.records, totals.checksum]
         });
-        // The base's digest must not be added. The labels' is, and a label that left the one sum as it
-        // entered the other would go unnoticed.
-        let bytes = Vec::from_iter(numbers.flat_map(u64::to_le_bytes));
-        let digest = xxh3_64_with_seed(&bytes, Base::digest(&base));
+        let digest = digest_of(numbers.chain([Base::digest(&base)]));
         let sizes = segments().map(|(_, segment)| segment.bytes).collect();
         WaveBroadcast { parts: names(parts), sizes, base, digest, spread }
     }

@@ -36,6 +36,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use wave::WaveState;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) struct Stage {
     /// Its place among the stages of the plan.
@@ -73,6 +74,12 @@ pub(super) struct Changes {
     /// A partition whose part was just found to be on two machines, so the job may be able to
     /// commit.
     pub newly_durable: Option<Partition>,
+}
+
+/// Combines digests. Adding them would not do: some are sums of the same hashes, and a change in one
+/// could cancel that in another.
+fn digest_of(numbers: impl IntoIterator<Item = u64>) -> u64 {
+    xxh3_64(&Vec::from_iter(numbers.into_iter().flat_map(u64::to_le_bytes)))
 }
 
 impl Stage {
@@ -234,7 +241,7 @@ impl Stage {
         if !is_complete {
             return None;
         }
-        let digest = state.broadcast_digest().unwrap_or(0).wrapping_add(self.labels_digest);
+        let digest = digest_of([state.broadcast_digest().unwrap_or(0), self.labels_digest]);
         let is_news = !was_complete || state.digest != digest;
         if is_news || has_changed || state.informed != informed {
             (state.digest, state.informed) = (digest, informed);
