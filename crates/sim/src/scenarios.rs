@@ -257,7 +257,8 @@ fn a_label_that_is_first_seen_as_it_stops_being_settled_makes_the_finished_waves
     for seed in 0..20 {
         let mut world = staged_cluster(seed);
         (0..WORKERS).for_each(|node| world.worker(node).speed = 2e4);
-        world.checker.input = vec![600_000; 4];
+        // The old file with that label has only the later keys, so the first broadcast stays the same.
+        (world.checker.input, world.workload.files_per_sample) = (vec![2_000_000; 4], 2);
         for (night, first) in ["old a", "new b late"].into_iter().enumerate() {
             let client = world.submit("ada", 0);
             let Request::Submit(spec) = &mut world.client_mut(client).script[0] else { continue };
