@@ -256,7 +256,9 @@ fn no_leader_broadcasts_more_than_one_shuffle_would_send() {
 fn a_label_that_is_first_seen_as_it_stops_being_settled_makes_the_finished_waves_stale() {
     for seed in 0..20 {
         let mut world = staged_cluster(seed);
-        (0..WORKERS).for_each(|node| world.worker(node).speed = 2e4);
+        for node in 0..WORKERS {
+            (world.worker(node).speed, world.worker(node).core_speed) = (2e4, Some(50e6));
+        }
         // The old file with that label has only the later keys, so the first broadcast stays the same.
         (world.checker.input, world.workload.files_per_sample) = (vec![2_000_000; 4], 2);
         for (night, first) in ["old a", "new b late"].into_iter().enumerate() {
