@@ -12,7 +12,7 @@ needed=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 to_build=(cc:build-essential make:make cmake:cmake gzip:gzip)
 to_test=(
     samtools:samtools bcftools:bcftools bgzip:tabix bwa:bwa plink2:plink2 jellyfish:jellyfish
-    /usr/share/doc/ragout/examples:ragout-examples
+    /usr/share/doc/ragout/examples:ragout-examples /usr/share/dictd/gcide.dict.dz:dict-gcide
     python3:python3 /usr/share/doc/python3-venv:python3-venv
     ip:iproute2 tc:iproute2 nft:nftables ethtool:ethtool tcpdump:tcpdump unshare:util-linux
     javac:openjdk-17-jdk-headless mvn:maven

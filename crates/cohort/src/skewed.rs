@@ -6,12 +6,16 @@ use crate::pileup::Pileup;
 use crate::sequencer::{Op, Read};
 use crate::{Shape, Text, Truth, stream};
 use anyhow::{Context, Result};
+use flate2::read::GzDecoder;
 use rand::{Rng, rngs::SmallRng};
 use rayon::prelude::*;
-use std::io::Write;
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{Read as _, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
 
+const DICTIONARY: &str = "/usr/share/dictd/gcide.dict.dz";
 const READ_BASES: usize = 100;
 /// About what a read takes in FASTQ or SAM.
 const READ_BYTES: u64 = 230;
@@ -31,6 +35,41 @@ fn write(path: &Path, bytes: &[u8]) -> Result<()> {
 impl Text {
     /// The length of the k-mers that [`Text::reads`] counts.
     pub const KMER_BASES: usize = 12;
+
+    /// Writes `files` files of about `file_bytes` each, which between them go through the GNU
+    /// Collaborative International Dictionary of English from a random place, as often as it takes.
+    ///
+    /// Two things are added, both common in logs. One word is a fifth of all. And a quarter of the
+    /// others come as the end of an address, so that they share their first 150 bytes.
+    pub fn dictionary(folder: &Path, files: usize, file_bytes: u64, seed: u64) -> Result<Text> {
+        let mut bytes = Vec::new();
+        File::open(DICTIONARY)
+            .and_then(|file| GzDecoder::new(file).read_to_end(&mut bytes))
+            .with_context(|| format!("reading {DICTIONARY}; install the package dict-gcide"))?;
+        let source = String::from_utf8_lossy(&bytes);
+        let words = Vec::from_iter(source.split_whitespace());
+        let address = format!("https://archive.example.org/{:/<122}", "collections/dictionaries");
+
+        let (rng, mut counts) = (&mut stream(seed, "dictionary"), HashMap::<_, u64>::new());
+        let mut words = words.iter().cycle().skip(rng.random_range(0..words.len()));
+        let files = paths(folder, files, "txt")?;
+        for path in &files {
+            let mut text = String::new();
+            while (text.len() as u64) < file_bytes {
+                let parts = match rng.random_range(0..5) {
+                    0 => ["", "null"],
+                    1 => [&address, *words.next().context("the dictionary is empty")?],
+                    _ => ["", *words.next().context("the dictionary is empty")?],
+                };
+                *counts.entry(parts).or_default() += 1;
+                text.extend(parts);
+                text.push(if rng.random_ratio(1, 12) { '\n' } else { ' ' });
+            }
+            write(path, text.as_bytes())?;
+        }
+        let counts = counts.into_iter().map(|(parts, count)| (parts.concat(), count)).collect();
+        Ok(Text { files, counts })
+    }
 
     /// Writes `files` lists of words, of about `file_bytes` each, each in alphabetical order.
     pub fn alphabetical(folder: &Path, files: usize, file_bytes: u64, seed: u64) -> Result<Text> {

@@ -96,8 +96,10 @@ pub enum Buffers {
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Keys {
-    /// `wordcount` on lists in alphabetical order.
+    /// `wordcount` on a dictionary, with a hot key and a long shared prefix.
     Words,
+    /// `wordcount` on lists in alphabetical order.
+    Lists,
     /// `kmers -k 12` on reads of an uneven genome, in its order.
     Kmers,
     /// `variants` where one site has tens of thousands of alleles.

@@ -14,7 +14,8 @@ const FILES_PER_WORKER: usize = 2;
 
 pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let (bytes_per_worker, port_rate) = match options.keys {
-        Keys::Words => (12_000_000, 1_250_000),
+        Keys::Words => (8_000_000, 250_000),
+        Keys::Lists => (12_000_000, 1_250_000),
         Keys::Kmers => (4_000_000, 1_250_000),
         Keys::Site => (4_000_000, 62_500),
     };
@@ -36,6 +37,9 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     };
     let (text, job) = match options.keys {
         Keys::Words => {
+            (Text::dictionary(&folder, files, file_bytes, seed)?, vec!["wordcount".into()])
+        }
+        Keys::Lists => {
             (Text::alphabetical(&folder, files, file_bytes, seed)?, vec!["wordcount".into()])
         }
         Keys::Kmers => {
