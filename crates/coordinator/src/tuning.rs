@@ -257,6 +257,8 @@ pub const NEW_PACE_WEIGHT: f64 = 0.125;
 pub const PACE_LASTS: Duration = Duration::from_secs(20);
 /// Latency matters little to transfers that need this long, so they are all of one size class.
 pub const LONG_TRANSFER_MS: u64 = 50;
+/// One thread compresses a transfer, and would not keep up with a faster port than this.
+pub const MAX_COMPRESSED_PORT_RATE: u64 = 200_000_000;
 /// A disk is slow if its syncs or its reads take this many times as long as on the median worker.
 pub const SLOW_DISK_FACTOR: u32 = 4;
 /// A slow sync also takes at least this long. Disks that stall together have all reported it by then.

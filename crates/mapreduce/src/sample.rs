@@ -12,8 +12,11 @@ const SAMPLE_SIZE: usize = 64;
 const MAX_CANDIDATES: usize = 16 * SAMPLE_SIZE;
 const MAX_ROWS: usize = 256;
 /// A prefix of a group divides keys as well as the group does, and samples travel in control
-/// messages.
-pub(crate) const MAX_KEY_BYTES: usize = 128;
+/// messages. So this much is kept beyond what a group shares with the one before it...
+pub(crate) const KEY_BYTES: usize = 128;
+/// ...up to this much in all.
+const MAX_KEY_BYTES: usize = 4096;
+const MAX_PLACE_BYTES: usize = 512;
 
 /// Candidate `i` is the group that holds byte `i * step_bytes`.
 pub(crate) struct Sampler {
@@ -21,6 +24,8 @@ pub(crate) struct Sampler {
     step_bytes: u64,
     seen_bytes: u64,
     last: Vec<u8>,
+    /// How much of the last group a sample would keep.
+    kept_bytes: usize,
     records: u64,
     groups: u64,
     /// The hash and place of each row. One more is kept than is reported, to find the threshold.
@@ -35,6 +40,7 @@ impl Sampler {
             step_bytes: 16,
             seen_bytes: 0,
             last: Vec::new(),
+            kept_bytes: 0,
             records: 0,
             groups: 0,
             rows: BTreeSet::new(),
@@ -51,12 +57,17 @@ impl Sampler {
         self.seen_bytes += bytes;
         let group = &group[..group.len().min(MAX_KEY_BYTES)];
         if self.records == 0 || group != self.last {
+            self.kept_bytes = group.len();
+            if group.len() > KEY_BYTES {
+                let shared = group.iter().zip(&self.last).take_while(|(a, b)| a == b).count();
+                self.kept_bytes = group.len().min(shared + KEY_BYTES);
+            }
             group.clone_into(&mut self.last);
             self.groups += 1;
         }
         self.records += 1;
         while self.candidates.len() as u64 * self.step_bytes < self.seen_bytes {
-            self.candidates.push(self.last.clone());
+            self.candidates.push(self.last[..self.kept_bytes].to_vec());
             if self.candidates.len() == MAX_CANDIDATES {
                 self.candidates = self.candidates.drain(..).step_by(2).collect();
                 self.step_bytes *= 2;
@@ -67,7 +78,7 @@ impl Sampler {
     pub fn estimate_rows(&mut self, place: &[u8], row: u64) {
         let hash = xxh3_64_with_seed(place, row) as u32;
         if self.rows.len() <= MAX_ROWS || self.rows.last().is_some_and(|last| hash < last.0) {
-            self.rows.insert((hash, place[..place.len().min(MAX_KEY_BYTES)].to_vec()));
+            self.rows.insert((hash, place[..place.len().min(MAX_PLACE_BYTES)].to_vec()));
         }
         if self.rows.len() > MAX_ROWS + 1 {
             self.rows.pop_last();
@@ -80,7 +91,8 @@ impl Sampler {
         let candidates = self.spaced_sample();
         let rows =
             self.rows.into_iter().take(MAX_ROWS).map(|(hash, place)| (place, hash)).collect();
-        let ends = self.candidates.into_iter().next().map(|first| [first, self.last]);
+        let last = self.last[..self.kept_bytes].to_vec();
+        let ends = self.candidates.into_iter().next().map(|first| [first, last]);
         (
             candidates,
             SkewSample { ends, rows, threshold, records: self.records, groups: self.groups },
@@ -117,6 +129,23 @@ mod tests {
         let SkewSample { rows, threshold, .. } = sampler.finish().1;
         assert!(rows.len() == MAX_ROWS && rows.iter().all(|row| row.1 <= threshold));
         assert!((16_000..24_000).contains(&(MAX_ROWS as u32 * (u32::MAX / threshold))));
+    }
+
+    #[test]
+    fn a_long_group_is_cut_short_but_not_where_others_share_its_start() {
+        let sample = |shared_bytes: usize| {
+            let mut sampler = Sampler::new();
+            for key in 0..10_000u32 {
+                let group = [&vec![b'/'; shared_bytes], &key.to_be_bytes()[..], &[0; 999]].concat();
+                sampler.observe(&group, 100);
+            }
+            sampler.finish().0
+        };
+        for shared_bytes in [0, 150, 3000] {
+            let keys = sample(shared_bytes);
+            assert!(keys.len() == SAMPLE_SIZE && keys.is_sorted_by(|a, b| a < b));
+            assert!(keys.iter().all(|key| key.len() < shared_bytes + 4 + KEY_BYTES));
+        }
     }
 
     #[test]

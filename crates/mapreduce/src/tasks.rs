@@ -6,7 +6,7 @@
 use crate::merge::{Merge, Source, merge};
 use crate::partitioner::write_partitioned;
 use crate::run::{RunWriter, UNPARTITIONED};
-use crate::sample::{MAX_KEY_BYTES, Sampler};
+use crate::sample::{KEY_BYTES, Sampler};
 use crate::sorter::Sorter;
 use crate::{
     Accumulators, Emit, Extent, Failure, InputSplit, Job, PartitionBounds, PartitionContext,
@@ -255,7 +255,7 @@ impl Emit for Collector<'_> {
     }
 
     fn advance(&mut self, group: &[u8]) {
-        group[..group.len().min(MAX_KEY_BYTES)].clone_into(self.watermark.get_or_insert_default());
+        group[..group.len().min(KEY_BYTES)].clone_into(self.watermark.get_or_insert_default());
     }
 }
 

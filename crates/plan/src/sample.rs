@@ -11,11 +11,13 @@
 /// would give 1, but files tend to begin at similar keys. Any more is taken to be real: all of the
 /// input may be of one contig.
 const CHANCE_DISPERSION: f64 = 3.0;
+const LONG_GROUP_BYTES: usize = 128;
 
 /// The keys sampled from the first runs.
 #[derive(Debug, Default)]
 pub struct Sample {
     points: Vec<Point>,
+    size: usize,
 }
 
 #[derive(Debug, Default)]
@@ -32,6 +34,8 @@ impl Sample {
     /// and last.
     pub fn add(&mut self, groups: Vec<Vec<u8>>, ends: Option<[Vec<u8>; 2]>, run_bytes: u64) {
         let bytes = run_bytes as f64 / groups.len() as f64;
+        let all = groups.iter().chain(ends.iter().flatten());
+        self.size += all.map(|group| 1 + group.len() / LONG_GROUP_BYTES).sum::<usize>();
         self.points.extend(groups.into_iter().map(|group| Point {
             group,
             bytes,
@@ -41,9 +45,9 @@ impl Sample {
         self.points.extend(ends.map(|(group, opens)| Point { group, opens, ..Point::default() }));
     }
 
-    /// How many groups it has taken in.
+    /// How many groups it has taken in. A long one counts as several, since it takes their memory.
     pub fn size(&self) -> usize {
-        self.points.len()
+        self.size
     }
 
     /// Distinct, ascending groups, and weights in proportion to the bytes that each stands for. The

@@ -131,6 +131,8 @@ pub struct Prepare {
     pub items: Vec<Item>,
     /// If this transfer is chained, its place in the chain.
     pub behind: Option<Behind>,
+    /// Whether the sender compresses the items wherever that makes them smaller.
+    pub may_compress: bool,
 }
 
 /// A transfer's place in a chain.
@@ -204,4 +206,7 @@ pub enum TransferEvent {
     /// The sender of a download has had every byte acknowledged, and has closed its socket. A
     /// client is not trusted, so it is this and not its `Drained` that frees the slot.
     Sent,
+    /// The receiver is about to say `Drained`, and the items crossed the switch in only so many
+    /// bytes.
+    Compressed(u64),
 }

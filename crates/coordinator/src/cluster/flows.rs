@@ -4,6 +4,7 @@
 use super::{Cluster, RequestId};
 use crate::meta::Change;
 use crate::network::{Action, Endpoint, Flow, NodeId, Outcome, Port, Route};
+use crate::tuning::MAX_COMPRESSED_PORT_RATE;
 use rand::Rng;
 use sluice_protocol::*;
 
@@ -12,6 +13,8 @@ pub(crate) struct Moved {
     pub route: Route,
     pub items: Vec<Item>,
     pub outcome: Outcome,
+    /// What crossed the switch, after compression, if the items were stored.
+    pub bytes: u64,
     /// Whether it showed that a worker or a copy can no longer be counted on.
     pub is_setback: bool,
 }
@@ -102,10 +105,10 @@ impl Cluster {
                 }
                 Action::Grant(id, route, until) => self.grant(id, route, until),
                 Action::Abort(id, route) => self.abort(id, route),
-                Action::Report(route, items, outcome) => {
+                Action::Report(route, items, outcome, bytes) => {
                     let is_setback = self.note_outcome(route, &outcome);
                     self.note_copies(route, &items, &outcome);
-                    return Some(Moved { route, items, outcome, is_setback });
+                    return Some(Moved { route, items, outcome, bytes, is_setback });
                 }
             }
         }
@@ -123,6 +126,10 @@ impl Cluster {
         let ticket = Ticket(self.rng.random());
         let peer = |node| self.sessions.get(&node)?.peer.filter(|_| may_reuse);
         let (sender, receiver) = peer(from).zip(peer(to)).unzip();
+        // Segments are compressed when they are written.
+        let may_be_text = |it: &Item| !matches!(it, Item::Segment { .. } | Item::Filler { .. });
+        let may_compress =
+            self.settings().port_rate <= MAX_COMPRESSED_PORT_RATE && items.iter().any(may_be_text);
         // Clients do not listen, so a download is called for by its receiver.
         let receiver_calls = !self.workers.is_worker(to);
         let address = self.workers[if receiver_calls { from } else { to }].address.clone();
@@ -130,7 +137,8 @@ impl Cluster {
             [(to, End::Receiver, sender, items.clone()), (from, End::Sender, receiver, items)]
         {
             let dial = (receiver_calls == (end == End::Receiver)).then(|| address.clone());
-            let prepare = Prepare { transfer, end, dial, ticket, peer, items, behind };
+            let prepare =
+                Prepare { transfer, end, dial, ticket, peer, items, behind, may_compress };
             self.send(node, FromLeader::Transfer(TransferOrder::Prepare(prepare)));
         }
     }

@@ -3,7 +3,6 @@
 use super::Leader;
 use crate::cluster::{Moved, RequestId};
 use crate::network::{Flow, Outcome};
-use sluice_protocol::Item;
 
 impl Leader {
     /// Lets the slot table act until it has nothing left to do.
@@ -33,14 +32,13 @@ impl Leader {
         }
     }
 
-    fn moved(&mut self, Moved { route, ref items, ref outcome, is_setback }: Moved) {
+    fn moved(&mut self, Moved { route, ref items, ref outcome, bytes, is_setback }: Moved) {
         if is_setback {
             self.jobs.reconsider();
         }
         if *outcome == Outcome::Stored {
             self.transfers += 1;
-            *self.transferred_bytes.entry(route.purpose).or_default() +=
-                items.iter().map(Item::bytes).sum::<u64>();
+            *self.transferred_bytes.entry(route.purpose).or_default() += bytes;
         }
         let cluster = &mut self.cluster;
         self.attachments.moved(cluster, route, items, outcome);

@@ -382,7 +382,9 @@ impl Outcome {
         // An engine that overstated its bytes would loosen its own bound, so the meter has the last
         // word.
         let metered = self.reading.payload_bytes.saturating_sub(report.bytes_for("remote_read"));
-        let output_bytes = report.output_bytes.min(metered);
+        // Text is compressed on its way, so its copy counts as what it then took.
+        let others_sent = report.bytes_for("shuffle") + report.bytes_for("broadcast");
+        let output_bytes = report.output_bytes.min(metered.saturating_sub(others_sent));
         let metered = (metered - output_bytes) as f64;
         Load {
             input_bytes: input_bytes as f64,

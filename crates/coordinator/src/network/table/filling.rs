@@ -126,10 +126,9 @@ impl SlotTable {
             behind,
         });
         let user = self.queue.user_of(batch.route.flow).expect("its batch came from an open flow");
-        self.transfers.insert(
-            id,
-            Transfer { batch, user, phase: Phase::Connecting, since: now, disk_wait: None },
-        );
+        let (phase, crossing_bytes) = (Phase::Connecting, bytes);
+        let transfer = Transfer { batch, crossing_bytes, user, phase, since: now, disk_wait: None };
+        self.transfers.insert(id, transfer);
         id
     }
 
