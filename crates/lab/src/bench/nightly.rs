@@ -7,7 +7,7 @@ use crate::{Node, Shape};
 use anyhow::{Context, Result, ensure};
 use rand::{SeedableRng, rngs::StdRng};
 use serde_json::json;
-use sluice_cohort::Cohort;
+use sluice_cohort::{Cohort, Truth};
 use sluice_sim::{Benchmark, fleet::Fleet};
 use std::path::Path;
 
@@ -15,12 +15,13 @@ use std::path::Path;
 pub struct Nightly<'a> {
     options: &'a Options,
     scratch: &'a Path,
-    cohort: Cohort,
+    pub cohort: Cohort,
     is_sorted: bool,
     /// Options of `variants` that the cohort's answer calls for.
     pub job_flags: Vec<String>,
     pub shape: Shape,
-    order: Vec<Node>,
+    /// The workers that start during the job.
+    pub order: Vec<Node>,
 }
 
 impl<'a> Nightly<'a> {
@@ -35,7 +36,8 @@ impl<'a> Nightly<'a> {
                 ..sluice_cohort::Shape::new(bytes, samples, seed)
             },
         };
-        let cohort = options.cohort(scratch, cohort_shape)?;
+        let replaced = (samples as f64 * benchmark.replaced_share).ceil() as usize;
+        let cohort = options.cohort(scratch, sluice_cohort::Shape { replaced, ..cohort_shape })?;
         Nightly::of(options, scratch, cohort, options.variation.of(cohort_shape).is_sorted())
     }
 
@@ -56,11 +58,13 @@ impl<'a> Nightly<'a> {
         for (worker, speed) in shape.workers.iter_mut().zip(fleet.speeds) {
             worker.read_rate = Some(speed as u64);
         }
-        let order = fleet.order.into_iter().map(Node::Worker).collect();
+        let are_up = options.stagger.is_none() && benchmark.starts_within == 0.0;
+        let order = if are_up { vec![] } else { fleet.order };
+        let order = order.into_iter().map(Node::Worker).collect();
         Ok(Nightly { options, scratch, cohort, is_sorted, job_flags: Vec::new(), shape, order })
     }
 
-    /// A lab that holds the input, with every worker stopped.
+    /// A lab that holds the input, with those workers stopped that are to start during the job.
     pub fn prepare<'t>(&'t self, name: &'t str) -> Result<Trial<'t>> {
         let mut trial = Trial::prepare(
             self.options,
@@ -70,7 +74,9 @@ impl<'a> Nightly<'a> {
             &self.cohort.files,
         )?;
         trial.yields_alike = self.is_sorted;
-        trial.stop_workers()?;
+        if !self.order.is_empty() {
+            trial.stop_workers()?;
+        }
         Ok(trial)
     }
 
@@ -80,15 +86,19 @@ impl<'a> Nightly<'a> {
         trial: &Trial,
         beside: impl FnOnce(&Watch) -> Result<T> + Send,
     ) -> Result<(Outcome, T)> {
+        trial.time(self.job(trial)?, &self.order, beside)
+    }
+
+    /// Gives every worker the reference, and returns the job that uses it.
+    pub fn job(&self, trial: &Trial) -> Result<Vec<String>> {
         trial.lab.share(&self.cohort.reference.with_added_extension("fai"))?;
         let reference = trial.lab.share(&self.cohort.reference)?;
-        let job = [self.options.variants(&reference), self.job_flags.clone()].concat();
-        trial.time(job, &self.order, beside)
+        Ok([self.options.variants(&reference), self.job_flags.clone()].concat())
     }
 
     /// Checks the answer, and gives the figures.
     pub fn judge(&self, trial: &Trial, outcome: &Outcome) -> Result<Figures> {
-        let correct = is_right(check(&self.cohort, &trial.output()));
+        let correct = is_right(check(&self.cohort.truth, &trial.output()));
         Ok(trial
             .figures(outcome)?
             .with(json!({ "correct": correct, "sends": outcome.sent_bytes() })))
@@ -109,10 +119,10 @@ impl<'a> Nightly<'a> {
     }
 }
 
-/// Whether `output` holds the cohort's counts, and an index.
-pub fn check(cohort: &Cohort, output: &Path) -> Result<()> {
+/// Whether `output` holds these counts, and an index.
+pub fn check(truth: &Truth, output: &Path) -> Result<()> {
     ensure!(output.join("variants.vcf.gz.csi").is_file(), "there is no index");
-    cohort.truth.check(&output.join("variants.vcf.gz"))
+    truth.check(&output.join("variants.vcf.gz"))
 }
 
 pub fn plain(options: &Options, scratch: &Path) -> Result<Figures> {
