@@ -5,7 +5,7 @@
 //! parts of any job, read in order, are sorted.
 
 use crate::{
-    Cache, ContentHash, Failure, Legend, OnDemand, OutputFormat, PartitionBounds, PlainParts,
+    Cache, ContentHash, Failure, KeyRange, Legend, OnDemand, OutputFormat, PlainParts,
     RecordBoundaries, Selectivity, Staged, Workspace,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -214,8 +214,8 @@ pub trait SkewSplitter {
 
     /// Divides a record at `bounds`, which ascend and lie inside its group. Calls `share` with the
     /// number of each key range that needs any of the record (0 is the range before the first
-    /// bound), and the value for that range. The shares keep the record's key, and if they were
-    /// combined again they must stand for what it did.
+    /// bound), and the value for that range. The shares keep the record's key. Each must have
+    /// all that the rows in its range need, so two may overlap, and they are never combined again.
     fn divide(
         &self,
         key: &[u8],
@@ -264,10 +264,11 @@ pub trait Emit {
 
 /// What a reducer is to make.
 pub struct PartitionContext<'a> {
-    /// Its index among the partitions.
+    /// Its number, which no other partition of the job has. The numbers follow the keys, except
+    /// for the pieces of a partition that was divided while the job ran.
     pub index: u32,
-    /// Where all partitions are divided, for a job that has output for keys that no mapper emitted.
-    pub bounds: &'a PartitionBounds,
+    /// Its keys, for a job that has output for keys that no mapper emitted.
+    pub keys: &'a KeyRange,
     /// Every label that any mapper gave.
     pub labels: &'a BTreeSet<String>,
     /// What the job's own code may use.
@@ -277,7 +278,7 @@ pub struct PartitionContext<'a> {
 impl<'a> PartitionContext<'a> {
     /// The one partition of keys that are not divided.
     pub fn sole(labels: &'a BTreeSet<String>, workspace: &'a Workspace) -> Self {
-        PartitionContext { index: 0, bounds: &crate::run::UNPARTITIONED, labels, workspace }
+        PartitionContext { index: 0, keys: &KeyRange::ALL, labels, workspace }
     }
 }
 

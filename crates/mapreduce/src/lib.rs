@@ -19,6 +19,7 @@ mod api;
 mod block;
 mod buffer;
 mod cache;
+mod division;
 mod input;
 mod local;
 mod merge;
@@ -38,13 +39,14 @@ mod workspace;
 
 pub use api::*;
 pub use cache::{Cache, Make};
+pub use division::{divide, sample};
 pub use input::{Lines, Reader};
 pub use local::{LocalOptions, LocalOutput, run_locally};
 pub use output::{Layout, OutputFormat, PartBytes, PartFile, Placement, PlainParts, assemble};
 pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
-    Accumulators, ContentHash, Failure, Legend, Names, OnDemand, PartitionBounds, Program,
+    Accumulators, ContentHash, Failure, KeyRange, Legend, Names, OnDemand, PartitionBounds, Program,
     RecordBoundaries, RecordTotals, Selection, Selectivity, Sequence, SkewSample, StagedCost,
 };
 pub use stages::{Append, StageInput, Staged, stage_finish, stage_map, stage_reduce};

@@ -56,12 +56,7 @@ pub(crate) fn write_partitioned(
             None => {
                 let bytes = writer.push(partition, key, value)?;
                 if let Some(sampler) = &mut sampler {
-                    sampler.observe(group, bytes as u64);
-                    if let Some(skew_splitter) = skew_splitter.filter(|_| sampler.wants_rows) {
-                        skew_splitter.estimate_rows(key, value, &mut |place, row| {
-                            sampler.estimate_rows(place, row)
-                        })?;
-                    }
+                    sampler.observe_record(job, key, value, bytes as u64)?;
                 }
             }
         }

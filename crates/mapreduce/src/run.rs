@@ -7,6 +7,7 @@ use sluice_protocol::Segment;
 use std::fs::File;
 use std::hash::{Hash, Hasher};
 use std::io::{self, BufWriter, Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use tempfile::TempPath;
 
@@ -98,6 +99,17 @@ impl Run {
     /// Where its segments lie.
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
         self.segments.iter().filter_map(|segment| self.extent(segment.partition))
+    }
+
+    /// Keeps only the segments of some partitions, and numbers those from `first`.
+    pub(crate) fn renumbered(mut self, kept: Range<u32>, first: u32) -> Run {
+        let all = self.segments.iter().zip(&self.offsets);
+        let renumber = |(segment, offset): (&Segment, &u64)| {
+            (Segment { partition: segment.partition - kept.start + first, ..*segment }, *offset)
+        };
+        (self.segments, self.offsets) =
+            all.filter(|(segment, _)| kept.contains(&segment.partition)).map(renumber).unzip();
+        self
     }
 
     /// Whether it was made with these bounds.

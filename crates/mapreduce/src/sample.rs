@@ -4,7 +4,7 @@
 //! knowing the run's length. The skew sample is a bottom-k sketch of the output rows that the job
 //! expects from the run's records: it keeps the rows with the lowest hashes.
 
-use crate::SkewSample;
+use crate::{Job, KeyRange, Result, SkewSample};
 use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -30,7 +30,8 @@ pub(crate) struct Sampler {
     groups: u64,
     /// The hash and place of each row. One more is kept than is reported, to find the threshold.
     rows: BTreeSet<(u32, Vec<u8>)>,
-    pub wants_rows: bool,
+    /// The keys among which rows are wanted, if any are.
+    rows_among: Option<KeyRange>,
 }
 
 impl Sampler {
@@ -44,16 +45,39 @@ impl Sampler {
             records: 0,
             groups: 0,
             rows: BTreeSet::new(),
-            wants_rows: true,
+            rows_among: Some(KeyRange::ALL),
         }
     }
 
     pub fn without_rows() -> Self {
-        Sampler { wants_rows: false, ..Sampler::new() }
+        Sampler { rows_among: None, ..Sampler::new() }
+    }
+
+    pub fn within(keys: &KeyRange) -> Self {
+        Sampler { rows_among: Some(keys.clone()), ..Sampler::new() }
+    }
+
+    /// Takes in the next record, which has so many bytes in its run.
+    pub fn observe_record(
+        &mut self,
+        job: &dyn Job,
+        key: &[u8],
+        value: &[u8],
+        bytes: u64,
+    ) -> Result<()> {
+        self.observe(job.group(key), bytes);
+        let Some(splitter) = job.skew_splitter().filter(|_| self.rows_among.is_some()) else {
+            return Ok(());
+        };
+        splitter.estimate_rows(key, value, &mut |place, row| {
+            if self.rows_among.as_ref().is_some_and(|keys| keys.contains(place)) {
+                self.estimate_rows(place, row)
+            }
+        })
     }
 
     /// A heavy group becomes a candidate many times, which gives it its weight in the sample.
-    pub fn observe(&mut self, group: &[u8], bytes: u64) {
+    fn observe(&mut self, group: &[u8], bytes: u64) {
         self.seen_bytes += bytes;
         let group = &group[..group.len().min(MAX_KEY_BYTES)];
         if self.records == 0 || group != self.last {
@@ -75,7 +99,7 @@ impl Sampler {
         }
     }
 
-    pub fn estimate_rows(&mut self, place: &[u8], row: u64) {
+    fn estimate_rows(&mut self, place: &[u8], row: u64) {
         let hash = xxh3_64_with_seed(place, row) as u32;
         if self.rows.len() <= MAX_ROWS || self.rows.last().is_some_and(|last| hash < last.0) {
             self.rows.insert((hash, place[..place.len().min(MAX_PLACE_BYTES)].to_vec()));

@@ -15,10 +15,10 @@
 //! The planner chooses between the two.
 
 use crate::merge::{Source, merge_with};
-use crate::run::RunWriter;
+use crate::run::{RunWriter, UNPARTITIONED};
 use crate::tasks::{ReduceInput, catching_panics, half_of, write_part};
 use crate::{
-    Extent, Failure, Job, PartitionBounds, PartitionContext, RecordTotals, Records, Result, Run,
+    Extent, Failure, Job, KeyRange, PartitionContext, RecordTotals, Records, Result, Run,
     StagedCost, Workspace,
 };
 use serde::{Deserialize, Serialize};
@@ -81,8 +81,10 @@ pub trait Append {
 /// What a stage's task reads for one partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StageInput {
-    /// The partition's index.
+    /// The partition's number.
     pub partition: u32,
+    /// Its keys.
+    pub keys: KeyRange,
     /// For [`stage_map`], the segments of this worker's map outputs. For [`stage_reduce`] and
     /// [`stage_finish`], those that the stage's maps made.
     pub segments: Vec<(MapOutputId, Extent)>,
@@ -105,7 +107,6 @@ impl StageInput {
 pub fn stage_map(
     job: &dyn Job,
     stage: u32,
-    bounds: &PartitionBounds,
     inputs: &[StageInput],
     workspace: &Workspace,
 ) -> Result<(Run, RecordTotals)> {
@@ -115,10 +116,11 @@ pub fn stage_map(
             return Err(Failure::Fatal("the partitions of a stage's map do not ascend".into()));
         }
         let (workspace, labels) = (&half_of(workspace), &BTreeSet::new());
-        let mut writer = RunWriter::new(bounds, &workspace.folder)?;
+        let mut writer = RunWriter::new(&UNPARTITIONED, &workspace.folder)?;
         let mut totals = RecordTotals::default();
         for input in inputs {
-            let partition = PartitionContext { index: input.partition, bounds, labels, workspace };
+            let (index, keys) = (input.partition, &input.keys);
+let partition = PartitionContext { index, keys, labels, workspace };
             totals +=
                 read(input, job.combines().then_some(job), workspace, |records, broadcast| {
                     append_to(&mut writer, input.partition, |out| {
@@ -142,7 +144,7 @@ pub fn stage_reduce(
         let staged = stages_of(job, stage.saturating_add(2))?;
         let (workspace, labels) = (&half_of(partition.workspace), &BTreeSet::new());
         let partition = PartitionContext { labels, workspace, ..*partition };
-        let mut writer = RunWriter::new(partition.bounds, &workspace.folder)?;
+        let mut writer = RunWriter::new(&UNPARTITIONED, &workspace.folder)?;
         let totals = read(input, None, workspace, |records, broadcast| {
             append_to(&mut writer, partition.index, |out| {
                 staged.reduce(stage, &partition, records, broadcast, out)

@@ -87,8 +87,8 @@ fn map_into(
     })
 }
 
-/// Merges and combines runs into one that is partitioned by `bounds`, however they were partitioned
-/// before.
+/// Merges and combines runs into one that is partitioned by `bounds`. A run that has other
+/// bounds must have none inside a group, because the shares of a record may overlap.
 pub fn flush(
     job: &dyn Job,
     runs: Vec<Run>,

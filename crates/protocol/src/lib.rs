@@ -12,6 +12,7 @@
 
 mod access;
 mod data;
+mod division;
 pub mod encoding;
 mod export;
 mod hash;
@@ -33,6 +34,7 @@ pub mod units;
 
 pub use access::*;
 pub use data::*;
+pub use division::*;
 pub use export::*;
 pub use hash::*;
 pub use histogram::Histogram;

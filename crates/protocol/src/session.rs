@@ -108,6 +108,8 @@ pub enum ToLeader {
     /// The worker's syncs take at least this long. It says so every second, and says nothing while
     /// they take less than one.
     SlowSync(std::time::Duration),
+    /// The answer to [`FromLeader::Sample`].
+    Sampled(JobId, PartitionSample),
 }
 
 /// From the leader to a node.
@@ -137,7 +139,8 @@ pub enum FromLeader {
     Loan(u64, Loan),
     /// Comes before the job's first task or transfer in each session.
     Open(JobId, Arc<Program>),
-    /// Comes before the job's first flush or reduce in each session. A job's plan never changes.
+    /// Comes before the job's first flush or reduce in each session, and again whenever the plan
+    /// gains a division.
     Plan(JobId, Arc<JobPlan>),
     /// Map a split.
     Map(JobId, MapTask),
@@ -178,6 +181,9 @@ pub enum FromLeader {
     Delivered(BlobId),
     /// To a client: why the schedulers are slow to commit, which may be holding up its request.
     SlowCommit(String),
+    /// Sample the keys that this worker's map outputs have for a partition. A failure is not
+    /// reported.
+    Sample(JobId, Partition),
 }
 
 /// How much of some files has been hashed.

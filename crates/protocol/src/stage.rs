@@ -12,7 +12,8 @@
 //! The partitions are grouped into *waves*. If the input is ordered by key, a wave can go through
 //! all of its stages while the input of later waves is still being mapped.
 
-use crate::{MapOutputId, Partition, PartitionBounds, RecordTotals, Segment};
+use crate::encoding::{encode, since};
+use crate::{ContentHash, Division, MapOutputId, Partition, PartitionBounds, RecordTotals, Segment};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,14 +22,15 @@ use std::sync::Arc;
 pub type Wave = u32;
 
 /// How a job is to be shuffled. It is chosen once, from a sample of the map output, and committed
-/// to the metadata, so that segments mean the same under every leader.
+/// to the metadata, so that segments mean the same under every leader. Later it only
+/// gains [divisions](Division).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobPlan {
     /// Where the keys are divided. Every stage has the same partitions.
     pub bounds: Arc<PartitionBounds>,
     /// For each stage, the number of workers that reduce one wave of it.
     pub reducers: Vec<u32>,
-    /// The number of waves, which is at least one and at most the number of partitions.
+    /// The number of planned waves, which is at least one and at most the number of partitions.
     pub waves: u32,
     /// For a plan of several stages, the part of the input that is expected to lie before each
     /// partition, from 0 to 1.
@@ -36,14 +38,30 @@ pub struct JobPlan {
     /// For a plan of several stages, the bytes that all are expected to shuffle, and the expected
     /// output.
     pub expected_bytes: Option<(u64, u64)>,
+    /// The partitions that have been divided since, the earliest first.
+    #[serde(default, with = "since::Field::<4>")]
+    pub divisions: Vec<Division>,
 }
 
 impl JobPlan {
     /// A hash by which a leader tells its own plan from one that a rolled-back log has forgotten.
-    pub fn digest(&self) -> crate::ContentHash {
+    pub fn digest(&self) -> ContentHash {
+        self.digests().last().expect("there is one for the plan as it was chosen")
+    }
+
+    /// Whether this is its digest, or was before some of its divisions.
+    pub fn had_digest(&self, digest: ContentHash) -> bool {
+        self.digests().any(|it| it == digest)
+    }
+
+    fn digests(&self) -> impl Iterator<Item = ContentHash> {
         // Nodes of different releases compare it, so it is always taken at the same version.
-        let bytes = crate::encoding::encode(3, &(&self.bounds, &self.reducers, self.waves));
-        crate::ContentHash::of(&bytes.expect("plain data can be written"))
+        fn hash(value: &impl Serialize) -> ContentHash {
+            ContentHash::of(&encode(3, value).expect("plain data can be written"))
+        }
+        let mut divisions = self.divisions.iter();
+        let chosen = hash(&(&self.bounds, &self.reducers, self.waves));
+        std::iter::successors(Some(chosen), move |before| Some(hash(&(before, divisions.next()?))))
     }
 
     /// A plan of one stage and one wave.
@@ -54,6 +72,7 @@ impl JobPlan {
             waves: 1,
             starts: Vec::new(),
             expected_bytes: None,
+            divisions: Vec::new(),
         }
     }
 
@@ -69,6 +88,11 @@ impl JobPlan {
 
     /// The partitions of a wave.
     pub fn partitions_of(&self, wave: Wave) -> Range<Partition> {
+        if let Some((_, pieces)) =
+            wave.checked_sub(self.waves).and_then(|index| self.pieces().nth(index as usize))
+        {
+            return pieces;
+        }
         let partitions = u64::from(self.bounds.partitions());
         let start =
             |wave: Wave| (u64::from(wave) * partitions).div_ceil(self.waves.into()) as Partition;
@@ -80,9 +104,10 @@ impl JobPlan {
         self.starts.get(partition as usize).map_or(1.0, |start| f64::from(*start))
     }
 
-    /// A partition's share of the job, as far as the plan can tell. Waves may differ in size.
+    /// A partition's share of the job, as far as the plan can tell. Waves may differ in size. A piece
+    /// is meant to be as large as its planned partition was.
     pub fn share_of(&self, partition: Partition) -> f64 {
-        let wave = self.partitions_of(self.wave_of(partition));
+        let wave = self.partitions_of(self.planned_wave(self.wave_of(partition)));
         let input = self.start_of(wave.end) - self.start_of(wave.start);
         (if self.waves > 1 { input } else { 1.0 }) / wave.len() as f64
     }
@@ -93,8 +118,13 @@ impl JobPlan {
         self.wave_of(begun.saturating_sub(1) as Partition)
     }
 
-    /// The wave of a partition. That of the partition after the last is the number of waves.
+    /// The wave of a partition. That of the partition after the last planned one is the number of
+    /// planned waves.
     pub fn wave_of(&self, partition: Partition) -> Wave {
+        if partition >= self.bounds.partitions() {
+            let before = self.pieces().take_while(|(_, pieces)| pieces.end <= partition);
+            return self.waves + before.count() as u32;
+        }
         (u64::from(partition) * u64::from(self.waves) / u64::from(self.bounds.partitions())) as Wave
     }
 }

@@ -134,7 +134,7 @@ impl Job for Counting {
 }
 
 /// Where reads pile up deep, errors alone pass the threshold, and one window can make as many rows
-/// as fifty.
+/// as fifty. A library of barcodes can make as many at one position.
 impl SkewSplitter for Counting {
     fn estimate_rows(
         &self,
@@ -144,7 +144,12 @@ impl SkewSplitter for Counting {
     ) -> Result<()> {
         let (window, options) = (Window::parse(key)?, &self.options);
         let mut expect_row = |allele: &Allele| {
-            row(&window.place(allele.offset), FxBuildHasher.hash_one(&allele.change))
+            let number = FxBuildHasher.hash_one(&allele.change);
+            // A position has few short alleles, so a bound is worth its cost only between long ones.
+            match allele.change.is_long() {
+                true => row(&window.place_of_row(allele, b'N'), number),
+                false => row(&window.place(allele.offset), number),
+            }
         };
         options.prepared.0.sites.in_window(window).for_each(&mut expect_row);
         if options.only_sites {
@@ -178,19 +183,22 @@ impl SkewSplitter for Counting {
         share: &mut dyn FnMut(usize, &[u8]),
     ) -> Result<()> {
         let window = Window::parse(key)?;
-        let offsets = Vec::from_iter(bounds.iter().map(|bound| window.positions_before(bound)));
         if !Key::is_pileup(key) {
-            let Allele { offset, .. } = Key::long_indel_of(key)?;
-            share(offsets.partition_point(|bound| *bound <= offset), value);
+            let place = window.place_of_row(&Key::long_indel_of(key)?, b'N');
+            share(bounds.partition_point(|bound| *bound <= place), value);
             return Ok(());
         }
+        let bound = |index: usize| bounds.get(index).map(Vec::as_slice);
+        let offsets = |index: usize| {
+            window.offsets_between(index.checked_sub(1).and_then(bound), bound(index))
+        };
         let (mut pileup, mut coded) = (Pileup::default(), Vec::new());
         pileup.decode(value).ok_or_else(undecodable)?;
-        for (range, pileup) in
-            pileup.divide(&offsets).enumerate().filter(|(_, pileup)| !pileup.is_empty())
-        {
-            pileup.encode(&mut coded);
-            share(range, &coded);
+        for (range, pileup) in pileup.shares((0..=bounds.len()).map(offsets)).enumerate() {
+            if !pileup.is_empty() {
+                pileup.encode(&mut coded);
+                share(range, &coded);
+            }
         }
         Ok(())
     }

@@ -2,12 +2,13 @@
 //!
 //! A pileup's key is its window and its sample's name. Each long indel of a sample has a record of
 //! its own, whose key has the allele between the two. These follow the window's pileups, in the
-//! order of the output. A partition bound may fall inside a window, at the *place* of a position.
+//! order of the output. A partition bound may fall inside a window, at the *place* of a position or of
+//! a row. If it falls between two rows of one position, both sides have that position's counts.
 
 use crate::pileup::{Allele, Change};
 use crate::reference::{LastBlock, Reference, normalize_base};
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Failure, PartitionContext, Result};
+use sluice_mapreduce::{Failure, KeyRange, Result};
 use std::cell::{OnceCell, RefCell};
 use std::ops::Range;
 
@@ -17,6 +18,7 @@ pub const WIDTH: u32 = 3072;
 
 /// The length of a window's key.
 pub const KEY_BYTES: usize = 8;
+const PLACE_BYTES: usize = KEY_BYTES + 2;
 
 /// One window. Windows are ordered as the output is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -50,15 +52,28 @@ impl Window {
     }
 
     /// Bytes that sort as the positions do, each after its window's key.
-    pub fn place(self, offset: u16) -> [u8; KEY_BYTES + 2] {
+    pub fn place(self, offset: u16) -> [u8; PLACE_BYTES] {
         let mut place = [0; _];
         place[..KEY_BYTES].copy_from_slice(&self.key());
         place[KEY_BYTES..].copy_from_slice(&offset.to_be_bytes());
         place
     }
 
+    /// The place of an allele's row, which follows that of its position. Only an SNV's depends on the
+    /// `reference` letter there.
+    pub fn place_of_row(self, allele: &Allele, reference: u8) -> Vec<u8> {
+        let mut place = self.place(allele.offset).to_vec();
+        place.push(allele.change.rank(reference));
+        match &allele.change {
+            Change::Snv(base) => place.push(*base),
+            Change::Insertion(letters) => place.extend(letters),
+            Change::Deletion(length) => place.extend(length.to_be_bytes()),
+        }
+        place
+    }
+
     /// How many of its positions have their place before `bound`.
-    pub fn positions_before(self, bound: &[u8]) -> u16 {
+    fn positions_before(self, bound: &[u8]) -> u16 {
         let (mut low, mut high) = (0, WIDTH as u16);
         while low < high {
             let middle = low.midpoint(high);
@@ -68,12 +83,17 @@ impl Window {
         low
     }
 
+    /// The positions that may have rows from one bound up to another.
+    pub fn offsets_between(self, start: Option<&[u8]>, end: Option<&[u8]>) -> Range<u16> {
+        let start = start.map(|start| &start[..start.len().min(PLACE_BYTES)]);
+        let offset = |bound| self.positions_before(bound);
+        start.map_or(0, offset)..end.map_or(WIDTH as u16, offset)
+    }
+
     /// The positions that a partition has: all or none, unless a partition bound falls inside the
     /// window.
-    pub fn offsets_in(self, partition: &PartitionContext<'_>) -> Range<u16> {
-        let (before, after) = partition.bounds.0.split_at(partition.index as usize);
-        let offset = |bound: &Vec<u8>| self.positions_before(bound);
-        before.last().map_or(0, offset)..after.first().map_or(WIDTH as u16, offset)
+    pub fn offsets_in(self, keys: &KeyRange) -> Range<u16> {
+        self.offsets_between(keys.start.as_deref(), keys.end.as_deref())
     }
 }
 

@@ -139,7 +139,8 @@ impl Executor<'_> {
         }
         let workspace @ Workspace { folder, .. } = self.workspace();
         let mut out = File::create(part).map_err(disk(part))?;
-        let partition = PartitionContext { index, bounds, labels: &accumulators.labels, workspace };
+        let (keys, labels) = (&bounds.keys_of(index), &accumulators.labels);
+let partition = PartitionContext { index, keys, labels, workspace };
         match reduce(self.job, &partition, &segments, &mut out) {
             Ok(read) if read == written => Ok(()),
             Ok(_) | Err(Failure::LostSegment(_)) => Err(Failure::Disk(format!(

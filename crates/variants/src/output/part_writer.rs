@@ -24,7 +24,7 @@ impl<'a> PartWriter<'a> {
     ) -> Result<PartWriter<'a>> {
         let samples = Vec::from_iter(partition.labels.iter().map(String::as_str));
         let mut text = bgzf::Writer::new(&mut *out);
-        if partition.index == 0 {
+        if partition.keys.start.is_none() {
             vcf::header(options, reference, &samples, &mut text).map_err(unwritable)?;
         }
         let text_bytes = text.finish().map_err(unwritable)?;

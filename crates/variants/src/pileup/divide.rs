@@ -1,12 +1,26 @@
 //! Divides a pileup by position, so that several reducers can share a window.
 //!
-//! A share shows exactly what the pileup does at its own positions, and nothing at any other. So
-//! the shares add up to the pileup, and whoever gets one finds no allele that is not its own.
+//! A share shows exactly what the pileup does at its own positions, and nothing at any other.
 
 use super::{Column, Pileup, Track};
 use crate::window::WIDTH;
+use std::ops::Range;
 
 impl Pileup {
+    /// One share for each of some ranges that cover the window in order. A range may begin with the
+    /// last offset of the one before.
+    pub fn shares(self, ranges: impl Iterator<Item = Range<u16>>) -> impl Iterator<Item = Pileup> {
+        let ranges = Vec::from_iter(ranges);
+        let ends = Vec::from_iter(ranges.iter().map(|range| range.end));
+        let overlaps = |(index, range): (usize, &Range<u16>)| {
+            let is_shared = index > 0 && range.start < ends[index - 1];
+            is_shared.then(|| self.clone().divide(&[range.start, range.end]).nth(1))?
+        };
+        let overlapping = Vec::from_iter(ranges.iter().enumerate().map(overlaps));
+        let disjoint = Vec::from_iter(self.divide(&ends[..ends.len() - 1]));
+        overlapping.into_iter().zip(disjoint).map(|(share, disjoint)| share.unwrap_or(disjoint))
+    }
+
     /// One share for the offsets before each of `bounds`, which must not fall, and one for the
     /// rest.
     pub fn divide(mut self, bounds: &[u16]) -> impl Iterator<Item = Pileup> {

@@ -75,6 +75,17 @@ pub enum Change {
 }
 
 impl Change {
+    /// Orders the kinds of change at one position by `REF` and `ALT`. An insertion's `ALT` begins
+    /// with the `reference` letter, and a deletion has a longer `REF`.
+    pub fn rank(&self, reference: u8) -> u8 {
+        match self {
+            Change::Snv(base) if b"ACGT"[usize::from(*base)] <= reference => 0,
+            Change::Insertion(_) => 1,
+            Change::Snv(_) => 2,
+            Change::Deletion(_) => 3,
+        }
+    }
+
     /// Whether it is kept out of its window's pileup. There are only so many short indels, but deep
     /// input can have millions of distinct long ones, and a record is held whole.
     pub fn is_long(&self) -> bool {

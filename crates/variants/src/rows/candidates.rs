@@ -8,10 +8,9 @@ use super::{Batch, Carriers};
 use crate::Variants;
 use crate::lookahead::Lookahead;
 use crate::pileup::{Allele, Change};
-use crate::window::{Key, LazyLetters};
+use crate::window::{Key, LazyLetters, WIDTH};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::{PartitionContext, Result};
-use std::cell::LazyCell;
 
 /// Stands for the reads of an allele that one sample has passed alone.
 const PASSED: u64 = u64::MAX;
@@ -88,15 +87,20 @@ impl<'a> Candidates<'a> {
         if batch.alleles.is_empty() { Ok(()) } else { visit(&batch) }
     }
 
-    /// The short alleles that were found, and the partition's given sites.
+    /// The short alleles that were found and the given sites, as far as their rows are the
+    /// partition's.
     fn take_listed(&mut self, letters: &LazyLetters<'_>) -> Result<Vec<Row>> {
-        let ours = LazyCell::new(|| letters.window.offsets_in(self.partition));
-        let sites = self.options.prepared.0.sites.in_window(letters.window);
-        let given = sites.filter(|allele| ours.contains(&allele.offset)).cloned();
+        let (window, keys) = (letters.window, self.partition.keys);
+        let has_all = keys.contains(&window.key()) && keys.contains(&window.place(WIDTH as u16));
+        let given = self.options.prepared.0.sites.in_window(window).cloned();
         let sums = std::mem::take(&mut self.sums).into_iter();
         let found = sums.filter(|(allele, sum)| self.is_found(letters, allele, *sum));
-        let alleles = found.map(|(allele, _)| allele).chain(given);
-        let mut rows = alleles.map(|it| Row::new(it, letters)).collect::<Result<Vec<_>>>()?;
+        let mut rows = Vec::new();
+        for it in found.map(|(allele, _)| allele).chain(given) {
+            if has_all || keys.contains(&window.place_of_row(&it, reference_for(&it, letters)?)) {
+                rows.push(Row::new(it, letters)?);
+            }
+        }
         rows.sort_unstable();
         rows.dedup();
         Ok(rows)
@@ -112,15 +116,15 @@ struct Row {
 
 impl Row {
     fn new(allele: Allele, letters: &LazyLetters<'_>) -> Result<Row> {
-        // An insertion's ALT begins with the reference's letter, and a deletion has a longer REF.
-        let kind = match allele.change {
-            Change::Snv(base) => {
-                let reference = letters.get()?.letters[usize::from(allele.offset)];
-                if b"ACGT"[usize::from(base)] <= reference { 0 } else { 2 }
-            }
-            Change::Insertion(_) => 1,
-            Change::Deletion(_) => 3,
-        };
-        Ok(Row { rank: (allele.offset, kind), allele })
+        let rank = (allele.offset, allele.change.rank(reference_for(&allele, letters)?));
+        Ok(Row { rank, allele })
+    }
+}
+
+/// The reference's letter at an allele, which is read only if the allele's order depends on it.
+fn reference_for(allele: &Allele, letters: &LazyLetters<'_>) -> Result<u8> {
+    match allele.change {
+        Change::Snv(_) => Ok(letters.get()?.letters[usize::from(allele.offset)]),
+        _ => Ok(b'N'),
     }
 }

@@ -1,0 +1,228 @@
+//! Partitions that turn out large while a job runs, and are divided into *pieces*.
+//!
+//! A division only adds to the plan. The pieces get the next free partition numbers and make up a
+//! new wave, and the divided partition is never reduced. So every segment, result and number that
+//! exists keeps its meaning. Map outputs are still cut at the planned bounds, and it is the new
+//! wave's stage maps that cut them further, on the workers that hold them.
+//!
+//! ```text
+//! planned      | 0     | 1                 | 2     |     waves 0..
+//! 1 divided            | 3  | 4       | 5  |             the next wave
+//! 4 divided                 | 6  | 7  |                  the one after
+//! parts        | 0     | 3  | 6  | 7  | 5  | 2     |
+//! ```
+
+use crate::{JobPlan, Partition, PartitionBounds, SkewSample, Wave};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// The most divisions of one job, and the most pieces of one division.
+pub const MAX_DIVISIONS: usize = 128;
+/// See [`MAX_DIVISIONS`].
+pub const MAX_PIECES: usize = 128;
+
+/// The decision to reduce a partition in pieces.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Division {
+    /// The partition, which may itself be a piece.
+    pub partition: Partition,
+    /// The bounds between its pieces, which ascend and lie inside it.
+    pub cuts: Vec<Vec<u8>>,
+}
+
+/// The keys of one partition: from its start up to, but not including, its end.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRange {
+    /// Absent in the first partition.
+    pub start: Option<Vec<u8>>,
+    /// Absent in the last.
+    pub end: Option<Vec<u8>>,
+}
+
+impl KeyRange {
+    /// All keys.
+    pub const ALL: KeyRange = KeyRange { start: None, end: None };
+
+    /// Whether a group, or a place within one, lies in it.
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.start.as_deref().is_none_or(|start| start <= key)
+            && self.end.as_deref().is_none_or(|end| key < end)
+    }
+
+    /// Whether a cut at this key would leave some of it on either side.
+    pub fn can_be_cut_at(&self, key: &[u8]) -> bool {
+        self.contains(key) && self.start.as_deref().unwrap_or_default() != key
+    }
+
+    /// The range that has this index among those between some cuts.
+    fn between(self, cuts: &[Vec<u8>], index: usize) -> KeyRange {
+        let start = index.checked_sub(1).map(|before| cuts[before].clone());
+        KeyRange { start: start.or(self.start), end: cuts.get(index).cloned().or(self.end) }
+    }
+}
+
+impl PartitionBounds {
+    /// The keys of a partition.
+    pub fn keys_of(&self, partition: Partition) -> KeyRange {
+        KeyRange::ALL.between(&self.0, partition as usize)
+    }
+}
+
+/// How the records that one worker has for a partition are spread over its keys.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PartitionSample {
+    /// The partition.
+    pub partition: Partition,
+    /// About how large the records are.
+    pub bytes: u64,
+    /// As [`Mapped::sample`](crate::Mapped::sample).
+    pub sample: Vec<Vec<u8>>,
+    /// As [`Mapped::skew_sample`](crate::Mapped::skew_sample).
+    pub skew_sample: SkewSample,
+}
+
+impl JobPlan {
+    /// This plan with one more division, unless that does not fit it.
+    pub fn divided(&self, division: &Division) -> Option<JobPlan> {
+        let Division { partition, cuts } = division;
+        let fits = self.divisions.len() < MAX_DIVISIONS
+            && *partition < self.partitions()
+            && !self.is_divided(*partition)
+            && (1..MAX_PIECES).contains(&cuts.len())
+            && cuts.is_sorted_by(|a, b| a < b)
+            && cuts.iter().all(|cut| self.keys_of(*partition).can_be_cut_at(cut));
+        let divisions = || [&self.divisions[..], std::slice::from_ref(division)].concat();
+        fits.then(|| JobPlan { divisions: divisions(), ..self.clone() })
+    }
+
+    /// Whether this is the earlier plan, perhaps with further divisions.
+    pub fn extends(&self, earlier: &JobPlan) -> bool {
+        let divisions = self.divisions.iter().take(earlier.divisions.len()).cloned().collect();
+        *earlier == JobPlan { divisions, ..self.clone() }
+    }
+
+    /// The number of partitions, counting both those that are divided and their pieces.
+    pub fn partitions(&self) -> u32 {
+        self.pieces().last().map_or(self.bounds.partitions(), |(_, pieces)| pieces.end)
+    }
+
+    /// The number of waves, counting that of each division.
+    pub fn all_waves(&self) -> u32 {
+        self.waves + self.divisions.len() as u32
+    }
+
+    /// Whether a partition's pieces have taken its place.
+    pub fn is_divided(&self, partition: Partition) -> bool {
+        self.divisions.iter().any(|division| division.partition == partition)
+    }
+
+    /// Each division and its pieces.
+    pub(crate) fn pieces(&self) -> impl Iterator<Item = (&Division, Range<Partition>)> {
+        self.divisions.iter().scan(self.bounds.partitions(), |next, division| {
+            let first = std::mem::replace(next, *next + division.cuts.len() as u32 + 1);
+            Some((division, first..*next))
+        })
+    }
+
+    /// The division whose pieces make up a wave, unless that is a planned one.
+    pub fn division_of(&self, wave: Wave) -> Option<&Division> {
+        self.divisions.get(wave.checked_sub(self.waves)? as usize)
+    }
+
+    /// The planned partition in which a partition lies, and for which map outputs have segments.
+    pub fn planned_partition(&self, partition: Partition) -> Partition {
+        let division = self.division_of(self.wave_of(partition));
+        division.map_or(partition, |it| self.planned_partition(it.partition))
+    }
+
+    /// The planned wave in which a wave lies, and with which it closes.
+    pub fn planned_wave(&self, wave: Wave) -> Wave {
+        self.division_of(wave).map_or(wave, |it| self.wave_of(self.planned_partition(it.partition)))
+    }
+
+    /// The keys of a partition.
+    pub fn keys_of(&self, partition: Partition) -> KeyRange {
+        match self.pieces().find(|(_, pieces)| pieces.contains(&partition)) {
+            Some((Division { partition: whole, cuts }, pieces)) => {
+                self.keys_of(*whole).between(cuts, (partition - pieces.start) as usize)
+            }
+            None => self.bounds.keys_of(partition),
+        }
+    }
+
+    /// The partitions that make the job's parts, in the order of their keys. Their keys are all
+    /// keys, each once.
+    pub fn parts(&self) -> Vec<Partition> {
+        let mut parts = Vec::from_iter(0..self.bounds.partitions());
+        for (division, pieces) in self.pieces() {
+            if let Some(at) = parts.iter().position(|it| *it == division.partition) {
+                parts.splice(at..=at, pieces);
+            }
+        }
+        parts
+    }
+
+    /// The bounds between those parts.
+    pub fn part_bounds(&self) -> PartitionBounds {
+        PartitionBounds(self.parts().into_iter().filter_map(|it| self.keys_of(it).end).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn division(partition: Partition, cuts: &[u8]) -> Division {
+        Division { partition, cuts: cuts.iter().map(|cut| vec![*cut]).collect() }
+    }
+
+    /// The plans of the module's diagram.
+    fn plans() -> [JobPlan; 3] {
+        let planned = JobPlan::simple(PartitionBounds(vec![vec![10], vec![20]]), 1);
+        let planned = JobPlan { waves: 3, ..planned };
+        let once = planned.divided(&division(1, &[12, 18])).unwrap();
+        let twice = once.divided(&division(4, &[15])).unwrap();
+        [planned, once, twice]
+    }
+
+    #[test]
+    fn pieces_take_the_place_of_their_partition_and_have_a_wave_of_their_own() {
+        let [.., plan] = plans();
+        assert_eq!(plan.parts(), [0, 3, 6, 7, 5, 2]);
+        assert_eq!(plan.part_bounds().0.concat(), [10, 12, 15, 18, 20]);
+        for (index, partition) in (0..).zip(plan.parts()) {
+            assert_eq!(plan.keys_of(partition), plan.part_bounds().keys_of(index));
+        }
+        assert!((0..plan.all_waves()).flat_map(|wave| plan.partitions_of(wave)).eq(0..8));
+        assert_eq!(Vec::from_iter((0..8).map(|it| plan.wave_of(it))), [0, 1, 2, 3, 3, 3, 4, 4]);
+        assert_eq!((plan.planned_partition(7), plan.planned_wave(4)), (1, 1));
+    }
+
+    #[test]
+    fn a_division_that_would_leave_a_gap_or_an_overlap_is_refused() {
+        let [_, plan, _] = plans();
+        for (partition, cuts) in [
+            (1, &[15][..]),
+            (6, &[15]),
+            (4, &[]),
+            (4, &[12]),
+            (4, &[18]),
+            (4, &[15, 15]),
+            (4, &[16, 15]),
+        ] {
+            assert_eq!(plan.divided(&division(partition, cuts)), None, "{partition} at {cuts:?}");
+        }
+    }
+
+    #[test]
+    fn a_plan_knows_its_earlier_forms_and_no_others() {
+        let [planned, once, twice] = plans();
+        let other = planned.divided(&division(1, &[13])).unwrap();
+        for earlier in [&planned, &once, &twice] {
+            assert!(twice.extends(earlier) && twice.had_digest(earlier.digest()));
+        }
+        for (later, earlier) in [(&twice, &other), (&once, &twice)] {
+            assert!(!later.extends(earlier) && !later.had_digest(earlier.digest()));
+        }
+    }
+}
