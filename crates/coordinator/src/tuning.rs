@@ -96,6 +96,31 @@ pub const SCATTERED_PILOTS_PER_WORKER: u64 = 4;
 pub const MIN_SCATTERED_STRATUM_BYTES: u64 = 4 << 20;
 /// So many sampled keys are enough for any number of partitions.
 pub const MAX_SAMPLED_KEYS: usize = 1 << 20;
+
+// Dividing a partition.
+
+/// A partition stands out if it has so many times the bytes of the others in its wave...
+pub const LARGE_PARTITION: f64 = 2.0;
+/// ...or if its reduce takes so many times as long as theirs, or makes so many times their output.
+pub const LARGE_REDUCE: f64 = 4.0;
+/// It is divided if the job is then predicted to end sooner by this part of its time, and by this
+/// much, which is about what the sample, the commit and the further tasks take.
+pub const DIVISION_GAIN: f64 = 0.03;
+pub const DIVISION_OVERHEAD_S: f64 = 0.5;
+/// While input is being mapped, a partition is expected to grow in step with it, but by no more than
+/// this factor. What is mapped first may all be of a few keys.
+pub const MAX_EXPECTED_GROWTH: f64 = 3.0;
+/// The bytes of segments that a thread is taken to reduce in a second, until it proves slower.
+pub const USUAL_REDUCE_SPEED: f64 = 40e6;
+/// A piece is at least so much work, since it costs each mapper a transfer.
+pub const MIN_PIECE_S: f64 = 0.25;
+/// So many workers are asked for a sample of the partition, and waited for so long.
+pub const MAX_SAMPLING_WORKERS: usize = 32;
+pub const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// In choosing the cuts, the rows that a job foresees count for this part of the work.
+pub const PIECE_ROW_SHARE: f64 = 0.5;
+/// A division that leaves more than this part of the bytes in one piece is not worth making.
+pub const MAX_PIECE_SHARE: f64 = 0.75;
 /// The switch is the limit if the mappers produce more than this part of its capacity.
 pub const TIGHT_SWITCH_LOAD: f64 = 0.8;
 /// So many reducers for each slot keep the slots full.
@@ -111,6 +136,10 @@ pub const MIN_MEASURED_INPUT_BYTES: u64 = 10 << 20;
 /// A plan of several stages must be predicted to be this many times as fast. It has more steps that
 /// can be late, and loses more with a worker.
 pub const STAGED_MARGIN: f64 = 1.03;
+/// Waves skip the early stages once at least so many have gone direct, which have at least this part
+/// of all map output (`journal/changing-the-plan.md`). A single wave may just have had a hot key.
+pub const CONVINCING_DIRECT_WAVES: usize = 2;
+pub const CONVINCING_DIRECT_PART: f64 = 0.15;
 /// A thread reads this many bytes of map output in a stage's map, in the time that it maps a byte
 /// of input.
 pub const STAGE_MAP_SPEED_RATIO: f64 = 1.1;

@@ -46,10 +46,13 @@ pub use output::{Layout, OutputFormat, PartBytes, PartFile, Placement, PlainPart
 pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
-    Accumulators, ContentHash, Failure, KeyRange, Legend, Names, OnDemand, PartitionBounds, Program,
-    RecordBoundaries, RecordTotals, Selection, Selectivity, Sequence, SkewSample, StagedCost,
+    Accumulators, ContentHash, Failure, KeyRange, Legend, Names, OnDemand, PartitionBounds,
+    Program, RecordBoundaries, RecordTotals, Selection, Selectivity, Sequence, SkewSample,
+    StagedCost,
 };
-pub use stages::{Append, StageInput, Staged, stage_finish, stage_map, stage_reduce};
+pub use stages::{
+    Append, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,
+};
 pub use tasks::{
     FlushInput, MapResult, catching_panics, flush, map, merge_ahead, merge_partitions, reduce,
     repartition,

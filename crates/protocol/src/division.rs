@@ -129,6 +129,11 @@ impl JobPlan {
         self.divisions.get(wave.checked_sub(self.waves)? as usize)
     }
 
+    /// Whether a wave's segments are made by stage maps, and are not the map outputs' own.
+    pub fn has_stage_maps(&self, wave: Wave) -> bool {
+        self.is_staged() || wave >= self.waves
+    }
+
     /// The planned partition in which a partition lies, and for which map outputs have segments.
     pub fn planned_partition(&self, partition: Partition) -> Partition {
         let division = self.division_of(self.wave_of(partition));
@@ -153,7 +158,12 @@ impl JobPlan {
     /// The partitions that make the job's parts, in the order of their keys. Their keys are all
     /// keys, each once.
     pub fn parts(&self) -> Vec<Partition> {
-        let mut parts = Vec::from_iter(0..self.bounds.partitions());
+        self.parts_among(0..self.bounds.partitions())
+    }
+
+    /// Those that lie in some partitions.
+    pub fn parts_among(&self, partitions: Range<Partition>) -> Vec<Partition> {
+        let mut parts = Vec::from_iter(partitions);
         for (division, pieces) in self.pieces() {
             if let Some(at) = parts.iter().position(|it| *it == division.partition) {
                 parts.splice(at..=at, pieces);

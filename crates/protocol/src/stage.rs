@@ -11,9 +11,14 @@
 //!
 //! The partitions are grouped into *waves*. If the input is ordered by key, a wave can go through
 //! all of its stages while the input of later waves is still being mapped.
+//!
+//! A wave for which the stages turn out to cost more than they save goes *direct*: each worker
+//! [forwards](StageStep::Forward) its records as they are, and they are reduced as in one stage.
 
 use crate::encoding::{encode, since};
-use crate::{ContentHash, Division, MapOutputId, Partition, PartitionBounds, RecordTotals, Segment};
+use crate::{
+    ContentHash, Division, MapOutputId, Partition, PartitionBounds, RecordTotals, Segment,
+};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
@@ -104,10 +109,12 @@ impl JobPlan {
         self.starts.get(partition as usize).map_or(1.0, |start| f64::from(*start))
     }
 
-    /// A partition's share of the job, as far as the plan can tell. Waves may differ in size. A piece
-    /// is meant to be as large as its planned partition was.
+    /// A partition's share of the job, as far as the plan can tell. Waves may differ in size.
     pub fn share_of(&self, partition: Partition) -> f64 {
-        let wave = self.partitions_of(self.planned_wave(self.wave_of(partition)));
+        if let Some(Division { partition, cuts }) = self.division_of(self.wave_of(partition)) {
+            return self.share_of(*partition) / (cuts.len() + 1) as f64;
+        }
+        let wave = self.partitions_of(self.wave_of(partition));
         let input = self.start_of(wave.end) - self.start_of(wave.start);
         (if self.waves > 1 { input } else { 1.0 }) / wave.len() as f64
     }
@@ -129,20 +136,22 @@ impl JobPlan {
     }
 }
 
-/// Which half of a stage a task belongs to.
+/// What a task of a stage does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StageStep {
     /// Run the stage's map on some of this worker's own map outputs, for each partition of a wave.
     Map(Wave),
     /// Reduce a partition of a stage that is not the last, into a segment that will be broadcast.
     Reduce(Partition),
+    /// In a direct wave, take the place of the last stage's map: merge the records, and change none.
+    Forward(Wave),
 }
 
 impl StageStep {
     /// The wave that it belongs to.
     pub fn wave(self, plan: &JobPlan) -> Wave {
         match self {
-            StageStep::Map(wave) => wave,
+            StageStep::Map(wave) | StageStep::Forward(wave) => wave,
             StageStep::Reduce(partition) => plan.wave_of(partition),
         }
     }
@@ -188,7 +197,7 @@ impl StageTask {
     /// The partitions that it works on.
     pub fn partitions(&self, plan: &JobPlan) -> Range<Partition> {
         match self.step {
-            StageStep::Map(wave) => plan.partitions_of(wave),
+            StageStep::Map(wave) | StageStep::Forward(wave) => plan.partitions_of(wave),
             StageStep::Reduce(partition) => partition..partition + 1,
         }
     }
@@ -202,7 +211,7 @@ impl StageTask {
     /// The report of the task's result.
     pub fn done(self, read: RecordTotals, segments: Vec<Segment>) -> StageOutput {
         let StageTask { output: id, stage, step, inputs, digest, .. } = self;
-        let inputs = if let StageStep::Map(_) = step { inputs } else { Vec::new() };
+        let inputs = if let StageStep::Reduce(_) = step { Vec::new() } else { inputs };
         StageOutput { id, stage, step, inputs, digest, read, segments }
     }
 }

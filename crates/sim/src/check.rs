@@ -84,13 +84,21 @@ impl Checker {
         segments.binary_search_by_key(&partition, |it| it.partition).ok().map(|at| segments[at])
     }
 
-    /// Checks that each map output was used in exactly its partitions.
-    fn map_outputs_used_whole(&self, used: BTreeMap<MapOutputId, Vec<Partition>>) -> UsedInput<'_> {
+    /// Checks that each map output was used in exactly those of the `parts` that it has records for.
+    fn map_outputs_used_whole(
+        &self,
+        used: BTreeMap<MapOutputId, Vec<Partition>>,
+        plan: &JobPlan,
+        parts: &[Partition],
+    ) -> UsedInput<'_> {
         let (mut splits, mut labels) = (Vec::new(), BTreeSet::new());
         for (id, partitions) in used {
             let map_output = &self.map_outputs[&id];
-            let flushed = map_output.segments.iter().map(|segment| segment.partition);
-            assert!(flushed.eq(partitions), "P1: map output {id} was not used whole, once");
+            let own = (0..).zip(parts).filter(|(_, it)| self.bytes_in(&id, plan, **it).is_some());
+            assert!(
+                own.map(|(index, _): (u32, _)| index).eq(partitions),
+                "P1: map output {id} was not used whole, once"
+            );
             splits.extend(map_output.splits.iter().map(|it| (&it.split, it.boundaries)));
             labels.extend(map_output.accumulators.labels.iter().cloned());
         }
@@ -211,6 +219,11 @@ impl World {
                 self.checker.plans.entry(*job).or_insert_with(|| plan.clone());
                 return;
             }
+            Change::Divide((job, division)) => {
+                let plan = self.checker.plans.get_mut(job).expect("only a plan can be divided");
+                plan.divided(division).into_iter().for_each(|divided| *plan = divided.into());
+                return;
+            }
             Change::Remove(name) if self.checker.promised.remove(name).is_some() => {
                 let is_attachment = Attachment::is_dataset(name);
                 return self.marks.note(if is_attachment {
@@ -241,16 +254,20 @@ impl World {
         let input = checker.other_inputs.get(&job).unwrap_or(&checker.input);
         let made: Vec<_> = blobs(parts).map(|blob| &checker.parts[&blob]).collect();
         let mut reduced: BTreeMap<MapOutputId, Vec<Partition>> = BTreeMap::new();
-        for (partition, part) in (0..).zip(&made) {
-            assert_eq!(part.partition, partition, "P1: the parts are out of order");
-            let sources = checker.sources_of(part, &checker.plans[&job]);
-            sources.iter().for_each(|id| reduced.entry(*id).or_default().push(partition));
+        let (plan, mut bounds) = (&checker.plans[&job], PartitionBounds::default());
+        let partitions = Vec::from_iter(made.iter().map(|part| part.partition));
+        for (index, part) in (0..).zip(&made) {
+            let KeyRange { start, end } = plan.keys_of(part.partition);
+            assert_eq!(start.as_ref(), bounds.0.last(), "P1: the parts are out of order");
+            assert_eq!(end.is_none(), index + 1 == made.len() as u32, "P1: the parts end wrongly");
+            bounds.0.extend(end);
+            let sources = checker.sources_of(part, plan);
+            sources.iter().for_each(|id| reduced.entry(*id).or_default().push(index));
         }
-        let plan = &checker.plans[&job];
         let is_deterministic = self.workload.staged.is_some_and(|work| work.is_deterministic);
         let (mut splits, labels) = match is_deterministic && plan.is_staged() {
-            true => checker.splits_used_whole(&reduced, &plan.bounds, &mut self.marks),
-            false => checker.map_outputs_used_whole(reduced),
+            true => checker.splits_used_whole(&reduced, &bounds, &mut self.marks),
+            false => checker.map_outputs_used_whole(reduced, plan, &partitions),
         };
         assert!(
             made.iter().all(|part| part.labels == labels),
@@ -273,10 +290,16 @@ impl World {
             reached.into_iter().eq(input.iter().copied().map(Some)),
             "P1: some input was not mapped"
         );
+        match made.iter().filter(|part| part.is_direct && plan.is_staged()).count() {
+            0 => {}
+            direct if direct == made.len() => self.marks.note("every wave went direct"),
+            _ => self.marks.note("only some waves went direct"),
+        }
         self.marks.note(if checker.plans[&job].is_staged() {
             "staged job committed"
         } else {
             "job committed"
         });
+        self.note_divisions(job, &partitions);
     }
 }

@@ -46,6 +46,8 @@ pub(crate) struct Workload {
     pub overhead_bytes: f64,
     /// The part of the map output that has the middle key.
     pub hot_share: f64,
+    /// The part of the keys, at their end, that the first samples fail to show.
+    pub unsampled_share: f64,
     /// A job whose mapper takes all of its worker's memory when it comes to this byte of a file.
     pub poison: Option<(JobId, u64)>,
     /// What the job does in a plan of several stages, if it can have one.
@@ -249,6 +251,7 @@ impl World {
             match effect {
                 Effect::Start(Task { key, work }) => match work {
                     Work::Check(files) => self.check_input(node, key, &files),
+                    Work::Sample(partition) => self.start_sample(node, key, partition),
                     Work::Map(task) => self.start_map(node, key, task),
                     Work::Flush(flush) => self.start_flush(node, key, flush),
                     Work::Reduce(task) => self.start_reduce(node, key, task),
@@ -294,6 +297,7 @@ impl World {
             }
             FromLeader::Flush(job, ..)
             | FromLeader::Reduce(job, _)
+            | FromLeader::Sample(job, _)
             | FromLeader::RunStage(job, _) => _ = self.plan(node, *job),
             FromLeader::Export(order) => return self.run_export_step(node, (**order).clone()),
             FromLeader::Redirect(_)
@@ -447,7 +451,8 @@ impl World {
         let jitter = (attempt.0 as f64 * 0.618).fract();
         let sample = steps
             .map(|step| {
-                key(keys.start + (keys.end - keys.start) * (f64::from(step) + jitter) / 16.0)
+                let at = keys.start + (keys.end - keys.start) * (f64::from(step) + jitter) / 16.0;
+                key(at * (1.0 - workload.unsampled_share))
             })
             .collect();
         let ends = needs_sample.then(|| [keys.start, keys.end].map(key));
@@ -515,8 +520,7 @@ impl World {
 
     fn start_flush(&mut self, node: usize, key: TaskKey, flush: Flush<ModelDisk>) {
         let bounds = self.plan(node, key.job).bounds.clone();
-        let content =
-            |run: &MappedRun<_>| Content::of(run, self.workload.is_sorted(run.mapped.split.file));
+        let content = |run| Content::of(run, &self.workload);
         self.checker.contents.insert(flush.id, flush.runs.iter().map(content).collect());
         let segments: Vec<_> = segment_sizes(&flush.runs, &bounds, self.workload.hot_share)
             .map(|(partition, bytes)| Segment { partition, bytes, totals: totals(flush.id) })
@@ -560,21 +564,22 @@ impl World {
         start + took - now
     }
 
-    /// The job's stages, if its plan uses them.
-    fn staged_work(&self, job: JobId) -> Option<StagedWork> {
-        self.workload.staged.filter(|_| self.checker.plans[&job].is_staged())
+    /// The job's stages, if a reduce is the end of them.
+    fn staged_work(&self, job: JobId, task: &ReduceTask) -> Option<StagedWork> {
+        self.workload.staged.filter(|_| self.checker.plans[&job].is_staged() && !task.is_direct)
     }
 
-    /// The output for so many bytes of the last stage's input.
-    fn output_bytes(&self, job: JobId, bytes: u64) -> f64 {
-        bytes as f64 * self.workload.output / self.staged_work(job).map_or(1.0, |it| it.last_part)
+    /// The output of a reduce that reads so many bytes.
+    fn output_bytes(&self, job: JobId, task: &ReduceTask, bytes: u64) -> f64 {
+        let last_part = self.staged_work(job, task).map_or(1.0, |it| it.last_part);
+        bytes as f64 * self.workload.output / last_part
     }
 
     fn start_reduce(&mut self, node: usize, key: TaskKey, task: ReduceTask) {
         let size = |id| self.checker.segment(id, task.partition).bytes;
         let bytes = task.map_outputs.iter().map(size).sum::<u64>();
-        let work = match self.staged_work(key.job) {
-            Some(staged) => self.output_bytes(key.job, bytes) / staged.speedups.output,
+        let work = match self.staged_work(key.job, &task) {
+            Some(staged) => self.output_bytes(key.job, &task, bytes) / staged.speedups.output,
             None => bytes as f64 / self.workload.merge_speedup,
         };
         let delay = self.queue_task(node, Lanes::Threads, work) + self.sync_delay(node);
@@ -592,9 +597,9 @@ impl World {
         self.disk_failure(node).map_or(Ok(()), Err)?;
         let (bytes, mut totals) = add_up(&inputs.segments);
         totals += inputs.correction;
+        let bytes = self.output_bytes(job, &task, bytes) as u64;
         self.checker.parts.insert(blob, task);
         self.store(node, blob);
-        let bytes = self.output_bytes(job, bytes) as u64;
         self.checker.part_bytes.insert(blob, bytes);
         Ok(Product::Part(Part {
             partition,

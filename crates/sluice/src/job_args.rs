@@ -26,17 +26,20 @@ pub struct JobArgs {
     /// The largest split [default: the planner's choice]
     #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes, help_heading = "Scheduling")]
     pub split_size: Option<u64>,
+    /// Divide a partition once it has more to shuffle than this [default: the planner's choice]
+    #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes, help_heading = "Scheduling")]
+    partition_size: Option<u64>,
     /// How many workers reduce, in each wave [default: the planner's choice]
     #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u32).range(1..), help_heading = "Scheduling")]
     reducers: Option<u32>,
-    /// 1 to send all map output in one shuffle, 2 to use the job's own stages [default: the
-    /// planner's choice]
+    /// 1 to send all map output in one shuffle, 2 to use the job's own stages whatever they
+    /// cost [default: the planner's choice, which it may change for each wave]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[arg(help_heading = "Scheduling")]
     stages: Option<u32>,
-    /// In how many waves a job with several stages finishes its keys [default: the planner's
-    /// choice]
+    /// Begin with the job's own stages, and finish its keys in so many waves [default: the
+    /// planner's choice]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[arg(help_heading = "Scheduling")]
     waves: Option<u32>,
@@ -179,6 +182,7 @@ impl Submission {
             inputs: self.inputs,
             strategy: Default::default(),
             split_bytes: self.args.split_size,
+            partition_bytes: self.args.partition_size,
             reducers: self.args.reducers,
             staged: job.staged().map(|staged| staged.cost()),
             stages: self.args.stages,

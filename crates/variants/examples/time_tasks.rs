@@ -64,12 +64,20 @@ fn main() -> Result<()> {
 
     let (repeats, partitions) = (cluster.repeats, bounds.partitions());
     let labels = &accumulators.labels;
-    let context = |index| PartitionContext { index, bounds, labels, workspace };
+    let keys = Vec::from_iter((0..partitions).map(|it| bounds.keys_of(it)));
+    let context =
+        |index| PartitionContext { index, keys: &keys[index as usize], labels, workspace };
+    let input = |partition, runs: &[Run], broadcasts: &[Run]| {
+        let segment = |run: &Run| Some((MapOutputId(0), run.extent(partition)?));
+        let broadcast = broadcasts.get(partition as usize).and_then(segment);
+        let segments = runs.iter().filter_map(segment).collect();
+        StageInput { partition, keys: bounds.keys_of(partition), segments, broadcast }
+    };
     let map_stage = |name, stage, broadcasts: &[Run]| {
         time(name, repeats, cluster.workers as u32, Run::bytes, |worker| {
             let own = &outputs[worker as usize..][..1];
             let inputs = Vec::from_iter((0..partitions).map(|it| input(it, own, broadcasts)));
-            Ok(stage_map(job, stage, bounds, &inputs, workspace)?.0)
+            Ok(stage_map(job, stage, &inputs, workspace)?.0)
         })
     };
     let alleles = map_stage("stage 0, map", 0, &[])?;
@@ -90,12 +98,6 @@ fn main() -> Result<()> {
     })?;
     assert!(staged == direct, "the plans made different parts");
     Ok(())
-}
-
-fn input(partition: u32, runs: &[Run], broadcasts: &[Run]) -> StageInput {
-    let segment = |run: &Run| Some((MapOutputId(0), run.extent(partition)?));
-    let broadcast = broadcasts.get(partition as usize).and_then(segment);
-    StageInput { partition, segments: runs.iter().filter_map(segment).collect(), broadcast }
 }
 
 /// Runs so many tasks, and returns what they made.

@@ -23,6 +23,8 @@ use std::time::{Duration, Instant};
 /// A pre-merged run is made only if the disk has room for this many of its size, so that it never
 /// takes room that the job needs.
 const PREMERGE_ROOM_FACTOR: u64 = 64;
+/// A partition is sampled from about so much of its segments.
+const SAMPLED_BYTES: u64 = 16 << 20;
 
 /// Runs a task. A panic fails only that task. A part is not durable until its draft is committed.
 pub fn run(
@@ -35,6 +37,7 @@ pub fn run(
         let product = match work {
             Work::Map(task) => runner.map(&task),
             Work::Check(files) => runner.check(&files),
+            Work::Sample(partition) => runner.sample(partition),
             Work::Flush(flush) => runner.flush(flush),
             Work::Stage(task) => runner.stage(task),
             Work::Premerge { partition, map_outputs } => runner.premerge(partition, map_outputs),
@@ -142,13 +145,13 @@ impl Runner<'_> {
     }
 
     fn reduce(&mut self, task: ReduceTask) -> Result<(Part, Draft)> {
-        let ReduceTask { partition, map_outputs, labels, broadcast, blob, digest } = task;
+        let ReduceTask { partition, map_outputs, labels, broadcast, is_direct, blob, digest } =
+            task;
         let inputs =
             self.worker.with_job(self.job, |job| job.merge_inputs(&map_outputs, partition))??;
         let segments = inputs.segments.iter().map(|(id, it)| (*id, it.into())).collect();
-        let broadcast = self.broadcast(broadcast, partition)?;
-        let input = StageInput { partition, segments, broadcast };
-        let (is_staged, store) = (self.plan()?.is_staged(), &self.worker.store);
+        let input = self.input(partition, segments, broadcast)?;
+        let (is_staged, store) = (self.plan()?.is_staged() && !is_direct, &self.worker.store);
         let draft = Draft::create(store, blob)?;
         let call = Call::Reduce { is_staged, input, labels, part: (blob, draft.path().into()) };
         let reduced = self.call(call, Services { store: Some(store), ..Services::default() });
@@ -167,22 +170,76 @@ impl Runner<'_> {
         }
     }
 
+    fn sample(&mut self, partition: Partition) -> Result<Product<Store>> {
+        let planned = self.plan()?.planned_partition(partition);
+        let own = self.worker.with_job(self.job, |job| job.own_segments(planned))?;
+        let step = own.iter().map(|(_, bytes, _)| bytes).sum::<u64>() / SAMPLED_BYTES + 1;
+        let some = own.iter().step_by(step as usize).map(|(id, _, it)| (*id, it.into()));
+        let call = Call::Sample(self.input(partition, some.collect(), None)?);
+        let (bytes, sample, skew_sample): (u64, _, _) = self.call(call, Services::default())?;
+        let bytes = bytes.saturating_mul(step);
+        Ok(Product::Sampled(PartitionSample { partition, bytes, sample, skew_sample }))
+    }
+
     fn stage(&mut self, task: StageTask) -> Result<Product<Store>> {
         self.worker.store.check_room(0)?;
-        let (mut inputs, stage) = (Vec::new(), task.stage);
-        for partition in task.partitions(&*self.plan()?) {
-            let found =
-                self.worker.with_job(self.job, |job| job.stage_inputs(&task, partition))??;
-            let segments = found.iter().map(|(id, segment)| (*id, segment.into())).collect();
-            let broadcast = self.broadcast(task.broadcast(partition), partition)?;
-            inputs.push(StageInput { partition, segments, broadcast });
-        }
-        let calls = match task.step {
-            StageStep::Map(_) => {
-                inputs.retain(|input| !input.segments.is_empty());
-                let pieces = divide(inputs, StageInput::bytes, self.worker.budget.threads);
-                pieces.into_iter().map(|inputs| Call::StageMap { stage, inputs }).collect()
+        let plan = self.plan()?;
+        let division = match task.step {
+            StageStep::Map(wave) | StageStep::Forward(wave) => plan.division_of(wave),
+            StageStep::Reduce(_) => None,
+        };
+        let (runs, read) = match division {
+            Some(division) => self.map_pieces(&task, &plan, division)?,
+            None => {
+                let input = |it| self.input(it, self.segments(&task, it)?, task.broadcast(it));
+                let inputs = task.partitions(&plan).map(input).collect::<Result<_>>()?;
+                self.run_step(&task, inputs)?
             }
+        };
+        Ok(Product::Staged(task.done(read, segments_of(&runs)), runs))
+    }
+
+    /// Cuts a divided partition's records into its pieces, and runs a stage's map on those.
+    fn map_pieces(
+        &mut self,
+        task: &StageTask,
+        plan: &JobPlan,
+        Division { partition, cuts }: &Division,
+    ) -> Result<(Vec<Run>, RecordTotals)> {
+        let segments = self.segments(task, plan.planned_partition(*partition))?;
+        let (whole, pieces) = (self.input(*partition, segments, None)?, task.partitions(plan));
+        let call = Call::Divide { whole, cuts: cuts.clone(), first_piece: pieces.start };
+        let (divided, read) = self.merge(call)?;
+        if let StageStep::Forward(_) = task.step {
+            return Ok((vec![divided], read));
+        }
+        let input = |piece| {
+            let segment = divided.extent(piece).map(|extent| (task.output, extent));
+            self.input(piece, Vec::from_iter(segment), task.broadcast(piece))
+        };
+        let inputs = pieces.map(input).collect::<Result<_>>()?;
+        let (runs, read_again) = self.run_step(task, inputs)?;
+        if read_again != divided.segments().iter().map(|segment| segment.totals).sum() {
+            return Err(Failure::Disk("a partition's pieces did not read back as written".into()));
+        }
+        Ok((runs, read))
+    }
+
+    /// Returns what a stage's step makes of its inputs, and the totals of their records.
+    fn run_step(
+        &mut self,
+        &StageTask { stage, step, .. }: &StageTask,
+        mut inputs: Vec<StageInput>,
+    ) -> Result<(Vec<Run>, RecordTotals)> {
+        let in_pieces = |mut inputs: Vec<StageInput>| {
+            inputs.retain(|input| !input.segments.is_empty());
+            divide(inputs, StageInput::bytes, self.worker.budget.threads).into_iter()
+        };
+        let calls = match step {
+            StageStep::Map(_) => {
+                in_pieces(inputs).map(|inputs| Call::StageMap { stage, inputs }).collect()
+            }
+            StageStep::Forward(_) => in_pieces(inputs).map(Call::StageForward).collect(),
             StageStep::Reduce(_) => vec![Call::StageReduce { stage, input: inputs.remove(0) }],
         };
         let (mut runs, mut all_read) = (Vec::new(), RecordTotals::default());
@@ -190,7 +247,7 @@ impl Runner<'_> {
             runs.push(run);
             all_read += read;
         }
-        Ok(Product::Staged(task.done(all_read, segments_of(&runs)), runs))
+        Ok((runs, all_read))
     }
 
     /// Makes some calls, on this thread and on any that are idle. Returns their results in order.
@@ -218,15 +275,25 @@ impl Runner<'_> {
         BTreeMap::from_iter(results.iter().take(count)).into_values().collect()
     }
 
-    /// Where a partition's segment of a broadcast lies.
-    fn broadcast(
+    /// Where the segments lie that a stage's task reads for a partition.
+    fn segments(&self, task: &StageTask, of: Partition) -> Result<Vec<(MapOutputId, Extent)>> {
+        let found = self.worker.with_job(self.job, |job| job.stage_inputs(task, of))??;
+        Ok(found.iter().map(|(id, segment)| (*id, segment.into())).collect())
+    }
+
+    /// A partition's segments, together with its keys and its segment of a broadcast.
+    fn input(
         &self,
-        id: Option<MapOutputId>,
         partition: Partition,
-    ) -> Result<Option<(MapOutputId, Extent)>> {
-        let Some(id) = id else { return Ok(None) };
-        let segment = self.worker.with_job(self.job, |job| job.segment((id, partition)))??;
-        Ok(Some((id, Extent::from(&segment))))
+        segments: Vec<(MapOutputId, Extent)>,
+        broadcast: Option<MapOutputId>,
+    ) -> Result<StageInput> {
+        let find = |id| {
+            let segment = self.worker.with_job(self.job, |job| job.segment((id, partition)))??;
+            Ok((id, Extent::from(&segment)))
+        };
+        let (keys, broadcast) = (self.plan()?.keys_of(partition), broadcast.map(find).transpose()?);
+        Ok(StageInput { partition, keys, segments, broadcast })
     }
 
     fn premerge(

@@ -43,9 +43,9 @@ impl Leader {
         let cluster = &mut self.cluster;
         self.attachments.moved(cluster, route, items, outcome);
         match route.flow {
-            Flow::Job(job) => self
-                .jobs
-                .with(cluster, job, |job, cluster| job.moved(cluster, route, items, outcome)),
+            Flow::Job(job) => self.jobs.with(cluster, job, |job, cluster| {
+                job.moved(cluster, route, items, outcome, bytes)
+            }),
             Flow::Loans(client) => self.loans.ended(cluster, client, items, outcome),
             Flow::Repair => cluster.advance_repair(),
             Flow::Request(node, number) => {

@@ -162,6 +162,9 @@ pub enum Change {
     /// Edits a data set, unless the same request has done so.
     #[serde(with = "since::Variant::<4>")]
     Edit(Arc<DatasetEdit>),
+    /// Adds a division to a job's plan, unless it does not fit.
+    #[serde(with = "since::Variant::<4>")]
+    Divide((JobId, Division)),
 }
 
 /// How a job ends.
@@ -276,6 +279,13 @@ impl MetaState {
             Change::Plan { job, plan } => {
                 if let Some(record) = self.unfinished(*job) {
                     record.plan.get_or_insert_with(|| plan.clone());
+                }
+            }
+            Change::Divide((job, division)) => {
+                if let Some(plan) = self.unfinished(*job).and_then(|record| record.plan.as_mut())
+                    && let Some(divided) = plan.divided(division)
+                {
+                    *plan = Arc::new(divided);
                 }
             }
             Change::End { job, ending, report, unix_ms } => {

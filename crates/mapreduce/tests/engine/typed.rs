@@ -124,8 +124,8 @@ impl Records for OneKey {
 fn reduce(left: u32, failure: Option<Failure>, out: &mut dyn Write) -> Option<Failure> {
     let (bench, mut key) = (Bench::new(1 << 20), Vec::new());
     ("hot".to_owned(), 1i32).encode(&mut key);
-    let (bounds, labels) = (&Default::default(), &Default::default());
-    let partition = PartitionContext { index: 0, bounds, labels, workspace: &bench.workspace };
+    let labels = &Default::default();
+    let partition = PartitionContext::sole(labels, &bench.workspace);
     open::<All>().reduce(&partition, &mut OneKey { key, left, failure }, out).err()
 }
 

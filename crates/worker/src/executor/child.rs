@@ -89,12 +89,7 @@ impl OpenJob {
     fn call(&self, call: Call, worker: &Worker) {
         let (code, workspace, no_labels) = (&*self.code, &self.workspace, BTreeSet::new());
         let bounds = || self.bounds.as_deref().expect("the worker sends the bounds first");
-        let about = |input: &StageInput, labels| PartitionContext {
-            index: input.partition,
-            bounds: bounds(),
-            labels,
-            workspace,
-        };
+        let about = |index, keys, labels| PartitionContext { index, keys, labels, workspace };
         let detach = |(run, read): (Run, RecordTotals)| (run.detach(), read);
         match call {
             Call::Check(file) => worker.answer(|| {
@@ -120,19 +115,30 @@ impl OpenJob {
                 worker.answer(|| merge_ahead(code, &segments, workspace).map(detach))
             }
             Call::StageMap { stage, inputs } => {
-                worker.answer(|| stage_map(code, stage, bounds(), &inputs, workspace).map(detach))
+                worker.answer(|| stage_map(code, stage, &inputs, workspace).map(detach))
             }
-            Call::StageReduce { stage, input } => worker.answer(|| {
-                stage_reduce(code, stage, &about(&input, &no_labels), &input).map(detach)
+            Call::StageForward(inputs) => {
+                worker.answer(|| stage_forward(code, &inputs, workspace).map(detach))
+            }
+            Call::Sample(input) => {
+                worker.answer(|| sample(code, &input.segments, &input.keys, workspace))
+            }
+            Call::Divide { whole, cuts, first_piece } => worker.answer(|| {
+                let pieces = (&whole.keys, &cuts[..]);
+                divide(code, &whole.segments, pieces, first_piece, workspace).map(detach)
             }),
-            Call::Reduce { is_staged, input, ref labels, part: (blob, path) } => {
+            Call::StageReduce { stage, ref input } => worker.answer(|| {
+                let about = about(input.partition, &input.keys, &no_labels);
+                stage_reduce(code, stage, &about, input).map(detach)
+            }),
+            Call::Reduce { is_staged, ref input, ref labels, part: (blob, path) } => {
                 worker.answer(|| {
                     let file = File::options().write(true).open(&path).map_err(disk(&path))?;
                     let writer = checked::Writer::new(file, blob.0);
                     let mut out = PartFile { writer, path: &path, worker, failure: None };
-                    let about = about(&input, labels);
+                    let about = about(input.partition, &input.keys, labels);
                     let reduced = match is_staged {
-                        true => stage_finish(code, &about, &input, &mut out),
+                        true => stage_finish(code, &about, input, &mut out),
                         false => reduce(code, &about, &input.segments, &mut out),
                     };
                     // If the part could not be written, the job saw only an I/O error. It may have

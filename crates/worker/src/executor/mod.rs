@@ -81,6 +81,12 @@ pub enum Call {
     /// `(DetachedRun, RecordTotals)`
     StageMap { stage: u32, inputs: Vec<StageInput> },
     /// `(DetachedRun, RecordTotals)`
+    StageForward(Vec<StageInput>),
+    /// `(u64, Vec<Vec<u8>>, SkewSample)`
+    Sample(StageInput),
+    /// `(DetachedRun, RecordTotals)`
+    Divide { whole: StageInput, cuts: Vec<Vec<u8>>, first_piece: Partition },
+    /// `(DetachedRun, RecordTotals)`
     StageReduce { stage: u32, input: StageInput },
     /// `(RecordTotals, u64, ContentHash)`: what was read, and the part's length and hash.
     Reduce { is_staged: bool, input: StageInput, labels: BTreeSet<String>, part: (BlobId, PathBuf) },

@@ -116,6 +116,7 @@ impl Driver {
         let Task { key, work } = self.tasks.pop_front().unwrap();
         let product = match work {
             Work::Check(_) => Product::Checked(Vec::new()),
+            Work::Sample(_) => Product::Sampled(PartitionSample::default()),
             Work::Map(MapTask { attempt, split, .. }) => {
                 let mapped = Mapped { attempt, split, ..Mapped::default() };
                 let accumulators = Accumulators::default();
