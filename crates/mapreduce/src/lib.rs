@@ -34,6 +34,7 @@ mod sorter;
 mod stages;
 mod tasks;
 mod temp_folder;
+mod trial;
 pub mod typed;
 mod workspace;
 
@@ -48,7 +49,7 @@ pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
     Accumulators, ContentHash, Failure, KeyRange, Legend, Names, OnDemand, PartitionBounds,
     Program, RecordBoundaries, RecordTotals, Selection, Selectivity, Sequence, SkewSample,
-    StagedCost,
+    Staging,
 };
 pub use stages::{
     Append, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,
@@ -58,4 +59,5 @@ pub use tasks::{
     repartition,
 };
 pub use temp_folder::{TempFolder, remove_tree};
+pub use trial::trial;
 pub use workspace::{LocalPool, MemoryLoan, MemoryPool, Workspace};

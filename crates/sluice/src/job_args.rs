@@ -184,7 +184,7 @@ impl Submission {
             split_bytes: self.args.split_size,
             partition_bytes: self.args.partition_size,
             reducers: self.args.reducers,
-            staged: job.staged().map(|staged| staged.cost()),
+            staged: job.staged().map(|staged| staged.staging()),
             stages: self.args.stages,
             waves: self.args.waves,
             copies: self.args.copies,
