@@ -56,7 +56,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [Segments and merges](segments-and-merges.md), and [a worker's memory](worker-memory.md)
 - [Confining the programs of a `stream` job](confining-stream-programs.md)
 - [Typed jobs over a byte-level engine](typed-jobs.md)
-- [Uneven keys: sampling all of the input](uneven-keys.md)
+- [Uneven keys: sampling all of the input](uneven-keys.md), [dividing a partition while the job runs](dividing-partitions.md), and [compressing text](compressing-text.md)
 
 **Measuring**
 - [The lab's switch](lab-switch.md), [its meter](lab-meter.md) and [its slow disks](lab-slow-disks.md)

@@ -79,7 +79,7 @@ fn one_copy_of_the_input_is_enough() {
 
 #[test]
 fn jobs_with_uneven_keys_count_right() {
-    for keys in ["words", "kmers", "site"] {
+    for keys in ["words", "lists", "kmers", "site"] {
         let shape = "--workers 4 --slots 2 --size 4MB --map-time 1s --port-rate 20Mbit";
         let figures = bench("skew", &format!("--keys {keys} {shape}"));
         assert_ascending(&figures, &["map_bound_s", "bound_s", "wall_s"]);

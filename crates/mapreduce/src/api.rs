@@ -242,7 +242,8 @@ pub struct InputSplit<'a> {
     pub file_bytes: u64,
     /// The split owns the records that begin in these bytes.
     pub range: Range<u64>,
-    /// The split's [`RecordBoundaries::first`], if it is known for certain.
+    /// The split's [`RecordBoundaries::first`], if another split has told it. The job can take it
+    /// for certain. If it proves wrong, whatever came of it is discarded, and so is a failure.
     pub first: Option<u64>,
     /// What the job's own code may use.
     pub workspace: &'a Workspace,

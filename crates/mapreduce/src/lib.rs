@@ -48,8 +48,7 @@ pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
     Accumulators, ContentHash, Failure, KeyRange, Legend, Names, OnDemand, PartitionBounds,
-    Program, RecordBoundaries, RecordTotals, Selection, Selectivity, Sequence, SkewSample,
-    Staging,
+    Program, RecordBoundaries, RecordTotals, Selection, Selectivity, Sequence, SkewSample, Staging,
 };
 pub use stages::{
     Append, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,

@@ -18,8 +18,8 @@ use crate::merge::{Source, merge, merge_with};
 use crate::run::{RunWriter, UNPARTITIONED};
 use crate::tasks::{ReduceInput, catching_panics, half_of, write_part};
 use crate::{
-    Extent, Failure, Job, KeyRange, PartitionContext, RecordTotals, Records, Result, Run,
-    Staging, Workspace,
+    Extent, Failure, Job, KeyRange, PartitionContext, RecordTotals, Records, Result, Run, Staging,
+    Workspace,
 };
 use serde::{Deserialize, Serialize};
 use sluice_protocol::MapOutputId;

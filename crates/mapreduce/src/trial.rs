@@ -6,7 +6,7 @@
 use crate::merge::{Source, merge};
 use crate::segment::SegmentWriter;
 use crate::tasks::{catching_panics, half_of};
-use crate::{Append, Extent, Job, PartitionBounds, PartitionContext, Records, Result, Workspace};
+use crate::{Append, Extent, Job, KeyRange, PartitionContext, Records, Result, Workspace};
 use rustix::time::{ClockId, clock_gettime};
 use sluice_protocol::{StepCost, Trial, TrialPass};
 use std::collections::BTreeSet;
@@ -38,9 +38,9 @@ pub fn trial(
         };
         // A job may have output for keys that nobody emitted, so the partition is no wider than the
         // sample.
-        let bounds = vec![job.group(first).to_vec(), [job.group(last), &[0xff; 8]].concat()];
-        let bounds = &PartitionBounds(bounds);
-        let partition = &PartitionContext { index: 1, bounds, labels, workspace };
+        let end = Some([job.group(last), &[0xff; 8]].concat());
+        let keys = &KeyRange { start: Some(job.group(first).to_vec()), end };
+        let partition = &PartitionContext { index: 1, keys, labels, workspace };
         // The first pass also pays for whatever the job prepares on first use.
         let [_, dense, plain] = [1, DENSE_COPIES, 1].map(|it| pass(job, partition, &sample, it));
         let mut hasher = Xxh3Default::new();

@@ -116,10 +116,27 @@ pub struct MapTask {
     pub source: Source,
     /// The split's [`RecordBoundaries::first`], if it is known for certain.
     pub first: Option<u64>,
+    /// Otherwise, where the split before it ended, if that differs from this one's own guess. That
+    /// split may have guessed wrong too.
+    pub likely_first: Option<u64>,
     /// How it stands to the worker's other splits.
     pub precedence: Precedence,
     /// Whether to try the job's stages on its run.
     pub wants_trial: bool,
+}
+
+impl MapTask {
+    /// What to report of a failure of the job's code, which takes even a likely start for certain.
+    pub fn excuse(&self, failure: Failure) -> Failure {
+        match failure {
+            Failure::Input(why) | Failure::Fatal(why) | Failure::Retryable(why)
+                if self.first.is_none() && self.likely_first.is_some() =>
+            {
+                Failure::UncertainBoundary(why)
+            }
+            other => other,
+        }
+    }
 }
 
 /// An input file whose header and end are to be looked at, ahead of its maps.

@@ -106,6 +106,7 @@ impl NightlyJob {
             sickness: None,
             loss: None,
             hot_share: 0.0,
+            unsampled_share: 0.0,
             staged: Some(StagedWork {
                 stages: 2,
                 early_part: 0.035,

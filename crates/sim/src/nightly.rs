@@ -60,6 +60,8 @@ pub struct NightlyJob {
     pub loss: Option<f64>,
     /// The part of the map output that has one and the same key.
     pub hot_share: f64,
+    /// The part of the keys, at their end, that the first samples fail to show.
+    pub unsampled_share: f64,
     /// What the job does in a plan of several stages, if it can have one.
     pub staged: Option<StagedWork>,
     /// The work of rendering a byte of a part, as the bytes that a core would map instead.
@@ -130,6 +132,7 @@ impl NightlyJob {
             reading: 0.0,
             overhead_bytes: 15e3,
             hot_share: self.hot_share,
+            unsampled_share: self.unsampled_share,
             staged: self.staged,
             overstated: Some(self.overstated),
             unsorted_every: self.unsorted_every,

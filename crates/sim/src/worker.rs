@@ -413,7 +413,10 @@ impl World {
 
     fn map(&mut self, node: usize, job: JobId, task: MapTask, took: Duration) -> TaskResult {
         self.read_attachments(node, job)?;
-        let MapTask { attempt, split, file_bytes, source, first, wants_trial, .. } = task;
+        let refusal = task.excuse(Failure::Input("not a record".into()));
+        let MapTask {
+            attempt, split, file_bytes, source, first, likely_first, wants_trial, ..
+        } = task;
         let (workload, Range { start, end }) = (self.workload, split.range.clone());
         if workload.poison.is_some_and(|(of, at)| of == job && split.range.contains(&at)) {
             return Err(Failure::Retryable("the task's process ran out of memory".into()));
@@ -422,12 +425,23 @@ impl World {
             first.is_none_or(|first| first == start),
             "a start was called certain and is wrong"
         );
-        let misguessed = start > 0 && first.is_none() && self.minor_fault(0.03);
+        let misguessed = match likely_first.filter(|_| first.is_none()) {
+            Some(likely) => {
+                self.marks.note(match likely == start {
+                    true => "a likely start was right",
+                    false => "a likely start was wrong",
+                });
+                likely != start
+            }
+            None => start > 0 && first.is_none() && self.minor_fault(0.03),
+        };
         let overhang = if self.minor_fault(0.05) { 200_000 } else { 0 };
         let read = Split { file: split.file, range: start..file_bytes.min(end + overhang) };
         let edge_case = self.edge_case_failure(node, &source, &split, file_bytes);
-        let bad_guess = (misguessed && self.rng.random())
-            .then(|| Failure::UncertainBoundary("not a record".into()));
+        let bad_guess = (misguessed && self.rng.random()).then(|| match likely_first {
+            Some(_) => refusal,
+            None => Failure::UncertainBoundary("not a record".into()),
+        });
         if let Some(failure) = self
             .worker(node)
             .lacks(job, &source, &read)

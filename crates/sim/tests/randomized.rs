@@ -55,6 +55,8 @@ fn every_promise_holds_and_every_job_ends() {
         "map preempted another",
         "task found its disk full",
         "wrong guess broke a map",
+        "a likely start was right",
+        "a likely start was wrong",
         "everything killed",
         "job cancelled",
     ];

@@ -83,9 +83,10 @@ impl Runner<'_> {
         self.executor()?;
         let (began, paused_before) = (Instant::now(), self.thread.paused_for());
         let MapTask { attempt, ref split, ref name, file_bytes, ref source, first, .. } = *task;
+        let first = first.or(task.likely_first);
         let call = |file| Call::Map { file, range: split.range.clone(), first };
         let (result, reading): (_, Duration) =
-            self.read(split.file, name, file_bytes, source, call)?;
+            self.read(split.file, name, file_bytes, source, call).map_err(|it| task.excuse(it))?;
         let MapResult { run, boundaries, accumulators, sample, skew_sample, watermark } = result;
         let (run, elapsed) = (self.keep(run)?, began.elapsed());
         let took = elapsed.saturating_sub(self.thread.paused_for().saturating_sub(paused_before));

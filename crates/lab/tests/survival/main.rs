@@ -6,6 +6,7 @@
 mod attachments;
 mod chains;
 mod data;
+mod divisions;
 mod intruders;
 mod leaders;
 mod lying_client;

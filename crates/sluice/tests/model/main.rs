@@ -63,6 +63,7 @@ fn every_plan_gives_the_models_table() {
         assert!(tally.of("rows") > 10 * tally.of("cases"), "the cases show too little");
         assert!(tally.of("early waves") > tally.of("cases") / 20, "too few waves ended early");
         assert!(tally.of("mixed waves") > tally.of("cases") / 20, "too few plans changed");
+        assert!(tally.of("divided partitions") > tally.of("cases") / 4, "too few were divided");
     }
 }
 
@@ -218,6 +219,12 @@ fn check_plans(sandbox: &Sandbox, seed: u64, tally: &Tally) {
     // Without `--stages`, each wave may change its plan.
     let changed = on_the_cluster(&format!("--waves {waves}"), &[1, 30, 300], rng);
     tally.add("mixed waves", (1..changed.waves.len() as u32).contains(&changed.direct_waves));
+    // Small partitions are divided, in any plan.
+    let (plan, pieces) =
+        (pick(rng, &["--stages 1", "--stages 2", "--waves 2"]), pick(rng, &[5, 20]));
+    let size = changed.flushed_bytes / pieces + 1;
+    let divided = on_the_cluster(&format!("{plan} --partition-size {size}"), &[1, 30], rng);
+    tally.add("divided partitions", divided.divisions > 0);
 }
 
 /// As `assert_eq`, but shows only the first allele that differs.

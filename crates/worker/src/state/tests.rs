@@ -79,6 +79,7 @@ impl Driver {
             file_bytes: 100,
             source: Source::Blobs(Vec::new()),
             first: None,
+            likely_first: None,
             precedence: Precedence::NonPreemptible,
         };
         self.obey(FromLeader::Map(JOB, task));

@@ -162,6 +162,7 @@ pub fn task_over(attempt: u64, path: &Path) -> MapTask {
             changed_ns: 0,
         }),
         first: None,
+        likely_first: None,
         precedence: Precedence::Preemptible,
     }
 }

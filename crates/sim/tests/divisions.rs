@@ -1,0 +1,36 @@
+//! A partition that the first sample misjudged is divided, and one that it judged well is not.
+
+use sluice_plan::{Load, Switch};
+use sluice_sim::NightlyJob;
+
+fn job(unsampled_share: f64, port_rate: f64) -> NightlyJob {
+    NightlyJob {
+        workers: 32,
+        stagger: Default::default(),
+        switch: Switch { slots: 8, port_rate },
+        load: Load { input_bytes: 800e6, shuffle_bytes: 200e6, output_bytes: 50e6 },
+        files_per_sample: 0,
+        staged: None,
+        unsampled_share,
+        ..NightlyJob::named("lab-nightly").unwrap()
+    }
+}
+
+#[test]
+fn a_job_whose_sample_misses_half_of_the_keys_still_ends_near_its_bound() {
+    let result = job(0.5, 400e3).run(1);
+    assert!(result.report.divisions > 0 && result.wall_s < 1.25 * result.bound_s, "{result:?}");
+}
+
+#[test]
+fn a_hot_key_is_left_whole() {
+    let result = NightlyJob { hot_share: 0.3, ..job(0.0, 400e3) }.run(1);
+    assert_eq!(result.report.divisions, 0);
+}
+
+#[test]
+fn nothing_is_divided_where_the_bounds_are_good_or_the_ports_have_time_to_spare() {
+    for (unsampled_share, port_rate) in [(0.0, 400e3), (0.1, 400e6)] {
+        assert_eq!(job(unsampled_share, port_rate).run(1).report.divisions, 0);
+    }
+}
