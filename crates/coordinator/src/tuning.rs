@@ -94,8 +94,12 @@ pub const MIN_STRATUM_BYTES: u64 = 512 << 10;
 pub const SCATTERED_PILOTS_PER_WORKER: u64 = 4;
 /// ...unless they would stand for less than this each, and so be mostly the cost of a split.
 pub const MIN_SCATTERED_STRATUM_BYTES: u64 = 4 << 20;
+/// But what a port needs this long for is always worth a pilot, down to [`MIN_STRATUM_BYTES`].
+pub const SLOW_STRATUM_S: u64 = 4;
 /// So many sampled keys are enough for any number of partitions.
 pub const MAX_SAMPLED_KEYS: usize = 1 << 20;
+/// A reducer's thread compresses text at about this speed, so a faster port would wait for it.
+pub const MAX_COMPRESSED_PORT_RATE: u64 = 200_000_000;
 
 // Dividing a partition.
 
@@ -137,6 +141,8 @@ pub const MIN_MEASURED_INPUT_BYTES: u64 = 10 << 20;
 /// of all map output (`journal/changing-the-plan.md`). A single wave may just have had a hot key.
 pub const CONVINCING_DIRECT_WAVES: usize = 2;
 pub const CONVINCING_DIRECT_PART: f64 = 0.15;
+/// A wave goes direct at once if its first stage has yet to send this part of its map output.
+pub const MAX_FIRST_STAGE_PART: f64 = 0.5;
 /// The stages are tried on about so many runs (`journal/trying-the-stages.md`)...
 pub const TRIALS_PER_JOB: usize = 32;
 /// ...unless the map output is less than one port carries in so many seconds, and less than so many
@@ -284,8 +290,6 @@ pub const NEW_PACE_WEIGHT: f64 = 0.125;
 pub const PACE_LASTS: Duration = Duration::from_secs(20);
 /// Latency matters little to transfers that need this long, so they are all of one size class.
 pub const LONG_TRANSFER_MS: u64 = 50;
-/// One thread compresses a transfer, and would not keep up with a faster port than this.
-pub const MAX_COMPRESSED_PORT_RATE: u64 = 200_000_000;
 /// A disk is slow if its syncs or its reads take this many times as long as on the median worker.
 pub const SLOW_DISK_FACTOR: u32 = 4;
 /// A slow sync also takes at least this long. Disks that stall together have all reported it by then.

@@ -11,7 +11,6 @@
 //! read so far.
 
 use crate::TransferError;
-use crate::compression::Framer;
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 
@@ -47,22 +46,16 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    /// A sender's, which has `read` fill each chunk of a stream of `bytes`. With a `framer`, what
-    /// comes back is frames.
+    /// A sender's, which has `read` fill each chunk of a stream of `bytes`.
     pub fn reading(
         bytes: u64,
-        mut framer: Option<Framer>,
         mut read: impl FnMut(&mut [u8]) -> Result<(), TransferError> + Send + 'static,
     ) -> Disk {
-        let mut frame = move |piece| match &mut framer {
-            Some(framer) => framer.frame(piece),
-            None => piece,
-        };
         Disk::new(bytes, move |mut chunk, back| {
             let (mut filled, mut since) = (0, Instant::now());
             while filled < chunk.len() {
                 if filled > 0 && since.elapsed() >= READ_TIMEOUT {
-                    let early = IoResult::Early(frame(chunk.drain(..filled).collect()));
+                    let early = IoResult::Early(chunk.drain(..filled).collect());
                     back.blocking_send(early)
                         .map_err(|_| TransferError::Broken("aborted".into()))?;
                     (filled, since) = (0, Instant::now());
@@ -71,7 +64,7 @@ impl Disk {
                 read(&mut chunk[filled..end])?;
                 filled = end;
             }
-            Ok(frame(chunk))
+            Ok(chunk)
         })
     }
 
@@ -184,7 +177,7 @@ mod tests {
     async fn what_a_slow_disk_has_read_does_not_wait_for_the_rest_of_its_chunk() {
         let (release, released) = std::sync::mpsc::channel();
         let mut step = 0;
-        let mut disk = Disk::reading(3 * STEP_BYTES as u64, None, move |bytes| {
+        let mut disk = Disk::reading(3 * STEP_BYTES as u64, move |bytes| {
             step += 1;
             match step {
                 1 => std::thread::sleep(READ_TIMEOUT),

@@ -123,7 +123,6 @@ impl Exchange {
             end: prepare.end,
             peer: prepare.peer,
             behind: prepare.behind,
-            may_compress: prepare.may_compress,
             pool: attachment.pool.clone(),
             table: self.table.clone(),
             hand_off: match prepare.end {

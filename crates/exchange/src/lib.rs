@@ -23,11 +23,9 @@
 //! | `reports` | what the leader is told, and when |
 //! | `socket` | the socket, which cannot be read or written without a `Grant` |
 //! | `packing` | items, as a stream of bytes |
-//! | `compression` | that stream as frames, where it may be text |
 //! | `disk` | the threads that make blocking calls, away from the socket |
 
 pub mod channel;
-mod compression;
 mod connect;
 mod disk;
 mod exchange;

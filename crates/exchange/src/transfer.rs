@@ -5,7 +5,6 @@
 //! lease ends.
 
 use crate::channel::Channel;
-use crate::compression::{self, Framer, HEADER_BYTES, Header};
 use crate::disk::Disk;
 use crate::exchange::Table;
 use crate::hand_off::HandOff;
@@ -53,7 +52,6 @@ pub(crate) struct Transfer {
     pub peer: Option<PeerId>,
     /// The transfer that this one is chained behind.
     pub behind: Option<Behind>,
-    pub may_compress: bool,
     pub hand_off: HandOff,
     pub pool: Arc<ConnectionPool>,
     pub table: Arc<Table>,
@@ -86,8 +84,7 @@ impl Transfer {
         let is_download = matches!(mode, ConnectMode::Await(_));
         let bytes = packed_bytes(&items);
         let mut packer = Packer::new(self.store.clone(), items);
-        let framer = self.may_compress.then(Framer::default);
-        let mut disk = Disk::reading(bytes, framer, move |chunk| packer.pack(chunk));
+        let mut disk = Disk::reading(bytes, move |chunk| packer.pack(chunk));
         disk.submit(disk.fit(Vec::new()))?;
         let mut samples = self.report_timer();
         let preparing = async {
@@ -201,8 +198,7 @@ impl Transfer {
             if self.behind.is_some() {
                 socket.clear_to_send(&grant).await?;
             }
-            // How long a compressed stream is shows only as it comes.
-            socket.gather(if self.may_compress { 0 } else { bytes }).await?;
+            socket.gather(bytes).await?;
             self.drain(&mut socket, &grant, &mut disk, item_bytes).await
         };
         let last = grant.run_until_expiry(self.report_local_error_first(receiving)).await?;
@@ -307,7 +303,6 @@ impl Transfer {
     ) -> Result<Vec<u8>, TransferError> {
         let (mut reports, mut samples) = (self.report_timer(), self.report_timer());
         let received_bytes = AtomicU64::new(0);
-        let mut inflow = Inflow { socket, grant, received_bytes: &received_bytes };
         let reading = async {
             loop {
                 let spare = if disk.has_room() {
@@ -316,15 +311,13 @@ impl Transfer {
                     self.wait_for_disk(disk, &mut samples).await?
                 };
                 let mut chunk = disk.fit(spare.unwrap_or_default());
-                match self.may_compress {
-                    true => inflow.fill_from_frames(&mut chunk).await?,
-                    false => inflow.fill(&mut chunk).await?,
+                let mut filled = 0;
+                while filled < chunk.len() {
+                    let count = socket.read(grant, &mut chunk[filled..]).await?;
+                    filled += count;
+                    received_bytes.fetch_add(count as u64, Relaxed);
                 }
                 if disk.wants_only_one() {
-                    let bytes = received_bytes.load(Relaxed);
-                    if bytes < item_bytes {
-                        self.tell(TransferEvent::Compressed(bytes));
-                    }
                     return Ok(chunk);
                 }
                 disk.submit(chunk)?;
@@ -403,42 +396,5 @@ impl Transfer {
 
     fn tell(&self, event: TransferEvent) {
         self.reports.send(self.id, event);
-    }
-}
-
-/// What a receiver reads its chunks from.
-struct Inflow<'a> {
-    socket: &'a mut DataSocket,
-    grant: &'a Grant,
-    /// How much has crossed the switch.
-    received_bytes: &'a AtomicU64,
-}
-
-impl Inflow<'_> {
-    async fn fill(&mut self, mut room: &mut [u8]) -> Result<(), TransferError> {
-        while !room.is_empty() {
-            let count = self.socket.read(self.grant, room).await?;
-            self.received_bytes.fetch_add(count as u64, Relaxed);
-            room = &mut room[count..];
-        }
-        Ok(())
-    }
-
-    async fn fill_from_frames(&mut self, mut room: &mut [u8]) -> Result<(), TransferError> {
-        while !room.is_empty() {
-            let mut header = [0; HEADER_BYTES];
-            self.fill(&mut header).await?;
-            let Header { payload_bytes, is_compressed } = Header::parse(header, room.len())?;
-            let count = if is_compressed {
-                let mut payload = vec![0; payload_bytes];
-                self.fill(&mut payload).await?;
-                compression::inflate(&payload, room)?
-            } else {
-                self.fill(&mut room[..payload_bytes]).await?;
-                payload_bytes
-            };
-            room = &mut room[count..];
-        }
-        Ok(())
     }
 }

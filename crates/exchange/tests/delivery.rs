@@ -28,22 +28,6 @@ async fn start(sender: &Node, receiver: &mut Node, caller: End, items: &[Item]) 
 }
 
 #[tokio::test]
-async fn text_crosses_compressed_and_the_leader_hears_by_how_much() {
-    for (noise, text) in [(0, 0), (9, 0), (3 * CHUNK, 0), (0, 999), (CHUNK + 1, 40 * CHUNK + 7)] {
-        let (mut sender, mut receiver) = (Node::new(), Node::new());
-        (sender.may_compress, receiver.may_compress) = (true, true);
-        let items = [blob(0, noise), blob(TEXT, text)];
-        start(&sender, &mut receiver, End::Sender, &items).await;
-        if text > 0 {
-            let event = receiver.event().await;
-            assert!(matches!(event, Compressed(bytes) if bytes < noise + text / 2), "{event:?}");
-        }
-        assert_eq!([receiver.event().await, receiver.event().await], [Drained, Stored]);
-        assert!(receiver.has_exactly(&items));
-    }
-}
-
-#[tokio::test]
 async fn items_of_every_shape_arrive_whole() {
     let mut random = StdRng::seed_from_u64(1);
     let mut shapes = vec![vec![], vec![0], vec![0, 0, 1, 0], vec![15_000], vec![20 * CHUNK + 1, 7]];

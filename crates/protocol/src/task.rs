@@ -257,6 +257,8 @@ pub struct ReduceTask {
     pub blob: BlobId,
     /// A digest of the above, to be repeated in the [`Part`].
     pub digest: u64,
+    /// Whether to make a compressed form of the part too, if that is much smaller.
+    pub may_compress: bool,
 }
 
 /// One partition's output, synced on the worker that made it.
@@ -268,12 +270,21 @@ pub struct Part {
     pub blob: BlobId,
     /// Its size.
     pub bytes: u64,
+    /// The size of the compressed form that its reducer holds, if it made one.
+    pub compressed_bytes: Option<u64>,
     /// The hash of its content.
     pub hash: ContentHash,
     /// The records that went into it, counted as they were read from their segments.
     pub totals: RecordTotals,
     /// The [`ReduceTask::digest`].
     pub digest: u64,
+}
+
+impl Part {
+    /// What crosses the switch when it is copied.
+    pub fn copy_bytes(&self) -> u64 {
+        self.compressed_bytes.unwrap_or(self.bytes)
+    }
 }
 
 /// A task, by the id of what it was to make.

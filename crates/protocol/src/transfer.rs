@@ -50,14 +50,28 @@ pub enum Item {
     Foreign { number: u64, bytes: u64 },
     /// Zeros that measure the switch. They come from no disk and go to none.
     Filler { bytes: u64 },
+    /// A part, from its reducer to another worker, in a compressed form of `bytes`. It is stored as
+    /// a blob of `plain_bytes` if that matches `hash`.
+    CompressedPart { job: JobId, blob: BlobId, bytes: u64, plain_bytes: u64, hash: ContentHash },
 }
 
 impl Item {
+    /// The blob that it becomes at its receiver, if it becomes one.
+    pub fn blob(&self) -> Option<BlobId> {
+        match self {
+            Item::Blob { blob, .. }
+            | Item::Upload { blob, .. }
+            | Item::CompressedPart { blob, .. } => Some(*blob),
+            _ => None,
+        }
+    }
+
     /// Its size.
     pub fn bytes(&self) -> u64 {
         match self {
             Item::Segment { bytes, .. }
             | Item::Blob { bytes, .. }
+            | Item::CompressedPart { bytes, .. }
             | Item::Foreign { bytes, .. }
             | Item::Filler { bytes } => *bytes,
             Item::Upload { extents, .. } => {
@@ -131,8 +145,6 @@ pub struct Prepare {
     pub items: Vec<Item>,
     /// If this transfer is chained, its place in the chain.
     pub behind: Option<Behind>,
-    /// Whether the sender compresses the items wherever that makes them smaller.
-    pub may_compress: bool,
 }
 
 /// A transfer's place in a chain.
@@ -206,7 +218,4 @@ pub enum TransferEvent {
     /// The sender of a download has had every byte acknowledged, and has closed its socket. A
     /// client is not trusted, so it is this and not its `Drained` that frees the slot.
     Sent,
-    /// The receiver is about to say `Drained`, and the items crossed the switch in only so many
-    /// bytes.
-    Compressed(u64),
 }

@@ -125,6 +125,7 @@ impl NightlyJob {
         };
         let workload = Workload {
             poison: None,
+            makes_text: false,
             selectivity: load.selectivity(),
             output: load.output_bytes / load.shuffle_bytes,
             files_per_sample: self.files_per_sample,

@@ -36,7 +36,8 @@ pub enum Variation {
     /// all of their waves go direct. Half of the runs recompute what is lost.
     ChangeOfPlan,
     /// The first samples miss many of the keys, and partitions are divided: in one stage, in several,
-    /// and in waves that go direct. Workers are killed soon after they have cut pieces.
+    /// and in waves that go direct. Workers are killed soon after they have cut pieces. In
+    /// half of the runs the parts are copied compressed, and some compressed forms are lost.
     Division,
     /// The clients have the workers deliver their output, or select from it.
     Exports,
@@ -92,6 +93,7 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
                     }
                 }
             }
+            world.workload.makes_text = world.rng.random();
             world.mislead_the_planner();
         }
         Variation::Exports | Variation::Rendering => {

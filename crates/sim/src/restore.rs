@@ -21,7 +21,9 @@ impl World {
         self.after(backup_after, move |world| {
             let (meta, ended) = (world.quorum.meta.clone(), world.checker.ended.clone());
             let known = BTreeSet::from_iter(world.checker.promised.keys().cloned());
+            let plans = world.checker.plans.clone();
             world.after(lost, move |world| {
+                world.checker.plans = plans;
                 world.go_back(meta, ended, &known);
                 world.restart_clients(clients);
             });

@@ -278,6 +278,11 @@ impl World {
                 Item::Blob { blob, .. } => {
                     (!worker.disk.blobs.contains(blob)).then_some(Failure::LostBlob(*blob))
                 }
+                Item::CompressedPart { job, blob, .. } => {
+                    let is_held =
+                        worker.state.job(*job).is_ok() && worker.compressed.contains(blob);
+                    (!is_held).then(|| Failure::Retryable("no compressed form".into()))
+                }
                 Item::RemoteRange { job, file, source, range, .. } => {
                     worker.lacks(*job, source, &Split { file: *file, range: range.clone() })
                 }
@@ -376,8 +381,10 @@ impl World {
             self.on(sender, self.one_way(), move |world| world.pass_slot(id, (sender, SENDER)));
         }
         let delay = if self.minor_fault(0.05) { self.between(0, 1000) } else { ms(1) };
-        let has_blob =
-            self.transfers.open[&id].items.iter().any(|it| matches!(it, Item::Blob { .. }));
+        let has_blob = self.transfers.open[&id]
+            .items
+            .iter()
+            .any(|it| matches!(it, Item::Blob { .. } | Item::CompressedPart { .. }));
         let delay = if has_blob { delay + self.sync_delay(node) } else { delay };
         self.on(node, delay, move |world| {
             if world.transfers.end(id, RECEIVER).is_some() {
@@ -399,7 +406,12 @@ impl World {
                 return Some(failure);
             }
             match item {
-                Item::Blob { blob, .. } | Item::Upload { blob, .. } => {
+                Item::Blob { blob, .. }
+                | Item::Upload { blob, .. }
+                | Item::CompressedPart { blob, .. } => {
+                    if let Item::CompressedPart { .. } = item {
+                        self.marks.note("a part was copied compressed");
+                    }
                     self.store(node, blob);
                     self.report(node, ToLeader::Kept(blob));
                 }

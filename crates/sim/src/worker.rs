@@ -46,6 +46,8 @@ pub(crate) struct Workload {
     pub overhead_bytes: f64,
     /// The part of the map output that has the middle key.
     pub hot_share: f64,
+    /// Whether the parts are text, and so can be compressed to a third.
+    pub makes_text: bool,
     /// The part of the keys, at their end, that the first samples fail to show.
     pub unsampled_share: f64,
     /// A job whose mapper takes all of its worker's memory when it comes to this byte of a file.
@@ -91,6 +93,8 @@ pub(crate) struct Worker {
     pub health: Health,
     /// The parts that it has rendered, where that is timed.
     pub rendered: BTreeSet<BlobId>,
+    /// The parts of which it holds a compressed form.
+    pub compressed: BTreeSet<BlobId>,
     /// Segments whose bytes are wrong. The state still lists them, and only a merge finds out.
     pub corrupt: BTreeSet<SegmentId>,
     /// The maps that can be preempted, and how long each has yet to pause for those that did.
@@ -160,6 +164,7 @@ impl Worker {
     pub fn crash(&mut self) {
         self.state = WorkerState::default();
         self.corrupt.clear();
+        self.compressed.clear();
         self.pauses.clear();
         self.tasks_end.clear();
         self.displaced = Duration::ZERO;
@@ -610,7 +615,7 @@ impl World {
 
     fn reduce(&mut self, node: usize, job: JobId, task: ReduceTask) -> TaskResult {
         self.read_attachments(node, job)?;
-        let ReduceTask { partition, blob, digest, .. } = task;
+        let ReduceTask { partition, blob, digest, may_compress, .. } = task;
         let inputs = self.job(node, job).merge_inputs(&task.map_outputs, partition)?;
         self.read_segments(node, job, partition, &inputs.segments)?;
         self.read_broadcast(node, job, task.broadcast, partition)?;
@@ -621,7 +626,12 @@ impl World {
         self.checker.parts.insert(blob, task);
         self.store(node, blob);
         self.checker.part_bytes.insert(blob, bytes);
+        let compressed_bytes = (may_compress && self.workload.makes_text).then_some(bytes / 3);
+        if compressed_bytes.is_some() && !self.minor_fault(0.05) {
+            self.worker(node).compressed.insert(blob);
+        }
         Ok(Product::Part(Part {
+            compressed_bytes,
             partition,
             blob,
             bytes,

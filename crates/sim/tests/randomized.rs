@@ -128,6 +128,7 @@ fn every_promise_holds_when_partitions_are_divided() {
             "a piece was reduced in one stage",
             "a piece went through several stages",
             "a piece was divided again",
+            "a part was copied compressed",
             "only some waves went direct",
             "a split was used from two map outputs",
             "corrupt segment was sent",

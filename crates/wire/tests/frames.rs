@@ -297,7 +297,6 @@ fn mutants_of_a_down_never_panic_or_balloon() {
         peer: None,
         items,
         behind: None,
-        may_compress: false,
     };
     let socket_limits = SocketLimits {
         send_buffer_bytes: 1,

@@ -7,7 +7,7 @@
 use crate::inbox::Inbox;
 use crate::remote_ranges::RemoteRanges;
 use sluice_mapreduce::{Host, Result, disk, remove_tree};
-use sluice_protocol::Program;
+use sluice_protocol::{BlobId, Program};
 use sluice_store::Store;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -32,6 +32,11 @@ impl JobContext {
     pub fn folder(&self) -> Result<&Path> {
         fs::create_dir_all(&self.folder).map_err(disk(&self.folder))?;
         Ok(&self.folder)
+    }
+
+    /// Where a part's [compressed form](crate::compressed_part) lies, if it has one.
+    pub fn compressed_part(&self, blob: BlobId) -> Result<PathBuf> {
+        Ok(self.folder()?.join(format!("part-{blob}.zst")))
     }
 
     /// What the job may use of the worker's `host`.

@@ -1,5 +1,6 @@
 //! Where the items of a transfer lie on this worker, and where they go when they arrive.
 
+use crate::compressed_part::{self, Decompressor};
 use crate::context::JobContext;
 use crate::inbox::Reservation;
 use crate::input::Input;
@@ -11,7 +12,7 @@ use sluice_mapreduce::{Result, disk};
 use sluice_protocol::{BlobId, Failure, Item, JobId, MapOutputId, ToLeader};
 use sluice_store::{Blob, BlobWriter, checked};
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -45,6 +46,10 @@ impl ItemStore for WorkerItemStore {
                     other.bytes()
                 ))),
             },
+            Item::CompressedPart { job, blob, .. } => {
+                let file = File::open(worker.context(job)?.compressed_part(blob)?);
+                Ok(Box::new(CompressedPartOut(file.map_err(compressed_part::damaged)?)))
+            }
             Item::RemoteRange { job, file_bytes, ref source, ref range, .. } => {
                 Ok(Box::new(RemoteRangeOut {
                     input: Input::open(worker, job, source, file_bytes)?,
@@ -59,9 +64,15 @@ impl ItemStore for WorkerItemStore {
 
     fn write(&self, item: &Item) -> Result<Box<dyn Incoming>> {
         let WorkerItemStore(worker) = self;
-        if !matches!(item, Item::Filler { .. }) {
-            worker.store.check_room(item.bytes())?;
+        match *item {
+            Item::Filler { .. } => {}
+            Item::CompressedPart { plain_bytes, .. } => worker.store.check_room(plain_bytes)?,
+            _ => worker.store.check_room(item.bytes())?,
         }
+        let blob_in = |blob, hash| -> Result<_> {
+            let writer = BlobWriter::create(&worker.store, blob, Some(hash))?;
+            Ok(Box::new(BlobIn { writer, blob, worker: worker.clone() }))
+        };
         match *item {
             Item::Filler { .. } => Ok(Box::new(Filler)),
             Item::Segment { job, map_output, partition, bytes } => {
@@ -75,12 +86,12 @@ impl ItemStore for WorkerItemStore {
                 }))
             }
             Item::Blob { blob, hash, .. } | Item::Upload { blob, hash, .. } => {
-                Ok(Box::new(BlobIn {
-                    writer: BlobWriter::create(&worker.store, blob, Some(hash))?,
-                    blob,
-                    worker: worker.clone(),
-                }))
+                Ok(blob_in(blob, hash)?)
             }
+            Item::CompressedPart { blob, plain_bytes, hash, .. } => Ok(Box::new(CompressedPartIn(
+                Decompressor::new(plain_bytes)?,
+                blob_in(blob, hash)?,
+            ))),
             Item::RemoteRange { job, file, ref range, .. } => {
                 let context = worker.context(job)?;
                 Ok(Box::new(RemoteRangeIn {
@@ -170,6 +181,26 @@ impl Incoming for BlobIn {
         self.writer.commit()?;
         self.worker.report(ToLeader::Kept(self.blob));
         Ok(())
+    }
+}
+
+struct CompressedPartOut(File);
+
+impl Outgoing for CompressedPartOut {
+    fn fill(&mut self, buffer: &mut [u8]) -> Result<()> {
+        self.0.read_exact(buffer).map_err(compressed_part::damaged)
+    }
+}
+
+struct CompressedPartIn(Decompressor, Box<BlobIn>);
+
+impl Incoming for CompressedPartIn {
+    fn take(&mut self, bytes: &[u8]) -> Result<()> {
+        self.0.take(bytes, |plain| self.1.take(plain))
+    }
+
+    fn keep(self: Box<Self>) -> Result<()> {
+        self.1.keep()
     }
 }
 

@@ -15,6 +15,7 @@
 mod attachments;
 mod budget;
 mod cancel;
+mod compressed_part;
 mod config;
 mod context;
 mod disk;

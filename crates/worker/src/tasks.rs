@@ -3,7 +3,7 @@
 
 use crate::attachments::with_options;
 use crate::context::JobContext;
-use crate::executor::{Call, Executor, InputFile, Services};
+use crate::executor::{Call, Executor, InputFile, PartPaths, Services};
 use crate::input::Input;
 use crate::lock;
 use crate::pieces::divide;
@@ -155,20 +155,24 @@ impl Runner<'_> {
     }
 
     fn reduce(&mut self, task: ReduceTask) -> Result<(Part, Draft)> {
-        let ReduceTask { partition, map_outputs, labels, broadcast, is_direct, blob, digest } =
-            task;
+        let ReduceTask {
+            partition, map_outputs, labels, broadcast, is_direct, blob, digest, ..
+        } = task;
         let inputs =
             self.worker.with_job(self.job, |job| job.merge_inputs(&map_outputs, partition))??;
         let segments = inputs.segments.iter().map(|(id, it)| (*id, it.into())).collect();
         let input = self.input(partition, segments, broadcast)?;
         let (is_staged, store) = (self.plan()?.is_staged() && !is_direct, &self.worker.store);
         let draft = Draft::create(store, blob)?;
-        let call = Call::Reduce { is_staged, input, labels, part: (blob, draft.path().into()) };
+        let compressed =
+            task.may_compress.then(|| self.context.compressed_part(blob)).transpose()?;
+        let part = PartPaths { blob, draft: draft.path().into(), compressed };
+        let call = Call::Reduce { is_staged, input, labels, part };
         let reduced = self.call(call, Services { store: Some(store), ..Services::default() });
-        let (mut totals, bytes, hash): (RecordTotals, _, _) =
+        let mut part: Part =
             reduced.inspect_err(|failure| self.forget_damaged(&inputs, partition, failure))?;
-        totals += inputs.correction;
-        Ok((Part { partition, blob, bytes, hash, totals, digest }, draft))
+        part.totals += inputs.correction;
+        Ok((Part { partition, blob, digest, ..part }, draft))
     }
 
     /// Forgets a received segment that a reduce found damaged, so that no later inventory lists it.

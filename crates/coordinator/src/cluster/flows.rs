@@ -4,7 +4,6 @@
 use super::{Cluster, RequestId};
 use crate::meta::Change;
 use crate::network::{Action, Endpoint, Flow, NodeId, Outcome, Port, Route};
-use crate::tuning::MAX_COMPRESSED_PORT_RATE;
 use rand::Rng;
 use sluice_protocol::*;
 
@@ -13,8 +12,6 @@ pub(crate) struct Moved {
     pub route: Route,
     pub items: Vec<Item>,
     pub outcome: Outcome,
-    /// What crossed the switch, after compression, if the items were stored.
-    pub bytes: u64,
     /// Whether it showed that a worker or a copy can no longer be counted on.
     pub is_setback: bool,
 }
@@ -105,10 +102,10 @@ impl Cluster {
                 }
                 Action::Grant(id, route, until) => self.grant(id, route, until),
                 Action::Abort(id, route) => self.abort(id, route),
-                Action::Report(route, items, outcome, bytes) => {
+                Action::Report(route, items, outcome) => {
                     let is_setback = self.note_outcome(route, &outcome);
                     self.note_copies(route, &items, &outcome);
-                    return Some(Moved { route, items, outcome, bytes, is_setback });
+                    return Some(Moved { route, items, outcome, is_setback });
                 }
             }
         }
@@ -126,10 +123,6 @@ impl Cluster {
         let ticket = Ticket(self.rng.random());
         let peer = |node| self.sessions.get(&node)?.peer.filter(|_| may_reuse);
         let (sender, receiver) = peer(from).zip(peer(to)).unzip();
-        // Segments are compressed when they are written.
-        let may_be_text = |it: &Item| !matches!(it, Item::Segment { .. } | Item::Filler { .. });
-        let may_compress =
-            self.settings().port_rate <= MAX_COMPRESSED_PORT_RATE && items.iter().any(may_be_text);
         // Clients do not listen, so a download is called for by its receiver.
         let receiver_calls = !self.workers.is_worker(to);
         let address = self.workers[if receiver_calls { from } else { to }].address.clone();
@@ -137,8 +130,7 @@ impl Cluster {
             [(to, End::Receiver, sender, items.clone()), (from, End::Sender, receiver, items)]
         {
             let dial = (receiver_calls == (end == End::Receiver)).then(|| address.clone());
-            let prepare =
-                Prepare { transfer, end, dial, ticket, peer, items, behind, may_compress };
+            let prepare = Prepare { transfer, end, dial, ticket, peer, items, behind };
             self.send(node, FromLeader::Transfer(TransferOrder::Prepare(prepare)));
         }
     }
@@ -162,13 +154,13 @@ impl Cluster {
 
     /// Notes what became of the blobs that were on their way to a worker.
     fn note_copies(&mut self, route: Route, items: &[Item], outcome: &Outcome) {
-        let to = route.to.node;
-        for item in items.iter().filter(|_| self.workers.is_worker(to)) {
-            if let Item::Blob { blob, .. } | Item::Upload { blob, .. } = item {
-                self.replicas.copy_ended(*blob, to);
-                if *outcome == Outcome::Stored {
-                    self.replicas.add(*blob, to);
-                }
+        let (to, is_for_worker) = (route.to.node, self.workers.is_worker(route.to.node));
+        for blob in items.iter().filter(|_| is_for_worker).filter_map(Item::blob) {
+            self.replicas.copy_ended(blob, to);
+            match outcome {
+                Outcome::Stored => _ = self.replicas.add(blob, to),
+                Outcome::Failed(..) => self.set_compressed_bytes(blob, None),
+                Outcome::Gone | Outcome::Unreachable => {}
             }
         }
     }

@@ -58,6 +58,8 @@ struct Blob {
     copying: Option<NodeId>,
     /// A job of this leader's has claimed it as a part, so it can be computed again.
     is_part: bool,
+    /// The size of the compressed form that its reducer holds, until a copy of it has failed.
+    compressed_bytes: Option<u64>,
     renderer: Option<Renderer>,
 }
 
@@ -299,6 +301,11 @@ impl Cluster {
         self.replicas.blobs.entry(part).and_modify(|blob| blob.renderer = renderer);
     }
 
+    /// Notes whether a part can be copied in a compressed form.
+    pub fn set_compressed_bytes(&mut self, part: BlobId, bytes: Option<u64>) {
+        self.replicas.blobs.entry(part).and_modify(|blob| blob.compressed_bytes = bytes);
+    }
+
     /// Keeps a blob for a flow, unless a data set has it.
     pub fn keep_blob(&mut self, id: BlobId, bytes: u64, hash: ContentHash, flow: Flow) {
         let blob = self.replicas.blobs.entry(id).or_default();
@@ -362,6 +369,13 @@ impl Cluster {
             return self.replicas.is_copying(id);
         };
         let (bytes, hash, mut holders) = (blob.bytes, blob.hash, blob.holders.clone());
+        // Only the first copy is sure to come from the reducer.
+        let item = match (flow, blob.compressed_bytes.filter(|_| holders.len() == 1)) {
+            (Flow::Job(job), Some(sent)) => {
+                Item::CompressedPart { job, blob: id, bytes: sent, plain_bytes: bytes, hash }
+            }
+            _ => Item::Blob { blob: id, bytes, hash },
+        };
         holders.retain(|holder| self.workers[*holder].up);
         if holders.is_empty() {
             return false;
@@ -371,7 +385,7 @@ impl Cluster {
             return true;
         }
         let Some(from) = self.choose_sender(&holders, to) else { return false };
-        self.want(flow, purpose, from, to, Item::Blob { blob: id, bytes, hash });
+        self.want(flow, purpose, from, to, item);
         self.replicas.blobs.entry(id).or_default().copying = Some(to);
         true
     }

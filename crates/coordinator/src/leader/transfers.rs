@@ -3,6 +3,7 @@
 use super::Leader;
 use crate::cluster::{Moved, RequestId};
 use crate::network::{Flow, Outcome};
+use sluice_protocol::Item;
 
 impl Leader {
     /// Lets the slot table act until it has nothing left to do.
@@ -32,20 +33,21 @@ impl Leader {
         }
     }
 
-    fn moved(&mut self, Moved { route, ref items, ref outcome, bytes, is_setback }: Moved) {
+    fn moved(&mut self, Moved { route, ref items, ref outcome, is_setback }: Moved) {
         if is_setback {
             self.jobs.reconsider();
         }
         if *outcome == Outcome::Stored {
             self.transfers += 1;
-            *self.transferred_bytes.entry(route.purpose).or_default() += bytes;
+            *self.transferred_bytes.entry(route.purpose).or_default() +=
+                items.iter().map(Item::bytes).sum::<u64>();
         }
         let cluster = &mut self.cluster;
         self.attachments.moved(cluster, route, items, outcome);
         match route.flow {
-            Flow::Job(job) => self.jobs.with(cluster, job, |job, cluster| {
-                job.moved(cluster, route, items, outcome, bytes)
-            }),
+            Flow::Job(job) => self
+                .jobs
+                .with(cluster, job, |job, cluster| job.moved(cluster, route, items, outcome)),
             Flow::Loans(client) => self.loans.ended(cluster, client, items, outcome),
             Flow::Repair => cluster.advance_repair(),
             Flow::Request(node, number) => {

@@ -168,7 +168,6 @@ pub enum Action {
     Grant(TransferId, Route, Time),
     /// Tell both ends to give up.
     Abort(TransferId, Route),
-    /// Tell the flow's owner. The number is the bytes in which the items crossed the switch, if
-    /// they were stored.
-    Report(Route, Vec<Item>, Outcome, u64),
+    /// Tell the flow's owner.
+    Report(Route, Vec<Item>, Outcome),
 }

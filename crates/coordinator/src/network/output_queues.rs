@@ -51,7 +51,7 @@ impl OutputQueues {
     /// Adds an item to the last batch for its route, unless that would take it past `max_bytes`.
     pub fn push(&mut self, route: Route, item: Item, max_bytes: u64) {
         let bytes = item.bytes();
-        let is_blob = matches!(item, Item::Blob { .. } | Item::Upload { .. });
+        let is_blob = item.blob().is_some();
         let max_items = if is_blob { MAX_BLOBS_PER_TRANSFER } else { MAX_ITEMS_PER_TRANSFER };
         let queue = self.queue(route, bytes);
         match queue.back_mut() {

@@ -92,7 +92,7 @@ impl Scenario {
                 Some(Action::Grant(id, route, _)) if !self.granted.contains(&(id, route)) => {
                     self.granted.push((id, route))
                 }
-                Some(Action::Report(_, _, outcome, _)) => self.outcomes.push(outcome),
+                Some(Action::Report(_, _, outcome)) => self.outcomes.push(outcome),
                 Some(_) => {}
                 None => return,
             }

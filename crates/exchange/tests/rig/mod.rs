@@ -40,7 +40,9 @@ pub fn blob(number: u64, bytes: u64) -> Item {
 
 pub fn number(item: &Item) -> u64 {
     match item {
-        Item::Blob { blob, .. } | Item::Upload { blob, .. } => blob.0,
+        Item::Blob { blob, .. } | Item::Upload { blob, .. } | Item::CompressedPart { blob, .. } => {
+            blob.0
+        }
         Item::Segment { map_output, .. } => map_output.0,
         Item::RemoteRange { file, .. } => u64::from(*file),
         Item::Foreign { number, .. } => *number,
@@ -48,13 +50,8 @@ pub fn number(item: &Item) -> u64 {
     }
 }
 
-/// The item with this number is text, and no other can be compressed.
-pub const TEXT: u64 = 1_000_000;
-
 fn byte(number: u64, offset: u64) -> u8 {
-    let mixed = (number << 32 ^ offset).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    let noise = ((mixed ^ mixed >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8;
-    if number == TEXT { b"ACGT"[usize::from(noise % 4)] } else { noise }
+    ((number << 32 ^ offset).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
 }
 
 /// What every sender has for this item.
@@ -139,7 +136,6 @@ pub struct Node {
     pub peer: Option<PeerId>,
     /// The end that its chained transfers share.
     pub chains_at: End,
-    pub may_compress: bool,
 }
 
 impl Node {
@@ -152,15 +148,7 @@ impl Node {
             Exchange::new(security, Arc::new(SharedStore(store.clone())), Some(listener));
         let (uplink, ups) = Uplink::channel();
         exchange.attach(uplink, SOCKET_LIMITS);
-        Node {
-            exchange,
-            store,
-            address,
-            ups,
-            peer: None,
-            may_compress: false,
-            chains_at: End::Receiver,
-        }
+        Node { exchange, store, address, ups, peer: None, chains_at: End::Receiver }
     }
 
     /// A node whose session has other limits.
@@ -216,7 +204,6 @@ impl Node {
             peer: self.peer,
             items: items.to_vec(),
             behind: place.map(|ahead| Behind { ahead, at: self.chains_at }),
-            may_compress: self.may_compress,
         };
         self.exchange.order(TransferOrder::Prepare(prepare));
     }

@@ -83,9 +83,7 @@ impl Shuffle {
                         running += 1;
                         (count.grants, count.peak) = (count.grants + 1, count.peak.max(running));
                     }
-                    Action::Report(_, items, Outcome::Stored, _) => {
-                        count.stored += items.len() as u64
-                    }
+                    Action::Report(_, items, Outcome::Stored) => count.stored += items.len() as u64,
                     Action::Report(..) | Action::Abort(..) => {}
                 }
             }

@@ -1,14 +1,16 @@
 //! The executor's side: a process that does as its worker says, until that hangs up.
 
 use super::channel::Channel;
-use super::{Call, Greeting, InputFile, MAX_READ_BYTES, Order, Request};
+use super::{Call, Greeting, InputFile, MAX_READ_BYTES, Order, PartPaths, Request};
 use crate::budget::{Budget, tune_allocator};
+use crate::compressed_part::Compressor;
 use crate::input::ShortcutReader;
 use crate::lock;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sluice_mapreduce::*;
+use sluice_protocol::Part;
 use sluice_store::{CHECK_ROOM_EVERY_BYTES, checked};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_int;
@@ -132,11 +134,14 @@ impl OpenJob {
                 let about = about(input.partition, &input.keys, &no_labels);
                 stage_reduce(code, stage, &about, input).map(detach)
             }),
-            Call::Reduce { is_staged, ref input, ref labels, part: (blob, path) } => {
+            Call::Reduce { is_staged, ref input, ref labels, part } => {
+                let PartPaths { blob, draft: path, compressed } = part;
                 worker.answer(|| {
                     let file = File::options().write(true).open(&path).map_err(disk(&path))?;
                     let writer = checked::Writer::new(file, blob.0);
-                    let mut out = PartFile { writer, path: &path, worker, failure: None };
+                    let compressor = Compressor::new(compressed);
+                    let mut out =
+                        PartFile { writer, compressor, path: &path, worker, failure: None };
                     let about = about(input.partition, &input.keys, labels);
                     let reduced = match is_staged {
                         true => stage_finish(code, &about, input, &mut out),
@@ -144,8 +149,11 @@ impl OpenJob {
                     };
                     // If the part could not be written, the job saw only an I/O error. It may have
                     // blamed anything for that, or ignored it.
-                    let (read, bytes) = (out.failure.map_or(reduced, Err)?, out.writer.bytes());
-                    Ok((read, bytes, out.writer.finish().map_err(disk(&path))?.1))
+                    let (totals, bytes) = (out.failure.map_or(reduced, Err)?, out.writer.bytes());
+                    let (_, hash) = out.writer.finish().map_err(disk(&path))?;
+                    let (partition, compressed_bytes) =
+                        (input.partition, out.compressor.finish(bytes));
+                    Ok(Part { partition, blob, bytes, compressed_bytes, hash, totals, digest: 0 })
                 })
             }
         }
@@ -244,6 +252,7 @@ impl ReadAt for SplitFile<'_> {
 /// What a reducer writes: the [draft](sluice_store::Draft) of a blob, which the worker commits.
 struct PartFile<'a> {
     writer: checked::Writer<File>,
+    compressor: Compressor,
     path: &'a Path,
     worker: &'a Worker,
     failure: Option<Failure>,
@@ -255,6 +264,7 @@ impl PartFile<'_> {
         if self.writer.bytes() % CHECK_ROOM_EVERY_BYTES + more >= CHECK_ROOM_EVERY_BYTES {
             self.worker.ask(Request::Grow(more), |room: Result<()>, _| room)?;
         }
+        self.compressor.append(bytes);
         self.writer.append(bytes).map_err(disk(self.path))
     }
 }

@@ -90,8 +90,16 @@ pub enum Call {
     Divide { whole: StageInput, cuts: Vec<Vec<u8>>, first_piece: Partition },
     /// `(DetachedRun, RecordTotals)`
     StageReduce { stage: u32, input: StageInput },
-    /// `(RecordTotals, u64, ContentHash)`: what was read, and the part's length and hash.
-    Reduce { is_staged: bool, input: StageInput, labels: BTreeSet<String>, part: (BlobId, PathBuf) },
+    /// `Part`, without its digest
+    Reduce { is_staged: bool, input: StageInput, labels: BTreeSet<String>, part: PartPaths },
+}
+
+/// Where a reduce writes.
+#[derive(Serialize, Deserialize)]
+pub struct PartPaths {
+    pub blob: BlobId,
+    pub draft: PathBuf,
+    pub compressed: Option<PathBuf>,
 }
 
 /// The file that a call reads.

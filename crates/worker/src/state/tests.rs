@@ -128,6 +128,7 @@ impl Driver {
             Work::Reduce(ReduceTask { partition, blob, digest, .. }) => {
                 self.disk.0.insert(blob);
                 Product::Part(Part {
+                    compressed_bytes: None,
                     partition,
                     blob,
                     totals: records(0),

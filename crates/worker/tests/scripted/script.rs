@@ -340,7 +340,6 @@ impl Leader {
                 peer: None,
                 items: items.to_vec(),
                 behind: None,
-                may_compress: false,
             };
             leader.send(FromLeader::Transfer(TransferOrder::Prepare(stage)));
             leader.send(FromLeader::Transfer(TransferOrder::Grant(

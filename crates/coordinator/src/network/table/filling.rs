@@ -126,9 +126,10 @@ impl SlotTable {
             behind,
         });
         let user = self.queue.user_of(batch.route.flow).expect("its batch came from an open flow");
-        let (phase, crossing_bytes) = (Phase::Connecting, bytes);
-        let transfer = Transfer { batch, crossing_bytes, user, phase, since: now, disk_wait: None };
-        self.transfers.insert(id, transfer);
+        self.transfers.insert(
+            id,
+            Transfer { batch, user, phase: Phase::Connecting, since: now, disk_wait: None },
+        );
         id
     }
 

@@ -51,8 +51,6 @@ pub struct SlotTable {
 
 struct Transfer {
     batch: Batch,
-    /// The batch's size, until the receiver has said how far compression shrank it.
-    crossing_bytes: u64,
     user: UserId,
     phase: Phase,
     /// When it entered that phase.
@@ -172,12 +170,7 @@ impl SlotTable {
     pub fn node_left(&mut self, now: Time, node: NodeId) {
         self.queue.edit(|route, items| {
             if route.touches(node) {
-                self.actions.push_back(Action::Report(
-                    route,
-                    std::mem::take(items),
-                    Outcome::Gone,
-                    0,
-                ));
+                self.actions.push_back(Action::Report(route, std::mem::take(items), Outcome::Gone));
             }
         });
         for id in self.select(|transfer| transfer.needs(node)) {
@@ -236,9 +229,6 @@ impl SlotTable {
                 }
                 (*received_bytes, *progressed) = (bytes.min(max_bytes), now);
             }
-            (TransferEvent::Compressed(bytes), Phase::Granted { .. }) => {
-                transfer.crossing_bytes = bytes.min(transfer.batch.bytes)
-            }
             (TransferEvent::Drained, &mut Phase::Granted { chain, until, .. })
                 if route.is_download() =>
             {
@@ -257,10 +247,11 @@ impl SlotTable {
             }
             (TransferEvent::Drained, Phase::Granted { .. }) => self.drained(now, id),
             (TransferEvent::Stored, Phase::Drained) => {
-                let (items, bytes) =
-                    (std::mem::take(&mut transfer.batch.items), transfer.crossing_bytes);
-                self.transfers.remove(&id);
-                self.actions.push_back(Action::Report(route, items, Outcome::Stored, bytes));
+                let items = self
+                    .transfers
+                    .remove(&id)
+                    .map_or_else(Vec::new, |transfer| transfer.batch.items);
+                self.actions.push_back(Action::Report(route, items, Outcome::Stored));
             }
             _ => {}
         }
@@ -286,14 +277,12 @@ impl SlotTable {
 
     /// Times the ports by a granted transfer that has drained, or else by as much as has crossed.
     fn time_ports(&mut self, id: TransferId, drained: Option<Time>) {
-        let Some(Transfer { batch, crossing_bytes, phase, since, disk_wait: None, .. }) =
-            self.transfers.get(&id)
+        let Some(Transfer { batch, phase, since, disk_wait: None, .. }) = self.transfers.get(&id)
         else {
             return;
         };
         let Phase::Granted { chain, received_bytes, progressed, .. } = *phase else { return };
-        let (bytes, end) =
-            drained.map_or((received_bytes, progressed), |now| (*crossing_bytes, now));
+        let (bytes, end) = drained.map_or((received_bytes, progressed), |now| (batch.bytes, now));
         let began = self.chains[&chain].handed_on.max(*since);
         self.speeds.observe(end, batch.route, bytes, end - began);
     }
@@ -491,7 +480,7 @@ impl SlotTable {
 
     fn give_up(&mut self, now: Time, id: TransferId, outcome: Outcome) {
         let batch = self.abort(now, id);
-        self.actions.push_back(Action::Report(batch.route, batch.items, outcome, 0));
+        self.actions.push_back(Action::Report(batch.route, batch.items, outcome));
     }
 
     fn retry(&mut self, now: Time, id: TransferId, reason: &str) {
@@ -524,7 +513,7 @@ impl SlotTable {
                 ),
                 None => Outcome::Unreachable,
             };
-            self.actions.push_back(Action::Report(batch.route, batch.items, outcome, 0));
+            self.actions.push_back(Action::Report(batch.route, batch.items, outcome));
         }
     }
 }
