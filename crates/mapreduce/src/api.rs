@@ -5,7 +5,7 @@
 //! parts of any job, read in order, are sorted.
 
 use crate::{
-    Cache, ContentHash, Failure, KeyRange, Legend, OnDemand, OutputFormat, PlainParts,
+    Base, Cache, ContentHash, Failure, KeyRange, Legend, OnDemand, OutputFormat, PlainParts,
     RecordBoundaries, Selectivity, Staged, Workspace,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -272,6 +272,8 @@ pub struct PartitionContext<'a> {
     pub keys: &'a KeyRange,
     /// Every label that any mapper gave.
     pub labels: &'a BTreeSet<String>,
+    /// What an earlier job has made of it, in the stages of a job that has a [`Staged::series`].
+    pub base: Base<'a>,
     /// What the job's own code may use.
     pub workspace: &'a Workspace,
 }
@@ -279,7 +281,7 @@ pub struct PartitionContext<'a> {
 impl<'a> PartitionContext<'a> {
     /// The one partition of keys that are not divided.
     pub fn sole(labels: &'a BTreeSet<String>, workspace: &'a Workspace) -> Self {
-        PartitionContext { index: 0, keys: &KeyRange::ALL, labels, workspace }
+        PartitionContext { index: 0, keys: &KeyRange::ALL, labels, base: Base::NONE, workspace }
     }
 }
 

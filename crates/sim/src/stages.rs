@@ -5,6 +5,7 @@
 //! So a part has the right checksum only if every stage saw all of the input once, and the
 //! broadcast that the whole input gives.
 
+use crate::bases::SETTLED_ANSWER_PART;
 use crate::check::Checker;
 use crate::rows::Rows;
 use crate::worker::{Lanes, ModelDisk, TaskResult, Workload, add_up, key};
@@ -12,6 +13,7 @@ use crate::world::World;
 use rand::Rng;
 use sluice_protocol::*;
 use sluice_worker::state::{MappedRun, Product, TaskKey};
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
@@ -123,6 +125,8 @@ pub(crate) struct Content {
     /// The size of those records, and of further ones that have the middle key.
     bytes: u64,
     hot_bytes: u64,
+    /// The labels in its file's name.
+    labels: Vec<String>,
 }
 
 const MIDDLE_KEY: u64 = u32::MAX as u64 / 2;
@@ -140,6 +144,7 @@ impl Content {
     pub fn of(
         MappedRun { mapped, run: keys, .. }: &MappedRun<ModelDisk>,
         workload: &Workload,
+        labels: Vec<String>,
     ) -> Content {
         let Mapped { split, boundaries, .. } = mapped;
         // A split that guessed its start wrong has records that are not in the input.
@@ -148,7 +153,13 @@ impl Content {
         let is_sorted = workload.is_sorted(split.file);
         let per_key = if is_sorted { salt } else { salt.wrapping_mul(split.bytes()) };
         let hot_bytes = (mapped.run_bytes as f64 * workload.hot_share) as u64;
-        Content { per_key, keys, bytes: mapped.run_bytes - hot_bytes, hot_bytes }
+        Content { per_key, keys, labels, bytes: mapped.run_bytes - hot_bytes, hot_bytes }
+    }
+
+    /// How many of its labels are not settled, and how many it has. Without any, it has one.
+    fn fresh_labels(&self, settled: &BTreeSet<String>) -> (u64, u64) {
+        let all = self.labels.len().max(1);
+        ((all - self.labels.iter().filter(|it| settled.contains(*it)).count()) as u64, all as u64)
     }
 
     /// The partitions for which the run has records.
@@ -185,10 +196,37 @@ fn staged(content: u64, broadcast: u64) -> u64 {
     content.wrapping_mul(broadcast.rotate_left(17) | 1)
 }
 
+/// What a base adds to the checksum of a broadcast.
+fn rows_of(base: &BaseInput) -> u64 {
+    base.part.map_or(0, |part| part.blob.0)
+}
+
 impl Checker {
-    fn content(&self, sources: &[MapOutputId], keys: &Range<u64>) -> u64 {
-        let runs = sources.iter().flat_map(|source| &self.contents[source]);
-        runs.map(|run| run.within(keys)).fold(0, u64::wrapping_add)
+    /// What a stage sees of some sources. A settled label counts for nothing in the first stage, and
+    /// otherwise than a fresh one in the others.
+    fn content(
+        &self,
+        sources: &[MapOutputId],
+        keys: &Range<u64>,
+        stage: u32,
+        base: &BaseInput,
+    ) -> u64 {
+        let of = |run: &Content| {
+            let (fresh, all) = run.fresh_labels(&base.settled);
+            run.within(keys).wrapping_mul(if stage == 0 { fresh } else { 7 * all - 6 * fresh })
+        };
+        sources.iter().flat_map(|source| &self.contents[source]).map(of).fold(0, u64::wrapping_add)
+    }
+
+    /// The part of a stage map's input that is not settled.
+    fn fresh_part(&self, task: &StageTask) -> f64 {
+        let (mut settled_bytes, mut bytes) = (0.0, 1.0);
+        for run in task.inputs.iter().flat_map(|source| &self.contents[source]) {
+            let (fresh, all) = run.fresh_labels(&task.base.settled);
+            settled_bytes += run.bytes as f64 * (all - fresh) as f64 / all as f64;
+            bytes += run.bytes as f64;
+        }
+        1.0 - settled_bytes / bytes
     }
 
     /// The size of what an output has for a partition, if it has anything. One of the job's own
@@ -218,7 +256,10 @@ impl Checker {
         let sources = Vec::from_iter(
             inputs.copied().filter(|id| self.bytes_in(id, plan, part.partition).is_some()),
         );
-        let content = self.content(&sources, &keys_of(plan, part.partition));
+        let keys = keys_of(plan, part.partition);
+        let content = |stage| self.content(&sources, &keys, stage, &part.base);
+        let reduce =
+            |broadcast, stage| staged(content(stage), broadcast).wrapping_add(rows_of(&part.base));
         let is_forwarded = |id| matches!(self.stage_outputs[id].step, StageStep::Forward(_));
         assert!(
             part.map_outputs.iter().all(|id| is_forwarded(id) == part.is_direct),
@@ -226,7 +267,7 @@ impl Checker {
             part.partition
         );
         let stages = if part.is_direct { 1 } else { plan.stages() };
-        let broadcast = (1..stages).fold(0, |broadcast, _| staged(content, broadcast));
+        let broadcast = (0..stages - 1).fold(0, reduce);
         let answers =
             part.map_outputs.iter().map(|id| self.segment(id, part.partition).totals.checksum);
         assert_eq!(
@@ -234,7 +275,7 @@ impl Checker {
                 self.broadcast_checksum(part.broadcast, part.partition),
                 answers.fold(0, u64::wrapping_add)
             ),
-            (broadcast, staged(content, broadcast)),
+            (broadcast, staged(content(1), broadcast)),
             "P1: partition {} was made with a stale broadcast",
             part.partition
         );
@@ -272,6 +313,7 @@ impl World {
         task: StageTask,
     ) -> TaskResult {
         self.read_attachments(node, job)?;
+        self.read_base(node, &task.base)?;
         let (mut read, mut segments) = (RecordTotals::default(), Vec::new());
         let (staged_work, is_reduce) =
             (self.workload.staged, matches!(task.step, StageStep::Reduce(_)));
@@ -287,10 +329,8 @@ impl World {
             self.read_broadcast(node, job, task.broadcast(partition), partition)?;
             let sizes =
                 task.inputs.iter().filter_map(|id| self.checker.bytes_in(id, plan, partition));
-            let Some(bytes) = sizes.map(|it| it.saturating_sub(HEADER_BYTES)).reduce(|a, b| a + b)
-            else {
-                continue;
-            };
+            let bytes = sizes.map(|it| it.saturating_sub(HEADER_BYTES)).reduce(|a, b| a + b);
+            let Some(bytes) = bytes.or(task.base.part.map(|_| 0)) else { continue };
             let keys = keys_of(plan, partition);
             let span = keys.start as f64 / 2f64.powi(32)..keys.end as f64 / 2f64.powi(32);
             let work_and_density = || {
@@ -301,7 +341,7 @@ impl World {
             let (bytes, checksum) = match task.step {
                 StageStep::Map(_) => {
                     let (work, density) = work_and_density();
-                    let content = self.checker.content(&task.inputs, &keys);
+                    let content = self.checker.content(&task.inputs, &keys, task.stage, &task.base);
                     let broadcast =
                         self.checker.broadcast_checksum(task.broadcast(partition), partition);
                     let part = if task.stage + 1 == work.stages {
@@ -309,13 +349,22 @@ impl World {
                     } else {
                         work.early_part
                     };
-                    (bytes as f64 * part, staged(content, broadcast))
+                    let fresh = self.checker.fresh_part(&task);
+                    let settled =
+                        if task.stage == 0 { 0.0 } else { (1.0 - fresh) * SETTLED_ANSWER_PART };
+                    (bytes as f64 * part * (fresh + settled), staged(content, broadcast))
                 }
-                StageStep::Forward(_) => (bytes as f64, self.checker.content(&task.inputs, &keys)),
+                StageStep::Forward(_) => (
+                    bytes as f64,
+                    self.checker.content(&task.inputs, &keys, task.stage, &task.base),
+                ),
                 StageStep::Reduce(_) => {
                     let (work, density) = work_and_density();
                     let rows = work.rows * density * (span.end - span.start);
-                    (rows * work.broadcast_bytes_per_row, read.checksum)
+                    (
+                        rows * work.broadcast_bytes_per_row,
+                        read.checksum.wrapping_add(rows_of(&task.base)),
+                    )
                 }
             };
             let totals = RecordTotals { records: 1, checksum };

@@ -185,6 +185,7 @@ impl Submission {
             partition_bytes: self.args.partition_size,
             reducers: self.args.reducers,
             staged: job.staged().map(|staged| staged.staging()),
+            series: job.staged().and_then(|staged| staged.series()),
             stages: self.args.stages,
             waves: self.args.waves,
             copies: self.args.copies,

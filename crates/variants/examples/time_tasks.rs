@@ -65,8 +65,13 @@ fn main() -> Result<()> {
     let (repeats, partitions) = (cluster.repeats, bounds.partitions());
     let labels = &accumulators.labels;
     let keys = Vec::from_iter((0..partitions).map(|it| bounds.keys_of(it)));
-    let context =
-        |index| PartitionContext { index, keys: &keys[index as usize], labels, workspace };
+    let context = |index| PartitionContext {
+        index,
+        keys: &keys[index as usize],
+        labels,
+        base: Base::NONE,
+        workspace,
+    };
     let input = |partition, runs: &[Run], broadcasts: &[Run]| {
         let segment = |run: &Run| Some((MapOutputId(0), run.extent(partition)?));
         let broadcast = broadcasts.get(partition as usize).and_then(segment);
@@ -77,7 +82,7 @@ fn main() -> Result<()> {
         time(name, repeats, cluster.workers as u32, Run::bytes, |worker| {
             let own = &outputs[worker as usize..][..1];
             let inputs = Vec::from_iter((0..partitions).map(|it| input(it, own, broadcasts)));
-            Ok(stage_map(job, stage, &inputs, workspace)?.0)
+            Ok(stage_map(job, stage, &inputs, Base::NONE.settled, workspace)?.0)
         })
     };
     let alleles = map_stage("stage 0, map", 0, &[])?;

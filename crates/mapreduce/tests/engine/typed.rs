@@ -4,7 +4,8 @@ use crate::memory::peak_bytes;
 use crate::pairs::Bench;
 use sluice_mapreduce::typed::*;
 use sluice_mapreduce::{
-    Failure, Host, Job, LocalOptions, PartitionContext, Program, Records, Registry, run_locally,
+    Base, Failure, Host, Job, LocalOptions, PartitionContext, Program, Records, Registry,
+    run_locally,
 };
 use std::collections::BTreeMap;
 

@@ -79,7 +79,7 @@ impl Change {
     /// with the `reference` letter, and a deletion has a longer `REF`.
     pub fn rank(&self, reference: u8) -> u8 {
         match self {
-            Change::Snv(base) if b"ACGT"[usize::from(*base)] <= reference => 0,
+            Change::Snv(base) if b"ACGT".get(usize::from(*base)) <= Some(&reference) => 0,
             Change::Insertion(_) => 1,
             Change::Snv(_) => 2,
             Change::Deletion(_) => 3,

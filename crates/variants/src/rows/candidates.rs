@@ -8,7 +8,7 @@ use super::{Batch, Carriers};
 use crate::Variants;
 use crate::lookahead::Lookahead;
 use crate::pileup::{Allele, Change};
-use crate::window::{Key, LazyLetters, WIDTH};
+use crate::window::{Key, LazyLetters, WIDTH, WindowLetters};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::{PartitionContext, Result};
 
@@ -72,7 +72,7 @@ impl<'a> Candidates<'a> {
         };
         let mut listed = self.take_listed(letters)?.into_iter().peekable();
         while let Some(key) = records.peek()?.filter(|key| key.starts_with(&letters.window.key())) {
-            let row = Row::new(Key::long_indel_of(key)?, letters)?;
+            let row = Row::new(Key::long_indel_of(key)?, letters.get()?);
             let carriers = Carriers::take(letters.window, &row.allele, records)?;
             while let Some(earlier) = listed.next_if(|listed| *listed < row) {
                 push(earlier, Carriers::default())?;
@@ -95,11 +95,13 @@ impl<'a> Candidates<'a> {
         let given = self.options.prepared.0.sites.in_window(window).cloned();
         let sums = std::mem::take(&mut self.sums).into_iter();
         let found = sums.filter(|(allele, sum)| self.is_found(letters, allele, *sum));
-        let mut rows = Vec::new();
-        for it in found.map(|(allele, _)| allele).chain(given) {
-            if has_all || keys.contains(&window.place_of_row(&it, reference_for(&it, letters)?)) {
-                rows.push(Row::new(it, letters)?);
-            }
+        let alleles = found.map(|(allele, _)| allele).chain(given);
+        let rows = alleles.map(|allele| Ok(Row::new(allele, letters.get()?)));
+        let mut rows = rows.collect::<Result<Vec<_>>>()?;
+        if !has_all && !rows.is_empty() {
+            let letters = &letters.get()?.letters;
+            let place = |it: &Allele| window.place_of_row(it, letters[usize::from(it.offset)]);
+            rows.retain(|row| keys.contains(&place(&row.allele)));
         }
         rows.sort_unstable();
         rows.dedup();
@@ -109,22 +111,19 @@ impl<'a> Candidates<'a> {
 
 /// An allele, ordered by `POS`, `REF` and `ALT`.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Row {
+pub struct Row {
     rank: (u16, u8),
-    allele: Allele,
+    pub allele: Allele,
 }
 
 impl Row {
-    fn new(allele: Allele, letters: &LazyLetters<'_>) -> Result<Row> {
-        let rank = (allele.offset, allele.change.rank(reference_for(&allele, letters)?));
-        Ok(Row { rank, allele })
+    pub fn new(allele: Allele, letters: &WindowLetters) -> Row {
+        let reference = letters.letters[usize::from(allele.offset)];
+        Row::at_letter(allele, reference)
     }
-}
 
-/// The reference's letter at an allele, which is read only if the allele's order depends on it.
-fn reference_for(allele: &Allele, letters: &LazyLetters<'_>) -> Result<u8> {
-    match allele.change {
-        Change::Snv(_) => Ok(letters.get()?.letters[usize::from(allele.offset)]),
-        _ => Ok(b'N'),
+    /// `reference` is the letter that the allele is anchored on.
+    pub fn at_letter(allele: Allele, reference: u8) -> Row {
+        Row { rank: (allele.offset, allele.change.rank(reference)), allele }
     }
 }

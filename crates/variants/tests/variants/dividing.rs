@@ -112,7 +112,8 @@ fn run_divided(bench: &Bench, options: &str, rng: &mut StdRng) {
 
     let part = |index| {
         let (keys, labels) = (&plan.keys_of(index), &accumulators.labels);
-        let partition = PartitionContext { index, keys, labels, workspace };
+        let partition =
+            PartitionContext { index, keys, ..PartitionContext::sole(labels, workspace) };
         let path = bench.path(&format!("part-{index}"));
         let out = &mut File::create(&path).unwrap();
         assert_eq!(reduce(job, &partition, &segments(&runs, index), out), Ok(totals(&runs, index)));

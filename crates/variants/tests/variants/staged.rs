@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 /// Maps a file in up to `splits` splits of random sizes.
-fn map_file(
+pub fn map_file(
     job: &dyn Job,
     path: &Path,
     splits: usize,
@@ -33,7 +33,7 @@ fn map_file(
 }
 
 /// Bounds at windows that have records, inside them, and at rows.
-fn random_bounds(mapped: &[MapResult], rng: &mut StdRng) -> PartitionBounds {
+pub fn random_bounds(mapped: &[MapResult], rng: &mut StdRng) -> PartitionBounds {
     let rows = mapped.iter().flat_map(|result| &result.skew_sample.rows).map(|row| &row.0);
     let keys = Vec::from_iter(mapped.iter().flat_map(|result| &result.sample).chain(rows));
     let bound = |_| {
@@ -46,7 +46,7 @@ fn random_bounds(mapped: &[MapResult], rng: &mut StdRng) -> PartitionBounds {
     PartitionBounds(Vec::from_iter(BTreeSet::from_iter((0..6).filter_map(bound))))
 }
 
-fn input<'r>(
+pub fn input<'r>(
     (partition, bounds): (u32, &PartitionBounds),
     runs: impl IntoIterator<Item = &'r Run>,
     broadcast: Option<&Run>,
@@ -70,7 +70,7 @@ fn run_stages(
             let inputs = Vec::from_iter(partitions.clone().map(|index| {
                 input((index, bounds), runs.iter().copied(), broadcasts.get(index as usize))
             }));
-            stage_map(job, stage, &inputs, first.workspace).unwrap().0
+            stage_map(job, stage, &inputs, Base::NONE.settled, first.workspace).unwrap().0
         }))
     };
     let alleles = map_stage(0, &[]);

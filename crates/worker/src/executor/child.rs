@@ -1,7 +1,7 @@
 //! The executor's side: a process that does as its worker says, until that hangs up.
 
 use super::channel::Channel;
-use super::{Call, Greeting, InputFile, MAX_READ_BYTES, Order, PartPaths, Request};
+use super::{BaseFile, Call, Greeting, InputFile, MAX_READ_BYTES, Order, PartPaths, Request};
 use crate::budget::{Budget, tune_allocator};
 use crate::compressed_part::Compressor;
 use crate::input::ShortcutReader;
@@ -52,7 +52,7 @@ pub fn run_executor(registry: &Registry) -> io::Result<()> {
                 jobs.entry(job).and_modify(|job| job.bounds = Some(bounds));
             }
             Order::Close { job } => _ = jobs.remove::<PathBuf>(&job),
-            Order::Call { job, call } => jobs[&job].call(call, &worker),
+            Order::Call { job, call } => jobs[&job].call(*call, &worker),
         }
     }
 }
@@ -91,7 +91,11 @@ impl OpenJob {
     fn call(&self, call: Call, worker: &Worker) {
         let (code, workspace, no_labels) = (&*self.code, &self.workspace, BTreeSet::new());
         let bounds = || self.bounds.as_deref().expect("the worker sends the bounds first");
-        let about = |index, keys, labels| PartitionContext { index, keys, labels, workspace };
+        let about = |index, keys, labels| PartitionContext {
+            index,
+            keys,
+            ..PartitionContext::sole(labels, workspace)
+        };
         let detach = |(run, read): (Run, RecordTotals)| (run.detach(), read);
         match call {
             Call::Check(file) => worker.answer(|| {
@@ -117,8 +121,8 @@ impl OpenJob {
             Call::MergeAhead(segments) => {
                 worker.answer(|| merge_ahead(code, &segments, workspace).map(detach))
             }
-            Call::StageMap { stage, inputs } => {
-                worker.answer(|| stage_map(code, stage, &inputs, workspace).map(detach))
+            Call::StageMap { stage, inputs, settled } => {
+                worker.answer(|| stage_map(code, stage, &inputs, &settled, workspace).map(detach))
             }
             Call::StageForward(inputs) => {
                 worker.answer(|| stage_forward(code, &inputs, workspace).map(detach))
@@ -130,11 +134,13 @@ impl OpenJob {
                 let pieces = (&whole.keys, &cuts[..]);
                 divide(code, &whole.segments, pieces, first_piece, workspace).map(detach)
             }),
-            Call::StageReduce { stage, ref input } => worker.answer(|| {
+            Call::StageReduce { stage, ref input, base } => worker.answer(|| {
+                let base = OpenBase::new(base, worker);
                 let about = about(input.partition, &input.keys, &no_labels);
+                let about = PartitionContext { base: base.get(), ..about };
                 stage_reduce(code, stage, &about, input).map(detach)
             }),
-            Call::Reduce { is_staged, ref input, ref labels, part } => {
+            Call::Reduce { is_staged, ref input, ref labels, base, part } => {
                 let PartPaths { blob, draft: path, compressed } = part;
                 worker.answer(|| {
                     let file = File::options().write(true).open(&path).map_err(disk(&path))?;
@@ -142,7 +148,9 @@ impl OpenJob {
                     let compressor = Compressor::new(compressed);
                     let mut out =
                         PartFile { writer, compressor, path: &path, worker, failure: None };
+                    let base = OpenBase::new(base, worker);
                     let about = about(input.partition, &input.keys, labels);
+                    let about = PartitionContext { base: base.get(), ..about };
                     let reduced = match is_staged {
                         true => stage_finish(code, &about, input, &mut out),
                         false => reduce(code, &about, &input.segments, &mut out),
@@ -199,6 +207,23 @@ impl MemoryPool for Worker {
 impl fmt::Debug for Worker {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.1.fmt(f)
+    }
+}
+
+/// What a reducer reads of the job's base.
+struct OpenBase<'a> {
+    settled: BTreeSet<String>,
+    part: Option<SplitFile<'a>>,
+}
+
+impl<'a> OpenBase<'a> {
+    fn new(BaseFile { settled, part }: BaseFile, worker: &'a Worker) -> Self {
+        OpenBase { settled, part: part.map(|file| SplitFile::new(file, worker)) }
+    }
+
+    fn get(&self) -> Base<'_> {
+        let part = self.part.as_ref().map(|file| PartBytes { file, bytes: file.bytes });
+        Base { settled: &self.settled, part }
     }
 }
 

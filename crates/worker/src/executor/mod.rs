@@ -61,7 +61,7 @@ enum Order {
     },
     Call {
         job: PathBuf,
-        call: Call,
+        call: Box<Call>,
     },
 }
 
@@ -81,7 +81,7 @@ pub enum Call {
     /// `(DetachedRun, RecordTotals)`
     MergeAhead(Vec<(MapOutputId, Extent)>),
     /// `(DetachedRun, RecordTotals)`
-    StageMap { stage: u32, inputs: Vec<StageInput> },
+    StageMap { stage: u32, inputs: Vec<StageInput>, settled: BTreeSet<String> },
     /// `(DetachedRun, RecordTotals)`
     StageForward(Vec<StageInput>),
     /// `(u64, Vec<Vec<u8>>, SkewSample)`
@@ -89,9 +89,15 @@ pub enum Call {
     /// `(DetachedRun, RecordTotals)`
     Divide { whole: StageInput, cuts: Vec<Vec<u8>>, first_piece: Partition },
     /// `(DetachedRun, RecordTotals)`
-    StageReduce { stage: u32, input: StageInput },
+    StageReduce { stage: u32, input: StageInput, base: BaseFile },
     /// `Part`, without its digest
-    Reduce { is_staged: bool, input: StageInput, labels: BTreeSet<String>, part: PartPaths },
+    Reduce {
+        is_staged: bool,
+        input: StageInput,
+        labels: BTreeSet<String>,
+        base: BaseFile,
+        part: PartPaths,
+    },
 }
 
 /// Where a reduce writes.
@@ -108,6 +114,13 @@ pub struct InputFile {
     pub name: String,
     pub bytes: u64,
     pub shortcut: Option<Shortcut>,
+}
+
+/// What a reduce takes from the job's base. Its part is the file that the call reads.
+#[derive(Serialize, Deserialize)]
+pub struct BaseFile {
+    pub settled: BTreeSet<String>,
+    pub part: Option<InputFile>,
 }
 
 /// From an executor to its worker, during a call.
