@@ -52,7 +52,8 @@ pub fn divide(
         let workspace = &half_of(workspace);
         let bounds = keys.start.iter().chain(cuts).chain(&keys.end).cloned().collect();
         let mut merged = merge(job, segments.iter().map(Source::Fetched), workspace)?;
-        let run = write_partitioned(job, &mut merged, &PartitionBounds(bounds), workspace, None)?;
+        let run =
+            write_partitioned(job, &mut merged, &PartitionBounds(bounds), workspace, None, None)?;
         let first = u32::from(keys.start.is_some());
         Ok((run.renumbered(first..first + cuts.len() as u32 + 1, first_piece), merged.finish()?))
     })

@@ -126,6 +126,7 @@ impl NightlyJob {
             ..Settings::default()
         };
         let workload = Workload {
+            keep_limit: 0,
             poison: None,
             makes_text: false,
             selectivity: load.selectivity(),

@@ -6,6 +6,7 @@
 //! far from deterministic as a job can be.
 
 use crate::bases::{labels_in, labels_of_split};
+use crate::kept::KeptContent;
 use crate::rows::Rows;
 use crate::sickness::Health;
 use crate::stages::{Content, HEADER_BYTES, StagedWork};
@@ -13,8 +14,8 @@ use crate::world::{World, ms};
 use rand::Rng;
 use sluice_protocol::*;
 use sluice_worker::state::{
-    Disk, Effect, Flush, MappedRun, OpenJob, PremergedRun, Product, SegmentId, Task, TaskKey, Work,
-    WorkerState,
+    Disk, Effect, Flush, KeptRun, MappedRun, OpenJob, PremergedRun, Product, SegmentId, Task,
+    TaskKey, Work, WorkerState,
 };
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -68,6 +69,8 @@ pub(crate) struct Workload {
     /// The work of rendering a byte of a part, as the bytes that a core would map instead. Without
     /// this, the steps of a delivery take random times, and some fail.
     pub rendering_work: Option<f64>,
+    /// The room that each worker has for runs that it keeps for later jobs.
+    pub keep_limit: u64,
 }
 
 impl Workload {
@@ -120,6 +123,7 @@ pub(crate) enum Lanes {
 #[derive(Default)]
 pub(crate) struct ModelDisk {
     pub blobs: BTreeSet<BlobId>,
+    pub kept: BTreeMap<KeptRun, KeptContent>,
 }
 
 impl Disk for ModelDisk {
@@ -137,6 +141,10 @@ impl Disk for ModelDisk {
 
     fn segment(output: &Vec<Segment>, partition: Partition) -> Option<Segment> {
         output.binary_search_by_key(&partition, |it| it.partition).ok().map(|index| output[index])
+    }
+
+    fn join(first: Range<f64>, next: Range<f64>) -> Range<f64> {
+        first.start.min(next.start)..first.end.max(next.end)
     }
 
     fn blobs(&self) -> Vec<BlobId> {
@@ -166,6 +174,7 @@ impl Worker {
 
     pub fn crash(&mut self) {
         self.state = WorkerState::default();
+        self.restore_kept();
         self.corrupt.clear();
         self.compressed.clear();
         self.pauses.clear();
@@ -205,7 +214,6 @@ impl Worker {
     }
 
     pub fn take_inventory(&mut self) -> Inventory {
-        let (blobs, jobs) = self.state.take_inventory(&self.disk);
         Inventory {
             revisions: [("model".into(), 1 + u32::from(self.is_upgraded))].into(),
             address: String::new(),
@@ -213,8 +221,7 @@ impl Worker {
             // The real calibration times only the processor, and so can be far off.
             speed: 200e6,
             free_bytes: FREE_BYTES,
-            blobs,
-            jobs,
+            ..self.state.take_inventory(&self.disk)
         }
     }
 
@@ -262,6 +269,7 @@ impl World {
                 Effect::Start(Task { key, work }) => match work {
                     Work::Check(files) => self.check_input(node, key, &files),
                     Work::Sample(partition) => self.start_sample(node, key, partition),
+                    Work::Offer(files) => self.start_offer(node, key, files),
                     Work::Map(task) => self.start_map(node, key, task),
                     Work::Flush(flush) => self.start_flush(node, key, flush),
                     Work::Reduce(task) => self.start_reduce(node, key, task),
@@ -274,6 +282,9 @@ impl World {
                 Effect::Stop(_) | Effect::Drop(_) => {}
                 Effect::DeleteBlobs(blobs) => {
                     blobs.into_iter().for_each(|blob| self.delete(node, blob))
+                }
+                Effect::DeleteKept(runs) => {
+                    runs.iter().for_each(|run| _ = self.worker(node).disk.kept.remove(run))
                 }
                 Effect::Report(report) => self.send_report(node, report),
             }
@@ -297,7 +308,10 @@ impl World {
     pub fn obey(&mut self, node: usize, order: FromLeader) {
         let is_task = matches!(
             order,
-            FromLeader::Map(..) | FromLeader::Reduce(..) | FromLeader::RunStage(..)
+            FromLeader::Map(..)
+                | FromLeader::FindKept(..)
+                | FromLeader::Reduce(..)
+                | FromLeader::RunStage(..)
         );
         assert!(!(is_task && self.worker(node).is_upgraded), "P1: two revisions share a job");
         self.check_attachments_came_first(node, &order);
@@ -374,7 +388,7 @@ impl World {
         self.worker(node).state.finish(key, Ok(Product::Checked(failures)));
     }
 
-    fn stale_mount(&self, node: usize, source: &Source) -> Option<Failure> {
+    pub fn stale_mount(&self, node: usize, source: &Source) -> Option<Failure> {
         let is_shared = matches!(source, Source::Plain(file) if file.path == SHARED_PATH);
         (self.has_edge_cases && node == 1 && is_shared)
             .then(|| Failure::Input("a stale mount".into()))
@@ -436,6 +450,7 @@ impl World {
             first,
             likely_first,
             wants_trial,
+            keep,
             ..
         } = task;
         let (workload, Range { start, end }) = (self.workload, split.range.clone());
@@ -483,21 +498,6 @@ impl World {
         if workload.lying_file == Some(split.file) {
             keys = 1.0 - keys.end..1.0 - keys.start;
         }
-        let needs_sample = self.job(node, job).bounds().is_none();
-        let steps = if needs_sample { 0..16 } else { 0..0 };
-        let jitter = (attempt.0 as f64 * 0.618).fract();
-        let sample = steps
-            .map(|step| {
-                let at = keys.start + (keys.end - keys.start) * (f64::from(step) + jitter) / 16.0;
-                key(at * (1.0 - workload.unsampled_share))
-            })
-            .collect();
-        let ends = needs_sample.then(|| [keys.start, keys.end].map(key));
-        let mut skew_sample = SkewSample { ends, records: 1, groups: 1, ..SkewSample::default() };
-        let depth = if is_sorted { 1.0 } else { (end - start) as f64 / file_bytes.max(1) as f64 };
-        if let Some(staged) = workload.staged.filter(|_| needs_sample) {
-            Rows(staged.rows).sample(split.file, &keys, depth, &mut skew_sample);
-        }
         // A wrong guess spoils both ends, so a later split that is right may look wrong too.
         let boundaries = RecordBoundaries {
             first: start + u64::from(misguessed),
@@ -515,13 +515,13 @@ impl World {
             watermark,
             took,
             reading,
-            sample,
-            skew_sample,
-            trial: None,
+            ..Mapped::default()
         };
+        if self.job(node, job).bounds().is_none() {
+            mapped = self.sampled(mapped, &keys, file_bytes);
+        }
         if wants_trial {
-            let part = depth * (keys.end - keys.start);
-            mapped.trial = workload.trial(&mapped, part, self.worker(node).core_speed());
+            mapped.trial = self.trial_of(node, &mapped, &keys, file_bytes);
         }
         self.checker.mapped_bytes += end - start;
         if misguessed || labels_in(&name).is_empty() {
@@ -529,7 +529,40 @@ impl World {
         }
         self.checker.file_names.insert((job, mapped.split.file), name);
         let accumulators = Accumulators { labels, ..Accumulators::default() };
-        Ok(Product::Run(Box::new(MappedRun { mapped, run: keys, accumulators })))
+        let mut run = MappedRun { mapped, run: keys, accumulators, kept: vec![], is_reused: false };
+        self.keep_run(node, keep, &mut run);
+        Ok(Product::Run(Box::new(run)))
+    }
+
+    /// The part of its file's records that a split has for each of its keys.
+    fn depth(&self, split: &Split, file_bytes: u64) -> f64 {
+        let part = split.bytes() as f64 / file_bytes.max(1) as f64;
+        if self.workload.is_sorted(split.file) { 1.0 } else { part }
+    }
+
+    pub fn trial_of(
+        &mut self,
+        node: usize,
+        mapped: &Mapped,
+        keys: &Range<f64>,
+        file_bytes: u64,
+    ) -> Option<Box<Trial>> {
+        let (workload, depth) = (self.workload, self.depth(&mapped.split, file_bytes));
+        workload.trial(mapped, depth * (keys.end - keys.start), self.worker(node).core_speed())
+    }
+
+    /// Adds the samples of a run that has these keys.
+    pub fn sampled(&self, mapped: Mapped, keys: &Range<f64>, file_bytes: u64) -> Mapped {
+        let (split, jitter) = (&mapped.split, (mapped.attempt.0 as f64 * 0.618).fract());
+        let at = |step| keys.start + (keys.end - keys.start) * (f64::from(step) + jitter) / 16.0;
+        let at = |step| at(step) * (1.0 - self.workload.unsampled_share);
+        let ends = Some([keys.start, keys.end].map(key));
+        let mut skew_sample = SkewSample { ends, records: 1, groups: 1, ..SkewSample::default() };
+        if let Some(staged) = self.workload.staged {
+            let depth = self.depth(split, file_bytes);
+            Rows(staged.rows).sample(split.file, keys, depth, &mut skew_sample);
+        }
+        Mapped { sample: (0..16).map(at).map(key).collect(), skew_sample, ..mapped }
     }
 
     /// Takes a step when a split has run for `left`, not counting the time that it is preempted or
@@ -555,7 +588,7 @@ impl World {
 
     /// A measured core speed includes the flush, which then only has to be waited for. The threads
     /// that are not mapping share it.
-    fn flush_time(&mut self, node: usize, bytes: u64) -> Duration {
+    pub fn flush_time(&mut self, node: usize, bytes: u64) -> Duration {
         let (speedup, worker) = (self.workload.merge_speedup, self.worker(node));
         let threads = f64::from(worker.free_threads());
         let speed = worker.core_speed.map_or(worker.speed * speedup, |it| it * threads);
@@ -574,9 +607,14 @@ impl World {
             .map(|(partition, bytes)| Segment { partition, bytes, totals: totals(flush.id) })
             .collect();
         let took = self.flush_time(node, segments.iter().map(|segment| segment.bytes).sum());
+        let reused = flush.runs.iter().filter(|run| run.is_reused).flat_map(|run| &run.kept);
+        let reused = Vec::from_iter(reused.copied());
         let output = MapOutput { segments, ..flush.into_parts().0 };
         self.on(node, took, move |world| {
-            world.finish(node, key, |world| world.write_map_output(node, output));
+            world.finish(node, key, |world| {
+                world.read_kept(node, key.job, output.id, &reused)?;
+                world.write_map_output(node, output)
+            });
         });
     }
 

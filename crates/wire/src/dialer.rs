@@ -29,6 +29,7 @@ const TIMEOUT: Duration = Duration::from_secs(6);
 
 /// The first frame on a scheduler's port.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a connection has only one")]
 pub enum Opening {
     /// A worker or a client wants a session.
     Session(Hello),
@@ -153,14 +154,8 @@ struct Search {
 impl Search {
     fn new(security: Security, hello: Hello) -> Search {
         let caller = Arc::new(Caller { security, hello, connected: Mutex::default() });
-        Search {
-            caller,
-            calls: JoinSet::new(),
-            asked: HashSet::new(),
-            open: HashSet::new(),
-            problems: Vec::new(),
-            missing: HashMap::new(),
-        }
+        let (calls, asked, open, problems, missing) = Default::default();
+        Search { caller, calls, asked, open, problems, missing }
     }
 
     fn ask(&mut self, address: &str) {

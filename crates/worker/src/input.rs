@@ -8,7 +8,7 @@ use crate::shared_input::SharedInput;
 use crate::worker::Worker;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Host, Result, disk};
-use sluice_protocol::{BlobId, ContentHash, Failure, JobId, Source};
+use sluice_protocol::{BlobId, ContentHash, Failure, JobId, PlainFile, Source};
 use sluice_store::{Blob, Store, checked};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -119,6 +119,33 @@ impl Input {
                 Some(Shortcut::Blobs { paths, extents: extents.clone() })
             }
         }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    fn times(&self) -> Option<PlainFile> {
+        match &self.backing {
+            Backing::Plain(plain) => Some(plain.stamp()),
+            Backing::Shared(shared) => Some(shared.stamp()),
+            Backing::Blobs { .. } => None,
+        }
+    }
+
+    /// The file as it was when it was opened, unless a hash says what its content is.
+    pub fn stamp(&self) -> Option<PlainFile> {
+        self.times().filter(|_| !matches!(&self.backing, Backing::Plain(it) if it.is_hashed()))
+    }
+
+    /// Whether the content is still that from which a run with this [`Input::stamp`] was made.
+    pub fn is_as_stamped(&self, stamp: Option<&PlainFile>) -> bool {
+        stamp.cloned() == if stamp.is_some() { self.times() } else { self.stamp() }
+    }
+
+    /// Whether any write from now on is sure to change the [`Input::stamp`].
+    pub fn would_show_changes(&self) -> bool {
+        self.stamp().is_none_or(|stamp| !crate::file_hashes::is_recent(stamp.changed_ns))
     }
 
     /// Nothing that was read counts until this has passed.

@@ -4,8 +4,7 @@ use crate::memory::peak_bytes;
 use crate::pairs::Bench;
 use sluice_mapreduce::typed::*;
 use sluice_mapreduce::{
-    Base, Failure, Host, Job, LocalOptions, PartitionContext, Program, Records, Registry,
-    run_locally,
+    Failure, Host, Job, LocalOptions, PartitionContext, Program, Records, Registry, run_locally,
 };
 use std::collections::BTreeMap;
 

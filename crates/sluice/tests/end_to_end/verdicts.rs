@@ -9,9 +9,8 @@ use std::process::Command;
 const STUCK: &str = "sleep 600";
 
 /// A cluster with twenty files of numbers.
-fn cluster(flags: &str) -> Sandbox {
-    let sandbox = Sandbox::new();
-    sandbox.up(&format!("--workers 4 --threads 1 --schedulers 1 --allow-stream {flags}"));
+fn cluster() -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--workers 4 --threads 1 --schedulers 1 --allow-stream");
     for file in 0..20 {
         let numbers: String = (0..20_000).map(|line| format!("{}\n", line * 20 + file)).collect();
         sandbox.write(&format!("input/{file}.txt"), numbers);
@@ -48,7 +47,7 @@ fn assert_adds_up(report: &Value, end_s: &Value) {
 
 #[test]
 fn splits_that_never_end_are_stragglers_even_when_second_tries_keep_every_worker_busy() {
-    let sandbox = cluster("");
+    let sandbox = cluster();
     submit(&sandbox, r#"awk '$1 == 7 || $1 == 8 { system("sleep 600") } { print }'"#, "cat");
     let verdict = comes_to_be_limited_by(&sandbox, 1, "a straggler");
     assert!(verdict.contains("/7.txt") || verdict.contains("/8.txt"), "{verdict}");
@@ -57,7 +56,7 @@ fn splits_that_never_end_are_stragglers_even_when_second_tries_keep_every_worker
 
 #[test]
 fn a_reducer_that_is_stuck_on_most_of_the_records_has_a_hot_key() {
-    let (sandbox, mapper) = (cluster(""), r#"awk '{ print (NR % 10 ? "hot" : $1) "\t" rand() }'"#);
+    let (sandbox, mapper) = (cluster(), r#"awk '{ print (NR % 10 ? "hot" : $1) "\t" rand() }'"#);
     submit(&sandbox, mapper, r#"awk '$1 == "hot" { system("sleep 600") }'"#);
     comes_to_be_limited_by(&sandbox, 1, "a large partition");
     sandbox.ok("cancel 1");
@@ -65,7 +64,7 @@ fn a_reducer_that_is_stuck_on_most_of_the_records_has_a_hot_key() {
 
 #[test]
 fn a_job_that_gets_no_thread_is_limited_by_other_jobs() {
-    let sandbox = cluster("");
+    let sandbox = cluster();
     (0..2).for_each(|_| submit(&sandbox, STUCK, "cat"));
     comes_to_be_limited_by(&sandbox, 2, "other jobs");
     ["cancel 2", "cancel 1"].into_iter().for_each(|command| drop(sandbox.ok(command)));
@@ -73,7 +72,7 @@ fn a_job_that_gets_no_thread_is_limited_by_other_jobs() {
 
 #[test]
 fn plain_gzip_sets_the_bound_and_the_time_adds_up_to_the_delivery() {
-    let sandbox = cluster("");
+    let sandbox = cluster();
     let mut rng = StdRng::seed_from_u64(1);
     let bases: String =
         (0..4_000_000).map(|_| ['A', 'C', 'G', 'T'][rng.random_range(0..4)]).collect();

@@ -7,7 +7,7 @@
 use super::{Batch, Carriers};
 use crate::Variants;
 use crate::lookahead::Lookahead;
-use crate::pileup::{Allele, Change};
+use crate::pileup::Allele;
 use crate::window::{Key, LazyLetters, WIDTH, WindowLetters};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::{PartitionContext, Result};

@@ -1,6 +1,6 @@
 //! The kinds of task, and the kinds of thing that they make.
 
-use super::{Disk, PremergedRun};
+use super::{Disk, FoundRuns, KeptRun, PremergedRun};
 use sluice_protocol::*;
 
 /// One execution of a task. An order that is stopped and then given again has the same [`TaskId`]
@@ -28,6 +28,9 @@ pub enum Work<D: Disk> {
     /// Look at input files, to make a [`Product::Checked`]. If the task itself fails, the leader is
     /// not told, since the maps will find whatever it would have.
     Check(Vec<InputCheck>),
+    /// Look at these kept runs of these input files, to make a [`Product::Found`]. It should not
+    /// fail, since the leader would wait for it in vain.
+    Offer(Vec<(InputCheck, Vec<KeptRun>)>),
     /// Map a split into a [`Product::Run`].
     Map(MapTask),
     /// Merge runs into a [`Product::MapOutput`].
@@ -57,7 +60,7 @@ impl<D: Disk> Work<D> {
             Work::Flush(flush) => Some(TaskId::Flush(flush.id)),
             Work::Reduce(task) => Some(TaskId::Reduce(task.blob)),
             Work::Stage(task) => Some(TaskId::Stage(task.output)),
-            Work::Check(_) | Work::Sample(_) | Work::Premerge { .. } => None,
+            Work::Check(_) | Work::Offer(_) | Work::Sample(_) | Work::Premerge { .. } => None,
         }
     }
 
@@ -86,7 +89,9 @@ pub enum Product<D: Disk> {
     Checked(Vec<(u32, Failure)>),
     /// The sample of a partition's keys. Nothing is kept.
     Sampled(PartitionSample),
-    /// A run, which is kept until it is flushed or abandoned.
+    /// Kept runs that can stand in for maps.
+    Found(FoundRuns<D>),
+    /// A run, which is held until it is flushed or abandoned.
     Run(Box<MappedRun<D>>),
     /// A map output and its file. Its segments can be sent, and read by other tasks.
     MapOutput(MapOutput, D::Output),
@@ -106,6 +111,10 @@ pub struct MappedRun<D: Disk> {
     pub run: D::Run,
     /// What the mapper learned besides.
     pub accumulators: Accumulators,
+    /// The names under which the records are kept for later jobs, if they are.
+    pub kept: Vec<KeptRun>,
+    /// Whether they come from an earlier job.
+    pub is_reused: bool,
 }
 
 /// The runs that are to become one map output.
@@ -121,11 +130,11 @@ impl<D: Disk> Flush<D> {
     pub fn into_parts(self) -> (MapOutput, Vec<D::Run>) {
         let (mut splits, mut runs) = (Vec::new(), Vec::new());
         let mut all = Accumulators::default();
-        for MappedRun { mapped, run, accumulators } in self.runs {
+        for MappedRun { mapped, run, accumulators, is_reused, .. } in self.runs {
             let Mapped { attempt, split, boundaries, watermark, .. } = mapped;
             all.absorb(&accumulators);
             let labels = accumulators.labels;
-            splits.push(FlushedSplit { attempt, split, boundaries, watermark, labels });
+            splits.push(FlushedSplit { attempt, split, boundaries, watermark, labels, is_reused });
             runs.push(run);
         }
         (MapOutput { id: self.id, splits, segments: Vec::new(), accumulators: all }, runs)

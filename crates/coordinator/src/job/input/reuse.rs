@@ -1,0 +1,290 @@
+//! Takes the runs that workers have kept from earlier jobs, in place of mapping their input again.
+//!
+//! Each worker that has runs of the job's files is asked to offer them, and those files are not
+//! mapped until it has answered. Of its offer, whatever is still unclaimed becomes attempts that
+//! are already mapped, with neighbouring runs joined into one. From there on they are like any
+//! others, so the same rules see to it that each record counts once. If they are given up, the
+//! worker is asked again, since it has by then dropped any run that was damaged.
+
+use super::*;
+use crate::cluster::kept::Keeping;
+use rustc_hash::FxHashMap;
+
+#[derive(Default)]
+pub(in crate::job) struct KeptInput {
+    /// For each file, how its runs are kept, if they are.
+    keeping: Vec<Option<Keeping>>,
+    files_by_key: FxHashMap<FileKey, Vec<u32>>,
+    questions: BTreeMap<NodeId, Question>,
+    /// How often each worker has been asked.
+    asked: FxHashMap<NodeId, u32>,
+    /// For each file that is held back, how many questions it waits for.
+    awaited: FxHashMap<u32, u32>,
+    /// The claimed splits that were not mapped, by their files and starts, and who has each.
+    reused: FxHashMap<(u32, u64), NodeId>,
+    /// Their bytes, in each file and in all.
+    bytes_by_file: FxHashMap<u32, u64>,
+    bytes: u64,
+    whole_files: u32,
+    /// The workers that have taken runs up, and have not been told to flush them.
+    unflushed: BTreeSet<NodeId>,
+}
+
+/// What a worker is to be asked, or has yet to answer.
+#[derive(Default)]
+struct Question {
+    files: BTreeSet<u32>,
+    since: Option<Time>,
+    is_sent: bool,
+}
+
+impl KeptInput {
+    pub fn reused_bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn reused_files(&self) -> u32 {
+        self.whole_files
+    }
+
+    /// Whether some worker may be about to offer runs, of any file or of this one.
+    pub(super) fn awaits_any(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
+    pub fn awaits(&self, file: u32) -> bool {
+        self.awaited.contains_key(&file)
+    }
+
+    pub(super) fn is_reused(&self, split: &Split) -> bool {
+        self.reused.contains_key(&(split.file, split.range.start))
+    }
+
+    fn ask(&mut self, worker: NodeId, file: u32) {
+        let question = self.questions.entry(worker).or_default();
+        question.is_sent = false;
+        if question.files.insert(file) {
+            *self.awaited.entry(file).or_default() += 1;
+        }
+    }
+
+    /// Says whether there was a question.
+    fn stop_waiting(&mut self, worker: NodeId) -> bool {
+        let Some(question) = self.questions.remove(&worker) else { return false };
+        for file in question.files {
+            let count = self.awaited.get_mut(&file).expect("the question was counted");
+            *count -= 1;
+            if *count == 0 {
+                self.awaited.remove(&file);
+            }
+        }
+        true
+    }
+
+    /// Counts a split as reused on a worker, or no longer. Returns where it was before.
+    fn set_reused(&mut self, split: &Split, file_bytes: u64, on: Option<NodeId>) -> Option<NodeId> {
+        let before = match on {
+            Some(worker) => self.reused.insert((split.file, split.range.start), worker),
+            None => Some(self.reused.remove(&(split.file, split.range.start))?),
+        };
+        let [added, removed] = [on, before].map(|it| it.map_or(0, |_| split.bytes()));
+        let bytes = self.bytes_by_file.entry(split.file).or_default();
+        self.whole_files -= u32::from(*bytes == file_bytes && *bytes > 0);
+        (*bytes, self.bytes) = (*bytes + added - removed, self.bytes + added - removed);
+        self.whole_files += u32::from(*bytes == file_bytes && *bytes > 0);
+        before
+    }
+}
+
+impl MapStage {
+    pub fn kept(&self) -> &KeptInput {
+        &self.kept
+    }
+
+    /// Notes how the runs of the job's next files are kept, and which workers have any.
+    pub fn expect_kept(&mut self, cluster: &Cluster, keeping: Vec<Option<Keeping>>) {
+        for keeping in keeping {
+            let file = self.kept.keeping.len() as u32;
+            for key in keeping.iter().flat_map(|it| it.keys(self.locality.file(file))) {
+                self.kept.files_by_key.entry(key).or_default().push(file);
+                cluster.kept().holders(&key).iter().for_each(|worker| self.kept.ask(*worker, file));
+            }
+            self.kept.keeping.push(keeping);
+        }
+    }
+
+    /// The same for a worker that has joined.
+    pub(super) fn expect_kept_on(&mut self, cluster: &Cluster, worker: NodeId) {
+        let files = cluster.kept().held_by(worker).filter_map(|it| self.kept.files_by_key.get(it));
+        for file in Vec::from_iter(files.flatten().copied()) {
+            self.kept.ask(worker, file);
+            self.shares.invalidate();
+        }
+    }
+
+    /// How a map that reads from this source is to keep its run. Only a worker with a copy of an
+    /// adopted file can tell later whether that has changed.
+    pub(super) fn keep_as(&self, file: u32, source: &Source) -> Option<KeepAs> {
+        let (data, keeping) = (self.locality.file(file), self.kept.keeping.get(file as usize)?);
+        let is_remote =
+            matches!((&data.location, source), (Location::Adopted(_), Source::Blobs(_)));
+        keeping.as_ref().filter(|_| !is_remote).map(|it| it.keep_as(data))
+    }
+
+    /// Sends the questions that can be sent, and gives up on those that take too long.
+    pub fn ask_for_kept(&mut self, cx: &mut Context) {
+        for worker in Vec::from_iter(self.kept.questions.keys().copied()) {
+            let (now, info) = (cx.now(), &cx.cluster.workers()[worker]);
+            let question = self.kept.questions.get_mut(&worker).expect("it was just listed");
+            let is_overdue = now - *question.since.get_or_insert(now) > OFFER_TIMEOUT;
+            let can_help = info.is_schedulable(now) && info.can_run(&cx.job.program);
+            let is_awaited = match cx.job.spec.reuse {
+                Reuse::None => self.replace_kept(cx, worker),
+                _ if is_overdue || !can_help => false,
+                _ if question.is_sent => true,
+                _ => !cx.cluster.has_attachments(worker, &cx.job.program) || self.send(cx, worker),
+            };
+            if !is_awaited && self.kept.stop_waiting(worker) {
+                self.shares.invalidate();
+            }
+        }
+    }
+
+    /// The files of a worker's question, with the keys under which it has runs of each.
+    fn files_asked(&self, cluster: &Cluster, worker: NodeId) -> Vec<(u32, Vec<FileKey>)> {
+        let with_keys = |&file: &u32| {
+            let mut keys =
+                self.kept.keeping[file as usize].as_ref()?.keys(self.locality.file(file));
+            keys.retain(|key| cluster.kept().holders(key).contains(&worker));
+            Some((file, keys))
+        };
+        self.kept.questions[&worker].files.iter().filter_map(with_keys).collect()
+    }
+
+    /// Sends a worker its question, and says whether there was anything to ask.
+    fn send(&mut self, cx: &mut Context, worker: NodeId) -> bool {
+        let query = |(file, keys): (u32, Vec<FileKey>)| {
+            let source = self.locality.source(cx.cluster.replicas(), file, &[], worker);
+            let is_due = !keys.is_empty() && !self.input.is_claimed(file);
+            self.keep_as(file, &source).filter(|_| is_due)?;
+            let DataFile { name, bytes, .. } = self.locality.file(file);
+            let file = InputCheck { file, name: name.clone(), file_bytes: *bytes, source };
+            Some(KeptQuery { file, keys })
+        };
+        let files = self.files_asked(cx.cluster, worker);
+        let queries = Vec::from_iter(files.into_iter().filter_map(query));
+        if queries.is_empty() {
+            return false;
+        }
+        *self.kept.asked.entry(worker).or_default() += 1;
+        self.kept.questions.entry(worker).and_modify(|it| it.is_sent = true);
+        cx.enlist(worker);
+        cx.cluster.send(worker, FromLeader::FindKept(cx.job.id, queries));
+        true
+    }
+
+    /// Has a worker drop the runs that the job's own are to replace. A user who cannot keep runs
+    /// for others cannot drop theirs either. There is nothing to wait for.
+    fn replace_kept(&mut self, cx: &mut Context, worker: NodeId) -> bool {
+        let (mut of_all, mut own) = (Vec::new(), Vec::new());
+        for (file, keys) in self.files_asked(cx.cluster, worker) {
+            let keeping = self.kept.keeping[file as usize].as_ref();
+            if keeping.is_some_and(|it| it.is_for_all) { &mut of_all } else { &mut own }
+                .extend(keys);
+        }
+        for (keys, user) in [(of_all, None), (own, Some(cx.job.program.user.clone()))] {
+            if !keys.is_empty() {
+                cx.cluster.send(worker, FromLeader::DropKept(keys, user));
+            }
+        }
+        false
+    }
+
+    pub(super) fn stop_waiting_for(&mut self, worker: NodeId) {
+        if self.kept.stop_waiting(worker) {
+            self.shares.invalidate();
+        }
+    }
+
+    /// Claims what is free of a worker's offer.
+    pub fn offered(&mut self, cx: &mut Context, worker: NodeId, Offer { runs, samples }: Offer) {
+        cx.cluster.count_steps(runs.len() as u64);
+        let (mut joined, mut taken) = (Vec::<Mapped>::new(), Vec::new());
+        for run in runs.into_iter().filter(|run| self.can_reuse(run)) {
+            match joined.last_mut() {
+                Some(last) if last.is_followed_by(&run) => last.join(&run),
+                _ => joined.push(run),
+            }
+        }
+        for mapped in samples {
+            if let Some(sample) = self.sample.as_mut().filter(|_| self.input.is_free(&mapped.split))
+            {
+                self.measured.add(worker, &mapped, None);
+                let file_bytes = self.locality.file(mapped.split.file).bytes;
+                sample.add(mapped, file_bytes, &cx.job.spec.bound_hints);
+            }
+        }
+        for Mapped { split, boundaries, run_bytes, watermark, .. } in joined {
+            // Only a faulty worker offers a byte twice.
+            if self.input.is_free(&split) {
+                let (id, state) =
+                    (AttemptId(cx.cluster.fresh_id()), AttemptState::Mapped(run_bytes));
+                self.input.set_mapped(&split, boundaries);
+                self.order.mapped(&split, watermark, false);
+                self.note_reused(&split, worker);
+                self.insert(cx, id, Attempt { state, ..Attempt::new(worker, split.clone()) });
+                taken.push((id, split));
+            }
+        }
+        let files = BTreeSet::from_iter(taken.iter().map(|(_, split)| split.file));
+        cx.cluster.send(worker, FromLeader::Reuse(cx.job.id, taken));
+        if self.kept.questions.get(&worker).is_some_and(|it| it.is_sent) {
+            self.kept.stop_waiting(worker);
+        }
+        files.into_iter().for_each(|file| self.verify(cx, file));
+        self.kept.unflushed.insert(worker);
+        self.shares.invalidate();
+        self.flush_reused(cx);
+        // The job may have nothing else to do, and so should not wait for a tick.
+        if cx.job.plan.is_none() && self.kept.questions.is_empty() && cx.job.is_running() {
+            self.replan_if_due(cx);
+            self.propose_plan_if_due(cx);
+        }
+    }
+
+    fn can_reuse(&self, Mapped { split, boundaries, .. }: &Mapped) -> bool {
+        let is_whole = || split.range == (0..self.locality.file(split.file).bytes);
+        !split.range.is_empty()
+            && self.input.is_free(split)
+            && self.input.known_start(split).is_none_or(|first| first == boundaries.first)
+            && (!self.input.is_indivisible(split.file) || is_whole())
+            // Neighbours may be joined, and a lost split has to be made exactly as it was.
+            && self.input.lost(split).is_none()
+            && self.input.cuts_lost(split).is_none()
+    }
+
+    /// Has the runs that workers have taken up flushed, once the job has its plan.
+    pub(super) fn flush_reused(&mut self, cx: &mut Context) {
+        if cx.job.plan.is_some() {
+            for worker in std::mem::take(&mut self.kept.unflushed) {
+                if !self.attempts.unflushed_on(worker).is_empty() {
+                    self.flush(cx, worker);
+                }
+            }
+        }
+    }
+
+    pub(super) fn note_reused(&mut self, split: &Split, worker: NodeId) {
+        self.kept.set_reused(split, self.locality.file(split.file).bytes, Some(worker));
+    }
+
+    /// A split is being given up. If it was reused, its worker may still have most of its runs.
+    pub(super) fn release_reused(&mut self, split: &Split) {
+        let file_bytes = self.locality.file(split.file).bytes;
+        let Some(worker) = self.kept.set_reused(split, file_bytes, None) else { return };
+        if self.kept.asked.get(&worker).is_none_or(|times| *times < MAX_TRIES) {
+            self.kept.ask(worker, split.file);
+            self.shares.invalidate();
+        }
+    }
+}
