@@ -149,7 +149,7 @@ impl OpenJob {
             Call::StageForward(inputs) => {
                 worker.answer(|| stage_forward(code, &inputs, workspace).map(detach))
             }
-            Call::Sample(input) => {
+            Call::SamplePartition(input) => {
                 worker.answer(|| sample(code, &input.segments, &input.keys, workspace))
             }
             Call::Divide { whole, cuts, first_piece } => worker.answer(|| {

@@ -95,7 +95,7 @@ pub enum Call {
     /// `(DetachedRun, RecordTotals)`
     StageForward(Vec<StageInput>),
     /// `(u64, Vec<Vec<u8>>, SkewSample)`
-    Sample(StageInput),
+    SamplePartition(StageInput),
     /// `(DetachedRun, RecordTotals)`
     Divide { whole: StageInput, cuts: Vec<Vec<u8>>, first_piece: Partition },
     /// `(DetachedRun, RecordTotals)`

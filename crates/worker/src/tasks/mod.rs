@@ -42,7 +42,7 @@ pub fn run(
         let product = match work {
             Work::Map(task) => runner.map(&task),
             Work::Check(files) => runner.check(&files),
-            Work::Sample(partition) => runner.sample(partition),
+            Work::Sample(partition) => runner.sample_partition(partition),
             Work::Offer(files) => Ok(Product::Found(runner.offer(&files))),
             Work::Flush(flush) => runner.flush(flush),
             Work::Stage(task) => runner.stage(task),
@@ -250,12 +250,12 @@ impl Runner<'_> {
         }
     }
 
-    fn sample(&mut self, partition: Partition) -> Result<Product<Store>> {
+    fn sample_partition(&mut self, partition: Partition) -> Result<Product<Store>> {
         let planned = self.plan()?.planned_partition(partition);
         let own = self.worker.with_job(self.job, |job| job.own_segments(planned))?;
         let step = own.iter().map(|(_, bytes, _)| bytes).sum::<u64>() / SAMPLED_BYTES + 1;
         let some = own.iter().step_by(step as usize).map(|(id, _, it)| (*id, it.into()));
-        let call = Call::Sample(self.input(partition, some.collect(), None)?);
+        let call = Call::SamplePartition(self.input(partition, some.collect(), None)?);
         let (bytes, sample, skew_sample): (u64, _, _) = self.call(call, Services::default())?;
         let bytes = bytes.saturating_mul(step);
         Ok(Product::Sampled(PartitionSample { partition, bytes, sample, skew_sample }))
