@@ -1,0 +1,256 @@
+//! Files that lie on the workers and are adopted lazily, and a record of which copy each map has
+//! really read. Nothing here relies on what the leader or the reports call a copy.
+
+use crate::check::Checker;
+use crate::client::Client;
+use crate::world::{Node, OPERATOR, World, ms};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use sluice_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// One worker's copy of a file.
+#[derive(Clone)]
+struct Copy {
+    folder: String,
+    name: String,
+    node: usize,
+    bytes: u64,
+    hash: ContentHash,
+    /// How much of it has been mapped.
+    mapped_bytes: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Folders {
+    /// By their paths, which differ between workers.
+    copies: BTreeMap<String, Copy>,
+    /// The folders whose adoption names a file that no worker has.
+    lacking: BTreeSet<String>,
+    /// The copies of which each worker has been sent ranges.
+    sent: BTreeMap<(usize, JobId, u32, ContentId), Vec<String>>,
+    /// The folder that each job is to count, and the copy of each file that it has counted.
+    jobs: BTreeMap<JobId, (String, Vec<Copy>)>,
+}
+
+impl Folders {
+    /// Lays a copy on a worker. Those of one file are equal if they have the same `variant`.
+    pub fn lay(&mut self, folder: &str, name: &str, node: usize, bytes: u64, variant: u8) {
+        let hash = ContentHash::of(format!("{name} {bytes} {variant}").as_bytes());
+        let copy =
+            Copy { folder: folder.into(), name: name.into(), node, bytes, hash, mapped_bytes: 0 };
+        self.copies.insert(format!("/w{node}/{folder}/{name}"), copy);
+    }
+
+    fn of<'a>(&'a self, folder: &'a str) -> impl Iterator<Item = &'a Copy> {
+        self.copies.values().filter(move |copy| copy.folder == folder)
+    }
+
+    /// The names of the files in a folder whose copies differ.
+    fn differing<'a>(&'a self, folder: &'a str) -> BTreeSet<&'a String> {
+        let differs =
+            |one: &&Copy| self.of(folder).any(|it| it.name == one.name && it.hash != one.hash);
+        self.of(folder).filter(differs).map(|copy| &copy.name).collect()
+    }
+
+    /// The path of the copy that a source stands for, if it is one of these.
+    fn path(&self, source: &Source) -> Option<String> {
+        let (Source::Adopted(file, _) | Source::Unproved(file)) = source else { return None };
+        let copy = self.copies.get(&file.path)?;
+        let is_right = !matches!(source, Source::Adopted(_, hash) if *hash != Some(copy.hash));
+        assert!(is_right, "{} was taken for a copy of other content", file.path);
+        Some(file.path.clone())
+    }
+
+    pub fn note_sent(&mut self, to: (usize, JobId, u32, ContentId), source: &Source) {
+        if let Some(path) = self.path(source) {
+            self.sent.entry(to).or_default().push(path);
+        }
+    }
+
+    pub fn note_submitted(&mut self, job: JobId, spec: &JobSpec) {
+        if let [Input::Dataset(name)] = &spec.inputs[..]
+            && self.of(name).next().is_some()
+        {
+            self.jobs.entry(job).or_insert((name.clone(), Vec::new()));
+        }
+    }
+}
+
+/// A kept run is reused as the file of this number, which it may not have had in its own job.
+pub(crate) fn renumber(Accumulators { counters, .. }: &mut Accumulators, file: u32) {
+    let paths = counters.keys().filter_map(|counter| counter.split_once(' '));
+    *counters = paths.map(|(_, path)| (format!("{file} {path}"), 1)).collect();
+}
+
+/// The request to adopt a folder lazily, as the data set of its name.
+pub(crate) fn adopt(folder: &str, only: BTreeSet<String>) -> Request {
+    let options = AdoptOptions { only: Arc::new(only), is_lazy: true, ..AdoptOptions::default() };
+    Request::Adopt {
+        name: folder.into(),
+        token: String::new(),
+        folder: folder.into(),
+        options,
+        edit: None,
+    }
+}
+
+impl World {
+    /// Has each client count a folder of its own, which the cluster has never seen. Some copies differ,
+    /// and some clients name a file that is nowhere.
+    pub fn count_unseen_files(&mut self, workers: usize) {
+        let has_expectation = self.settings.expect_workers > 0;
+        for node in workers..self.nodes.len() {
+            let (folder, rng) = (format!("unseen{node}"), &mut self.rng);
+            let (mut names, may_differ) = (BTreeSet::new(), rng.random_bool(0.4));
+            for (index, &bytes) in self.checker.input.iter().enumerate() {
+                let (name, copies) = (format!("f{index}"), rng.random_range(1..4));
+                for holder in (0..workers).choose_multiple(rng, copies) {
+                    let variant = u8::from(may_differ && rng.random_bool(0.2));
+                    let bytes = bytes + u64::from(variant > 0 && rng.random_bool(0.1));
+                    self.checker.folders.lay(&folder, &name, holder, bytes, variant);
+                }
+                names.insert(name);
+            }
+            if has_expectation && rng.random_bool(0.1) {
+                names.insert("missing".into());
+                self.checker.folders.lacking.insert(folder.clone());
+            } else if has_expectation && rng.random() {
+                names.clear();
+            }
+            let script = &mut self.client_mut(node).script;
+            let Some(Request::Submit(spec)) = script.pop_back() else { unreachable!() };
+            let spec = JobSpec { inputs: vec![Input::Dataset(folder.clone())], ..spec };
+            *script = [adopt(&folder, names), Request::Submit(spec)].into();
+        }
+    }
+
+    pub fn list_folder(&mut self, node: usize, number: u64, folder: &str, options: &AdoptOptions) {
+        let is_listed = |copy: &Copy| {
+            (copy.node, &*copy.folder) == (node, folder)
+                && (options.only.is_empty() || options.only.contains(&copy.name))
+        };
+        let copies = self.checker.folders.copies.iter().filter(|(_, copy)| is_listed(copy));
+        let found = copies.map(|(path, copy)| FoundFile {
+            name: copy.name.clone(),
+            bytes: copy.bytes,
+            hash: ContentHash::default(),
+            file: PlainFile { path: path.clone(), ..PlainFile::default() },
+        });
+        self.report(node, ToLeader::Listed(number, Ok(found.collect())));
+    }
+
+    /// Hashes a copy once the worker has no job, or now and then beside one.
+    pub fn hash_when_idle(&mut self, node: usize, file: PlainFile) {
+        let delay = self.between(500, 1500);
+        self.on(node, delay, move |world| {
+            match world.worker(node).state.jobs().next().is_none() || world.minor_fault(0.05) {
+                true => world.report_hash(node, file),
+                false => world.hash_when_idle(node, file),
+            }
+        });
+    }
+
+    fn report_hash(&mut self, node: usize, listed: PlainFile) {
+        let hash = self.checker.folders.copies[&listed.path].hash;
+        self.report(node, ToLeader::HashedCopy(HashedCopy { found: listed.clone(), listed, hash }));
+    }
+
+    /// Returns counters that say which copies a map has read, each named by the file's number and the
+    /// copy's path. A copy is hashed by the time that all of it is mapped.
+    pub fn note_read(&mut self, node: usize, job: JobId, task: &MapTask) -> BTreeMap<String, u64> {
+        let folders = &mut self.checker.folders;
+        let sent = || folders.sent.get(&(node, job, task.split.file, task.content)).cloned();
+        let paths = folders.path(&task.source).map(|it| vec![it]).or_else(sent).unwrap_or_default();
+        if let Source::Unproved(file) = &task.source
+            && let Some(copy) = folders.copies.get_mut(&file.path)
+        {
+            assert_eq!(copy.node, node, "a worker was told to read another's copy");
+            copy.mapped_bytes += task.split.bytes();
+            if copy.mapped_bytes >= copy.bytes {
+                self.report_hash(node, file.clone());
+            }
+        }
+        paths.iter().map(|path| (format!("{} {path}", task.split.file), 1)).collect()
+    }
+
+    /// Whether a job on this data set, or its adoption, may fail for this reason.
+    pub fn may_fail(&self, dataset: &str, reason: &str) -> bool {
+        let folders = &self.checker.folders;
+        // The edge cases drain a worker, which is taken to be retired while it is down.
+        let may_lack = folders.lacking.contains(dataset) || self.has_edge_cases;
+        (reason.contains("differs between") && !folders.differing(dataset).is_empty())
+            || (may_lack && (reason.contains("no worker has") || reason.contains("this token")))
+    }
+
+    pub fn may_job_fail(&self, job: JobId, reason: &str) -> bool {
+        self.checker.folders.jobs.get(&job).is_some_and(|(folder, _)| self.may_fail(folder, reason))
+    }
+
+    /// P1: a job on a lazily adopted folder has read each of its files, and only one content of each.
+    /// Notes their lengths, by their numbers.
+    pub fn check_copies(&mut self, job: JobId, used: impl Iterator<Item = MapOutputId>) {
+        let Checker { folders, map_outputs, other_inputs, .. } = &mut self.checker;
+        let Some((folder, _)) = folders.jobs.get(&job) else { return };
+        let (used, mut counted) =
+            (Vec::from_iter(used.map(|id| &map_outputs[&id])), BTreeMap::new());
+        for counter in used.iter().flat_map(|output| output.accumulators.counters.keys()) {
+            let (file, path) = counter.split_once(' ').expect("`note_read` has named it");
+            let (file, copy) =
+                (file.parse::<u32>().expect("it is a number"), &folders.copies[path]);
+            let first: &Copy = counted.entry(file).or_insert(copy);
+            assert_eq!(first.hash, copy.hash, "P1: copies of {} were mixed", copy.name);
+        }
+        let names = BTreeSet::from_iter(counted.values().map(|copy| &copy.name));
+        assert_eq!(names.len(), counted.len(), "P1: a file was counted twice");
+        assert!(!folders.lacking.contains(folder), "P1: a file that was named is left out");
+        // A helper reads nothing of an empty file.
+        for copy in
+            folders.of(folder).filter(|it| it.bytes > 0 && !(self.has_edge_cases && it.node == 0))
+        {
+            assert!(names.contains(&copy.name), "P1: {} was left out", copy.name);
+        }
+        let files = used.iter().flat_map(|output| &output.splits).map(|it| it.split.file);
+        let files = 0..=files.max().unwrap_or(0);
+        let lengths = files.map(|file| counted.get(&file).map_or(0, |copy| copy.bytes));
+        other_inputs.insert(job, lengths.collect());
+        let record = (folder.clone(), counted.into_values().cloned().collect());
+        folders.jobs.insert(job, record);
+    }
+
+    /// Long after the last job, every copy is compared, and every difference is reported together with
+    /// the copy that each job has read.
+    pub fn check_differences_are_reported(&mut self) {
+        if self.checker.folders.copies.is_empty() {
+            return;
+        }
+        self.run(ms(30_000), |_| false);
+        let client = Client::new([Request::Datasets, Request::Jobs]);
+        let node = self.add(Node::client(OPERATOR, "console", client));
+        self.start(node);
+        assert!(self.run(ms(60_000), |world| world.client(node).is_done()));
+        let Client { datasets, jobs, .. } = std::mem::take(self.client_mut(node));
+        let (folders, marks) = (&self.checker.folders, &mut self.marks);
+        // A drained worker's copies may never have been listed.
+        let is_exact = !self.has_edge_cases;
+        for dataset in datasets.iter().filter(|it| it.incomplete.is_none()) {
+            let differing = folders.differing(&dataset.name).len() as u64;
+            assert_eq!(dataset.unproved_copies, 0, "a copy is never hashed");
+            assert!(dataset.differing_files == differing || !is_exact, "{dataset:?}");
+        }
+        for status in jobs.iter().filter(|it| it.state == JobState::Committed && is_exact) {
+            let Some((folder, counted)) = folders.jobs.get(&status.job) else { continue };
+            let reported = &status.report.differing_files;
+            assert_eq!(BTreeSet::from_iter(reported.keys()), folders.differing(folder));
+            for (name, what) in reported {
+                let read = counted.iter().find(|it| it.name == *name).map(|it| it.hash);
+                let is_named =
+                    |it: &&Copy| it.name == *name && what.ends_with(&format!(" w{}", it.node));
+                let named = folders.of(folder).find(is_named).map(|it| it.hash);
+                assert!(read.is_none() || read == named, "the wrong copy is named: {what}");
+                marks.note("a committed job was told that copies differ");
+            }
+        }
+    }
+}
