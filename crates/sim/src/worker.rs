@@ -461,7 +461,8 @@ impl World {
             file_bytes,
             source,
             content,
-            first, likely_first,
+            first,
+            likely_first,
             wants_trial,
             keep,
             ..

@@ -9,7 +9,7 @@ use super::stage::Stage;
 use crate::cluster::Cluster;
 use sluice_protocol::{Block, DataFile, Location, Part, Partition};
 
-/// A part for every partition, such that
+/// A part for every partition that is not divided, in the order of their keys, such that
 ///
 /// - all of the input is in map outputs, by splits whose records join up;
 /// - each part was made from exactly the segments that those have for its partition, or that
@@ -35,13 +35,18 @@ pub(super) fn verify(
     durable: Partition,
 ) -> Verdict {
     // Parts become durable roughly in order, so one that is not is soonest found by looking ahead.
-    let partitions = (durable..last.partitions().len()).chain(0..durable);
-    let parts: Option<Vec<_>> = partitions.map(|it| last.durable_part(cluster, it)).collect();
+    let mut partitions = (durable..last.partitions().len()).chain(0..durable);
+    if partitions
+        .any(|it| !last.partitions()[it].is_divided && last.durable_part(cluster, it).is_none())
+    {
+        return Verdict::NotYet;
+    }
+    let parts = last.plan().parts().into_iter().map(|it| last.durable_part(cluster, it));
+    let parts = parts.collect::<Option<Vec<_>>>();
     let is_complete = || map.is_complete() && last.are_all_waves_complete();
-    let Some(mut parts) = parts.filter(|_| is_complete() && last.is_built_on(&job.base)) else {
+    let Some(parts) = parts.filter(|_| is_complete() && last.is_built_on(&job.base)) else {
         return Verdict::NotYet;
     };
-    parts.sort_by_key(|part| part.partition);
     match parts.iter().find(|part| !last.has_right_totals(part)) {
         Some(part) => Verdict::WrongTotals(*part),
         None => Verdict::Verified(VerifiedOutput(parts)),
@@ -55,11 +60,11 @@ impl VerifiedOutput {
 
     /// The files of the job's output, as the catalog lists them.
     pub fn into_files(self, cluster: &Cluster) -> Vec<DataFile> {
-        let file = |Part { partition, blob, bytes, hash, .. }| {
+        let file = |(index, Part { blob, bytes, hash, .. })| {
             let holders = cluster.replicas().holder_names(blob, cluster.workers());
             let location = Location::Blocks(vec![Block { blob, hash, range: 0..bytes, holders }]);
-            DataFile::new(format!("part-{partition:05}"), bytes, Some(hash), location)
+            DataFile::new(format!("part-{index:05}"), bytes, Some(hash), location)
         };
-        self.0.into_iter().map(file).collect()
+        self.0.into_iter().enumerate().map(file).collect()
     }
 }

@@ -10,6 +10,7 @@ use crate::tuning::MAX_TRIES;
 use sluice_plan::StagedLoad;
 use sluice_protocol::*;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -91,7 +92,17 @@ impl JobCore {
         self.plan.as_ref().is_some_and(|plan| plan.is_staged())
     }
 
-    /// The number of waves, which is one until the plan is known.
+    /// Whether any wave has stage maps.
+    pub fn has_stage_maps(&self) -> bool {
+        self.plan.as_ref().is_some_and(|plan| plan.has_stage_maps(plan.all_waves() - 1))
+    }
+
+    /// The planned waves, and that of each division.
+    pub fn all_waves(&self) -> Range<Wave> {
+        0..self.plan.as_ref().map_or(1, |plan| plan.all_waves())
+    }
+
+    /// The number of planned waves, which is one until the plan is known.
     pub fn waves(&self) -> u32 {
         self.plan.as_ref().map_or(1, |plan| plan.waves)
     }

@@ -13,6 +13,7 @@
 //! | [`input`] | the map of the job's input, from files to map outputs |
 //! | [`stage`] | each stage that follows: its own maps, its shuffle and its reduces |
 //! | [`stages`] | the only code that joins them |
+//! | [`divisions`] | how a partition that turns out large comes to be divided |
 //! | [`policy`] | every scheduling decision, as a function of a read-only view |
 //! | [`base`] | the earlier output on which the job builds, if any |
 //! | [`commit`] | the checks without which a commit cannot be built |
@@ -35,6 +36,8 @@
 //!    its results count only while the broadcast that they were made with is the current one. A
 //!    wave that has gone [direct](policy::direct) has only the last stage, and a broadcast of its own
 //!    kind, so no result of one path counts on the other.
+//!    The pieces of a [divided](Division) partition are a wave like that in any plan, and only they
+//!    have parts.
 //!
 //! None of this state is replicated. A worker that leaves is at once taken to have lost everything.
 //! When it returns, each thing that it still holds is taken back under the same rules, and a new
@@ -43,6 +46,7 @@
 mod base;
 mod commit;
 mod context;
+mod divisions;
 mod input;
 mod policy;
 mod queue;
@@ -86,6 +90,7 @@ pub(crate) enum TaskEvent {
     Mapped(Mapped),
     Flushed(MapOutput),
     StageDone(StageOutput),
+    Sampled(PartitionSample),
     Reduced(Part),
     Failed(TaskId, Failure),
 }
@@ -167,8 +172,11 @@ impl RunningJob {
     fn provenance(&self) -> Option<Provenance> {
         let (JobCore { spec, plan, base, .. }, map) = (&self.core, &self.stages.map);
         let (plan, files) = (plan.as_ref().filter(|_| spec.series.is_some())?, map.file_keys());
-        let own =
-            Layout { bounds: plan.bounds.clone(), input_bytes: files.bytes(), waves: plan.waves };
+        let own = Layout {
+            bounds: plan.part_bounds().into(),
+            input_bytes: files.bytes(),
+            waves: plan.waves,
+        };
         let layout = base.as_ref().map_or(own, |base| base.layout.clone());
         Provenance::new(spec, files, map.labels_by_file().into_iter(), layout)
     }
@@ -221,17 +229,17 @@ impl RunningJob {
         self.handle(cluster, |stages, cx| stages.map.follow_catalog(cx));
     }
 
-    /// Takes the plan from the metadata, if it is there.
+    /// Takes the plan from the metadata, if it is there and is new or has gained a division.
     fn take_plan(&mut self, cluster: &mut Cluster) {
         let committed = cluster.meta().jobs[&self.core.id].plan.clone();
-        let Some(plan) = committed.filter(|_| self.core.plan.is_none()) else { return };
-        self.stages.set_plan(&plan);
+        let Some(plan) = committed.filter(|it| self.core.plan.as_ref() != Some(it)) else { return };
         let open = |job| Base::new(cluster.meta(), job, &self.stages.map.file_keys());
         self.core.base = plan.base.and_then(open).map(Arc::new);
         for &worker in self.core.workers.keys() {
             cluster.send(worker, FromLeader::Plan(self.core.id, plan.clone()));
         }
-        self.core.plan = Some(plan);
+        self.core.plan = Some(plan.clone());
+        self.handle(cluster, |stages, cx| stages.set_plan(cx, &plan));
         self.core.reconcile_by(cluster.now());
         self.tick(cluster);
     }

@@ -105,7 +105,9 @@ impl Jobs {
             }
             // It may have been a job's base.
             Change::Remove(_) => return self.reconsider(),
-            Change::Plan { job, .. } => return self.with(cluster, *job, RunningJob::take_plan),
+            Change::Plan { job, .. } | Change::Divide((job, _)) => {
+                return self.with(cluster, *job, RunningJob::take_plan);
+            }
             Change::Adoption(_) => {
                 let jobs = Vec::from_iter(self.running.keys().copied());
                 jobs.into_iter().for_each(|it| self.with(cluster, it, RunningJob::follow_catalog));
@@ -218,8 +220,10 @@ impl Jobs {
     ) {
         // After a rollback of the schedulers, a worker may hold segments that were cut by a plan
         // which the log has lost.
-        let plan_of = |job| Some(cluster.meta().jobs.get(&job)?.plan.as_ref()?.digest());
-        let is_foreign = |it: &mut JobHoldings| it.plan.is_some() && it.plan != plan_of(it.job);
+        let plan_of = |job| cluster.meta().jobs.get(&job)?.plan.as_ref();
+        let is_foreign = |it: &mut JobHoldings| {
+            it.plan.is_some_and(|held| !plan_of(it.job).is_some_and(|plan| plan.had_digest(held)))
+        };
         for foreign in Vec::from_iter(holdings.extract_if(.., is_foreign)) {
             cluster.send(worker, FromLeader::Close(foreign.job));
         }
@@ -321,7 +325,7 @@ impl Jobs {
     pub fn is_mapping(&self, job: JobId) -> bool {
         self.running
             .get(&job)
-            .is_some_and(|job| job.core.is_staged() || !job.stages.map.is_complete())
+            .is_some_and(|job| job.core.has_stage_maps() || !job.stages.map.is_complete())
     }
 
     /// Whether a running job would lose work if this worker left.

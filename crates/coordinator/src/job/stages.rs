@@ -6,8 +6,10 @@
 use super::base::Base;
 use super::commit::{self, Verdict};
 use super::context::{Conclusion, Context};
+use super::divisions::Divisions;
 use super::input::MapStage;
 use super::policy::direct;
+use super::policy::division::{self, Large};
 use super::stage::attempts::BroadcastPart;
 use super::stage::{Changes, Stage};
 use super::{TaskEvent, report};
@@ -16,6 +18,7 @@ use crate::network::{NodeId, Outcome, Route};
 use crate::tuning::{RECONNECT_GRACE, WAVE_CHECKS_PER_JOB};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +26,7 @@ pub(super) struct Stages {
     pub map: MapStage,
     /// Empty until the plan is committed.
     pub list: Vec<Stage>,
+    divisions: Divisions,
     /// Copies of parts that have arrived.
     copies: u64,
     /// The waves to which something has happened that may let them take their next step.
@@ -40,6 +44,7 @@ impl Stages {
         Stages {
             map,
             list: Vec::new(),
+            divisions: Divisions::default(),
             copies: 0,
             changed_waves: BTreeSet::new(),
             closed_waves: 0,
@@ -49,10 +54,14 @@ impl Stages {
         }
     }
 
-    pub fn set_plan(&mut self, plan: &Arc<JobPlan>) {
-        self.map.set_plan(plan);
+    /// Takes in the plan, or the divisions that it has gained.
+    pub fn set_plan(&mut self, cx: &mut Context, plan: &Arc<JobPlan>) {
+        if self.list.is_empty() {
+            self.map.set_plan(plan);
+            self.list = (0..plan.stages()).map(|index| Stage::new(index, plan.clone())).collect();
+        }
+        self.list.iter_mut().for_each(|stage| stage.take_divisions(cx, plan));
         self.check_waves_at = Time(0);
-        self.list = (0..plan.stages()).map(|index| Stage::new(index, plan.clone())).collect();
     }
 
     /// The stage that makes the job's output.
@@ -82,7 +91,7 @@ impl Stages {
         let mut has_changed = !events.is_empty();
         let base_digest = Base::digest(&cx.job.base);
         if std::mem::replace(&mut self.base_digest, base_digest) != base_digest {
-            self.changed_waves.extend(0..cx.job.waves());
+            self.changed_waves.extend(cx.job.all_waves());
         }
         for index in 0..self.list.len() {
             let stage = &mut self.list[index];
@@ -103,7 +112,7 @@ impl Stages {
             }
             for id in broadcasts {
                 if self.list[..index].iter_mut().any(|earlier| earlier.discard(cx, id)) {
-                    self.changed_waves.extend(0..cx.job.waves());
+                    self.changed_waves.extend(cx.job.all_waves());
                 }
             }
         }
@@ -118,19 +127,23 @@ impl Stages {
         let mapped_s = cx.job.trace.mapped_s.unwrap_or(cx.elapsed_s());
         cx.job.trace.mapped_s = map.is_complete().then_some(mapped_s);
         let were_closed = std::mem::replace(&mut self.closed_waves, closed_waves);
-        waves.retain(|wave| *wave < closed_waves);
-        waves.extend(were_closed.min(closed_waves)..were_closed.max(closed_waves));
+        let within = |planned: Range<Wave>| {
+            let plan = &plan;
+            (0..plan.all_waves()).filter(move |wave| planned.contains(&plan.planned_wave(*wave)))
+        };
+        waves.retain(|wave| plan.planned_wave(*wave) < closed_waves);
+        waves.extend(within(were_closed.min(closed_waves)..were_closed.max(closed_waves)));
         if std::mem::replace(&mut self.labels_digest, map.labels().digest()) != self.labels_digest {
-            waves.extend(0..closed_waves);
+            waves.extend(within(0..closed_waves));
         }
         if cx.now() >= self.check_waves_at {
             let interval_s = map.view(cx.job, cx.cluster).map_span_s() / WAVE_CHECKS_PER_JOB;
             self.check_waves_at = cx.now() + Duration::from_secs_f64(interval_s.min(1.0));
-            waves.extend(0..plan.waves);
+            waves.extend(0..plan.all_waves());
         }
         for wave in waves {
             cx.cluster.count_steps((plan.partitions_of(wave).len() + cx.job.workers.len()) as u64);
-            self.advance_wave(cx, wave, wave < closed_waves);
+            self.advance_wave(cx, wave, plan.planned_wave(wave) < closed_waves);
         }
     }
 
@@ -167,12 +180,16 @@ impl Stages {
                 let sizes = parts.iter().filter_map(|part| Some(part.segment?.bytes));
                 direct::is_better(view, last, wave, sizes.fold(0, u64::saturating_add))
             }
+            None if direct::is_first_stage_no_saving(view, &self.list[0], wave) => true,
             None => !is_closed && direct::is_usual(view, last),
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
         let now = cx.now();
+        let large = division::large_partitions(&self.map.view(cx.job, cx.cluster), &self.list);
+        large.into_iter().for_each(|large| self.inquire(cx, large));
+        self.list.last_mut().into_iter().for_each(|last| self.divisions.tick(cx, last));
         if cx.job.reconcile_at.take_if(|time| *time <= now).is_some() {
             self.reconcile(cx);
         }
@@ -183,7 +200,16 @@ impl Stages {
             self.map.flush_what_is_due(cx);
         }
         if now >= self.check_waves_at {
-            self.changed_waves.extend(0..cx.job.waves());
+            self.changed_waves.extend(cx.job.all_waves());
+        }
+    }
+
+    /// Has a large partition sampled, so that it can be divided.
+    fn inquire(&mut self, cx: &mut Context, large: Large) {
+        let view = &self.map.view(cx.job, cx.cluster);
+        let samplers = self.divisions.samplers(view, &self.list, &large);
+        if let Some(last) = self.list.last_mut() {
+            self.divisions.inquire(cx, last, large, samplers);
         }
     }
 
@@ -195,7 +221,7 @@ impl Stages {
         self.list.iter_mut().for_each(|stage| stage.evict(cx));
         // Invalidating a map output makes parts stale, whose partitions may then lack segments of
         // other lost mappers.
-        self.changed_waves.extend(0..cx.job.waves());
+        self.changed_waves.extend(cx.job.all_waves());
         self.propagate(cx);
         while self.give_up_what_is_lost(cx) {
             self.propagate(cx);
@@ -204,7 +230,7 @@ impl Stages {
         // The last stage has the most reducers, and the others choose theirs among them.
         self.list.iter_mut().rev().for_each(|stage| stage.reconcile(cx, is_mapping));
         // New reducers need the broadcasts.
-        self.changed_waves.extend(0..cx.job.waves());
+        self.changed_waves.extend(cx.job.all_waves());
         cx.cluster.withdraw(cx.job.flow(), |route, item| match *item {
             Item::Segment { map_output, partition, .. } if route.purpose == Purpose::Shuffle => {
                 self.list
@@ -237,7 +263,12 @@ impl Stages {
             TaskEvent::Mapped(mapped) => self.map.mapped(cx, worker, mapped),
             TaskEvent::Flushed(output) => self.map.flushed(cx, worker, output),
             TaskEvent::StageDone(output) => self.stage_done(cx, worker, output),
+            TaskEvent::Sampled(sample) => self.divisions.sampled(cx, worker, sample),
             TaskEvent::Reduced(part) => {
+                let view = &self.map.view(cx.job, cx.cluster);
+                let large =
+                    division::large_part(view, &self.list, part.partition, part.copy_bytes());
+                large.into_iter().for_each(|large| self.inquire(cx, large));
                 self.list.last_mut().into_iter().for_each(|last| last.reduced(cx, part))
             }
             TaskEvent::Failed(task, failure) => self.task_failed(cx, worker, task, failure),
@@ -245,8 +276,8 @@ impl Stages {
     }
 
     fn stage_done(&mut self, cx: &mut Context, worker: NodeId, output: StageOutput) {
-        let (id, is_staged) = (output.id, cx.job.is_staged());
-        if let Some(stage) = self.list.get_mut(output.stage as usize).filter(|_| is_staged) {
+        let (id, is_expected) = (output.id, cx.job.has_stage_maps());
+        if let Some(stage) = self.list.get_mut(output.stage as usize).filter(|_| is_expected) {
             stage.task_done(cx, worker, output);
             self.pass_changes_on(cx);
             self.list.iter_mut().for_each(|stage| _ = stage.unmatched.remove(&id));
@@ -312,7 +343,7 @@ impl Stages {
                     let moved = Split { file, range: range.clone() };
                     self.map.range_moved(cx, route, moved, outcome, items.iter().all(is_of_file));
                 }
-                Item::Blob { blob, .. } => {
+                Item::Blob { blob, .. } | Item::CompressedPart { blob, .. } => {
                     self.list.last_mut().into_iter().for_each(|it| it.copy_moved(cx, blob, outcome))
                 }
                 Item::Upload { .. } | Item::Foreign { .. } | Item::Filler { .. } => {}
@@ -377,7 +408,7 @@ impl Stages {
             self.map.mapped(cx, worker, mapped);
         }
         holdings.busy.into_iter().for_each(|(id, split)| self.map.resume(cx, worker, id, split));
-        self.changed_waves.extend(0..cx.job.waves());
+        self.changed_waves.extend(cx.job.all_waves());
     }
 
     /// The size of all segments in use.

@@ -96,7 +96,7 @@ impl Runner<'_> {
         let MapTask {
             attempt, ref split, ref name, file_bytes, ref source, content, first, ..
         } = *task;
-let first = first.or(task.likely_first);
+        let first = first.or(task.likely_first);
         let input = Input::open(self.worker, self.job, source, file_bytes)?;
         let can_keep = !split.range.is_empty()
             && input.would_show_changes()

@@ -44,6 +44,8 @@ struct File {
     is_indivisible: bool,
     /// Where the first record at or after an offset begins. Kept only once a guess has been wrong.
     known_starts: BTreeMap<u64, u64>,
+    /// The same, where it rests on the word of a split that has yet to be verified.
+    likely_starts: BTreeMap<u64, u64>,
     /// The splits that are to be mapped again exactly as they were, with their ends, by their starts.
     lost: BTreeMap<u64, (u64, LostSplit)>,
     /// How often the split that starts at an offset has failed.
@@ -61,10 +63,40 @@ impl File {
             is_verified: false,
             is_indivisible: false,
             known_starts: BTreeMap::new(),
+            likely_starts: BTreeMap::new(),
             lost: BTreeMap::new(),
             failures: BTreeMap::new(),
             restarts: 0,
         }
+    }
+}
+
+/// The start of a split that has ended.
+struct Seam {
+    range: Range<u64>,
+    /// Where the split before it says that its first record begins.
+    told: Option<u64>,
+    /// Whether it began elsewhere, or failed.
+    is_broken: bool,
+}
+
+impl Seam {
+    fn start(&self) -> Option<(u64, u64)> {
+        Some((self.range.start, self.told?))
+    }
+}
+
+impl File {
+    /// Whether to map a split again from where its neighbour ended, though that is not verified.
+    ///
+    /// A wrong guess may spoil both ends of a split, so the last of several broken seams is taken to
+    /// be the fault of the split before it. And a likely start is given only once and never passed
+    /// on, or a wrong one could run ahead of the mending to the end of the file.
+    fn is_worth_mending(&self, seams: &[Seam], at: usize) -> bool {
+        let (before, seam) = (&seams[at - 1], &seams[at]);
+        let was_told = |it: &Seam| self.likely_starts.contains_key(&it.range.start);
+        let is_last = before.is_broken && seams.get(at + 1).is_none_or(|it| !it.is_broken);
+        seam.is_broken && seam.told.is_some() && !is_last && !was_told(before) && !was_told(seam)
     }
 }
 
@@ -209,30 +241,40 @@ impl InputCoverage {
         Some(claim)
     }
 
-    /// Once every split of a file has ended, walks them in order and returns the first that does
-    /// not begin where its neighbour ended. All before it are right, so its true start is now
-    /// known.
-    pub fn verify(&mut self, index: u32) -> Result<(), Split> {
+    /// Once every split of a file has ended, returns those that are to be mapped again because they do
+    /// not begin where their neighbours ended. All splits before the first of them are right, so its
+    /// true start is now known. The others have a likely one.
+    pub fn verify(&mut self, index: u32) -> Vec<Split> {
         let file = &mut self.files[index as usize];
         if file.is_verified || file.open_claims > 0 || !file.claims.is_complete() {
-            return Ok(());
+            return Vec::new();
         }
-        let (mut starts, mut next) = (Vec::new(), None);
-        for (range, claim) in file.claims.tiles() {
-            starts.extend(next.map(|first| (range.start, first)));
-            match claim {
-                Claim::Mapped(found) if next.is_none_or(|first| first == found.first) => {
-                    next = Some(found.next)
-                }
-                _ => {
-                    file.known_starts.extend(starts);
-                    return Err(Split { file: index, range });
-                }
-            }
-        }
-        file.is_verified = true;
-        self.unverified_files -= 1;
-        Ok(())
+        let mut next = None;
+        let seam = |(range, claim): (Range<u64>, &Claim)| {
+            let found = if let Claim::Mapped(found) = claim { Some(found) } else { None };
+            let told = std::mem::replace(&mut next, found.map(|found| found.next));
+            let is_broken = found.is_none_or(|found| told.is_some_and(|it| it != found.first));
+            Seam { range, told, is_broken }
+        };
+        let seams = Vec::from_iter(file.claims.tiles().map(seam));
+        let Some(first) = seams.iter().position(|seam| seam.is_broken) else {
+            file.is_verified = true;
+            self.unverified_files -= 1;
+            return Vec::new();
+        };
+        file.known_starts.extend(seams[..=first].iter().filter_map(Seam::start));
+        let others = Vec::from_iter(
+            (first + 1..seams.len()).filter(|at| file.is_worth_mending(&seams, *at)),
+        );
+        file.likely_starts.extend(others.iter().filter_map(|at| seams[*at].start()));
+        let split = |at: usize| Split { file: index, range: seams[at].range.clone() };
+        std::iter::once(first).chain(others).map(split).collect()
+    }
+
+    /// Where a split's first record probably begins, if that is not known for certain.
+    pub fn likely_start(&self, split: &Split) -> Option<u64> {
+        let likely = self.files[split.file as usize].likely_starts.get(&split.range.start);
+        likely.copied().filter(|_| self.known_start(split).is_none())
     }
 
     /// Where a split's first record begins, if that is known for certain.
@@ -245,11 +287,11 @@ impl InputCoverage {
         self.files[file as usize].is_indivisible
     }
 
-    /// Whether a split may be cut smaller. One with a known start is not, as that would need a new
+    /// Whether a split may be cut smaller. One with a given start is not, as that would need a new
     /// guess, and nor is one that is lost.
     pub fn is_divisible(&self, split: &Split) -> bool {
         !self.files[split.file as usize].is_indivisible
-            && self.known_start(split).is_none()
+            && self.known_start(split).or(self.likely_start(split)).is_none()
             && self.lost(split).is_none()
     }
 
@@ -315,6 +357,7 @@ impl InputCoverage {
             while start < end {
                 let cuts = [
                     file.known_starts.range(start + 1..).next().map(|(offset, _)| *offset),
+                    file.likely_starts.range(start + 1..).next().map(|(offset, _)| *offset),
                     file.lost.range(start + 1..).next().map(|(offset, _)| *offset),
                     file.lost.get(&start).map(|(end, _)| *end),
                 ];
@@ -372,10 +415,10 @@ mod tests {
         let mut input = one_file(100);
         input.set_mapped(&split(0..50), RecordBoundaries { first: 0, next: 53 });
         input.claim(&split(50..100), Claim::Open);
-        assert_eq!((input.verify(0), input.is_verified()), (Ok(()), false));
+        assert_eq!((input.verify(0), input.is_verified()), (vec![], false));
 
         input.set_mapped(&split(50..100), RecordBoundaries { first: 53, next: 100 });
-        assert_eq!((input.verify(0), input.is_verified()), (Ok(()), true));
+        assert_eq!((input.verify(0), input.is_verified()), (vec![], true));
         assert_eq!(input.check(), (0, 2));
 
         input.release(&split(0..50));
@@ -389,9 +432,46 @@ mod tests {
         let mut input = one_file(100);
         input.set_mapped(&split(0..50), RecordBoundaries { first: 0, next: 53 });
         input.set_mapped(&split(50..100), RecordBoundaries { first: 51, next: 100 });
-        assert_eq!(input.verify(0), Err(split(50..100)));
+        assert_eq!(input.verify(0), [split(50..100)]);
         assert_eq!(input.known_start(&split(50..100)), Some(53));
         assert!(!input.is_divisible(&split(50..100)));
+    }
+
+    /// Maps a file of ten splits until it is verified, and returns how many were mapped again in
+    /// each round. A split that begins wrongly ends wrongly too if it `spoils`.
+    fn mend(guesses_wrong: &[u64], spoils: bool) -> Vec<usize> {
+        let (mut input, mut rounds) = (one_file(100), Vec::new());
+        let mut splits = Vec::from_iter((0..10).map(|index| split(10 * index..10 * index + 10)));
+        while !splits.is_empty() {
+            for split in &splits {
+                let Range { start, end } = split.range;
+                let guess = start + u64::from(guesses_wrong.contains(&(start / 10)));
+                let first = input.known_start(split).or(input.likely_start(split)).unwrap_or(guess);
+                let next = end + u64::from(spoils && first != start);
+                input.set_mapped(split, RecordBoundaries { first, next });
+            }
+            splits = input.verify(0);
+            splits.iter().for_each(|split| _ = input.release(split));
+            rounds.extend((!splits.is_empty()).then_some(splits.len()));
+        }
+        assert!(input.is_verified());
+        rounds
+    }
+
+    #[test]
+    fn wrong_guesses_are_mended_side_by_side() {
+        assert_eq!(mend(&[1, 4, 6, 9], false), [4]);
+        assert_eq!(mend(&[1, 4, 7], true), [3]);
+        assert_eq!(mend(&Vec::from_iter(1..10), false), [8, 1]);
+    }
+
+    #[test]
+    fn a_wrong_guess_costs_two_maps_at_most() {
+        for (wrong, spoils) in (0..512).flat_map(|bits| [(bits, false), (bits, true)]) {
+            let wrong = Vec::from_iter((1..10).filter(|index| wrong >> (index - 1) & 1 == 1));
+            let rounds = mend(&wrong, spoils);
+            assert!(rounds.iter().sum::<usize>() <= 2 * wrong.len(), "{wrong:?}: {rounds:?}");
+        }
     }
 
     #[test]

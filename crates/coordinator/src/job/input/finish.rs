@@ -60,17 +60,23 @@ impl MapStage {
         self.propose_plan_if_due(cx);
     }
 
-    /// Checks that a file's splits join up, and has the first that does not mapped again.
+    /// Checks that a file's splits join up, and has those that do not mapped again.
     pub(super) fn verify(&mut self, cx: &mut Context, file: u32) {
-        let Err(split) = self.input.verify(file) else { return };
+        let wrong = self.input.verify(file);
+        let Some(split) = wrong.first() else { return };
         let (name, at) = (&self.locality.file(file).name, split.range.start);
-        tracing::info!(name, at, "a split guessed its first record wrong");
-        if self.input.count_failure(&split) >= MAX_TRIES {
+        tracing::info!(
+            name,
+            at,
+            others = wrong.len() - 1,
+            "a split guessed its first record wrong"
+        );
+        if self.input.count_failure(split) >= MAX_TRIES {
             cx.job.fail(format!(
                 "{name}: the records around byte {at} do not join up; check the file"
             ));
         } else {
-            self.revoke(cx, &split);
+            wrong.iter().for_each(|split| self.revoke(cx, split));
         }
     }
 

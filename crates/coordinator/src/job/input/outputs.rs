@@ -57,7 +57,7 @@ pub(in crate::job) enum MapEvent {
     Added {
         id: MapOutputId,
         holder: NodeId,
-        segments: Vec<Segment>,
+        segments: Arc<[Segment]>,
         /// The lost map output of which it repeats some splits.
         replaces: Option<MapOutputId>,
     },
@@ -171,6 +171,7 @@ impl MapStage {
         if replaces == Some(id) {
             self.events.push(MapEvent::Returned { id, holder: worker });
         } else {
+            let segments = segments.into();
             self.events.push(MapEvent::Added { id, holder: worker, segments, replaces });
             self.events.extend(replaced.map(MapEvent::Replaced));
         }

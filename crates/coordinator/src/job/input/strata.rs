@@ -40,6 +40,12 @@ impl Sampling {
         pilot_part: SAMPLED_PART,
         is_weighted: false,
     };
+
+    /// The slower the ports, the more a dense stretch of keys costs if the plan has missed it.
+    pub fn for_ports_of(self, port_rate: u64) -> Sampling {
+        let slow_bytes = port_rate.saturating_mul(SLOW_STRATUM_S).max(MIN_STRATUM_BYTES);
+        Sampling { min_stratum_bytes: self.min_stratum_bytes.min(slow_bytes), ..self }
+    }
 }
 
 /// The default has no strata, and so no pilots.

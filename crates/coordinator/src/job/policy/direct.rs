@@ -7,6 +7,7 @@
 use super::MapView;
 use crate::job::context::JobCore;
 use crate::job::stage::Stage;
+use crate::job::stage::partitions::SegmentState;
 use crate::tuning::*;
 use sluice_plan::StagedLoad;
 use sluice_protocol::Wave;
@@ -40,6 +41,25 @@ pub(in crate::job) fn is_better(view: &MapView, last: &Stage, wave: Wave, bytes:
         last.view(view.job, view.cluster).reducers,
         plan.partitions_of(wave).len() as u32,
     )
+}
+
+/// Whether the `first` stage has yet to send so much of a wave that the rest of the stages cannot make
+/// up for it, as where nearly all of its records are alleles.
+pub(in crate::job) fn is_first_stage_no_saving(view: &MapView, first: &Stage, wave: Wave) -> bool {
+    let entries = first.plan().partitions_of(wave).map(|it| &first.partitions()[it]);
+    let entries = Vec::from_iter(entries.filter(|entry| !entry.is_divided));
+    let limit = (first.sources_of(wave).1 as f64 * MAX_FIRST_STAGE_PART)
+        .max(view.cluster.settings().port_rate as f64 * DIVISION_OVERHEAD_S);
+    let unsent = || {
+        let segments = entries.iter().flat_map(|entry| &entry.segments);
+        segments
+            .filter(|it| it.state != SegmentState::AtReducer)
+            .map(|it| it.bytes as f64)
+            .sum::<f64>()
+    };
+    is_allowed(view.job)
+        && entries.iter().map(|it| it.bytes as f64).sum::<f64>() > limit
+        && unsent() > limit
 }
 
 /// Whether so much of the job has gone direct that the waves which are still open need not try the

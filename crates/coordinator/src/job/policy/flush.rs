@@ -42,7 +42,7 @@ pub(in crate::job) fn is_stage_map_due(
         bytes as f64 * MAX_EARLY_SENDS
             >= all_bytes / view.shares.schedule().mappers.len().max(1) as f64
     };
-    view.job.workers.get(&worker).is_some_and(|it| it.wave > wave)
+    view.job.workers.get(&worker).is_some_and(|it| it.wave > plan.planned_wave(wave))
         || view.attempts.running_on(worker) == 0
         || (transfer_bytes >= useful_bytes
             && is_worth_a_task()

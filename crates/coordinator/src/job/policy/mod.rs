@@ -8,6 +8,7 @@
 //! | [`partitioning`] | the plan: its stages, its waves and its partition bounds |
 //! | [`base`] | whether the job builds on an earlier output, and who reads that |
 //! | [`direct`] | which waves leave the stages, and are shuffled as in one stage |
+//! | [`division`] | which partitions are divided while the job runs, and where |
 //! | [`flush`] | when a worker turns its runs into a map output |
 //! | [`placement`] | which worker reduces each partition |
 //! | [`speculation`] | work stealing, speculative attempts, and tasks that seem to hang |
@@ -20,6 +21,7 @@ pub mod assignment;
 pub mod base;
 pub mod copies;
 pub mod direct;
+pub mod division;
 pub mod fair_share;
 pub mod flush;
 pub mod partitioning;

@@ -58,7 +58,7 @@ impl KeySample {
 pub(in crate::job) fn strata(cluster: &Cluster, spec: &JobSpec, files: &[DataFile]) -> Strata {
     let sampling = match staging(cluster, spec) {
         _ if !cluster.strategy(spec).is_adaptive() => return Strata::default(),
-        Some(_) => Sampling::SCATTERED,
+        Some(_) => Sampling::SCATTERED.for_ports_of(cluster.settings().port_rate),
         None if spec.bound_hints.is_empty() && spec.staged.is_none() => Sampling::STRATIFIED,
         None => return Strata::default(),
     };
@@ -217,6 +217,7 @@ fn staged_plan(
     let shuffled =
         load.early_bytes + load.last_bytes + load.broadcast_bytes * f64::from(load.mappers);
     JobPlan {
+        divisions: Vec::new(),
         bounds,
         reducers,
         waves,

@@ -29,7 +29,8 @@ pub(in crate::job) struct ReduceView<'a> {
 /// They are neighbours, so that a split of sorted input goes to few reducers.
 pub(in crate::job) fn first_placement(view: &ReduceView) -> Vec<(Partition, NodeId)> {
     let ReduceView { cluster, job, partitions, reducers, .. } = *view;
-    let mut unplaced = Vec::from_iter(partitions.ids().filter(|it| !partitions[*it].was_placed));
+    let planned = view.plan.bounds.partitions();
+    let mut unplaced = Vec::from_iter((0..planned).filter(|it| !partitions[*it].was_placed));
     let vacancies = (reducers as usize).saturating_sub(partitions.reducer_count());
     if unplaced.is_empty() || vacancies == 0 || view.plan.is_staged() {
         return Vec::new();
@@ -49,7 +50,7 @@ pub(in crate::job) fn first_placement(view: &ReduceView) -> Vec<(Partition, Node
     let slots = cluster.settings().slots;
     let has_spare_ports = reducers >= slots.saturating_mul(SPARE_REDUCERS_PER_SLOT);
     let ports = if has_spare_ports { REDUCERS_PER_SLOT * slots } else { reducers };
-    let most = partitions.len().div_ceil(ports) as usize;
+    let most = planned.div_ceil(ports) as usize;
     let mut placed = Vec::new();
     for (taken, worker) in free.into_iter().enumerate() {
         let due = (unplaced.len() as f64 * speed(worker) / speed_left).round() as usize;
@@ -71,7 +72,7 @@ fn is_unsuited(view: &ReduceView, id: NodeId) -> (bool, bool) {
     (worker.is_sick(), view.job.rank.is_expedited && is_slow_for(view.job, worker))
 }
 
-/// In a plan of several stages, chooses the reducers of one wave, and deals them its partitions by
+/// Chooses the reducers of a wave that has stage maps, and deals them its partitions by
 /// the expected size of each. An open wave waits for its reducers if too few workers have come.
 ///
 /// They are the fast workers that have had least to reduce. So waves that cross the switch at the
@@ -124,7 +125,7 @@ pub(in crate::job) fn replacement(
 ) -> Placement {
     let (entry, workers, now) =
         (&view.partitions[partition], view.cluster.workers(), view.cluster.now());
-    if !entry.was_placed && view.plan.is_staged() {
+    if !entry.was_placed && view.plan.has_stage_maps(view.plan.wave_of(partition)) {
         // It is placed together with its wave.
         return Placement::Keep;
     }

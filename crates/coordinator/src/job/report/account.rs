@@ -224,7 +224,9 @@ fn largest_unfinished(
 ) -> Option<(Partition, bool)> {
     let last = job.stages.last().filter(|_| step >= Step::Shuffle)?;
     let bytes = |partition: Partition| match step {
-        Step::Copy => last.current_part(cluster, partition).map_or(0.0, |part| part.bytes as f64),
+        Step::Copy => {
+            last.current_part(cluster, partition).map_or(0.0, |part| part.copy_bytes() as f64)
+        }
         _ => job.core.trace.shuffled_to(partition),
     };
     let is_unfinished = |partition: &Partition| match step {
@@ -232,7 +234,7 @@ fn largest_unfinished(
         Step::Reduce => !last.is_reduced(cluster, *partition),
         _ => last.durable_part(cluster, *partition).is_none(),
     };
-    let all = last.plan().partitions_of(wave);
+    let all = last.plan().parts_among(last.plan().partitions_of(wave)).into_iter();
     let largest =
         all.clone().filter(is_unfinished).max_by(|a, b| bytes(*a).total_cmp(&bytes(*b)))?;
     let others = all.clone().map(bytes).sum::<f64>() - bytes(largest);

@@ -45,17 +45,19 @@ pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String>
 pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
     let (view, stages, trace) = (job.view(cluster), &job.stages, &job.core.trace);
     let last = stages.last();
-    let partitions = last.map_or(0, |stage| stage.partitions().len());
-    let parts = Vec::from_iter((0..partitions).filter_map(|it| last?.current_part(cluster, it)));
+    let partitions = last.map_or(Vec::new(), |stage| stage.plan().parts());
+    let parts = Vec::from_iter(partitions.iter().filter_map(|it| last?.current_part(cluster, *it)));
     let output_bytes = parts.iter().map(|part| part.bytes).fold(0, u64::saturating_add);
     let (flushed_bytes, delivered_bytes) = (stages.shuffle_bytes(), stages.delivered_bytes());
 
     let (mut load, switch) = (view.load(), cluster.settings().switch());
     load.shuffle_bytes = shuffle_by_complete_waves(job).unwrap_or(load.shuffle_bytes);
     let made = parts.iter().map(|part| part.partition);
-    load.output_bytes = extrapolate(job, output_bytes as f64, made).unwrap_or(load.output_bytes);
-    let copied = Vec::from_iter((0..partitions).filter_map(|it| last?.durable_part(cluster, it)));
-    let copied_bytes: f64 = copied.iter().map(|part| part.bytes as f64).sum();
+    let copy_bytes = parts.iter().map(|part| part.copy_bytes() as f64).sum();
+    load.output_bytes = extrapolate(job, copy_bytes, made).unwrap_or(load.output_bytes);
+    let copied =
+        Vec::from_iter(partitions.iter().filter_map(|it| last?.durable_part(cluster, *it)));
+    let copied_bytes: f64 = copied.iter().map(|part| part.copy_bytes() as f64).sum();
     let (waves, elapsed_s) = (waves(job, cluster), job.core.elapsed_s(cluster.now()));
     let sent = |purpose| trace.bytes.get(&purpose).map_or(0.0, |bytes| *bytes as f64);
     let mapping_s =
@@ -98,7 +100,8 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
         flushed_bytes,
         delivered_bytes,
         output_bytes,
-        partitions,
+        partitions: partitions.len() as u32,
+        divisions: last.map_or(0, |it| it.plan().divisions.len() as u32),
         stages: stages.list.iter().map(|stage| stage_report(stage, cluster)).collect(),
         direct_waves: last.map_or(0, |it| it.direct_waves()),
         waves,
@@ -163,7 +166,12 @@ fn stage_report(stage: &Stage, cluster: &Cluster) -> StageReport {
         bytes: partitions.bytes(),
         delivered_bytes: partitions.delivered_bytes(),
         reducers: partitions.reducer_count() as u32,
-        reduced: partitions.ids().filter(|it| stage.is_reduced(cluster, *it)).count() as u32,
+        reduced: stage
+            .plan()
+            .parts()
+            .into_iter()
+            .filter(|it| stage.is_reduced(cluster, *it))
+            .count() as u32,
     }
 }
 
@@ -171,7 +179,8 @@ fn stage_report(stage: &Stage, cluster: &Cluster) -> StageReport {
 fn shuffle_by_complete_waves(job: &RunningJob) -> Option<f64> {
     let (plan, last) = (job.core.plan.as_ref()?, job.stages.last()?);
     let complete = (0..plan.waves).filter(|wave| last.is_complete(*wave));
-    let partitions = Vec::from_iter(complete.flat_map(|wave| plan.partitions_of(wave)));
+    let partitions =
+        Vec::from_iter(complete.flat_map(|wave| plan.parts_among(plan.partitions_of(wave))));
     let entries = job.stages.list.iter().flat_map(|stage| {
         partitions.iter().flat_map(|partition| &stage.partitions()[*partition].segments)
     });
@@ -210,7 +219,8 @@ fn waves(job: &RunningJob, cluster: &Cluster) -> Vec<WaveReport> {
     let now_s = job.core.elapsed_s(cluster.now());
     let report = |wave: Wave| {
         let known = job.core.trace.waves.get(wave as usize).copied().unwrap_or_default();
-        let all = |test: &dyn Fn(Partition) -> bool| plan.partitions_of(wave).all(test);
+        let parts = plan.parts_among(plan.partitions_of(wave));
+        let all = |test: &dyn Fn(Partition) -> bool| parts.iter().all(|it| test(*it));
         let is_reduced = |partition| last.is_reduced(cluster, partition);
         // Each step counts only if those before it do.
         let mut is_passed = true;

@@ -16,6 +16,8 @@ pub(in crate::job) struct ReduceAttempts {
     pub seal: Option<Seal>,
     /// How long the latest part took to make.
     pub took: Duration,
+    /// Whether the partition may be about to be divided, which would waste the copy of a part.
+    pub is_copy_held: bool,
     /// How many have failed, and how many of those for a missing or damaged segment.
     pub failures: u32,
     pub lost_segments: u32,

@@ -1,4 +1,4 @@
-//! The map half of a stage in a plan of several stages.
+//! The map half of a stage, for the waves of a plan of several stages and for those of divisions.
 //!
 //! The job's map outputs stay on the workers that made them, and are the stage's sources. For each
 //! wave, a worker runs the stage's map on its sources together with what the stage before has
@@ -14,6 +14,7 @@ use crate::job::policy::direct;
 use crate::network::NodeId;
 use crate::tuning::MAX_TRIES;
 use sluice_protocol::*;
+use std::sync::Arc;
 use std::time::Duration;
 
 impl Stage {
@@ -21,14 +22,22 @@ impl Stage {
         &mut self,
         id: MapOutputId,
         holder: NodeId,
-        segments: &[Segment],
+        segments: &Arc<[Segment]>,
         replaces: Option<MapOutputId>,
     ) {
         let wave_of = |segment: &Segment| self.plan.wave_of(segment.partition);
         let mut waves = Vec::new();
-        for segments in segments.chunk_by(|a, b| wave_of(a) == wave_of(b)) {
-            waves.push(wave_of(&segments[0]));
-            self.waves[wave_of(&segments[0]) as usize].add_source(id, holder, segments, replaces);
+        if self.plan.is_staged() {
+            for segments in segments.chunk_by(|a, b| wave_of(a) == wave_of(b)) {
+                let wave = wave_of(&segments[0]);
+                self.waves[wave as usize].add_source(id, holder, segments, replaces);
+                waves.push(wave);
+            }
+            self.source_segments.insert(id, segments.clone());
+        }
+        for (wave, segment) in self.divided_segments(segments) {
+            self.waves[wave as usize].add_source(id, holder, &[segment], replaces);
+            waves.push(wave);
         }
         self.changes.waves.extend(&waves);
         self.sources.add(id, holder, waves);
@@ -44,6 +53,7 @@ impl Stage {
 
     /// Forgets a source, and what was made from it unless it has been replaced.
     pub(super) fn remove_source(&mut self, cx: &mut Context, id: MapOutputId, is_replaced: bool) {
+        self.source_segments.remove(&id);
         for wave in self.sources.remove(id) {
             if let Some(task) = self.waves[wave as usize].task_of(id).filter(|_| !is_replaced) {
                 self.drop_task(cx, task);
@@ -53,7 +63,7 @@ impl Stage {
         }
     }
 
-    /// The first wave in which one of the job's map outputs has records, if this stage maps it.
+    /// The first wave in which one of the job's map outputs has records, if that has stage maps.
     pub fn first_wave_of(&self, source: MapOutputId) -> Option<Wave> {
         self.sources.places(source).first().copied()
     }
@@ -172,7 +182,7 @@ impl Stage {
         }
         self.map_failures += u32::from(!failure.is_of_worker());
         // A large job may be unlucky more often than a small one.
-        if self.map_failures >= MAX_TRIES * (self.plan.waves + cx.job.workers.len() as u32) {
+        if self.map_failures >= MAX_TRIES * (self.plan.all_waves() + cx.job.workers.len() as u32) {
             let (stage, times) = (self.index, self.map_failures);
             cx.job.fail(format!("stage {stage} failed {times} times: {failure}"));
         }
@@ -225,7 +235,8 @@ impl Stage {
     pub(super) fn lost_sources(&self, cluster: &Cluster, closed_waves: u32) -> Vec<MapOutputId> {
         let mut lost = Vec::new();
         for (wave, state) in (0..).zip(&self.waves).filter(|(wave, _)| !self.skips(*wave)) {
-            let is_awaited = wave < closed_waves && state.broadcast.is_some();
+            let is_awaited =
+                self.plan.planned_wave(wave) < closed_waves && state.broadcast.is_some();
             for (&worker, Pending { sources, .. }) in state.pending() {
                 let is_in_the_way = cluster.workers().is_out_of_reach(cluster.now(), worker)
                     || (is_awaited && !cluster.workers()[worker].can_work(cluster.now()));

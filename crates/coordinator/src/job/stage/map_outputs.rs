@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(in crate::job) struct MapOutputTracker(BTreeMap<MapOutputId, Tracked>);
 
 struct Tracked {
-    /// The worker that made it, while that is in the same session or has come back with it.
+    maker: NodeId,
+    /// Its maker, while that is in the same session or has come back with it.
     holder: Option<NodeId>,
     /// The partitions for which it has a segment or, among a stage's sources, their waves.
     partitions: Vec<Partition>,
@@ -16,7 +17,8 @@ struct Tracked {
 
 impl MapOutputTracker {
     pub fn add(&mut self, id: MapOutputId, holder: NodeId, partitions: Vec<Partition>) {
-        let earlier = self.0.insert(id, Tracked { holder: Some(holder), partitions });
+        let earlier =
+            self.0.insert(id, Tracked { maker: holder, holder: Some(holder), partitions });
         assert!(earlier.is_none(), "map output {id} would be counted twice");
     }
 
@@ -32,6 +34,15 @@ impl MapOutputTracker {
     /// Its partitions, or its waves.
     pub fn places(&self, id: MapOutputId) -> &[Partition] {
         self.0.get(&id).map_or(&[], |tracked| &tracked.partitions)
+    }
+
+    /// Adds a partition, or a wave, after those that it has.
+    pub fn add_place(&mut self, id: MapOutputId, place: Partition) {
+        self.0.entry(id).and_modify(|tracked| tracked.partitions.push(place));
+    }
+
+    pub fn maker(&self, id: MapOutputId) -> NodeId {
+        self.0[&id].maker
     }
 
     pub fn holder(&self, id: MapOutputId) -> Option<NodeId> {

@@ -7,13 +7,14 @@
 //! ```
 //!
 //! In a plan of one stage there are no stage maps, and the job's map outputs are shuffled as they
-//! are. The state is in four tables: [`wave`], [`map_outputs`], [`partitions`] and [`attempts`]. The
+//! are, except for the partitions that have been divided. The state is in four tables: [`wave`], [`map_outputs`], [`partitions`] and [`attempts`]. The
 //! steps that change it are in [`broadcast`], [`map`], [`shuffle`], [`reduce`] and
 //! [`computed_copy`].
 
 pub(super) mod attempts;
 mod broadcast;
 mod computed_copy;
+mod division;
 mod map;
 pub(super) mod map_outputs;
 pub(super) mod partitions;
@@ -42,8 +43,10 @@ pub(super) struct Stage {
     index: u32,
     plan: Arc<JobPlan>,
     waves: Vec<WaveState>,
-    /// The job's map outputs with their waves, if this stage has maps of its own.
+    /// The job's map outputs with those of their waves that have stage maps.
     sources: MapOutputTracker,
+    /// What a division needs to know of each, if it is not among the `outputs`.
+    source_segments: BTreeMap<MapOutputId, Arc<[Segment]>>,
     /// What it shuffles, with the partitions of each.
     outputs: MapOutputTracker,
     partitions: PartitionTable,
@@ -58,6 +61,8 @@ pub(super) struct Stage {
     computed_copies: BTreeMap<Partition, Vec<ComputedCopy>>,
     pub copies_computed: u32,
     map_failures: u32,
+    /// How many parts it has made, in how many seconds, and of how many bytes.
+    reduces: (u32, f64, f64),
     pub changes: Changes,
 }
 
@@ -81,6 +86,7 @@ impl Stage {
             index,
             waves: (0..plan.waves).map(|_| WaveState::default()).collect(),
             sources: MapOutputTracker::default(),
+            source_segments: BTreeMap::new(),
             outputs: MapOutputTracker::default(),
             partitions: PartitionTable::new(plan.bounds.partitions()),
             labels: BTreeSet::new(),
@@ -90,6 +96,7 @@ impl Stage {
             computed_copies: BTreeMap::new(),
             copies_computed: 0,
             map_failures: 0,
+            reduces: Default::default(),
             changes: Changes::default(),
             plan,
         }
@@ -115,7 +122,7 @@ impl Stage {
 
     /// Whether the stage knows what the one before has broadcast for a wave, or needs no broadcast.
     pub fn has_broadcast(&self, wave: Wave) -> bool {
-        !self.plan.is_staged() || self.waves[wave as usize].broadcast.is_some()
+        !self.plan.has_stage_maps(wave) || self.waves[wave as usize].broadcast.is_some()
     }
 
     /// Whether a wave has left the stages.
@@ -124,14 +131,14 @@ impl Stage {
     }
 
     pub fn direct_waves(&self) -> u32 {
-        self.waves.iter().filter(|wave| wave.is_direct).count() as u32
+        (0..self.plan.waves).filter(|wave| self.is_direct(*wave)).count() as u32
     }
 
     pub fn go_direct(&mut self, wave: Wave) {
         self.waves[wave as usize].is_direct = true;
     }
 
-    fn skips(&self, wave: Wave) -> bool {
+    pub fn skips(&self, wave: Wave) -> bool {
         self.is_direct(wave) && !self.is_last()
     }
 
@@ -168,23 +175,26 @@ impl Stage {
 
     /// Takes in a change to the job's map outputs.
     pub fn input_changed(&mut self, cx: &mut Context, event: &MapEvent) {
-        let is_staged = self.plan.is_staged();
         match *event {
-            MapEvent::Added { id, holder, ref segments, replaces } => match is_staged {
-                true => self.add_source(id, holder, segments, replaces),
-                false => self.add_output(cx, id, holder, segments),
-            },
-            MapEvent::Returned { id, holder } if is_staged => {
-                self.set_source_holder(id, Some(holder))
+            MapEvent::Added { id, holder, ref segments, replaces } => {
+                self.add_source(id, holder, segments, replaces)
             }
-            MapEvent::Returned { id, holder } => self.output_returned(cx, id, holder),
+            MapEvent::Returned { id, holder } => self.set_source_holder(id, Some(holder)),
             MapEvent::Lost(id) => self.set_source_holder(id, None),
             MapEvent::Replaced(id) => self.remove_source(cx, id, true),
-            MapEvent::Invalidated(id) if is_staged => self.remove_source(cx, id, false),
+            MapEvent::Invalidated(id) => self.remove_source(cx, id, false),
+        }
+        match *event {
+            _ if self.plan.is_staged() => {}
+            MapEvent::Added { id, holder, ref segments, .. } => {
+                self.add_output(cx, id, holder, segments)
+            }
+            MapEvent::Returned { id, holder } => self.output_returned(cx, id, holder),
             MapEvent::Invalidated(id) => self.remove_output(cx, id),
+            MapEvent::Lost(_) | MapEvent::Replaced(_) => {}
         }
         if !matches!(event, MapEvent::Added { .. }) {
-            self.changes.waves.extend(0..self.plan.waves);
+            self.changes.waves.extend(0..self.plan.all_waves());
         }
     }
 
@@ -199,15 +209,25 @@ impl Stage {
         is_closed: bool,
         broadcast: Option<Vec<BroadcastPart>>,
     ) -> Option<Vec<BroadcastPart>> {
-        let (partitions, at) = (self.plan.partitions_of(wave), wave as usize);
+        let (plan, at) = (self.plan.clone(), wave as usize);
+        let partitions = plan.partitions_of(wave).filter(|it| !plan.is_divided(*it));
         if self.skips(wave) {
             self.waves[at].is_complete = false;
+            for partition in partitions {
+                if self.partitions[partition].undelivered > 0
+                    && self.partitions[partition].reducer.is_some()
+                {
+                    self.place(cx, partition, None);
+                    // That withdraws the segments which are still queued.
+                    cx.reconcile_in(Duration::ZERO);
+                }
+            }
             return Some(Vec::new());
         }
         let is_direct = self.is_direct(wave);
         let broadcast = if is_direct { Some(Vec::new()) } else { broadcast };
         let (mut is_complete, mut informed, mut has_changed) = (is_closed, Vec::new(), false);
-        if self.plan.is_staged() {
+        if plan.has_stage_maps(wave) {
             if let Some(broadcast) = &broadcast {
                 self.place_wave(cx, wave, is_closed, broadcast);
             }
@@ -221,7 +241,9 @@ impl Stage {
             self.skip_settled(cx, input, wave);
             self.start_maps(cx, input, wave, |cx, worker, bytes| {
                 let view = &input.view(cx.job, cx.cluster);
-                is_closed || policy::flush::is_stage_map_due(view, wave, worker, bytes, is_direct)
+                is_closed
+                    || !plan.is_staged()
+                    || policy::flush::is_stage_map_due(view, wave, worker, bytes, is_direct)
             });
             informed.retain(|reducer| self.waves[at].has_broadcast_on(*reducer));
             is_complete &= self.waves[at].is_mapped();
@@ -302,7 +324,7 @@ impl Stage {
     pub fn check(&self, map_outputs: usize) {
         let (sources, tasks) = (self.waves.iter().map(WaveState::check))
             .fold((0, 0), |sums, wave| (sums.0 + wave.0, sums.1 + wave.1));
-        let expected = if self.plan.is_staged() { (map_outputs, tasks) } else { (0, map_outputs) };
+        let expected = (map_outputs, tasks + if self.plan.is_staged() { 0 } else { map_outputs });
         assert_eq!((self.sources.iter().count(), self.outputs.iter().count()), expected);
         assert_eq!(self.sources.iter().map(|(.., waves)| waves.len()).sum::<usize>(), sources);
         let mut segments = 0;

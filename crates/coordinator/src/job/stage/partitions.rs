@@ -15,7 +15,7 @@ pub(in crate::job) struct PartitionTable {
     partitions: Vec<PartitionEntry>,
     /// How many partitions each reducer has. There is no entry of zero.
     placed: FxHashMap<NodeId, u32>,
-    /// The size of all segments, and of those that are at their reducers.
+    /// The size of all segments that are to be reduced, and of those that are at their reducers.
     bytes: u64,
     delivered_bytes: u64,
 }
@@ -26,8 +26,11 @@ pub(in crate::job) struct PartitionEntry {
     pub reducer: Option<NodeId>,
     /// Whether it has ever had a reducer.
     pub was_placed: bool,
-    /// Its segments, by ascending map output.
+    /// Whether its pieces have taken its place.
+    pub is_divided: bool,
+    /// Its segments, by ascending map output, and the wrapping sum of their sizes.
     pub segments: Vec<SegmentEntry>,
+    pub bytes: u64,
     /// How many of them are not at the reducer.
     pub undelivered: usize,
     /// The wrapping sum of the hashes of their map outputs.
@@ -39,7 +42,7 @@ pub(in crate::job) struct PartitionEntry {
 pub(in crate::job) struct SegmentEntry {
     pub map_output: MapOutputId,
     pub bytes: u64,
-    totals: RecordTotals,
+    pub totals: RecordTotals,
     pub state: SegmentState,
 }
 
@@ -80,6 +83,17 @@ impl PartitionTable {
     pub fn new(partitions: u32) -> PartitionTable {
         let partitions = (0..partitions).map(|_| PartitionEntry::default()).collect();
         PartitionTable { partitions, placed: FxHashMap::default(), bytes: 0, delivered_bytes: 0 }
+    }
+
+    pub fn grow_to(&mut self, partitions: u32) {
+        self.partitions.resize_with(partitions as usize, PartitionEntry::default);
+    }
+
+    /// Notes that a partition, which has no reducer, will never have one again.
+    pub fn set_divided(&mut self, partition: Partition) {
+        let entry = &mut self.partitions[partition as usize];
+        entry.is_divided = true;
+        self.bytes = self.bytes.wrapping_sub(entry.bytes);
     }
 
     pub fn len(&self) -> u32 {
@@ -127,14 +141,17 @@ impl PartitionTable {
         entry.undelivered += 1;
         entry.digest = entry.digest.wrapping_add(hash(map_output));
         // Sizes are a worker's word, and may be anything.
-        self.bytes = self.bytes.wrapping_add(bytes);
+        entry.bytes = entry.bytes.wrapping_add(bytes);
+        self.bytes = self.bytes.wrapping_add(if entry.is_divided { 0 } else { bytes });
     }
 
     pub fn remove_segment(&mut self, map_output: MapOutputId, partition: Partition) {
         self.set_state(map_output, partition, SegmentState::AtMapper);
         let entry = &mut self.partitions[partition as usize];
         let Ok(at) = entry.find(map_output) else { return };
-        self.bytes = self.bytes.wrapping_sub(entry.segments.remove(at).bytes);
+        let bytes = entry.segments.remove(at).bytes;
+        entry.bytes = entry.bytes.wrapping_sub(bytes);
+        self.bytes = self.bytes.wrapping_sub(if entry.is_divided { 0 } else { bytes });
         entry.undelivered -= 1;
         entry.digest = entry.digest.wrapping_sub(hash(map_output));
     }
@@ -202,10 +219,13 @@ impl PartitionTable {
             let is_idle = entry.attempts.running().is_none()
                 && segments().all(|it| it.state == SegmentState::AtMapper);
             assert!(entry.reducer.is_some() || is_idle, "a partition is at work without a reducer");
+            assert!(entry.reducer.is_none() || !entry.is_divided, "a divided partition has one");
+            assert_eq!(entry.bytes, sum(&mut segments().map(|segment| segment.bytes)));
         }
         let segments = || self.partitions.iter().flat_map(|entry| &entry.segments);
         let delivered = segments().filter(|segment| segment.state == SegmentState::AtReducer);
-        assert_eq!(self.bytes, sum(&mut segments().map(|segment| segment.bytes)));
+        let whole = self.partitions.iter().filter(|entry| !entry.is_divided);
+        assert_eq!(self.bytes, sum(&mut whole.map(|entry| entry.bytes)));
         assert_eq!(self.delivered_bytes, sum(&mut delivered.map(|segment| segment.bytes)));
         let placed = self.partitions.iter().filter_map(|entry| entry.reducer);
         assert_eq!(self.placed.values().sum::<u32>() as usize, placed.count());

@@ -14,7 +14,7 @@ use super::wave::WaveState;
 use crate::cluster::Cluster;
 use crate::job::context::Context;
 use crate::network::{NodeId, Outcome};
-use crate::tuning::{MAX_LOST_SEGMENTS, MAX_TRIES, RETRY_DELAY};
+use crate::tuning::{MAX_COMPRESSED_PORT_RATE, MAX_LOST_SEGMENTS, MAX_TRIES, RETRY_DELAY};
 use sluice_protocol::*;
 use std::time::Duration;
 
@@ -31,15 +31,23 @@ impl Stage {
         self.partitions[partition].attempts.broadcast_part(self.digest(partition))
     }
 
+    /// Whether this stage needs no result of a partition, which is divided or has gone direct.
+    pub(super) fn is_left_out(&self, partition: Partition) -> bool {
+        self.partitions[partition].is_divided || self.skips(self.plan.wave_of(partition))
+    }
+
+    /// Whether a partition has its result, or needs none.
     pub fn is_reduced(&self, cluster: &Cluster, partition: Partition) -> bool {
-        self.current_broadcast_part(partition).is_some()
+        self.is_left_out(partition)
+            || self.current_broadcast_part(partition).is_some()
             || self.current_part(cluster, partition).is_some()
     }
 
     /// Whether the partition has no result, or only one that would be slow to copy. That is then
     /// made again elsewhere, and whichever part is first on two machines is used.
     pub(super) fn wants_reduce(&self, cluster: &Cluster, partition: Partition) -> bool {
-        self.current_broadcast_part(partition).is_none()
+        !self.is_left_out(partition)
+            && self.current_broadcast_part(partition).is_none()
             && self.current_part(cluster, partition).is_none_or(|part| is_stranded(cluster, &part))
     }
 
@@ -81,7 +89,8 @@ impl Stage {
 
     /// Takes a partition's next step, if it is ready for one.
     pub(super) fn advance(&mut self, cx: &mut Context, partition: Partition) {
-        if !self.wave(partition).is_complete && self.sealed_part(partition).is_none() {
+        let is_open = !self.wave(partition).is_complete && self.sealed_part(partition).is_none();
+        if is_open || self.is_left_out(partition) {
             return;
         }
         if let Some(BroadcastPart { id, read, .. }) = self.current_broadcast_part(partition) {
@@ -104,6 +113,7 @@ impl Stage {
             Some(part) if is_durable(cx.cluster, &part) => {
                 self.changes.newly_durable = Some(partition)
             }
+            Some(_) if self.partitions[partition].attempts.is_copy_held => {}
             Some(part) if !is_stranded(cx.cluster, &part) && self.compute_copy(cx, &part) => {}
             Some(part) => {
                 if !cx.cluster.copy(part.blob, cx.job.flow(), Purpose::OutputCopy) {
@@ -144,7 +154,9 @@ impl Stage {
         }
         let (job, id, began) = (cx.job.id, cx.cluster.fresh_id(), cx.now());
         let (task, order) = if self.is_last() {
-            let (blob, task) = (BlobId(id), self.last_task(partition, BlobId(id)));
+            let (blob, port_rate) = (BlobId(id), cx.cluster.settings().port_rate);
+            let may_compress = port_rate <= MAX_COMPRESSED_PORT_RATE;
+            let task = ReduceTask { may_compress, ..self.last_task(partition, blob) };
             cx.job.trace.reducing(partition, cx.job.elapsed_s(began));
             (TaskId::Reduce(blob), FromLeader::Reduce(job, task))
         } else {
@@ -182,6 +194,7 @@ impl Stage {
             },
             blob,
             expected: None,
+            may_compress: false,
             digest: self.digest(partition),
         }
     }
@@ -220,13 +233,18 @@ impl Stage {
         } else {
             let (now_s, began) = (cx.elapsed_s(), entry.attempts.running().map(|it| it.1));
             cx.job.trace.reduced(part.partition, entry.reducer, now_s);
-            self.partitions.attempts_mut(part.partition).took =
-                cx.now() - began.unwrap_or(cx.now());
+            let (took, (count, took_s, bytes)) =
+                (cx.now() - began.unwrap_or(cx.now()), &mut self.reduces);
+            self.partitions.attempts_mut(part.partition).took = took;
+            *count += 1;
+            *took_s += took.as_secs_f64();
+            *bytes += part.copy_bytes() as f64;
         }
         let (task, digest, state) =
             (TaskId::Reduce(part.blob), part.digest, ReduceState::Part(part));
         self.partitions.attempts_mut(part.partition).record(ReduceAttempt { task, digest, state });
         cx.cluster.keep_blob(part.blob, part.bytes, part.hash, cx.job.flow());
+        cx.cluster.set_compressed_bytes(part.blob, part.compressed_bytes);
         self.advance(cx, part.partition);
     }
 

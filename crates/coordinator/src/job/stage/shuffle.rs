@@ -33,7 +33,7 @@ impl Stage {
         for segment in segments {
             self.partitions.add_segment(id, *segment);
             self.reopen_wave_of(segment.partition);
-            if self.is_last() {
+            if self.is_last() && !self.partitions[segment.partition].is_divided {
                 cx.job.trace.flushed(segment.partition, segment.bytes);
             }
         }
@@ -51,7 +51,7 @@ impl Stage {
 
     pub(super) fn output_returned(&mut self, cx: &mut Context, id: MapOutputId, holder: NodeId) {
         self.outputs.holder_returned(id, holder);
-        self.changes.waves.extend(0..self.plan.waves);
+        self.changes.waves.extend(0..self.plan.all_waves());
         cx.reconcile_in(Duration::ZERO);
     }
 
@@ -60,7 +60,7 @@ impl Stage {
             self.partitions.remove_segment(id, partition);
             self.reopen_wave_of(partition);
         }
-        self.changes.waves.extend(0..self.plan.waves);
+        self.changes.waves.extend(0..self.plan.all_waves());
         cx.reconcile_in(Duration::ZERO);
     }
 
@@ -143,7 +143,9 @@ impl Stage {
         if self.broadcast_ids.contains(&id) {
             return;
         }
-        if self.partitions.get(partition).is_some_and(|entry| entry.reducer.is_none()) {
+        if self.partitions.get(partition).is_some_and(|it| it.reducer.is_none())
+            && !self.is_left_out(partition)
+        {
             self.place(cx, partition, Some(worker));
         }
         self.note_received(id, partition, worker);
@@ -169,7 +171,7 @@ impl Stage {
             return;
         }
         let mut view = self.view(cx.job, cx.cluster);
-        if self.is_direct(wave) {
+        if self.is_direct(wave) || self.plan.division_of(wave).is_some() {
             // It sends far more than its reducers were chosen for.
             view.reducers = sizes.len() as u32;
         }

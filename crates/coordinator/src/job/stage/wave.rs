@@ -4,8 +4,8 @@
 //! broadcast known ─► every source mapped ─► complete ─► its partitions are reduced
 //! ```
 //!
-//! A fault or a late record can send a wave back to any earlier step. In a plan of one stage there
-//! are no sources and no broadcast, and the one wave is complete when the job's maps are.
+//! A fault or a late record can send a wave back to any earlier step. The planned wave of a plan
+//! of one stage has no sources and no broadcast, and is complete when the job's maps are.
 //!
 //! A *source* is one of the job's map outputs that has segments in the wave. It is in exactly one
 //! task, or else *pending* or, while it is being recomputed, *missing*. So a wave whose sources are
@@ -115,6 +115,10 @@ impl WaveState {
     pub fn set_lost(&mut self, id: MapOutputId, is_lost: bool) {
         self.sources.entry(id).and_modify(|source| source.is_lost = is_lost);
         self.set_task(id, self.task_of(id));
+    }
+
+    pub fn is_lost(&self, id: MapOutputId) -> bool {
+        self.sources.get(&id).is_some_and(|source| source.is_lost)
     }
 
     /// Forgets a source. A task that has read it is left with its replacements.

@@ -109,6 +109,11 @@ impl Trace {
         history.bytes = history.bytes.saturating_add(bytes);
     }
 
+    /// A partition's pieces have taken its place.
+    pub fn divided(&mut self, partition: Partition) {
+        *entry(&mut self.partitions, partition) = Default::default();
+    }
+
     pub fn reducing(&mut self, partition: Partition, at_s: f64) {
         entry(&mut self.partitions, partition).reducing_since_s = Some(at_s);
         self.shuffled_s = Some(at_s);

@@ -1,0 +1,74 @@
+//! What a stage does when the plan gains a [`Division`].
+//!
+//! The divided partition loses its reducer, and is never reduced. Its segments stay in the tables,
+//! since a map output is used whole, but are not sent. The pieces are a new wave, whose sources are
+//! the map outputs that have records in the partition. From there on they need no rule of their own.
+
+use super::Stage;
+use super::wave::WaveState;
+use crate::job::context::Context;
+use sluice_protocol::*;
+use std::sync::Arc;
+
+impl Stage {
+    pub fn take_divisions(&mut self, cx: &mut Context, plan: &Arc<JobPlan>) {
+        self.plan = plan.clone();
+        self.partitions.grow_to(plan.partitions());
+        while let Some(&Division { partition, .. }) = plan.division_of(self.waves.len() as Wave) {
+            self.place(cx, partition, None);
+            self.partitions.set_divided(partition);
+            cx.job.trace.divided(partition);
+
+            let wave = self.waves.len() as Wave;
+            let mut state = WaveState::default();
+            state.is_direct = !plan.is_staged() || self.is_direct(plan.wave_of(partition));
+            let planned = &self.waves[plan.planned_wave(wave) as usize];
+            for (id, segment) in self.sources_in(plan.planned_partition(partition)) {
+                state.add_source(id, self.sources.maker(id), &[segment], None);
+                state.set_lost(id, planned.is_lost(id));
+                self.sources.add_place(id, wave);
+            }
+            self.waves.push(state);
+            self.changes.waves.extend([plan.wave_of(partition), wave]);
+        }
+    }
+
+    /// The segments that the job's map outputs have for a planned partition.
+    fn sources_in(&self, partition: Partition) -> Vec<(MapOutputId, Segment)> {
+        if self.plan.is_staged() {
+            let all = self.source_segments.iter();
+            return all.filter_map(|(id, it)| Some((*id, find(it, partition)?))).collect();
+        }
+        let all = self.partitions[partition].segments.iter();
+        all.map(|it| (it.map_output, Segment { partition, bytes: it.bytes, totals: it.totals }))
+            .collect()
+    }
+
+    /// The waves of the divisions for which a map output has records, each with the segment that
+    /// holds them.
+    pub(super) fn divided_segments(&self, segments: &[Segment]) -> Vec<(Wave, Segment)> {
+        let divisions = (self.plan.waves..).zip(&self.plan.divisions);
+        let segment = |it: &Division| find(segments, self.plan.planned_partition(it.partition));
+        divisions.filter_map(|(wave, division)| Some((wave, segment(division)?))).collect()
+    }
+
+    /// Keeps a partition's part from being copied while it may yet be divided, or lets it go.
+    pub fn hold_copy(&mut self, partition: Partition, is_held: bool) {
+        self.partitions.attempts_mut(partition).is_copy_held = is_held;
+    }
+
+    /// The mean seconds that its reduces have taken, and the mean size of their parts.
+    pub fn usual_reduce(&self) -> Option<(f64, f64)> {
+        let (count, took_s, bytes) = self.reduces;
+        (count > 0).then(|| (took_s / f64::from(count), bytes / f64::from(count)))
+    }
+
+    /// The bytes that have been broadcast for a wave.
+    pub fn broadcast_bytes(&self, wave: Wave) -> u64 {
+        self.waves[wave as usize].broadcast_bytes
+    }
+}
+
+fn find(segments: &[Segment], partition: Partition) -> Option<Segment> {
+    segments.binary_search_by_key(&partition, |it| it.partition).ok().map(|at| segments[at])
+}
