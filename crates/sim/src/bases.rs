@@ -85,7 +85,7 @@ impl World {
                 continue;
             };
             let base = plan.base.expect("P1: the plan names no base");
-            assert_eq!(checker.plans[&base].bounds, plan.bounds, "P1: the base has other keys");
+            assert_eq!(checker.part_bounds[&base], *plan.bounds, "P1: the base has other keys");
             assert_eq!(checker.outputs[&base][partition], part.blob, "P1: a wrong part was read");
             for label in settled {
                 let [then, now] = [base, job].map(|job| checker.files_with(job, label));

@@ -48,6 +48,8 @@ pub(crate) struct Checker {
     pub file_names: BTreeMap<(JobId, u32), String>,
     pub outputs: BTreeMap<JobId, Vec<BlobId>>,
     pub plans: BTreeMap<JobId, Arc<JobPlan>>,
+    /// The bounds between the parts that each job committed.
+    pub part_bounds: BTreeMap<JobId, PartitionBounds>,
     /// The machines on which each blob was ever synced.
     pub synced: FxHashMap<BlobId, BTreeSet<String>>,
     /// Blobs that clients were promised, by data set.
@@ -316,5 +318,6 @@ impl World {
             "job committed"
         });
         self.note_divisions(job, &partitions);
+        self.checker.part_bounds.insert(job, bounds);
     }
 }

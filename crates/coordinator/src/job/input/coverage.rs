@@ -437,9 +437,9 @@ mod tests {
         assert!(!input.is_divisible(&split(50..100)));
     }
 
-    /// Maps a file of ten splits until it is verified, and returns how many were mapped again in
+    /// Maps a file of ten splits until it is verified, and returns those that were mapped again in
     /// each round. A split that begins wrongly ends wrongly too if it `spoils`.
-    fn mend(guesses_wrong: &[u64], spoils: bool) -> Vec<usize> {
+    fn mend(guesses_wrong: &[u64], spoils: bool) -> Vec<Vec<u64>> {
         let (mut input, mut rounds) = (one_file(100), Vec::new());
         let mut splits = Vec::from_iter((0..10).map(|index| split(10 * index..10 * index + 10)));
         while !splits.is_empty() {
@@ -452,7 +452,8 @@ mod tests {
             }
             splits = input.verify(0);
             splits.iter().for_each(|split| _ = input.release(split));
-            rounds.extend((!splits.is_empty()).then_some(splits.len()));
+            let indexes = Vec::from_iter(splits.iter().map(|split| split.range.start / 10));
+            rounds.extend((!indexes.is_empty()).then_some(indexes));
         }
         assert!(input.is_verified());
         rounds
@@ -460,17 +461,21 @@ mod tests {
 
     #[test]
     fn wrong_guesses_are_mended_side_by_side() {
-        assert_eq!(mend(&[1, 4, 6, 9], false), [4]);
-        assert_eq!(mend(&[1, 4, 7], true), [3]);
-        assert_eq!(mend(&Vec::from_iter(1..10), false), [8, 1]);
+        assert_eq!(mend(&[1, 4, 6, 9], false), [[1, 4, 6, 9]]);
+        assert_eq!(mend(&[1, 4, 7], true), [[1, 4, 7]]);
+        assert_eq!(mend(&Vec::from_iter(1..10), false), [Vec::from_iter(1..9), vec![9]]);
     }
 
     #[test]
-    fn a_wrong_guess_costs_two_maps_at_most() {
+    fn only_a_wrong_guess_and_its_neighbour_are_mapped_again_and_twice_at_most() {
         for (wrong, spoils) in (0..512).flat_map(|bits| [(bits, false), (bits, true)]) {
             let wrong = Vec::from_iter((1..10).filter(|index| wrong >> (index - 1) & 1 == 1));
-            let rounds = mend(&wrong, spoils);
-            assert!(rounds.iter().sum::<usize>() <= 2 * wrong.len(), "{wrong:?}: {rounds:?}");
+            let mended = mend(&wrong, spoils).concat();
+            for index in 1..10 {
+                let is_suspect = wrong.contains(&index) || wrong.contains(&(index - 1));
+                let times = mended.iter().filter(|it| **it == index).count();
+                assert!(times <= 2 * usize::from(is_suspect), "{wrong:?}: {mended:?}");
+            }
         }
     }
 

@@ -79,7 +79,10 @@ impl Stage {
             let item = Item::Segment { job: cx.job.id, map_output, partition, bytes };
             cx.transfer(Purpose::OutputCopy, from, to, item);
         }
-        let task = ReduceTask { expected: Some(part.hash), ..self.last_task(partition, part.blob) };
+        let task = ReduceTask {
+            expected: Some(part.hash),
+            ..self.last_task(cx.cluster, partition, part.blob)
+        };
         let state = CopyState::Receiving(lacking.iter().map(|it| it.0).collect(), Box::new(task));
         let copy = ComputedCopy { worker: to, blob: part.blob, state };
         self.computed_copies.entry(partition).or_default().push(copy);

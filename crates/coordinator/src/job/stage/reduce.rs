@@ -154,9 +154,7 @@ impl Stage {
         }
         let (job, id, began) = (cx.job.id, cx.cluster.fresh_id(), cx.now());
         let (task, order) = if self.is_last() {
-            let (blob, port_rate) = (BlobId(id), cx.cluster.settings().port_rate);
-            let may_compress = port_rate <= MAX_COMPRESSED_PORT_RATE;
-            let task = ReduceTask { may_compress, ..self.last_task(partition, blob) };
+            let (blob, task) = (BlobId(id), self.last_task(cx.cluster, partition, BlobId(id)));
             cx.job.trace.reducing(partition, cx.job.elapsed_s(began));
             (TaskId::Reduce(blob), FromLeader::Reduce(job, task))
         } else {
@@ -178,7 +176,12 @@ impl Stage {
     }
 
     /// The task that makes a partition's part.
-    pub(super) fn last_task(&self, partition: Partition, blob: BlobId) -> ReduceTask {
+    pub(super) fn last_task(
+        &self,
+        cluster: &Cluster,
+        partition: Partition,
+        blob: BlobId,
+    ) -> ReduceTask {
         let (wave, segments) = (self.wave(partition), &self.partitions[partition].segments);
         let settled =
             wave.broadcast.as_ref().and_then(|it| Some(it.base.as_ref()?.settled().clone()));
@@ -194,7 +197,7 @@ impl Stage {
             },
             blob,
             expected: None,
-            may_compress: false,
+            may_compress: cluster.settings().port_rate <= MAX_COMPRESSED_PORT_RATE,
             digest: self.digest(partition),
         }
     }
