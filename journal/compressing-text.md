@@ -14,12 +14,8 @@ which is 40 to 70 MB/s on the wire. The leader also planned with lengths that we
 and reports its length. The first copy is sent from that file, and the receiver stores the plain part and checks its hash
 as before. All reducers do this work at once, outside the slots. If the file is missing or damaged, the part goes as it is.
 
-| `bench skew`, on a busy machine | copy, MB | plain | in the transfer | when made |
-|---|---|---|---|---|
-@TABLE@
-
 **What is not compressed** is decided by the data. The first 64 kB of a part are tried, and unless they shrink by an
 eighth nothing more is done. That leaves out the parts of `variants` and random sort keys, at the cost of one try of
 some tens of microseconds.
 
-**Fast ports.** @CPU@
+**Fast ports.** Above 1.6 Gbit/s a port carries the plain part faster than a thread codes it, so nothing is compressed.
