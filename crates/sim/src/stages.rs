@@ -122,32 +122,38 @@ impl Workload {
 pub(crate) struct Content {
     per_key: u64,
     keys: Range<u64>,
-    /// The labels in its file's name, and its size.
-    labels: Vec<String>,
+    /// The size of those records, and of further ones that have the middle key.
     bytes: u64,
+    hot_bytes: u64,
+    /// The labels in its file's name.
+    labels: Vec<String>,
 }
+
+const MIDDLE_KEY: u64 = u32::MAX as u64 / 2;
 
 fn number(key: &[u8]) -> u64 {
     key.iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
 }
 
-fn keys_of(bounds: &PartitionBounds, partition: Partition) -> Range<u64> {
-    let bound = |index: Partition| bounds.0.get(index as usize).map(|it| number(it));
-    partition.checked_sub(1).and_then(bound).unwrap_or(0)..bound(partition).unwrap_or(1 << 32)
+pub(crate) fn keys_of(plan: &JobPlan, partition: Partition) -> Range<u64> {
+    let KeyRange { start, end } = plan.keys_of(partition);
+    start.map_or(0, |it| number(&it))..end.map_or(1 << 32, |it| number(&it))
 }
 
 impl Content {
     pub fn of(
         MappedRun { mapped, run: keys, .. }: &MappedRun<ModelDisk>,
-        is_sorted: bool,
+        workload: &Workload,
         labels: Vec<String>,
     ) -> Content {
         let Mapped { split, boundaries, .. } = mapped;
         // A split that guessed its start wrong has records that are not in the input.
         let salt = (u64::from(split.file) + 1) * 1_000_003 + (boundaries.first - split.range.start);
         let keys = number(&key(keys.start))..number(&key(keys.end));
+        let is_sorted = workload.is_sorted(split.file);
         let per_key = if is_sorted { salt } else { salt.wrapping_mul(split.bytes()) };
-        Content { per_key, keys, labels, bytes: mapped.run_bytes }
+        let hot_bytes = (mapped.run_bytes as f64 * workload.hot_share) as u64;
+        Content { per_key, keys, labels, bytes: mapped.run_bytes - hot_bytes, hot_bytes }
     }
 
     /// How many of its labels are not settled, and how many it has. Without any, it has one.
@@ -162,9 +168,26 @@ impl Content {
         of(self.keys.start)..=of(self.keys.end)
     }
 
+    /// The size of the run's records among some keys, if it has any there.
+    pub fn bytes_within(&self, keys: &Range<u64>) -> Option<u64> {
+        let Range { start, end } = self.overlap(keys);
+        let share = end.saturating_sub(start) as f64 / (self.keys.end - self.keys.start) as f64;
+        let hot_bytes = self.hot_bytes_within(keys);
+        let has_any = keys.start <= self.keys.end && self.keys.start < keys.end || hot_bytes > 0;
+        has_any.then_some((self.bytes as f64 * share) as u64 + hot_bytes)
+    }
+
+    pub fn hot_bytes_within(&self, keys: &Range<u64>) -> u64 {
+        if keys.contains(&MIDDLE_KEY) { self.hot_bytes } else { 0 }
+    }
+
+    pub fn overlap(&self, keys: &Range<u64>) -> Range<u64> {
+        self.keys.start.max(keys.start)..self.keys.end.min(keys.end)
+    }
+
     fn within(&self, keys: &Range<u64>) -> u64 {
-        let overlap = self.keys.end.min(keys.end).saturating_sub(self.keys.start.max(keys.start));
-        overlap.wrapping_mul(self.per_key)
+        let Range { start, end } = self.overlap(keys);
+        end.saturating_sub(start).wrapping_mul(self.per_key)
     }
 }
 
@@ -206,6 +229,19 @@ impl Checker {
         1.0 - settled_bytes / bytes
     }
 
+    /// The size of what an output has for a partition, if it has anything. One of the job's own
+    /// map outputs has no segment for a piece, but may have records in it.
+    pub fn bytes_in(&self, id: &MapOutputId, plan: &JobPlan, partition: Partition) -> Option<u64> {
+        match self.contents.get(id).filter(|_| partition >= plan.bounds.partitions()) {
+            Some(runs) => {
+                let keys = keys_of(plan, partition);
+                let sizes = runs.iter().filter_map(|run| run.bytes_within(&keys));
+                sizes.reduce(|a, b| a + b).map(|bytes| HEADER_BYTES + bytes)
+            }
+            None => self.find_segment(id, partition).map(|segment| segment.bytes),
+        }
+    }
+
     fn broadcast_checksum(&self, broadcast: Option<MapOutputId>, partition: Partition) -> u64 {
         broadcast.map_or(0, |id| self.segment(&id, partition).totals.checksum)
     }
@@ -220,14 +256,14 @@ impl Checker {
     /// The job's map outputs that a part was made from. In a plan of several stages, also checks
     /// that every stage of it had exactly those.
     pub fn sources_of(&self, part: &ReduceTask, plan: &JobPlan) -> Vec<MapOutputId> {
-        if !plan.is_staged() {
+        if !plan.has_stage_maps(plan.wave_of(part.partition)) {
             return part.map_outputs.clone();
         }
         let inputs = part.map_outputs.iter().flat_map(|id| &self.stage_outputs[id].inputs);
         let sources = Vec::from_iter(
-            inputs.copied().filter(|id| self.find_segment(id, part.partition).is_some()),
+            inputs.copied().filter(|id| self.bytes_in(id, plan, part.partition).is_some()),
         );
-        let keys = keys_of(&plan.bounds, part.partition);
+        let keys = keys_of(plan, part.partition);
         let content = |stage| self.content(&sources, &keys, stage, &part.base);
         let reduce =
             |broadcast, stage| staged(content(stage), broadcast).wrapping_add(rows_of(&part.base));
@@ -256,24 +292,23 @@ impl Checker {
 
 impl World {
     pub(crate) fn start_stage_task(&mut self, node: usize, key: TaskKey, task: StageTask) {
-        let (plan, work) = (self.plan(node, key.job), self.workload.staged.expect("it has stages"));
-        let size =
-            |id, partition| self.checker.find_segment(id, partition).map_or(0, |it| it.bytes);
+        let (plan, work) = (self.plan(node, key.job), self.workload.staged);
+        let size = |id, partition| self.checker.bytes_in(id, &plan, partition).unwrap_or(0);
         let of_partition =
             |partition| task.inputs.iter().map(|id| size(id, partition)).sum::<u64>();
         let bytes = task.partitions(&plan).map(of_partition).sum::<u64>();
-        let speedup = match task.step {
+        let speedup = work.map_or(self.workload.merge_speedup, |work| match task.step {
             StageStep::Map(_) if task.stage + 1 == work.stages => work.speedups.last_map,
             StageStep::Map(_) | StageStep::Forward(_) => work.speedups.early_map,
             StageStep::Reduce(_) => work.speedups.early_reduce,
-        };
+        });
         // A stage's map is shared among the worker's free threads, by partition.
         let pieces = (task.partitions(&plan).len() as u32).min(self.worker(node).free_threads());
         let each = bytes as f64 / speedup / f64::from(pieces);
         let delay = (0..pieces).map(|_| self.queue_task(node, Lanes::AllCores, each)).max();
         let delay = delay.expect("a task has a partition");
         self.on(node, delay, move |world| {
-            world.finish(node, key, |world| world.run_stage_task(node, key.job, &plan, work, task));
+            world.finish(node, key, |world| world.run_stage_task(node, key.job, &plan, task));
         });
     }
 
@@ -282,26 +317,37 @@ impl World {
         node: usize,
         job: JobId,
         plan: &JobPlan,
-        work: StagedWork,
         task: StageTask,
     ) -> TaskResult {
         self.read_attachments(node, job)?;
         self.read_base(node, &task.base)?;
         let (mut read, mut segments) = (RecordTotals::default(), Vec::new());
+        let (staged_work, is_reduce) =
+            (self.workload.staged, matches!(task.step, StageStep::Reduce(_)));
+        let mut last_read = None;
         for partition in task.partitions(plan) {
-            let inputs = self.job(node, job).stage_inputs(&task, partition)?;
-            self.read_segments(node, job, partition, &inputs)?;
-            self.read_broadcast(node, job, task.broadcast(partition), partition)?;
-            if inputs.is_empty() && task.base.part.is_none() {
-                continue;
+            // The pieces of a division are all cut from the segments of one planned partition.
+            let source = if is_reduce { partition } else { plan.planned_partition(partition) };
+            if last_read.replace(source) != Some(source) {
+                let inputs = self.job(node, job).stage_inputs(&task, source)?;
+                self.read_segments(node, job, source, &inputs)?;
+                read += add_up(&inputs).1;
             }
-            let ((bytes, totals), keys) = (add_up(&inputs), keys_of(&plan.bounds, partition));
-            read += totals;
+            self.read_broadcast(node, job, task.broadcast(partition), partition)?;
+            let sizes =
+                task.inputs.iter().filter_map(|id| self.checker.bytes_in(id, plan, partition));
+            let bytes = sizes.map(|it| it.saturating_sub(HEADER_BYTES)).reduce(|a, b| a + b);
+            let Some(bytes) = bytes.or(task.base.part.map(|_| 0)) else { continue };
+            let keys = keys_of(plan, partition);
             let span = keys.start as f64 / 2f64.powi(32)..keys.end as f64 / 2f64.powi(32);
-            let density = Rows(work.rows).density(&span);
-            let bytes = bytes.saturating_sub(HEADER_BYTES * inputs.len() as u64);
+            let work_and_density = || {
+                let work =
+                    staged_work.expect("only a job with stages has tasks of its own in them");
+                (work, Rows(work.rows).density(&span))
+            };
             let (bytes, checksum) = match task.step {
                 StageStep::Map(_) => {
+                    let (work, density) = work_and_density();
                     let content = self.checker.content(&task.inputs, &keys, task.stage, &task.base);
                     let broadcast =
                         self.checker.broadcast_checksum(task.broadcast(partition), partition);
@@ -320,10 +366,11 @@ impl World {
                     self.checker.content(&task.inputs, &keys, task.stage, &task.base),
                 ),
                 StageStep::Reduce(_) => {
+                    let (work, density) = work_and_density();
                     let rows = work.rows * density * (span.end - span.start);
                     (
                         rows * work.broadcast_bytes_per_row,
-                        totals.checksum.wrapping_add(rows_of(&task.base)),
+                        read.checksum.wrapping_add(rows_of(&task.base)),
                     )
                 }
             };
@@ -344,7 +391,8 @@ impl World {
         {
             self.marks.note("later stage ran during the maps");
         }
-        if task.stage > 0 && self.kills_after_stage_maps > 0 && self.rng.random_bool(0.15) {
+        let is_late = task.stage > 0 || !plan.divisions.is_empty();
+        if is_late && self.kills_after_stage_maps > 0 && self.rng.random_bool(0.15) {
             self.kills_after_stage_maps -= 1;
             let (delay, outage) = (self.between(0, 1000), self.between(50, 8000));
             self.on(node, delay, move |world| match world.rng.random() {
@@ -353,7 +401,9 @@ impl World {
                 false => world.nodes[node].cut_until = world.now + SESSION_TIMEOUT + outage / 4,
             });
         }
-        if let StageStep::Forward(wave) = task.step {
+        if let StageStep::Forward(wave) = task.step
+            && plan.is_staged()
+        {
             self.note_change_of_plan(node, job, &task, wave);
         }
         let output = task.done(read, segments.clone());

@@ -48,6 +48,10 @@ pub(crate) struct Workload {
     pub overhead_bytes: f64,
     /// The part of the map output that has the middle key.
     pub hot_share: f64,
+    /// Whether the parts are text, and so can be compressed to a third.
+    pub makes_text: bool,
+    /// The part of the keys, at their end, that the first samples fail to show.
+    pub unsampled_share: f64,
     /// A job whose mapper takes all of its worker's memory when it comes to this byte of a file.
     pub poison: Option<(JobId, u64)>,
     /// What the job does in a plan of several stages, if it can have one.
@@ -95,6 +99,8 @@ pub(crate) struct Worker {
     pub health: Health,
     /// The parts that it has rendered, where that is timed.
     pub rendered: BTreeSet<BlobId>,
+    /// The parts of which it holds a compressed form.
+    pub compressed: BTreeSet<BlobId>,
     /// Segments whose bytes are wrong. The state still lists them, and only a merge finds out.
     pub corrupt: BTreeSet<SegmentId>,
     /// The maps that can be preempted, and how long each has yet to pause for those that did.
@@ -170,6 +176,7 @@ impl Worker {
         self.state = WorkerState::default();
         self.restore_kept();
         self.corrupt.clear();
+        self.compressed.clear();
         self.pauses.clear();
         self.tasks_end.clear();
         self.displaced = Duration::ZERO;
@@ -269,6 +276,7 @@ impl World {
             match effect {
                 Effect::Start(Task { key, work }) => match work {
                     Work::Check(files) => self.check_input(node, key, &files),
+                    Work::Sample(partition) => self.start_sample(node, key, partition),
                     Work::Offer(files) => self.start_offer(node, key, files),
                     Work::Map(task) => self.start_map(node, key, task),
                     Work::Flush(flush) => self.start_flush(node, key, flush),
@@ -321,6 +329,7 @@ impl World {
             }
             FromLeader::Flush(job, ..)
             | FromLeader::Reduce(job, _)
+            | FromLeader::Sample(job, _)
             | FromLeader::RunStage(job, _) => _ = self.plan(node, *job),
             FromLeader::Export(order) => return self.run_export_step(node, (**order).clone()),
             FromLeader::List(number, folder, options, _) => {
@@ -444,6 +453,7 @@ impl World {
     fn map(&mut self, node: usize, job: JobId, task: MapTask, took: Duration) -> TaskResult {
         self.read_attachments(node, job)?;
         let mut labels = BTreeSet::from_iter(labels_of_split(&task));
+        let refusal = task.excuse(Failure::Input("not a record".into()));
         let MapTask {
             attempt,
             split,
@@ -452,6 +462,7 @@ impl World {
             source,
             content,
             first,
+            likely_first,
             wants_trial,
             keep,
             ..
@@ -464,12 +475,23 @@ impl World {
             first.is_none_or(|first| first == start),
             "a start was called certain and is wrong"
         );
-        let misguessed = start > 0 && first.is_none() && self.minor_fault(0.03);
+        let misguessed = match likely_first.filter(|_| first.is_none()) {
+            Some(likely) => {
+                self.marks.note(match likely == start {
+                    true => "a likely start was right",
+                    false => "a likely start was wrong",
+                });
+                likely != start
+            }
+            None => start > 0 && first.is_none() && self.minor_fault(0.03),
+        };
         let overhang = if self.minor_fault(0.05) { 200_000 } else { 0 };
         let read = Split { file: split.file, range: start..file_bytes.min(end + overhang) };
         let edge_case = self.edge_case_failure(node, &source, &split, file_bytes);
-        let bad_guess = (misguessed && self.rng.random())
-            .then(|| Failure::UncertainBoundary("not a record".into()));
+        let bad_guess = (misguessed && self.rng.random()).then(|| match likely_first {
+            Some(_) => refusal,
+            None => Failure::UncertainBoundary("not a record".into()),
+        });
         if let Some(failure) = self
             .worker(node)
             .lacks(job, &source, content, &read)
@@ -552,6 +574,7 @@ impl World {
     pub fn sampled(&self, mapped: Mapped, keys: &Range<f64>, file_bytes: u64) -> Mapped {
         let (split, jitter) = (&mapped.split, (mapped.attempt.0 as f64 * 0.618).fract());
         let at = |step| keys.start + (keys.end - keys.start) * (f64::from(step) + jitter) / 16.0;
+        let at = |step| at(step) * (1.0 - self.workload.unsampled_share);
         let ends = Some([keys.start, keys.end].map(key));
         let mut skew_sample = SkewSample { ends, records: 1, groups: 1, ..SkewSample::default() };
         if let Some(staged) = self.workload.staged {
@@ -596,7 +619,7 @@ impl World {
         let content = |run: &MappedRun<_>| {
             let file = run.mapped.split.file;
             let labels = labels_in(&self.checker.file_names[&(key.job, file)]);
-            Content::of(run, self.workload.is_sorted(file), labels)
+            Content::of(run, &self.workload, labels)
         };
         self.checker.contents.insert(flush.id, flush.runs.iter().map(content).collect());
         let segments: Vec<_> = segment_sizes(&flush.runs, &bounds, self.workload.hot_share)
@@ -675,7 +698,7 @@ impl World {
 
     fn reduce(&mut self, node: usize, job: JobId, task: ReduceTask) -> TaskResult {
         self.read_attachments(node, job)?;
-        let ReduceTask { partition, blob, digest, .. } = task;
+        let ReduceTask { partition, blob, digest, may_compress, .. } = task;
         let inputs = self.job(node, job).merge_inputs(&task.map_outputs, partition)?;
         self.read_segments(node, job, partition, &inputs.segments)?;
         self.read_broadcast(node, job, task.broadcast, partition)?;
@@ -696,7 +719,12 @@ impl World {
         }
         self.store(node, blob);
         self.checker.part_bytes.insert(blob, bytes);
+        let compressed_bytes = (may_compress && self.workload.makes_text).then_some(bytes / 3);
+        if compressed_bytes.is_some() && !self.minor_fault(0.05) {
+            self.worker(node).compressed.insert(blob);
+        }
         Ok(Product::Part(Part {
+            compressed_bytes,
             partition,
             blob,
             bytes,

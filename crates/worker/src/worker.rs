@@ -212,7 +212,7 @@ fn queue_for(work: &Work<Store>) -> Queue {
         // A stage's map must not wait behind the reduces of earlier waves.
         Work::Flush(_) | Work::Stage(_) => Queue::Flush,
         // These are short, and of no use if they wait behind the maps.
-        Work::Check(_) | Work::Offer(_) => Queue::Flush,
+        Work::Check(_) | Work::Offer(_) | Work::Sample(_) => Queue::Flush,
         Work::Reduce(_) | Work::Premerge { .. } => Queue::Reduce,
     }
 }

@@ -70,6 +70,9 @@ impl Leader {
             ToLeader::StageDone(job, output) if is_worker => {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::StageDone(output))
             }
+            ToLeader::Sampled(job, sample) if is_worker => {
+                self.jobs.task_ended(cluster, job, node, TaskEvent::Sampled(sample))
+            }
             ToLeader::Reduced(job, part) if is_worker => {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::Reduced(part));
                 self.render_ahead.part_made(cluster, job, part.blob);

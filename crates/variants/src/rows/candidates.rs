@@ -7,11 +7,10 @@
 use super::{Batch, Carriers};
 use crate::Variants;
 use crate::lookahead::Lookahead;
-use crate::pileup::{Allele, Change};
-use crate::window::{Key, LazyLetters, WindowLetters};
+use crate::pileup::Allele;
+use crate::window::{Key, LazyLetters, WIDTH, WindowLetters};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::{PartitionContext, Result};
-use std::cell::LazyCell;
 
 /// Stands for the reads of an allele that one sample has passed alone.
 const PASSED: u64 = u64::MAX;
@@ -88,16 +87,22 @@ impl<'a> Candidates<'a> {
         if batch.alleles.is_empty() { Ok(()) } else { visit(&batch) }
     }
 
-    /// The short alleles that were found, and the partition's given sites.
+    /// The short alleles that were found and the given sites, as far as their rows are the
+    /// partition's.
     fn take_listed(&mut self, letters: &LazyLetters<'_>) -> Result<Vec<Row>> {
-        let ours = LazyCell::new(|| letters.window.offsets_in(self.partition));
-        let sites = self.options.prepared.0.sites.in_window(letters.window);
-        let given = sites.filter(|allele| ours.contains(&allele.offset)).cloned();
+        let (window, keys) = (letters.window, self.partition.keys);
+        let has_all = keys.contains(&window.key()) && keys.contains(&window.place(WIDTH as u16));
+        let given = self.options.prepared.0.sites.in_window(window).cloned();
         let sums = std::mem::take(&mut self.sums).into_iter();
         let found = sums.filter(|(allele, sum)| self.is_found(letters, allele, *sum));
         let alleles = found.map(|(allele, _)| allele).chain(given);
         let rows = alleles.map(|allele| Ok(Row::new(allele, letters.get()?)));
         let mut rows = rows.collect::<Result<Vec<_>>>()?;
+        if !has_all && !rows.is_empty() {
+            let letters = &letters.get()?.letters;
+            let place = |it: &Allele| window.place_of_row(it, letters[usize::from(it.offset)]);
+            rows.retain(|row| keys.contains(&place(&row.allele)));
+        }
         rows.sort_unstable();
         rows.dedup();
         Ok(rows)
@@ -119,13 +124,6 @@ impl Row {
 
     /// `reference` is the letter that the allele is anchored on.
     pub fn at_letter(allele: Allele, reference: u8) -> Row {
-        // An insertion's ALT begins with the reference's letter, and a deletion has a longer REF.
-        let kind = match allele.change {
-            Change::Snv(base) if b"ACGT".get(usize::from(base)) <= Some(&reference) => 0,
-            Change::Insertion(_) => 1,
-            Change::Snv(_) => 2,
-            Change::Deletion(_) => 3,
-        };
-        Row { rank: (allele.offset, kind), allele }
+        Row { rank: (allele.offset, allele.change.rank(reference)), allele }
     }
 }

@@ -164,6 +164,7 @@ pub fn task_over(attempt: u64, path: &Path) -> MapTask {
         }),
         content: ContentId(0),
         first: None,
+        likely_first: None,
         precedence: Precedence::Preemptible,
         keep: None,
     }

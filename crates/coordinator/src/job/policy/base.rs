@@ -15,8 +15,8 @@ use std::cmp::Reverse;
 
 /// The plan that builds on the best base, if there is one and the user has left the choice open.
 ///
-/// It needs no sample. Waves hide the shuffle behind the maps, and there is only as much of either
-/// as the base leaves to do.
+/// It needs no sample. The shuffle needs waves only for as much as the base leaves to do. A large job
+/// has more, so that old samples are read and parts are made while new files are still being mapped.
 pub(in crate::job) fn plan(cluster: &Cluster, spec: &JobSpec, files: &FileKeys) -> Option<JobPlan> {
     let is_allowed = spec.reuse == Reuse::All && spec.reducers.is_none();
     let Staging { stages, .. } = staging(cluster, spec).filter(|_| is_allowed)?;
@@ -29,9 +29,12 @@ pub(in crate::job) fn plan(cluster: &Cluster, spec: &JobSpec, files: &FileKeys) 
         cluster.meta().possible_bases(spec, files).into_iter().find_map(usable)?;
     let (bounds, fresh) = (base.layout.bounds.clone(), 1.0 - settled as f64 / files.bytes() as f64);
     let partitions = bounds.partitions();
-    let waves = spec.waves.unwrap_or((f64::from(base.layout.waves) * fresh).ceil() as u32);
     let output_bytes = base.parts().iter().map(|part| part.bytes).fold(0, u64::saturating_add);
     let reducers = cluster.settings().slots.saturating_mul(REDUCERS_PER_SLOT).min(partitions);
+    let transfers = cluster.workers().len().max(1) as u64 * u64::from(reducers);
+    let affordable = (output_bytes / transfers / MIN_PART_BYTES_PER_TRANSFER).min(WAVES_ON_A_BASE);
+    let needed = (f64::from(base.layout.waves) * fresh).ceil() as u32;
+    let waves = spec.waves.unwrap_or(needed.max(affordable as u32));
     Some(JobPlan {
         reducers: vec![reducers; stages as usize],
         waves: waves.clamp(1, partitions),
