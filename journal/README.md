@@ -50,6 +50,8 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Knowing what was read: tokens, hashes and rollbacks](identity-of-data.md)
 - [Editing data sets](editing-data-sets.md) while jobs read them, and [counting files that were never seen](first-night.md)
 - [Keeping pileups](kept-runs.md) from one night to the next
+- [Editing data sets](editing-data-sets.md) while jobs read them
+- [Keeping pileups](kept-runs.md) from one night to the next, and [building on last night's output](building-on-last-night.md)
 - [What a worker keeps on disk](store.md), and [resuming an upload](resuming-uploads.md)
 - [The torture test](torture.md), [fuzzing](fuzzing.md), [a review](review.md) and [the independent check](independent-check.md)
 - [A plain model of the counting rules](plain-model.md), and the wrong answer that called for it
@@ -74,7 +76,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Segments and merges](segments-and-merges.md), and [a worker's memory](worker-memory.md)
 - [Confining the programs of a `stream` job](confining-stream-programs.md)
 - [Typed jobs over a byte-level engine](typed-jobs.md)
-- [Uneven keys: sampling all of the input](uneven-keys.md)
+- [Uneven keys: sampling all of the input](uneven-keys.md), [dividing a partition while the job runs](dividing-partitions.md), and [compressing text](compressing-text.md)
 
 **Measuring**
 - [The lab's switch](lab-switch.md), [its meter](lab-meter.md) and [its slow disks](lab-slow-disks.md)

@@ -114,8 +114,37 @@ pub const MIN_STRATUM_BYTES: u64 = 512 << 10;
 pub const SCATTERED_PILOTS_PER_WORKER: u64 = 4;
 /// ...unless they would stand for less than this each, and so be mostly the cost of a split.
 pub const MIN_SCATTERED_STRATUM_BYTES: u64 = 4 << 20;
+/// But what a port needs this long for is always worth a pilot, down to [`MIN_STRATUM_BYTES`].
+pub const SLOW_STRATUM_S: u64 = 4;
 /// So many sampled keys are enough for any number of partitions.
 pub const MAX_SAMPLED_KEYS: usize = 1 << 20;
+/// A reducer's thread compresses text at about this speed, so a faster port would wait for it.
+pub const MAX_COMPRESSED_PORT_RATE: u64 = 200_000_000;
+
+// Dividing a partition.
+
+/// A partition stands out if it has so many times the bytes of the others in its wave...
+pub const LARGE_PARTITION: f64 = 2.0;
+/// ...or if its reduce takes so many times as long as theirs, or makes so many times their output.
+pub const LARGE_REDUCE: f64 = 4.0;
+/// It is divided if the job is then predicted to end sooner by this part of its time, and by this
+/// much, which is about what the sample, the commit and the further tasks take.
+pub const DIVISION_GAIN: f64 = 0.03;
+pub const DIVISION_OVERHEAD_S: f64 = 0.5;
+/// While input is being mapped, a partition is expected to grow in step with it, but by no more than
+/// this factor. What is mapped first may all be of a few keys.
+pub const MAX_EXPECTED_GROWTH: f64 = 3.0;
+/// The bytes of segments that a thread is taken to reduce in a second, until it proves slower.
+pub const USUAL_REDUCE_SPEED: f64 = 40e6;
+/// A piece is at least so much work, since it costs each mapper a transfer.
+pub const MIN_PIECE_S: f64 = 0.25;
+/// So many workers are asked for a sample of the partition, and waited for so long.
+pub const MAX_SAMPLING_WORKERS: usize = 32;
+pub const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// In choosing the cuts, the rows that a job foresees count for this part of the work.
+pub const PIECE_ROW_SHARE: f64 = 0.5;
+/// A division that leaves more than this part of the bytes in one piece is not worth making.
+pub const MAX_PIECE_SHARE: f64 = 0.75;
 /// The switch is the limit if the mappers produce more than this part of its capacity.
 pub const TIGHT_SWITCH_LOAD: f64 = 0.8;
 /// So many reducers for each slot keep the slots full.
@@ -132,6 +161,8 @@ pub const MIN_MEASURED_INPUT_BYTES: u64 = 10 << 20;
 /// of all map output (`journal/changing-the-plan.md`). A single wave may just have had a hot key.
 pub const CONVINCING_DIRECT_WAVES: usize = 2;
 pub const CONVINCING_DIRECT_PART: f64 = 0.15;
+/// A wave goes direct at once if its first stage has yet to send this part of its map output.
+pub const MAX_FIRST_STAGE_PART: f64 = 0.5;
 /// The stages are tried on about so many runs (`journal/trying-the-stages.md`)...
 pub const TRIALS_PER_JOB: usize = 32;
 /// ...unless the map output is less than one port carries in so many seconds, and less than so many
@@ -384,6 +415,10 @@ pub const COST_PER_ADOPTION: Duration = Duration::from_millis(20);
 /// A transfer takes the leader about as long as a worker takes to make and render this much of a
 /// part.
 pub const TRANSFER_COST_IN_PART_BYTES: f64 = 4096.0;
+/// A job on a base has so many waves, as far as each transfer of one would then stand for this much
+/// of the output. See `journal/building-on-last-night.md`.
+pub const WAVES_ON_A_BASE: u64 = 8;
+pub const MIN_PART_BYTES_PER_TRANSFER: u64 = 32 << 10;
 /// A copy that is being computed is waited for this many times as long as the original took, since
 /// its worker may be slower, and for this much more.
 pub const COMPUTED_COPY_FACTOR: u32 = 4;

@@ -74,6 +74,32 @@ pub struct Accumulators {
     pub counters: BTreeMap<String, u64>,
     /// Names that every reducer is told, such as the samples of a cohort.
     pub labels: BTreeSet<String>,
+    /// Hashes of whatever else has decided the records, besides the file's name and identity and the
+    /// job's [series](crate::JobSpec::series).
+    #[serde(default, with = "since::Field::<4>")]
+    pub premises: BTreeSet<u64>,
+}
+
+/// The [`Accumulators`] that are recorded for each file of an output. A file that gives a later job a
+/// label or a premise that is not among these has changed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of `Accumulators`")]
+pub struct Labelling {
+    pub labels: BTreeSet<String>,
+    pub premises: BTreeSet<u64>,
+}
+
+impl Labelling {
+    /// Whether it has all that the other has.
+    pub fn includes(&self, other: &Labelling) -> bool {
+        other.labels.is_subset(&self.labels) && other.premises.is_subset(&self.premises)
+    }
+
+    /// Adds what another split of the file has given.
+    pub fn absorb(&mut self, other: &Labelling) {
+        self.labels.extend(other.labels.iter().cloned());
+        self.premises.extend(&other.premises);
+    }
 }
 
 impl Accumulators {
@@ -84,6 +110,7 @@ impl Accumulators {
             *sum = sum.saturating_add(*count);
         }
         self.labels.extend(other.labels.iter().cloned());
+        self.premises.extend(&other.premises);
     }
 }
 
@@ -120,14 +147,35 @@ pub struct MapTask {
     pub source: Source,
     /// Which content that is. Only remote ranges of the same content may be used.
     pub content: ContentId,
+    /// Whether the file has no hash and lies on other workers, so that this one cannot tell if it has
+    /// changed since it was listed.
+    #[serde(with = "since::Field::<4>")]
+    pub is_unchecked: bool,
     /// The split's [`RecordBoundaries::first`], if it is known for certain.
     pub first: Option<u64>,
+    /// Otherwise, where the split before it ended, if that differs from this one's own guess. That
+    /// split may have guessed wrong too.
+    pub likely_first: Option<u64>,
     /// How it stands to the worker's other splits.
     pub precedence: Precedence,
     /// Whether to try the job's stages on its run.
     pub wants_trial: bool,
     /// How to keep its run for later jobs, if at all.
     pub keep: Option<crate::KeepAs>,
+}
+
+impl MapTask {
+    /// What to report of a failure of the job's code, which takes even a likely start for certain.
+    pub fn excuse(&self, failure: Failure) -> Failure {
+        match failure {
+            Failure::Input(why) | Failure::Fatal(why) | Failure::Retryable(why)
+                if self.first.is_none() && self.likely_first.is_some() =>
+            {
+                Failure::UncertainBoundary(why)
+            }
+            other => other,
+        }
+    }
 }
 
 /// An input file whose header and end are to be looked at, ahead of its maps.
@@ -214,7 +262,7 @@ pub struct MapOutput {
 }
 
 /// What a map output repeats of a split's [`Mapped`], for a leader that has not heard that, and the
-/// split's own [`Accumulators::labels`].
+/// split's own [`Labelling`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are those of `Mapped`")]
 pub struct FlushedSplit {
@@ -224,7 +272,7 @@ pub struct FlushedSplit {
     pub boundaries: RecordBoundaries,
     pub watermark: Option<Vec<u8>>,
     #[serde(with = "since::Field::<4>")]
-    pub labels: BTreeSet<String>,
+    pub labelling: Labelling,
     /// Whether it was not mapped, but taken from kept runs.
     pub is_reused: bool,
 }
@@ -265,6 +313,8 @@ pub struct ReduceTask {
     pub expected: Option<ContentHash>,
     /// A digest of the above, to be repeated in the [`Part`].
     pub digest: u64,
+    /// Whether to make a compressed form of the part too, if that is much smaller.
+    pub may_compress: bool,
 }
 
 /// One partition's output, synced on the worker that made it.
@@ -276,12 +326,21 @@ pub struct Part {
     pub blob: BlobId,
     /// Its size.
     pub bytes: u64,
+    /// The size of the compressed form that its reducer holds, if it made one.
+    pub compressed_bytes: Option<u64>,
     /// The hash of its content.
     pub hash: ContentHash,
     /// The records that went into it, counted as they were read from their segments.
     pub totals: RecordTotals,
     /// The [`ReduceTask::digest`].
     pub digest: u64,
+}
+
+impl Part {
+    /// What crosses the switch when it is copied.
+    pub fn copy_bytes(&self) -> u64 {
+        self.compressed_bytes.unwrap_or(self.bytes)
+    }
 }
 
 /// A task, by the id of what it was to make.

@@ -182,6 +182,9 @@ pub enum Change {
     /// Takes a step of a lazy adoption.
     #[serde(with = "since::Variant::<4>")]
     Adoption(Arc<AdoptionStep>),
+    /// Adds a division to a job's plan, unless it does not fit.
+    #[serde(with = "since::Variant::<4>")]
+    Divide((JobId, Division)),
 }
 
 /// How a job ends.
@@ -304,6 +307,13 @@ impl MetaState {
             Change::Plan { job, plan } => {
                 if let Some(record) = self.unfinished(*job) {
                     record.plan.get_or_insert_with(|| plan.clone());
+                }
+            }
+            Change::Divide((job, division)) => {
+                if let Some(plan) = self.unfinished(*job).and_then(|record| record.plan.as_mut())
+                    && let Some(divided) = plan.divided(division)
+                {
+                    *plan = Arc::new(divided);
                 }
             }
             Change::End { job, ending, report, unix_ms, provenance } => {

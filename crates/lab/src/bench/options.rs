@@ -107,8 +107,10 @@ pub enum Buffers {
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Keys {
-    /// `wordcount` on lists in alphabetical order.
+    /// `wordcount` on a dictionary, with a hot key and a long shared prefix.
     Words,
+    /// `wordcount` on lists in alphabetical order.
+    Lists,
     /// `kmers -k 12` on reads of an uneven genome, in its order.
     Kmers,
     /// `variants` where one site has tens of thousands of alleles.
@@ -209,6 +211,9 @@ pub struct Options {
     /// How many waves, if not the planner's choice.
     #[arg(long)]
     pub(super) waves: Option<u32>,
+    /// What a second night may take from the first, as for `sluice run`.
+    #[arg(long, value_parser = ["all", "pileups", "none"])]
+    pub(super) reuse: Option<String>,
     /// How many reducers, if not the planner's choice.
     #[arg(long, help_heading = "Shape")]
     pub(super) reducers: Option<u32>,

@@ -14,6 +14,7 @@ struct Files<'a> {
     job: &'a dyn Job,
     workspace: Workspace,
     bounds: PartitionBounds,
+    keys: Vec<KeyRange>,
     /// Each file's labels and map outputs.
     mapped: Vec<(Labels, Vec<Run>)>,
 }
@@ -30,7 +31,8 @@ impl<'a> Files<'a> {
             (labels, results.into_iter().map(cut).collect())
         };
         let mapped = results.into_iter().map(cut).collect();
-        Files { job, workspace, bounds, mapped }
+        let keys = (0..bounds.partitions()).map(|it| bounds.keys_of(it)).collect();
+        Files { job, workspace, bounds, keys, mapped }
     }
 
     fn labels<'f>(&self, files: impl IntoIterator<Item = &'f usize>) -> Labels {
@@ -43,14 +45,15 @@ impl<'a> Files<'a> {
 
     fn partition<'p>(&'p self, index: u32, labels: &'p Labels) -> PartitionContext<'p> {
         let sole = PartitionContext::sole(labels, &self.workspace);
-        PartitionContext { index, bounds: &self.bounds, ..sole }
+        PartitionContext { index, keys: &self.keys[index as usize], ..sole }
     }
 
     /// The parts, in one round.
     fn count(&self, files: &BTreeSet<usize>) -> Vec<Vec<u8>> {
         let (labels, runs) = (self.labels(files), self.runs(files));
         let part = |index| {
-            let (segments, mut part) = (input(index, runs.clone(), None).segments, Vec::new());
+            let (segments, mut part) =
+                (input((index, &self.bounds), runs.clone(), None).segments, Vec::new());
             reduce(self.job, &self.partition(index, &labels), &segments, &mut part).unwrap();
             part
         };
@@ -71,10 +74,12 @@ impl<'a> Files<'a> {
         let partitions = 0..self.bounds.partitions();
         let map_stage = |stage, broadcasts: &[Run]| {
             Vec::from_iter(workers.iter().map(|runs: &Vec<&Run>| {
-                let of = |index| input(index, runs.clone(), broadcasts.get(index as usize));
+                let of = |index| {
+                    input((index, &self.bounds), runs.clone(), broadcasts.get(index as usize))
+                };
                 let inputs = Vec::from_iter(partitions.clone().map(of));
-                let Files { job, bounds, workspace, .. } = self;
-                stage_map(*job, stage, bounds, &inputs, for_mappers, workspace).unwrap().0
+                let Files { job, workspace, .. } = self;
+                stage_map(*job, stage, &inputs, for_mappers, workspace).unwrap().0
             }))
         };
         let on_base = |index: u32| {
@@ -84,12 +89,19 @@ impl<'a> Files<'a> {
         };
         let alleles = map_stage(0, &[]);
         let broadcast = |index| {
-            Ok(stage_reduce(self.job, 0, &on_base(index), &input(index, &alleles, None))?.0)
+            Ok(stage_reduce(
+                self.job,
+                0,
+                &on_base(index),
+                &input((index, &self.bounds), &alleles, None),
+            )?
+            .0)
         };
         let broadcasts = partitions.clone().map(broadcast).collect::<Result<Vec<_>>>()?;
         let answers = map_stage(1, &broadcasts);
         let part = |(index, broadcast)| {
-            let (input, mut part) = (input(index, &answers, Some(broadcast)), Vec::new());
+            let (input, mut part) =
+                (input((index, &self.bounds), &answers, Some(broadcast)), Vec::new());
             stage_finish(self.job, &on_base(index), &input, &mut part).map(|_| part)
         };
         let parts = partitions.clone().zip(&broadcasts).map(part).collect::<Result<_>>()?;
@@ -180,6 +192,7 @@ fn a_series_has_the_same_rows_and_counts_however_they_are_written() {
     bench.write("sheet.tsv", "sample\tfile\nx\ta.sam\n");
     let series = |options: &str| bench.job(options).unwrap().staged().unwrap().series();
     assert_eq!(series("--genotypes --terse"), series("--format parquet"));
+    assert_eq!(series("--sample-sheet @sheet.tsv"), series(""));
     assert_eq!(series("--min-cohort-alt-reads 5"), None);
     let different = [
         "",
@@ -188,7 +201,6 @@ fn a_series_has_the_same_rows_and_counts_however_they_are_written() {
         "--min-baseq 14",
         "--pooled",
         "--regions one",
-        "--sample-sheet @sheet.tsv",
     ];
     let mut all = BTreeSet::from(different.map(|options| series(options).unwrap()));
     bench.write("ref.fa", ">one\nACGT\n");

@@ -39,6 +39,9 @@ pub enum Work<D: Disk> {
     Reduce(ReduceTask),
     /// Map a wave or reduce a partition into a [`Product::Staged`].
     Stage(StageTask),
+    /// Sample the keys of a partition, to make a [`Product::Sampled`]. The leader is not told of a
+    /// failure, since it can do without.
+    Sample(Partition),
     /// Merge some received segments into a [`Product::Premerged`]. The worker does this of its own
     /// accord. A failure costs nothing, as the reduce will then read the segments themselves.
     Premerge {
@@ -57,7 +60,7 @@ impl<D: Disk> Work<D> {
             Work::Flush(flush) => Some(TaskId::Flush(flush.id)),
             Work::Reduce(task) => Some(TaskId::Reduce(task.blob)),
             Work::Stage(task) => Some(TaskId::Stage(task.output)),
-            Work::Check(_) | Work::Offer(_) | Work::Premerge { .. } => None,
+            Work::Check(_) | Work::Offer(_) | Work::Sample(_) | Work::Premerge { .. } => None,
         }
     }
 
@@ -84,6 +87,8 @@ impl<D: Disk> Work<D> {
 pub enum Product<D: Disk> {
     /// The input files that failed their check. Nothing is kept.
     Checked(Vec<(u32, Failure)>),
+    /// The sample of a partition's keys. Nothing is kept.
+    Sampled(PartitionSample),
     /// Kept runs that can stand in for maps.
     Found(FoundRuns<D>),
     /// A run, which is held until it is flushed or abandoned.
@@ -128,14 +133,15 @@ impl<D: Disk> Flush<D> {
         for MappedRun { mapped, run, accumulators, is_reused, .. } in self.runs {
             let Mapped { attempt, split, content, boundaries, watermark, .. } = mapped;
             all.absorb(&accumulators);
-            let labels = accumulators.labels;
+            let labelling =
+                Labelling { labels: accumulators.labels, premises: accumulators.premises };
             splits.push(FlushedSplit {
                 attempt,
                 split,
                 content,
                 boundaries,
                 watermark,
-                labels,
+                labelling,
                 is_reused,
             });
             runs.push(run);

@@ -76,6 +76,7 @@ impl Driver {
     fn map(&mut self, attempt: u64) {
         let task = MapTask {
             wants_trial: false,
+            is_unchecked: false,
             attempt: AttemptId(attempt),
             split: Split { file: 0, range: attempt..attempt + 1 },
             name: String::new(),
@@ -83,6 +84,7 @@ impl Driver {
             source: Source::Blobs(Vec::new()),
             content: ContentId(0),
             first: None,
+            likely_first: None,
             precedence: Precedence::NonPreemptible,
             keep: None,
         };
@@ -122,6 +124,7 @@ impl Driver {
         let Task { key, work } = self.tasks.pop_front().unwrap();
         let product = match work {
             Work::Check(_) => Product::Checked(Vec::new()),
+            Work::Sample(_) => Product::Sampled(PartitionSample::default()),
             Work::Offer(files) => {
                 let names = files.into_iter().flat_map(|(_, names)| names);
                 let runs = names.map(|name| run_of(name, true)).collect();
@@ -142,6 +145,7 @@ impl Driver {
             Work::Reduce(ReduceTask { partition, blob, digest, .. }) => {
                 self.disk.0.insert(blob);
                 Product::Part(Part {
+                    compressed_bytes: None,
                     partition,
                     blob,
                     totals: records(0),
