@@ -130,7 +130,7 @@ mod tests {
     fn restore(compressed: &[u8], plain_bytes: usize) -> Result<Vec<u8>> {
         let (mut decompressor, mut part) = (Decompressor::new(plain_bytes as u64)?, Vec::new());
         for chunk in compressed.chunks(70_000) {
-            decompressor.take(chunk, |plain| Ok(part.extend(plain)))?;
+            decompressor.take(chunk, |plain| part.write_all(plain).map_err(damaged))?;
         }
         Ok(part)
     }

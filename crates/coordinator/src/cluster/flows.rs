@@ -158,7 +158,7 @@ impl Cluster {
         for blob in items.iter().filter(|_| is_for_worker).filter_map(Item::blob) {
             self.replicas.copy_ended(blob, to);
             match outcome {
-                Outcome::Stored => _ = self.replicas.add(blob, to),
+                Outcome::Stored => self.replicas.add(blob, to),
                 Outcome::Failed(..) => self.set_compressed_bytes(blob, None),
                 Outcome::Gone | Outcome::Unreachable => {}
             }
