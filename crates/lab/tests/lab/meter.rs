@@ -13,6 +13,8 @@ fn busy() -> Option<(Rig, Vec<[Running; 2]>)> {
     let rig = Rig::start(bare(2 * SLOTS + 2, SLOTS as u32, MBIT))?;
     let streams = (0..SLOTS).map(|pair| rig.stream(2 * pair, 2 * pair + 1)).collect();
     eventually(|| senders(&rig) == SLOTS && rig.carried_bytes().unwrap() > 300_000);
+    // On a starved host, the streams may have taken turns so far.
+    eventually(|| rig.meter().unwrap().peak_transfers >= SLOTS as u32);
     assert_eq!(rig.meter().unwrap().peak_transfers, SLOTS as u32);
     Some((rig, streams))
 }
