@@ -93,6 +93,8 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Compact parts, rendered at delivery](compact-parts.md)
 - [Expiring, renewing and revoking credentials](credentials.md)
 - [Showing a job without slowing it](dashboard.md)
+- [Where a job's time went](time-account.md): an account that adds up, in place of rules of thumb
+- [Predicting a job's time](forecast.md): the planner's model, corrected by what earlier jobs measured
 - [Slots for Spark](slots-for-spark.md)
 - [Trying the operator's commands](trying-the-operators-commands.md)
 - [Backup, restore and a third copy](backup.md)

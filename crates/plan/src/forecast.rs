@@ -21,6 +21,12 @@ const ALIKE: f64 = 2.0;
 const OTHER_OPTIONS: f64 = 30.0;
 /// Jobs that read less than this part of their input do not differ by how much less.
 const LITTLE_READ: f64 = 0.05;
+/// A plan suits two jobs alike if their times, each over that of its maps, are within this factor.
+const SAME_TAIL: f64 = 1.25;
+/// Workers read others' input only once they are idle, and so gain about this part of what they could.
+const STEALING_GAIN: f64 = 2.0 / 3.0;
+/// What the models leave out beyond this is taken to grow with the job.
+const MAX_DELAY_S: f64 = 0.5;
 /// The pools of all sweeps of [`balance`] together, and the most sweeps.
 const POOLS_LEVELLED: usize = 200_000;
 const MAX_SWEEPS: usize = 20;
@@ -46,8 +52,6 @@ pub struct Outset {
     pub threads: usize,
     /// The switch, as it is configured.
     pub switch: Switch,
-    /// How many machines must hold the output.
-    pub copies: u8,
     /// Whether the plan may have one stage, and whether it may have several.
     pub may_have: [bool; 2],
     /// The waves, if the user has fixed them.
@@ -76,8 +80,8 @@ struct Finish {
     staged: Option<(u32, f64)>,
     /// What the maps and the switch alone would allow.
     floor_s: f64,
-    /// How much later the model has it end.
-    beyond_s: f64,
+    /// When the model has it end.
+    end_s: f64,
 }
 
 /// By what factor two positive numbers differ.
@@ -120,16 +124,18 @@ pub fn known_speeds(
     profiles.into_iter().flat_map(|it| &it.speeds).map(|(name, speed)| (&**name, f64::from(*speed)))
 }
 
-/// Applies to a span what the model got wrong about an earlier one. Some of what it leaves out is
-/// fixed and some grows with the job, so that is scaled by the root of the growth.
-fn corrected(span_s: f64, Fit { modelled_s, real_s }: Fit) -> f64 {
-    match real_s - modelled_s {
-        left_out_s if left_out_s > 0.0 => {
-            span_s + left_out_s * ((span_s + left_out_s) / real_s).sqrt()
-        }
-        _ if modelled_s > 0.0 => span_s * real_s / modelled_s,
-        _ => span_s,
+/// Applies to a span, which cannot be shorter than `least_s`, what the model got wrong about an
+/// earlier one.
+fn corrected(span_s: f64, least_s: f64, earlier: Fit) -> f64 {
+    let Fit { modelled_s, real_s, .. } = earlier;
+    if real_s < modelled_s {
+        let needed = (real_s - earlier.least_s).max(0.0) / (modelled_s - earlier.least_s).max(1e-9);
+        return least_s + (span_s - least_s) * needed;
     }
+    // A short delay may be fixed or may grow with the job, so it is scaled by the root of the growth.
+    let delay_s = (real_s - modelled_s).min(MAX_DELAY_S);
+    let growth = (span_s + delay_s) / (modelled_s + delay_s).max(1e-9);
+    span_s + delay_s * growth.sqrt() + (real_s - modelled_s - delay_s) * growth
 }
 
 impl Outset {
@@ -147,45 +153,51 @@ impl Outset {
         let by_likeness = |a: &&Arc<Profile>, b: &&Arc<Profile>| {
             self.difference(a).total_cmp(&self.difference(b))
         };
-        let (profile, is_alike) = match earlier.iter().rev().min_by(by_likeness) {
+        let profile = match earlier.iter().rev().min_by(by_likeness) {
             Some(nearest) => {
                 let is_other_size = |it: &&Arc<Profile>| {
                     it.options == nearest.options
                         && ratio(it.input_bytes, nearest.input_bytes) >= ALIKE
                 };
                 let second = earlier.iter().rev().filter(is_other_size).min_by(by_likeness);
-                let resized = resized(nearest, second.map(|it| &**it), self.input_bytes);
-                (resized, self.difference(nearest) < ALIKE)
+                resized(nearest, second.map(|it| &**it), self.input_bytes)
             }
-            None => (assumed(self.input_bytes, says), false),
+            None => assumed(self.input_bytes, says),
         };
         let (modelled_s, shares) = self.mapping(&profile)?;
-        let mapped_s = corrected(modelled_s, profile.mapping);
-        let had_stages = profile.early.is_some();
-        let plans = [false, true].into_iter().filter(|&is_staged| match self.may_have {
-            [true, true] => !is_alike || is_staged == had_stages,
-            allowed => allowed[usize::from(is_staged)],
-        });
-        let ends = plans.map(|is_staged| {
-            let finish = self.finish(&profile, mapped_s, is_staged);
-            let fit = if is_staged == had_stages { profile.finishing } else { Fit::default() };
-            (finish.floor_s + corrected(finish.beyond_s, fit), finish.staged)
-        });
-        let (end_s, staged) = ends.min_by(|a, b| a.0.total_cmp(&b.0))?;
+        let mapped_s = corrected(modelled_s, 0.0, profile.mapping);
+        let (end_s, staged) = self.likely_end(&profile, mapped_s);
         let ideal = Profile { slot_efficiency: profile.slot_efficiency.max(1.0), ..profile };
         let ideal_s = map_time(&self.mappers, self.read_bytes());
         let bound_s = self.finish(&ideal, ideal_s, staged.is_some()).floor_s.min(end_s);
         Some(Prediction { shares, selectivity: ideal.selectivity, staged, end_s, bound_s })
     }
 
+    /// The end and the stages of the plan that the job is likely to choose.
+    fn likely_end(&self, profile: &Profile, mapped_s: f64) -> (f64, Option<(u32, f64)>) {
+        let had_stages = profile.early.is_some();
+        let [same, other] = [had_stages, !had_stages].map(|it| self.finish(profile, mapped_s, it));
+        let same_s = corrected(same.end_s, same.floor_s, profile.finishing);
+        // The earlier job knew more when it chose. So its choice stands, unless that now leaves
+        // more to do after the maps.
+        let Profile { mapping, finishing, .. } = profile;
+        let stands = profile.options == self.options
+            && same.end_s * mapping.real_s < SAME_TAIL * finishing.modelled_s * mapped_s;
+        match [had_stages, !had_stages].map(|it| self.may_have[usize::from(it)]) {
+            [true, may_change] if !may_change || stands || same_s <= other.end_s => {
+                (same_s, same.staged)
+            }
+            _ => (other.end_s, other.staged),
+        }
+    }
+
     /// Completes the profile of a job that began like this, ended its maps at `mapped_s` and
     /// committed at `end_s`.
     pub fn fit(&self, profile: Profile, mapped_s: f64, end_s: f64) -> Option<Profile> {
-        let mapping = Fit { modelled_s: self.mapping(&profile)?.0, real_s: mapped_s };
+        let mapping = Fit { least_s: 0.0, modelled_s: self.mapping(&profile)?.0, real_s: mapped_s };
         let finish = self.finish(&profile, mapped_s, profile.early.is_some());
-        let finishing =
-            Fit { modelled_s: finish.beyond_s, real_s: (end_s - finish.floor_s).max(0.0) };
-        let is_sound = (mapping.modelled_s + finish.floor_s + finish.beyond_s).is_finite();
+        let finishing = Fit { least_s: finish.floor_s, modelled_s: finish.end_s, real_s: end_s };
+        let is_sound = (mapping.modelled_s + finishing.modelled_s).is_finite();
         is_sound.then_some(Profile { mapping, finishing, ..profile })
     }
 
@@ -199,7 +211,8 @@ impl Outset {
             let remote_rate = self.switch.port_rate * (2.0 * slots_each).min(1.0);
             let helped = |it: &Mapper| Mapper { speed: it.speed + remote_rate, ..*it };
             let helped_s = self.balanced(&Vec::from_iter(self.mappers.iter().map(helped)))?.0;
-            end_s = end_s.min(helped_s.max(map_time(&self.mappers, self.read_bytes())));
+            let best_s = helped_s.max(map_time(&self.mappers, self.read_bytes()));
+            end_s -= STEALING_GAIN * (end_s - best_s).max(0.0);
         }
         if profile.is_unsplittable {
             let speed: f64 = self.working(f64::MAX).map(|mapper| mapper.speed).sum();
@@ -235,7 +248,7 @@ impl Outset {
             held_until_s: self.working(mapped_s).map(|mapper| mapper.start_s).fold(0.0, f64::max),
             mappers: workers.max(1) as u32,
             workers: workers.max(1) as u32,
-            ..work(profile, self.copies)
+            ..work(profile)
         };
         let (staged, floor_s, end_s) = if is_staged {
             let layout = choose_staged_layout(load, switch, self.waves, self.reducers);
@@ -260,12 +273,12 @@ impl Outset {
                 load.one_stage_end_s(switch, self.reducers.unwrap_or(layout.reducers), shuffled_s);
             (None, shuffled_s + load.output_bytes / switch.capacity(), end_s)
         };
-        Finish { staged, floor_s, beyond_s: (end_s - floor_s).max(0.0) }
+        Finish { staged, floor_s, end_s: end_s.max(floor_s) }
     }
 }
 
 /// The work of both plans, of which the profile has measured one.
-fn work(profile: &Profile, copies: u8) -> StagedLoad {
+fn work(profile: &Profile) -> StagedLoad {
     let Profile { input_bytes, selectivity, shuffle_bytes, reduce_s, .. } = *profile;
     let output_bytes = input_bytes * selectivity.output;
     let (map_output_bytes, last_bytes, early, reduce_s) = match profile.early {
@@ -284,7 +297,7 @@ fn work(profile: &Profile, copies: u8) -> StagedLoad {
         early_bytes: early.shuffle_bytes,
         broadcast_bytes: early.broadcast_bytes,
         last_bytes,
-        output_bytes: output_bytes * f64::from(copies.saturating_sub(1)),
+        output_bytes: profile.copy_bytes,
         early_map_s: early.map_s,
         stage_map_s: early.last_map_s,
         early_reduce_s: early.reduce_s,
@@ -299,6 +312,7 @@ fn assumed(input_bytes: f64, selectivity: Selectivity) -> Profile {
         input_bytes,
         selectivity,
         shuffle_bytes: input_bytes * selectivity.shuffle,
+        copy_bytes: input_bytes * selectivity.output,
         is_ordered: true,
         slot_efficiency: 1.0,
         ..Profile::default()
@@ -334,6 +348,7 @@ fn resized(profile: &Profile, second: Option<&Profile>, input_bytes: f64) -> Pro
         selectivity,
         shuffle_bytes,
         reduce_s,
+        copy_bytes: profile.copy_bytes * made,
         early,
         speeds: Vec::new(),
         ..*profile
@@ -357,7 +372,6 @@ mod tests {
             mappers: vec![Mapper { start_s: 0.0, speed: 1e6 }; 4],
             threads: 4,
             switch: Switch { slots: 2, port_rate },
-            copies: 2,
             may_have: [true, false],
             waves: None,
             reducers: None,
@@ -417,7 +431,10 @@ mod tests {
         let mut job = outset(100.0, 1e6);
         job.pools[0].shares.truncate(1);
         let reads = |has_spare_reads| Profile { has_spare_reads, ..Profile::default() };
-        assert_eq!([false, true].map(|it| job.mapping(&reads(it)).unwrap().0), [100.0, 50.0]);
+        assert_eq!(
+            [false, true].map(|it| job.mapping(&reads(it)).unwrap().0.round()),
+            [100.0, 67.0]
+        );
         job.mappers[0].start_s = f64::INFINITY;
         assert!(job.predict(&[], HALF).is_none());
     }

@@ -18,7 +18,9 @@ pub struct Profile {
     pub shuffle_bytes: f64,
     /// How long one worker would have taken over their work.
     pub reduce_s: f64,
-    /// What came before that, if it had several stages.
+    /// What crossed it to make further copies of the output.
+    pub copy_bytes: f64,
+    /// What came before those, if it had several stages.
     pub early: Option<EarlyWork>,
     /// Whether most of the input was ordered by key.
     pub is_ordered: bool,
@@ -32,7 +34,7 @@ pub struct Profile {
     pub speeds: Vec<(String, f32)>,
     /// The time until its maps ended.
     pub mapping: Fit,
-    /// The time that it then took beyond the lower bound.
+    /// The time until its commit, given when its maps ended.
     pub finishing: Fit,
 }
 
@@ -54,6 +56,8 @@ pub struct EarlyWork {
 /// How well the planner's model accounts for a span of a job's time, given its true sizes and speeds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Fit {
+    /// The least that the span could have been.
+    pub least_s: f64,
     /// The span by the model.
     pub modelled_s: f64,
     /// The span as it was, less what faults and other jobs cost.

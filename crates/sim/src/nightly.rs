@@ -12,7 +12,7 @@ use crate::{first_night, fleet};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde::Serialize;
-use sluice_coordinator::Settings;
+use sluice_coordinator::{Profiles, Settings};
 use sluice_plan::{Load, Mapper, Switch};
 use sluice_protocol::*;
 use std::sync::Arc;
@@ -109,8 +109,11 @@ pub struct NightlyResult {
     pub leader_work: LeaderWork,
     /// What the leader says of the job.
     pub report: JobReport,
-    /// The time that `plan` then predicts for the same job, with all workers up from the start.
-    pub predicted_again_s: Option<f64>,
+    /// The time that `plan` predicted, if the job [followed another](NightlyJob::run_after).
+    pub predicted_s: Option<f64>,
+    /// What the metadata then had of this job and those before it.
+    #[serde(skip)]
+    pub profiles: Profiles,
     /// What it saw of it.
     #[serde(skip)]
     pub trace: Option<Arc<JobTrace>>,
@@ -119,6 +122,12 @@ pub struct NightlyResult {
 impl NightlyJob {
     /// Runs it. Every promise is checked as in a randomized run.
     pub fn run(&self, seed: u64) -> NightlyResult {
+        self.run_after(None, seed)
+    }
+
+    /// The same, but the metadata knows of an `earlier` job, and `plan` is asked first. The leader
+    /// is new, and no worker is up yet. With the same seed, the workers are the same.
+    pub fn run_after(&self, earlier: Option<&NightlyResult>, seed: u64) -> NightlyResult {
         let NightlyJob { load, switch, stagger, .. } = *self;
         let settings = Settings {
             slots: switch.slots,
@@ -154,6 +163,7 @@ impl NightlyJob {
         let files = self.place_input(&mut world, &speeds);
         speeds[0] /= self.straggling;
         world.worker(0).speed = speeds[0];
+        world.quorum.meta.profiles = earlier.map(|it| it.profiles.clone()).unwrap_or_default();
         world.elect();
         world.run(ms(10_000), |_| false);
 
@@ -165,9 +175,10 @@ impl NightlyJob {
             waves: self.forced_plan.1,
             ..spec(format!("{}:nightly", self.strategy), vec![Input::Dataset("input".into())])
         };
-        let script = [Request::Submit(spec.clone()), Request::Trace(JobId(1)), Request::Plan(spec)];
         let adoption = self.is_first_night.then(|| first_night::adopt("input", Default::default()));
-        let mut analyst = Client::new(adoption.into_iter().chain(script));
+        let plan = earlier.map(|_| Request::Plan(spec.clone()));
+        let script = [Request::Submit(spec), Request::Trace(JobId(1))];
+        let mut analyst = Client::new(adoption.into_iter().chain(plan).chain(script));
         (analyst.fetches, analyst.delivery.uses_workers, analyst.delivery.renders) =
             (true, true, true);
         let client = world.add(Node::client("analyst", "client", analyst));
@@ -216,7 +227,8 @@ impl NightlyJob {
             peak_transfers: world.checker.peak,
             leader_work: world.quorum.work,
             report,
-            predicted_again_s: forecast.map(|it| it.predicted_s),
+            predicted_s: forecast.map(|it| it.predicted_s),
+            profiles: world.quorum.meta.profiles.clone(),
             trace,
         }
     }

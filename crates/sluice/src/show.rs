@@ -212,8 +212,16 @@ pub fn forecast(forecast: &Forecast) -> String {
         ),
         None => "one shuffle".into(),
     };
+    let kept = match forecast.kept_bytes {
+        0 => String::new(),
+        bytes => format!(
+            "\nkept         {}; if it cannot be reused with these options, expect {}",
+            show_bytes(bytes),
+            seconds(forecast.without_reuse_s)
+        ),
+    };
     format!(
-        "{}\ninput        {}, with {:.3} bytes of map output a byte\nplan         {plan}\n\
+        "{}\ninput        {}, with {:.3} bytes of map output a byte{kept}\nplan         {plan}\n\
          predicted    {}\nlower bound  {}{}",
         headed(["WORKER", "STARTS IN", "SPEED", "SHARE"], rows),
         show_bytes(forecast.input_bytes),

@@ -85,6 +85,7 @@ impl Leader {
                             report,
                             unix_ms,
                             provenance: None,
+                            profile: None,
                         },
                     );
                 }

@@ -228,7 +228,7 @@ mod tests {
         meta.apply(&Change::Submit { spec: spec.clone(), unix_ms: 0 });
         let (job, ending) = (meta.job_of(&spec).unwrap(), Ending::Committed(Vec::new()));
         let (report, provenance) = (Box::default(), Some(Arc::new(provenance)));
-        meta.apply(&Change::End { job, ending, report, unix_ms: 0, provenance });
+        meta.apply(&Change::End { job, ending, report, unix_ms: 0, provenance, profile: None });
         job
     }
 

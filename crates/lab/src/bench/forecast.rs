@@ -47,11 +47,13 @@ pub enum Pair {
     Sort,
 }
 
+type Check = Box<dyn Fn(&Path) -> Result<()>>;
+
 /// The files of a job, its arguments, and the check of its output.
 struct Work {
     files: Vec<PathBuf>,
     job: Vec<String>,
-    check: Box<dyn Fn(&Path) -> Result<()>>,
+    check: Check,
 }
 
 impl Pair {
