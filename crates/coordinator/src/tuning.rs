@@ -93,7 +93,7 @@ pub const MIN_STRATUM_BYTES: u64 = 512 << 10;
 /// (`journal/layout.md`)...
 pub const SCATTERED_PILOTS_PER_WORKER: u64 = 4;
 /// ...unless they would stand for less than this each, and so be mostly the cost of a split.
-pub const MIN_SCATTERED_STRATUM_BYTES: u64 = 4 << 20;
+pub const MIN_SCATTERED_STRATUM_BYTES: u64 = 1 << 20;
 /// So many sampled keys are enough for any number of partitions.
 pub const MAX_SAMPLED_KEYS: usize = 1 << 20;
 /// The switch is the limit if the mappers produce more than this part of its capacity.

@@ -24,7 +24,7 @@ pub use reducers::{Layout, choose_layout};
 pub use sample::Sample;
 pub use stages::{StagedLayout, StagedLoad, choose_staged_layout};
 pub use tiling::Tiling;
-pub use trials::Trials;
+pub use trials::{RowWidth, Trials};
 
 /// A worker, as the theory sees it.
 #[derive(Clone, Copy, Debug, PartialEq)]

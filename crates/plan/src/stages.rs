@@ -28,9 +28,9 @@ const TASKS_PER_WAVE: u64 = 4;
 const SKEW: f64 = 1.3;
 /// The worker with most map output has about this many times the mean: it is fast, and began early.
 const MAPPER_SKEW: f64 = 2.0;
-/// The rows are extrapolated from a few percent of the input, and come out up to this many times
-/// too high. A layout has to suit both ends of that range.
-const ROW_UNCERTAINTY: f64 = 3.0;
+/// The rows are extrapolated from a few percent of the input, and may be this many times too high or
+/// too low. A layout has to suit both ends of that range.
+const ROW_UNCERTAINTY: f64 = 1.7;
 /// A plan of several stages must be predicted to be this many times as fast. It has more steps that
 /// can be late, and loses more with a worker.
 const STAGED_MARGIN: f64 = 1.03;
@@ -139,9 +139,9 @@ pub fn choose_staged_layout(
             let early_reducers = (u64::from(reducers) * thirds).div_ceil(3) as u32;
             let layout =
                 StagedLayout { waves, last_wave_size, early_reducers, reducers, end_s: 0.0 };
-            let [end_s, lighter_s] =
-                [load, load.with_fewer_rows()].map(|it| it.end_s(switch, layout));
-            layouts.push((StagedLayout { end_s, ..layout }, end_s.midpoint(lighter_s)));
+            let [end_s, heavier_s, lighter_s] = [1.0, ROW_UNCERTAINTY, 1.0 / ROW_UNCERTAINTY]
+                .map(|rows| load.scaled(1.0, rows).end_s(switch, layout));
+            layouts.push((StagedLayout { end_s, ..layout }, heavier_s.midpoint(lighter_s)));
         }
     }
     // Of the layouts that are about as good as the best, take the one with the fewest transfers.
@@ -163,15 +163,6 @@ struct WaveCost {
 }
 
 impl StagedLoad {
-    fn with_fewer_rows(self) -> StagedLoad {
-        StagedLoad {
-            last_bytes: self.last_bytes / ROW_UNCERTAINTY,
-            output_bytes: self.output_bytes / ROW_UNCERTAINTY,
-            reduce_s: self.reduce_s / ROW_UNCERTAINTY,
-            ..self
-        }
-    }
-
     /// Waves close evenly from when the first can until the maps end. A wave then needs its own time.
     /// It also needs the switch and the mappers, which the waves before it may still occupy. Neither
     /// delay hides the other altogether, and the root of their squares matches the simulator well.
@@ -205,9 +196,6 @@ impl StagedLoad {
     }
 
     /// Whether to begin with this layout rather than with [one stage](StagedLoad::one_stage_end_s).
-    ///
-    /// The rows may be far fewer than was estimated. So this takes the plan that would be least
-    /// late, beside the other, at its worse end of that range.
     pub fn should_begin_staged(
         &self,
         switch: Switch,
@@ -215,11 +203,7 @@ impl StagedLoad {
         reducers: u32,
         shuffled_s: f64,
     ) -> bool {
-        let [heavy, light] = [*self, self.scaled(1.0, 1.0 / ROW_UNCERTAINTY)].map(|load| {
-            load.end_s(switch, layout) * STAGED_MARGIN
-                / load.one_stage_end_s(switch, reducers, shuffled_s)
-        });
-        heavy * light < 1.0
+        layout.end_s * STAGED_MARGIN < self.one_stage_end_s(switch, reducers, shuffled_s)
     }
 
     /// The load of a wave that has this much map output, and whose broadcast is known. Whatever goes

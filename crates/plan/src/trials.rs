@@ -1,15 +1,22 @@
 //! Extrapolates what a job's stages will cost from the [trials](Trial) of its first runs.
 //!
-//! Each step has two parts. One goes with the map output, and is what the plain passes took. The other
-//! goes with the *cells*: a run has a cell for each row of the job's output that lies among its keys.
-//! A plain pass sees only the cells of the run's own rows, and the dense passes price the others.
+//! Think of the job's output as a table of rows, for which every file that has records near a row is
+//! asked what it holds there. Each such pair of a row and a file is a *cell*. A step of the job costs
+//! what the plain passes took, scaled up to all map output. But those saw only the cells of a run's
+//! own rows. All other cells are added, at the price that the dense passes show.
+//!
+//! `journal/trying-the-stages.md` compares the results with what really happened.
 
 use crate::StagedLoad;
 use sluice_protocol::{Mapped, StepCost, Trial, TrialPass};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::ops::{Add, Mul};
 
 /// So many runs are compared with all others, to find how many overlap.
 const MAX_PROBES: usize = 256;
+/// A cell of a dense pass has something to tell, and bears all of its row's overhead. One of the real
+/// job has mostly nothing, shares the overhead with other files, and costs about this part as much.
+const EMPTY_CELL_PART: f64 = 0.4;
 
 /// What the first runs have told of the job's stages.
 #[derive(Debug, Default)]
@@ -31,7 +38,47 @@ struct Span {
     width: f64,
 }
 
-type Step = fn(&TrialPass) -> StepCost;
+/// How wide the job's table is at a typical row.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct RowWidth {
+    /// The files that have records near it.
+    pub files: f64,
+    /// Its columns in the output. Files with the same labels share one.
+    pub columns: f64,
+}
+
+/// What a step makes, and the processor time that it takes.
+#[derive(Clone, Copy)]
+struct Cost {
+    bytes: f64,
+    cpu_s: f64,
+}
+
+impl Add for Cost {
+    type Output = Cost;
+
+    fn add(self, other: Cost) -> Cost {
+        Cost { bytes: self.bytes + other.bytes, cpu_s: self.cpu_s + other.cpu_s }
+    }
+}
+
+impl Mul<f64> for Cost {
+    type Output = Cost;
+
+    fn mul(self, times: f64) -> Cost {
+        Cost { bytes: self.bytes * times, cpu_s: self.cpu_s * times }
+    }
+}
+
+/// One kind of pass, as if it had been run on all map output.
+struct Pass {
+    cells: f64,
+    early_map: Cost,
+    early_reduce: Cost,
+    last_map: Cost,
+    finish: Cost,
+    direct: Cost,
+}
 
 impl Trials {
     /// Takes in a run, and its trial if it has one.
@@ -54,12 +101,11 @@ impl Trials {
         self.trials.len()
     }
 
-    /// How many of the `files` have records near a typical key, in `growth` times the input that was
+    /// The width of a row if the job has so many files, and `growth` times the input that was
     /// sampled.
-    ///
-    /// If the keys are spread as the hints say, the runs' widths tell. If they are crowded, more runs
-    /// overlap than that explains.
-    pub fn files_per_key(&self, growth: f64, files: usize) -> f64 {
+    pub fn files_per_key(&self, growth: f64, files: usize) -> RowWidth {
+        // If the keys are spread as the hints say, the runs' widths tell how many span a key. If they
+        // are crowded, more runs overlap than that explains.
         let spread: f64 = self.runs.iter().map(|run| run.depth * run.width).sum();
         let others = |probe: &Span| {
             let covers = |run: &&Span| (&run.ends[0]..=&run.ends[1]).contains(&&probe.middle);
@@ -68,7 +114,19 @@ impl Trials {
         };
         let probes = self.runs.iter().step_by(self.runs.len().div_ceil(MAX_PROBES).max(1));
         let crowded = probes.clone().map(others).sum::<f64>() / probes.count().max(1) as f64;
-        (spread * growth).max(1.0 + crowded * growth).min(files.max(1) as f64)
+        let all = files.max(1) as f64;
+        let files = (spread * growth).max(1.0 + crowded * growth).min(all);
+        let files_per_label = 1.0 + self.chance_of_same_labels() * (all - 1.0);
+        RowWidth { files, columns: files.min(all / files_per_label) }
+    }
+
+    /// The chance that two files have the same labels.
+    fn chance_of_same_labels(&self) -> f64 {
+        let of_file = BTreeMap::from_iter(self.trials.iter().map(|it| (it.1, it.0.labels)));
+        let mut labels = Vec::from_iter(of_file.into_values());
+        labels.sort_unstable();
+        let pairs = |files: &[u64]| (files.len() * files.len().saturating_sub(1)) as f64;
+        labels.chunk_by(|a, b| a == b).map(pairs).sum::<f64>() / pairs(&labels).max(1.0)
     }
 
     /// Fills in the bytes and the times of the steps of a `load` whose map output and mappers are
@@ -78,83 +136,71 @@ impl Trials {
         &self,
         load: StagedLoad,
         rows: f64,
-        files_per_key: f64,
+        width: RowWidth,
         threads: f64,
     ) -> StagedLoad {
         if self.trials.is_empty() {
             return StagedLoad { last_bytes: load.map_output_bytes, ..load };
         }
-        let scale = load.map_output_bytes / self.sum(|it| it.sample_bytes as f64).max(1.0);
-        let plain = |step: Step| self.cost(|it| step(&it.plain)).map(|it| it * scale);
-        let own_cells = self.sum(|it| it.plain.rows as f64) * scale;
-        // A plain pass that found no rows says nothing of their size.
-        let dense_broadcast = self.sum(|it| it.dense.early_reduce.bytes as f64) * scale;
-        let dense_rows = self.sum(|it| it.dense.rows as f64) * scale;
-        let sparse_row_bytes = match own_cells > 0.0 {
-            true => plain(|it| it.early_reduce)[0] / own_cells,
-            false => dense_broadcast / dense_rows.max(1.0),
-        };
-        // A broadcast may also ask about what will get no row.
-        let dense_cells = dense_rows.max(dense_broadcast / sparse_row_bytes.max(1.0)).max(1.0);
-        let per_cell =
-            |step: Step| self.cost(|it| step(&it.dense)).map(|it| it * scale / dense_cells);
-        // Rows take fewer bytes the closer they lie, and the job's will lie between the two passes'.
-        let row_bytes = (sparse_row_bytes * per_cell(|it| it.early_reduce)[0]).sqrt();
+        let plain = self.scale_up(|trial| trial.plain, load.map_output_bytes);
+        let dense = self.scale_up(|trial| trial.dense, load.map_output_bytes);
 
-        // Files with the same labels share their columns of the output, and a worker answers once
-        // for all of them.
-        let columns = 1.0 + (files_per_key - 1.0) * self.share_of_new_labels();
-        let answers = files_per_key.min(columns * f64::from(load.mappers));
-        let other_cells = (rows * answers - own_cells).max(0.0);
-        let whole = |step: Step| {
-            let (plain, per_cell) = (plain(step), per_cell(step));
-            [0, 1].map(|it| plain[it] + per_cell[it] * other_cells)
+        // Rows take fewer bytes of a broadcast the closer they lie, and the job's will lie between
+        // those of the two passes. A dense pass may also broadcast much that gets no row.
+        let [sparse_row_bytes, dense_row_bytes] =
+            [&plain, &dense].map(|pass| pass.early_reduce.bytes / pass.cells.max(1.0));
+        let (row_bytes, dense_cells) = match dense_row_bytes {
+            _ if plain.cells == 0.0 || sparse_row_bytes == 0.0 => (dense_row_bytes, dense.cells),
+            bytes if bytes < sparse_row_bytes => (bytes.midpoint(sparse_row_bytes), dense.cells),
+            _ => (sparse_row_bytes, dense.early_reduce.bytes / sparse_row_bytes),
         };
-        let ([early_bytes, early_map_s], [last_bytes, stage_map_s]) =
-            (plain(|it| it.early_map), whole(|it| it.last_map));
+        let empty_cells = |cells: f64| cells.max(0.0) * EMPTY_CELL_PART / dense_cells.max(1.0);
 
-        // A row is written once, and each further column takes about what its answer did.
-        let [own_output_bytes, _] = plain(|it| it.finish);
-        let output_bytes = match own_cells > 0.0 {
-            true => own_output_bytes * (rows / own_cells).min(1.0),
-            false => own_output_bytes,
-        } + (rows * columns - own_cells.min(rows)).max(0.0)
-            * per_cell(|it| it.last_map)[0];
+        // A worker answers once for all of its files that share a column.
+        let cells = rows * width.files.min(width.columns * f64::from(load.mappers));
+        let other_cells = empty_cells(cells - plain.cells);
+        let last_map = plain.last_map + dense.last_map * other_cells;
+        let finish = plain.finish + dense.finish * other_cells;
+        let direct = plain.direct + dense.direct * other_cells;
+        // A row is written as in a plain pass, and each further column takes what its answer did.
+        let written = if plain.cells > 0.0 { &plain } else { &dense };
+        let output_bytes = written.finish.bytes * rows.max(1.0) / written.cells.max(1.0)
+            + dense.last_map.bytes * empty_cells(rows * (width.columns - 1.0));
         StagedLoad {
-            direct_reduce_s: whole(|it| it.direct)[1] / threads,
-            early_bytes,
+            direct_reduce_s: direct.cpu_s / threads,
+            early_bytes: plain.early_map.bytes,
             broadcast_bytes: rows * row_bytes,
-            last_bytes,
+            last_bytes: last_map.bytes,
             output_bytes,
-            early_map_s: early_map_s / threads,
-            stage_map_s: stage_map_s / threads,
-            early_reduce_s: plain(|it| it.early_reduce)[1] / threads,
-            reduce_s: whole(|it| it.finish)[1] / threads,
-            row_part: 1.0 - plain(|it| it.last_map)[1] / stage_map_s.max(f64::MIN_POSITIVE),
+            early_map_s: plain.early_map.cpu_s / threads,
+            stage_map_s: last_map.cpu_s / threads,
+            early_reduce_s: plain.early_reduce.cpu_s / threads,
+            reduce_s: finish.cpu_s / threads,
+            row_part: 1.0 - plain.last_map.cpu_s / last_map.cpu_s.max(f64::MIN_POSITIVE),
             ..load
         }
     }
 
-    /// The chance that another file has other labels than all before it.
-    fn share_of_new_labels(&self) -> f64 {
-        let labels = BTreeSet::from_iter(self.trials.iter().map(|(trial, ..)| trial.labels));
-        let files = BTreeSet::from_iter(self.trials.iter().map(|(_, file, _)| file));
-        match files.len() {
-            0 | 1 => 1.0,
-            files => ((labels.len() - 1) as f64 / (files - 1) as f64).min(1.0),
-        }
-    }
-
-    /// The bytes and the seconds of a step, in all runs that were tried.
-    fn cost(&self, step: impl Fn(&Trial) -> StepCost) -> [f64; 2] {
-        [self.sum(|it| step(it).bytes as f64), self.sum(|it| step(it).cpu.as_secs_f64())]
-    }
-
-    /// Adds up a figure of the trials, each as if it had been of its whole run.
-    fn sum(&self, figure: impl Fn(&Trial) -> f64) -> f64 {
-        let whole = |(trial, _, run_bytes): &(Trial, u32, u64)| {
-            figure(trial) * *run_bytes as f64 / trial.sample_bytes.max(1) as f64
+    /// Adds up one pass of every trial. Each stands for its whole run, and the runs for all map output.
+    fn scale_up(&self, pass: fn(&Trial) -> TrialPass, map_output_bytes: f64) -> Pass {
+        let tried_bytes: f64 = self.trials.iter().map(|(.., run_bytes)| *run_bytes as f64).sum();
+        let sum = |figure: &dyn Fn(TrialPass) -> f64| -> f64 {
+            let share = |(trial, _, run_bytes): &(Trial, u32, u64)| {
+                figure(pass(trial)) * *run_bytes as f64 / trial.sample_bytes.max(1) as f64
+            };
+            self.trials.iter().map(share).sum::<f64>() * map_output_bytes / tried_bytes.max(1.0)
         };
-        self.trials.iter().map(whole).sum()
+        let cost = |step: fn(TrialPass) -> StepCost| Cost {
+            bytes: sum(&|pass| step(pass).bytes as f64),
+            cpu_s: sum(&|pass| step(pass).cpu.as_secs_f64()),
+        };
+        Pass {
+            cells: sum(&|pass| pass.rows as f64),
+            early_map: cost(|pass| pass.early_map),
+            early_reduce: cost(|pass| pass.early_reduce),
+            last_map: cost(|pass| pass.last_map),
+            finish: cost(|pass| pass.finish),
+            direct: cost(|pass| pass.direct),
+        }
     }
 }

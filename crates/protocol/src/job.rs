@@ -176,10 +176,14 @@ impl Default for Selectivity {
 pub struct Staging {
     /// The number of stages.
     pub stages: u32,
-    // Version 3 stored the job's own estimates here. Nothing reads them any more.
+    // Version 3 stored the job's own estimates here.
+    #[serde(with = "since::Removed::<4>")]
     shuffle_part: f64,
+    #[serde(with = "since::Removed::<4>")]
     broadcast_bytes_per_row: f64,
+    #[serde(with = "since::Removed::<4>")]
     shuffle_bytes_per_cell: f64,
+    #[serde(with = "since::Removed::<4>")]
     output_bytes_per_cell: f64,
     /// Whether mapping the same split always makes the same records. A lost map output can then be
     /// made again for the waves that still need it, and the others are kept. A job that says so

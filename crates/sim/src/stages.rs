@@ -79,6 +79,8 @@ impl StagedWork {
 
 /// A run shows this part of the rows among its keys.
 const OWN_ROWS: f64 = 0.05;
+/// A row of a dense pass costs so many times what one of the real job does.
+const DENSE_PRICE: f64 = 2.5;
 /// This part of the time of a step that looks up rows does not depend on their number.
 const SCANNING_PART: f64 = 0.5;
 
@@ -106,11 +108,13 @@ impl Workload {
                 direct: step(output_bytes, time_share * bytes / self.merge_speedup),
             }
         };
+        let dense = pass(1.0, 1.0);
+        let costlier = pass(DENSE_PRICE, DENSE_PRICE * (1.0 - SCANNING_PART));
         Some(Box::new(Trial {
             sample_bytes: mapped.run_bytes,
             labels: mapped.split.file.into(),
             plain: pass(OWN_ROWS, SCANNING_PART),
-            dense: pass(1.0, 1.0 - SCANNING_PART),
+            dense: TrialPass { rows: dense.rows, early_reduce: dense.early_reduce, ..costlier },
             took: Duration::ZERO,
         }))
     }
