@@ -3,6 +3,7 @@
 use sluice_protocol::units::show_bytes;
 pub use sluice_protocol::units::show_seconds as seconds;
 use sluice_protocol::*;
+use sluice_web::TimeRow;
 use time::UtcDateTime;
 
 /// A job's state, and the reason for it.
@@ -27,8 +28,12 @@ pub fn progress(status: &JobStatus) -> String {
     if status.state == JobState::Queued || status.message.is_some() {
         return headline(status);
     }
+    // The leader is not told what a first split is waiting for.
     if report.mapped_bytes == 0 && !names.preparation.is_empty() {
-        return format!("preparing {} on the workers, and starting to map", names.preparation);
+        return format!(
+            "starting to map; a worker may first have to prepare {}",
+            names.preparation
+        );
     }
     let time_left =
         report.remaining_s.map(|remaining_s| format!("{} to go, ", roughly(remaining_s)));
@@ -160,6 +165,20 @@ fn figures(report: &JobReport) -> Vec<[String; 2]> {
     ));
     rows.push(("second copy", moved(Purpose::OutputCopy)));
     rows.into_iter().map(|(name, value)| [name.into(), value]).collect()
+}
+
+/// Where a job's time went.
+pub fn time(rows: &[TimeRow]) -> String {
+    if rows.is_empty() {
+        return String::new();
+    }
+    let all_s: f64 = rows.iter().map(|row| row.seconds).sum();
+    let all = TimeRow { step: "in all", seconds: all_s, why: String::new() };
+    let rows = rows.iter().chain([&all]).map(|row| {
+        let percent = format!("{:3.0}%", 100.0 * row.seconds / all_s.max(f64::MIN_POSITIVE));
+        [row.step.into(), seconds(row.seconds), percent, row.why.clone()]
+    });
+    format!("\n{}", headed(["STEP", "TIME", "", "WHY"], rows))
 }
 
 /// The job's own counters.
@@ -396,7 +415,8 @@ mod tests {
     }
 
     #[test]
-    fn before_anything_is_mapped_the_line_says_what_is_being_prepared() {
-        assert!(progress(&running(JobReport::default())).starts_with("preparing the reference"));
+    fn before_anything_is_mapped_the_line_claims_no_more_than_is_known() {
+        let line = progress(&running(JobReport::default()));
+        assert_eq!(line, "starting to map; a worker may first have to prepare the reference");
     }
 }

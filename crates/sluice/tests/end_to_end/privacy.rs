@@ -12,8 +12,7 @@ const NOT_SHARED: &str = "outside the folders that are shared with you";
 
 /// Ada and Eve each have a folder on the workers, with a file of the same length and time.
 fn two_analysts() -> Sandbox {
-    let sandbox = Sandbox::new();
-    sandbox.up("--threads 1 --workers 2");
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
     for (user, text) in [("ada", "secret\n"), ("eve", "public\n")] {
         fs::create_dir(sandbox.path(user)).unwrap();
         let path = sandbox.path(user).join("text");
@@ -38,6 +37,12 @@ fn no_path_link_or_option_leads_to_a_folder_that_is_not_shared() {
         sandbox.fails(&format!("{EVE} run wordcount {folder}/text"), NOT_SHARED);
     }
     sandbox.fails(&format!("{EVE} run wordcount eve/../ada/text"), NOT_SHARED);
+    let audit = sandbox.ok(&format!("{EVE} audit"));
+    let reads = audit["entries"].as_array().unwrap().iter().filter(|it| it["action"] == "read");
+    let reads = reads.filter(|it| it["detail"] != "adoption");
+    let reads = Vec::from_iter(reads.map(|it| (it["object"].clone(), it["allowed"] == true)));
+    let files = ["eve/text", "ada/text", "eve/link/text", "eve/../ada/text"];
+    assert_eq!(reads, files.map(|it| (path(it).into(), it == files[0])), "{audit}");
     for folder in ["ada", "eve/link", "eve", "does-not-exist"] {
         sandbox.fails(&format!("{EVE} data adopt loot {}", path(folder)), NOT_SHARED);
     }
