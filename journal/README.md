@@ -46,7 +46,8 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [Sites first](sites-first.md): sending only the counts that get a row
 - [The layout of waves and reducers](layout.md): many narrow waves, each with reducers of its own
 - [Unsorted reads](unsorted-reads.md), and [answering without decoding](looking-up-pileups.md)
-- [One stage or two](one-stage-or-two.md): whether any job became slower, and a gain that the planner misses
+- [One stage or two](one-stage-or-two.md): whether any job became slower, and a gain that the planner missed
+- [Trying the stages](trying-the-stages.md) to learn what they cost, and [changing the plan](changing-the-plan.md) when that was wrong
 - [Reading BAM and CRAM](reading-alignments.md), and [splitting text](splitting-text.md)
 - [CRAM at the speed of samtools](cram-speed.md)
 - [Finding a bad input early](checking-input.md)

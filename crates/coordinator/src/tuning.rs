@@ -122,9 +122,9 @@ pub const MIN_STAGED_BYTES: f64 = 8e6;
 pub const SAMPLED_PART_WITHOUT_TRIAL: f64 = 0.2;
 /// A reducer's range in a wave is divided into parts that take at least so many seconds to make or
 /// to copy...
-pub const MIN_PART_S: f64 = 0.1;
+pub const MIN_PART_S: f64 = 0.06;
 /// ...that have segments of at least this size...
-pub const MIN_SEGMENT_BYTES: f64 = 400.0;
+pub const MIN_SEGMENT_BYTES: f64 = 240.0;
 /// ...and into so many at most.
 pub const MAX_PARTS_PER_WAVE: u32 = 4;
 /// Nor are ranges divided beyond so many partitions in all, since the leader follows every segment.

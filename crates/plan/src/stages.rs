@@ -183,7 +183,10 @@ impl StagedLoad {
             switch_free_s = switch_free_s.max(closed_s) + cost.switch_s;
             mappers_free_s = mappers_free_s.max(closed_s) + cost.mapper_s;
         }
-        end_s
+        // Much of the early stages crosses before its wave closes, but only if the switch has time.
+        let broadcast_bytes = self.broadcast_bytes * f64::from(self.mappers);
+        let bytes = self.early_bytes + broadcast_bytes + self.last_bytes + self.output_bytes;
+        end_s.max(bytes / switch.capacity() + WAVE_LATENCY_S)
     }
 
     /// When a plan of one stage would commit, if it has so many reducers and its shuffle could end at
@@ -344,6 +347,12 @@ mod tests {
             NIGHT.of_wave(400, 500e9, broadcast_bytes).is_direct_better(SWITCH, 24, 96)
         };
         assert_eq!([10e6, 500e6].map(goes_direct), [false, true]);
+    }
+
+    #[test]
+    fn the_early_stages_need_the_switch_for_all_of_their_bytes() {
+        let heavy = StagedLoad { early_bytes: 20e12, ..NIGHT };
+        assert!(choose_staged_layout(heavy, SWITCH, None, None).end_s > 20e12 / SWITCH.capacity());
     }
 
     #[test]

@@ -204,3 +204,72 @@ impl Trials {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use sluice_protocol::{SkewSample, Split};
+    use std::ops::Range;
+    use std::time::Duration;
+
+    /// A pass in which a row takes 2 bytes of the broadcast, and a cell 3 bytes and a microsecond.
+    fn pass(rows: u64) -> TrialPass {
+        let step = |bytes| StepCost { bytes, cpu: Duration::from_micros(rows) };
+        TrialPass {
+            rows,
+            early_map: step(50),
+            early_reduce: step(2 * rows),
+            last_map: step(3 * rows),
+            finish: step(5 * rows),
+            direct: step(5 * rows),
+        }
+    }
+
+    /// A run of 1,000 bytes from each file, over these of 100 keys, and with these labels.
+    fn trials(runs: impl Iterator<Item = (Range<u8>, u64)>) -> Trials {
+        let (mut trials, hints) = (Trials::default(), Vec::from_iter((0..100).map(|it| vec![it])));
+        for (file, (keys, labels)) in (0..).zip(runs) {
+            let (plain, dense, took) = (pass(10), pass(200), Duration::ZERO);
+            let ends = Some([vec![keys.start], vec![keys.end]]);
+            let mapped = Mapped {
+                split: Split { file, range: 0..10 },
+                run_bytes: 1000,
+                watermark: Some(Vec::new()),
+                sample: vec![vec![keys.start.midpoint(keys.end)]],
+                skew_sample: SkewSample { ends, ..SkewSample::default() },
+                trial: Some(Box::new(Trial { sample_bytes: 1000, labels, plain, dense, took })),
+                ..Mapped::default()
+            };
+            trials.add(&mapped, 100, &hints);
+        }
+        trials
+    }
+
+    #[test]
+    fn a_row_is_as_wide_as_the_files_that_come_near_it() {
+        let width = |trials: Trials| {
+            let RowWidth { files, columns } = trials.files_per_key(10.0, 50);
+            [files, columns].map(f64::round)
+        };
+        let tenths = || (0..10).map(|tenth| 10 * tenth..10 * tenth + 9);
+        assert_eq!(width(trials(tenths().zip(0..))), [9.0, 9.0], "each has a range of its own");
+        assert_eq!(
+            width(trials(tenths().map(|_| 7..7).zip(0..))),
+            [50.0, 50.0],
+            "all have one key"
+        );
+        assert_eq!(width(trials(tenths().map(|_| (7..7, 0)))), [50.0, 1.0], "they are pooled");
+    }
+
+    #[test]
+    fn only_the_cells_that_no_run_shows_are_priced_by_the_dense_pass() {
+        let load = StagedLoad { map_output_bytes: 100_000.0, mappers: 10, ..StagedLoad::default() };
+        let trials = trials((0..4).map(|labels| (0..99, labels)));
+        let estimate = |rows, files| {
+            let it = trials.estimate(load, rows, RowWidth { files, columns: files }, 1.0);
+            [it.early_bytes, it.broadcast_bytes, it.last_bytes, it.output_bytes].map(f64::round)
+        };
+        assert_eq!(estimate(1000.0, 1.0), [5000.0, 2000.0, 3000.0, 5000.0]);
+        assert_eq!(estimate(1000.0, 11.0), [5000.0, 2000.0, 15_000.0, 17_000.0]);
+    }
+}

@@ -222,8 +222,8 @@ fn stage_maps_that_take_many_minutes_are_not_taken_to_hang() {
     }
 }
 
-/// The job understates its broadcasts, and they are from a fifth to thrice of what one shuffle costs.
-/// A leader that inherits the plan has no estimates at all.
+/// The broadcasts are from a fifth to thrice of what one shuffle costs. The job is too small for
+/// trials, so neither the first leader nor its successor has any estimate.
 #[test]
 fn no_leader_broadcasts_more_than_one_shuffle_would_send() {
     let mut direct_waves = [0, 0];
@@ -248,6 +248,25 @@ fn no_leader_broadcasts_more_than_one_shuffle_would_send() {
         direct_waves[is_inherited as usize] += report.direct_waves;
     }
     assert!(direct_waves.iter().all(|waves| (60..170).contains(waves)), "{direct_waves:?}");
+}
+
+/// The trials overstate the answers. The broadcasts are small, so a leader without estimates would
+/// keep every wave in the stages.
+#[test]
+fn a_new_leader_learns_from_the_workers_which_waves_have_gone_direct() {
+    for seed in 0..20 {
+        let mut world = staged_cluster(seed);
+        world.workload.overstated = Some(100.0);
+        let client = world.submit("ada", 0);
+        if let Some(Request::Submit(spec)) = world.client_mut(client).script.front_mut() {
+            (spec.stages, spec.selectivity.shuffle) = (None, 1.0);
+        }
+        assert!(world.run(ms(60_000), |world| !world.checker.parts.is_empty()));
+        assert!(world.checker.parts.values().all(|part| part.is_direct), "seed {seed}");
+        world.depose(LeaderFault::Killed, ms(300));
+        world.commits_within(ms(600_000), client, &format!("seed {seed}"));
+        assert!(world.status(client).report.direct_waves > 0, "seed {seed}");
+    }
 }
 
 #[test]

@@ -4,11 +4,12 @@
 //! enough that the first waves are finished while the last are still being mapped.
 
 use crate::scenario::{Scenario, until};
-use sluice_cohort::Cohort;
+use sluice_cohort::{Barcodes, Cohort};
 use sluice_lab::{Fault, Node, Shape};
 use sluice_protocol::{JobReport, Purpose, WaveReport};
 use std::collections::BTreeSet;
 use std::fs;
+use std::path::PathBuf;
 
 const WORKERS: usize = 5;
 const WAVES: usize = 4;
@@ -29,9 +30,9 @@ fn begin() -> (Scenario, Cohort) {
     (scenario, cohort)
 }
 
-/// Puts each file on two workers, and starts job 1 on them.
-fn submit(scenario: &Scenario, cohort: &Cohort, options: &str) {
-    for (index, file) in cohort.files.iter().enumerate() {
+/// Puts each file on two workers, as the data set `reads`.
+fn adopt(scenario: &Scenario, files: &[PathBuf]) {
+    for (index, file) in files.iter().enumerate() {
         for holder in [index, index + 1].map(|place| Node::Worker(place % WORKERS)) {
             let folder = scenario.lab.input_dir(holder).join("reads");
             fs::create_dir_all(&folder).unwrap();
@@ -39,6 +40,11 @@ fn submit(scenario: &Scenario, cohort: &Cohort, options: &str) {
         }
     }
     scenario.ok("data adopt reads reads --trust-copies");
+}
+
+/// Starts job 1 on the cohort.
+fn submit(scenario: &Scenario, cohort: &Cohort, options: &str) {
+    adopt(scenario, &cohort.files);
     let (reference, plan) = (cohort.reference.display(), format!("--stages 2 --waves {WAVES}"));
     scenario.ok(&format!("submit variants --reference {reference} {plan} {options} data:reads"));
 }
@@ -203,4 +209,24 @@ fn pooled_samples_are_counted_once_when_a_mapper_is_lost() {
 #[test]
 fn a_fraction_is_of_all_of_a_samples_reads_when_a_mapper_is_lost() {
     options_hold_when_a_mapper_is_lost("--min-alt-fraction 0.45");
+}
+
+#[test]
+fn waves_that_have_left_the_stages_outlive_their_leader_and_a_worker() {
+    let (scenario, _) = begin();
+    let reads = Barcodes::scattered(&scenario.path("barcodes"), 10, INPUT_BYTES / 10, 1).unwrap();
+    adopt(&scenario, &reads.files);
+    let reference = reads.reference.display();
+    let options = format!("--waves {WAVES} --pooled --min-alt-reads 1");
+    scenario.ok(&format!("submit variants --reference {reference} {options} data:reads"));
+    let leader = scenario.lab.leader().unwrap();
+    let report = await_waves(&scenario, "a wave is being forwarded", |waves| {
+        waves.iter().any(|wave| wave.broadcast_s.is_some() && wave.shuffled_s.is_none())
+    });
+    assert!(report.direct_waves > 0, "{report:?}");
+    scenario.inflict([Fault::Kill(leader), Fault::Kill(Node::Worker(1))]);
+
+    let report = finish(&scenario);
+    reads.truth.check(&scenario.path("out/variants.vcf.gz")).unwrap();
+    assert_eq!(report.direct_waves as usize, WAVES, "{report:?}");
 }

@@ -202,13 +202,43 @@ proptest! {
             }
         }
 
+        let (mut forwarded, mut direct) = (Vec::new(), Vec::new());
+        for runs in &workers {
+            let inputs = (0..bounds.partitions()).map(|index| input(index, runs, None));
+            let (run, read) = stage_forward(job, bounds, &Vec::from_iter(inputs), workspace).unwrap();
+            prop_assert_eq!(read, totals(runs, None));
+            forwarded.push(run);
+        }
+
         let (runs, mut one_round) = (Vec::from_iter(workers.into_iter().flatten()), Vec::new());
         for index in 0..bounds.partitions() {
             let segments = input(index, &runs, None).segments;
             reduce(job, &partition(index), &segments, &mut one_round).unwrap();
+            let segments = input(index, &forwarded, None).segments;
+            reduce(job, &partition(index), &segments, &mut direct).unwrap();
         }
-        prop_assert_eq!(staged, one_round);
+        prop_assert_eq!(&staged, &one_round);
+        prop_assert_eq!(direct, one_round);
     }
+}
+
+#[test]
+fn a_trial_runs_every_step_on_a_small_part_of_a_run() {
+    let bench = Bench::new(64 << 20);
+    let tried = |readings: &[[u8; 4]]| {
+        let run = map_log(&bench, readings, None).run;
+        let tried =
+            trial(&DailyMedian, run.extents().collect(), &BTreeSet::new(), &bench.workspace);
+        (tried.unwrap(), run.bytes())
+    };
+    assert_eq!(tried(&[]).0, None);
+
+    let reading = |it: u32| it.wrapping_mul(0x9e37_79b9).to_be_bytes();
+    let (tried, run_bytes) = tried(&Vec::from_iter((0..200_000).map(reading)));
+    let (pass, sample_bytes) = tried.map(|it| (it.plain, it.sample_bytes)).unwrap();
+    assert!((1..run_bytes / 10).contains(&sample_bytes), "{sample_bytes} of {run_bytes}");
+    assert!([pass.early_map, pass.early_reduce, pass.last_map].iter().all(|it| it.bytes > 0));
+    assert!(pass.finish.bytes > 0 && pass.finish.bytes == pass.direct.bytes, "{pass:?}");
 }
 
 #[test]
