@@ -2,7 +2,8 @@
 
 use crate::encoding::since;
 use crate::{
-    AttemptId, BaseInput, BlobId, ContentHash, JobId, MapOutputId, Partition, Source, StageOutput,
+    AttemptId, BaseInput, BlobId, ContentHash, ContentId, JobId, MapOutputId, Partition, Source,
+    StageOutput,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -117,12 +118,16 @@ pub struct MapTask {
     pub file_bytes: u64,
     /// Where to read it, besides the remote ranges of it that this worker was sent.
     pub source: Source,
+    /// Which content that is. Only remote ranges of the same content may be used.
+    pub content: ContentId,
     /// The split's [`RecordBoundaries::first`], if it is known for certain.
     pub first: Option<u64>,
     /// How it stands to the worker's other splits.
     pub precedence: Precedence,
     /// Whether to try the job's stages on its run.
     pub wants_trial: bool,
+    /// How to keep its run for later jobs, if at all.
+    pub keep: Option<crate::KeepAs>,
 }
 
 /// An input file whose header and end are to be looked at, ahead of its maps.
@@ -134,6 +139,8 @@ pub struct InputCheck {
     pub name: String,
     /// Its length.
     pub file_bytes: u64,
+    /// Which content of it the source has.
+    pub content: ContentId,
     /// Where to read its end.
     pub source: Source,
 }
@@ -156,6 +163,8 @@ pub struct Mapped {
     pub attempt: AttemptId,
     /// What was mapped.
     pub split: Split,
+    /// The [`MapTask::content`]. All splits of one file must have the same.
+    pub content: ContentId,
     /// Where its records began and ended.
     pub boundaries: RecordBoundaries,
     /// The size of its run.
@@ -211,10 +220,13 @@ pub struct MapOutput {
 pub struct FlushedSplit {
     pub attempt: AttemptId,
     pub split: Split,
+    pub content: ContentId,
     pub boundaries: RecordBoundaries,
     pub watermark: Option<Vec<u8>>,
     #[serde(with = "since::Field::<4>")]
     pub labels: BTreeSet<String>,
+    /// Whether it was not mapped, but taken from kept runs.
+    pub is_reused: bool,
 }
 
 /// The sorted records of one map output for one partition.

@@ -22,7 +22,9 @@ mod export;
 #[cfg(test)]
 mod fair_share;
 mod faults;
+mod first_night;
 pub mod fleet;
+mod kept;
 mod named;
 mod nightly;
 mod randomized;

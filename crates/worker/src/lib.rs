@@ -24,6 +24,7 @@ mod file_hashes;
 mod inbox;
 mod input;
 mod item_store;
+mod kept;
 mod list;
 mod pieces;
 mod plain;
@@ -38,6 +39,7 @@ pub mod state;
 mod storage_slots;
 mod sync_timer;
 mod tasks;
+mod unproved;
 mod worker;
 
 pub use config::Config;

@@ -21,6 +21,7 @@ impl Leader {
         }
         self.cluster.open_session(node, session, &hello, role);
         if let Some(inventory) = hello.worker {
+            self.adoptions.worker_joined(&mut self.cluster, node);
             self.jobs.worker_joined(&mut self.cluster, node, inventory.jobs);
         }
     }
@@ -56,6 +57,9 @@ impl Leader {
             ToLeader::Borrow(borrow) if !is_worker => self.loans.borrow(cluster, node, borrow),
             ToLeader::Checked(job, failures) if is_worker => {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::Checked(failures))
+            }
+            ToLeader::Offered(job, offer) if is_worker => {
+                self.jobs.task_ended(cluster, job, node, TaskEvent::Offered(offer))
             }
             ToLeader::Mapped(job, mapped) if is_worker => {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::Mapped(mapped))
@@ -100,7 +104,9 @@ impl Leader {
                         adoption.listed(cluster, node, number, &files);
                     }
                 }
+                self.adoptions.listed(cluster, node, number, files);
             }
+            ToLeader::HashedCopy(copy) if is_worker => self.adoptions.hashed(cluster, node, copy),
             ToLeader::Hashed(number, progress) if is_worker => {
                 for operation in self.operations.values_mut() {
                     if let Operation::Adoption(adoption) = operation {

@@ -18,6 +18,7 @@ fn job(id: u64, state: JobState) -> Job {
         has_output: state == Committed,
         remapped_bytes: 0,
         reused_bytes: 0,
+        has_base: false,
         is_staged: false,
     }
 }
@@ -30,6 +31,7 @@ fn catalog(names: &[&str]) -> Answer {
         files: 1,
         bytes: 1,
         copies: 2,
+        ..DatasetSummary::default()
     };
     Answer::Catalog(names.iter().map(set).collect())
 }

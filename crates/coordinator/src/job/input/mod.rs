@@ -10,11 +10,12 @@
 //! given up frees its claim to be mapped again.
 //!
 //! [`MapStage`] joins the tables, and carries out what [`policy`] decides. Its steps are in
-//! [`planning`], [`start`], [`finish`], [`outputs`] and [`recompute`],
+//! [`planning`], [`reuse`], [`start`], [`finish`], [`outputs`], [`recompute`] and [`copies`],
 //! and what it does about faults is here.
 
 pub(super) mod attempts;
 mod checks;
+mod copies;
 pub(super) mod coverage;
 mod finish;
 pub(super) mod locality;
@@ -22,6 +23,7 @@ pub(super) mod order;
 mod outputs;
 mod planning;
 mod recompute;
+mod reuse;
 pub(super) mod shares;
 mod start;
 pub(super) mod strata;
@@ -44,6 +46,7 @@ use order::InputOrder;
 use outputs::{Labels, Lineage};
 use policy::partitioning::KeySample;
 use policy::speculation::Help;
+use reuse::KeptInput;
 use shares::{Piece, Shares};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,6 +60,7 @@ pub(super) struct MapStage {
     locality: InputLocality,
     order: InputOrder,
     checks: InputChecks,
+    kept: KeptInput,
     shares: Shares,
     attempts: AttemptTable,
     /// What each map output in use was made from.
@@ -81,6 +85,7 @@ impl MapStage {
             labels: Labels::default(),
             checks: InputChecks::new(files.len()),
             locality: InputLocality::new(files, cluster),
+            kept: KeptInput::default(),
             shares: Shares::default(),
             attempts: AttemptTable::default(),
             outputs: BTreeMap::new(),
@@ -113,6 +118,7 @@ impl MapStage {
         // A map output that is being recomputed holds up only the stage maps that need it.
         match plan.wave_of(self.order.front()) {
             _ if self.is_complete() => plan.waves,
+            _ if !self.input.is_sealed() => 0,
             wave if self.lost.is_empty() => wave.min(plan.waves - 1),
             wave => wave,
         }
@@ -123,7 +129,8 @@ impl MapStage {
     }
 
     pub fn file_keys(&self) -> FileKeys {
-        FileKeys::of((0..self.input.file_count()).map(|file| self.locality.file(file as u32)))
+        let files = 0..self.input.file_count() as u32;
+        FileKeys::of(files.map(|file| (self.locality.file(file), self.locality.identity(file))))
     }
 
     /// The labels that each file has given to the map outputs in use.
@@ -168,9 +175,11 @@ impl MapStage {
     pub fn worker_left(&mut self, cx: &mut Context, worker: NodeId) {
         self.checks.finish(worker).into_iter().for_each(|file| self.checks.repeat(file));
         self.abandon_where(cx, |attempt| attempt.worker == worker);
+        self.stop_waiting_for(worker);
     }
 
-    pub fn worker_joined(&mut self, worker: NodeId) {
+    pub fn worker_joined(&mut self, cx: &mut Context, worker: NodeId) {
+        self.expect_kept_on(cx.cluster, worker);
         if self.locality.trust(worker) {
             self.shares.invalidate();
         }
@@ -185,6 +194,7 @@ impl MapStage {
         {
             return cx.cluster.send(worker, FromLeader::Abandon(cx.job.id, id));
         }
+        self.follow_copy(cx, split.file, self.locality.content_on(split.file, worker));
         self.input.claim(&split, Claim::Open);
         self.shares.invalidate();
         let state = AttemptState::Mapping(cx.now());
@@ -221,6 +231,7 @@ impl MapStage {
     }
 
     fn release(&mut self, split: &Split) {
+        self.release_reused(split);
         if self.input.lost(split).is_none() {
             self.order.release(split);
         }

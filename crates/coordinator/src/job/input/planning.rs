@@ -16,8 +16,9 @@ impl MapStage {
             self.list_unclaimed(cx.cluster);
         }
         cx.cluster.count_steps(self.shares.piece_count() as u64);
+        let mappers = policy::assignment::expected_mappers(&self.view(cx.job, cx.cluster));
+        self.choose_copies(cx, &mappers);
         let view = self.view(cx.job, cx.cluster);
-        let mappers = policy::assignment::expected_mappers(&view);
         let quotas = view.strategy().quotas(&view, &mappers);
         let readers =
             (0..mappers.len()).filter(|at| !self.locality.is_excluded(NodeId(*at as u32)));
@@ -34,6 +35,9 @@ impl MapStage {
 
     /// What is free of some input, in pieces that each have the same holders throughout.
     fn free_pieces(&self, cluster: &Cluster, within: &Split) -> Vec<(Split, Holders)> {
+        if self.kept.awaits(within.file) {
+            return Vec::new();
+        }
         let max_bytes =
             (self.input.bytes() / PIECES_PER_JOB).clamp(MIN_PIECE_BYTES, MAX_SPLIT_BYTES);
         let (file, mut pieces) = (within.file, Vec::new());
@@ -47,7 +51,7 @@ impl MapStage {
 
     /// Returns the splits that were given up to their groups, so that a failure does not cost a
     /// listing of all input.
-    fn put_back_released(&mut self, cluster: &Cluster) {
+    pub(super) fn put_back_released(&mut self, cluster: &Cluster) {
         for split in self.shares.take_released() {
             for (piece, holders) in self.free_pieces(cluster, &split) {
                 let position = self.order.position(&piece);
@@ -86,7 +90,10 @@ impl MapStage {
 
     pub fn propose_plan_if_due(&mut self, cx: &mut Context) {
         let is_due = |sample| policy::partitioning::is_due(&self.view(cx.job, cx.cluster), sample);
-        if cx.job.is_running() && self.sample.as_ref().is_some_and(is_due) {
+        if cx.job.is_running()
+            && !self.kept.awaits_any()
+            && self.sample.as_ref().is_some_and(is_due)
+        {
             let sample = self.sample.take().unwrap_or_default();
             let plan;
             (plan, cx.job.expected) =

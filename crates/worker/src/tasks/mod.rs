@@ -1,16 +1,22 @@
 //! The worker's half of each task. It finds what the task reads, has an executor run the job's code
 //! on that, and keeps the result. It may take as long as it needs.
 
+mod reuse;
+
 use crate::attachments::with_options;
 use crate::context::JobContext;
+use crate::disk::RunFiles;
 use crate::executor::{BaseFile, Call, Executor, InputFile, Services};
 use crate::input::Input;
+use crate::kept::Trailer;
 use crate::lock;
 use crate::pieces::divide;
 use crate::pool::TaskThread;
+use crate::remote_ranges::FileContent;
 use crate::state::{Flush, MappedRun, MergeInputs, OpenJob, PremergedRun, Product, Work};
 use crate::worker::Worker;
 use serde::de::DeserializeOwned;
+use sluice_mapreduce::kept::ReusedRun;
 use sluice_mapreduce::{
     DetachedRun, Extent, FlushInput, MapResult, Result, Run, StageInput, catching_panics,
 };
@@ -35,6 +41,7 @@ pub fn run(
         let product = match work {
             Work::Map(task) => runner.map(&task),
             Work::Check(files) => runner.check(&files),
+            Work::Offer(files) => Ok(Product::Found(runner.offer(&files))),
             Work::Flush(flush) => runner.flush(flush),
             Work::Stage(task) => runner.stage(task),
             Work::Premerge { partition, map_outputs } => runner.premerge(partition, map_outputs),
@@ -42,6 +49,9 @@ pub fn run(
                 return runner.reduce(task).map(|(part, draft)| (Product::Part(part), Some(draft)));
             }
         };
+        if let Err(Failure::LostSegment(_)) = product {
+            runner.drop_damaged_runs();
+        }
         Ok((product?, None))
     })
 }
@@ -66,9 +76,10 @@ struct Runner<'a> {
 impl Runner<'_> {
     fn check(&mut self, files: &[InputCheck]) -> Result<Product<Store>> {
         let mut failures = Vec::new();
-        for &InputCheck { file, ref name, file_bytes, ref source } in files {
+        for &InputCheck { file, ref name, file_bytes, content, ref source } in files {
             self.executor()?;
-            let checked = self.read::<()>(file, name, file_bytes, source, Call::Check);
+            let checked = Input::open(self.worker, self.job, source, file_bytes)
+                .and_then(|input| self.read::<()>((file, content), name, &input, Call::Check));
             failures.extend(checked.err().map(|failure| (file, failure)));
         }
         Ok(Product::Checked(failures))
@@ -79,10 +90,23 @@ impl Runner<'_> {
         // The job's code is opened only once, so timing that would make the worker look slow.
         self.executor()?;
         let (began, paused_before) = (Instant::now(), self.thread.paused_for());
-        let MapTask { attempt, ref split, ref name, file_bytes, ref source, first, .. } = *task;
-        let call = |file| Call::Map { file, range: split.range.clone(), first };
-        let (result, reading): (_, Duration) =
-            self.read(split.file, name, file_bytes, source, call)?;
+        let MapTask {
+            attempt, ref split, ref name, file_bytes, ref source, content, first, ..
+        } = *task;
+        let input = Input::open(self.worker, self.job, source, file_bytes)?;
+        let can_keep = !split.range.is_empty()
+            && input.would_show_changes()
+            && self.worker.update(|state| state.keeps_runs());
+        let keep = task.keep.filter(|_| can_keep);
+        let call =
+            |file| Call::Map { file, range: split.range.clone(), first, keep: keep.is_some() };
+        let (result, reading, contents): (_, Duration, Option<_>) =
+            self.read((split.file, content), name, &input, call)?;
+        if let (Source::Unproved(listed), Some(hash)) = (source, input.finish_hashing(&split.range))
+        {
+            let copy = HashedCopy { listed: listed.clone(), found: listed.clone(), hash };
+            self.worker.report(ToLeader::HashedCopy(copy));
+        }
         let MapResult { run, boundaries, accumulators, sample, skew_sample, watermark } = result;
         let (run, elapsed) = (self.keep(run)?, began.elapsed());
         let took = elapsed.saturating_sub(self.thread.paused_for().saturating_sub(paused_before));
@@ -90,6 +114,7 @@ impl Runner<'_> {
             trial: task.wants_trial.then(|| self.trial(&run, &accumulators)).flatten(),
             attempt,
             split: split.clone(),
+            content,
             boundaries,
             run_bytes: run.bytes(),
             took,
@@ -99,7 +124,17 @@ impl Runner<'_> {
             sample,
             skew_sample,
         };
-        Ok(Product::Run(Box::new(MappedRun { mapped, run, accumulators })))
+        let kept = keep.zip(contents).and_then(|(keep, (key, contents))| {
+            let trailer = Trailer::new(contents, &mapped, &accumulators, input.stamp());
+            self.keep_for_later(keep, key, split, &run, &trailer)
+        });
+        Ok(Product::Run(Box::new(MappedRun {
+            mapped,
+            run: RunFiles::Mapped(run),
+            accumulators,
+            kept: Vec::from_iter(kept),
+            is_reused: false,
+        })))
     }
 
     /// Tries the job's stages on a run. If they fail, the planner does without them.
@@ -113,14 +148,12 @@ impl Runner<'_> {
     /// Makes a call that reads an input file.
     fn read<T: DeserializeOwned>(
         &mut self,
-        file: u32,
+        file: FileContent,
         name: &str,
-        bytes: u64,
-        source: &Source,
+        input: &Input,
         call: impl FnOnce(InputFile) -> Call,
     ) -> Result<T> {
-        let (input, context) =
-            (Input::open(self.worker, self.job, source, bytes)?, self.context.clone());
+        let (context, bytes) = (self.context.clone(), input.bytes());
         let read = |offset, buffer: &mut [u8]| {
             input.read_at(offset, buffer, Some((&context.remote_ranges, file)))
         };
@@ -131,10 +164,22 @@ impl Runner<'_> {
     }
 
     fn flush(&mut self, flush: Flush<Store>) -> Result<Product<Store>> {
-        let (output, runs) = flush.into_parts();
-        let bounds = self.plan()?.bounds.clone();
+        let ((output, files), plan) = (flush.into_parts(), self.plan()?);
+        let (mut mapped, mut reused) = (Vec::new(), Vec::new());
+        for file in files {
+            match file {
+                RunFiles::Mapped(run) => mapped.push(run),
+                RunFiles::Reused(runs) => reused.extend(runs),
+            }
+        }
+        // A stage's map merges its input anyway, and so can read kept runs as they are.
+        let fits = |it: &mut ReusedRun| plan.is_staged() && it.run.is_partitioned_by(&plan.bounds);
+        let mut unmerged = Vec::from_iter(reused.extract_if(.., fits).map(|it| it.run));
+        let rewritten = self.rewrite(output.id, &reused)?;
+        if plan.is_staged() { &mut unmerged } else { &mut mapped }.extend(rewritten);
+
         let (mut runs, others): (Vec<_>, Vec<_>) =
-            runs.into_iter().partition(|run| run.is_partitioned_by(&bounds));
+            mapped.into_iter().partition(|run| run.is_partitioned_by(&plan.bounds));
         if !others.is_empty() {
             runs.push(
                 self.write(Call::Repartition(others.iter().flat_map(Run::extents).collect()))?,
@@ -147,6 +192,7 @@ impl Runner<'_> {
             runs = self
                 .share(pieces.into_iter().map(Call::MergePartitions), |it, call| it.write(call))?;
         }
+        runs.extend(unmerged);
         Ok(Product::MapOutput(MapOutput { segments: segments_of(&runs), ..output }, runs))
     }
 
@@ -295,7 +341,9 @@ impl Runner<'_> {
         };
         let segments = self.worker.with_job(self.job, locate)??;
         let bytes: u64 = segments.iter().map(|(_, segment)| segment.bytes).sum();
-        self.worker.store.check_room(PREMERGE_ROOM_FACTOR * bytes)?;
+        if self.worker.store.free_bytes() <= PREMERGE_ROOM_FACTOR * bytes {
+            return Err(Failure::Retryable("there is too little room to merge ahead".into()));
+        }
         let (file, read) = self.merge(Call::MergeAhead(segments))?;
         let mut written = RecordTotals::default();
         file.segments().iter().for_each(|segment| written += segment.totals);
@@ -351,6 +399,17 @@ impl Runner<'_> {
     }
 }
 
+/// What the runs have for each partition between them.
 fn segments_of(runs: &[Run]) -> Vec<Segment> {
-    runs.iter().flat_map(Run::segments).copied().collect()
+    let mut segments = Vec::from_iter(runs.iter().flat_map(Run::segments).copied());
+    segments.sort_by_key(|segment| segment.partition);
+    segments.dedup_by(|more, sum| {
+        let is_same = more.partition == sum.partition;
+        if is_same {
+            sum.bytes += more.bytes;
+            sum.totals += more.totals;
+        }
+        is_same
+    });
+    segments
 }
