@@ -37,4 +37,3 @@ goes back, so it cannot change more than once.
 
 A job that begins in one stage stays there. Its segments are on their way from the start, and no first stage runs that could show the mistake.
 
-RESULTS

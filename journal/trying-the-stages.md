@@ -41,6 +41,9 @@ ESTIMATES
   to 1.293 times its map time. We scaled those two numbers by the old error.
 - **The amplicons were misjudged.** They were not seen at all. A small input had no pilot splits, so its sample came from
   the beginnings of its files, and the site lay at two thirds. Such an input now has a pilot for every 2 MB.
+- **A split is enough to make a part.** Only a file's first split named its samples, so every trial in mid-file failed, and
+  the estimates came from the files' beginnings alone. They looked so plausible that nobody read the workers' logs. Each split
+  now names the samples that it has, and the tests of `variants` try every run that they make.
 - **The leader knows when the maps will end.** A plan that was chosen within 0.1 s used shares from before any worker was
   timed, and expected the maps to be over at once. The shares are now planned again first.
 

@@ -168,7 +168,10 @@ impl<'a> PileupBuilders<'a> {
     fn emit(&mut self, is_due: impl Fn(Window) -> bool) -> Result<()> {
         let (pileup, key, value) = (&mut self.pileup, &mut self.key, &mut self.value);
         for mut builder in self.builders.extract_if(.., |builder| is_due(builder.id.0)) {
-            let (window, sample) = (builder.id.0, self.samples[builder.id.1 as usize].as_bytes());
+            let name = &self.samples[builder.id.1 as usize];
+            // A trial reduces this split alone, and needs a column for each of its samples.
+            self.out.label(name);
+            let (window, sample) = (builder.id.0, name.as_bytes());
             pileup.usual_length = builder.usual_length;
             pileup.set_indels(builder.indels);
             let long =

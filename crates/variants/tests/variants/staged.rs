@@ -99,6 +99,8 @@ pub fn check(job: &dyn Job, files: &[PathBuf], workspace: &Workspace, seed: u64)
     let mut accumulators = Accumulators::default();
     let mut outputs: [Vec<Run>; 8] = Default::default();
     for result in mapped {
+        // A trial has only its own split's labels, also in the middle of a file.
+        trial(job, result.run.extents().collect(), &result.accumulators.labels, workspace).unwrap();
         accumulators.absorb(&result.accumulators);
         outputs[rng.random_range(0..8)].push(result.run);
     }
