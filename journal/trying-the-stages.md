@@ -24,9 +24,21 @@ Steps are timed by the thread's processor clock, so a busy or stalled machine do
 
 ## How well it does
 
-These are single runs of `bench plans` with 16 workers, in MB. The true bytes of the stages are the job's own count.
+These are single runs of `bench plans` with 16 workers, in MB. The estimates are from the planner's run, and the true sizes
+from the run in two stages.
 
-ESTIMATES
+| | first stage | really | broadcast, to all | really | answers | really | output | really |
+|---|---|---|---|---|---|---|---|---|
+| genomes | 0.77 | 0.55 | 0.15 | 0.08 | 0.50 | 0.34 | 0.23 | 0.20 |
+| exomes | 1.02 | 0.81 | 0.42 | 0.18 | 1.09 | 0.62 | 0.53 | 0.27 |
+| 600 samples | 0.47 | 0.42 | 0.03 | 0.01 | 0.74 | 0.50 | 0.58 | 0.29 |
+| strains | 1.86 | 1.19 | 1.19 | 0.42 | 2.61 | 1.63 | 1.51 | 1.26 |
+| `--min-alt-reads 1` | 0.16 | 0.13 | 0.92 | 0.55 | 1.66 | 1.33 | 1.09 | 1.42 |
+| pooled, an allele in every read | 1.66 | 1.67 | 8.58 | 14.64 | 0.62 | 0.34 | 1.14 | 1.52 |
+| amplicons | 0.38 | 0.43 | 0.65 | 2.98 | 0.56 | 0.11 | 0.63 | 0.49 |
+
+The constants had put the output of exomes and strains at six and seven times the truth. The broadcast is still up to three
+times too high, and for alleles that each sample has to itself it is up to five times too low.
 
 ## Wrong guesses
 
