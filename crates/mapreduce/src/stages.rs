@@ -17,10 +17,10 @@
 //! A job with a [`Staged::series`] may be given an earlier job's output as its [`Base`].
 
 use crate::merge::{Source, merge, merge_with};
-use crate::run::RunWriter;
+use crate::run::{RunWriter, UNPARTITIONED};
 use crate::tasks::{ReduceInput, catching_panics, half_of, write_part};
 use crate::{
-    ContentHash, Extent, Failure, Job, PartBytes, PartitionBounds, PartitionContext, RecordTotals,
+    ContentHash, Extent, Failure, Job, KeyRange, PartBytes, PartitionContext, RecordTotals,
     Records, Result, Run, Staging, Workspace,
 };
 use serde::{Deserialize, Serialize};
@@ -118,8 +118,10 @@ pub trait Append {
 /// What a stage's task reads for one partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StageInput {
-    /// The partition's index.
+    /// The partition's number.
     pub partition: u32,
+    /// Its keys.
+    pub keys: KeyRange,
     /// For [`stage_map`], the segments of this worker's map outputs. For [`stage_reduce`] and
     /// [`stage_finish`], those that the stage's maps made.
     pub segments: Vec<(MapOutputId, Extent)>,
@@ -142,7 +144,6 @@ impl StageInput {
 pub fn stage_map(
     job: &dyn Job,
     stage: u32,
-    bounds: &PartitionBounds,
     inputs: &[StageInput],
     settled: &BTreeSet<String>,
     workspace: &Workspace,
@@ -153,11 +154,11 @@ pub fn stage_map(
             return Err(Failure::Fatal("the partitions of a stage's map do not ascend".into()));
         }
         let (workspace, labels) = (&half_of(workspace), &BTreeSet::new());
-        let mut writer = RunWriter::new(bounds, &workspace.folder)?;
+        let mut writer = RunWriter::new(&UNPARTITIONED, &workspace.folder)?;
         let (mut totals, base) = (RecordTotals::default(), Base { settled, part: None });
         for input in inputs {
-            let partition =
-                PartitionContext { index: input.partition, bounds, labels, base, workspace };
+            let (index, keys) = (input.partition, &input.keys);
+            let partition = PartitionContext { index, keys, labels, base, workspace };
             totals +=
                 read(input, job.combines().then_some(job), workspace, |records, broadcast| {
                     append_to(&mut writer, input.partition, |out| {
@@ -173,13 +174,12 @@ pub fn stage_map(
 /// records, for [`reduce`](crate::reduce) to read.
 pub fn stage_forward(
     job: &dyn Job,
-    bounds: &PartitionBounds,
     inputs: &[StageInput],
     workspace: &Workspace,
 ) -> Result<(Run, RecordTotals)> {
     catching_panics(|| {
         let workspace = &half_of(workspace);
-        let mut writer = RunWriter::new(bounds, &workspace.folder)?;
+        let mut writer = RunWriter::new(&UNPARTITIONED, &workspace.folder)?;
         let mut totals = RecordTotals::default();
         for input in inputs {
             let mut merged = merge(job, input.segments.iter().map(Source::Fetched), workspace)?;
@@ -202,7 +202,7 @@ pub fn stage_reduce(
         let staged = stages_of(job, stage.saturating_add(2))?;
         let (workspace, labels) = (&half_of(partition.workspace), &BTreeSet::new());
         let partition = PartitionContext { labels, workspace, ..*partition };
-        let mut writer = RunWriter::new(partition.bounds, &workspace.folder)?;
+        let mut writer = RunWriter::new(&UNPARTITIONED, &workspace.folder)?;
         let totals = read(input, None, workspace, |records, broadcast| {
             append_to(&mut writer, partition.index, |out| {
                 staged.reduce(stage, &partition, records, broadcast, out)

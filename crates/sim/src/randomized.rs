@@ -35,6 +35,10 @@ pub enum Variation {
     /// The jobs begin in stages, and their broadcasts are so large that some or
     /// all of their waves go direct. Half of the runs recompute what is lost.
     ChangeOfPlan,
+    /// The first samples miss many of the keys, and partitions are divided: in one stage, in several,
+    /// and in waves that go direct. Workers are killed soon after they have cut pieces. In
+    /// half of the runs the parts are copied compressed, and some compressed forms are lost.
+    Division,
     /// One user also runs a job on each of four nights, over mostly the same files, so that each can
     /// build on the last one's output. Some runs have two revisions of the code and three copies.
     Bases,
@@ -78,6 +82,24 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
             world.kills_after_stage_maps = world.rng.random_range(0..4);
             add_stages(&mut world, workers, is_deterministic);
             enlarge_broadcasts(&mut world, workers);
+        }
+        Variation::Division => {
+            world.kills_after_stage_maps = world.rng.random_range(0..4);
+            let is_deterministic = world.rng.random();
+            match world.rng.random_range(0..7) {
+                0 => add_edge_cases(&mut world),
+                1 => corrupt_segments(&mut world, workers),
+                2 => world.workload.hot_share = 0.3,
+                3 => {}
+                kind => {
+                    add_stages(&mut world, workers, is_deterministic);
+                    if kind == 4 {
+                        enlarge_broadcasts(&mut world, workers);
+                    }
+                }
+            }
+            world.workload.makes_text = world.rng.random();
+            world.mislead_the_planner();
         }
         Variation::Bases => {
             world.add_nights();

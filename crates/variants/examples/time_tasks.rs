@@ -72,13 +72,14 @@ fn main() -> Result<()> {
         |worker: u32| flush(job, std::mem::take(&mut runs[worker as usize]), bounds, workspace);
     let outputs = time("flush", 1, mappers, Run::bytes, flush_worker)?;
 
-    let tasks = Tasks { job, bounds, workspace, repeats: cluster.repeats };
+    let keys = &Vec::from_iter((0..bounds.partitions()).map(|it| bounds.keys_of(it)));
+    let tasks = Tasks { job, keys, workspace, repeats: cluster.repeats };
     let [old, new] = accumulators.map(|it| it.labels);
     let parts = tasks.in_stages(&outputs[..workers], &old, Base::NONE.settled, &[])?;
     let direct =
         time("reduce in one stage", tasks.repeats, bounds.partitions(), part_bytes, |index| {
             let (mut part, segments) =
-                (Vec::new(), input(index, &outputs[..workers], &[]).segments);
+                (Vec::new(), tasks.input(index, &outputs[..workers], &[]).segments);
             reduce(job, &tasks.context(index, &old, Base::NONE), &segments, &mut part)?;
             Ok(part)
         })?;
@@ -92,14 +93,33 @@ fn main() -> Result<()> {
 
 struct Tasks<'a> {
     job: &'a dyn Job,
-    bounds: &'a PartitionBounds,
+    /// Those of each partition.
+    keys: &'a [KeyRange],
     workspace: &'a Workspace,
     repeats: usize,
 }
 
 impl<'a> Tasks<'a> {
     fn context(&self, index: u32, labels: &'a Labels, base: Base<'a>) -> PartitionContext<'a> {
-        PartitionContext { index, bounds: self.bounds, labels, base, workspace: self.workspace }
+        PartitionContext {
+            index,
+            keys: &self.keys[index as usize],
+            labels,
+            base,
+            workspace: self.workspace,
+        }
+    }
+
+    fn input(&self, partition: u32, runs: &[Run], broadcasts: &[Run]) -> StageInput {
+        let segment = |run: &Run| Some((MapOutputId(0), run.extent(partition)?));
+        let broadcast = broadcasts.get(partition as usize).and_then(segment);
+        let keys = self.keys[partition as usize].clone();
+        StageInput {
+            partition,
+            keys,
+            segments: runs.iter().filter_map(segment).collect(),
+            broadcast,
+        }
     }
 
     /// Makes the parts from these map outputs, and from the parts of a base if it has any.
@@ -110,8 +130,7 @@ impl<'a> Tasks<'a> {
         settled: &Labels,
         base: &[Vec<u8>],
     ) -> Result<Vec<Vec<u8>>> {
-        let (&Tasks { job, bounds, workspace, repeats }, partitions) =
-            (self, self.bounds.partitions());
+        let (&Tasks { job, workspace, repeats, .. }, partitions) = (self, self.keys.len() as u32);
         let context = |index: u32, settled| {
             let part =
                 base.get(index as usize).map(|file| PartBytes { file, bytes: file.len() as u64 });
@@ -120,18 +139,19 @@ impl<'a> Tasks<'a> {
         let map_stage = |name, stage, broadcasts: &[Run]| {
             time(name, repeats, outputs.len() as u32, Run::bytes, |worker| {
                 let own = &outputs[worker as usize..][..1];
-                let inputs = Vec::from_iter((0..partitions).map(|it| input(it, own, broadcasts)));
-                Ok(stage_map(job, stage, bounds, &inputs, settled, workspace)?.0)
+                let inputs =
+                    Vec::from_iter((0..partitions).map(|it| self.input(it, own, broadcasts)));
+                Ok(stage_map(job, stage, &inputs, settled, workspace)?.0)
             })
         };
         let alleles = map_stage("stage 0, map", 0, &[])?;
         let broadcasts = time("stage 0, reduce", repeats, partitions, Run::bytes, |index| {
             let context = context(index, Base::NONE.settled);
-            Ok(stage_reduce(job, 0, &context, &input(index, &alleles, &[]))?.0)
+            Ok(stage_reduce(job, 0, &context, &self.input(index, &alleles, &[]))?.0)
         })?;
         let answers = map_stage("stage 1, map", 1, &broadcasts)?;
         time("finish", repeats, partitions, part_bytes, |index| {
-            let (mut part, input) = (Vec::new(), input(index, &answers, &broadcasts));
+            let (mut part, input) = (Vec::new(), self.input(index, &answers, &broadcasts));
             stage_finish(job, &context(index, settled), &input, &mut part)?;
             Ok(part)
         })
@@ -141,12 +161,6 @@ impl<'a> Tasks<'a> {
 #[expect(clippy::ptr_arg, reason = "it measures what a task returns")]
 fn part_bytes(part: &Vec<u8>) -> u64 {
     part.len() as u64
-}
-
-fn input(partition: u32, runs: &[Run], broadcasts: &[Run]) -> StageInput {
-    let segment = |run: &Run| Some((MapOutputId(0), run.extent(partition)?));
-    let broadcast = broadcasts.get(partition as usize).and_then(segment);
-    StageInput { partition, segments: runs.iter().filter_map(segment).collect(), broadcast }
 }
 
 /// Runs so many tasks, and returns what they made.
