@@ -415,6 +415,10 @@ pub const COST_PER_ADOPTION: Duration = Duration::from_millis(20);
 /// A transfer takes the leader about as long as a worker takes to make and render this much of a
 /// part.
 pub const TRANSFER_COST_IN_PART_BYTES: f64 = 4096.0;
+/// A job on a base has so many waves, as far as each transfer of one would then stand for this much
+/// of the output. See `journal/building-on-last-night.md`.
+pub const WAVES_ON_A_BASE: u64 = 8;
+pub const MIN_PART_BYTES_PER_TRANSFER: u64 = 32 << 10;
 /// A copy that is being computed is waited for this many times as long as the original took, since
 /// its worker may be slower, and for this much more.
 pub const COMPUTED_COPY_FACTOR: u32 = 4;

@@ -27,7 +27,7 @@ fn answer(order: FromLeader, runs: &mut BTreeMap<AttemptId, FlushedSplit>) -> Op
                     content,
                     boundaries,
                     watermark,
-                    labels: Default::default(),
+                    labelling: Default::default(),
                     is_reused: false,
                 },
             );

@@ -206,7 +206,7 @@ proptest! {
         let (mut forwarded, mut direct) = (Vec::new(), Vec::new());
         for runs in &workers {
             let inputs = (0..bounds.partitions()).map(|index| input(index, runs, None));
-            let (run, read) = stage_forward(job, bounds, &Vec::from_iter(inputs), workspace).unwrap();
+            let (run, read) = stage_forward(job, &Vec::from_iter(inputs), workspace).unwrap();
             prop_assert_eq!(read, totals(runs, None));
             forwarded.push(run);
         }

@@ -133,14 +133,15 @@ impl<D: Disk> Flush<D> {
         for MappedRun { mapped, run, accumulators, is_reused, .. } in self.runs {
             let Mapped { attempt, split, content, boundaries, watermark, .. } = mapped;
             all.absorb(&accumulators);
-            let labels = accumulators.labels;
+            let labelling =
+                Labelling { labels: accumulators.labels, premises: accumulators.premises };
             splits.push(FlushedSplit {
                 attempt,
                 split,
                 content,
                 boundaries,
                 watermark,
-                labels,
+                labelling,
                 is_reused,
             });
             runs.push(run);

@@ -108,6 +108,8 @@ impl MapStage {
             name: file.name.clone(),
             file_bytes: file.bytes,
             keep: self.keep_as(split.file, &source),
+            is_unchecked: file.hash.is_none()
+                && matches!((&file.location, &source), (Location::Adopted(_), Source::Blobs(_))),
             source,
             content: self.locality.identity(split.file).id(),
             first: self.input.known_start(split),
