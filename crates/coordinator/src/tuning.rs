@@ -112,7 +112,7 @@ pub const MIN_STRATUM_BYTES: u64 = 512 << 10;
 /// A job that may have waves scatters so many pilots for each worker over its files
 /// (`journal/layout.md`)...
 pub const SCATTERED_PILOTS_PER_WORKER: u64 = 4;
-/// ...unless they would stand for less than this each, and so be mostly the cost of a split.
+/// ...or fewer, if they would stand for less than this each, and so be mostly the cost of a split.
 pub const MIN_SCATTERED_STRATUM_BYTES: u64 = 4 << 20;
 /// But what a port needs this long for is always worth a pilot, down to [`MIN_STRATUM_BYTES`].
 pub const SLOW_STRATUM_S: u64 = 4;
@@ -163,6 +163,11 @@ pub const CONVINCING_DIRECT_WAVES: usize = 2;
 pub const CONVINCING_DIRECT_PART: f64 = 0.15;
 /// A wave goes direct at once if its first stage has yet to send this part of its map output.
 pub const MAX_FIRST_STAGE_PART: f64 = 0.5;
+/// A first stage that sends this part of the map output has much to say, and its broadcast is
+/// previewed. Otherwise even a broadcast of all that it says would leave the stages hardly worse.
+pub const PREVIEWED_SENT_PART: f64 = 0.12;
+/// The first preview is of this part of a wave, and each further one of twice as much.
+pub const FIRST_PREVIEW_PART: f64 = 0.06;
 /// The stages are tried on about so many runs (`journal/trying-the-stages.md`)...
 pub const TRIALS_PER_JOB: usize = 32;
 /// ...unless the map output is less than one port carries in so many seconds, and less than so many

@@ -103,7 +103,7 @@ impl Trials {
 
     /// The width of a row if the job has so many files, and `growth` times the input that was
     /// sampled.
-    pub fn files_per_key(&self, growth: f64, files: usize) -> RowWidth {
+    pub fn row_width(&self, growth: f64, files: usize) -> RowWidth {
         // If the keys are spread as the hints say, the runs' widths tell how many span a key. If they
         // are crowded, more runs overlap than that explains.
         let spread: f64 = self.runs.iter().map(|run| run.depth * run.width).sum();

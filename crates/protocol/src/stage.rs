@@ -223,6 +223,10 @@ pub struct StageOutput {
 }
 
 impl StageTask {
+    /// The digest of a reduce that reads only what has arrived so far, so that the leader learns how
+    /// large the broadcast is becoming. Its result is never used.
+    pub const PREVIEW_DIGEST: u64 = u64::MAX - 1;
+
     /// The partitions that it works on.
     pub fn partitions(&self, plan: &JobPlan) -> Range<Partition> {
         match self.step {

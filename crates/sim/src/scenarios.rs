@@ -295,6 +295,31 @@ fn a_label_that_is_first_seen_as_it_stops_being_settled_makes_the_finished_waves
     }
 }
 
+/// No wave of unsorted input closes before the last map, and by then the switch has idled too long.
+#[test]
+fn a_job_whose_sample_missed_a_huge_broadcast_leaves_the_stages_while_it_is_still_mapping() {
+    let run = |seed, stages: Option<u32>| {
+        let mut world = staged_cluster(seed);
+        (world.workload.files_per_sample, world.workload.output) = (0, 0.01);
+        world.workload.staged.iter_mut().for_each(|work| work.last_part = 0.01);
+        world.checker.input = vec![2_000_000; WORKERS];
+        (0..WORKERS).for_each(|node| world.worker(node).speed = 2e5);
+        let client = world.submit("ada", 0);
+        if let Some(Request::Submit(spec)) = world.client_mut(client).script.front_mut() {
+            (spec.stages, spec.waves) = (stages, Some(1));
+        }
+        assert!(world.run(ms(60_000), |world| !world.checker.plans.is_empty()));
+        world.workload.staged.iter_mut().for_each(|work| work.broadcast_bytes_per_row = 4000.0);
+        assert!(world.answers_within(ms(600_000), &[client]));
+        world.status(client).report.clone()
+    };
+    for seed in 0..10 {
+        let (changed, one_stage) = (run(seed, None), run(seed, Some(1)));
+        let regret = changed.elapsed_s / one_stage.elapsed_s;
+        assert!(changed.direct_waves == 1 && regret < 1.2, "seed {seed}: {regret:.2}");
+    }
+}
+
 #[test]
 fn a_job_outlives_a_disk_that_is_full_for_good() {
     for (seed, mut world) in both_plans(200) {

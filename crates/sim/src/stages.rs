@@ -405,6 +405,9 @@ impl World {
                 false => world.nodes[node].cut_until = world.now + SESSION_TIMEOUT + outage / 4,
             });
         }
+        if task.digest == StageTask::PREVIEW_DIGEST {
+            self.marks.note("a broadcast was previewed");
+        }
         if let StageStep::Forward(wave) = task.step
             && plan.is_staged()
         {

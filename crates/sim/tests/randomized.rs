@@ -116,6 +116,7 @@ fn every_promise_holds_when_waves_leave_the_stages() {
     check_all_seeds(
         Variation::ChangeOfPlan,
         &[
+            "a broadcast was previewed",
             "every wave went direct",
             "only some waves went direct",
             "a wave went direct before its first stage",

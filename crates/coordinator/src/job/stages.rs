@@ -162,6 +162,12 @@ impl Stages {
             }
             broadcast = self.list[index].advance_wave(cx, &self.map, wave, is_closed, broadcast);
         }
+        if let [first, _, ..] = &mut self.list[..]
+            && !first.is_direct(wave)
+            && direct::is_preview_due(&self.map.view(cx.job, cx.cluster), first, wave)
+        {
+            first.start_preview(cx, wave);
+        }
     }
 
     /// Whether a wave that the last stage has not begun should leave the stages now.
@@ -181,7 +187,8 @@ impl Stages {
                 direct::is_better(view, last, wave, sizes.fold(0, u64::saturating_add))
             }
             None if direct::is_first_stage_no_saving(view, &self.list[0], wave) => true,
-            None => !is_closed && direct::is_usual(view, last),
+            None if !is_closed && direct::is_usual(view, last) => true,
+            None => direct::is_better_by_preview(view, &self.list, wave),
         }
     }
 

@@ -95,6 +95,12 @@ impl MapStage {
             && self.sample.as_ref().is_some_and(is_due)
         {
             let sample = self.sample.take().unwrap_or_default();
+            if sample.is_tried() {
+                // The choice rests on when the maps will end, and the last shares may have been
+                // planned before any worker was timed.
+                self.replan_soon();
+                self.replan_if_due(cx);
+            }
             let plan;
             (plan, cx.job.expected) =
                 policy::partitioning::choose(&self.view(cx.job, cx.cluster), sample);

@@ -68,8 +68,9 @@ impl Strata {
     pub fn new(file_bytes: &[u64], workers: u32, sampling: Sampling) -> Strata {
         let wanted = u64::from(workers.max(1)) * sampling.strata_per_worker;
         let input_bytes = file_bytes.iter().copied().fold(0, u64::saturating_add);
-        let usual = (input_bytes / wanted).max(1);
-        if usual < sampling.min_stratum_bytes && !sampling.is_weighted {
+        let least = if sampling.is_weighted { 1 } else { sampling.min_stratum_bytes };
+        let usual = (input_bytes / wanted).max(least);
+        if input_bytes < usual && !sampling.is_weighted {
             return Strata::default();
         }
         let (mut strata, mut small_bytes) = (Strata { sampling, ..Strata::default() }, 0);
@@ -156,6 +157,12 @@ mod tests {
         assert!(strata.lacks_pilots());
         strata.mapped(&split(STRATUM));
         assert!(!strata.lacks_pilots());
+    }
+
+    #[test]
+    fn a_small_input_has_fewer_scattered_pilots_but_still_some() {
+        let strata = Strata::new(&[MIN_SCATTERED_STRATUM_BYTES / 2; 20], 100, Sampling::SCATTERED);
+        assert_eq!(strata.files.iter().flatten().count(), 10);
     }
 
     #[test]

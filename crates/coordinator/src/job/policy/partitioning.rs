@@ -46,6 +46,11 @@ impl KeySample {
         self.rows.add(skew_sample.rows, skew_sample.threshold);
     }
 
+    /// Whether the job's stages have been tried on some run.
+    pub fn is_tried(&self) -> bool {
+        self.trials.count() > 0
+    }
+
     /// How long one thread would take over the largest file that is known to be unordered.
     fn longest_unordered_s(&self) -> f64 {
         let (bytes, took_s) = self.unordered;
@@ -79,7 +84,7 @@ pub(in crate::job) fn is_due(view: &MapView, sample: &KeySample) -> bool {
     let is_behind = view.measured.run_bytes as f64 > could_have_crossed / 2.0;
     let can_hurry = is_behind && !view.strata.lacks_pilots();
     let part = match can_hurry {
-        _ if sample.trials.count() == 0 && wants_trial(view, sample) => SAMPLED_PART_WITHOUT_TRIAL,
+        _ if !sample.is_tried() && wants_trial(view, sample) => SAMPLED_PART_WITHOUT_TRIAL,
         true => SAMPLED_PART_WHEN_BEHIND,
         false => SAMPLED_PART,
     };
@@ -93,8 +98,7 @@ pub(in crate::job) fn is_due(view: &MapView, sample: &KeySample) -> bool {
 pub(in crate::job) fn choose(view: &MapView, sample: KeySample) -> (JobPlan, Option<StagedLoad>) {
     let (spec, switch) = (&view.job.spec, view.cluster.settings().switch());
     let (layout, workers) = one_stage_layout(view);
-    let (is_tried, is_asked_for) =
-        (sample.trials.count() > 0, spec.stages.or(spec.waves).is_some());
+    let (is_tried, is_asked_for) = (sample.is_tried(), spec.stages.or(spec.waves).is_some());
     if let Some(Staging { stages, .. }) =
         staging(view.cluster, spec).filter(|_| is_tried || is_asked_for)
     {
@@ -178,8 +182,8 @@ fn staged_load(view: &MapView, sample: &KeySample) -> StagedLoad {
         map_output_bytes: load.shuffle_bytes,
         ..StagedLoad::default()
     };
-    let files_per_key = sample.trials.files_per_key(growth, view.input.expected_file_count());
-    sample.trials.estimate(load, sample.rows.extrapolate(growth), files_per_key, threads)
+    let width = sample.trials.row_width(growth, view.input.expected_file_count());
+    sample.trials.estimate(load, sample.rows.extrapolate(growth), width, threads)
 }
 
 fn staged_plan(

@@ -151,7 +151,7 @@ impl Stage {
         let state = &self.waves[wave as usize];
         let broadcast =
             state.broadcast.as_ref().filter(|_| state.is_complete && !state.is_direct)?;
-        let segments = self.plan.partitions_of(wave).flat_map(|it| &self.partitions[it].segments);
-        Some((broadcast.spread.bytes(), segments.map(|it| it.bytes).fold(0, u64::saturating_add)))
+        let sizes = self.plan.partitions_of(wave).map(|partition| self.partitions[partition].bytes);
+        Some((broadcast.spread.bytes(), sizes.fold(0, u64::saturating_add)))
     }
 }

@@ -18,6 +18,7 @@ mod division;
 mod map;
 pub(super) mod map_outputs;
 pub(super) mod partitions;
+mod preview;
 mod reduce;
 mod shuffle;
 mod wave;
@@ -291,6 +292,9 @@ impl Stage {
         match output.step {
             StageStep::Map(wave) | StageStep::Forward(wave) => {
                 self.mapped(cx, worker, wave, output)
+            }
+            StageStep::Reduce(_) if output.digest == StageTask::PREVIEW_DIGEST => {
+                self.previewed(output)
             }
             StageStep::Reduce(partition) => {
                 self.reduced_for_broadcast(cx, worker, partition, output)

@@ -31,8 +31,9 @@ pub(in crate::job) struct PartitionEntry {
     /// Its segments, by ascending map output, and the wrapping sum of their sizes.
     pub segments: Vec<SegmentEntry>,
     pub bytes: u64,
-    /// How many of them are not at the reducer.
+    /// How many of them are not at the reducer, and the size of the others.
     pub undelivered: usize,
+    pub delivered_bytes: u64,
     /// The wrapping sum of the hashes of their map outputs.
     pub digest: u64,
     pub attempts: ReduceAttempts,
@@ -168,10 +169,12 @@ impl PartitionTable {
         let segment = &mut entry.segments[at];
         if std::mem::replace(&mut segment.state, state) == SegmentState::AtReducer {
             entry.undelivered += 1;
+            entry.delivered_bytes = entry.delivered_bytes.wrapping_sub(segment.bytes);
             self.delivered_bytes = self.delivered_bytes.wrapping_sub(segment.bytes);
         }
         if state == SegmentState::AtReducer {
             entry.undelivered -= 1;
+            entry.delivered_bytes = entry.delivered_bytes.wrapping_add(segment.bytes);
             self.delivered_bytes = self.delivered_bytes.wrapping_add(segment.bytes);
         }
     }
@@ -220,6 +223,8 @@ impl PartitionTable {
                 && segments().all(|it| it.state == SegmentState::AtMapper);
             assert!(entry.reducer.is_some() || is_idle, "a partition is at work without a reducer");
             assert!(entry.reducer.is_none() || !entry.is_divided, "a divided partition has one");
+            let delivered = segments().filter(|it| it.state == SegmentState::AtReducer);
+            assert_eq!(entry.delivered_bytes, sum(&mut delivered.map(|segment| segment.bytes)));
             assert_eq!(entry.bytes, sum(&mut segments().map(|segment| segment.bytes)));
         }
         let segments = || self.partitions.iter().flat_map(|entry| &entry.segments);

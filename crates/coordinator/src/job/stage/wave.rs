@@ -12,6 +12,7 @@
 //! all in finished tasks has every record once.
 
 use super::broadcast::{DIRECT_DIGEST, WaveBroadcast};
+use super::preview::Preview;
 use crate::network::NodeId;
 use sluice_protocol::{MapOutputId, RecordTotals, Segment, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +25,7 @@ pub(super) struct WaveState {
     pub broadcast_bytes: u64,
     /// Whether the wave has left the stages, which is for good. All but the last then leave it alone.
     pub is_direct: bool,
+    pub preview: Preview,
     sources: BTreeMap<MapOutputId, Source>,
     /// The wrapping sum of their sizes.
     source_bytes: u64,
@@ -130,6 +132,11 @@ impl WaveState {
         self.take_pending(id);
         let bytes = self.sources.remove(&id).map_or(0, |source| source.bytes);
         self.source_bytes = self.source_bytes.wrapping_sub(bytes);
+    }
+
+    /// The size of the sources that do not wait for a task.
+    pub fn mapped_bytes(&self) -> u64 {
+        self.pending.values().fold(self.source_bytes, |rest, it| rest.wrapping_sub(it.bytes))
     }
 
     pub fn source_bytes(&self) -> u64 {
