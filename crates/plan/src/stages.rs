@@ -252,7 +252,8 @@ impl StagedLoad {
             + SKEW * self.reduce_s / reducers;
         let direct_s = cost_s(self.map_output_bytes, mappers * ports, ports)
             + SKEW * self.direct_reduce_s.max(self.reduce_s) / ports;
-        direct_s < staged_s
+        // Such a broadcast would not be allowed, whatever time it might save.
+        direct_s < staged_s || (mappers - 1.0) * self.broadcast_bytes > self.map_output_bytes
     }
 
     fn latency_s(&self) -> f64 {

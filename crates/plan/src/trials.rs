@@ -248,7 +248,7 @@ mod tests {
     #[test]
     fn a_row_is_as_wide_as_the_files_that_come_near_it() {
         let width = |trials: Trials| {
-            let RowWidth { files, columns } = trials.files_per_key(10.0, 50);
+            let RowWidth { files, columns } = trials.row_width(10.0, 50);
             [files, columns].map(f64::round)
         };
         let tenths = || (0..10).map(|tenth| 10 * tenth..10 * tenth + 9);
