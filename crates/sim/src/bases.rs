@@ -11,11 +11,18 @@ use crate::worker::SHARED_PATH;
 use crate::world::{Node, World, ms};
 use rand::Rng;
 use sluice_protocol::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What a settled label sends in a later stage, as a part of what another does. See
 /// `journal/building-on-last-night.md`.
 pub(crate) const SETTLED_ANSWER_PART: f64 = 0.03;
+/// What it costs a core in a stage's map, likewise. This and the next two are measured in
+/// `journal/second-night.md`.
+pub(crate) const SETTLED_WORK_PART: f64 = 0.25;
+/// What it costs to list the rows of a base's part, as a part of making that part from scratch.
+pub(crate) const BASE_ROWS_WORK_PART: f64 = 0.04;
+/// What it costs to make a part from a base's, likewise.
+pub(crate) const FINISH_ON_BASE_WORK_PART: f64 = 0.3;
 
 pub(crate) fn labels_in(name: &str) -> Vec<String> {
     name.split(' ').skip(1).map(String::from).collect()
@@ -73,6 +80,7 @@ impl World {
     pub(crate) fn check_base(&mut self, job: JobId, parts: &[BlobId]) {
         self.checker.outputs.insert(job, parts.to_vec());
         let (checker, plan) = (&self.checker, &self.checker.plans[&job]);
+        let [then, now] = [plan.base.unwrap_or(job), job].map(|job| checker.files_by_label(job));
         for (partition, blob) in parts.iter().enumerate() {
             let BaseInput { settled, part } = &checker.parts[blob].base;
             let Some(part) = part else {
@@ -88,11 +96,11 @@ impl World {
             assert_eq!(checker.plans[&base].bounds, plan.bounds, "P1: the base has other keys");
             assert_eq!(checker.outputs[&base][partition], part.blob, "P1: a wrong part was read");
             for label in settled {
-                let [then, now] = [base, job].map(|job| checker.files_with(job, label));
-                assert!(then == now && !now.is_empty(), "P1: {label} is not settled");
+                let [then, now] = [&then, &now].map(|files| files.get(label));
+                assert!(then == now && now.is_some(), "P1: {label} is not settled");
             }
-            let is_old = |label: &&String| !checker.files_with(base, label).is_empty();
-            if checker.parts[blob].labels.difference(settled).any(|label| is_old(&label)) {
+            if checker.parts[blob].labels.difference(settled).any(|label| then.contains_key(label))
+            {
                 self.marks.note("an old label was counted afresh");
             }
             self.marks.note("a part was built on a base");
@@ -101,8 +109,13 @@ impl World {
 }
 
 impl Checker {
-    fn files_with(&self, job: JobId, label: &String) -> BTreeSet<&String> {
-        let names = self.file_names.range((job, 0)..=(job, u32::MAX)).map(|(_, name)| name);
-        names.filter(|name| labels_in(name).contains(label)).collect()
+    fn files_by_label(&self, job: JobId) -> BTreeMap<String, BTreeSet<&String>> {
+        let mut files = BTreeMap::<_, BTreeSet<_>>::new();
+        for (_, name) in self.file_names.range((job, 0)..=(job, u32::MAX)) {
+            labels_in(name)
+                .into_iter()
+                .for_each(|it| _ = files.entry(it).or_default().insert(name));
+        }
+        files
     }
 }

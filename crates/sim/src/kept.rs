@@ -9,6 +9,7 @@ use sluice_protocol::*;
 use sluice_worker::state::{Audience, FoundRuns, KeptRun, MappedRun, Product, TaskKey};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 /// As in the real worker.
 const RUNS_PER_SAMPLE: usize = 12;
@@ -20,8 +21,16 @@ pub(crate) struct KeptContent {
     mapped: Mapped,
     keys: Range<f64>,
     accumulators: Accumulators,
+    /// The bounds by which it is divided, unless it was mapped before its job had any.
+    bounds: Option<Arc<PartitionBounds>>,
     /// Only reading its records finds this out.
     pub is_damaged: bool,
+}
+
+impl KeptContent {
+    pub fn has(&self, bounds: &Arc<PartitionBounds>) -> bool {
+        self.bounds.as_ref() == Some(bounds)
+    }
 }
 
 impl Worker {
@@ -64,7 +73,13 @@ impl World {
     }
 
     /// Keeps a map's run, if the workload's job says what its map depends on.
-    pub fn keep_run(&mut self, node: usize, keep: Option<KeepAs>, run: &mut MappedRun<ModelDisk>) {
+    pub fn keep_run(
+        &mut self,
+        node: usize,
+        job: JobId,
+        keep: Option<KeepAs>,
+        run: &mut MappedRun<ModelDisk>,
+    ) {
         let Mapped { attempt, split: Split { range, .. }, run_bytes, .. } = &run.mapped;
         let limit_bytes = self.workload.keep_limit;
         let Some(keep) = keep.filter(|_| limit_bytes > 0 && !range.is_empty()) else { return };
@@ -80,8 +95,10 @@ impl World {
         let (sample, skew_sample, trial) = Default::default();
         let mapped = Mapped { sample, skew_sample, trial, ..run.mapped.clone() };
         let (keys, accumulators) = (run.run.clone(), run.accumulators.clone());
+        let bounds = self.job(node, job).bounds().cloned();
         let Worker { state, disk, .. } = self.worker(node);
-        disk.kept.insert(name, KeptContent { mapped, keys, accumulators, is_damaged: false });
+        disk.kept
+            .insert(name, KeptContent { mapped, keys, accumulators, bounds, is_damaged: false });
         state.limit_kept(limit_bytes);
         run.kept.push(name);
     }

@@ -32,6 +32,7 @@ pub mod rivals;
 mod rows;
 #[cfg(test)]
 mod scenarios;
+mod second_night;
 mod sickness;
 mod stages;
 mod transfers;

@@ -55,6 +55,11 @@ impl NightlyJob {
         };
         Some(match name {
             "customer" => customer,
+            "customer-second-night" => NightlyJob {
+                stagger: Duration::ZERO,
+                replaced_share: Benchmark::SECOND_NIGHT.replaced_share,
+                ..customer
+            },
             "customer-10g" => with_ports(customer, 1250e6),
             // Mapping takes seven tenths of these machines' cores.
             "customer-fast" => NightlyJob { mean_speed: 1e9, threads: 8, ..customer },
@@ -71,6 +76,7 @@ impl NightlyJob {
             "lab-thousand" => Self::in_lab(Benchmark::THOUSAND),
             "lab-congested" => Self::in_lab(Benchmark::CONGESTED),
             "lab-congested-400" => Self::in_lab(Benchmark::CONGESTED_400),
+            "lab-second-night" => Self::in_lab(Benchmark::SECOND_NIGHT),
             "lab-one-copy" => Self::in_lab(Benchmark::ONE_COPY),
             _ => return None,
         })
@@ -120,6 +126,7 @@ impl NightlyJob {
             unsorted_every: 20,
             unsorted_slowdown: 1.5,
             overstated: 1.0,
+            replaced_share: 0.0,
             forced_plan: (None, None),
         }
     }
@@ -161,6 +168,7 @@ impl NightlyJob {
             cores: Cores::Alike(MAP_SPEED),
             switch: Switch { port_rate: port_rate as f64 * PAYLOAD_SHARE, ..job.switch },
             overheads: LAB,
+            replaced_share: benchmark.replaced_share,
             copies,
             ..job
         };

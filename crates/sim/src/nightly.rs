@@ -4,6 +4,7 @@ use crate::bound::{self, HeldFile};
 use crate::client::{Client, spec};
 use crate::consensus::LeaderWork;
 use crate::fleet;
+use crate::second_night::known_file;
 use crate::sickness::Sickness;
 use crate::stages::StagedWork;
 use crate::transfers::Overheads;
@@ -17,6 +18,9 @@ use sluice_plan::{Load, Mapper, Switch};
 use sluice_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
+
+/// The data set that the job reads.
+pub(crate) const INPUT: &str = "input";
 
 /// A cluster, and one job for it.
 #[derive(Clone, Debug)]
@@ -72,6 +76,9 @@ pub struct NightlyJob {
     pub unsorted_slowdown: f64,
     /// Its trials tell the planner that a cell costs this many times the bytes that it does.
     pub overstated: f64,
+    /// With more than 0, the job is run again, with this share of its files replaced by new ones.
+    /// The result is then that of the second night.
+    pub replaced_share: f64,
     /// The stages and the waves, where they are not left to the planner.
     pub forced_plan: (Option<u32>, Option<u32>),
 }
@@ -95,6 +102,9 @@ pub struct NightlyResult {
     pub wall_s: f64,
     /// From submission until the output is whole on shared storage.
     pub delivered_s: f64,
+    /// The same for the night before, if this is a second night.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_delivered_s: Option<f64>,
     /// The lower bound, by the true speeds and starts.
     pub bound_s: f64,
     /// The time that mapping alone needs, if each block is mapped by a worker that holds it.
@@ -123,8 +133,9 @@ impl NightlyJob {
             stagger,
             ..Settings::default()
         };
+        let has_second_night = self.replaced_share > 0.0;
         let workload = Workload {
-            keep_limit: 0,
+            keep_limit: if has_second_night { u64::MAX } else { 0 },
             poison: None,
             selectivity: load.selectivity(),
             output: load.output_bytes / load.shuffle_bytes,
@@ -156,16 +167,11 @@ impl NightlyJob {
             bound_hints,
             staged: self.staged.map(|work| work.staging()),
             stages: self.forced_plan.0,
-            waves: self.forced_plan.1,
-            ..spec(format!("{}:nightly", self.strategy), vec![Input::Dataset("input".into())])
+            waves: self.forced_plan.1.filter(|_| !has_second_night),
+            series: has_second_night.then(ContentHash::default),
+            ..spec(format!("{}:nightly", self.strategy), vec![Input::Dataset(INPUT.into())])
         };
-        let script = [Request::Submit(spec.clone()), Request::Trace(JobId(1)), Request::Plan(spec)];
-        let mut analyst = Client::new(script);
-        (analyst.fetches, analyst.delivery.uses_workers, analyst.delivery.renders) =
-            (true, true, true);
-        let client = world.add(Node::client("analyst", "client", analyst));
-        let submitted = world.now;
-        world.start(client);
+        let (client, submitted) = (submit(&mut world, JobId(1), spec.clone()), world.now);
         if let Some(sickness) = self.sickness {
             world.after(sickness.after, move |world| world.fall_sick(sickness));
         }
@@ -178,6 +184,34 @@ impl NightlyJob {
             let victim = world.fastest_reducers().first().copied();
             world.kill(victim.expect("some segment has been sent by then"));
         }
+        let mapper =
+            |(index, speed): (u32, f64)| Mapper { start_s: (stagger * index).as_secs_f64(), speed };
+        let mut mappers = Vec::from_iter((0..).zip(speeds).map(mapper));
+        let first = self.await_result(&mut world, client, submitted, &mappers, &files);
+        if !has_second_night {
+            return first;
+        }
+
+        let began = world.now;
+        (world.checker.peak, world.quorum.work) = Default::default();
+        mappers.iter_mut().for_each(|mapper| mapper.start_s = 0.0);
+        let spec = JobSpec { waves: self.forced_plan.1, ..spec };
+        let (spec, unread) = self.replace_files(&mut world, spec);
+        let client = submit(&mut world, JobId(2), spec);
+        let second = self.await_result(&mut world, client, began, &mappers, &[unread]);
+        NightlyResult { first_delivered_s: Some(first.delivered_s), ..second }
+    }
+
+    /// Runs until the client is done. `files` is the input that no earlier job has read.
+    fn await_result(
+        &self,
+        world: &mut World,
+        client: usize,
+        submitted: Time,
+        mappers: &[Mapper],
+        files: &[HeldFile],
+    ) -> NightlyResult {
+        let switch = self.switch;
         let mut seconds_until = |is_over: fn(&Client) -> bool| {
             let ended = world.run(ms(100_000_000), |world| is_over(world.client(client)));
             assert!(ended, "a job without faults ends");
@@ -189,23 +223,21 @@ impl NightlyJob {
         let Client { status, trace, forecast, .. } = std::mem::take(world.client_mut(client));
         let report = status.expect("the job has ended").report;
 
-        let mapper =
-            |(index, speed): (u32, f64)| Mapper { start_s: (stagger * index).as_secs_f64(), speed };
         let crossed = |purpose| report.bytes.get(&purpose).map_or(0.0, |bytes| *bytes as f64);
         let load = Load {
-            input_bytes: report.input_bytes as f64,
+            input_bytes: (report.input_bytes - report.reused_bytes) as f64,
             shuffle_bytes: crossed(Purpose::Shuffle),
             output_bytes: crossed(Purpose::OutputCopy),
         };
-        let mappers = Vec::from_iter((0..).zip(speeds).map(mapper));
         let yields_alike = self.unsorted_every == 0;
-        let bound_s = bound::remote_map_time(&mappers, &files, load, switch)
-            .max(bound::crossing_time(&mappers, load, switch, yields_alike));
+        let bound_s = bound::remote_map_time(mappers, files, load, switch)
+            .max(bound::crossing_time(mappers, load, switch, yields_alike));
         NightlyResult {
             wall_s,
             delivered_s,
+            first_delivered_s: None,
             bound_s,
-            map_bound_s: bound::local_map_time(&mappers, &files),
+            map_bound_s: bound::local_map_time(mappers, files),
             peak_transfers: world.checker.peak,
             leader_work: world.quorum.work,
             report,
@@ -273,14 +305,24 @@ impl NightlyJob {
                 true => Location::Adopted(adopters),
                 false => Location::Blocks(blocks),
             };
-            files.push(DataFile { name: format!("f{file}"), bytes, hash: None, location });
+            files.push(match self.replaced_share > 0.0 {
+                true => known_file(file as usize, bytes, location),
+                false => DataFile { name: format!("f{file}"), bytes, hash: None, location },
+            });
         }
         world.checker.input = sizes;
-        world.add_public(Arc::new(Dataset {
-            name: "input".into(),
-            files,
-            copies: self.copies as _,
-        }));
+        world.add_public(Arc::new(Dataset { name: INPUT.into(), files, copies: self.copies as _ }));
         held
     }
+}
+
+/// Starts an analyst who runs the job and has it delivered. Then she asks for its trace, and for a
+/// forecast of the same job.
+fn submit(world: &mut World, job: JobId, spec: JobSpec) -> usize {
+    let mut analyst =
+        Client::new([Request::Submit(spec.clone()), Request::Trace(job), Request::Plan(spec)]);
+    (analyst.fetches, analyst.delivery.uses_workers, analyst.delivery.renders) = (true, true, true);
+    let client = world.add(Node::client("analyst", "client", analyst));
+    world.start(client);
+    client
 }

@@ -5,7 +5,7 @@
 //! So a part has the right checksum only if every stage saw all of the input once, and the
 //! broadcast that the whole input gives.
 
-use crate::bases::SETTLED_ANSWER_PART;
+use crate::bases::{BASE_ROWS_WORK_PART, SETTLED_ANSWER_PART, SETTLED_WORK_PART};
 use crate::check::Checker;
 use crate::rows::Rows;
 use crate::worker::{Lanes, ModelDisk, TaskResult, Workload, add_up, key};
@@ -125,6 +125,8 @@ pub(crate) struct Content {
     /// The labels in its file's name, and its size.
     labels: Vec<String>,
     bytes: u64,
+    /// The part of it that is in kept runs which the job has not copied, and so has yet to read.
+    unread_part: f64,
 }
 
 fn number(key: &[u8]) -> u64 {
@@ -141,13 +143,14 @@ impl Content {
         MappedRun { mapped, run: keys, .. }: &MappedRun<ModelDisk>,
         is_sorted: bool,
         labels: Vec<String>,
+        unread_part: f64,
     ) -> Content {
         let Mapped { split, boundaries, .. } = mapped;
         // A split that guessed its start wrong has records that are not in the input.
         let salt = (u64::from(split.file) + 1) * 1_000_003 + (boundaries.first - split.range.start);
         let keys = number(&key(keys.start))..number(&key(keys.end));
         let per_key = if is_sorted { salt } else { salt.wrapping_mul(split.bytes()) };
-        Content { per_key, keys, labels, bytes: mapped.run_bytes }
+        Content { per_key, keys, labels, bytes: mapped.run_bytes, unread_part }
     }
 
     /// How many of its labels are not settled, and how many it has. Without any, it has one.
@@ -206,6 +209,13 @@ impl Checker {
         1.0 - settled_bytes / bytes
     }
 
+    /// The part of it that is read in place from kept runs.
+    fn unread_part(&self, task: &StageTask) -> f64 {
+        let runs = || task.inputs.iter().flat_map(|source| &self.contents[source]);
+        let unread: f64 = runs().map(|run| run.bytes as f64 * run.unread_part).sum();
+        unread / runs().map(|run| run.bytes).sum::<u64>().max(1) as f64
+    }
+
     fn broadcast_checksum(&self, broadcast: Option<MapOutputId>, partition: Partition) -> u64 {
         broadcast.map_or(0, |id| self.segment(&id, partition).totals.checksum)
     }
@@ -262,9 +272,17 @@ impl World {
         };
         // A stage's map is shared among the worker's free threads, by partition.
         let pieces = (task.partitions(&plan).len() as u32).min(self.worker(node).free_threads());
-        let each = bytes as f64 / speedup / f64::from(pieces);
+        let base_bytes = task.base.part.map_or(0, |part| part.bytes);
+        let (fresh, kept) = match task.step {
+            StageStep::Reduce(_) => (1.0, 0.0),
+            _ => (self.checker.fresh_part(&task), self.checker.unread_part(&task)),
+        };
+        let own = bytes as f64 * (fresh + (1.0 - fresh) * SETTLED_WORK_PART) / speedup;
+        let of_base = base_bytes as f64 * BASE_ROWS_WORK_PART / work.speedups.output;
+        let each = (own + of_base) / f64::from(pieces);
         let delay = (0..pieces).map(|_| self.queue_task(node, Lanes::AllCores, each)).max();
-        let delay = delay.expect("a task has a partition");
+        let reading = self.queue_read(node, bytes as f64 * kept + base_bytes as f64);
+        let delay = delay.expect("a task has a partition").max(reading);
         self.on(node, delay, move |world| {
             world.finish(node, key, |world| world.run_stage_task(node, key.job, &plan, work, task));
         });

@@ -5,7 +5,7 @@
 //! fractions of the key space. No two attempts at a split yield the same records, so the job is as
 //! far from deterministic as a job can be.
 
-use crate::bases::{labels_in, labels_of_split};
+use crate::bases::{FINISH_ON_BASE_WORK_PART, labels_in, labels_of_split};
 use crate::kept::KeptContent;
 use crate::rows::Rows;
 use crate::sickness::Health;
@@ -101,6 +101,8 @@ pub(crate) struct Worker {
     pauses: BTreeMap<AttemptId, Duration>,
     /// When each core is done with the tasks that it has, other than maps.
     tasks_end: Vec<Time>,
+    /// When the disk is done with what those have to read.
+    reads_end: Time,
     /// The time that those have taken from the maps, and that no map has been charged yet.
     displaced: Duration,
 }
@@ -499,7 +501,7 @@ impl World {
         self.checker.file_names.insert((job, mapped.split.file), name);
         let accumulators = Accumulators { labels, ..Accumulators::default() };
         let mut run = MappedRun { mapped, run: keys, accumulators, kept: vec![], is_reused: false };
-        self.keep_run(node, keep, &mut run);
+        self.keep_run(node, job, keep, &mut run);
         Ok(Product::Run(Box::new(run)))
     }
 
@@ -564,19 +566,36 @@ impl World {
     }
 
     fn start_flush(&mut self, node: usize, key: TaskKey, flush: Flush<ModelDisk>) {
-        let bounds = self.plan(node, key.job).bounds.clone();
+        let plan = self.plan(node, key.job);
+        let (bounds, disk) =
+            (&plan.bounds, &self.nodes[node].worker.as_ref().expect("it flushes").disk);
+        // A stage's map can read kept runs as they are, if they have the job's bounds.
+        let fits = |run: &&KeptRun| {
+            plan.is_staged() && disk.kept.get(run).is_some_and(|it| it.has(bounds))
+        };
+        let reused =
+            Vec::from_iter(flush.runs.iter().filter(|run| run.is_reused).flat_map(|run| &run.kept));
+        let reused_bytes: u64 = reused.iter().map(|run| run.bytes).sum();
+        let unread_bytes: u64 = reused.iter().copied().filter(fits).map(|run| run.bytes).sum();
+        let unread_part = unread_bytes as f64 / reused_bytes.max(1) as f64;
+        let reused = Vec::from_iter(reused.into_iter().copied());
         let content = |run: &MappedRun<_>| {
             let file = run.mapped.split.file;
             let labels = labels_in(&self.checker.file_names[&(key.job, file)]);
-            Content::of(run, self.workload.is_sorted(file), labels)
+            Content::of(
+                run,
+                self.workload.is_sorted(file),
+                labels,
+                if run.is_reused { unread_part } else { 0.0 },
+            )
         };
         self.checker.contents.insert(flush.id, flush.runs.iter().map(content).collect());
-        let segments: Vec<_> = segment_sizes(&flush.runs, &bounds, self.workload.hot_share)
+        let segments: Vec<_> = segment_sizes(&flush.runs, bounds, self.workload.hot_share)
             .map(|(partition, bytes)| Segment { partition, bytes, totals: totals(flush.id) })
             .collect();
-        let took = self.flush_time(node, segments.iter().map(|segment| segment.bytes).sum());
-        let reused = flush.runs.iter().filter(|run| run.is_reused).flat_map(|run| &run.kept);
-        let reused = Vec::from_iter(reused.copied());
+        let bytes = segments.iter().map(|segment| segment.bytes).sum::<u64>();
+        let reading = self.queue_read(node, (reused_bytes - unread_bytes) as f64);
+        let took = self.flush_time(node, bytes.saturating_sub(unread_bytes)).max(reading);
         let output = MapOutput { segments, ..flush.into_parts().0 };
         self.on(node, took, move |world| {
             world.finish(node, key, |world| {
@@ -618,6 +637,22 @@ impl World {
         start + took - now
     }
 
+    /// Has the disk read what an earlier job left, and returns when that will be done. The disk is
+    /// as fast as the maps, which wait meanwhile. What a job has written itself is taken to be in
+    /// memory.
+    pub fn queue_read(&mut self, node: usize, bytes: f64) -> Duration {
+        let (now, is_timed, worker) =
+            (self.now, self.workload.rendering_work.is_some(), self.worker(node));
+        if bytes == 0.0 || !is_timed {
+            return Duration::ZERO;
+        }
+        let took = Duration::from_secs_f64(bytes / worker.speed);
+        let maps: usize = worker.state.jobs().map(|(_, job)| job.busy_attempts().len()).sum();
+        worker.displaced += took * worker.threads.min(maps as u32);
+        worker.reads_end = worker.reads_end.max(now) + took;
+        worker.reads_end - now
+    }
+
     /// The job's stages, if a reduce is the end of them.
     fn staged_work(&self, job: JobId, task: &ReduceTask) -> Option<StagedWork> {
         self.workload.staged.filter(|_| self.checker.plans[&job].is_staged() && !task.is_direct)
@@ -639,7 +674,11 @@ impl World {
             Some(staged) => self.output_bytes(key.job, &task, bytes) / staged.speedups.output,
             None => bytes as f64 / self.workload.merge_speedup,
         };
-        let delay = self.queue_task(node, Lanes::Threads, work) + self.sync_delay(node);
+        let (work, base_bytes) =
+            task.base.part.map_or((work, 0), |part| (work * FINISH_ON_BASE_WORK_PART, part.bytes));
+        let reading = self.queue_read(node, base_bytes as f64);
+        let delay =
+            self.queue_task(node, Lanes::Threads, work).max(reading) + self.sync_delay(node);
         self.on(node, delay, move |world| {
             world.finish(node, key, |world| world.reduce(node, key.job, task));
         });

@@ -10,8 +10,8 @@ use std::time::UNIX_EPOCH;
 /// Run the nightly job in virtual time, with the real planner and slot table
 #[derive(Debug, clap::Args)]
 pub struct Simulate {
-    /// customer, customer-10g, customer-fast or thousand; machines-64 or machines-192; or, to
-    /// compare with `bench`, lab-congested, lab-congested-400, lab-one-copy, lab-nightly, lab-tight
+    /// customer, customer-second-night, customer-10g, customer-fast or thousand; machines-64 or machines-192; or, to
+    /// compare with `bench`, lab-congested, lab-congested-400, lab-one-copy, lab-second-night, lab-nightly, lab-tight
     /// or lab-thousand
     name: String,
     /// Draws the speeds, the order of starts and the places of the blocks
@@ -69,6 +69,12 @@ impl Simulate {
                  times the map time of {map_bound_s:.1} s",
                 delivered_s / map_bound_s,
             );
+            if let Some(first_s) = timing.first_delivered_s {
+                println!(
+                    "that is {:.3} of the first night's {first_s:.1} s",
+                    delivered_s / first_s
+                );
+            }
             println!(
                 "mapped at {:.1} s, shuffled at {:.1} s; stages {}, waves {}, reducers {}, map \
                  outputs {}; {} transfers, at most {peak_transfers} at once",
