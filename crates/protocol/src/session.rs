@@ -110,6 +110,8 @@ pub enum ToLeader {
     /// The worker's syncs take at least this long. It says so every second, and says nothing while
     /// they take less than one.
     SlowSync(std::time::Duration),
+    /// The worker has hashed an unproved copy, by mapping it or as [`FromLeader::Hash`] asked.
+    HashedCopy(HashedCopy),
     /// A change to [`Inventory::kept`].
     KeptFiles {
         /// The files of which it now has runs.
@@ -189,6 +191,8 @@ pub enum FromLeader {
     Delivered(BlobId),
     /// To a client: why the schedulers are slow to commit, which may be holding up its request.
     SlowCommit(String),
+    /// Hash these unproved copies, whenever no job wants the worker.
+    Hash(Vec<PlainFile>),
     /// Offer the kept runs of these input files.
     FindKept(JobId, Vec<KeptQuery>),
     /// The answer to [`ToLeader::Offered`]: the offered runs within each of these splits become the

@@ -3,13 +3,13 @@
 use crate::bound::{self, HeldFile};
 use crate::client::{Client, spec};
 use crate::consensus::LeaderWork;
-use crate::fleet;
 use crate::second_night::known_file;
 use crate::sickness::Sickness;
 use crate::stages::StagedWork;
 use crate::transfers::Overheads;
 use crate::worker::{Worker, Workload, key};
 use crate::world::{Node, World, ms};
+use crate::{first_night, fleet};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde::Serialize;
@@ -51,6 +51,8 @@ pub struct NightlyJob {
     pub unsplittable_bytes: Option<u64>,
     /// Files are adopted whole, but a larger one lies in blocks of this size.
     pub block_bytes: u64,
+    /// Whether the files have never been seen, and are adopted lazily when the job is submitted.
+    pub is_first_night: bool,
     /// How many workers hold each file or block.
     pub copies: usize,
     /// Each file is sorted, and so many of them make up one sample's genome. With 0, the input is
@@ -171,7 +173,7 @@ impl NightlyJob {
             series: has_second_night.then(ContentHash::default),
             ..spec(format!("{}:nightly", self.strategy), vec![Input::Dataset(INPUT.into())])
         };
-        let (client, submitted) = (submit(&mut world, JobId(1), spec.clone()), world.now);
+        let (client, submitted) = (self.submit(&mut world, JobId(1), spec.clone()), world.now);
         if let Some(sickness) = self.sickness {
             world.after(sickness.after, move |world| world.fall_sick(sickness));
         }
@@ -197,9 +199,21 @@ impl NightlyJob {
         mappers.iter_mut().for_each(|mapper| mapper.start_s = 0.0);
         let spec = JobSpec { waves: self.forced_plan.1, ..spec };
         let (spec, unread) = self.replace_files(&mut world, spec);
-        let client = submit(&mut world, JobId(2), spec);
+        let client = self.submit(&mut world, JobId(2), spec);
         let second = self.await_result(&mut world, client, began, &mappers, &[unread]);
         NightlyResult { first_delivered_s: Some(first.delivered_s), ..second }
+    }
+
+    /// Starts an analyst who runs the job and has it delivered. Then she asks for its trace, and
+    /// for a forecast of the same job.
+    fn submit(&self, world: &mut World, job: JobId, spec: JobSpec) -> usize {
+        let script = [Request::Submit(spec.clone()), Request::Trace(job), Request::Plan(spec)];
+        let adoption = self.is_first_night.then(|| first_night::adopt(INPUT, Default::default()));
+        let mut analyst = Client::new(adoption.into_iter().chain(script));
+        (analyst.fetches, analyst.delivery.uses_workers, analyst.delivery.renders) = (true, true, true);
+        let client = world.add(Node::client("analyst", "client", analyst));
+        world.start(client);
+        client
     }
 
     /// Runs until the client is done. `files` is the input that no earlier job has read.
@@ -293,7 +307,12 @@ impl NightlyJob {
                     holders.iter().map(|it| world.worker(*it).slowdown(&workload, file));
                 let work = (range.end - range.start) as f64 * slowdowns.fold(f64::MAX, f64::min);
                 let names = holders.iter().map(|holder| format!("w{holder}"));
-                if bytes <= self.block_bytes {
+                if self.is_first_night {
+                    let (folders, name) = (&mut world.checker.folders, format!("f{file}"));
+                    holders
+                        .iter()
+                        .for_each(|holder| folders.lay(INPUT, &name, *holder, bytes, 0));
+                } else if bytes <= self.block_bytes {
                     adopters.extend(names.map(|name| (name, PlainFile::default())));
                 } else {
                     holders.iter().for_each(|holder| world.store(*holder, blob));
@@ -307,22 +326,13 @@ impl NightlyJob {
             };
             files.push(match self.replaced_share > 0.0 {
                 true => known_file(file as usize, bytes, location),
-                false => DataFile { name: format!("f{file}"), bytes, hash: None, location },
+                false => DataFile::new(format!("f{file}"), bytes, None, location),
             });
         }
         world.checker.input = sizes;
-        world.add_public(Arc::new(Dataset { name: INPUT.into(), files, copies: self.copies as _ }));
+        if !self.is_first_night {
+            world.add_public(Arc::new(Dataset { name: INPUT.into(), files, copies: self.copies as _ }));
+        }
         held
     }
-}
-
-/// Starts an analyst who runs the job and has it delivered. Then she asks for its trace, and for a
-/// forecast of the same job.
-fn submit(world: &mut World, job: JobId, spec: JobSpec) -> usize {
-    let mut analyst =
-        Client::new([Request::Submit(spec.clone()), Request::Trace(job), Request::Plan(spec)]);
-    (analyst.fetches, analyst.delivery.uses_workers, analyst.delivery.renders) = (true, true, true);
-    let client = world.add(Node::client("analyst", "client", analyst));
-    world.start(client);
-    client
 }

@@ -11,7 +11,7 @@ use sluice_protocol::*;
 /// [label](crate::bases) of its own.
 pub(crate) fn known_file(number: usize, bytes: u64, location: Location) -> DataFile {
     let name = name_of(number);
-    DataFile { hash: Some(ContentHash::of(name.as_bytes())), name, bytes, location }
+    DataFile::new(name.clone(), bytes, Some(ContentHash::of(name.as_bytes())), location)
 }
 
 fn name_of(number: usize) -> String {
