@@ -62,6 +62,15 @@ fn a_congested_job_is_encrypted_metered_and_delivered() {
 }
 
 #[test]
+fn files_that_were_never_seen_are_counted_and_their_copies_compared() {
+    let figures = bench("first-night", SMALL_CONGESTED);
+    assert_eq!(figures["adopt_s"], 0.0);
+    assert_ascending(&figures, &["map_bound_s", "delivered_s", "proved_s"]);
+    let copies_read = number(&figures, "read_bytes_until_proved") / number(&figures, "input_bytes");
+    assert!(copies_read >= 2.0, "a copy was taken on trust: {figures}");
+}
+
+#[test]
 fn both_of_two_nights_are_counted_right() {
     let figures = bench("second-night", &format!("{SMALL_CONGESTED} --replaced 2"));
     assert_ascending(&figures, &["map_bound_s", "bound_s", "delivered_s"]);

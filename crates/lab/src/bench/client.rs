@@ -1,6 +1,6 @@
 //! The engine's command line, run on one of the lab's clients.
 
-use super::status::{ClusterStatus, JobList, JobReport, JobStatus};
+use super::status::{Catalog, ClusterStatus, JobList, JobReport, JobStatus};
 use crate::{Lab, Node};
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
@@ -9,7 +9,7 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 /// A committed job, as its client saw it.
 pub struct Committed {
@@ -108,6 +108,22 @@ impl Client<'_> {
         let flag = Some("--trust-copies")
             .filter(|it| trusts_copies && String::from_utf8_lossy(&help).contains(it));
         self.output(self.lab.sluice()?.args(["data", "adopt", name, folder]).args(flag)).map(drop)
+    }
+
+    /// Waits until all copies of a data set's files have been compared. Fails if any differ.
+    pub fn await_proof(self, name: &str) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            let catalog: Catalog = self.ask(self.lab.sluice()?.args(["data", "ls"]))?;
+            let dataset = catalog.datasets.iter().find(|dataset| dataset.name == name);
+            let dataset = dataset.with_context(|| format!("there is no data set {name}"))?;
+            ensure!(dataset.differing_files == 0, "equal copies are said to differ");
+            if dataset.unproved_copies == 0 {
+                return Ok(());
+            }
+            ensure!(began.elapsed() < self.timeout, "the copies are never compared");
+            std::thread::sleep(Duration::from_millis(200));
+        }
     }
 
     /// Takes the files of these names out of a data set.

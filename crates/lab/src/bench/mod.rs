@@ -102,6 +102,7 @@ impl Options {
             Name::CongestedLoss => disturbed::congested_loss(&self, scratch, 0.8),
             Name::CongestedLossLate => disturbed::congested_loss(&self, scratch, 0.98),
             Name::CongestedSick => disturbed::congested_sick(&self, scratch),
+            Name::FirstNight => nightly::first_night(&self, scratch),
             Name::SecondNight => second_night::run(&self, scratch),
             Name::Night => night::run(&self, scratch),
             Name::Exchange | Name::Failover => exchange::run(&self, scratch),

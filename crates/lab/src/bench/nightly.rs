@@ -1,6 +1,6 @@
 //! The customer's nightly job: `variants` on mixed machines that come up one after another.
 
-use super::trial::{Outcome, Trial, Watch, sizes};
+use super::trial::{INPUT, Outcome, Trial, Watch, sizes};
 use super::{Figures, Options, is_right};
 use crate::rivals::Policy;
 use crate::{Node, Shape};
@@ -127,6 +127,20 @@ pub fn check(truth: &Truth, output: &Path) -> Result<()> {
 
 pub fn plain(options: &Options, scratch: &Path) -> Result<Figures> {
     Nightly::new(options, scratch)?.figures()
+}
+
+/// Also times the comparison of the copies, which ends after the job.
+pub fn first_night(options: &Options, scratch: &Path) -> Result<Figures> {
+    let mut nightly = Nightly::new(options, scratch)?;
+    nightly.job_flags.push(format!("--adopt={INPUT}"));
+    let trial = nightly.prepare("timed")?;
+    let (outcome, ()) = nightly.time(&trial, |_| Ok(()))?;
+    trial.client().await_proof(INPUT)?;
+    let proved_s = trial.times_delivery.then_some(outcome.job.submitted.elapsed()?.as_secs_f64());
+    let read_bytes = trial.lab.usage(nightly.shape.worker_nodes())?.read_bytes;
+    let after =
+        json!({ "proved_s": proved_s, "read_bytes_until_proved": proved_s.and(Some(read_bytes)) });
+    Ok(nightly.judge(&trial, &outcome)?.with(after))
 }
 
 pub fn tight(options: &Options, scratch: &Path) -> Result<Figures> {

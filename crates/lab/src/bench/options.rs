@@ -41,6 +41,8 @@ pub enum Name {
     CongestedSick,
     /// The same as `congested`, with one copy of each file and equal bytes on each worker.
     OneCopy,
+    /// The same as `congested`, but the cluster has never seen the files, and nothing is untimed.
+    FirstNight,
     /// `congested`'s data on ports of 20 Mbit/s with all workers up, and then again with 2% of the
     /// samples replaced by new ones on shared storage.
     SecondNight,
@@ -81,7 +83,8 @@ impl Name {
             Name::Congested
             | Name::CongestedLoss
             | Name::CongestedLossLate
-            | Name::CongestedSick => Benchmark::CONGESTED,
+            | Name::CongestedSick
+            | Name::FirstNight => Benchmark::CONGESTED,
             Name::Congested400 => Benchmark::CONGESTED_400,
             Name::OneCopy => Benchmark::ONE_COPY,
             Name::SecondNight => Benchmark::SECOND_NIGHT,

@@ -2,7 +2,7 @@
 //! the engine may be of another build. The aliases are the names that commit 0f80847 uses.
 
 use serde::{Deserialize, de::IgnoredAny};
-use sluice_protocol::{JobId, JobState};
+use sluice_protocol::{DatasetSummary, JobId, JobState};
 use std::collections::BTreeMap;
 
 #[derive(Deserialize)]
@@ -52,6 +52,11 @@ impl JobReport {
     pub fn bytes_for(&self, purpose: &str) -> u64 {
         self.bytes.get(purpose).copied().unwrap_or(0)
     }
+}
+
+#[derive(Deserialize)]
+pub struct Catalog {
+    pub datasets: Vec<DatasetSummary>,
 }
 
 #[derive(Deserialize)]

@@ -111,7 +111,8 @@ impl Watch {
 }
 
 impl<'a> Trial<'a> {
-    /// Builds the lab, lays the files on its workers, and has them adopted.
+    /// Builds the lab, lays the files on its workers, and has them adopted. On a first night that
+    /// is left to the job, and no worker is started.
     pub fn prepare(
         options: &'a Options,
         name: &'a str,
@@ -153,6 +154,9 @@ impl<'a> Trial<'a> {
             limits_lifted: AtomicBool::new(false),
         };
         trial.lab.start_schedulers()?;
+        if options.name == Name::FirstNight {
+            return Ok(trial);
+        }
         trial.lab.shape().worker_nodes().try_for_each(|worker| trial.lab.start_node(worker))?;
         trial.lab.await_workers(speeds.len())?;
         let began = Instant::now();

@@ -30,7 +30,9 @@ pub fn audit(client: Client) -> Result<Remains> {
         holders
     };
     let leftovers = || {
-        let files = ["blobs", "scratch"].into_iter().flat_map(|folder| arena.files_under(folder));
+        let folders = ["blobs", "scratch", "kept/in-use"].into_iter();
+        let files =
+            folders.flat_map(|folder| arena.files_under(folder)).chain(arena.kept_of_datasets());
         Vec::from_iter(files.map(|(_, file)| file.display().to_string()))
     };
 
@@ -83,6 +85,7 @@ pub fn audit(client: Client) -> Result<Remains> {
         peak_s,
         lone_blobs,
         leftovers: leftovers(),
+        kept_bytes: arena.most_kept_bytes(),
         crashes,
     })
 }

@@ -7,7 +7,7 @@
 //! silence.
 
 use super::corpus::Work;
-use super::history::{Answer, Ask, Call, History, output_of};
+use super::history::{Answer, Ask, Call, History, UNSEEN, output_of};
 use sluice_protocol::{JobId, JobState};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +18,8 @@ pub struct Limits {
     pub running: usize,
     /// Schedulers and workers.
     pub servers: usize,
+    /// What a worker may keep for later jobs.
+    pub kept_bytes: u64,
 }
 
 /// Every way in which the history breaks a promise, in words that begin with the promise.
@@ -198,9 +200,9 @@ impl<'a> Checker<'a> {
                     self.blame("P3", call, format_args!("{name} is not in the catalog"));
                 }
                 for name in catalog.iter().map(|set| &set.name) {
-                    if is_before(&self.removed_s, name, call.span.start)
-                        || !self.promised_s.contains_key(name)
-                    {
+                    // A job's submission makes such a data set, even if the job is refused.
+                    let is_known = self.promised_s.contains_key(name) || name.starts_with(UNSEEN);
+                    if is_before(&self.removed_s, name, call.span.start) || !is_known {
                         self.blame(
                             "P2",
                             call,
@@ -221,13 +223,14 @@ impl<'a> Checker<'a> {
             earlier.rfind(|it| it.ask.makes(name).is_some()).and_then(|it| it.ask.makes(name));
         let work = self.works.get(name).copied();
         let expected = uploaded.or(work.and_then(|work| self.history.outputs.get(&work).copied()));
+        let other = work.and_then(|work| self.history.other_outputs.get(&work).copied());
         let is_committed = |(id, state): (&JobId, &JobState)| {
             output_of(*id) == *name && *state == JobState::Committed
         };
         match (&call.answer, call.folder) {
             (Answer::Done, None) => self.blame("P2", call, "there is no folder"),
             (_, None) => {}
-            (_, folder) if folder != expected => {
+            (_, folder) if folder != expected && folder != other => {
                 self.blame("P1", call, format_args!("the files are not one machine's ({work:?})"))
             }
             _ if work.is_some() && !self.states.iter().any(is_committed) => {
@@ -241,10 +244,15 @@ impl<'a> Checker<'a> {
     fn jobs_ended_for_a_reason(&mut self) {
         for (&id, &state) in &self.states {
             let calls = || self.history.calls.iter();
+            let History { outputs, other_outputs, .. } = self.history;
             let wrong = match (self.works.get(&output_of(id)), state) {
                 (None, _) => "P5: nobody was told of it",
-                (Some(Work::Doomed), JobState::Committed) => "P1: it fails on one machine",
-                (Some(work), JobState::Failed) if *work != Work::Doomed => {
+                (Some(work), JobState::Committed) if !outputs.contains_key(work) => {
+                    "P1: it fails on one machine"
+                }
+                (Some(work), JobState::Failed)
+                    if outputs.contains_key(work) && !other_outputs.contains_key(work) =>
+                {
                     "P5: it had only to wait"
                 }
                 (_, JobState::Cancelled) if !calls().any(|call| call.ask == Ask::Cancel(id)) => {
@@ -260,8 +268,8 @@ impl<'a> Checker<'a> {
     }
 
     fn all_is_well_at_the_end(&mut self) {
-        let (History { calls, remains, .. }, Limits { slots, servers, .. }) =
-            (self.history, self.limits);
+        let History { calls, remains, most_kept_bytes, .. } = self.history;
+        let Limits { slots, servers, kept_bytes, .. } = self.limits;
         let mut blame =
             |is_wrong: bool, what: String| self.violations.extend(is_wrong.then_some(what));
         for name in self.promised_s.keys().filter(|name| !name.starts_with("adopted")) {
@@ -286,6 +294,11 @@ impl<'a> Checker<'a> {
         blame(
             !remains.leftovers.is_empty(),
             format!("tidiness: files are left: {}", some(&remains.leftovers)),
+        );
+        // A busy worker may be seen between keeping one run and deleting another.
+        blame(
+            remains.kept_bytes > kept_bytes || most_kept_bytes / 2 > kept_bytes,
+            format!("tidiness: {most_kept_bytes} bytes were kept, and {} are", remains.kept_bytes),
         );
         let nodes = calls.iter().rfind(|call| call.ask == Ask::Nodes).map(|call| &call.answer);
         let is_at_rest =

@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 const FILES: usize = 6;
+const TWIN: &str = "twin.sam";
 
 /// Gives each line a key at random, so two tries at a split send its lines to different reducers.
 /// If the reducers do not all use the same try, lines are lost or doubled.
@@ -69,6 +70,8 @@ impl Work {
 pub struct Corpus {
     /// One file, which takes a port four seconds.
     pub large_block: Vec<PathBuf>,
+    /// Files of one name and length, whose reads all differ. Two workers have one each.
+    pub twins: [PathBuf; 2],
     cohort: Cohort,
     awkward_cohort: Cohort,
     nightly_cohort: Cohort,
@@ -78,6 +81,9 @@ pub struct Corpus {
 }
 
 impl Corpus {
+    /// The workers' folder for the twins.
+    pub const TWINS: &'static str = "twins";
+
     /// Makes input of which no job shuffles much more than `bytes`.
     pub fn generate(folder: &Path, bytes: u64, seed: u64) -> Result<Corpus> {
         let file_bytes = bytes / FILES as u64;
@@ -86,8 +92,11 @@ impl Corpus {
         let awkward = sluice_cohort::Shape::as_delivered(3 * bytes, FILES, seed);
         let awkward = sluice_cohort::Shape { unsorted_share: 0.1, mislabeled_files: 1, ..awkward };
         let nightly = sluice_cohort::Shape::as_delivered(6 * bytes, 2 * FILES, seed);
+        let nightly_cohort = Cohort::generate(&folder.join("nightly"), nightly)?;
+        let twin = |base| twin(&folder.join(base), &nightly_cohort.reference, base, bytes / 2);
         Ok(Corpus {
-            nightly_cohort: Cohort::generate(&folder.join("nightly"), nightly)?,
+            twins: [twin("A")?, twin("C")?],
+            nightly_cohort,
             awkward_cohort: Cohort::generate(&folder.join("awkward"), awkward)?,
             large_block: Records::generate(&folder.join("block"), 1, 4 * super::PORT_RATE, seed)?
                 .files,
@@ -173,6 +182,12 @@ impl Corpus {
                 }
             }
         }
+        for (holder, twin) in self.twins.iter().enumerate() {
+            let copy = lab.input_dir(Node::Worker(holder)).join(Corpus::TWINS).join(TWIN);
+            if !copy.exists() {
+                fs::create_dir_all(copy.with_file_name("")).and_then(|()| fs::copy(twin, copy))?;
+            }
+        }
         Ok(())
     }
 
@@ -180,6 +195,20 @@ impl Corpus {
     pub fn folder(work: Work) -> String {
         format!("{work:?}").to_lowercase().replace("(0)", "")
     }
+}
+
+/// Writes a SAM file whose reads have only this base.
+fn twin(folder: &Path, reference: &Path, base: &str, bytes: u64) -> Result<PathBuf> {
+    let index = fs::read_to_string(reference.with_added_extension("fai"))?;
+    let [contig, length, ..] = Vec::from_iter(index.split('\t'))[..] else {
+        anyhow::bail!("the reference has no contig")
+    };
+    let mut text = format!("@SQ\tSN:{contig}\tLN:{length}\n");
+    for position in (1..500).cycle().take(bytes as usize / 80) {
+        text += &format!("r\t0\t{contig}\t{position}\t60\t50M\t*\t0\t0\t{}\t*\n", base.repeat(50));
+    }
+    fs::create_dir_all(folder).and_then(|()| fs::write(folder.join(TWIN), text))?;
+    Ok(folder.join(TWIN))
 }
 
 fn sequences(folder: &Path, file_bytes: u64, seed: u64) -> Result<Vec<PathBuf>> {

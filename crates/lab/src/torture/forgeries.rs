@@ -64,7 +64,7 @@ fn honest() -> History {
 fn verdict(lie: fn(&mut History)) -> String {
     let mut history = honest();
     lie(&mut history);
-    check(&history, Limits { slots: 2, running: 1, servers: 6 }).join("\n")
+    check(&history, Limits { slots: 2, running: 1, servers: 6, kept_bytes: 10 }).join("\n")
 }
 
 #[test]
@@ -111,5 +111,12 @@ fn every_lie_is_caught() {
     });
     caught("P6: answered", |it| it.silences.push(Silence { span: 2.9..3.9, promise: "P6" }));
     caught("files are left", |it| it.remains.leftovers.push("run".into()));
+    caught("and 11 are", |it| it.remains.kept_bytes = 11);
+    caught("30 bytes were kept", |it| it.most_kept_bytes = 30);
+    caught("P1: it fails on one machine", |it| it.outputs.clear());
+    caught("P1: the files are not", |it| {
+        it.other_outputs.insert(Work::Sort, RIGHT + 1);
+        it.calls[5].folder = Some(RIGHT + 2)
+    });
     caught("slots are held", |it| drop(it.calls.pop()));
 }

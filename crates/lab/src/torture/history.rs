@@ -16,6 +16,9 @@ use std::time::Instant;
 /// Seconds since the run began, on the one clock that no fault touches.
 pub type Span = Range<f64>;
 
+/// How the name begins of a data set that a job adopts as it counts it.
+pub const UNSEEN: &str = "adopted-unseen";
+
 /// A hash of a folder's contents, which is the same for every right answer.
 pub type Digest = u64;
 
@@ -27,8 +30,14 @@ pub struct History {
     pub calls: Vec<Call>,
     pub blows: Vec<Blow>,
     pub silences: Vec<Silence>,
-    /// What one machine makes of each kind of work.
+    /// What one machine makes of each kind of work. Work that is not here must fail.
     pub outputs: BTreeMap<Work, Digest>,
+    /// What it makes of the other copy, for work on a file whose copies differ. Such work may fail.
+    pub other_outputs: BTreeMap<Work, Digest>,
+    /// The most that any worker was seen to keep for later jobs.
+    pub most_kept_bytes: u64,
+    /// The most runs of files in data sets that the workers were seen to keep.
+    pub most_kept_of_datasets: usize,
     pub remains: Remains,
 }
 
@@ -196,6 +205,8 @@ pub struct Remains {
     pub lone_blobs: Vec<String>,
     /// Files on the workers' disks after every data set was removed.
     pub leftovers: Vec<String>,
+    /// The most that any worker still keeps, which can only be of files on shared storage.
+    pub kept_bytes: u64,
     /// Panics, and processes that ended without a documented reason.
     pub crashes: Vec<String>,
 }

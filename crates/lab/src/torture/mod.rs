@@ -33,6 +33,7 @@ use history::{Answer, Ask, History, Job, Recorder};
 use nemesis::Nemesis;
 use rand::{SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
+use sluice_protocol::DatasetSummary;
 use sluice_protocol::units::{parse_bytes, parse_duration};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -52,8 +53,8 @@ pub struct Options {
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// How many faults must hit [default: one of each kind]
-    #[arg(long, default_value_t = Harm::deck(false).len(), hide_default_value = true)]
-    faults: usize,
+    #[arg(long)]
+    faults: Option<usize>,
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(3..))]
     workers: u16,
     /// 3 or 5
@@ -71,6 +72,9 @@ pub struct Options {
     /// what others have left
     #[arg(long, default_value_t = 0)]
     nightly: u16,
+    /// The room that each worker has for the pileups of earlier jobs
+    #[arg(long, default_value = "1GB", value_parser = parse_bytes, value_name = "SIZE")]
+    keep_limit: u64,
     /// The size of one job's input
     #[arg(long, default_value = "1MB", value_parser = parse_bytes)]
     size: u64,
@@ -135,6 +139,23 @@ impl Arena {
         self.lab.shape().worker_nodes().flat_map(held).collect()
     }
 
+    /// The runs that workers keep of files in data sets. Their names say so after their format.
+    fn kept_of_datasets(&self) -> Vec<(Node, PathBuf)> {
+        let is_of_one = |file: &Path| Some(file.file_name()?.to_str()?.split('-').nth(1)? == "1");
+        let files = self.files_under("kept").into_iter();
+        files.filter(|(_, file)| is_of_one(file) == Some(true)).collect()
+    }
+
+    /// The most that any worker keeps, besides what only running jobs hold.
+    fn most_kept_bytes(&self) -> u64 {
+        let of_worker = |worker| {
+            let folder = self.lab.disk(worker).join("kept");
+            let files = disk::files(&folder).into_iter();
+            files.filter(|(file, _)| file.parent() == Some(&folder)).map(|(_, bytes)| bytes).sum()
+        };
+        self.lab.shape().worker_nodes().map(of_worker).max().unwrap_or(0)
+    }
+
     fn keep_logs(&self, folder: &Path) -> Result<()> {
         fs::create_dir_all(folder)?;
         fs::write(folder.join("history.json"), serde_json::to_vec(&*self.recorder.history())?)?;
@@ -156,8 +177,12 @@ impl Options {
         self.logs.iter().try_for_each(|folder| arena.keep_logs(folder)).and(ran)?;
 
         let history = arena.recorder.history();
-        let limits =
-            Limits { slots: self.slots, running: self.running(), servers: arena.servers().count() };
+        let limits = Limits {
+            slots: self.slots,
+            running: self.running(),
+            servers: arena.servers().count(),
+            kept_bytes: self.keep_limit,
+        };
         let violations = check::check(&history, limits);
         violations.iter().for_each(|violation| eprintln!("{violation}"));
         let figures = self.figures(&history, &violations);
@@ -179,6 +204,10 @@ impl Options {
             "too few faults hit, or some kind of job was never committed"
         );
         Ok(ExitCode::SUCCESS)
+    }
+
+    fn faults(&self) -> usize {
+        self.faults.unwrap_or_else(|| Harm::deck(self.nightly > 0).len())
     }
 
     fn running(&self) -> usize {
@@ -206,6 +235,7 @@ impl Options {
         let queued = usize::from(self.analysts).div_ceil(6);
         shape.scheduler_flags =
             vec![format!("--max-running={}", self.running()), format!("--max-queued={queued}")];
+        shape.worker_flags.push(format!("--keep-limit={}", self.keep_limit));
         let lab = Lab::start(&scratch.join("lab"), shape)?;
         corpus.lay_out(&lab)?;
         history.began_unix_s = UNIX_EPOCH.elapsed()?.as_secs_f64();
@@ -247,7 +277,7 @@ impl Options {
             let mut nemesis = Nemesis::new(own_client, own_random);
             // A cluster that gets nothing done must not keep the test going for ever.
             let mut rounds =
-                (0..self.faults + 30).take_while(|_| !self.is_enough(&arena.recorder.history()));
+                (0..self.faults() + 30).take_while(|_| !self.is_enough(&arena.recorder.history()));
             let harmed = rounds.try_for_each(|_| nemesis.round());
             arena.calm.get_or_init(Instant::now);
             analysts
@@ -263,7 +293,7 @@ impl Options {
 
     fn is_enough(&self, history: &History) -> bool {
         let committed = history.committed();
-        history.blows.iter().filter(|blow| blow.hit).count() >= self.faults
+        history.blows.iter().filter(|blow| blow.hit).count() >= self.faults()
             && Work::ALL.iter().all(|work| *work == Work::Doomed || committed.contains(work))
     }
 
@@ -278,6 +308,11 @@ impl Options {
         let count_jobs = |test: fn(&Job) -> bool| {
             let jobs = answers().flat_map(Answer::jobs).filter(|job| test(job));
             BTreeSet::from_iter(jobs.map(|job| job.id)).len()
+        };
+        let datasets = |test: fn(&DatasetSummary) -> bool| {
+            let listed =
+                answers().flat_map(|it| if let Answer::Catalog(all) = it { &all[..] } else { &[] });
+            BTreeSet::from_iter(listed.filter(|set| test(set)).map(|set| &set.name)).len()
         };
         let (hit, missed): (Vec<_>, Vec<_>) = history.blows.iter().partition(|blow| blow.hit);
         let (nights, others): (Vec<_>, Vec<_>) =
@@ -304,6 +339,9 @@ impl Options {
             "jobs_on_a_base": count_jobs(|job| job.has_base),
             "jobs_reusing": count_jobs(|job| job.reused_bytes > 0),
             "jobs_reusing_and_remapped": count_jobs(|job| job.reused_bytes > 0 && job.remapped_bytes > 0),
+            "most_kept_bytes": history.most_kept_bytes, "most_kept_of_datasets": history.most_kept_of_datasets,
+            "first_nights": datasets(|set| set.name.starts_with(history::UNSEEN)),
+            "differences_reported": datasets(|set| set.differing_files > 0),
             "jobs_staged": count_jobs(|job| job.is_staged),
             "jobs_staged_and_remapped": count_jobs(|job| job.is_staged && job.remapped_bytes > 0),
         })

@@ -105,7 +105,15 @@ impl<'a> Nemesis<'a> {
             sleep(Duration::from_millis(50));
         }
         self.pause(0.0..3.0);
+        self.look_at_what_is_kept();
         self.look_around()
+    }
+
+    fn look_at_what_is_kept(&self) {
+        let (bytes, runs) = (self.arena.most_kept_bytes(), self.arena.kept_of_datasets().len());
+        let mut history = self.arena.recorder.history();
+        history.most_kept_bytes = history.most_kept_bytes.max(bytes);
+        history.most_kept_of_datasets = history.most_kept_of_datasets.max(runs);
     }
 
     /// Learns who leads, and forgets the wounds that have been made good.
