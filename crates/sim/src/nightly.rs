@@ -210,7 +210,8 @@ impl NightlyJob {
         let script = [Request::Submit(spec.clone()), Request::Trace(job), Request::Plan(spec)];
         let adoption = self.is_first_night.then(|| first_night::adopt(INPUT, Default::default()));
         let mut analyst = Client::new(adoption.into_iter().chain(script));
-        (analyst.fetches, analyst.delivery.uses_workers, analyst.delivery.renders) = (true, true, true);
+        (analyst.fetches, analyst.delivery.uses_workers, analyst.delivery.renders) =
+            (true, true, true);
         let client = world.add(Node::client("analyst", "client", analyst));
         world.start(client);
         client
@@ -309,9 +310,7 @@ impl NightlyJob {
                 let names = holders.iter().map(|holder| format!("w{holder}"));
                 if self.is_first_night {
                     let (folders, name) = (&mut world.checker.folders, format!("f{file}"));
-                    holders
-                        .iter()
-                        .for_each(|holder| folders.lay(INPUT, &name, *holder, bytes, 0));
+                    holders.iter().for_each(|holder| folders.lay(INPUT, &name, *holder, bytes, 0));
                 } else if bytes <= self.block_bytes {
                     adopters.extend(names.map(|name| (name, PlainFile::default())));
                 } else {
@@ -331,7 +330,11 @@ impl NightlyJob {
         }
         world.checker.input = sizes;
         if !self.is_first_night {
-            world.add_public(Arc::new(Dataset { name: INPUT.into(), files, copies: self.copies as _ }));
+            world.add_public(Arc::new(Dataset {
+                name: INPUT.into(),
+                files,
+                copies: self.copies as _,
+            }));
         }
         held
     }
