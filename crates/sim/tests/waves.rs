@@ -62,3 +62,12 @@ fn a_worker_that_is_lost_late_undoes_the_finished_waves_only_if_its_mapper_is_no
         [true, false].map(|it| (1..=4).map(|seed| copied_per_byte(it, seed)).sum::<f64>() / 4.0);
     assert!(kept < 1.15 && undone > kept + 0.15, "each byte was copied {kept} or {undone} times");
 }
+
+#[test]
+fn a_second_night_reads_little_sends_little_and_takes_under_a_quarter_of_the_first() {
+    let night = NightlyJob::named("lab-second-night").unwrap().run(1);
+    let (report, first_s) = (&night.report, night.first_delivered_s.unwrap());
+    assert!(report.reused_bytes > report.input_bytes / 20 * 19, "{night:?}");
+    assert!(report.bytes[&Purpose::Shuffle] < report.output_bytes / 2, "{night:?}");
+    assert!(night.bound_s < night.delivered_s && night.delivered_s < first_s / 4.0, "{night:?}");
+}
