@@ -100,7 +100,7 @@ mod tests {
         let shared = |path: &str, hash| {
             let location =
                 Location::Shared(PlainFile { path: path.into(), ..PlainFile::default() });
-            DataFile { name: "reads".into(), bytes: 11, hash, location }
+            DataFile::new("reads".into(), 11, hash, location)
         };
         let hers = [FileKey::in_catalog("ada", hash), FileKey::of_shared(&shared("/ada", None))];
         for claimed in [hash, shared("/ada", None).identity()] {
