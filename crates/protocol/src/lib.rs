@@ -13,6 +13,7 @@
 mod access;
 mod account;
 mod data;
+mod division;
 pub mod encoding;
 mod export;
 mod hash;
@@ -37,6 +38,7 @@ pub mod units;
 pub use access::*;
 pub use account::*;
 pub use data::*;
+pub use division::*;
 pub use export::*;
 pub use hash::*;
 pub use histogram::Histogram;

@@ -66,19 +66,13 @@ fn count_one_window(samples: usize, reads: impl Iterator<Item = (usize, String)>
     let partition = &PartitionContext::sole(&mapped.accumulators.labels, workspace);
     let input = |run: &Run, broadcast: Option<&Run>| {
         let segment = |run: &Run| (MapOutputId(0), run.extent(0).unwrap());
-        StageInput { partition: 0, segments: vec![segment(run)], broadcast: broadcast.map(segment) }
+        let (segments, broadcast) = (vec![segment(run)], broadcast.map(segment));
+        StageInput { partition: 0, keys: bounds.keys_of(0), segments, broadcast }
     };
     let map_stage = |stage, broadcast| {
-        stage_map(
-            job,
-            stage,
-            bounds,
-            &[input(&mapped.run, broadcast)],
-            Base::NONE.settled,
-            workspace,
-        )
-        .unwrap()
-        .0
+        stage_map(job, stage, &[input(&mapped.run, broadcast)], Base::NONE.settled, workspace)
+            .unwrap()
+            .0
     };
     let (broadcast, _) =
         stage_reduce(job, 0, partition, &input(&map_stage(0, None), None)).unwrap();

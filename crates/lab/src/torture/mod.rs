@@ -235,6 +235,9 @@ impl Options {
         let queued = usize::from(self.analysts).div_ceil(6);
         shape.scheduler_flags =
             vec![format!("--max-running={}", self.running()), format!("--max-queued={queued}")];
+        if self.nightly > 0 {
+            shape.scheduler_flags.push(format!("--expect-workers={}", self.workers));
+        }
         shape.worker_flags.push(format!("--keep-limit={}", self.keep_limit));
         let lab = Lab::start(&scratch.join("lab"), shape)?;
         corpus.lay_out(&lab)?;

@@ -2,14 +2,16 @@
 
 use super::channel::Channel;
 use super::read_step::ReadStep;
-use super::{BaseFile, Call, Greeting, InputFile, MAX_READ_BYTES, Order, Request};
+use super::{BaseFile, Call, Greeting, InputFile, MAX_READ_BYTES, Order, PartPaths, Request};
 use crate::budget::{Budget, tune_allocator};
+use crate::compressed_part::Compressor;
 use crate::input::ShortcutReader;
 use crate::lock;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sluice_mapreduce::*;
+use sluice_protocol::Part;
 use sluice_store::{CHECK_ROOM_EVERY_BYTES, checked};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_int;
@@ -90,9 +92,9 @@ impl OpenJob {
     fn call(&self, call: Call, worker: &Worker) {
         let (code, workspace, no_labels) = (&*self.code, &self.workspace, BTreeSet::new());
         let bounds = || self.bounds.as_deref().expect("the worker sends the bounds first");
-        let about = |input: &StageInput, labels| PartitionContext {
-            index: input.partition,
-            bounds: bounds(),
+        let about = |index, keys, labels| PartitionContext {
+            index,
+            keys,
             ..PartitionContext::sole(labels, workspace)
         };
         let detach = |(run, read): (Run, RecordTotals)| (run.detach(), read);
@@ -142,32 +144,47 @@ impl OpenJob {
             Call::MergeAhead(segments) => {
                 worker.answer(|| merge_ahead(code, &segments, workspace).map(detach))
             }
-            Call::StageMap { stage, inputs, settled } => worker.answer(|| {
-                stage_map(code, stage, bounds(), &inputs, &settled, workspace).map(detach)
-            }),
-            Call::StageForward(inputs) => {
-                worker.answer(|| stage_forward(code, bounds(), &inputs, workspace).map(detach))
+            Call::StageMap { stage, inputs, settled } => {
+                worker.answer(|| stage_map(code, stage, &inputs, &settled, workspace).map(detach))
             }
-            Call::StageReduce { stage, input, base } => worker.answer(|| {
-                let base = OpenBase::new(base, worker);
-                let about = PartitionContext { base: base.get(), ..about(&input, &no_labels) };
-                stage_reduce(code, stage, &about, &input).map(detach)
+            Call::StageForward(inputs) => {
+                worker.answer(|| stage_forward(code, &inputs, workspace).map(detach))
+            }
+            Call::SamplePartition(input) => {
+                worker.answer(|| sample(code, &input.segments, &input.keys, workspace))
+            }
+            Call::Divide { whole, cuts, first_piece } => worker.answer(|| {
+                let pieces = (&whole.keys, &cuts[..]);
+                divide(code, &whole.segments, pieces, first_piece, workspace).map(detach)
             }),
-            Call::Reduce { is_staged, input, ref labels, base, part: (blob, path) } => {
+            Call::StageReduce { stage, ref input, base } => worker.answer(|| {
+                let base = OpenBase::new(base, worker);
+                let about = about(input.partition, &input.keys, &no_labels);
+                let about = PartitionContext { base: base.get(), ..about };
+                stage_reduce(code, stage, &about, input).map(detach)
+            }),
+            Call::Reduce { is_staged, ref input, ref labels, base, part } => {
+                let PartPaths { blob, draft: path, compressed } = part;
                 worker.answer(|| {
                     let file = File::options().write(true).open(&path).map_err(disk(&path))?;
                     let writer = checked::Writer::new(file, blob.0);
-                    let mut out = PartFile { writer, path: &path, worker, failure: None };
+                    let compressor = Compressor::new(compressed);
+                    let mut out =
+                        PartFile { writer, compressor, path: &path, worker, failure: None };
                     let base = OpenBase::new(base, worker);
-                    let about = PartitionContext { base: base.get(), ..about(&input, labels) };
+                    let about = about(input.partition, &input.keys, labels);
+                    let about = PartitionContext { base: base.get(), ..about };
                     let reduced = match is_staged {
-                        true => stage_finish(code, &about, &input, &mut out),
+                        true => stage_finish(code, &about, input, &mut out),
                         false => reduce(code, &about, &input.segments, &mut out),
                     };
                     // If the part could not be written, the job saw only an I/O error. It may have
                     // blamed anything for that, or ignored it.
-                    let (read, bytes) = (out.failure.map_or(reduced, Err)?, out.writer.bytes());
-                    Ok((read, bytes, out.writer.finish().map_err(disk(&path))?.1))
+                    let (totals, bytes) = (out.failure.map_or(reduced, Err)?, out.writer.bytes());
+                    let (_, hash) = out.writer.finish().map_err(disk(&path))?;
+                    let (partition, compressed_bytes) =
+                        (input.partition, out.compressor.finish(bytes));
+                    Ok(Part { partition, blob, bytes, compressed_bytes, hash, totals, digest: 0 })
                 })
             }
         }
@@ -289,6 +306,7 @@ impl ReadAt for SplitFile<'_> {
 /// What a reducer writes: the [draft](sluice_store::Draft) of a blob, which the worker commits.
 struct PartFile<'a> {
     writer: checked::Writer<File>,
+    compressor: Compressor,
     path: &'a Path,
     worker: &'a Worker,
     failure: Option<Failure>,
@@ -300,6 +318,7 @@ impl PartFile<'_> {
         if self.writer.bytes() % CHECK_ROOM_EVERY_BYTES + more >= CHECK_ROOM_EVERY_BYTES {
             self.worker.ask(Request::Grow(more), |room: Result<()>, _| room)?;
         }
+        self.compressor.append(bytes);
         self.writer.append(bytes).map_err(disk(self.path))
     }
 }

@@ -95,16 +95,28 @@ pub enum Call {
     StageMap { stage: u32, inputs: Vec<StageInput>, settled: BTreeSet<String> },
     /// `(DetachedRun, RecordTotals)`
     StageForward(Vec<StageInput>),
+    /// `(u64, Vec<Vec<u8>>, SkewSample)`
+    SamplePartition(StageInput),
+    /// `(DetachedRun, RecordTotals)`
+    Divide { whole: StageInput, cuts: Vec<Vec<u8>>, first_piece: Partition },
     /// `(DetachedRun, RecordTotals)`
     StageReduce { stage: u32, input: StageInput, base: BaseFile },
-    /// `(RecordTotals, u64, ContentHash)`: what was read, and the part's length and hash.
+    /// `Part`, without its digest
     Reduce {
         is_staged: bool,
         input: StageInput,
         labels: BTreeSet<String>,
         base: BaseFile,
-        part: (BlobId, PathBuf),
+        part: PartPaths,
     },
+}
+
+/// Where a reduce writes.
+#[derive(Serialize, Deserialize)]
+pub struct PartPaths {
+    pub blob: BlobId,
+    pub draft: PathBuf,
+    pub compressed: Option<PathBuf>,
 }
 
 /// The file that a call reads.

@@ -6,7 +6,7 @@ mod reuse;
 use crate::attachments::with_options;
 use crate::context::JobContext;
 use crate::disk::RunFiles;
-use crate::executor::{BaseFile, Call, Executor, InputFile, Services};
+use crate::executor::{BaseFile, Call, Executor, InputFile, PartPaths, Services};
 use crate::input::Input;
 use crate::kept::Trailer;
 use crate::lock;
@@ -29,6 +29,8 @@ use std::time::{Duration, Instant};
 /// A pre-merged run is made only if the disk has room for this many of its size, so that it never
 /// takes room that the job needs.
 const PREMERGE_ROOM_FACTOR: u64 = 64;
+/// A partition is sampled from about so much of its segments.
+const SAMPLED_BYTES: u64 = 16 << 20;
 
 /// Runs a task. A panic fails only that task. A part is not durable until its draft is committed.
 pub fn run(
@@ -41,6 +43,7 @@ pub fn run(
         let product = match work {
             Work::Map(task) => runner.map(&task),
             Work::Check(files) => runner.check(&files),
+            Work::Sample(partition) => runner.sample_partition(partition),
             Work::Offer(files) => Ok(Product::Found(runner.offer(&files))),
             Work::Flush(flush) => runner.flush(flush),
             Work::Stage(task) => runner.stage(task),
@@ -93,6 +96,7 @@ impl Runner<'_> {
         let MapTask {
             attempt, ref split, ref name, file_bytes, ref source, content, first, ..
         } = *task;
+        let first = first.or(task.likely_first);
         let input = Input::open(self.worker, self.job, source, file_bytes)?;
         let can_keep = !split.range.is_empty()
             && input.would_show_changes()
@@ -101,7 +105,7 @@ impl Runner<'_> {
         let call =
             |file| Call::Map { file, range: split.range.clone(), first, keep: keep.is_some() };
         let (result, reading, contents): (_, Duration, Option<_>) =
-            self.read((split.file, content), name, &input, call)?;
+            self.read((split.file, content), name, &input, call).map_err(|it| task.excuse(it))?;
         if let (Source::Unproved(listed), Some(hash)) = (source, input.finish_hashing(&split.range))
         {
             let copy = HashedCopy { listed: listed.clone(), found: listed.clone(), hash };
@@ -207,24 +211,25 @@ impl Runner<'_> {
             blob,
             expected,
             digest,
+            may_compress,
         } = task;
         let inputs =
             self.worker.with_job(self.job, |job| job.merge_inputs(&map_outputs, partition))??;
         let segments = inputs.segments.iter().map(|(id, it)| (*id, it.into())).collect();
-        let broadcast = self.broadcast(broadcast, partition)?;
-        let input = StageInput { partition, segments, broadcast };
+        let input = self.input(partition, segments, broadcast)?;
         let (is_staged, store) = (self.plan()?.is_staged() && !is_direct, &self.worker.store);
         let draft = Draft::create(store, blob)?;
-        let part = (blob, draft.path().into());
+        let compressed = may_compress.then(|| self.context.compressed_part(blob)).transpose()?;
+        let part = PartPaths { blob, draft: draft.path().into(), compressed };
         let call = |base| Call::Reduce { is_staged, input, labels, base, part };
         let reduced = self.call_with_base(base, Some(store), call);
-        let (mut totals, bytes, hash): (RecordTotals, _, _) =
+        let mut part: Part =
             reduced.inspect_err(|failure| self.forget_damaged(&inputs, partition, failure))?;
-        if expected.is_some_and(|expected| expected != hash) {
+        if expected.is_some_and(|expected| expected != part.hash) {
             return Err(Failure::Retryable(format!("part {partition} came out otherwise here")));
         }
-        totals += inputs.correction;
-        Ok((Part { partition, blob, bytes, hash, totals, digest }, draft))
+        part.totals += inputs.correction;
+        Ok((Part { partition, blob, digest, ..part }, draft))
     }
 
     /// Makes a call that may read a part of the job's base.
@@ -254,17 +259,69 @@ impl Runner<'_> {
         }
     }
 
+    fn sample_partition(&mut self, partition: Partition) -> Result<Product<Store>> {
+        let planned = self.plan()?.planned_partition(partition);
+        let own = self.worker.with_job(self.job, |job| job.own_segments(planned))?;
+        let step = own.iter().map(|(_, bytes, _)| bytes).sum::<u64>() / SAMPLED_BYTES + 1;
+        let some = own.iter().step_by(step as usize).map(|(id, _, it)| (*id, it.into()));
+        let call = Call::SamplePartition(self.input(partition, some.collect(), None)?);
+        let (bytes, sample, skew_sample): (u64, _, _) = self.call(call, Services::default())?;
+        let bytes = bytes.saturating_mul(step);
+        Ok(Product::Sampled(PartitionSample { partition, bytes, sample, skew_sample }))
+    }
+
     fn stage(&mut self, task: StageTask) -> Result<Product<Store>> {
         self.worker.store.check_room(0)?;
-        let (mut inputs, stage) = (Vec::new(), task.stage);
-        for partition in task.partitions(&*self.plan()?) {
-            let found =
-                self.worker.with_job(self.job, |job| job.stage_inputs(&task, partition))??;
-            let segments = found.iter().map(|(id, segment)| (*id, segment.into())).collect();
-            let broadcast = self.broadcast(task.broadcast(partition), partition)?;
-            inputs.push(StageInput { partition, segments, broadcast });
+        let plan = self.plan()?;
+        let division = match task.step {
+            StageStep::Map(wave) | StageStep::Forward(wave) => plan.division_of(wave),
+            StageStep::Reduce(_) => None,
+        };
+        let (runs, read) = match division {
+            Some(division) => self.map_pieces(&task, &plan, division)?,
+            None => {
+                let input = |it| self.input(it, self.segments(&task, it)?, task.broadcast(it));
+                let inputs = task.partitions(&plan).map(input).collect::<Result<_>>()?;
+                self.run_step(&task, inputs)?
+            }
+        };
+        Ok(Product::Staged(task.done(read, segments_of(&runs)), runs))
+    }
+
+    /// Cuts a divided partition's records into its pieces, and runs a stage's map on those.
+    fn map_pieces(
+        &mut self,
+        task: &StageTask,
+        plan: &JobPlan,
+        Division { partition, cuts }: &Division,
+    ) -> Result<(Vec<Run>, RecordTotals)> {
+        let segments = self.segments(task, plan.planned_partition(*partition))?;
+        let (whole, pieces) = (self.input(*partition, segments, None)?, task.partitions(plan));
+        let call = Call::Divide { whole, cuts: cuts.clone(), first_piece: pieces.start };
+        let (divided, read) = self.merge(call)?;
+        if let StageStep::Forward(_) = task.step {
+            return Ok((vec![divided], read));
         }
-        let (threads, settled) = (self.worker.budget.threads, &task.base.settled);
+        let input = |piece| {
+            let segment = divided.extent(piece).map(|extent| (task.output, extent));
+            self.input(piece, Vec::from_iter(segment), task.broadcast(piece))
+        };
+        let inputs = pieces.map(input).collect::<Result<_>>()?;
+        let (runs, read_again) = self.run_step(task, inputs)?;
+        if read_again != divided.segments().iter().map(|segment| segment.totals).sum() {
+            return Err(Failure::Disk("a partition's pieces did not read back as written".into()));
+        }
+        Ok((runs, read))
+    }
+
+    /// Returns what a stage's step makes of its inputs, and the totals of their records.
+    fn run_step(
+        &mut self,
+        task: &StageTask,
+        mut inputs: Vec<StageInput>,
+    ) -> Result<(Vec<Run>, RecordTotals)> {
+        let (stage, threads, settled) =
+            (task.stage, self.worker.budget.threads, &task.base.settled);
         let in_pieces = |mut inputs: Vec<StageInput>| {
             inputs.retain(|input| !input.segments.is_empty());
             divide(inputs, StageInput::bytes, threads).into_iter()
@@ -288,7 +345,7 @@ impl Runner<'_> {
             runs.push(run);
             all_read += read;
         }
-        Ok(Product::Staged(task.done(all_read, segments_of(&runs)), runs))
+        Ok((runs, all_read))
     }
 
     /// Makes some calls, on this thread and on any that are idle. Returns their results in order.
@@ -316,15 +373,25 @@ impl Runner<'_> {
         BTreeMap::from_iter(results.iter().take(count)).into_values().collect()
     }
 
-    /// Where a partition's segment of a broadcast lies.
-    fn broadcast(
+    /// Where the segments lie that a stage's task reads for a partition.
+    fn segments(&self, task: &StageTask, of: Partition) -> Result<Vec<(MapOutputId, Extent)>> {
+        let found = self.worker.with_job(self.job, |job| job.stage_inputs(task, of))??;
+        Ok(found.iter().map(|(id, segment)| (*id, segment.into())).collect())
+    }
+
+    /// A partition's segments, together with its keys and its segment of a broadcast.
+    fn input(
         &self,
-        id: Option<MapOutputId>,
         partition: Partition,
-    ) -> Result<Option<(MapOutputId, Extent)>> {
-        let Some(id) = id else { return Ok(None) };
-        let segment = self.worker.with_job(self.job, |job| job.segment((id, partition)))??;
-        Ok(Some((id, Extent::from(&segment))))
+        segments: Vec<(MapOutputId, Extent)>,
+        broadcast: Option<MapOutputId>,
+    ) -> Result<StageInput> {
+        let find = |id| {
+            let segment = self.worker.with_job(self.job, |job| job.segment((id, partition)))??;
+            Ok((id, Extent::from(&segment)))
+        };
+        let (keys, broadcast) = (self.plan()?.keys_of(partition), broadcast.map(find).transpose()?);
+        Ok(StageInput { partition, keys, segments, broadcast })
     }
 
     fn premerge(
