@@ -314,7 +314,8 @@ impl World {
             _ => (self.checker.fresh_part(&task), self.checker.unread_part(&task)),
         };
         let own = bytes as f64 * (fresh + (1.0 - fresh) * SETTLED_WORK_PART) / speedup;
-        let of_base = base_bytes as f64 * BASE_ROWS_WORK_PART / work.speedups.output;
+        let of_base =
+            work.map_or(0.0, |it| base_bytes as f64 * BASE_ROWS_WORK_PART / it.speedups.output);
         let each = (own + of_base) / f64::from(pieces);
         let delay = (0..pieces).map(|_| self.queue_task(node, Lanes::AllCores, each)).max();
         let reading = self.queue_read(node, bytes as f64 * kept + base_bytes as f64);
