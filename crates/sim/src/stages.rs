@@ -319,10 +319,13 @@ impl World {
         });
         // A stage's map is shared among the worker's free threads, by partition.
         let pieces = (task.partitions(&plan).len() as u32).min(self.worker(node).free_threads());
-        let base_bytes = task.base.part.map_or(0, |part| part.bytes);
+        let is_timed = self.workload.is_timed();
+        let base_bytes = task.base.part.filter(|_| is_timed).map_or(0, |part| part.bytes);
         let (fresh, kept) = match task.step {
-            StageStep::Reduce(_) => (1.0, 0.0),
-            _ => (self.checker.fresh_part(&task), self.checker.unread_part(&task)),
+            StageStep::Map(_) | StageStep::Forward(_) if is_timed => {
+                (self.checker.fresh_part(&task), self.checker.unread_part(&task))
+            }
+            _ => (1.0, 0.0),
         };
         let own = bytes as f64 * (fresh + (1.0 - fresh) * SETTLED_WORK_PART) / speedup;
         let of_base =

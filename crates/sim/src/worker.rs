@@ -74,6 +74,11 @@ pub(crate) struct Workload {
 }
 
 impl Workload {
+    /// Whether the run is to predict a time. Those with faults leave the finer costs out.
+    pub fn is_timed(&self) -> bool {
+        self.rendering_work.is_some()
+    }
+
     pub fn is_sorted(&self, file: u32) -> bool {
         self.files_per_sample > 0 && (file + 1).checked_rem(self.unsorted_every) != Some(0)
     }
@@ -622,7 +627,9 @@ impl World {
             (&plan.bounds, &self.nodes[node].worker.as_ref().expect("it flushes").disk);
         // A stage's map can read kept runs as they are, if they have the job's bounds.
         let fits = |run: &&KeptRun| {
-            plan.is_staged() && disk.kept.get(run).is_some_and(|it| it.has(bounds))
+            self.workload.is_timed()
+                && plan.is_staged()
+                && disk.kept.get(run).is_some_and(|it| it.has(bounds))
         };
         let reused =
             Vec::from_iter(flush.runs.iter().filter(|run| run.is_reused).flat_map(|run| &run.kept));
@@ -687,8 +694,7 @@ impl World {
     /// as fast as the maps, which wait meanwhile. What a job has written itself is taken to be in
     /// memory.
     pub fn queue_read(&mut self, node: usize, bytes: f64) -> Duration {
-        let (now, is_timed, worker) =
-            (self.now, self.workload.rendering_work.is_some(), self.worker(node));
+        let (now, is_timed, worker) = (self.now, self.workload.is_timed(), self.worker(node));
         if bytes == 0.0 || !is_timed {
             return Duration::ZERO;
         }
@@ -720,8 +726,11 @@ impl World {
             Some(staged) => self.output_bytes(key.job, &task, bytes) / staged.speedups.output,
             None => bytes as f64 / self.workload.merge_speedup,
         };
-        let (work, base_bytes) =
-            task.base.part.map_or((work, 0), |part| (work * FINISH_ON_BASE_WORK_PART, part.bytes));
+        let (work, base_bytes) = task
+            .base
+            .part
+            .filter(|_| self.workload.is_timed())
+            .map_or((work, 0), |part| (work * FINISH_ON_BASE_WORK_PART, part.bytes));
         let reading = self.queue_read(node, base_bytes as f64);
         let delay =
             self.queue_task(node, Lanes::Threads, work).max(reading) + self.sync_delay(node);
