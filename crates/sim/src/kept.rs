@@ -122,10 +122,6 @@ impl World {
                 let KeptContent { mut mapped, keys, mut accumulators, .. } = kept;
                 crate::first_night::renumber(&mut accumulators, file.file);
                 (mapped.split.file, mapped.content) = (file.file, file.content);
-                for version in &accumulators.premises {
-                    let name = format!("{version}/{}", file.name);
-                    self.checker.file_names.insert((key.job, file.file), name);
-                }
                 let kept = vec![name];
                 runs.push(MappedRun { mapped, run: keys, accumulators, kept, is_reused: true });
             }

@@ -550,10 +550,11 @@ impl World {
         if misguessed || labels_in(&name).is_empty() {
             labels.insert(label(&mapped.split, boundaries));
         }
-        let version = version_of(job, mapped.split.file);
-        self.checker.file_names.insert((job, mapped.split.file), format!("{version}/{name}"));
+        let version = (!workload.is_timed()).then(|| version_of(job, mapped.split.file));
+        let name = version.map_or(name.clone(), |version| format!("{version}/{name}"));
+        self.checker.file_names.insert((job, mapped.split.file), name);
         // Any one split may be the only one to show a change.
-        let premises = (end == file_bytes).then_some(version).into_iter().collect();
+        let premises = version.filter(|_| end == file_bytes).into_iter().collect();
         let accumulators = Accumulators { labels, premises, counters };
         let mut run = MappedRun { mapped, run: keys, accumulators, kept: vec![], is_reused: false };
         self.keep_run(node, job, keep, &mut run);
