@@ -16,7 +16,7 @@ const MAX_ROWS: usize = 256;
 pub(crate) const KEY_BYTES: usize = 128;
 /// ...up to this much in all.
 const MAX_KEY_BYTES: usize = 4096;
-const MAX_PLACE_BYTES: usize = 512;
+const MAX_PLACE_BYTES: usize = 256;
 
 /// Candidate `i` is the group that holds byte `i * step_bytes`.
 pub(crate) struct Sampler {

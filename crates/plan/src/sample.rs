@@ -11,7 +11,7 @@
 /// would give 1, but files tend to begin at similar keys. Any more is taken to be real: all of the
 /// input may be of one contig.
 const CHANCE_DISPERSION: f64 = 3.0;
-const LONG_GROUP_BYTES: usize = 128;
+const SHORT_GROUP_BYTES: usize = 128;
 
 /// The keys sampled from the first runs.
 #[derive(Debug, Default)]
@@ -35,7 +35,8 @@ impl Sample {
     pub fn add(&mut self, groups: Vec<Vec<u8>>, ends: Option<[Vec<u8>; 2]>, run_bytes: u64) {
         let bytes = run_bytes as f64 / groups.len() as f64;
         let all = groups.iter().chain(ends.iter().flatten());
-        self.size += all.map(|group| 1 + group.len() / LONG_GROUP_BYTES).sum::<usize>();
+        self.size +=
+            all.map(|group| 1 + group.len().saturating_sub(SHORT_GROUP_BYTES) / 16).sum::<usize>();
         self.points.extend(groups.into_iter().map(|group| Point {
             group,
             bytes,
@@ -45,7 +46,7 @@ impl Sample {
         self.points.extend(ends.map(|(group, opens)| Point { group, opens, ..Point::default() }));
     }
 
-    /// How many groups it has taken in. A long one counts as several, since it takes their memory.
+    /// How many groups it has taken in. A long one counts as several, since it takes room in the plan.
     pub fn size(&self) -> usize {
         self.size
     }

@@ -20,6 +20,9 @@ use std::ops::Range;
 pub const MAX_DIVISIONS: usize = 128;
 /// See [`MAX_DIVISIONS`].
 pub const MAX_PIECES: usize = 128;
+/// The most that all of them add to a plan, which is kept in the log and sent to every worker.
+const MAX_CUTS: usize = 1024;
+const MAX_CUT_BYTES: usize = 128 << 10;
 
 /// The decision to reduce a partition in pieces.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,7 +88,10 @@ impl JobPlan {
     /// This plan with one more division, unless that does not fit it.
     pub fn divided(&self, division: &Division) -> Option<JobPlan> {
         let Division { partition, cuts } = division;
+        let all_cuts = self.divisions.iter().flat_map(|it| &it.cuts).chain(cuts);
         let fits = self.divisions.len() < MAX_DIVISIONS
+            && all_cuts.clone().count() <= MAX_CUTS
+            && all_cuts.map(Vec::len).sum::<usize>() <= MAX_CUT_BYTES
             && *partition < self.partitions()
             && !self.is_divided(*partition)
             && (1..MAX_PIECES).contains(&cuts.len())

@@ -82,6 +82,7 @@ impl Cluster {
             Change::Add { .. } | Change::Edit(_) if let Some(id) = request_id => {
                 self.replicas.release(id.flow())
             }
+            Change::Divide((job, _)) => self.charge_division(*job),
             Change::EndUpload(first) => self.upload_ended(*first),
             Change::Revoke(_) if let Some(message) = self.meta.revocations_for_workers() => {
                 self.workers.ids().for_each(|worker| self.send(worker, message.clone()));

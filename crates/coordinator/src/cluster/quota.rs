@@ -16,7 +16,7 @@ use crate::network::{NodeId, Port};
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{DataFile, Input, JobSpec, Location, Refusal, Request, Role, Time};
+use sluice_protocol::{DataFile, Input, JobId, JobSpec, Location, Refusal, Request, Role, Time};
 use std::time::Duration;
 
 const MAX_METADATA_BYTES: u64 = 256 << 20;
@@ -101,6 +101,14 @@ impl Cluster {
         }
     }
 
+    /// Charges a job's user for a division, after which the plan is sent to the workers again.
+    pub(super) fn charge_division(&mut self, job: JobId) {
+        if let Some(record) = self.meta.jobs.get(&job) {
+            let bytes = size_of(&record.plan).saturating_mul(self.workers.len() as u64);
+            self.quotas.charge(self.now, &record.spec.user, COST_PER_CHANGE + cost_of_bytes(bytes));
+        }
+    }
+
     /// The port of a machine that a client has named, unless too many new ones have been named.
     pub fn port_named_by(&mut self, user: &str, machine: &str) -> Option<Port> {
         self.workers.port_within(machine, 0).or_else(|| {
@@ -158,6 +166,7 @@ impl Footprint {
         let mut footprint = Footprint::default();
         for record in meta.jobs.values().filter(|it| it.end.is_none() && it.spec.user == user) {
             footprint.add_job(meta, &record.spec);
+            footprint.bytes += size_of(&record.plan);
         }
         for entry in meta.datasets.values().filter(|entry| entry.owner == user) {
             if let Origin::Job { program, .. } = &entry.origin {

@@ -14,7 +14,7 @@ fn join(scenario: &mut Scenario, session: SessionId) {
 }
 
 /// What a worker answers to an order, if it maps at once and cannot reach any other worker.
-fn answer(order: FromLeader, runs: &mut BTreeMap<AttemptId, FlushedSplit>) -> Option<ToLeader> {
+pub fn answer(order: FromLeader, runs: &mut BTreeMap<AttemptId, FlushedSplit>) -> Option<ToLeader> {
     match order {
         FromLeader::Map(job, MapTask { attempt, split, content, .. }) => {
             let boundaries = RecordBoundaries { first: split.range.start, next: split.range.end };

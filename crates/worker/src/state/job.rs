@@ -26,6 +26,8 @@ pub struct OpenJob<D: Disk> {
 
 pub(super) struct RunningTask {
     pub id: Option<TaskId>,
+    /// The partition that it reduces.
+    pub reduces: Option<Partition>,
     /// The attempts that it maps or flushes.
     pub attempts: Vec<(AttemptId, Split)>,
     /// The session in which it was started.
@@ -144,13 +146,14 @@ impl<D: Disk> OpenJob<D> {
         Ok(inputs)
     }
 
-    /// The segments that the map outputs made here have for a planned partition, with their sizes.
-    pub fn own_segments(&self, partition: Partition) -> Vec<(MapOutputId, u64, D::Segment)> {
-        let find = |output: &MapOutput| {
-            let at = output.segments.binary_search_by_key(&partition, |it| it.partition).ok()?;
-            Some((output.id, output.segments[at].bytes, self.segment((output.id, partition)).ok()?))
-        };
-        self.map_outputs().filter_map(find).collect()
+    /// The segments that the map outputs made here have for a planned partition.
+    pub fn own_segments(&self, partition: Partition) -> Vec<(MapOutputId, D::Segment)> {
+        let mut found = Vec::new();
+        for id in self.map_outputs().map(|output| output.id) {
+            let segments = self.segments.own(id).map(|own| D::segments(own, partition));
+            found.extend(segments.into_iter().flatten().map(|segment| (id, segment)));
+        }
+        found
     }
 
     pub(super) fn unfinished_blobs(&self) -> impl Iterator<Item = BlobId> {

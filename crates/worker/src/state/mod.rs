@@ -255,6 +255,11 @@ impl<D: Disk> WorkerState<D> {
     fn set_plan(&mut self, id: JobId, plan: Arc<JobPlan>) -> Result<(), PlanChanged> {
         let Some(job) = self.jobs.get_mut(&id) else { return Ok(()) };
         if job.plan.as_ref().is_none_or(|earlier| plan.extends(earlier)) {
+            // The pieces of a divided partition need the thread that is still reducing it.
+            let is_divided = |partition| plan.is_divided(partition);
+            let stopped =
+                job.running.extract_if(.., |_, task| task.reduces.is_some_and(is_divided));
+            self.effects.extend(stopped.map(|(key, _)| Effect::Stop(key)));
             job.plan = Some(plan);
             return Ok(());
         }
@@ -274,7 +279,8 @@ impl<D: Disk> WorkerState<D> {
         self.serial += 1;
         let makes_copy = matches!(&work, Work::Reduce(task) if task.expected.is_some());
         let key = TaskKey { job, serial: self.serial, makes_copy };
-        let task = RunningTask { id, attempts: work.attempts(), ordered_in: self.session };
+        let (reduces, attempts) = (work.reduces(), work.attempts());
+        let task = RunningTask { id, reduces, attempts, ordered_in: self.session };
         state.running.insert(key, task);
         self.effects.push_back(Effect::Start(Task { key, work }));
     }

@@ -69,6 +69,15 @@ impl<D: Disk> Work<D> {
         matches!(self, Work::Flush(_) | Work::Reduce(_) | Work::Stage(_))
     }
 
+    /// The partition that it reduces, in any stage.
+    pub(super) fn reduces(&self) -> Option<Partition> {
+        match *self {
+            Work::Reduce(ReduceTask { partition, .. })
+            | Work::Stage(StageTask { step: StageStep::Reduce(partition), .. }) => Some(partition),
+            _ => None,
+        }
+    }
+
     /// The attempts that an inventory lists as busy while the task runs.
     pub(super) fn attempts(&self) -> Vec<(AttemptId, Split)> {
         match self {

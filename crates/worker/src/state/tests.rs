@@ -267,6 +267,20 @@ fn an_abandoned_attempt_is_never_heard_of_again() {
 }
 
 #[test]
+fn a_division_stops_the_reduce_of_its_partition_and_no_other() {
+    for (partition, expected) in [(0, &["start reduce 7", "stop"][..]), (1, &["start reduce 7"])] {
+        let (mut worker, plan) =
+            (Driver::new(), JobPlan::simple(PartitionBounds(vec![vec![5]]), 1));
+        let divided =
+            plan.divided(&Division { partition, cuts: vec![vec![3 + 4 * partition as u8]] });
+        worker.obey(FromLeader::Plan(JOB, Arc::new(plan)));
+        worker.reduce(7);
+        worker.obey(FromLeader::Plan(JOB, Arc::new(divided.unwrap())));
+        worker.expect(expected);
+    }
+}
+
+#[test]
 fn abandoning_an_attempt_does_not_stop_its_flush() {
     let mut worker = Driver::new();
     worker.have_runs(&[1, 2]);

@@ -262,8 +262,8 @@ impl Runner<'_> {
     fn sample_partition(&mut self, partition: Partition) -> Result<Product<Store>> {
         let planned = self.plan()?.planned_partition(partition);
         let own = self.worker.with_job(self.job, |job| job.own_segments(planned))?;
-        let step = own.iter().map(|(_, bytes, _)| bytes).sum::<u64>() / SAMPLED_BYTES + 1;
-        let some = own.iter().step_by(step as usize).map(|(id, _, it)| (*id, it.into()));
+        let step = own.iter().map(|(_, it)| it.bytes).sum::<u64>() / SAMPLED_BYTES + 1;
+        let some = own.iter().step_by(step as usize).map(|(id, it)| (*id, it.into()));
         let call = Call::SamplePartition(self.input(partition, some.collect(), None)?);
         let (bytes, sample, skew_sample): (u64, _, _) = self.call(call, Services::default())?;
         let bytes = bytes.saturating_mul(step);
