@@ -173,9 +173,9 @@ pub const MIN_STAGED_BYTES: f64 = 8e6;
 pub const SAMPLED_PART_WITHOUT_TRIAL: f64 = 0.2;
 /// A reducer's range in a wave is divided into parts that take at least so many seconds to make or
 /// to copy...
-pub const MIN_PART_S: f64 = 0.1;
+pub const MIN_PART_S: f64 = 0.06;
 /// ...that have segments of at least this size...
-pub const MIN_SEGMENT_BYTES: f64 = 400.0;
+pub const MIN_SEGMENT_BYTES: f64 = 240.0;
 /// ...and into so many at most.
 pub const MAX_PARTS_PER_WAVE: u32 = 4;
 /// Nor are ranges divided beyond so many partitions in all, since the leader follows every segment.
@@ -415,6 +415,10 @@ pub const COST_PER_ADOPTION: Duration = Duration::from_millis(20);
 /// A transfer takes the leader about as long as a worker takes to make and render this much of a
 /// part.
 pub const TRANSFER_COST_IN_PART_BYTES: f64 = 4096.0;
+/// A job on a base has so many waves, as far as each transfer of one would then stand for this much
+/// of the output. See `journal/building-on-last-night.md`.
+pub const WAVES_ON_A_BASE: u64 = 8;
+pub const MIN_PART_BYTES_PER_TRANSFER: u64 = 32 << 10;
 /// A copy that is being computed is waited for this many times as long as the original took, since
 /// its worker may be slower, and for this much more.
 pub const COMPUTED_COPY_FACTOR: u32 = 4;

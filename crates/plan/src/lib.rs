@@ -29,7 +29,7 @@ pub use reducers::{Layout, choose_layout};
 pub use sample::Sample;
 pub use stages::{StagedLayout, StagedLoad, choose_staged_layout};
 pub use tiling::Tiling;
-pub use trials::Trials;
+pub use trials::{RowWidth, Trials};
 pub use whole_files::{WholeFile, assign_whole_files};
 
 /// A worker, as the theory sees it.

@@ -27,7 +27,7 @@ pub fn answer(order: FromLeader, runs: &mut BTreeMap<AttemptId, FlushedSplit>) -
                     content,
                     boundaries,
                     watermark,
-                    labels: Default::default(),
+                    labelling: Default::default(),
                     is_reused: false,
                 },
             );

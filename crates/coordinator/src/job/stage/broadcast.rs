@@ -6,8 +6,8 @@
 //! A direct wave has an empty broadcast with a digest of its own. Its results repeat that digest like
 //! any other, which is how a new leader learns that the wave has gone direct.
 
-use super::Stage;
 use super::attempts::BroadcastPart;
+use super::{Stage, digest_of};
 use crate::job::base::Base;
 use crate::job::context::Context;
 use crate::job::policy::direct;
@@ -15,7 +15,6 @@ use crate::network::{NodeId, Outcome, Route};
 use crate::transfers::broadcast::Broadcast;
 use sluice_protocol::*;
 use std::sync::Arc;
-use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) const DIRECT_DIGEST: u64 = u64::MAX;
 
@@ -45,8 +44,7 @@ impl WaveBroadcast {
         let numbers = segments().flat_map(|(_, Segment { partition, totals, .. })| {
             [partition.into(), totals.records, totals.checksum]
         });
-        let digest = xxh3_64(&Vec::from_iter(numbers.flat_map(u64::to_le_bytes)));
-        let digest = digest.wrapping_add(Base::digest(&base));
+        let digest = digest_of(numbers.chain([Base::digest(&base)]));
         let sizes = segments().map(|(_, segment)| segment.bytes).collect();
         WaveBroadcast { parts: names(parts), sizes, base, digest, spread }
     }

@@ -8,9 +8,9 @@
 //! its wave get other segments, which stand for the same input. So a part that has passed every check
 //! is *sealed*, and counts for as long as its wave has the same sources, or replacements of them.
 
-use super::Stage;
 use super::attempts::{BroadcastPart, ReduceAttempt, ReduceState, Seal};
 use super::wave::WaveState;
+use super::{Stage, digest_of};
 use crate::cluster::Cluster;
 use crate::job::context::Context;
 use crate::network::{NodeId, Outcome};
@@ -24,7 +24,7 @@ impl Stage {
     }
 
     fn digest(&self, partition: Partition) -> u64 {
-        self.partitions[partition].digest.wrapping_add(self.wave(partition).digest)
+        digest_of([self.partitions[partition].digest, self.wave(partition).digest])
     }
 
     pub(super) fn current_broadcast_part(&self, partition: Partition) -> Option<BroadcastPart> {
