@@ -6,7 +6,7 @@
 
 use sluice_coordinator::network::NodeId;
 use sluice_coordinator::{Installments, JobView, MIN_SPLIT_BYTES, Strategy};
-use sluice_plan::{Load, Mapper, Switch, one_installment};
+use sluice_plan::{Mapper, one_installment};
 use sluice_protocol::JobSpec;
 
 /// The name of Sluice's own strategy, and then those of its rivals.
@@ -84,12 +84,5 @@ impl Strategy for FixedShares {
 
     fn early_flushes(&self, _: &dyn JobView, _: Vec<NodeId>) -> Vec<NodeId> {
         Vec::new()
-    }
-
-    fn shuffled_s(&self, mappers: &[Mapper], load: Load, switch: Switch) -> f64 {
-        match self.are_equal {
-            true => load.shuffle_bytes / switch.capacity(),
-            false => one_installment(mappers, load, switch).shuffled_s,
-        }
     }
 }
