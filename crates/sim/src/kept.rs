@@ -147,3 +147,78 @@ impl World {
         Err(Failure::LostSegment(output))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client::{Client, shared_files, spec};
+    use crate::worker::Workload;
+    use crate::world::Node;
+    use sluice_coordinator::Settings;
+    use std::time::Duration;
+
+    const WORKERS: usize = 20;
+    const STAGGER: Duration = Duration::from_secs(1);
+
+    /// Runs a job that each worker maps for about so many seconds, and then stops them all.
+    fn after_a_first_night(map_s: u64) -> World {
+        let workload = Workload {
+            selectivity: 0.001,
+            output: 0.1,
+            merge_speedup: 8.0,
+            keep_limit: u64::MAX,
+            ..Workload::default()
+        };
+        let expect_workers = WORKERS as u32;
+        let settings = Settings { expect_workers, stagger: STAGGER, ..Settings::default() };
+        let mut world = World::new(1, settings, workload);
+        world.checker.input = Vec::from_iter((0..WORKERS as u64).map(|it| map_s * 10_000_000 + it));
+        world.start_cluster(WORKERS, 10e6);
+        world.run(ms(5000), |_| false);
+        night(&mut world, 0..0);
+        (0..WORKERS).for_each(|worker| world.kill(worker));
+        world.run(ms(5000), |_| false);
+        world
+    }
+
+    /// Runs the job while these workers start, and returns the part of its input that it mapped,
+    /// and its seconds.
+    fn night(world: &mut World, starting: Range<usize>) -> (f64, f64) {
+        let token = world.nodes.len().to_string();
+        let job = Request::Submit(spec(token.clone(), shared_files(&world.checker.input, "")));
+        let client = world.add(Node::client("analyst", &token, Client::new([job])));
+        world.start(client);
+        for worker in starting {
+            world.after(ms(100) + STAGGER * worker as u32, move |world| world.start(worker));
+        }
+        world.checker.mapped_bytes = 0;
+        assert!(world.answers_within(ms(1_000_000), &[client]));
+        let JobStatus { state: JobState::Committed, report, .. } = world.status(client) else {
+            panic!("the job has failed")
+        };
+        (world.checker.mapped_bytes as f64 / report.input_bytes as f64, report.elapsed_s)
+    }
+
+    #[test]
+    fn a_long_job_waits_for_workers_that_are_starting_and_not_for_one_that_stays_away() {
+        let (mapped, took_s) = night(&mut after_a_first_night(200), 0..WORKERS);
+        assert!(mapped == 0.0 && took_s < 21.0, "{mapped} in {took_s} s");
+        let (mapped, took_s) = night(&mut after_a_first_night(200), 0..WORKERS - 1);
+        assert!(mapped < 0.07 && took_s < 40.0, "{mapped} in {took_s} s");
+    }
+
+    #[test]
+    fn a_short_job_maps_again_rather_than_wait() {
+        let (mapped, took_s) = night(&mut after_a_first_night(1), 0..WORKERS);
+        assert!(mapped > 0.5 && took_s < 10.0, "{mapped} in {took_s} s");
+    }
+
+    #[test]
+    fn nor_does_a_job_wait_once_the_first_workers_have_had_nothing_for_it() {
+        let mut world = after_a_first_night(200);
+        // The workers still list their runs, and find them gone only when they look.
+        (0..WORKERS).for_each(|worker| world.worker(worker).disk.kept.clear());
+        let (mapped, took_s) = night(&mut world, 0..WORKERS);
+        assert!(mapped >= 1.0 && took_s < 215.0, "{mapped} in {took_s} s");
+    }
+}
