@@ -218,6 +218,9 @@ pub struct JobSpec {
     pub strategy: RetiredStrategy,
     /// The largest split, if not the planner's choice.
     pub split_bytes: Option<u64>,
+    /// The bytes beyond which a partition is divided, if that is not the planner's choice.
+    #[serde(default, with = "since::OptionalField::<4>")]
+    pub partition_bytes: Option<u64>,
     /// The number of reducers of each wave, if not the planner's choice.
     pub reducers: Option<u32>,
     /// The job's stages, if it has any.
@@ -255,6 +258,7 @@ impl JobSpec {
             selectivity: Selectivity::default(),
             strategy: RetiredStrategy::default(),
             split_bytes: None,
+            partition_bytes: None,
             reducers: None,
             staged: None,
             series: None,
@@ -367,6 +371,9 @@ pub struct JobReport {
     /// How many of them have left the stages, and send their map output in one shuffle.
     #[serde(default, with = "since::OptionalField::<4>")]
     pub direct_waves: u32,
+    /// How many partitions turned out large, and were divided. Their pieces count as partitions.
+    #[serde(default, with = "since::OptionalField::<4>")]
+    pub divisions: u32,
     /// Partitions reduced.
     pub reduced: u32,
     /// Parts that are on two machines.

@@ -121,6 +121,8 @@ pub enum ToLeader {
     },
     /// The answer to [`FromLeader::FindKept`].
     Offered(JobId, Offer),
+    /// The answer to [`FromLeader::Sample`].
+    Sampled(JobId, PartitionSample),
 }
 
 /// From the leader to a node.
@@ -150,7 +152,8 @@ pub enum FromLeader {
     Loan(u64, Loan),
     /// Comes before the job's first task or transfer in each session.
     Open(JobId, Arc<Program>),
-    /// Comes before the job's first flush or reduce in each session. A job's plan never changes.
+    /// Comes before the job's first flush or reduce in each session, and again whenever the plan
+    /// gains a division.
     Plan(JobId, Arc<JobPlan>),
     /// Map a split.
     Map(JobId, MapTask),
@@ -201,6 +204,9 @@ pub enum FromLeader {
     /// Delete the kept runs of these files. If a user is named, delete only those that serve nobody
     /// else.
     DropKept(Vec<FileKey>, Option<String>),
+    /// Sample the keys that this worker's map outputs have for a partition. A failure is not
+    /// reported.
+    Sample(JobId, Partition),
 }
 
 /// How much of some files has been hashed.

@@ -15,9 +15,10 @@
 //! A wave for which the stages turn out to cost more than they save goes *direct*: each worker
 //! [forwards](StageStep::Forward) its records as they are, and they are reduced as in one stage.
 
-use crate::encoding::since;
+use crate::encoding::{encode, since};
 use crate::{
-    BlobId, ContentHash, JobId, MapOutputId, Partition, PartitionBounds, RecordTotals, Segment,
+    BlobId, ContentHash, Division, JobId, MapOutputId, Partition, PartitionBounds, RecordTotals,
+    Segment,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -28,14 +29,15 @@ use std::sync::Arc;
 pub type Wave = u32;
 
 /// How a job is to be shuffled. It is chosen once, from a sample of the map output, and committed
-/// to the metadata, so that segments mean the same under every leader.
+/// to the metadata, so that segments mean the same under every leader. Later it only
+/// gains [divisions](Division).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobPlan {
     /// Where the keys are divided. Every stage has the same partitions.
     pub bounds: Arc<PartitionBounds>,
     /// For each stage, the number of workers that reduce one wave of it.
     pub reducers: Vec<u32>,
-    /// The number of waves, which is at least one and at most the number of partitions.
+    /// The number of planned waves, which is at least one and at most the number of partitions.
     pub waves: u32,
     /// For a plan of several stages, the part of the input that is expected to lie before each
     /// partition, from 0 to 1.
@@ -47,14 +49,30 @@ pub struct JobPlan {
     /// partition then has the keys of one of its parts.
     #[serde(with = "since::OptionalField::<4>")]
     pub base: Option<JobId>,
+    /// The partitions that have been divided since, the earliest first.
+    #[serde(default, with = "since::Field::<4>")]
+    pub divisions: Vec<Division>,
 }
 
 impl JobPlan {
     /// A hash by which a leader tells its own plan from one that a rolled-back log has forgotten.
     pub fn digest(&self) -> ContentHash {
+        self.digests().last().expect("there is one for the plan as it was chosen")
+    }
+
+    /// Whether this is its digest, or was before some of its divisions.
+    pub fn had_digest(&self, digest: ContentHash) -> bool {
+        self.digests().any(|it| it == digest)
+    }
+
+    fn digests(&self) -> impl Iterator<Item = ContentHash> {
         // Nodes of different releases compare it, so it is always taken at the same version.
-        let bytes = crate::encoding::encode(3, &(&self.bounds, &self.reducers, self.waves));
-        ContentHash::of(&bytes.expect("plain data can be written"))
+        fn hash(value: &impl Serialize) -> ContentHash {
+            ContentHash::of(&encode(3, value).expect("plain data can be written"))
+        }
+        let mut divisions = self.divisions.iter();
+        let chosen = hash(&(&self.bounds, &self.reducers, self.waves));
+        std::iter::successors(Some(chosen), move |before| Some(hash(&(before, divisions.next()?))))
     }
 
     /// A plan of one stage and one wave.
@@ -65,6 +83,7 @@ impl JobPlan {
             waves: 1,
             starts: Vec::new(),
             expected_bytes: None,
+            divisions: Vec::new(),
             base: None,
         }
     }
@@ -81,6 +100,11 @@ impl JobPlan {
 
     /// The partitions of a wave.
     pub fn partitions_of(&self, wave: Wave) -> Range<Partition> {
+        if let Some((_, pieces)) =
+            wave.checked_sub(self.waves).and_then(|index| self.pieces().nth(index as usize))
+        {
+            return pieces;
+        }
         let partitions = u64::from(self.bounds.partitions());
         let start =
             |wave: Wave| (u64::from(wave) * partitions).div_ceil(self.waves.into()) as Partition;
@@ -94,6 +118,9 @@ impl JobPlan {
 
     /// A partition's share of the job, as far as the plan can tell. Waves may differ in size.
     pub fn share_of(&self, partition: Partition) -> f64 {
+        if let Some(Division { partition, cuts }) = self.division_of(self.wave_of(partition)) {
+            return self.share_of(*partition) / (cuts.len() + 1) as f64;
+        }
         let wave = self.partitions_of(self.wave_of(partition));
         let input = self.start_of(wave.end) - self.start_of(wave.start);
         (if self.waves > 1 { input } else { 1.0 }) / wave.len() as f64
@@ -105,8 +132,13 @@ impl JobPlan {
         self.wave_of(begun.saturating_sub(1) as Partition)
     }
 
-    /// The wave of a partition. That of the partition after the last is the number of waves.
+    /// The wave of a partition. That of the partition after the last planned one is the number of
+    /// planned waves.
     pub fn wave_of(&self, partition: Partition) -> Wave {
+        if partition >= self.bounds.partitions() {
+            let before = self.pieces().take_while(|(_, pieces)| pieces.end <= partition);
+            return self.waves + before.count() as u32;
+        }
         (u64::from(partition) * u64::from(self.waves) / u64::from(self.bounds.partitions())) as Wave
     }
 }

@@ -122,12 +122,29 @@ pub struct MapTask {
     pub content: ContentId,
     /// The split's [`RecordBoundaries::first`], if it is known for certain.
     pub first: Option<u64>,
+    /// Otherwise, where the split before it ended, if that differs from this one's own guess. That
+    /// split may have guessed wrong too.
+    pub likely_first: Option<u64>,
     /// How it stands to the worker's other splits.
     pub precedence: Precedence,
     /// Whether to try the job's stages on its run.
     pub wants_trial: bool,
     /// How to keep its run for later jobs, if at all.
     pub keep: Option<crate::KeepAs>,
+}
+
+impl MapTask {
+    /// What to report of a failure of the job's code, which takes even a likely start for certain.
+    pub fn excuse(&self, failure: Failure) -> Failure {
+        match failure {
+            Failure::Input(why) | Failure::Fatal(why) | Failure::Retryable(why)
+                if self.first.is_none() && self.likely_first.is_some() =>
+            {
+                Failure::UncertainBoundary(why)
+            }
+            other => other,
+        }
+    }
 }
 
 /// An input file whose header and end are to be looked at, ahead of its maps.
@@ -265,6 +282,8 @@ pub struct ReduceTask {
     pub expected: Option<ContentHash>,
     /// A digest of the above, to be repeated in the [`Part`].
     pub digest: u64,
+    /// Whether to make a compressed form of the part too, if that is much smaller.
+    pub may_compress: bool,
 }
 
 /// One partition's output, synced on the worker that made it.
@@ -276,12 +295,21 @@ pub struct Part {
     pub blob: BlobId,
     /// Its size.
     pub bytes: u64,
+    /// The size of the compressed form that its reducer holds, if it made one.
+    pub compressed_bytes: Option<u64>,
     /// The hash of its content.
     pub hash: ContentHash,
     /// The records that went into it, counted as they were read from their segments.
     pub totals: RecordTotals,
     /// The [`ReduceTask::digest`].
     pub digest: u64,
+}
+
+impl Part {
+    /// What crosses the switch when it is copied.
+    pub fn copy_bytes(&self) -> u64 {
+        self.compressed_bytes.unwrap_or(self.bytes)
+    }
 }
 
 /// A task, by the id of what it was to make.

@@ -1,23 +1,23 @@
-//! Wherever the keys are cut, inside windows too, the rows are the same.
+//! Wherever the keys are cut, even between two rows of one position, the rows are the same.
 
 use crate::awkward::Awkward;
 use crate::bench::{Bench, assert_same_lines, bench};
 use crate::mpileup::{DEFAULTS, Rules, check};
 use parquet::file::reader::SerializedFileReader;
-use rand::{Rng, rngs::StdRng};
+use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 use sluice_mapreduce::{
-    Accumulators, Base, InputSplit, Job, MapResult, PartitionBounds, PartitionContext,
-    RecordTotals, Workspace, flush, map, reduce,
+    Accumulators, InputSplit, Job, MapResult, PartitionBounds, PartitionContext, RecordTotals, Run,
+    Workspace, divide, flush, map, reduce,
 };
-use sluice_protocol::MapOutputId;
+use sluice_protocol::{Division, JobPlan, MapOutputId};
 use std::collections::BTreeSet;
 use std::fs::File;
 
 const FILES: [&str; 3] = ["a.bam", "b.bam", "c.bam"];
 const WIDTH: u16 = 3072;
 
-/// Partition bounds at scattered positions, in clusters of neighbours, at the ends of windows, and
-/// at bytes that name no position.
+/// Partition bounds at scattered positions, in clusters of neighbours, at the ends of windows, at
+/// bytes that name no position, and between the rows of a position.
 fn awkward_bounds(rng: &mut StdRng) -> PartitionBounds {
     let mut bounds = BTreeSet::new();
     for _ in 0..40 {
@@ -37,6 +37,23 @@ fn awkward_bounds(rng: &mut StdRng) -> PartitionBounds {
                 at(offset)[..9].to_vec(),
                 [at(offset), vec![7]].concat(),
             ]),
+            3 | 4 => {
+                let rows: [&[u8]; 9] = [
+                    b"\0\x01",
+                    b"\x01",
+                    b"\x01AC",
+                    b"\x01CGTA",
+                    b"\x01G",
+                    b"\x02\x03",
+                    b"\x03",
+                    b"\x03\0\0\0\x02",
+                    b"\x03\0\0\0\x30",
+                ];
+                for place in (offset..offset + 30).map(at) {
+                    let some = rows.choose_multiple(rng, 2);
+                    bounds.extend(some.map(|row| [&place[..], row].concat()));
+                }
+            }
             _ => bounds.extend([at(offset)]),
         }
     }
@@ -54,41 +71,55 @@ fn map_file(
     map(job, &InputSplit::whole(name, file, file.len() as u64, workspace), bounds).unwrap()
 }
 
-/// Runs the job under awkward partition bounds. One file is mapped before they are known, one
-/// after, and one under others.
+/// Runs the job under awkward partition bounds, with one file mapped before they are known. Some
+/// partitions are then divided at others, and some of their pieces again.
 fn run_divided(bench: &Bench, options: &str, rng: &mut StdRng) {
-    let (job, bounds, stale) =
-        (&*bench.job(options).unwrap(), &awkward_bounds(rng), &awkward_bounds(rng));
+    let (job, bounds) = (&*bench.job(options).unwrap(), &awkward_bounds(rng));
     let workspace = &Workspace::new(bench.path(""), bench.memory_bytes);
     let mut accumulators = Accumulators::default();
-    let [a, b, c] = [(FILES[0], None), (FILES[1], Some(bounds)), (FILES[2], Some(stale))].map(
+    let [a, b, c] = [(FILES[0], None), (FILES[1], Some(bounds)), (FILES[2], Some(bounds))].map(
         |(name, bounds)| {
             let output = map_file(bench, job, name, bounds);
             accumulators.absorb(&output.accumulators);
             output.run
         },
     );
-    let flushed = [vec![a, b], vec![c]].map(|runs| flush(job, runs, bounds, workspace).unwrap());
+    let mut runs =
+        Vec::from([vec![a, b], vec![c]].map(|runs| flush(job, runs, bounds, workspace).unwrap()));
+    let segments = |runs: &[Run], partition| {
+        Vec::from_iter(runs.iter().filter_map(|run| Some((MapOutputId(0), run.extent(partition)?))))
+    };
+    let totals = |runs: &[Run], partition| -> RecordTotals {
+        let segments = runs.iter().flat_map(Run::segments);
+        segments.filter(|it| it.partition == partition).map(|it| it.totals).sum()
+    };
 
-    let (mut written, mut read) = (RecordTotals::default(), RecordTotals::default());
-    flushed.iter().flat_map(|run| run.segments()).for_each(|segment| written += segment.totals);
+    let mut plan = JobPlan::simple(bounds.clone(), 1);
+    for others in [awkward_bounds(rng), awkward_bounds(rng)] {
+        for partition in plan.parts().into_iter().rev().step_by(3) {
+            let (keys, planned) = (plan.keys_of(partition), plan.planned_partition(partition));
+            let cuts = Vec::from_iter(others.0.iter().filter(|it| keys.can_be_cut_at(it)).cloned());
+            let division = Division { partition, cuts };
+            let Some(divided) = plan.divided(&division) else { continue };
+            let (whole, pieces) = (segments(&runs, planned), (&keys, &division.cuts[..]));
+            let (run, read) = divide(job, &whole, pieces, plan.partitions(), workspace).unwrap();
+            assert_eq!(read, totals(&runs, planned));
+            runs.push(run);
+            plan = divided;
+        }
+    }
+    assert!(!plan.divisions.is_empty());
+
     let part = |index| {
-        let segments = flushed.iter().filter_map(|run| Some((MapOutputId(0), run.extent(index)?)));
-        let partition = PartitionContext {
-            index,
-            bounds,
-            labels: &accumulators.labels,
-            base: Base::NONE,
-            workspace,
-        };
+        let (keys, labels) = (&plan.keys_of(index), &accumulators.labels);
+        let partition =
+            PartitionContext { index, keys, ..PartitionContext::sole(labels, workspace) };
         let path = bench.path(&format!("part-{index}"));
-        read +=
-            reduce(job, &partition, &Vec::from_iter(segments), &mut File::create(&path).unwrap())
-                .unwrap();
+        let out = &mut File::create(&path).unwrap();
+        assert_eq!(reduce(job, &partition, &segments(&runs, index), out), Ok(totals(&runs, index)));
         path
     };
-    let parts = Vec::from_iter((0..bounds.partitions()).map(part));
-    assert_eq!(read, written);
+    let parts = Vec::from_iter(plan.parts().into_iter().map(part));
     bench.shell("rm -rf out; mkdir out");
     job.assemble(&parts, &bench.path("out")).unwrap();
 }

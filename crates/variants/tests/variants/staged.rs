@@ -47,42 +47,42 @@ pub fn random_bounds(mapped: &[MapResult], rng: &mut StdRng) -> PartitionBounds 
 }
 
 pub fn input<'r>(
-    partition: u32,
+    (partition, bounds): (u32, &PartitionBounds),
     runs: impl IntoIterator<Item = &'r Run>,
     broadcast: Option<&Run>,
 ) -> StageInput {
     let segment = |run: &Run| Some((MapOutputId(0), run.extent(partition)?));
     let segments = runs.into_iter().filter_map(segment).collect();
-    StageInput { partition, segments, broadcast: broadcast.and_then(segment) }
+    let (keys, broadcast) = (bounds.keys_of(partition), broadcast.and_then(segment));
+    StageInput { partition, keys, segments, broadcast }
 }
 
 /// Runs both stages over the map outputs of some workers. Returns the broadcasts and the parts.
 fn run_stages(
     job: &dyn Job,
     workers: &[Vec<&Run>],
+    bounds: &PartitionBounds,
     first: &PartitionContext<'_>,
 ) -> (Vec<Run>, Vec<Vec<u8>>) {
-    let partitions = 0..first.bounds.partitions();
+    let partitions = 0..bounds.partitions();
     let map_stage = |stage, broadcasts: &[Run]| {
         Vec::from_iter(workers.iter().map(|runs| {
-            let inputs =
-                Vec::from_iter(partitions.clone().map(|index| {
-                    input(index, runs.iter().copied(), broadcasts.get(index as usize))
-                }));
-            stage_map(job, stage, first.bounds, &inputs, Base::NONE.settled, first.workspace)
-                .unwrap()
-                .0
+            let inputs = Vec::from_iter(partitions.clone().map(|index| {
+                input((index, bounds), runs.iter().copied(), broadcasts.get(index as usize))
+            }));
+            stage_map(job, stage, &inputs, Base::NONE.settled, first.workspace).unwrap().0
         }))
     };
     let alleles = map_stage(0, &[]);
     let broadcasts = Vec::from_iter(partitions.clone().map(|index| {
-        let partition = PartitionContext { index, ..*first };
-        stage_reduce(job, 0, &partition, &input(index, &alleles, None)).unwrap().0
+        let partition = PartitionContext { index, keys: &bounds.keys_of(index), ..*first };
+        stage_reduce(job, 0, &partition, &input((index, bounds), &alleles, None)).unwrap().0
     }));
     let answers = map_stage(1, &broadcasts);
     let parts = partitions.clone().zip(&broadcasts).map(|(index, broadcast)| {
-        let (input, mut part) = (input(index, &answers, Some(broadcast)), Vec::new());
-        stage_finish(job, &PartitionContext { index, ..*first }, &input, &mut part).unwrap();
+        let (input, mut part) = (input((index, bounds), &answers, Some(broadcast)), Vec::new());
+        let partition = PartitionContext { index, keys: &input.keys, ..*first };
+        stage_finish(job, &partition, &input, &mut part).unwrap();
         part
     });
     let parts = parts.collect();
@@ -106,22 +106,18 @@ pub fn check(job: &dyn Job, files: &[PathBuf], workspace: &Workspace, seed: u64)
     let mut workers: [Vec<&Run>; 4] = Default::default();
     outputs.iter().for_each(|run| workers[rng.random_range(0..4)].push(run));
 
-    let first = PartitionContext {
-        index: 0,
-        bounds,
-        labels: &accumulators.labels,
-        base: Base::NONE,
-        workspace,
-    };
-    let (broadcasts, parts) = run_stages(job, &workers, &first);
+    let first = PartitionContext::sole(&accumulators.labels, workspace);
+    let (broadcasts, parts) = run_stages(job, &workers, bounds, &first);
     for (index, staged) in (0..).zip(&parts) {
-        let (segments, mut part) = (input(index, &outputs, None).segments, Vec::new());
-        reduce(job, &PartitionContext { index, ..first }, &segments, &mut part).unwrap();
+        let (segments, mut part) = (input((index, bounds), &outputs, None).segments, Vec::new());
+        let partition = PartitionContext { index, keys: &bounds.keys_of(index), ..first };
+        reduce(job, &partition, &segments, &mut part).unwrap();
         assert!(part == *staged, "the plans differ in part {index}, with seed {seed}");
     }
 
     let workspace = &Workspace { memory_bytes: 256 << 20, ..workspace.clone() };
-    let alone = run_stages(job, &[workers.concat()], &PartitionContext { workspace, ..first });
+    let alone =
+        run_stages(job, &[workers.concat()], bounds, &PartitionContext { workspace, ..first });
     assert!(broadcasts.iter().map(Run::segments).eq(alone.0.iter().map(Run::segments)));
     assert!(parts == alone.1);
     parts

@@ -144,6 +144,15 @@ impl<D: Disk> OpenJob<D> {
         Ok(inputs)
     }
 
+    /// The segments that the map outputs made here have for a planned partition, with their sizes.
+    pub fn own_segments(&self, partition: Partition) -> Vec<(MapOutputId, u64, D::Segment)> {
+        let find = |output: &MapOutput| {
+            let at = output.segments.binary_search_by_key(&partition, |it| it.partition).ok()?;
+            Some((output.id, output.segments[at].bytes, self.segment((output.id, partition)).ok()?))
+        };
+        self.map_outputs().filter_map(find).collect()
+    }
+
     pub(super) fn unfinished_blobs(&self) -> impl Iterator<Item = BlobId> {
         self.running.values().filter_map(RunningTask::blob)
     }
@@ -168,6 +177,7 @@ impl<D: Disk> OpenJob<D> {
     pub(super) fn keep(&mut self, job: JobId, product: Product<D>) -> Option<ToLeader> {
         match product {
             Product::Checked(failures) => Some(ToLeader::Checked(job, failures)),
+            Product::Sampled(sample) => Some(ToLeader::Sampled(job, sample)),
             Product::Run(run) => {
                 let report = ToLeader::Mapped(job, run.mapped.clone());
                 self.runs.insert(run.mapped.attempt, *run);
