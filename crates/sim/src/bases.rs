@@ -41,6 +41,10 @@ impl World {
                     let count = self.rng.random_range(1..3);
                     let labels = (0..count).map(|_| format!(" s{}", self.rng.random_range(0..12)));
                     file.name = format!("f{index}.{night}{}", String::from_iter(labels));
+                    if let Location::Shared(plain) = &mut file.location {
+                        // Its labels are part of its content, which no other client's file has.
+                        plain.changed_ns = night + 1;
+                    }
                 }
             }
             let (name, series) = (format!("night{night}"), Some(ContentHash::default()));

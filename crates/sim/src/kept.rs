@@ -32,8 +32,8 @@ impl Worker {
 }
 
 impl World {
-    /// Has runs kept, each job followed by two more on the same input, and some kept runs harmed.
-    pub fn run_every_job_again(&mut self, workers: usize) {
+    /// Has workers keep their runs, in more or less room.
+    pub fn keep_runs(&mut self) {
         self.workload.keep_limit = 1 << self.rng.random_range(18..26);
         for client in self.nodes.iter_mut().flat_map(|node| &mut node.client) {
             for request in &mut client.script {
@@ -41,6 +41,13 @@ impl World {
                     files.iter_mut().for_each(|it| it.hash = ContentHash::of(it.name.as_bytes()));
                 }
             }
+        }
+    }
+
+    /// Has runs kept, each job followed by two more on the same input, and some kept runs harmed.
+    pub fn run_every_job_again(&mut self, workers: usize) {
+        self.keep_runs();
+        for client in self.nodes.iter_mut().flat_map(|node| &mut node.client) {
             let Some(Request::Submit(first)) = client.script.back().cloned() else { continue };
             for again in 0..2 {
                 let reuse = if self.rng.random_bool(0.1) { Reuse::None } else { Reuse::All };
@@ -48,6 +55,11 @@ impl World {
                 client.later_jobs.push_back(JobSpec { token, reuse, ..first.clone() });
             }
         }
+        self.harm_kept_runs(workers);
+    }
+
+    /// Has a few kept runs lost or damaged, at random times.
+    pub fn harm_kept_runs(&mut self, workers: usize) {
         for _ in 0..self.rng.random_range(0..10) {
             let (node, delay) = (self.rng.random_range(0..workers), self.between(0, 60_000));
             self.after(delay, move |world| world.harm_kept_run(node));

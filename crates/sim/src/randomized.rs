@@ -55,6 +55,8 @@ pub enum Variation {
     /// Workers keep their runs, in more or less room, and each client runs its job three times.
     /// Some kept runs are lost or damaged. Most runs also have stages, or else the edge cases.
     Reuse,
+    /// Jobs build on each other's outputs, and reuse each other's runs too.
+    Nights,
     /// Bits flip in segments, and nobody knows until a merge reads them.
     Corruption,
     /// All schedulers are once rolled back, or restored from a backup. No blob that is newer than
@@ -140,6 +142,13 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
                 kind => add_stages(&mut world, workers, kind == 2),
             }
             world.run_every_job_again(workers);
+        }
+        Variation::Nights => {
+            world.add_nights();
+            let is_deterministic = world.rng.random();
+            add_stages(&mut world, workers, is_deterministic);
+            world.keep_runs();
+            world.harm_kept_runs(workers);
         }
         Variation::Corruption => corrupt_segments(&mut world, workers),
         Variation::LostHistory => world.lose_history_once(),

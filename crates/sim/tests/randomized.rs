@@ -157,6 +157,12 @@ fn every_promise_holds_when_jobs_build_on_earlier_outputs() {
 }
 
 #[test]
+fn every_promise_holds_when_nights_reuse_both_runs_and_outputs() {
+    let rare = ["kept run was damaged", "a part was built on a base", "a base was given up"];
+    check_all_seeds(Variation::Nights, &rare);
+}
+
+#[test]
 fn every_promise_holds_when_jobs_have_attachments() {
     check_all_seeds(
         Variation::Attachments,
