@@ -54,3 +54,27 @@ claiming a hash. Each owner therefore has keys of their own. The options' part o
 options that the map really used. Even so, one analyst's runs do not serve another: that would tell what she had run, and would
 put every bug in the handling of hostile options between them. Runs of the file's owner or of an operator do serve all readers,
 since either could change the file itself.
+
+## What it gains and costs
+
+All of this is from a quiet 32-core machine. One run of `second-night` with its defaults, which also [builds on the first night's
+output](building-on-last-night.md), delivered in 2.71 s after a first night of 25.84 s. The new files were mapped after 0.72 s.
+The workers' disks gave 700 MB, of which 220 MB were new files.
+
+The table is of four workers of four threads, whose input is in the page cache, so that nothing hides a cost. It gives the median
+and the range in milliseconds, over three alternating rounds of up to four jobs each.
+
+| job | nothing is kept | runs are kept |
+|---|---|---|
+| 3 GB with `--reuse none` | 1,488 (1,340 to 1,577) | 1,505 (1,377 to 1,620) |
+| the same with `--reuse pileups` | 1,474 (1,333 to 1,560) | 211 (211 to 227) |
+| the same in a region of 10,000 bases | 990 (928 to 1,050) | 55 (53 to 63) |
+| 10 MB with `--reuse pileups` | 58 (50 to 70) | 44 (37 to 47) |
+| 10 MB with new options, whose question finds nothing | 59 (49 to 69) | 60 (50 to 67) |
+| 10 MB with `--reuse none`, which deletes the old runs | 53 (48 to 61) | 64 (49 to 68) |
+
+The 3 GB left 97 MB of runs. The disks' later writing of those is not in these times. A worker with 100,000 kept runs took 0.44 s
+longer to start and 12 MB more memory, in one run on a busy machine.
+
+**Not done.** The runs of an unsorted file are not merged with each other, and those that were mapped before their job had its
+plan are rewritten by every later job. A run has one copy, so a worker's loss costs its share of a first night.

@@ -51,7 +51,7 @@ impl World {
                     file.name = format!("f{index}.{night}{}", String::from_iter(labels));
                     if let Location::Shared(plain) = &mut file.location {
                         // Its labels are part of its content, which no other client's file has.
-                        plain.changed_ns = night + 1;
+                        plain.changed_ns = i64::from(night) + 1;
                     }
                 }
             }

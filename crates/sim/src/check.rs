@@ -46,6 +46,8 @@ pub(crate) struct Checker {
     pub stage_outputs: FxHashMap<MapOutputId, StageOutput>,
     /// The name of each job's files, and the parts that it has committed.
     pub file_names: BTreeMap<(JobId, u32), String>,
+    /// The version of its file that each attempt read.
+    pub versions_read: FxHashMap<AttemptId, u64>,
     pub outputs: BTreeMap<JobId, Vec<BlobId>>,
     pub plans: BTreeMap<JobId, Arc<JobPlan>>,
     /// The bounds between the parts that each job committed.

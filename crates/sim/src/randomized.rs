@@ -159,7 +159,11 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
         add_edge_cases(&mut world);
     }
     // Three jobs at most have ten minutes, and each further one has as much as they do.
-    let further_jobs = if let Variation::Bases = variation { NIGHTS } else { 0 };
+    let further_jobs = match variation {
+        Variation::Bases | Variation::Nights => NIGHTS,
+        Variation::Reuse => 6,
+        _ => 0,
+    };
     inject_faults_and_check(world, workers, ms(600_000) + ms(200_000) * further_jobs)
 }
 

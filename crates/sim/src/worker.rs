@@ -545,6 +545,7 @@ impl World {
         }
         let version = version_of(job, mapped.split.file);
         self.checker.file_names.insert((job, mapped.split.file), format!("{version}/{name}"));
+        self.checker.versions_read.insert(attempt, version);
         // Any one split may be the only one to show a change.
         let premises = (end == file_bytes).then_some(version).into_iter().collect();
         let accumulators = Accumulators { labels, premises, counters };
