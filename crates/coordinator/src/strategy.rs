@@ -4,7 +4,7 @@
 //! and the lab run the simpler strategies that it is compared with.
 
 use crate::network::NodeId;
-use sluice_plan::{Load, Mapper, Switch, lower_bound};
+use sluice_plan::{Load, Mapper, Switch};
 use sluice_protocol::JobSpec;
 
 /// How a job's input is shared out, and when its map output is sent. The defaults are Sluice's own.
@@ -38,11 +38,6 @@ pub trait Strategy {
     /// Which of these workers should flush now, though they have more to map.
     fn early_flushes(&self, job: &dyn JobView, workers: Vec<NodeId>) -> Vec<NodeId> {
         job.to_feed_the_switch(workers)
-    }
-
-    /// When the shuffle of a plan of one stage would end.
-    fn shuffled_s(&self, mappers: &[Mapper], load: Load, switch: Switch) -> f64 {
-        lower_bound(mappers, Load { output_bytes: 0.0, ..load }, switch)
     }
 }
 

@@ -475,6 +475,10 @@ pub struct Forecast {
     pub predicted_s: f64,
     /// What no schedule could beat.
     pub bound_s: f64,
+    /// The input of which workers have kept runs. The times take it to be reused.
+    pub kept_bytes: u64,
+    /// The time if none can be, because the job's options call for other runs.
+    pub without_reuse_s: f64,
     /// The plan that the times are for, if it has several stages.
     pub staged: Option<StagedForecast>,
 }

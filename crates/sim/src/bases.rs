@@ -7,7 +7,7 @@
 
 use crate::check::Checker;
 use crate::client::{Client, shared_files, spec};
-use crate::worker::SHARED_PATH;
+use crate::worker::{SHARED_PATH, Workload};
 use crate::world::{Node, World, ms};
 use rand::Rng;
 use sluice_protocol::*;
@@ -39,9 +39,11 @@ pub(crate) fn labels_of_split(task: &MapTask) -> impl Iterator<Item = String> {
     labels.filter(move |(at, _)| is_given(*at)).map(|(_, label)| label)
 }
 
-/// Now and then a file changes though its name and its identity do not.
-pub(crate) fn version_of(job: JobId, file: u32) -> u64 {
-    (job.0 + 5 * u64::from(file)) / 16
+impl Workload {
+    /// Now and then a file changes though its name and its identity do not.
+    pub fn version_of(&self, job: JobId, file: u32) -> u64 {
+        if self.is_timed() { 0 } else { (job.0 + 5 * u64::from(file)) / 16 }
+    }
 }
 
 impl World {
@@ -56,6 +58,10 @@ impl World {
                     let count = self.rng.random_range(1..3);
                     let labels = (0..count).map(|_| format!(" s{}", self.rng.random_range(0..12)));
                     file.name = format!("f{index}.{night}{}", String::from_iter(labels));
+                    if let Location::Shared(plain) = &mut file.location {
+                        // Its labels are part of its content, which no other client's file has.
+                        plain.changed_ns = i64::from(night) + 1;
+                    }
                 }
             }
             let (name, series) = (format!("night{night}"), Some(ContentHash::default()));

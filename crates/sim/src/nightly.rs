@@ -13,7 +13,7 @@ use crate::{first_night, fleet};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde::Serialize;
-use sluice_coordinator::Settings;
+use sluice_coordinator::{Profiles, Settings};
 use sluice_plan::{Load, Mapper, Switch};
 use sluice_protocol::*;
 use std::sync::Arc;
@@ -119,8 +119,11 @@ pub struct NightlyResult {
     pub leader_work: LeaderWork,
     /// What the leader says of the job.
     pub report: JobReport,
-    /// The time that `plan` then predicts for the same job, with all workers up from the start.
-    pub predicted_again_s: Option<f64>,
+    /// The time that `plan` predicted, if the job [followed another](NightlyJob::run_after).
+    pub predicted_s: Option<f64>,
+    /// What the metadata then had of this job and those before it.
+    #[serde(skip)]
+    pub profiles: Profiles,
     /// What it saw of it.
     #[serde(skip)]
     pub trace: Option<Arc<JobTrace>>,
@@ -129,6 +132,12 @@ pub struct NightlyResult {
 impl NightlyJob {
     /// Runs it. Every promise is checked as in a randomized run.
     pub fn run(&self, seed: u64) -> NightlyResult {
+        self.run_after(None, seed)
+    }
+
+    /// The same, but the metadata knows of an `earlier` job, and `plan` is asked first. The leader
+    /// is new, and no worker is up yet. With the same seed, the workers are the same.
+    pub fn run_after(&self, earlier: Option<&NightlyResult>, seed: u64) -> NightlyResult {
         let NightlyJob { load, switch, stagger, .. } = *self;
         let settings = Settings {
             slots: switch.slots,
@@ -165,6 +174,7 @@ impl NightlyJob {
         let files = self.place_input(&mut world, &speeds);
         speeds[0] /= self.straggling;
         world.worker(0).speed = speeds[0];
+        world.quorum.meta.profiles = earlier.map(|it| it.profiles.clone()).unwrap_or_default();
         world.elect();
         world.run(ms(10_000), |_| false);
 
@@ -177,7 +187,9 @@ impl NightlyJob {
             series: has_second_night.then(ContentHash::default),
             ..spec(format!("{}:nightly", self.strategy), vec![Input::Dataset(INPUT.into())])
         };
-        let (client, submitted) = (self.submit(&mut world, JobId(1), spec.clone()), world.now);
+        let adoption = self.is_first_night.then(|| first_night::adopt(INPUT, Default::default()));
+        let before = adoption.into_iter().chain(earlier.map(|_| Request::Plan(spec.clone())));
+        let (client, submitted) = (submit(&mut world, before, JobId(1), spec.clone()), world.now);
         if let Some(sickness) = self.sickness {
             world.after(sickness.after, move |world| world.fall_sick(sickness));
         }
@@ -203,22 +215,9 @@ impl NightlyJob {
         mappers.iter_mut().for_each(|mapper| mapper.start_s = 0.0);
         let spec = JobSpec { waves: self.forced_plan.1, ..spec };
         let (spec, unread) = self.replace_files(&mut world, spec);
-        let client = self.submit(&mut world, JobId(2), spec);
+        let client = submit(&mut world, None, JobId(2), spec);
         let second = self.await_result(&mut world, client, began, &mappers, &[unread]);
         NightlyResult { first_delivered_s: Some(first.delivered_s), ..second }
-    }
-
-    /// Starts an analyst who runs the job and has it delivered. Then she asks for its trace, and
-    /// for a forecast of the same job.
-    fn submit(&self, world: &mut World, job: JobId, spec: JobSpec) -> usize {
-        let script = [Request::Submit(spec.clone()), Request::Trace(job), Request::Plan(spec)];
-        let adoption = self.is_first_night.then(|| first_night::adopt(INPUT, Default::default()));
-        let mut analyst = Client::new(adoption.into_iter().chain(script));
-        (analyst.fetches, analyst.delivery.uses_workers, analyst.delivery.renders) =
-            (true, true, true);
-        let client = world.add(Node::client("analyst", "client", analyst));
-        world.start(client);
-        client
     }
 
     /// Runs until the client is done. `files` is the input that no earlier job has read.
@@ -260,7 +259,8 @@ impl NightlyJob {
             peak_transfers: world.checker.peak,
             leader_work: world.quorum.work,
             report,
-            predicted_again_s: forecast.map(|it| it.predicted_s),
+            predicted_s: forecast.map(|it| it.predicted_s),
+            profiles: world.quorum.meta.profiles.clone(),
             trace,
         }
     }
@@ -342,4 +342,19 @@ impl NightlyJob {
         }
         held
     }
+}
+
+/// Starts an analyst who asks these things, runs the job, has it delivered, and asks for its trace.
+fn submit(
+    world: &mut World,
+    before: impl IntoIterator<Item = Request>,
+    job: JobId,
+    spec: JobSpec,
+) -> usize {
+    let mut analyst =
+        Client::new(before.into_iter().chain([Request::Submit(spec), Request::Trace(job)]));
+    (analyst.fetches, analyst.delivery.uses_workers, analyst.delivery.renders) = (true, true, true);
+    let client = world.add(Node::client("analyst", "client", analyst));
+    world.start(client);
+    client
 }

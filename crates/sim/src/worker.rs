@@ -5,7 +5,7 @@
 //! fractions of the key space. No two attempts at a split yield the same records, so the job is as
 //! far from deterministic as a job can be.
 
-use crate::bases::{FINISH_ON_BASE_WORK_PART, labels_in, labels_of_split, version_of};
+use crate::bases::{FINISH_ON_BASE_WORK_PART, labels_in, labels_of_split};
 use crate::kept::KeptContent;
 use crate::rows::Rows;
 use crate::sickness::Health;
@@ -550,11 +550,11 @@ impl World {
         if misguessed || labels_in(&name).is_empty() {
             labels.insert(label(&mapped.split, boundaries));
         }
-        let version = (!workload.is_timed()).then(|| version_of(job, mapped.split.file));
-        let name = version.map_or(name.clone(), |version| format!("{version}/{name}"));
-        self.checker.file_names.insert((job, mapped.split.file), name);
+        let version = workload.version_of(job, mapped.split.file);
+        self.checker.file_names.insert((job, mapped.split.file), format!("{version}/{name}"));
+        self.checker.versions_read.insert(attempt, version);
         // Any one split may be the only one to show a change.
-        let premises = version.filter(|_| end == file_bytes).into_iter().collect();
+        let premises = (end == file_bytes).then_some(version).into_iter().collect();
         let accumulators = Accumulators { labels, premises, counters };
         let mut run = MappedRun { mapped, run: keys, accumulators, kept: vec![], is_reused: false };
         self.keep_run(node, job, keep, &mut run);

@@ -49,7 +49,7 @@ use replicas::Replicas;
 use rustc_hash::FxHashMap;
 use sessions::SessionState;
 use sluice_protocol::*;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use workers::WorkerRegistry;
 
 /// An id is its leader's term, followed by this many bits of a counter, plus the offset of the
@@ -124,8 +124,6 @@ pub(crate) struct Cluster {
     uploads: PendingUploads,
     table: SlotTable,
     quotas: Quotas,
-    /// As last measured, by [`selectivity_key`].
-    selectivity: BTreeMap<(Option<String>, String), Selectivity>,
     rng: StdRng,
     next_id: u64,
     effort: Effort,
@@ -145,13 +143,6 @@ pub struct Effort {
     pub steps: u64,
     /// How often it has listed all unmapped input of a job.
     pub listings: u64,
-}
-
-/// The user, if an analyst, and the kind of job. What an analyst's job shows applies only to her
-/// own later jobs. With odd input she could otherwise have others' jobs refused for want of disk.
-fn selectivity_key(spec: &JobSpec) -> (Option<String>, String) {
-    let is_analyst = spec.program.folders.is_some();
-    (is_analyst.then(|| spec.user.clone()), spec.program.kind.clone())
 }
 
 impl Cluster {
@@ -199,7 +190,6 @@ impl Cluster {
             missing_files: MissingFiles::new(),
             table,
             quotas: Quotas::default(),
-            selectivity: BTreeMap::new(),
             rng: StdRng::from_seed(seed),
             next_id: first_id,
             effort: Effort::default(),
@@ -308,12 +298,8 @@ impl Cluster {
             shuffle: sane(spec.selectivity.shuffle),
             output: sane(spec.selectivity.output),
         };
-        let of_operators = || self.selectivity.get(&(None, spec.program.kind.clone()));
-        self.selectivity.get(&selectivity_key(spec)).or_else(of_operators).copied().unwrap_or(said)
-    }
-
-    /// Notes what a job has made of its input, for planning the next of its kind.
-    pub fn note_selectivity(&mut self, spec: &JobSpec, selectivity: Selectivity) {
-        self.selectivity.insert(selectivity_key(spec), selectivity);
+        let mut profiles = self.meta.profiles.of(spec).iter().rev();
+        let last = profiles.find(|it| it.input_bytes > MIN_MEASURED_INPUT_BYTES as f64);
+        last.map_or(said, |profile| profile.selectivity)
     }
 }

@@ -8,6 +8,7 @@ pub(super) mod trace;
 
 pub(super) use account::observe;
 pub(crate) use forecast::forecast;
+pub(super) use forecast::profile;
 
 use super::RunningJob;
 use super::context::Context;
@@ -83,6 +84,7 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
     if job.core.waves() > 1 {
         load.shuffle_bytes += std::mem::take(&mut load.output_bytes);
     }
+    load.input_bytes = (load.input_bytes - stages.map.kept().reused_bytes() as f64).max(1.0);
     let (bound_s, bounds) =
         (is_measured && !job.core.is_inherited).then(|| bounds(&view, load)).flatten().unzip();
     let backlog_s = if stages.map.is_complete() { 0.0 } else { (shuffling_s - mapping_s).max(0.0) };

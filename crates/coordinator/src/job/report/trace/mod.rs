@@ -126,6 +126,12 @@ impl Trace {
         }
     }
 
+    /// The time for which each worker has had something to reduce, added up.
+    pub fn reducing_s(&self, now_s: f64) -> f64 {
+        let busy = self.tracks.iter().flat_map(|track| track.reduce.clone().means(now_s));
+        busy.map(|mean| f64::from(mean.min(1.0))).sum::<f64>() * bucket_s(now_s)
+    }
+
     pub fn transferred(&mut self, route: Route, bytes: u64, span: Range<f64>) {
         *self.transfers.entry(route.purpose).or_default() += 1;
         *self.bytes.entry(route.purpose).or_default() += bytes;
