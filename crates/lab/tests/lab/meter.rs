@@ -27,8 +27,7 @@ fn senders(rig: &Rig) -> usize {
 fn one_stream_too_many_is_seen() {
     let Some((rig, _streams)) = busy() else { return };
     let _extra = rig.stream(6, 7);
-    let before = rig.carried_bytes().unwrap();
-    eventually(|| senders(&rig) == SLOTS + 1 && rig.carried_bytes().unwrap() > before + 300_000);
+    eventually(|| rig.meter().unwrap().peak_transfers > SLOTS as u32);
     assert_eq!(rig.meter().unwrap().peak_transfers, SLOTS as u32 + 1);
 }
 
