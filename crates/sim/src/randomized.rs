@@ -56,6 +56,8 @@ pub enum Variation {
     /// Workers keep their runs, in more or less room, and each client runs its job three times.
     /// Some kept runs are lost or damaged. Most runs also have stages, or else the edge cases.
     Reuse,
+    /// Jobs build on each other's outputs, and reuse each other's runs too.
+    Nights,
     /// Bits flip in segments, and nobody knows until a merge reads them.
     Corruption,
     /// All schedulers are once rolled back, or restored from a backup. No blob that is newer than
@@ -142,6 +144,13 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
             }
             world.run_every_job_again(workers);
         }
+        Variation::Nights => {
+            world.add_nights();
+            let is_deterministic = world.rng.random();
+            add_stages(&mut world, workers, is_deterministic);
+            world.keep_runs();
+            world.harm_kept_runs(workers);
+        }
         Variation::Corruption => corrupt_segments(&mut world, workers),
         Variation::LostHistory => world.lose_history_once(),
         Variation::Upgrade => upgrade_workers(&mut world, workers),
@@ -150,7 +159,11 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
         add_edge_cases(&mut world);
     }
     // Three jobs at most have ten minutes, and each further one has as much as they do.
-    let further_jobs = if let Variation::Bases = variation { NIGHTS } else { 0 };
+    let further_jobs = match variation {
+        Variation::Bases | Variation::Nights => NIGHTS,
+        Variation::Reuse => 6,
+        _ => 0,
+    };
     inject_faults_and_check(world, workers, ms(600_000) + ms(200_000) * further_jobs)
 }
 
