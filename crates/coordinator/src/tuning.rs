@@ -127,20 +127,17 @@ pub const MAX_COMPRESSED_PORT_RATE: u64 = 200_000_000;
 pub const LARGE_PARTITION: f64 = 2.0;
 /// ...or if its reduce takes so many times as long as theirs, or makes so many times their output.
 pub const LARGE_REDUCE: f64 = 4.0;
-/// It is divided if the job is then predicted to end sooner by this part of its time, and by this
-/// much, which is about what the sample, the commit and the further tasks take.
-pub const DIVISION_GAIN: f64 = 0.03;
-pub const DIVISION_OVERHEAD_S: f64 = 0.5;
 /// While input is being mapped, a partition is expected to grow in step with it, but by no more than
 /// this factor. What is mapped first may all be of a few keys.
 pub const MAX_EXPECTED_GROWTH: f64 = 3.0;
 /// The bytes of segments that a thread is taken to reduce in a second, until it proves slower.
 pub const USUAL_REDUCE_SPEED: f64 = 40e6;
-/// A piece is at least so much work, since it costs each mapper a transfer.
-pub const MIN_PIECE_S: f64 = 0.25;
 /// So many workers are asked for a sample of the partition, and waited for so long.
 pub const MAX_SAMPLING_WORKERS: usize = 32;
 pub const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The most partitions of a job that are sampled at once, and in all.
+pub const MAX_INQUIRIES_AT_ONCE: usize = 8;
+pub const MAX_INQUIRIES: usize = 256;
 /// In choosing the cuts, the rows that a job foresees count for this part of the work.
 pub const PIECE_ROW_SHARE: f64 = 0.5;
 /// A division that leaves more than this part of the bytes in one piece is not worth making.
@@ -161,8 +158,10 @@ pub const MIN_MEASURED_INPUT_BYTES: u64 = 10 << 20;
 /// of all map output (`journal/changing-the-plan.md`). A single wave may just have had a hot key.
 pub const CONVINCING_DIRECT_WAVES: usize = 2;
 pub const CONVINCING_DIRECT_PART: f64 = 0.15;
-/// A wave goes direct at once if its first stage has yet to send this part of its map output.
+/// A wave goes direct at once if its first stage has yet to send this part of its map output, and a
+/// port would need at least this long for that.
 pub const MAX_FIRST_STAGE_PART: f64 = 0.5;
+pub const MIN_FIRST_STAGE_S: f64 = 0.5;
 /// A first stage that sends this part of the map output has much to say, and its broadcast is
 /// previewed. Otherwise even a broadcast of all that it says would leave the stages hardly worse.
 pub const PREVIEWED_SENT_PART: f64 = 0.12;

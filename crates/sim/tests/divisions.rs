@@ -1,7 +1,7 @@
 //! A partition that the first sample misjudged is divided, and one that it judged well is not.
 
 use sluice_plan::{Load, Switch};
-use sluice_sim::NightlyJob;
+use sluice_sim::{Cores, NightlyJob};
 
 fn job(unsampled_share: f64, port_rate: f64) -> NightlyJob {
     NightlyJob {
@@ -33,4 +33,23 @@ fn nothing_is_divided_where_the_bounds_are_good_or_the_ports_have_time_to_spare(
     for (unsampled_share, port_rate) in [(0.0, 400e3), (0.1, 400e6)] {
         assert_eq!(job(unsampled_share, port_rate).run(1).report.divisions, 0);
     }
+}
+
+#[test]
+fn reduces_that_wait_behind_a_hot_key_are_not_taken_to_be_slow() {
+    let job = NightlyJob {
+        workers: 40,
+        load: Load { input_bytes: 0.8e9, shuffle_bytes: 0.24e9, output_bytes: 0.08e9 },
+        file_bytes: 4_000_000,
+        mean_speed: 2e6,
+        cores: Cores::Mixed(2e6),
+        merge_speedup: 2.0,
+        switch: Switch { slots: 5, port_rate: 12.5e6 },
+        hot_share: 0.4,
+        stagger: Default::default(),
+        staged: None,
+        files_per_sample: 0,
+        ..NightlyJob::named("lab-congested").unwrap()
+    };
+    assert_eq!(job.run(1).report.divisions, 0);
 }

@@ -13,7 +13,7 @@ use super::policy::division::{self, Large};
 use super::stage::Stage;
 use crate::meta::Change;
 use crate::network::NodeId;
-use crate::tuning::SAMPLE_TIMEOUT;
+use crate::tuning::{MAX_INQUIRIES, MAX_INQUIRIES_AT_ONCE, SAMPLE_TIMEOUT};
 use sluice_plan::{Density, Sample};
 use sluice_protocol::*;
 use std::collections::BTreeMap;
@@ -24,6 +24,8 @@ pub(super) struct Divisions {
     inquiries: BTreeMap<Partition, Inquiry>,
     /// The size at which each partition was last sampled.
     sampled_at: BTreeMap<Partition, u64>,
+    /// How many inquiries there have been.
+    count: usize,
 }
 
 /// A partition that is being sampled, or whose division has been proposed.
@@ -42,7 +44,8 @@ impl Divisions {
     pub fn samplers(&self, view: &MapView, stages: &[Stage], large: &Large) -> Vec<NodeId> {
         let has_grown =
             self.sampled_at.get(&large.partition).is_none_or(|it| large.size / 2 >= *it);
-        match has_grown && !self.inquiries.contains_key(&large.partition) {
+        let has_room = self.inquiries.len() < MAX_INQUIRIES_AT_ONCE && self.count < MAX_INQUIRIES;
+        match has_grown && has_room && !self.inquiries.contains_key(&large.partition) {
             true => division::samplers(view, &stages[large.stage], large.partition),
             false => Vec::new(),
         }
@@ -50,13 +53,14 @@ impl Divisions {
 
     pub fn inquire(&mut self, cx: &mut Context, last: &mut Stage, large: Large, of: Vec<NodeId>) {
         let Large { partition, pieces, size, .. } = large;
-        if of.is_empty() || self.inquiries.contains_key(&partition) {
+        if of.is_empty() {
             return;
         }
         of.iter().for_each(|it| cx.cluster.send(*it, FromLeader::Sample(cx.job.id, partition)));
         let ((bytes, rows), until) = (Default::default(), cx.now() + SAMPLE_TIMEOUT);
         self.inquiries.insert(partition, Inquiry { pieces, awaited: of, bytes, rows, until });
         self.sampled_at.insert(partition, size);
+        self.count += 1;
         last.hold_copy(partition, true);
     }
 

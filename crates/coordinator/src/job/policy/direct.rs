@@ -97,10 +97,10 @@ fn is_better_for(
 /// up for it, as where nearly all of its records are alleles.
 pub(in crate::job) fn is_first_stage_no_saving(view: &MapView, first: &Stage, wave: Wave) -> bool {
     let entries = first.plan().partitions_of(wave).map(|it| &first.partitions()[it]);
-    let entries = entries.filter(|entry| !entry.is_divided);
+    let unsent =
+        entries.filter(|it| !it.is_divided).map(|it| it.bytes as f64 - it.delivered_bytes as f64);
     let limit = (first.sources_of(wave).1 as f64 * MAX_FIRST_STAGE_PART)
-        .max(view.cluster.settings().port_rate as f64 * DIVISION_OVERHEAD_S);
-    let unsent = entries.map(|entry| entry.bytes.wrapping_sub(entry.delivered_bytes) as f64);
+        .max(view.cluster.settings().port_rate as f64 * MIN_FIRST_STAGE_S);
     is_allowed(view.job) && unsent.sum::<f64>() > limit
 }
 

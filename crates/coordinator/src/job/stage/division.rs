@@ -6,6 +6,7 @@
 
 use super::Stage;
 use super::wave::WaveState;
+use crate::cluster::Cluster;
 use crate::job::context::Context;
 use sluice_protocol::*;
 use std::sync::Arc;
@@ -52,6 +53,12 @@ impl Stage {
         divisions.filter_map(|(wave, division)| Some((wave, segment(division)?))).collect()
     }
 
+    /// Whether a wave's partitions can be compared. While many of its stage maps are running, they
+    /// have only the first few workers' segments.
+    pub fn shows_its_sizes(&self, wave: Wave) -> bool {
+        !self.skips(wave) && self.waves[wave as usize].is_mostly_mapped()
+    }
+
     /// Keeps a partition's part from being copied while it may yet be divided, or lets it go.
     pub fn hold_copy(&mut self, partition: Partition, is_held: bool) {
         self.partitions.attempts_mut(partition).is_copy_held = is_held;
@@ -61,6 +68,18 @@ impl Stage {
     pub fn usual_reduce(&self) -> Option<(f64, f64)> {
         let (count, took_s, bytes) = self.reduces;
         (count > 0).then(|| (took_s / f64::from(count), bytes / f64::from(count)))
+    }
+
+    /// Since when a partition's reduce has had a thread, if it is not waiting behind its reducer's
+    /// others.
+    pub fn reducing_since(&self, cluster: &Cluster, partition: Partition) -> Option<Time> {
+        let order = |it: Partition| Some((self.partitions[it].attempts.running()?.1, it));
+        let (own, reducer) = (order(partition)?, self.partitions[partition].reducer?);
+        let beside =
+            self.partitions.ids().filter(|it| self.partitions[*it].reducer == Some(reducer));
+        let ahead = beside.filter_map(order).filter(|other| *other < own).count();
+        let since = self.last_reduced.get(&reducer).map_or(own.0, |last| own.0.max(*last));
+        (ahead < cluster.workers()[reducer].threads as usize).then_some(since)
     }
 
     /// The bytes that have been broadcast for a wave.

@@ -65,6 +65,8 @@ pub(super) struct Stage {
     map_failures: u32,
     /// How many parts it has made, in how many seconds, and of how many bytes.
     reduces: (u32, f64, f64),
+    /// When each reducer last made one.
+    last_reduced: BTreeMap<NodeId, Time>,
     pub changes: Changes,
 }
 
@@ -105,6 +107,7 @@ impl Stage {
             copies_computed: 0,
             map_failures: 0,
             reduces: Default::default(),
+            last_reduced: BTreeMap::new(),
             changes: Changes::default(),
             plan,
         }
@@ -146,7 +149,7 @@ impl Stage {
         self.waves[wave as usize].is_direct = true;
     }
 
-    pub fn skips(&self, wave: Wave) -> bool {
+    fn skips(&self, wave: Wave) -> bool {
         self.is_direct(wave) && !self.is_last()
     }
 

@@ -236,6 +236,7 @@ impl Stage {
         } else {
             let (now_s, began) = (cx.elapsed_s(), entry.attempts.running().map(|it| it.1));
             cx.job.trace.reduced(part.partition, entry.reducer, now_s);
+            self.last_reduced.extend(entry.reducer.map(|reducer| (reducer, cx.now())));
             let (took, (count, took_s, bytes)) =
                 (cx.now() - began.unwrap_or(cx.now()), &mut self.reduces);
             self.partitions.attempts_mut(part.partition).took = took;

@@ -85,6 +85,11 @@ impl WaveState {
         self.broadcast.as_ref().is_some_and(|it| it.spread.has_all(worker))
     }
 
+    /// Whether most of the stage maps that have been started have ended.
+    pub fn is_mostly_mapped(&self) -> bool {
+        4 * self.running <= self.tasks.len()
+    }
+
     /// Whether every source is mapped, with the present broadcast.
     pub fn is_mapped(&self) -> bool {
         self.broadcast.is_some()
