@@ -123,6 +123,14 @@ impl Adoption {
         };
         let earlier = match earlier {
             Ok(earlier) => earlier.cloned(),
+            Err(_) if self.options.is_lazy => {
+                let (name, folder) = (&self.dataset.name, &self.folder);
+                return Some(Err(Refusal::conflict(format!(
+                    "a data set {name} exists; leave out --adopt to count it as it is, add the \
+                     folder's new files first with `sluice data add {name} --adopt {folder} FILE...`, \
+                     or choose another name"
+                ))));
+            }
             Err(refusal) => return Some(Err(refusal)),
         };
         // Once it has all of its files, a repeat is checked against the folder like any other.

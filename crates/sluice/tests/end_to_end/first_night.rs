@@ -30,6 +30,18 @@ fn lay(sandbox: &Sandbox, workers: &[u32], name: &str, content: impl AsRef<[u8]>
     }
 }
 
+/// Lays a cohort on the first worker, with second copies on the others. Returns its VCF and its size.
+fn lay_cohort(sandbox: &Sandbox) -> (Vec<u8>, u64) {
+    let (expected, mut bytes) = (sandbox.cohort(6_000_000), 0);
+    let names = sandbox.names("cohort").into_iter().filter(|name| name.ends_with(".bam"));
+    for (other, name) in [2, 3].into_iter().cycle().zip(names) {
+        let content = fs::read(sandbox.path("cohort").join(&name)).unwrap();
+        bytes += content.len() as u64;
+        lay(sandbox, &[1, other], &name, content);
+    }
+    (expected, bytes)
+}
+
 fn summary(sandbox: &Sandbox) -> serde_json::Value {
     let all = sandbox.ok("data ls")["datasets"].as_array().unwrap().clone();
     all.into_iter().find(|dataset| dataset["name"] == "reads").unwrap()
@@ -60,7 +72,7 @@ fn a_job_starts_with_the_first_worker_waits_for_the_last_and_leaves_a_data_set()
     assert_eq!(sandbox.parts("out"), b"a\t200000\nc\t1\n");
 
     assert_eq!(sandbox.ok(&first_night)["job"], 1);
-    sandbox.fails(&format!("{COUNT} --adopt reads"), "a data set reads exists");
+    sandbox.fails(&format!("{COUNT} --adopt reads"), "exists; leave out --adopt");
     until("all copies are compared", || summary(&sandbox)["unproved_copies"] == 0);
     lay(&sandbox, &[2], "d", "d");
     sandbox.fails(&first_night, "other files");
@@ -115,13 +127,7 @@ fn copies_that_turn_out_to_differ_are_reported_with_the_job_that_read_one() {
 #[test]
 fn the_files_of_a_killed_holder_are_mapped_from_their_other_copies_under_a_new_leader() {
     let sandbox = cluster_without(&[2, 3]);
-    let (expected, mut bytes) = (sandbox.cohort(6_000_000), 0);
-    let names = sandbox.names("cohort").into_iter().filter(|name| name.ends_with(".bam"));
-    for (other, name) in [2, 3].into_iter().cycle().zip(names) {
-        let content = fs::read(sandbox.path("cohort").join(&name)).unwrap();
-        bytes += content.len() as u64;
-        lay(&sandbox, &[1, other], &name, content);
-    }
+    let (expected, bytes) = lay_cohort(&sandbox);
     let running = sandbox.start(&format!("run {VARIANTS} -o out --adopt reads data:reads"));
     until_it_waits(&sandbox, bytes, "worker-3");
     sandbox.signal(&sandbox.leader(), Signal::KILL);
@@ -133,6 +139,24 @@ fn the_files_of_a_killed_holder_are_mapped_from_their_other_copies_under_a_new_l
     }
     running.ends_with(0);
     assert!(sandbox.vcf("out") == expected);
+}
+
+#[test]
+fn later_nights_reuse_the_first_before_and_after_its_copies_are_compared() {
+    let sandbox = cluster_without(&[]);
+    let (expected, bytes) = lay_cohort(&sandbox);
+    let count = format!("run {VARIANTS} -o out --overwrite data:reads");
+    sandbox.ok(&format!("{count} --adopt reads"));
+    let later_night = |base: u64| {
+        let report = sandbox.ok(&count)["report"].take();
+        assert_eq!((&report["reused_bytes"], &report["base"]["job"]), (&bytes.into(), &base.into()));
+        assert!(sandbox.vcf("out") == expected);
+    };
+    later_night(1);
+    sandbox.ok("data rm job-2");
+    until("all copies are compared", || summary(&sandbox)["unproved_copies"] == 0);
+    sandbox.reconfigure_workers("");
+    later_night(1);
 }
 
 #[test]
