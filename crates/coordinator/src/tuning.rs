@@ -56,10 +56,13 @@ pub const MAX_GUESSED_SPEED_RATIO: f64 = 10.0;
 
 /// Without news, the leader looks this often whether an adoption is complete or overdue.
 pub const JUDGE_ADOPTION_EVERY: Duration = Duration::from_millis(250);
-/// The hashes of copies are committed together, at least this far apart...
-pub const HASHES_PAUSE: Duration = Duration::from_millis(250);
-/// ...and this far for each file in the catalog, since such a change goes over all of them.
-pub const HASHES_PAUSE_PER_FILE: Duration = Duration::from_micros(50);
+/// Each step of an adoption goes over all of its files. So listings are committed together, as are
+/// hashes, with this pause for each file between two such steps.
+pub const ADOPTION_PAUSE_PER_FILE: Duration = Duration::from_micros(50);
+/// No job waits for hashes, so their pause is at least this.
+pub const HASHES_PAUSE: Duration = Duration::from_secs(1);
+/// Listings beyond so many files wait for the next step, which keeps its entry in the log small.
+pub const FILES_PER_LISTED_STEP: usize = 10_000;
 /// An order to hash names at most so many copies, which keeps it within one frame.
 pub const COPIES_PER_HASH_ORDER: usize = 1000;
 /// While workers are coming, a file with one known copy counts as this part of itself in its holder's

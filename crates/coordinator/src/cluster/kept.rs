@@ -74,9 +74,13 @@ fn keeping_in(entry: &Entry) -> Option<Keeping> {
     matches!(entry.origin, Origin::Client { .. }).then(keeping)
 }
 
-fn keys_in(entry: Option<&Entry>) -> Vec<FileKey> {
+/// The keys of a data set's files, without those that another version has at the same place.
+fn keys_in(entry: Option<&Entry>, other: Option<&Entry>) -> Vec<FileKey> {
     let Some((entry, keeping)) = entry.zip(entry.and_then(keeping_in)) else { return Vec::new() };
-    entry.kept_files().flat_map(|file| keeping.keys(file)).collect()
+    let is_alike = |other: &&Entry| other.owner == entry.owner && keeping_in(other).is_some();
+    let mut others = other.filter(is_alike).into_iter().flat_map(Entry::kept_files);
+    let changed = entry.kept_files().filter(|file| others.next() != Some(file));
+    changed.flat_map(|file| keeping.keys(file)).collect()
 }
 
 impl KeptFiles {
@@ -90,8 +94,10 @@ impl KeptFiles {
 
     /// Follows a change to a data set. Returns the keys that no file has any more.
     pub(super) fn follow(&mut self, before: Option<&Entry>, after: Option<&Entry>) -> Vec<FileKey> {
-        keys_in(after).into_iter().for_each(|key| *self.in_catalog.entry(key).or_default() += 1);
-        let mut gone = keys_in(before);
+        keys_in(after, before)
+            .into_iter()
+            .for_each(|key| *self.in_catalog.entry(key).or_default() += 1);
+        let mut gone = keys_in(before, after);
         gone.retain(|key| {
             let count = self.in_catalog.get_mut(key).expect("it was counted");
             *count -= 1;

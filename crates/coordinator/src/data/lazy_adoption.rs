@@ -8,11 +8,12 @@ use super::adoption::{absent, list};
 use crate::cluster::Cluster;
 use crate::meta::access::Caller;
 use crate::meta::limits::shorten;
-use crate::meta::{AdoptionStep, Change, Entry, LazyAdoption};
+use crate::meta::{AdoptionStep, Change, Entry, LazyAdoption, Listings};
 use crate::network::NodeId;
 use crate::tuning::*;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 #[derive(Default)]
 pub(crate) struct LazyAdoptions {
@@ -24,11 +25,15 @@ pub(crate) struct LazyAdoptions {
 }
 
 /// What this leader has done for one adoption.
+#[derive(Default)]
 struct Search {
     dataset: ContentHash,
     /// The workers that have been asked in their present sessions: the number that each answer will
     /// carry, and the folders that the worker was told it may look in.
     asked: BTreeMap<NodeId, (u64, Option<Vec<String>>)>,
+    /// Answers that wait to be proposed together, and when that may next be.
+    listings: Listings,
+    propose_at: Time,
     /// When it began, or last had an answer.
     last_news: Time,
     /// When to look again whether it can be sealed or closed.
@@ -45,15 +50,16 @@ impl LazyAdoptions {
     fn follow(&mut self, cluster: &Cluster, name: &str) {
         let Some((entry, _)) = open_adoption(cluster, name) else { return };
         if self.open.get(name).is_none_or(|search| search.dataset != entry.identity) {
-            let (dataset, asked, now) = (entry.identity, BTreeMap::new(), cluster.now());
-            self.open.insert(name.into(), Search { dataset, asked, last_news: now, judge_at: now });
+            let search =
+                Search { dataset: entry.identity, last_news: cluster.now(), ..Search::default() };
+            self.open.insert(name.into(), search);
         }
     }
 
     pub fn worker_joined(&mut self, cluster: &mut Cluster, worker: NodeId) {
         self.open.values_mut().for_each(|search| _ = search.asked.remove(&worker));
         self.ask(cluster, [worker]);
-        order_hashing(cluster, worker);
+        order_hashing(cluster, &BTreeSet::from([cluster.workers()[worker].name.clone()]));
     }
 
     /// Asks those of these workers that have yet to answer for their listings.
@@ -92,20 +98,26 @@ impl LazyAdoptions {
             search.asked.remove(&id);
             return self.ask(cluster, [id]);
         }
-        let (dataset, worker) = (search.dataset, cluster.workers()[id].name.clone());
-        let (step, audit) = match listing {
+        let worker = cluster.workers()[id].name.clone();
+        match listing {
             Err(error) if entry.is_growing() => {
-                (failure(dataset, format!("{worker}: {error}")), Some(false))
+                cluster.audit_listing(&caller, &folder, false);
+                propose(cluster, failure(search.dataset, format!("{worker}: {error}")));
             }
             listing => {
                 let unlisted = |error| tracing::warn!(worker, error, "copies are left unused");
-                let files = listing.map_err(unlisted).unwrap_or_default();
-                let audit = (entry.dataset.files.is_empty() && !files.is_empty()).then_some(true);
-                (AdoptionStep::Listed { dataset, worker, files }, audit)
+                search
+                    .listings
+                    .insert(worker.clone(), listing.map_err(unlisted).unwrap_or_default());
+                self.advance(cluster);
             }
-        };
-        audit.into_iter().for_each(|allowed| cluster.audit_listing(&caller, &folder, allowed));
-        cluster.propose(Change::Adoption(step.into()), None);
+        }
+    }
+
+    /// A job has ended. The next one can build on its output only once the hashes are committed.
+    pub fn job_ended(&mut self, cluster: &mut Cluster) {
+        self.propose_hashes_at = cluster.now();
+        self.advance(cluster);
     }
 
     pub fn hashed(&mut self, cluster: &Cluster, worker: NodeId, copy: HashedCopy) {
@@ -118,17 +130,15 @@ impl LazyAdoptions {
                 self.follow(cluster, name);
                 self.ask(cluster, Vec::from_iter(cluster.workers().ids()));
             }
-            AdoptionStep::Listed { dataset, worker, files } => {
+            AdoptionStep::Listed(dataset, listings) => {
                 for search in self.open.values_mut().filter(|it| it.dataset == *dataset) {
                     (search.last_news, search.judge_at) = (cluster.now(), cluster.now());
                 }
-                cluster
-                    .workers()
-                    .find(worker)
-                    .into_iter()
-                    .for_each(|id| order_hashing(cluster, id));
-                log_differences(cluster, |file, on| {
-                    on == worker && files.iter().any(|it| it.name == file.name)
+                order_hashing(cluster, &listings.keys().cloned().collect());
+                log_differences(cluster, |file, worker| {
+                    listings
+                        .get(worker)
+                        .is_some_and(|all| all.iter().any(|it| it.name == file.name))
                 });
             }
             AdoptionStep::Hashed(copies) => log_differences(cluster, |file, on| {
@@ -143,25 +153,50 @@ impl LazyAdoptions {
 
     pub fn advance(&mut self, cluster: &mut Cluster) {
         let now = cluster.now();
-        self.open.retain(|name, search| {
-            let Some((entry, adoption)) = open_adoption(cluster, name) else { return false };
-            // A listing that is on its way into the log may be the one that was missing.
-            if now >= search.judge_at && !is_proposing(cluster) {
-                search.judge_at = now + JUDGE_ADOPTION_EVERY;
-                let is_overdue = now - search.last_news > cluster.settings().input_timeout;
-                let step = next_step(cluster, entry, adoption, is_overdue);
-                step.into_iter().for_each(|it| cluster.propose(Change::Adoption(it.into()), None));
-            }
-            true
-        });
+        self.open.retain(|name, _| open_adoption(cluster, name).is_some());
+        self.open.iter_mut().for_each(|(name, search)| search.advance(cluster, name));
         if !self.hashed.is_empty() && now >= self.propose_hashes_at {
-            let files: usize =
-                cluster.meta().datasets.values().map(|it| it.dataset.files.len()).sum();
-            self.propose_hashes_at = now + HASHES_PAUSE.max(HASHES_PAUSE_PER_FILE * files as u32);
-            let step = AdoptionStep::Hashed(std::mem::take(&mut self.hashed));
-            cluster.propose(Change::Adoption(step.into()), None);
+            self.propose_hashes_at = now + HASHES_PAUSE.max(pause(cluster));
+            propose(cluster, AdoptionStep::Hashed(std::mem::take(&mut self.hashed)));
         }
     }
+}
+
+impl Search {
+    fn advance(&mut self, cluster: &mut Cluster, name: &str) {
+        // A listing that is on its way into the log may be the one that was missing.
+        let open = open_adoption(cluster, name).filter(|_| !is_proposing(cluster));
+        let (Some((entry, adoption)), now) = (open, cluster.now()) else { return };
+        if self.listings.is_empty() && now >= self.judge_at {
+            self.judge_at = now + JUDGE_ADOPTION_EVERY.max(pause(cluster));
+            let is_overdue = now - self.last_news > cluster.settings().input_timeout;
+            let step = next_step(cluster, entry, adoption, is_overdue);
+            step.into_iter().for_each(|step| propose(cluster, step));
+        } else if !self.listings.is_empty() && now >= self.propose_at {
+            self.propose_at = now + pause(cluster);
+            let mut files = 0;
+            let fits = |_: &String, found: &mut Vec<FoundFile>| {
+                files += found.len();
+                files - found.len() < FILES_PER_LISTED_STEP
+            };
+            let listings = Listings::from_iter(self.listings.extract_if(.., fits));
+            if entry.dataset.files.is_empty() && listings.values().any(|it| !it.is_empty()) {
+                cluster.audit_listing(&owner(entry, adoption), &adoption.folder.clone(), true);
+            }
+            propose(cluster, AdoptionStep::Listed(self.dataset, listings));
+        }
+    }
+}
+
+fn propose(cluster: &mut Cluster, step: AdoptionStep) {
+    cluster.propose(Change::Adoption(step.into()), None);
+}
+
+/// How long to leave between two steps of one kind.
+fn pause(cluster: &Cluster) -> Duration {
+    let in_doubt = cluster.meta().datasets.values().filter(|entry| entry.is_in_doubt());
+    let files: usize = in_doubt.map(|entry| entry.dataset.files.len()).sum();
+    ADOPTION_PAUSE_PER_FILE * files as u32
 }
 
 fn open_adoption<'a>(cluster: &'a Cluster, name: &str) -> Option<(&'a Entry, &'a LazyAdoption)> {
@@ -258,14 +293,18 @@ pub(crate) fn unfound_bytes(cluster: &Cluster, entry: &Entry) -> u64 {
     (found_bytes / found_part - found_bytes) as u64
 }
 
-/// Has a worker hash all of its unproved copies, in its own time.
-fn order_hashing(cluster: &mut Cluster, id: NodeId) {
-    let (worker, entries) = (&cluster.workers()[id].name, cluster.meta().datasets.values());
-    let files = entries.filter(|entry| entry.failure().is_none()).flat_map(Entry::kept_files);
-    let copies = files.flat_map(|file| &file.unproved.copies).filter(|(on, _)| on == worker);
-    let copies = Vec::from_iter(copies.map(|(_, file)| file.clone()));
-    for some in copies.chunks(COPIES_PER_HASH_ORDER) {
-        cluster.send(id, FromLeader::Hash(some.to_vec()));
+/// Has some workers hash all of their unproved copies, in their own time.
+fn order_hashing(cluster: &mut Cluster, workers: &BTreeSet<String>) {
+    let entries = cluster.meta().datasets.values().filter(|entry| entry.failure().is_none());
+    let copies = entries.flat_map(Entry::kept_files).flat_map(|file| &file.unproved.copies);
+    let mut orders = BTreeMap::<_, Vec<_>>::new();
+    for (worker, file) in copies.filter(|(worker, _)| workers.contains(worker)) {
+        orders.entry(cluster.workers().find(worker)).or_default().push(file.clone());
+    }
+    for (worker, copies) in orders.iter().filter_map(|(id, copies)| Some(((*id)?, copies))) {
+        for some in copies.chunks(COPIES_PER_HASH_ORDER) {
+            cluster.send(worker, FromLeader::Hash(some.to_vec()));
+        }
     }
 }
 

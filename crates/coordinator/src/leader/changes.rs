@@ -13,6 +13,7 @@ impl Leader {
             Change::Add { dataset, .. } => self.end_uploads_of(dataset, &verdict),
             Change::Edit(edit) => self.end_uploads_of(&edit.added, &verdict),
             Change::Adoption(step) => self.adoptions.applied(&mut self.cluster, step),
+            Change::End { .. } => self.adoptions.job_ended(&mut self.cluster),
             // A job may have been allowed just before its input was unshared, and come after.
             Change::Unshare(_) | Change::Submit { .. } => self.must_review_rights = true,
             Change::Audit(_) => {

@@ -2,7 +2,7 @@
 //! hashes later still.
 //!
 //! ```text
-//! Begin ─► Listed, for each worker ─► Seal ─► Listed, with further copies only ─► Close
+//! Begin ─► Listed, as workers come ─► Seal ─► Listed, with further copies only ─► Close
 //!                                 └─► Fail
 //! ```
 //!
@@ -37,6 +37,9 @@ pub(crate) enum AdoptionState {
     Failed(String),
 }
 
+/// The files that each of some workers has found.
+pub(crate) type Listings = BTreeMap<String, Vec<FoundFile>>;
+
 /// One step of a lazy adoption. Those that follow `Begin` name the data set by its identity, so that
 /// none can reach a later data set of the same name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,8 +47,8 @@ pub(crate) enum AdoptionState {
 pub enum AdoptionStep {
     /// Adds a data set without files, unless its name is taken.
     Begin { name: String, owner: String, token: String, adoption: LazyAdoption },
-    /// Takes in a worker's listing.
-    Listed { dataset: ContentHash, worker: String, files: Vec<FoundFile> },
+    /// Takes in some workers' listings.
+    Listed(ContentHash, Listings),
     /// The data set has all of its files.
     Seal(ContentHash),
     /// It never will, for this reason.
@@ -90,35 +93,42 @@ impl Entry {
         }
     }
 
-    fn take_listing(&mut self, worker: &str, listing: &[FoundFile]) {
+    fn take_listings(&mut self, listings: &Listings) {
         let is_growing = self.is_growing();
         let Some(adoption) = self.adoption.as_mut() else { return };
-        if !adoption.answered.insert(worker.into()) {
-            return;
+        let mut found = BTreeMap::<_, Vec<_>>::new();
+        for (worker, files) in listings.iter().filter(|it| adoption.answered.insert(it.0.clone())) {
+            files.iter().for_each(|it| found.entry(&it.name).or_default().push((worker, it)));
         }
-        let files = &mut Arc::make_mut(&mut self.dataset).files;
-        let mut new = BTreeMap::from_iter(listing.iter().map(|found| (&found.name, found)));
-        let copy = |found: &FoundFile| (worker.to_owned(), found.file.clone());
-        for file in files.iter_mut() {
-            match new.remove(&file.name) {
-                Some(found) if found.bytes == file.bytes => file.unproved.copies.push(copy(found)),
-                Some(_) => file.unproved.differing.push(worker.into()),
-                None => {}
+        let add_copies = |file: &mut DataFile, copies: Vec<(&String, &FoundFile)>| {
+            for (worker, copy) in copies {
+                match copy.bytes == file.bytes {
+                    true => file.unproved.copies.push((worker.clone(), copy.file.clone())),
+                    false => file.unproved.differing.push(worker.clone()),
+                }
             }
+        };
+        let files = &mut Arc::make_mut(&mut self.dataset).files;
+        for file in files.iter_mut() {
+            add_copies(file, found.remove(&file.name).unwrap_or_default());
         }
-        files.extend(new.into_values().filter(|_| is_growing).map(|found| DataFile {
-            unproved: Unproved { copies: vec![copy(found)], ..Unproved::default() },
-            ..DataFile::new(found.name.clone(), found.bytes, None, Location::Adopted(Vec::new()))
-        }));
+        for (name, copies) in found.into_iter().filter(|_| is_growing) {
+            let (bytes, location) = (copies[0].1.bytes, Location::Adopted(Vec::new()));
+            let mut file = DataFile::new(name.clone(), bytes, None, location);
+            add_copies(&mut file, copies);
+            files.push(file);
+        }
         if files.len() > MAX_LAZY_FILES {
             let reason = format!("it has over {MAX_LAZY_FILES} files; use `sluice data adopt`");
-            self.fail(&reason);
+            self.stop_growing(AdoptionState::Failed(reason));
         }
     }
 
-    fn fail(&mut self, reason: &str) {
-        if let Some(adoption) = &mut self.adoption {
-            adoption.state = AdoptionState::Failed(reason.into());
+    /// The first of a seal and a failure stands, since a job may have acted on it.
+    fn stop_growing(&mut self, end: AdoptionState) {
+        if let Some(LazyAdoption { state: state @ AdoptionState::Growing, .. }) = &mut self.adoption
+        {
+            *state = end;
         }
     }
 }
@@ -161,15 +171,15 @@ impl MetaState {
                 let identity = hash_of(&(name, owner, token, folder, options, self.last_job));
                 self.add(Entry { identity, adoption: Some(adoption.clone()), ..entry });
             }
-            AdoptionStep::Listed { dataset, worker, files } => {
-                self.with_adoption(dataset, |entry| entry.take_listing(worker, files))
+            AdoptionStep::Listed(dataset, listings) => {
+                self.with_adoption(dataset, |entry| entry.take_listings(listings))
             }
-            AdoptionStep::Seal(dataset) => self.with_adoption(dataset, |entry| {
-                entry.adoption.iter_mut().for_each(|it| it.state = AdoptionState::Sealed)
+            AdoptionStep::Seal(dataset) => {
+                self.with_adoption(dataset, |entry| entry.stop_growing(AdoptionState::Sealed))
+            }
+            AdoptionStep::Fail(dataset, reason) => self.with_adoption(dataset, |it| {
+                it.stop_growing(AdoptionState::Failed(reason.clone()))
             }),
-            AdoptionStep::Fail(dataset, reason) => {
-                self.with_adoption(dataset, |it| it.fail(reason))
-            }
             AdoptionStep::Close(dataset) => self.with_adoption(dataset, |entry| {
                 entry.adoption.take_if(|it| it.state == AdoptionState::Sealed);
             }),
@@ -278,5 +288,59 @@ impl MetaState {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::meta::Change;
+
+    fn take(meta: &mut MetaState, step: AdoptionStep) {
+        meta.apply(&Change::Adoption(step.into()));
+    }
+
+    /// A sealed data set, whose one file is on the workers `a` and `b`.
+    fn sealed() -> MetaState {
+        let (mut meta, state) = (MetaState::default(), AdoptionState::Growing);
+        let (folder, options, by_operator, answered, owner, token) = Default::default();
+        let adoption = LazyAdoption { folder, options, by_operator, answered, state };
+        take(&mut meta, AdoptionStep::Begin { name: "reads".into(), owner, token, adoption });
+        let (name, bytes, hash, file) = Default::default();
+        let found = FoundFile { name, bytes, hash, file };
+        let listings = ["a", "b"].map(|worker| (worker.into(), vec![found.clone()]));
+        let dataset = meta.datasets["reads"].identity;
+        take(&mut meta, AdoptionStep::Listed(dataset, listings.into()));
+        take(&mut meta, AdoptionStep::Seal(dataset));
+        meta
+    }
+
+    #[test]
+    fn a_failure_that_was_proposed_behind_the_seal_changes_nothing() {
+        let mut meta = sealed();
+        let late = AdoptionStep::Fail(meta.datasets["reads"].identity, "late".into());
+        take(&mut meta, late);
+        assert_eq!(meta, sealed());
+    }
+
+    #[test]
+    fn a_copy_that_was_written_since_its_listing_cannot_give_the_file_its_hash() {
+        let touched = PlainFile { changed_ns: 1, ..PlainFile::default() };
+        let written = PlainFile { modified_ns: 1, ..touched.clone() };
+        for (copies, differing) in [
+            ([touched.clone(), written.clone()], vec![]),
+            ([written.clone(), touched.clone()], vec!["a"]),
+        ] {
+            let (mut meta, hash) = (sealed(), ContentHash::of(b"same"));
+            for (worker, found) in ["a", "b"].into_iter().zip(copies) {
+                let copy = HashedCopy { listed: PlainFile::default(), found, hash };
+                take(&mut meta, AdoptionStep::Hashed(vec![(worker.into(), copy)]));
+            }
+            let file = &meta.datasets["reads"].dataset.files[0];
+            assert_eq!(file.unproved.differing, differing);
+            // What was made from a copy before it was touched is not taken for the file's.
+            let as_listed = file.identity_of_copy(&("b".into(), PlainFile::default()));
+            assert!(file.identities().all(|identity| identity != as_listed));
+        }
     }
 }

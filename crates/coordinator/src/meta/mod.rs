@@ -15,7 +15,7 @@ pub(crate) mod limits;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
-pub(crate) use lazy_adoption::AdoptionState;
+pub(crate) use lazy_adoption::{AdoptionState, Listings};
 pub use lazy_adoption::{AdoptionStep, LazyAdoption};
 
 use crate::meta::access::{AccessLists, output_entry};

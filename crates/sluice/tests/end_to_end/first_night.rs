@@ -146,10 +146,13 @@ fn later_nights_reuse_the_first_before_and_after_its_copies_are_compared() {
     let sandbox = cluster_without(&[]);
     let (expected, bytes) = lay_cohort(&sandbox);
     let count = format!("run {VARIANTS} -o out --overwrite data:reads");
-    sandbox.ok(&format!("{count} --adopt reads"));
+    sandbox.ok(&format!("{count} --adopt reads --stages 2"));
     let later_night = |base: u64| {
         let report = sandbox.ok(&count)["report"].take();
-        assert_eq!((&report["reused_bytes"], &report["base"]["job"]), (&bytes.into(), &base.into()));
+        assert_eq!(
+            (&report["reused_bytes"], &report["base"]["job"]),
+            (&bytes.into(), &base.into())
+        );
         assert!(sandbox.vcf("out") == expected);
     };
     later_night(1);
