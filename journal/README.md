@@ -49,7 +49,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Tasks in processes of their own](executors.md), so that no job can stop the others
 - [Knowing what was read: tokens, hashes and rollbacks](identity-of-data.md)
 - [Editing data sets](editing-data-sets.md) while jobs read them, and [counting files that were never seen](first-night.md)
-- [Keeping pileups](kept-runs.md) from one night to the next
+- [Keeping pileups](kept-runs.md) from one night to the next, and [building on last night's output](building-on-last-night.md)
 - [What a worker keeps on disk](store.md), and [resuming an upload](resuming-uploads.md)
 - [The torture test](torture.md), [fuzzing](fuzzing.md), [a review](review.md) and [the independent check](independent-check.md)
 - [A plain model of the counting rules](plain-model.md), and the wrong answer that called for it
@@ -64,7 +64,8 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Sites first](sites-first.md): sending only the counts that get a row
 - [The layout of waves and reducers](layout.md): many narrow waves, each with reducers of its own
 - [Unsorted reads](unsorted-reads.md), and [answering without decoding](looking-up-pileups.md)
-- [One stage or two](one-stage-or-two.md): whether any job became slower, and a gain that the planner misses
+- [One stage or two](one-stage-or-two.md): whether any job became slower, and a gain that the planner missed
+- [Trying the stages](trying-the-stages.md) to learn what they cost, and [changing the plan](changing-the-plan.md) when that was wrong
 - [Reading BAM and CRAM](reading-alignments.md), and [splitting text](splitting-text.md)
 - [CRAM at the speed of samtools](cram-speed.md)
 - [Finding a bad input early](checking-input.md)
@@ -74,7 +75,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Segments and merges](segments-and-merges.md), and [a worker's memory](worker-memory.md)
 - [Confining the programs of a `stream` job](confining-stream-programs.md)
 - [Typed jobs over a byte-level engine](typed-jobs.md)
-- [Uneven keys: sampling all of the input](uneven-keys.md)
+- [Uneven keys: sampling all of the input](uneven-keys.md), [dividing a partition while the job runs](dividing-partitions.md), and [compressing text](compressing-text.md)
 
 **Measuring**
 - [The lab's switch](lab-switch.md), [its meter](lab-meter.md) and [its slow disks](lab-slow-disks.md)

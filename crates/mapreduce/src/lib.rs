@@ -19,6 +19,7 @@ mod api;
 mod block;
 mod buffer;
 mod cache;
+mod division;
 mod input;
 pub mod kept;
 mod local;
@@ -40,6 +41,7 @@ mod workspace;
 
 pub use api::*;
 pub use cache::{Cache, Make};
+pub use division::{divide, sample};
 pub use input::{Lines, Reader};
 pub use kept::Reusable;
 pub use local::{LocalOptions, LocalOutput, run_locally};
@@ -47,8 +49,8 @@ pub use output::{Layout, OutputFormat, PartBytes, PartFile, Placement, PlainPart
 pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
-    Accumulators, ContentHash, Failure, Legend, Names, OnDemand, PartitionBounds, Program,
-    RecordBoundaries, RecordTotals, Selection, Selectivity, Sequence, SkewSample, Staging,
+    Accumulators, ContentHash, Failure, KeyRange, Legend, Names, OnDemand, PartitionBounds,
+    Program, RecordBoundaries, RecordTotals, Selection, Selectivity, Sequence, SkewSample, Staging,
 };
 pub use stages::{
     Append, Base, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,

@@ -55,6 +55,8 @@ fn every_promise_holds_and_every_job_ends() {
         "map preempted another",
         "task found its disk full",
         "wrong guess broke a map",
+        "a likely start was right",
+        "a likely start was wrong",
         "everything killed",
         "job cancelled",
     ];
@@ -119,6 +121,23 @@ fn every_promise_holds_when_waves_leave_the_stages() {
             "a wave went direct before its first stage",
             "a wave went direct after its last stage had begun",
             "a split was used from two map outputs",
+            "leader killed",
+        ],
+    );
+}
+
+#[test]
+fn every_promise_holds_when_partitions_are_divided() {
+    check_all_seeds(
+        Variation::Division,
+        &[
+            "a piece was reduced in one stage",
+            "a piece went through several stages",
+            "a piece was divided again",
+            "a part was copied compressed",
+            "only some waves went direct",
+            "a split was used from two map outputs",
+            "corrupt segment was sent",
             "leader killed",
         ],
     );

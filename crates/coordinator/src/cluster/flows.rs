@@ -154,13 +154,13 @@ impl Cluster {
 
     /// Notes what became of the blobs that were on their way to a worker.
     fn note_copies(&mut self, route: Route, items: &[Item], outcome: &Outcome) {
-        let to = route.to.node;
-        for item in items.iter().filter(|_| self.workers.is_worker(to)) {
-            if let Item::Blob { blob, .. } | Item::Upload { blob, .. } = item {
-                self.replicas.copy_ended(*blob, to);
-                if *outcome == Outcome::Stored {
-                    self.replicas.add(*blob, to);
-                }
+        let (to, is_for_worker) = (route.to.node, self.workers.is_worker(route.to.node));
+        for blob in items.iter().filter(|_| is_for_worker).filter_map(Item::blob) {
+            self.replicas.copy_ended(blob, to);
+            match outcome {
+                Outcome::Stored => self.replicas.add(blob, to),
+                Outcome::Failed(..) => self.set_compressed_bytes(blob, None),
+                Outcome::Gone | Outcome::Unreachable => {}
             }
         }
     }

@@ -188,7 +188,7 @@ fn a_map_output_that_claims_bytes_twice_is_not_taken() {
     let Input::File(file) = spec(100).inputs.remove(0) else { unreachable!() };
     let split = |attempt, range| FlushedSplit {
         content: file.identity().id(),
-        labels: Default::default(),
+        labelling: Default::default(),
         attempt: AttemptId(attempt),
         split: Split { file: 0, range },
         boundaries: RecordBoundaries::default(),

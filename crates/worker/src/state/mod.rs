@@ -183,6 +183,7 @@ impl<D: Disk> WorkerState<D> {
             FromLeader::Plan(job, plan) => return self.set_plan(job, plan),
             FromLeader::RunStage(job, task) => self.start(job, Work::Stage(task)),
             FromLeader::Check(job, files) => self.start(job, Work::Check(files)),
+            FromLeader::Sample(job, partition) => self.start(job, Work::Sample(partition)),
             FromLeader::Map(job, task) => self.start(job, Work::Map(task)),
             FromLeader::Abandon(job, attempt) => self.abandon(job, attempt),
             FromLeader::Flush(job, id, attempts) => self.flush(job, id, &attempts),
@@ -253,7 +254,8 @@ impl<D: Disk> WorkerState<D> {
 
     fn set_plan(&mut self, id: JobId, plan: Arc<JobPlan>) -> Result<(), PlanChanged> {
         let Some(job) = self.jobs.get_mut(&id) else { return Ok(()) };
-        if *job.plan.get_or_insert_with(|| plan.clone()) == plan {
+        if job.plan.as_ref().is_none_or(|earlier| plan.extends(earlier)) {
+            job.plan = Some(plan);
             return Ok(());
         }
         self.close(id);
@@ -333,7 +335,7 @@ impl<D: Disk> WorkerState<D> {
     /// Gets rid of what a stopped task made.
     fn discard(&mut self, key: TaskKey, result: Result<Product<D>, Failure>) {
         let effect = match result {
-            Ok(Product::Checked(_)) | Err(_) => return,
+            Ok(Product::Checked(_) | Product::Sampled(_)) | Err(_) => return,
             Ok(Product::Run(run)) => {
                 self.effects.extend(run.kept.iter().map(|it| Effect::DeleteKept(vec![*it])));
                 Effect::Drop(Garbage::Runs(vec![*run]))

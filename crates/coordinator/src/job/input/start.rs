@@ -108,9 +108,12 @@ impl MapStage {
             name: file.name.clone(),
             file_bytes: file.bytes,
             keep: self.keep_as(split.file, &source),
+            is_unchecked: file.hash.is_none()
+                && matches!((&file.location, &source), (Location::Adopted(_), Source::Blobs(_))),
             source,
             content: self.locality.identity(split.file).id(),
             first: self.input.known_start(split),
+            likely_first: self.input.likely_start(split),
             wants_trial: (self.sample.as_ref()).is_some_and(|it| {
                 policy::partitioning::wants_trial(&self.view(cx.job, cx.cluster), it)
             }),
