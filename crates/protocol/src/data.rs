@@ -186,8 +186,8 @@ pub enum Source {
     /// These blobs of its store, each with its hash and the ranges of the file that it holds. May
     /// be empty.
     Blobs(Vec<(BlobId, ContentHash, Vec<Range<u64>>)>),
-    /// The worker's own copy of an adopted file, which has yet to be hashed. Nothing may have touched
-    /// it since it was listed, and whatever is read of it is hashed on the way.
+    /// The worker's own copy of an adopted file, which has yet to be hashed. It is read only as it
+    /// was listed, and whatever is read of it is hashed on the way.
     Unproved(PlainFile),
 }
 
@@ -239,6 +239,8 @@ pub struct HashedCopy {
     pub listed: PlainFile,
     /// The copy as it was hashed, which differs if something has touched it since.
     pub found: PlainFile,
+    /// Its length then.
+    pub bytes: u64,
     /// The hash of its content.
     pub hash: ContentHash,
 }

@@ -390,13 +390,20 @@ pub enum Failure {
     /// This worker lacks the [`OnDemand`](crate::OnDemand) file with this hash, for this reason.
     #[error("{1}")]
     LacksFile(ContentHash, String),
+    /// This worker's unproved copy at this path has been touched since it was listed. The worker has
+    /// reported its hash, by which the leader will know what to read.
+    #[error("{0} was touched before it was hashed")]
+    Touched(String),
 }
 
 impl Failure {
     /// Whether it is the worker that failed and not the task, which should not lose one of its
     /// tries.
     pub fn is_of_worker(&self) -> bool {
-        matches!(self, Failure::Disk(_) | Failure::LostBlob(_) | Failure::LacksFile(..))
+        matches!(
+            self,
+            Failure::Disk(_) | Failure::LostBlob(_) | Failure::LacksFile(..) | Failure::Touched(_)
+        )
     }
 }
 

@@ -121,6 +121,15 @@ impl World {
             self.marks.note("job was refused for its adoption");
             return self.client_mut(node).script.clear();
         }
+        if let (Err(refusal), Some(Request::Adopt { name, .. })) =
+            (&reply, self.client(node).script.front())
+            && refusal.reason.contains("this token")
+            && self.checker.folders.has_touched(name)
+        {
+            self.marks.note("repeated adoption found a copy touched");
+            self.client_mut(node).script.pop_front();
+            return self.ask(node);
+        }
         let client = self.nodes[node].client.as_mut().expect("only clients ask");
         let reply = match reply {
             Ok(reply) => reply,

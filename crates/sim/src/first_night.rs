@@ -20,6 +20,13 @@ struct Copy {
     hash: ContentHash,
     /// How much of it has been mapped.
     mapped_bytes: u64,
+    changed_ns: i64,
+}
+
+impl Copy {
+    fn as_it_is(&self, path: &str) -> PlainFile {
+        PlainFile { path: path.into(), modified_ns: 0, changed_ns: self.changed_ns }
+    }
 }
 
 #[derive(Default)]
@@ -38,13 +45,24 @@ impl Folders {
     /// Lays a copy on a worker. Those of one file are equal if they have the same `variant`.
     pub fn lay(&mut self, folder: &str, name: &str, node: usize, bytes: u64, variant: u8) {
         let hash = ContentHash::of(format!("{name} {bytes} {variant}").as_bytes());
-        let copy =
-            Copy { folder: folder.into(), name: name.into(), node, bytes, hash, mapped_bytes: 0 };
+        let copy = Copy {
+            folder: folder.into(),
+            name: name.into(),
+            node,
+            bytes,
+            hash,
+            mapped_bytes: 0,
+            changed_ns: 0,
+        };
         self.copies.insert(format!("/w{node}/{folder}/{name}"), copy);
     }
 
     fn of<'a>(&'a self, folder: &'a str) -> impl Iterator<Item = &'a Copy> {
         self.copies.values().filter(move |copy| copy.folder == folder)
+    }
+
+    pub fn has_touched(&self, folder: &str) -> bool {
+        self.of(folder).any(|copy| copy.changed_ns > 0)
     }
 
     /// The names of the files in a folder whose copies differ.
@@ -126,6 +144,33 @@ impl World {
         }
     }
 
+    /// Has a few copies touched, as by a `chmod`, at random moments.
+    pub fn touch_some_copies(&mut self) {
+        let count = self.rng.random_range(0..5);
+        for path in
+            self.checker.folders.copies.keys().cloned().choose_multiple(&mut self.rng, count)
+        {
+            let delay = self.between(0, 20_000);
+            self.after(delay, move |world| {
+                let touch = |copy: &mut Copy| (copy.changed_ns, copy.mapped_bytes) = (1, 0);
+                world.checker.folders.copies.entry(path).and_modify(touch);
+            });
+        }
+    }
+
+    /// Fails a map of an unproved copy that has been touched, and reports that copy's hash.
+    pub fn check_untouched(&mut self, node: usize, source: &Source) -> Result<(), Failure> {
+        match source {
+            Source::Unproved(it)
+                if self.checker.folders.copies[&it.path].as_it_is(&it.path) != *it =>
+            {
+                self.report_hash(node, it.clone());
+                Err(Failure::Touched(it.path.clone()))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn list_folder(&mut self, node: usize, number: u64, folder: &str, options: &AdoptOptions) {
         let is_listed = |copy: &Copy| {
             (copy.node, &*copy.folder) == (node, folder)
@@ -136,7 +181,7 @@ impl World {
             name: copy.name.clone(),
             bytes: copy.bytes,
             hash: ContentHash::default(),
-            file: PlainFile { path: path.clone(), ..PlainFile::default() },
+            file: copy.as_it_is(path),
         });
         self.report(node, ToLeader::Listed(number, Ok(found.collect())));
     }
@@ -153,8 +198,9 @@ impl World {
     }
 
     fn report_hash(&mut self, node: usize, listed: PlainFile) {
-        let hash = self.checker.folders.copies[&listed.path].hash;
-        self.report(node, ToLeader::HashedCopy(HashedCopy { found: listed.clone(), listed, hash }));
+        let copy = &self.checker.folders.copies[&listed.path];
+        let (found, bytes, hash) = (copy.as_it_is(&listed.path), copy.bytes, copy.hash);
+        self.report(node, ToLeader::HashedCopy(HashedCopy { listed, found, bytes, hash }));
     }
 
     /// Returns counters that say which copies a map has read, each named by the file's number and the
@@ -224,6 +270,12 @@ impl World {
     pub fn check_differences_are_reported(&mut self) {
         if self.checker.folders.copies.is_empty() {
             return;
+        }
+        // A client whose repeat was refused may have left its job running, and hashing yields to jobs.
+        let have_ended =
+            |it: &World| it.checker.folders.jobs.keys().all(|job| it.checker.ended.contains(job));
+        if self.checker.forgotten.is_none() && !have_ended(self) {
+            assert!(self.run(ms(600_000), have_ended), "a job that its client has left never ends");
         }
         self.run(ms(30_000), |_| false);
         let client = Client::new([Request::Datasets, Request::Jobs]);

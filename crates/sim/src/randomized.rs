@@ -122,6 +122,7 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
         Variation::Edits => world.edit_every_dataset(),
         Variation::FirstNight => {
             world.count_unseen_files(workers);
+            world.touch_some_copies();
             let kind = world.rng.random_range(0..6);
             match kind {
                 0 => add_edge_cases(&mut world),

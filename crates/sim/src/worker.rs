@@ -388,6 +388,7 @@ impl World {
             Failure::Indivisible => "file could not be split",
             Failure::Input(_) => "mount was stale",
             Failure::Retryable(_) => "task failed by chance",
+            Failure::Touched(_) => "map found its copy touched",
             Failure::LostBlob(_) => "map found its block damaged",
             Failure::LostSegment(_) => "reduce found a segment damaged",
             _ => "task found its disk full",
@@ -452,6 +453,7 @@ impl World {
 
     fn map(&mut self, node: usize, job: JobId, task: MapTask, took: Duration) -> TaskResult {
         self.read_attachments(node, job)?;
+        self.check_untouched(node, &task.source)?;
         let mut labels = BTreeSet::from_iter(labels_of_split(&task));
         let refusal = task.excuse(Failure::Input("not a record".into()));
         let MapTask {

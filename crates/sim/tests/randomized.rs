@@ -202,6 +202,7 @@ fn every_promise_holds_when_files_are_counted_as_they_are_found() {
     let rare = [
         "a committed job was told that copies differ",
         "job failed for its adoption",
+        "map found its copy touched",
         "job was refused for its adoption",
         "a split was used from two map outputs",
         "remote read",

@@ -8,9 +8,9 @@ use crate::progress::Progress;
 use crate::show;
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
-use sluice_client::{Client, Destination};
+use sluice_client::{Client, Destination, Error};
 use sluice_mapreduce::Registry;
-use sluice_protocol::{JobId, JobSpec, JobState, JobStatus, Selection};
+use sluice_protocol::{JobId, JobSpec, JobState, JobStatus, RefusalCode, Selection};
 use std::time::Duration;
 
 /// How long someone who pressed Ctrl-C is kept waiting for a leader.
@@ -25,12 +25,13 @@ pub async fn run(
     let (_, destination) = submission.run_args()?;
     let (mut client, adoption) = (global.client()?, submission.adoption()?);
     let (spec, format) = submission.spec(&client.user, registry)?;
-    if let Err(error) = interrupts.or(adopt(&mut client, adoption, &spec.token)).await {
-        return Ok(Outcome::of_request(error, &spec.token));
-    }
+    let made = match interrupts.or(adopt(&mut client, adoption, &spec.token)).await {
+        Ok(made) => made,
+        Err(error) => return Ok(Outcome::of_request(error, &spec.token)),
+    };
     let by_workers = destination.as_ref().is_some_and(|it| !it.through_client);
     let to_render = (by_workers && !format.is_verbatim()).then(|| format.name());
-    let job = match interrupts.or(client.submit(&spec)).await {
+    let job = match interrupts.or(submit_or_remove(&mut client, &spec, made)).await {
         Ok(status) if status.state.is_final() => {
             say(format_args!("this token was submitted before, as job {}", status.job));
             status.job
@@ -54,13 +55,33 @@ pub async fn run(
 }
 
 /// Makes the data set that a job is to count, if it is a new one. The job's token covers this too.
+/// Returns its name, unless an earlier command has made it.
 async fn adopt(
     client: &mut Client,
     adoption: Option<Adoption>,
     token: &str,
-) -> sluice_client::Result<()> {
-    let Some(Adoption { name, folder, options }) = adoption else { return Ok(()) };
-    client.adopt(&name, &folder, options, None, token).await
+) -> sluice_client::Result<Option<String>> {
+    let Some(Adoption { name, folder, options }) = adoption else { return Ok(None) };
+    let is_new = client.datasets().await?.iter().all(|dataset| dataset.name != name);
+    client.adopt(&name, &folder, options, None, token).await?;
+    Ok(is_new.then_some(name))
+}
+
+/// Submits a job. If it is refused, the data set that was `made` for it goes, so that the command has
+/// changed nothing and can be given again. But copies that differ are left for the user to look at.
+async fn submit_or_remove(
+    client: &mut Client,
+    spec: &JobSpec,
+    made: Option<String>,
+) -> sluice_client::Result<JobStatus> {
+    let submitted = client.submit(spec).await;
+    if let (Err(Error::Refused(refusal)), Some(name)) = (&submitted, made)
+        && refusal.code != RefusalCode::Conflict
+        && let Err(error) = client.remove(&name).await
+    {
+        say(format_args!("warning: data:{name} is left behind: {error}"));
+    }
+    submitted
 }
 
 /// Cancels an interrupted run. If its submission was never answered, repeating it is how to learn
@@ -156,10 +177,11 @@ pub async fn submit(
 ) -> Result<Outcome> {
     let (mut client, adoption) = (global.client()?, submission.adoption()?);
     let (spec, _) = submission.spec(&client.user, registry)?;
-    if let Err(error) = interrupts.or(adopt(&mut client, adoption, &spec.token)).await {
-        return Ok(Outcome::of_request(error, &spec.token));
-    }
-    Ok(match interrupts.or(client.submit(&spec)).await {
+    let made = match interrupts.or(adopt(&mut client, adoption, &spec.token)).await {
+        Ok(made) => made,
+        Err(error) => return Ok(Outcome::of_request(error, &spec.token)),
+    };
+    Ok(match interrupts.or(submit_or_remove(&mut client, &spec, made)).await {
         Ok(status) => Outcome::new(&status, status.job.to_string()).with("token", spec.token),
         Err(error) => Outcome::of_request(error, &spec.token),
     })

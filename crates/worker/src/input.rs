@@ -5,6 +5,7 @@ use crate::lock;
 use crate::plain::{FileIdentity, Plain};
 use crate::remote_ranges::{FileContent, RemoteRange, RemoteRanges};
 use crate::shared_input::SharedInput;
+use crate::unproved;
 use crate::worker::Worker;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Host, Result, disk};
@@ -45,7 +46,7 @@ struct Open {
 }
 
 impl Input {
-    pub fn open(worker: &Worker, job: JobId, source: &Source, bytes: u64) -> Result<Input> {
+    pub fn open(worker: &Arc<Worker>, job: JobId, source: &Source, bytes: u64) -> Result<Input> {
         let host = || Ok(worker.context(job)?.host(&worker.host));
         // Whoever may read a data set may read its adopted file, but not one that a link has since put
         // in its place.
@@ -68,7 +69,11 @@ impl Input {
                 None => Plain::open(&host_with(listed)?, listed, bytes)?,
             }),
             Source::Unproved(listed) => {
-                Backing::Plain(Plain::open_unproved(&host_with(listed)?, listed, bytes)?)
+                let opened = Plain::open_unproved(&host_with(listed)?, listed, bytes);
+                if let Err(Failure::Touched(_)) = opened {
+                    unproved::report_hash(worker, listed, || ())?;
+                }
+                Backing::Plain(opened?)
             }
             Source::Blobs(blobs) => {
                 let mut extents = Vec::new();

@@ -69,7 +69,7 @@ impl Plain {
     }
 
     /// Opens a copy that has yet to be hashed. Only its stamp says that it is what the job's other
-    /// splits have read, so nothing may have touched it.
+    /// splits have read, so it fails if anything has touched it.
     pub fn open_unproved(host: &Host, listed: &PlainFile, bytes: u64) -> Result<Plain> {
         let path = PathBuf::from(&listed.path);
         let (file, metadata) = open_regular(host, &path)?;
@@ -79,7 +79,7 @@ impl Plain {
         let plain =
             Plain { host: host.clone(), file, path, bytes, opened: stamp, expected, hasher };
         let is_untouched = stamp.listed(listed.path.clone()) == *listed && stamp.bytes == bytes;
-        if is_untouched { Ok(plain) } else { Err(plain.changed()) }
+        if is_untouched { Ok(plain) } else { Err(Failure::Touched(listed.path.clone())) }
     }
 
     /// A split of an unproved copy has been mapped. Returns the file's hash, if that is now known.

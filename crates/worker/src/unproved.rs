@@ -57,22 +57,22 @@ impl UnprovedCopies {
             std::thread::sleep(LOOK_EVERY);
         };
         for listed in std::iter::from_fn(|| lock(&self.waiting).pop_first()) {
-            match hash_copy(worker, &listed, wait_until_idle) {
-                Ok(copy) => worker.report(ToLeader::HashedCopy(copy)),
-                Err(failure) => {
-                    tracing::warn!(%failure, "a copy cannot be compared with the others")
-                }
+            if let Err(failure) = report_hash(worker, &listed, wait_until_idle) {
+                tracing::warn!(%failure, "a copy cannot be compared with the others");
             }
         }
     }
 }
 
-fn hash_copy(worker: &Worker, listed: &PlainFile, pause: impl Fn()) -> Result<HashedCopy> {
+/// Hashes a copy as it is now, with a `pause` before each read, and tells the leader.
+pub fn report_hash(worker: &Arc<Worker>, listed: &PlainFile, pause: impl Fn()) -> Result<()> {
     // The listing was allowed to see this file, but not one that a link has since put in its place.
     let host = worker.host.confined_to(&Some(vec![listed.path.clone()]));
     let path = Path::new(&listed.path);
     pause();
     let (file, _) = plain::open_regular(&host, path)?;
     let (stamp, hash) = file_hashes::hash(&file, path, &|_| pause())?;
-    Ok(HashedCopy { listed: listed.clone(), found: stamp.listed(listed.path.clone()), hash })
+    let (found, bytes) = (stamp.listed(listed.path.clone()), stamp.bytes);
+    worker.report(ToLeader::HashedCopy(HashedCopy { listed: listed.clone(), found, bytes, hash }));
+    Ok(())
 }

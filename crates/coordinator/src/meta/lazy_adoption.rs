@@ -134,14 +134,15 @@ impl Entry {
 }
 
 /// Compares a copy with the others, now that it is hashed.
-fn prove(file: &mut DataFile, worker: String, HashedCopy { listed, found, hash }: &HashedCopy) {
-    // What a copy held before it was written is lost. That matters unless nothing rests on it.
+fn prove(file: &mut DataFile, worker: String, copy: &HashedCopy, has_others: bool) {
+    let HashedCopy { listed, found, bytes, hash } = copy;
+    // What a copy held before it was written is lost. That is harmless if no job has counted it, and
+    // another copy can vouch for what it holds now.
     let is_written = found.modified_ns != listed.modified_ns;
     let was_read = file.unproved.readers.iter().any(|(_, read)| *read == worker);
-    let is_equal = match file.hash {
-        Some(known) => known == *hash && !(is_written && was_read),
-        None => !is_written,
-    };
+    let is_equal = *bytes == file.bytes
+        && file.hash.is_none_or(|known| known == *hash)
+        && !(is_written && (was_read || !has_others));
     match &mut file.location {
         Location::Adopted(proved) if is_equal => {
             proved.push((worker, PlainFile { path: listed.path.clone(), ..*found }));
@@ -205,9 +206,10 @@ impl MetaState {
         let mut changed = Vec::new();
         for (name, entry) in self.datasets.iter_mut().filter(|it| it.1.kept_files().any(has_any)) {
             for file in entry.kept_files_mut() {
+                let has_others = file.adopted_copies().nth(1).is_some();
                 for copy in std::mem::take(&mut file.unproved.copies) {
                     match find(&copy) {
-                        Some(hashed) => prove(file, copy.0, hashed),
+                        Some(hashed) => prove(file, copy.0, hashed, has_others),
                         None => file.unproved.copies.push(copy),
                     }
                 }
@@ -324,16 +326,17 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_that_was_written_since_its_listing_cannot_give_the_file_its_hash() {
-        let touched = PlainFile { changed_ns: 1, ..PlainFile::default() };
-        let written = PlainFile { modified_ns: 1, ..touched.clone() };
-        for (copies, differing) in [
-            ([touched.clone(), written.clone()], vec![]),
-            ([written.clone(), touched.clone()], vec!["a"]),
-        ] {
+    fn a_copy_that_was_written_is_compared_as_it_is_unless_a_job_has_counted_it() {
+        let written = PlainFile { changed_ns: 1, modified_ns: 1, ..PlainFile::default() };
+        for (bytes, reader, differing) in
+            [(0, "b", vec![]), (0, "a", vec!["a"]), (1, "b", vec!["a"])]
+        {
             let (mut meta, hash) = (sealed(), ContentHash::of(b"same"));
-            for (worker, found) in ["a", "b"].into_iter().zip(copies) {
-                let copy = HashedCopy { listed: PlainFile::default(), found, hash };
+            let files = meta.datasets.values_mut().flat_map(Entry::kept_files_mut);
+            files.for_each(|file| file.unproved.readers.push((JobId(1), reader.into())));
+            let touched = PlainFile { changed_ns: 1, ..PlainFile::default() };
+            for (worker, found, bytes) in [("a", written.clone(), bytes), ("b", touched, 0)] {
+                let copy = HashedCopy { listed: PlainFile::default(), found, bytes, hash };
                 take(&mut meta, AdoptionStep::Hashed(vec![(worker.into(), copy)]));
             }
             let file = &meta.datasets["reads"].dataset.files[0];

@@ -64,6 +64,8 @@ fn a_job_starts_with_the_first_worker_waits_for_the_last_and_leaves_a_data_set()
     lay(&sandbox, &[1, 2], "a", "a ".repeat(200_000));
     lay(&sandbox, &[3], "c", "c");
     let first_night = format!("{COUNT} --adopt reads --token night-1");
+    sandbox.fails(&format!("{first_night} --waves 1000"), "waves");
+    assert_eq!(sandbox.ok("data ls")["datasets"], serde_json::json!([]));
     let running = sandbox.start(&first_night);
     until_it_waits(&sandbox, 400_000, "on worker-2, worker-3");
     sandbox.exits(3, "data drop reads a --timeout 1s", "still being adopted");
@@ -160,6 +162,17 @@ fn later_nights_reuse_the_first_before_and_after_its_copies_are_compared() {
     until("all copies are compared", || summary(&sandbox)["unproved_copies"] == 0);
     sandbox.reconfigure_workers("");
     later_night(1);
+}
+
+#[test]
+fn a_copy_that_is_touched_before_it_is_hashed_costs_only_time() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "a", "a ".repeat(200_000));
+    sandbox.ok("data adopt reads reads --lazy");
+    until("it is listed", || summary(&sandbox)["files"] == 1);
+    sandbox.shell("chmod 600 root-1/reads/a");
+    sandbox.ok(COUNT);
+    assert_eq!(sandbox.parts("out"), b"a\t200000\n");
 }
 
 #[test]

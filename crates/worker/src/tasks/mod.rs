@@ -32,6 +32,10 @@ const PREMERGE_ROOM_FACTOR: u64 = 64;
 /// A partition is sampled from about so much of its segments.
 const SAMPLED_BYTES: u64 = 16 << 20;
 
+/// A map of a copy that was touched fails only after this pause. The leader would order it again and
+/// again until the copy's hash is committed.
+const TOUCHED_PAUSE: Duration = Duration::from_millis(200);
+
 /// Runs a task. A panic fails only that task. A part is not durable until its draft is committed.
 pub fn run(
     worker: &Arc<Worker>,
@@ -97,7 +101,12 @@ impl Runner<'_> {
             attempt, ref split, ref name, file_bytes, ref source, content, first, ..
         } = *task;
         let first = first.or(task.likely_first);
-        let input = Input::open(self.worker, self.job, source, file_bytes)?;
+        let input =
+            Input::open(self.worker, self.job, source, file_bytes).inspect_err(|failure| {
+                if let Failure::Touched(_) = failure {
+                    std::thread::sleep(TOUCHED_PAUSE);
+                }
+            })?;
         let can_keep = !split.range.is_empty()
             && input.would_show_changes()
             && self.worker.update(|state| state.keeps_runs());
@@ -108,7 +117,12 @@ impl Runner<'_> {
             self.read((split.file, content), name, &input, call).map_err(|it| task.excuse(it))?;
         if let (Source::Unproved(listed), Some(hash)) = (source, input.finish_hashing(&split.range))
         {
-            let copy = HashedCopy { listed: listed.clone(), found: listed.clone(), hash };
+            let copy = HashedCopy {
+                listed: listed.clone(),
+                found: listed.clone(),
+                bytes: file_bytes,
+                hash,
+            };
             self.worker.report(ToLeader::HashedCopy(copy));
         }
         let MapResult { run, boundaries, mut accumulators, sample, skew_sample, watermark } =

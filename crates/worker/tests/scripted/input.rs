@@ -132,8 +132,12 @@ async fn the_maps_of_an_unproved_copy_hash_it_in_any_order() {
     leader.map(part(1, 500_001..800_000)).await.unwrap();
     leader.map(part(2, 0..100_000)).await.unwrap();
     leader.send(FromLeader::Map(JOB, part(3, 100_000..500_001)));
-    let hashed =
-        HashedCopy { found: listed.clone(), listed, hash: ContentHash::of(text.as_bytes()) };
+    let hashed = HashedCopy {
+        found: listed.clone(),
+        listed,
+        bytes: 800_000,
+        hash: ContentHash::of(text.as_bytes()),
+    };
     assert_eq!(leader.hear().await, Some(ToLeader::HashedCopy(hashed)));
 }
 
@@ -149,12 +153,9 @@ async fn an_unproved_copy_that_is_touched_is_neither_counted_nor_taken_for_what_
     file.write_all_at(b"x", 0).and_then(|()| file.set_modified(modified)).unwrap();
     gate.open();
     assert!(matches!(leader.hear().await, Some(ToLeader::Failed(..))));
-    let again = leader.map(MapTask { attempt: AttemptId(2), ..task }).await;
-    assert!(matches!(again, Err(Failure::Fatal(why)) if why.contains("has changed")));
-
-    leader.send(FromLeader::Close(JOB));
-    leader.send(FromLeader::Hash(vec![listed.clone()]));
+    leader.send(FromLeader::Map(JOB, MapTask { attempt: AttemptId(2), ..task }));
     let Some(ToLeader::HashedCopy(copy)) = leader.hear().await else { panic!("it is not hashed") };
+    assert!(matches!(leader.hear().await, Some(ToLeader::Failed(_, _, Failure::Touched(_)))));
     assert_eq!(copy.hash, ContentHash::of(&fs::read(&listed.path).unwrap()));
     assert!(copy.listed == listed && copy.found != listed);
 }
