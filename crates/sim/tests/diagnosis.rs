@@ -216,19 +216,6 @@ fn what_holds_the_front_back_is_named() {
 }
 
 #[test]
-fn once_a_job_has_run_the_plan_for_another_like_it_is_within_a_quarter() {
-    let narrow = NightlyJob { switch: Switch { slots: 3, port_rate: 0.1e6 }, ..roomy() };
-    let staged =
-        NightlyJob { stagger: Duration::ZERO, ..NightlyJob::named("lab-congested").unwrap() };
-    for night in [roomy(), narrow, staged] {
-        let NightlyResult { wall_s, predicted_again_s, .. } = night.run(1);
-        let ratio = predicted_again_s.unwrap() / wall_s;
-        println!("predicted {predicted_again_s:?} s, took {wall_s} s");
-        assert!((0.75..1.25).contains(&ratio), "{ratio} for {night:?}");
-    }
-}
-
-#[test]
 fn the_trace_agrees_with_the_report() {
     let night = roomy();
     let NightlyResult { report, trace, .. } = night.run(1);

@@ -78,6 +78,16 @@ pub(crate) fn sentences(JobStatus { state, report, names, .. }: &JobStatus) -> V
         None if is_over => sentences.push(format!("It took {}.", show_seconds(whole_s))),
         None => {}
     }
+    let full_s = account.by_cause().into_iter().find(|it| it.0 == Cause::Switch).map(|it| it.1);
+    if let Some((full_s, bounds)) = full_s.zip(account.bounds.as_ref())
+        && full_s > (2.0 * bounds.crossing_s).max(TELLING * whole_s)
+    {
+        sentences.push(
+            "Its transfers ran far below the rate of a port: they were very short, or disks were \
+             slow, or `port-rate` is set too high."
+                .into(),
+        );
+    }
     for SickWorker { worker, symptom } in &report.sick_workers {
         sentences.push(format!("{worker} was given less work, because {symptom}."));
     }

@@ -54,10 +54,6 @@ pub(super) fn verify(
 }
 
 impl VerifiedOutput {
-    pub fn bytes(&self) -> u64 {
-        self.0.iter().map(|part| part.bytes).fold(0, u64::saturating_add)
-    }
-
     /// The files of the job's output, as the catalog lists them.
     pub fn into_files(self, cluster: &Cluster) -> Vec<DataFile> {
         let file = |(index, Part { blob, bytes, hash, .. })| {

@@ -157,15 +157,15 @@ impl RunningJob {
         let (ending, provenance) = match conclusion {
             Conclusion::Fail(reason) => (Ending::Failed(reason), None),
             Conclusion::Commit(output) => {
-                self.remember_selectivity(cluster, output.bytes());
                 self.stages.map.record_copies(&self.core, cluster);
                 (Ending::Committed(output.into_files(cluster)), self.provenance().map(Arc::new))
             }
         };
         let report = Box::new(JobReport { remaining_s: None, ..report::report(self, cluster) });
-        let unix_ms = cluster.unix_ms();
-        cluster
-            .propose(Change::End { job: self.core.id, ending, report, unix_ms, provenance }, None);
+        let is_committed = matches!(ending, Ending::Committed(_));
+        let profile = is_committed.then(|| report::profile(self, cluster, &report)).flatten();
+        let (job, unix_ms, profile) = (self.core.id, cluster.unix_ms(), profile.map(Arc::new));
+        cluster.propose(Change::End { job, ending, report, unix_ms, provenance, profile }, None);
     }
 
     /// What a later job needs to know in order to build on this one's output.
@@ -179,21 +179,6 @@ impl RunningJob {
         };
         let layout = base.as_ref().map_or(own, |base| base.layout.clone());
         Provenance::new(spec, files, map.labellings(), layout)
-    }
-
-    /// Notes what this job made of its input, for planning the next of its kind.
-    fn remember_selectivity(&self, cluster: &mut Cluster, output_bytes: u64) {
-        let input_bytes = self.view(cluster).input.bytes();
-        if input_bytes > MIN_MEASURED_INPUT_BYTES {
-            let output = output_bytes as f64 / input_bytes as f64;
-            // A plan of several stages shuffles far less than its maps make, and needs room for all
-            // of that.
-            let shuffle = match self.core.is_staged() {
-                true => self.view(cluster).measured.selectivity().unwrap_or(0.0),
-                false => self.stages.shuffle_bytes() as f64 / input_bytes as f64,
-            };
-            cluster.note_selectivity(&self.core.spec, Selectivity { shuffle, output });
-        }
     }
 
     fn tick(&mut self, cluster: &mut Cluster) {

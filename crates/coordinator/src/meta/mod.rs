@@ -12,11 +12,13 @@ pub(crate) mod bases;
 mod edits;
 mod lazy_adoption;
 pub(crate) mod limits;
+mod profiles;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
 pub(crate) use lazy_adoption::{AdoptionState, Listings};
 pub use lazy_adoption::{AdoptionStep, LazyAdoption};
+pub use profiles::Profiles;
 
 use crate::meta::access::{AccessLists, output_entry};
 use crate::meta::audit::AuditLog;
@@ -56,6 +58,9 @@ pub struct MetaState {
     pub(crate) access: AccessLists,
     pub(crate) audit: AuditLog,
     revoked: BTreeMap<Serial, Role>,
+    /// What committed jobs have measured.
+    #[serde(with = "since::OptionalField::<4>")]
+    pub profiles: Profiles,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -143,6 +148,8 @@ pub enum Change {
         unix_ms: u64,
         #[serde(with = "since::OptionalField::<4>")]
         provenance: Option<Arc<Provenance>>,
+        #[serde(with = "since::OptionalField::<4>")]
+        profile: Option<Arc<Profile>>,
     },
     /// Adds a data set, unless its name is taken.
     Add { dataset: Arc<Dataset>, owner: String, token: String },
@@ -316,7 +323,11 @@ impl MetaState {
                     *plan = Arc::new(divided);
                 }
             }
-            Change::End { job, ending, report, unix_ms, provenance } => {
+            Change::End { job, ending, report, unix_ms, provenance, profile } => {
+                let unfinished = self.jobs.get(job).filter(|record| record.end.is_none());
+                if let Some((record, profile)) = unfinished.zip(profile.clone()) {
+                    self.profiles.add(&record.spec, profile);
+                }
                 self.end(*job, ending, report, *unix_ms, provenance)
             }
             Change::Add { dataset, owner, token } => {

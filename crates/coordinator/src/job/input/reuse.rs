@@ -43,6 +43,10 @@ impl KeptInput {
         self.bytes
     }
 
+    pub fn reused_in(&self, file: u32) -> u64 {
+        self.bytes_by_file.get(&file).copied().unwrap_or(0)
+    }
+
     pub fn reused_files(&self) -> u32 {
         self.whole_files
     }

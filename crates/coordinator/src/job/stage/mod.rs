@@ -160,6 +160,11 @@ impl Stage {
         !self.has_broadcast(wave) && self.waves[wave as usize].tasks().is_empty()
     }
 
+    /// The size of the map outputs that its stage maps read.
+    pub fn source_bytes(&self) -> u64 {
+        (0..self.plan.waves).map(|wave| self.sources_of(wave).1).fold(0, u64::saturating_add)
+    }
+
     /// Whether some map outputs of a wave have yet to be given to a stage map.
     pub fn has_waiting_sources(&self, wave: Wave) -> bool {
         !self.waves[wave as usize].pending().is_empty()
