@@ -59,3 +59,45 @@ copy through a socket, but keeps the hash out of the hands of a job's code.
 
 A difference that is found while a job runs fails it, though it has read one whole copy. We could have let it commit with a warning.
 But `data adopt` would have refused, and with kept runs the second try is cheap.
+
+We first failed a job whose unproved copy had been touched, since only the stamp says what such a copy is. The torture test soon
+restored a machine's files and failed a sound job. Now the worker hashes such a copy at once, and the job maps the file again.
+
+## Which copy
+
+A file's holders can no longer share it, and it is large: on `congested` a slow worker needs up to 11 s for one, and the last worker starts
+5 s before the maps should end. While workers are coming, no wave can close anyway. So each worker finishes one file before it begins the
+next, and leaves the others undecided. It takes first the files that no other worker is known to have, the largest first, but begins
+with a small one, which measures its speed. At each plan, a local search deals the undecided files among their holders
+(`plan/src/whole_files.rs`). Once all workers have come, the lowest keys come first as usual. A begun file moves to another copy only if its
+holder is lost, or would take over twice as long as starting again. This first design met the target, so we compared no others.
+
+On a quiet 32-core machine, with encryption and a Tm of 24.9 s, in single runs:
+
+| | delivered | ÷ Tm | read until the commit ÷ input | CPU | all copies compared |
+|---|---|---|---|---|---|
+| `first-night`, seed 11 | 28.9 s | 1.16 | 1.05 | 230 s | 58 s |
+| `first-night`, seed 12 | 30.1 s | 1.21 | 1.04 | 212 s | 58 s |
+| `congested`, seed 11, adopted beforehand | 26.7 s | 1.07 | 1.01 | 161 s | |
+
+Simulated, `lab-first-night` takes 1.16 to 1.20 Tm on seeds 1 to 3, against 1.05 to 1.11. At the customer's size it takes 1.21 Tm against
+1.03 (seed 1), and maps 0.6% of the input twice. There no wave closed until 1,419 s, against 904 s. We think that unsorted files are the cause: each must be
+mapped by one worker alone, and is known to be unsorted only once it is begun.
+
+**The CPU time is two fifths higher.** The leader's part rose from 6.4 to 11.9 s, and the control traffic doubled. A worker that maps one file after another passes
+each wave once for every file, and sends early each time: the simulator counts 31,000 shuffle transfers against 7,300. We have not
+separated that from the cost of hashing and of reading through the worker.
+
+**The leader goes over all files at each step** of an adoption. At first it also hashed all keys of kept runs twice each time, and
+simulating 400 workers with 2,000 files took 15 s against 3 s without the adoption. Listings and hashes are now committed in batches, and only changed
+files get new keys. That leaves 5.9 s of CPU against 2.5 s. With 49,000 files it is about 100 s against 22 s, in a job of under a minute, which is
+why a lazy adoption stops at 50,000.
+
+## What the faults found
+
+The simulator records which copy each map has really read, and lays copies that differ. Its first 10,000 runs found no mixture, but a stall
+that was older: a late report could claim a part of a file that had to be mapped whole, and block it for ever. They also found that
+a repeated request took a copy of another length for a changed folder.
+
+A lost worker costs more than on other nights. Its map outputs cannot be recomputed from copies that are not proved equal, so the waves
+that have read them are done again.

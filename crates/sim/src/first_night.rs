@@ -265,24 +265,28 @@ impl World {
         folders.jobs.insert(job, record);
     }
 
+    /// Has an operator list the data sets and the jobs, in half a minute.
+    fn look_after_a_while(&mut self) -> Client {
+        self.run(ms(30_000), |_| false);
+        let client = Client::new([Request::Datasets, Request::Jobs]);
+        let node = self.add(Node::client(OPERATOR, "console", client));
+        self.start(node);
+        assert!(self.run(ms(60_000), |world| world.client(node).is_done()));
+        std::mem::take(self.client_mut(node))
+    }
+
     /// Long after the last job, every copy is compared, and every difference is reported together with
     /// the copy that each job has read.
     pub fn check_differences_are_reported(&mut self) {
         if self.checker.folders.copies.is_empty() {
             return;
         }
-        // A client whose repeat was refused may have left its job running, and hashing yields to jobs.
-        let have_ended =
-            |it: &World| it.checker.folders.jobs.keys().all(|job| it.checker.ended.contains(job));
-        if self.checker.forgotten.is_none() && !have_ended(self) {
-            assert!(self.run(ms(600_000), have_ended), "a job that its client has left never ends");
-        }
-        self.run(ms(30_000), |_| false);
-        let client = Client::new([Request::Datasets, Request::Jobs]);
-        let node = self.add(Node::client(OPERATOR, "console", client));
-        self.start(node);
-        assert!(self.run(ms(60_000), |world| world.client(node).is_done()));
-        let Client { datasets, jobs, .. } = std::mem::take(self.client_mut(node));
+        // Hashing yields to jobs, and one may still run: a client whose repeat was refused has left it,
+        // or the history was lost only after the clients had ended.
+        let is_quiet = |it: &Client| it.jobs.iter().all(|job| job.state.is_final());
+        let quiet = (0..20).any(|_| is_quiet(&self.look_after_a_while()));
+        assert!(quiet, "no progress after the faults: a job never ends");
+        let Client { datasets, jobs, .. } = self.look_after_a_while();
         let (folders, marks) = (&self.checker.folders, &mut self.marks);
         // A drained worker's copies may never have been listed.
         let is_exact = !self.has_edge_cases;
