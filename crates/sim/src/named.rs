@@ -56,6 +56,11 @@ impl NightlyJob {
         let first_night = |job| NightlyJob { is_first_night: true, ..job };
         Some(match name {
             "customer" => customer,
+            "customer-second-night" => NightlyJob {
+                stagger: Duration::ZERO,
+                replaced_share: Benchmark::SECOND_NIGHT.replaced_share,
+                ..customer
+            },
             "customer-first-night" => first_night(customer),
             "customer-10g" => with_ports(customer, 1250e6),
             // Mapping takes seven tenths of these machines' cores.
@@ -74,6 +79,7 @@ impl NightlyJob {
             "lab-congested" => Self::in_lab(Benchmark::CONGESTED),
             "lab-first-night" => first_night(Self::in_lab(Benchmark::CONGESTED)),
             "lab-congested-400" => Self::in_lab(Benchmark::CONGESTED_400),
+            "lab-second-night" => Self::in_lab(Benchmark::SECOND_NIGHT),
             "lab-one-copy" => Self::in_lab(Benchmark::ONE_COPY),
             _ => return None,
         })
@@ -125,6 +131,7 @@ impl NightlyJob {
             unsorted_every: 20,
             unsorted_slowdown: 1.5,
             overstated: 1.0,
+            replaced_share: 0.0,
             forced_plan: (None, None),
         }
     }
@@ -166,6 +173,7 @@ impl NightlyJob {
             cores: Cores::Alike(MAP_SPEED),
             switch: Switch { port_rate: port_rate as f64 * PAYLOAD_SHARE, ..job.switch },
             overheads: LAB,
+            replaced_share: benchmark.replaced_share,
             copies,
             ..job
         };

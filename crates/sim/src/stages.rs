@@ -5,7 +5,7 @@
 //! So a part has the right checksum only if every stage saw all of the input once, and the
 //! broadcast that the whole input gives.
 
-use crate::bases::SETTLED_ANSWER_PART;
+use crate::bases::{BASE_ROWS_WORK_PART, SETTLED_ANSWER_PART, SETTLED_WORK_PART};
 use crate::check::Checker;
 use crate::rows::Rows;
 use crate::worker::{Lanes, ModelDisk, TaskResult, Workload, add_up, key};
@@ -128,6 +128,8 @@ pub(crate) struct Content {
     keys: Range<u64>,
     /// The size of those records, and of further ones that have the middle key.
     bytes: u64,
+    /// The part of it that is in kept runs which the job has not copied, and so has yet to read.
+    unread_part: f64,
     hot_bytes: u64,
     /// The labels in its file's name.
     labels: Vec<String>,
@@ -149,6 +151,7 @@ impl Content {
         MappedRun { mapped, run: keys, .. }: &MappedRun<ModelDisk>,
         workload: &Workload,
         labels: Vec<String>,
+        unread_part: f64,
     ) -> Content {
         let Mapped { split, boundaries, .. } = mapped;
         // A split that guessed its start wrong has records that are not in the input.
@@ -157,7 +160,8 @@ impl Content {
         let is_sorted = workload.is_sorted(split.file);
         let per_key = if is_sorted { salt } else { salt.wrapping_mul(split.bytes()) };
         let hot_bytes = (mapped.run_bytes as f64 * workload.hot_share) as u64;
-        Content { per_key, keys, labels, bytes: mapped.run_bytes - hot_bytes, hot_bytes }
+        let bytes = mapped.run_bytes - hot_bytes;
+        Content { per_key, keys, labels, bytes, hot_bytes, unread_part }
     }
 
     /// How many of its labels are not settled, and how many it has. Without any, it has one.
@@ -231,6 +235,13 @@ impl Checker {
             bytes += run.bytes as f64;
         }
         1.0 - settled_bytes / bytes
+    }
+
+    /// The part of it that is read in place from kept runs.
+    fn unread_part(&self, task: &StageTask) -> f64 {
+        let runs = || task.inputs.iter().flat_map(|source| &self.contents[source]);
+        let unread: f64 = runs().map(|run| run.bytes as f64 * run.unread_part).sum();
+        unread / runs().map(|run| run.bytes).sum::<u64>().max(1) as f64
     }
 
     /// The size of what an output has for a partition, if it has anything. One of the job's own
@@ -308,9 +319,21 @@ impl World {
         });
         // A stage's map is shared among the worker's free threads, by partition.
         let pieces = (task.partitions(&plan).len() as u32).min(self.worker(node).free_threads());
-        let each = bytes as f64 / speedup / f64::from(pieces);
+        let is_timed = self.workload.is_timed();
+        let base_bytes = task.base.part.filter(|_| is_timed).map_or(0, |part| part.bytes);
+        let (fresh, kept) = match task.step {
+            StageStep::Map(_) | StageStep::Forward(_) if is_timed => {
+                (self.checker.fresh_part(&task), self.checker.unread_part(&task))
+            }
+            _ => (1.0, 0.0),
+        };
+        let own = bytes as f64 * (fresh + (1.0 - fresh) * SETTLED_WORK_PART) / speedup;
+        let of_base =
+            work.map_or(0.0, |it| base_bytes as f64 * BASE_ROWS_WORK_PART / it.speedups.output);
+        let each = (own + of_base) / f64::from(pieces);
         let delay = (0..pieces).map(|_| self.queue_task(node, Lanes::AllCores, each)).max();
-        let delay = delay.expect("a task has a partition");
+        let reading = self.queue_read(node, bytes as f64 * kept + base_bytes as f64);
+        let delay = delay.expect("a task has a partition").max(reading);
         self.on(node, delay, move |world| {
             world.finish(node, key, |world| world.run_stage_task(node, key.job, &plan, task));
         });
@@ -404,6 +427,9 @@ impl World {
                 // It comes back with all that it held.
                 false => world.nodes[node].cut_until = world.now + SESSION_TIMEOUT + outage / 4,
             });
+        }
+        if task.digest == StageTask::PREVIEW_DIGEST {
+            self.marks.note("a broadcast was previewed");
         }
         if let StageStep::Forward(wave) = task.step
             && plan.is_staged()
