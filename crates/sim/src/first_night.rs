@@ -20,6 +20,13 @@ struct Copy {
     hash: ContentHash,
     /// How much of it has been mapped.
     mapped_bytes: u64,
+    changed_ns: i64,
+}
+
+impl Copy {
+    fn as_it_is(&self, path: &str) -> PlainFile {
+        PlainFile { path: path.into(), modified_ns: 0, changed_ns: self.changed_ns }
+    }
 }
 
 #[derive(Default)]
@@ -38,13 +45,24 @@ impl Folders {
     /// Lays a copy on a worker. Those of one file are equal if they have the same `variant`.
     pub fn lay(&mut self, folder: &str, name: &str, node: usize, bytes: u64, variant: u8) {
         let hash = ContentHash::of(format!("{name} {bytes} {variant}").as_bytes());
-        let copy =
-            Copy { folder: folder.into(), name: name.into(), node, bytes, hash, mapped_bytes: 0 };
+        let copy = Copy {
+            folder: folder.into(),
+            name: name.into(),
+            node,
+            bytes,
+            hash,
+            mapped_bytes: 0,
+            changed_ns: 0,
+        };
         self.copies.insert(format!("/w{node}/{folder}/{name}"), copy);
     }
 
     fn of<'a>(&'a self, folder: &'a str) -> impl Iterator<Item = &'a Copy> {
         self.copies.values().filter(move |copy| copy.folder == folder)
+    }
+
+    pub fn has_touched(&self, folder: &str) -> bool {
+        self.of(folder).any(|copy| copy.changed_ns > 0)
     }
 
     /// The names of the files in a folder whose copies differ.
@@ -126,6 +144,33 @@ impl World {
         }
     }
 
+    /// Has a few copies touched, as by a `chmod`, at random moments.
+    pub fn touch_some_copies(&mut self) {
+        let count = self.rng.random_range(0..5);
+        for path in
+            self.checker.folders.copies.keys().cloned().choose_multiple(&mut self.rng, count)
+        {
+            let delay = self.between(0, 20_000);
+            self.after(delay, move |world| {
+                let touch = |copy: &mut Copy| (copy.changed_ns, copy.mapped_bytes) = (1, 0);
+                world.checker.folders.copies.entry(path).and_modify(touch);
+            });
+        }
+    }
+
+    /// Fails a map of an unproved copy that has been touched, and reports that copy's hash.
+    pub fn check_untouched(&mut self, node: usize, source: &Source) -> Result<(), Failure> {
+        match source {
+            Source::Unproved(it)
+                if self.checker.folders.copies[&it.path].as_it_is(&it.path) != *it =>
+            {
+                self.report_hash(node, it.clone());
+                Err(Failure::Touched(it.path.clone()))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn list_folder(&mut self, node: usize, number: u64, folder: &str, options: &AdoptOptions) {
         let is_listed = |copy: &Copy| {
             (copy.node, &*copy.folder) == (node, folder)
@@ -136,7 +181,7 @@ impl World {
             name: copy.name.clone(),
             bytes: copy.bytes,
             hash: ContentHash::default(),
-            file: PlainFile { path: path.clone(), ..PlainFile::default() },
+            file: copy.as_it_is(path),
         });
         self.report(node, ToLeader::Listed(number, Ok(found.collect())));
     }
@@ -153,8 +198,9 @@ impl World {
     }
 
     fn report_hash(&mut self, node: usize, listed: PlainFile) {
-        let hash = self.checker.folders.copies[&listed.path].hash;
-        self.report(node, ToLeader::HashedCopy(HashedCopy { found: listed.clone(), listed, hash }));
+        let copy = &self.checker.folders.copies[&listed.path];
+        let (found, bytes, hash) = (copy.as_it_is(&listed.path), copy.bytes, copy.hash);
+        self.report(node, ToLeader::HashedCopy(HashedCopy { listed, found, bytes, hash }));
     }
 
     /// Returns counters that say which copies a map has read, each named by the file's number and the
@@ -219,18 +265,28 @@ impl World {
         folders.jobs.insert(job, record);
     }
 
+    /// Has an operator list the data sets and the jobs, in half a minute.
+    fn look_after_a_while(&mut self) -> Client {
+        self.run(ms(30_000), |_| false);
+        let client = Client::new([Request::Datasets, Request::Jobs]);
+        let node = self.add(Node::client(OPERATOR, "console", client));
+        self.start(node);
+        assert!(self.run(ms(60_000), |world| world.client(node).is_done()));
+        std::mem::take(self.client_mut(node))
+    }
+
     /// Long after the last job, every copy is compared, and every difference is reported together with
     /// the copy that each job has read.
     pub fn check_differences_are_reported(&mut self) {
         if self.checker.folders.copies.is_empty() {
             return;
         }
-        self.run(ms(30_000), |_| false);
-        let client = Client::new([Request::Datasets, Request::Jobs]);
-        let node = self.add(Node::client(OPERATOR, "console", client));
-        self.start(node);
-        assert!(self.run(ms(60_000), |world| world.client(node).is_done()));
-        let Client { datasets, jobs, .. } = std::mem::take(self.client_mut(node));
+        // Hashing yields to jobs, and one may still run: a client whose repeat was refused has left it,
+        // or the history was lost only after the clients had ended.
+        let is_quiet = |it: &Client| it.jobs.iter().all(|job| job.state.is_final());
+        let quiet = (0..20).any(|_| is_quiet(&self.look_after_a_while()));
+        assert!(quiet, "no progress after the faults: a job never ends");
+        let Client { datasets, jobs, .. } = self.look_after_a_while();
         let (folders, marks) = (&self.checker.folders, &mut self.marks);
         // A drained worker's copies may never have been listed.
         let is_exact = !self.has_edge_cases;
