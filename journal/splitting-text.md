@@ -20,3 +20,13 @@ before it begins. A boundary names the block of the last byte *read*, not of the
 splits agree on it without looking ahead, whatever empty blocks lie between. Anything that is not a
 sound block makes the file indivisible, and the ordinary gzip reader then accepts it or says what is
 wrong. That one rule covers plain gzip, gzip appended to BGZF, and damage.
+
+**Mending wrong guesses side by side.** Only the first wrong split of a file has a certain start, so they were mapped again one
+after the other, each in a round of its own. Now every split that disagrees with its neighbour is given that neighbour's end as a
+*likely* start. The job takes it for certain, so the worker reports any failure as a wrong guess. Nine wrong guesses in a row take two
+rounds in place of nine.
+
+A wrong guess can spoil a split's end too, and then its right neighbour looks wrong. Mending that one from the spoiled end would spoil the
+next, and the error would run ahead of the mending to the end of the file. So a likely start is given once, is never passed on, and is
+not given to the last of several splits that disagree. A test tries all 512 patterns of nine splits: only a wrong guess and its
+neighbour are mapped again, and twice at most. Where wrong guesses are neighbours and spoil their ends, that can be more rounds than before.

@@ -36,6 +36,9 @@ and three reducers. The 46,000 alleles then had to be broadcast to every worker,
 the 9.9 MB sent and is not in the bound. Even in one stage the site's rows would leave by one port,
 because a partition bound cannot fall between two alleles of one position.
 
+The `words` of this page are now `--keys lists`. [Dividing partitions](dividing-partitions.md), [compressing parts](compressing-text.md)
+and [mending guesses side by side](splitting-text.md) were all built later, in other ways than those below.
+
 **Rejected, or not built.**
 
 - *Splitting a partition while the job runs.* Map outputs are already divided by the committed
