@@ -53,7 +53,8 @@ def start(lab, options, flags):
         f"--read-rate={options.read_rate}",
         "--speeds=1,2,4",
         "--keep-files",
-        "--policy=planned",
+        # Only the lab's scheduler has the rival strategies. The other runs test the shipped one.
+        *["--policy=planned"] * (not options.aim_at and not options.nightly),
         f"--scheduler-flag=--max-running={max_running}",
         f"--scheduler-flag=--max-queued={max_queued}",
         "--worker-flag=--allow-stream",

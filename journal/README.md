@@ -80,6 +80,7 @@ These ten, in this order, explain most of the design. They use today's names and
 **Measuring**
 - [The lab's switch](lab-switch.md), [its meter](lab-meter.md) and [its slow disks](lab-slow-disks.md)
 - [A made-up cohort](synthetic-cohort.md), and [how the benchmarks measure](benchmark-method.md)
+- [Measuring and checking the second night](second-night.md), in the lab and at the customer's size
 - [Benchmarks in which the switch is the limit](congested-benchmarks.md), and where the engine stood on them
 - [The figures of earlier engines](earlier-figures.md)
 - [A simulator that can be believed](simulator.md)

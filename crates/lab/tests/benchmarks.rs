@@ -110,6 +110,7 @@ fn the_rival_that_hands_out_blocks_counts_right() {
 fn a_small_exchange_fills_the_slots() {
     let figures = bench("exchange", SMALL_EXCHANGE);
     assert_eq!(figures["peak_transfers"], 4, "{figures}");
+    assert_eq!(figures["installments"], 16, "the token did not choose equal shares: {figures}");
     assert!(number(&figures, "transfers") >= 16.0 * 15.0, "{figures}");
 }
 

@@ -230,8 +230,11 @@ impl Options {
         (shape.schedulers, shape.clients) =
             (self.schedulers, usize::from(self.analysts + self.curators + self.nightly) + 2);
         shape.tls = !self.plaintext;
-        // The analysts' jobs mix Sluice's strategy with its rivals.
-        shape.scheduler_program = Some(crate::rivals::Policy::Planned.scheduler()?);
+        if self.nightly == 0 {
+            // The analysts' jobs mix Sluice's strategy with its rivals, which the shipped scheduler
+            // lacks. Runs with nights test that one.
+            shape.scheduler_program = Some(crate::rivals::Policy::Planned.scheduler()?);
+        }
         let queued = usize::from(self.analysts).div_ceil(6);
         shape.scheduler_flags =
             vec![format!("--max-running={}", self.running()), format!("--max-queued={queued}")];
