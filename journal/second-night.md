@@ -15,7 +15,19 @@ itself, so `read_bytes` does not rest on the engine's word. And every other benc
 With all workers up, we could keep either `congested`'s machines or its 25 s of mapping. We kept the time, as the lab
 does whenever the starts change. Fixed costs would weigh more with `--map-time 15s`, which gives the same machines.
 
-@FIGURES@
+These are three new seeds at commit `23752e1`, on a quiet 32-core machine, with TLS. All answers were right.
+
+| | first night | second night | simulated second night |
+|---|---|---|---|
+| delivered, in seconds | 25.9, 26.3, 26.1 | 2.81, 3.17, 2.98 | 2.4 to 2.5 |
+| over the first night | | 0.109, 0.121, 0.114 | 0.089 to 0.095 |
+| read from the disks | 10.7 to 10.9 GB | 0.68 to 0.71 GB | |
+| through the switch | 42 MB | 6.3 to 7.5 MB | |
+| CPU seconds | 155 to 160 | 32 to 37 | |
+
+The aim was a quarter. The worst run mapped the new files for 0.8 s, and took 0.5 s to find the new sites and broadcast
+them. The old samples then answered for 1.1 s, which is what the disks need to read every pileup. The rest took 0.8 s.
+Before the first night, hashing both copies of the files took 55 s, which is not timed.
 
 ## At the customer's size
 
@@ -29,7 +41,14 @@ runs, with the files dealt to 400 and to 40 workers.
 | answers | 0.97, 0.70 | 0.22, 0.21 | 0.25 |
 | finish | 0.50, 0.49 | 0.16, 0.20 | 0.3 |
 
-@SIM@
+`simulate customer-second-night` has all workers up, on both nights. At commit `bc8a55c`, seeds 1 to 3 deliver in 126, 129
+and 124 s, after first nights of 982, 986 and 976 s. **That is 0.13, and misses the aim of a tenth.** The simulator is
+also about a sixth too quick at the lab's size. With one wave in place of eight, seed 1 took 146 s.
+
+The disks are the limit. At 163 MB/s each, they need 15 s for the new files and 77 s for 5 TB of pileups, which
+leaves 6 s of a tenth. By arithmetic, about 60% of the windows have no new site, but a window's pileup is only 4 kB,
+and all of them are read. Two smaller costs remain. All rows are broadcast, in 43 GB, though old samples need only the
+new ones. And the second copy of a part is computed only after the first, which adds 8 to 11 s.
 
 ## The checks
 

@@ -106,11 +106,17 @@ fn the_rival_that_hands_out_blocks_counts_right() {
     assert!(number(&figures, "peak_transfers") > 3.0, "{figures}");
 }
 
+/// The fault tests choose a rival in the same way.
+#[test]
+fn a_job_whose_token_names_equal_shares_has_one_map_output_for_each_worker() {
+    let figures = bench("nightly", &format!("{SMALL_NIGHTLY} --strategy equal --skip-delivery"));
+    assert_eq!(figures["installments"], 12, "{figures}");
+}
+
 #[test]
 fn a_small_exchange_fills_the_slots() {
     let figures = bench("exchange", SMALL_EXCHANGE);
     assert_eq!(figures["peak_transfers"], 4, "{figures}");
-    assert_eq!(figures["installments"], 16, "the token did not choose equal shares: {figures}");
     assert!(number(&figures, "transfers") >= 16.0 * 15.0, "{figures}");
 }
 

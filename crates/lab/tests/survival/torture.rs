@@ -26,6 +26,18 @@ fn a_short_torture_breaks_no_promise_while_data_sets_are_edited() {
     assert!(figures["edits"].as_u64() > Some(10), "too little was edited: {figures}");
 }
 
+#[test]
+fn a_short_torture_breaks_no_promise_while_cohorts_are_counted_night_after_night() {
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_sluice-lab"));
+    lab.args(["torture", "--json", "--analysts=4", "--nightly=3"]);
+    let figures: Value = serde_json::from_str(&sluice_testing::printed_by(&mut lab)).unwrap();
+    assert_eq!(figures["violations"], 0);
+    assert!(figures["nights"].as_u64() > Some(10), "too few nights were counted: {figures}");
+    for mark in ["jobs_reusing", "jobs_on_a_base", "first_nights", "most_kept_of_datasets"] {
+        assert!(figures[mark].as_u64() > Some(1), "there are too few {mark}: {figures}");
+    }
+}
+
 /// `scripts/mutation-tests.sh` takes too long to run here, but its patches must not go out of date.
 #[test]
 fn every_mutation_still_applies() {
