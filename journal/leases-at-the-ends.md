@@ -26,6 +26,12 @@ Linux looks at the buffer only when it starts a piece, and grows a piece to 64 k
 writes are cut to a quarter of it, in whole packets, and marked `MSG_EOR` so that they are not joined. A test reads the
 queue and holds it to the limit.
 
+**That was not enough under a large limit,** where writes were still joined. On a very busy machine the test once found 262,432 bytes
+within a limit of 262,144. A small program with the same options and an uneven reader passed the limit in about one write of 150, and reached 324,073.
+Our reading is that Linux can send the front of the last piece, and then fill the rest up again without a look at the buffer. So now every
+write is marked, and a piece that was taken in part is finished before the next begins. Each piece then starts with a look at the buffer.
+The same program, changed in that way, never passed the limit. We could not make the overrun repeat in a test of the crate itself.
+
 **On the wire.** 274 kB went under a limit of 16 kB through a link of 5 Mbit/s, in packets of 1,500 bytes. 189 of 192 packets with
 payload were full (189 of 194 with TLS), the longest gap was 3.1 ms where a packet takes 2.4, the last packet was the
 receiver's reset, and no socket was left.

@@ -94,8 +94,8 @@ impl Channel {
     }
 
     /// Hands the kernel pieces of at most this size, which it may not join. It checks its send
-    /// buffer only when it starts a piece, and would otherwise grow one to 64 kB however small the
-    /// buffer is.
+    /// buffer only when it starts a piece. Otherwise it would fill the last one up to 64 kB however
+    /// full the buffer is, and could do so again once it has sent some of it.
     pub(crate) fn write_in_pieces(&mut self, bytes: usize) {
         self.piece_bytes = Some(bytes.max(1));
     }
@@ -119,18 +119,19 @@ impl Channel {
     /// Writes what has been held back, which is the callee's half of the handshake.
     pub async fn flush(&mut self, deadline: impl Deadline) -> io::Result<()> {
         let flags = libc::MSG_NOSIGNAL | self.piece_bytes.map_or(0, |_| libc::MSG_EOR);
-        let mut rest = &self.unsent[..];
-        while !rest.is_empty() {
-            poll_fn(|cx| self.tcp.poll_write_ready(cx)).await?;
-            let piece = &rest[..rest.len().min(self.piece_bytes.unwrap_or(usize::MAX))];
-            let send = || {
-                in_time(deadline)?;
-                SockRef::from(&self.tcp).send_with_flags(piece, flags)
-            };
-            match self.tcp.try_io(Interest::WRITABLE, send) {
-                Ok(count) => rest = &rest[count..],
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                Err(error) => return Err(error),
+        // A piece that was taken only in part is finished before the next is begun.
+        for mut piece in self.unsent.chunks(self.piece_bytes.unwrap_or(usize::MAX)) {
+            while !piece.is_empty() {
+                poll_fn(|cx| self.tcp.poll_write_ready(cx)).await?;
+                let send = || {
+                    in_time(deadline)?;
+                    SockRef::from(&self.tcp).send_with_flags(piece, flags)
+                };
+                match self.tcp.try_io(Interest::WRITABLE, send) {
+                    Ok(count) => piece = &piece[count..],
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                    Err(error) => return Err(error),
+                }
             }
         }
         self.unsent.clear();

@@ -29,6 +29,9 @@ const MIN_RECEIVE_BYTES: u32 = 128 << 10;
 /// What a caller who has proved nothing yet can make the kernel hold.
 const MAX_FIRST_RECEIVE_BYTES: u32 = 1 << 20;
 
+/// More than one write of [`IO_BYTES`] with its framing, so that a fast port's writes are not cut.
+const MAX_PIECE_BYTES: usize = 2 * IO_BYTES;
+
 /// Well within the interval at which a receiver reports progress.
 const GATHER_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -52,12 +55,10 @@ impl DataSocket {
         // The kernel doubles the buffer that it is asked for, and overruns it by up to one piece. A
         // low `net.core.wmem_max` only makes the buffer smaller, which is safe.
         let allowed_bytes = socket_limits.send_buffer_bytes as usize;
-        let piece_bytes = (allowed_bytes / 4).min(IO_BYTES);
+        let piece_bytes = (allowed_bytes / 4).min(MAX_PIECE_BYTES);
         socket.set_send_buffer_size((allowed_bytes - piece_bytes) / 2)?;
-        if piece_bytes < IO_BYTES {
-            let packet_bytes = (socket.tcp_mss()? as usize).min(piece_bytes).max(1);
-            channel.write_in_pieces(piece_bytes - piece_bytes % packet_bytes);
-        }
+        let packet_bytes = (socket.tcp_mss()? as usize).min(piece_bytes).max(1);
+        channel.write_in_pieces(piece_bytes - piece_bytes % packet_bytes);
         Ok(DataSocket(channel))
     }
 
