@@ -34,6 +34,8 @@ const ROW_UNCERTAINTY: f64 = 1.7;
 /// A plan of several stages must be predicted to be this many times as fast. It has more steps that
 /// can be late, and loses more with a worker.
 const STAGED_MARGIN: f64 = 1.03;
+/// While workers stall now and then, a shuffle gets about this part of the switch's capacity.
+const DISTURBED_SWITCH_PART: f64 = 0.65;
 /// The numbers of waves, and the sizes of the last as a part of the first, that are tried.
 const WAVE_COUNTS: [u32; 9] = [1, 2, 3, 4, 5, 6, 8, 12, 16];
 const LAST_WAVE_SIZES: [f64; 4] = [1.0, 0.5, 0.25, 0.125];
@@ -199,6 +201,9 @@ impl StagedLoad {
     }
 
     /// Whether to begin with this layout rather than with [one stage](StagedLoad::one_stage_end_s).
+    ///
+    /// A shuffle that needs most of the switch cannot make up for a machine that stalls. So the plans
+    /// are compared both on a switch that carries all that it can, and on one that falls short.
     pub fn should_begin_staged(
         &self,
         switch: Switch,
@@ -206,7 +211,13 @@ impl StagedLoad {
         reducers: u32,
         shuffled_s: f64,
     ) -> bool {
-        layout.end_s * STAGED_MARGIN < self.one_stage_end_s(switch, reducers, shuffled_s)
+        let ratio = |part: f64| {
+            let switch = Switch { port_rate: switch.port_rate * part, ..switch };
+            let shuffled_s = shuffled_s.max(self.map_output_bytes / switch.capacity());
+            STAGED_MARGIN * self.end_s(switch, layout)
+                / self.one_stage_end_s(switch, reducers, shuffled_s)
+        };
+        ratio(1.0) * ratio(DISTURBED_SWITCH_PART) < 1.0
     }
 
     /// The load of a wave that has this much map output, and whose broadcast is known. Whatever goes
@@ -354,6 +365,17 @@ mod tests {
     fn the_early_stages_need_the_switch_for_all_of_their_bytes() {
         let heavy = StagedLoad { early_bytes: 20e12, ..NIGHT };
         assert!(choose_staged_layout(heavy, SWITCH, None, None).end_s > 20e12 / SWITCH.capacity());
+    }
+
+    #[test]
+    fn stages_are_chosen_where_one_shuffle_would_only_just_keep_up_with_the_maps() {
+        let begins_staged = |switch_load: f64| {
+            let map_output_bytes = switch_load * NIGHT.map_end_s * SWITCH.capacity();
+            let load = StagedLoad { map_output_bytes, output_bytes: 1e9, ..NIGHT };
+            let layout = choose_staged_layout(load, SWITCH, None, None);
+            load.should_begin_staged(SWITCH, layout, 4000, load.map_end_s)
+        };
+        assert_eq!([0.3, 0.9].map(begins_staged), [false, true]);
     }
 
     #[test]

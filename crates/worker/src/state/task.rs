@@ -59,6 +59,8 @@ impl<D: Disk> Work<D> {
             Work::Map(task) => Some(TaskId::Map(task.attempt)),
             Work::Flush(flush) => Some(TaskId::Flush(flush.id)),
             Work::Reduce(task) => Some(TaskId::Reduce(task.blob)),
+            // The leader must not hear of a preview that fails, since its input was not all there.
+            Work::Stage(task) if task.digest == StageTask::PREVIEW_DIGEST => None,
             Work::Stage(task) => Some(TaskId::Stage(task.output)),
             Work::Check(_) | Work::Offer(_) | Work::Sample(_) | Work::Premerge { .. } => None,
         }
