@@ -37,3 +37,48 @@ goes back, so it cannot change more than once.
 
 A job that begins in one stage stays there. Its segments are on their way from the start, and no first stage runs that could show the mistake.
 
+## Results
+
+`bench plans` on virtual machines of 8 cores, one for each shape, with 16 workers, TLS and a release build. The machines differ in
+speed. Each figure is one run on a seed that had not been used before, and every answer was right. The times are those of seed 901,
+in seconds. [The results](../docs/results/plans.jsonl) hold every run.
+
+| shape | one stage | two | chosen | its stages | regret | with `--noisy`, two seeds |
+|---|---|---|---|---|---|---|
+| `genomes` | 14.9 | 8.1 | 8.2 | 2 | 1.01 | 0.99, 1.05 |
+| `genomes-fast` | 6.2 | 6.1 | 6.1 | 1 | 1.00 | 1.01, 1.05 |
+| `exomes` | 14.7 | 8.2 | 8.2 | 2 | 1.00 | 0.98, 1.05 |
+| `long-reads` | 6.5 | 6.3 | 6.3 | 2 | 1.00 | 1.06, 1.00 |
+| `few-samples` | 10.6 | 9.9 | 9.9 | 2 | 0.99 | 1.00, 1.00 |
+| `many-samples` | 11.9 | 8.8 | 8.8 | 2 | 0.99 | 0.98, 0.98 |
+| `unsorted` | 14.9 | 8.5 | 8.5 | 2 | 1.00 | 1.00, 1.02 |
+| `every-error` | 6.9 | 6.8 | 6.7 | 1 | 0.99 | 1.08, 1.04 |
+| `sites` | 9.8 | 8.3 | 8.4 | 2 | 1.01 | 1.03, 1.00 |
+| `strains` | 13.4 | 8.1 | 8.0 | 2 | 0.98 | 1.08, 0.91 |
+| `strains-fast` | 5.3 | 5.2 | 5.2 | 2 | 1.00 | 1.01, 1.03 |
+| `pooled` | 6.0 | 8.7 | 5.1 | 1 | 0.85 | 0.95, 0.90 |
+| `amplicons` | 7.2 | 19.9 | 7.4 | 1 | 1.03 | 0.78, 0.78 |
+| `tiny` | 2.3 | 2.3 | 2.4 | 1 | 1.03 | 0.93, 1.13 |
+
+We also ran 14 variants with other sizes, samples and ports. The lab refused one, whose machine could not carry the switch's rate.
+Twelve had a regret of at most 1.02, and a job of 30 MB and 1.2 s had **1.15,** since it took one stage and lost 0.18 s. **The target
+of 1.10 is therefore missed twice in 55,** both times by a job of a few seconds. The 1.13 of `tiny` is between two runs in one stage.
+
+The regrets well below 1 flatter the planner. With `--stages 1` a job got no pilot splits, so its bounds were worse than those of the
+planner's own plan of one stage. In all of those rows the planner took one stage, which was the better by far.
+
+No wave went direct in these runs, because the trials were right. So the change of plan has been timed only once with real
+processes, before the sample was mended: amplicons that began in two stages took 11.9 s, against 9.9 s in one stage and 22.3 s in two,
+on a busy machine. In the simulator, an unsorted job with a huge broadcast takes 1.8 times as long as one stage without previews,
+and under 1.2 times with them.
+
+`congested` keeps its layout. In three alternating pairs on a quiet 32-core machine it took 1.043 to 1.083 times its map time
+before the trials, and 1.060 to 1.069 with them. That was before the previews and the last changes of the estimates.
+
+## Wrong guesses
+
+- **In a tie, one stage is the safer plan.** An earlier round of the same runs had regrets of 1.53 and 1.32 with `--noisy`. In both, one shuffle
+  needed 85 to 100% of the switch and was predicted to end with the maps. It cannot make up for a stalled worker, while the stages have the
+  switch to spare. The planner now compares the plans both at the switch's full rate and at 0.65 of it.
+- **The time model would reject a huge broadcast.** It scales the direct reduce by the rows too, and so could prefer a broadcast that
+  the limit would refuse later. A preview that is over the limit now decides at once.

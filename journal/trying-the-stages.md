@@ -52,7 +52,7 @@ times too high, and for alleles that each sample has to itself it is up to five 
   estimates that were too high. With better ones the simulated `congested-400` got half as many parts, and went from 1.265
   to 1.293 times its map time. We scaled those two numbers by the old error.
 - **The amplicons were misjudged.** They were not seen at all. A small input had no pilot splits, so its sample came from
-  the beginnings of its files, and the site lay at two thirds. Such an input now has a pilot for every 2 MB.
+  the beginnings of its files, and the site lay at two thirds. Such an input now has a pilot for every 4 MB, or more often if the ports are slow.
 - **A split is enough to make a part.** Only a file's first split named its samples, so every trial in mid-file failed, and
   the estimates came from the files' beginnings alone. They looked so plausible that nobody read the workers' logs. Each split
   now names the samples that it has, and the tests of `variants` try every run that they make.

@@ -525,3 +525,17 @@ fn a_new_leader_hears_of_kept_files_and_not_of_what_the_last_had_yet_to_flush() 
     let Inventory { kept, jobs, .. } = worker.state.take_inventory(&worker.disk);
     assert_eq!((kept, jobs[0].mapped.len()), (vec![FILE], 0));
 }
+
+#[test]
+fn a_preview_that_fails_is_not_reported() {
+    for (digest, reports) in [(0, 1), (StageTask::PREVIEW_DIGEST, 0)] {
+        let mut worker = Driver::new();
+        let (output, step, base) = (MapOutputId(1), StageStep::Reduce(0), BaseInput::default());
+        let (inputs, broadcasts) = Default::default();
+        let task = StageTask { output, stage: 0, step, inputs, broadcasts, base, digest };
+        worker.obey(FromLeader::RunStage(JOB, task));
+        worker.log.clear();
+        worker.fail();
+        assert_eq!(worker.log.len(), reports);
+    }
+}
