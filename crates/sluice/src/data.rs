@@ -261,10 +261,24 @@ async fn adopt(
     edit: Option<Edit>,
     token: Option<String>,
 ) -> Outcome {
-    let (token, allow_absent) = (token.unwrap_or_else(new_token), options.allow_absent);
-    if let Err(error) = client.adopt(name, folder, options, edit, &token).await {
-        return Outcome::of_request(error.into(), &token);
+    let token = token.unwrap_or_else(new_token);
+    match adopt_and_warn(client, name, folder, options, edit, &token).await {
+        Ok(down) => describe(client, name).await.with("workers_down", down),
+        Err(error) => Outcome::of_request(error.into(), &token),
     }
+}
+
+/// Adopts files, and warns if some may have been left out. Returns the workers that are down.
+pub async fn adopt_and_warn(
+    client: &mut Client,
+    name: &str,
+    folder: &str,
+    options: AdoptOptions,
+    edit: Option<Edit>,
+    token: &str,
+) -> sluice_client::Result<Vec<String>> {
+    let allow_absent = options.allow_absent;
+    client.adopt(name, folder, options, edit, token).await?;
     let workers = client.cluster().await.map(|cluster| cluster.workers).unwrap_or_default();
     let down: Vec<_> = workers.into_iter().filter(|it| !it.up).map(|it| it.name).collect();
     if allow_absent && !down.is_empty() {
@@ -273,7 +287,7 @@ async fn adopt(
             down.join(", ")
         ));
     }
-    describe(client, name).await.with("workers_down", down)
+    Ok(down)
 }
 
 /// What a data set now holds. The request has succeeded, whether or not this can be learned.

@@ -5,7 +5,7 @@ use crate::interrupt::{Interrupted, Interrupts};
 use crate::job_args::{Adoption, OutputArgs, PieceArgs, Submission};
 use crate::outcome::{Outcome, say};
 use crate::progress::Progress;
-use crate::show;
+use crate::{data, show};
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
 use sluice_client::{Client, Destination, Error};
@@ -63,7 +63,7 @@ async fn adopt(
 ) -> sluice_client::Result<Option<String>> {
     let Some(Adoption { name, folder, options }) = adoption else { return Ok(None) };
     let is_new = client.datasets().await?.iter().all(|dataset| dataset.name != name);
-    client.adopt(&name, &folder, options, None, token).await?;
+    data::adopt_and_warn(client, &name, &folder, options, None, token).await?;
     Ok(is_new.then_some(name))
 }
 

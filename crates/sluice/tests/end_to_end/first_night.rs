@@ -165,6 +165,17 @@ fn later_nights_reuse_the_first_before_and_after_its_copies_are_compared() {
 }
 
 #[test]
+fn a_job_that_may_leave_out_the_files_of_absent_workers_names_those_workers() {
+    let sandbox = cluster_without(&[3]);
+    lay(&sandbox, &[1], "a", "a");
+    lay(&sandbox, &[3], "b", "b");
+    let mut running = sandbox.start(&format!("{COUNT} --adopt reads --allow-absent"));
+    running.until_it_says("as they are down: worker-3");
+    running.ends_with(0);
+    assert_eq!(sandbox.parts("out"), b"a\t1\n");
+}
+
+#[test]
 fn a_copy_that_is_touched_before_it_is_hashed_costs_only_time() {
     let sandbox = cluster_without(&[]);
     lay(&sandbox, &[1], "a", "a ".repeat(200_000));
