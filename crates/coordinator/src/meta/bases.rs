@@ -16,7 +16,7 @@ use std::sync::Arc;
 /// 60 bytes.
 const MAX_PROVENANCE_BYTES: u64 = 8 << 20;
 /// A job's files are compared with those of so many outputs at most, the newest first.
-const MAX_CANDIDATES: usize = 128;
+const MAX_CANDIDATES: usize = 16;
 /// Partition bounds are reused until the input is this many times that for which they were chosen.
 const MAX_GROWTH: u64 = 2;
 
