@@ -8,6 +8,8 @@ mod account;
 mod balance;
 mod bound;
 mod density;
+mod division;
+mod forecast;
 mod one_installment;
 mod partition_bounds;
 mod reducers;
@@ -21,13 +23,15 @@ pub use account::{Blame, Charge, Ledger, Slots};
 pub use balance::{Pool, balance};
 pub use bound::{lower_bound, map_time, unsplittable_time};
 pub use density::Density;
+pub use division::{LargePartition, MIN_PIECE_S, Outlook, Work};
+pub use forecast::{Outset, Prediction, known_speeds, remember};
 pub use one_installment::{OneInstallment, one_installment};
 pub use partition_bounds::choose_bounds;
 pub use reducers::{Layout, choose_layout};
 pub use sample::Sample;
 pub use stages::{StagedLayout, StagedLoad, choose_staged_layout};
 pub use tiling::Tiling;
-pub use trials::Trials;
+pub use trials::{RowWidth, Trials};
 pub use whole_files::{WholeFile, assign_whole_files};
 
 /// A worker, as the theory sees it.

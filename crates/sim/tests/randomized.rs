@@ -116,6 +116,7 @@ fn every_promise_holds_when_waves_leave_the_stages() {
     check_all_seeds(
         Variation::ChangeOfPlan,
         &[
+            "a broadcast was previewed",
             "every wave went direct",
             "only some waves went direct",
             "a wave went direct before its first stage",
@@ -154,6 +155,12 @@ fn every_promise_holds_when_jobs_build_on_earlier_outputs() {
         "a computed copy differed",
     ];
     check_all_seeds(Variation::Bases, &rare);
+}
+
+#[test]
+fn every_promise_holds_when_nights_reuse_both_runs_and_outputs() {
+    let rare = ["kept run was damaged", "a part was built on a base", "a base was given up"];
+    check_all_seeds(Variation::Nights, &rare);
 }
 
 #[test]

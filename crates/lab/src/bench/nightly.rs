@@ -1,6 +1,6 @@
 //! The customer's nightly job: `variants` on mixed machines that come up one after another.
 
-use super::trial::{Outcome, Trial, Watch, sizes};
+use super::trial::{INPUT, Outcome, Trial, Watch, sizes};
 use super::{Figures, Options, is_right};
 use crate::rivals::Policy;
 use crate::{Node, Shape};
@@ -9,7 +9,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use serde_json::json;
 use sluice_cohort::{Cohort, Truth};
 use sluice_sim::{Benchmark, fleet::Fleet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// The data and the machines, which can be tried any number of times.
 pub struct Nightly<'a> {
@@ -48,19 +48,7 @@ impl<'a> Nightly<'a> {
         cohort: Cohort,
         is_sorted: bool,
     ) -> Result<Nightly<'a>> {
-        let benchmark = options.benchmark()?;
-        let mut shape = options.shape(benchmark.workers, benchmark.port_rate)?;
-        let (workers, map_time, seed) = (shape.workers.len(), benchmark.map_time, options.seed);
-        shape.stagger = options.stagger.unwrap_or(benchmark.stagger());
-        let bytes = sizes(&cohort.files)?.iter().sum();
-        let fleet =
-            Fleet::new(workers, shape.stagger, bytes, map_time, &mut StdRng::seed_from_u64(!seed));
-        for (worker, speed) in shape.workers.iter_mut().zip(fleet.speeds) {
-            worker.read_rate = Some(speed as u64);
-        }
-        let are_up = options.stagger.is_none() && benchmark.starts_within == 0.0;
-        let order = if are_up { vec![] } else { fleet.order };
-        let order = order.into_iter().map(Node::Worker).collect();
+        let (shape, order) = mixed_workers(options, &cohort.files)?;
         Ok(Nightly { options, scratch, cohort, is_sorted, job_flags: Vec::new(), shape, order })
     }
 
@@ -119,6 +107,24 @@ impl<'a> Nightly<'a> {
     }
 }
 
+/// A lab whose workers can just map these files in the map time, and those of them that start during
+/// the job.
+pub fn mixed_workers(options: &Options, files: &[PathBuf]) -> Result<(Shape, Vec<Node>)> {
+    let benchmark = options.benchmark()?;
+    let mut shape = options.shape(benchmark.workers, benchmark.port_rate)?;
+    let (workers, map_time, seed) = (shape.workers.len(), benchmark.map_time, options.seed);
+    shape.stagger = options.stagger.unwrap_or(benchmark.stagger());
+    let bytes = sizes(files)?.iter().sum();
+    let fleet =
+        Fleet::new(workers, shape.stagger, bytes, map_time, &mut StdRng::seed_from_u64(!seed));
+    for (worker, speed) in shape.workers.iter_mut().zip(fleet.speeds) {
+        worker.read_rate = Some(speed as u64);
+    }
+    let are_up = options.stagger.is_none() && benchmark.starts_within == 0.0;
+    let order = if are_up { vec![] } else { fleet.order };
+    Ok((shape, order.into_iter().map(Node::Worker).collect()))
+}
+
 /// Whether `output` holds these counts, and an index.
 pub fn check(truth: &Truth, output: &Path) -> Result<()> {
     ensure!(output.join("variants.vcf.gz.csi").is_file(), "there is no index");
@@ -127,6 +133,20 @@ pub fn check(truth: &Truth, output: &Path) -> Result<()> {
 
 pub fn plain(options: &Options, scratch: &Path) -> Result<Figures> {
     Nightly::new(options, scratch)?.figures()
+}
+
+/// Also times the comparison of the copies, which ends after the job.
+pub fn first_night(options: &Options, scratch: &Path) -> Result<Figures> {
+    let mut nightly = Nightly::new(options, scratch)?;
+    nightly.job_flags.push(format!("--adopt={INPUT}"));
+    let trial = nightly.prepare("timed")?;
+    let (outcome, ()) = nightly.time(&trial, |_| Ok(()))?;
+    trial.client().await_proof(INPUT)?;
+    let proved_s = trial.times_delivery.then_some(outcome.job.submitted.elapsed()?.as_secs_f64());
+    let read_bytes = trial.lab.usage(nightly.shape.worker_nodes())?.read_bytes;
+    let after =
+        json!({ "proved_s": proved_s, "read_bytes_until_proved": proved_s.and(Some(read_bytes)) });
+    Ok(nightly.judge(&trial, &outcome)?.with(after))
 }
 
 pub fn tight(options: &Options, scratch: &Path) -> Result<Figures> {

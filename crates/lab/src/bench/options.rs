@@ -1,5 +1,6 @@
 //! What a benchmark can be asked. Each has its own shape, of which a flag replaces one number.
 
+use super::forecast::Pair;
 use super::plans::Case;
 use crate::Shape;
 use crate::cli::cohort::Variation;
@@ -41,6 +42,8 @@ pub enum Name {
     CongestedSick,
     /// The same as `congested`, with one copy of each file and equal bytes on each worker.
     OneCopy,
+    /// The same as `congested`, but the cluster has never seen the files, and nothing is untimed.
+    FirstNight,
     /// `congested`'s data on ports of 20 Mbit/s with all workers up, and then again with 2% of the
     /// samples replaced by new ones on shared storage.
     SecondNight,
@@ -55,6 +58,8 @@ pub enum Name {
     /// `variants` on many shapes of data and network, each in one stage, in two, and as the planner
     /// chooses.
     Plans,
+    /// What `sluice plan` predicts for a job after another of its kind, against its time.
+    Forecast,
     /// `variants` on this machine alone, against `bgzip -t` and `samtools mpileup`.
     Kernel,
     /// `variants` on CRAM 3.0 and 3.1 of three kinds of reads, on one core, against `samtools
@@ -81,7 +86,8 @@ impl Name {
             Name::Congested
             | Name::CongestedLoss
             | Name::CongestedLossLate
-            | Name::CongestedSick => Benchmark::CONGESTED,
+            | Name::CongestedSick
+            | Name::FirstNight => Benchmark::CONGESTED,
             Name::Congested400 => Benchmark::CONGESTED_400,
             Name::OneCopy => Benchmark::ONE_COPY,
             Name::SecondNight => Benchmark::SECOND_NIGHT,
@@ -220,6 +226,9 @@ pub struct Options {
     /// Which shapes `plans` runs [default: all].
     #[arg(long = "shape", help_heading = "Shape", value_name = "NAME,...", value_delimiter = ',')]
     pub(super) cases: Vec<Case>,
+    /// Which pairs of jobs `forecast` runs [default: all].
+    #[arg(long = "pair", help_heading = "Shape", value_name = "NAME,...", value_delimiter = ',')]
+    pub(super) pairs: Vec<Pair>,
     /// Have the workers of `plans` stall and slow down at random, as on a busy host.
     #[arg(long, help_heading = "Shape")]
     pub(super) noisy: bool,

@@ -73,6 +73,24 @@ fn other_plans_thresholds_regions_and_subsets_reuse_them_and_other_filters_do_no
 }
 
 #[test]
+fn neither_the_plan_nor_the_bound_has_what_is_kept_mapped_again() {
+    let sandbox = cluster_and_cohort();
+    let to_map = |options: &str| {
+        let plan = sandbox.ok(&format!("plan {VARIANTS} {options} cohort"));
+        let shares = plan["shares"].as_array().unwrap().iter();
+        let read: f64 = shares.map(|share| share["bytes"].as_f64().unwrap()).sum();
+        let [kept, all] = ["kept_bytes", "input_bytes"].map(|name| plan[name].as_f64().unwrap());
+        assert!((read + kept - all).abs() < 9.0, "{plan}");
+        (read / all).round()
+    };
+    assert_eq!(to_map(""), 1.0);
+    assert_eq!([0; 2].map(|_| reused(&sandbox, "", "cohort")), [0.0, 1.0]);
+    assert_eq!([to_map(""), to_map("--reuse none")], [0.0, 1.0]);
+    let bounds = &sandbox.ok("status 2")["report"]["account"]["bounds"];
+    assert!(bounds["mapping_s"].as_f64().is_none_or(|mapping_s| mapping_s < 0.001), "{bounds}");
+}
+
+#[test]
 fn a_map_that_skipped_reads_serves_only_the_same_regions() {
     let sandbox = cluster_and_cohort();
     let options = ["--regions chr1", "--regions chr1", "--regions chr1,chr2", ""];

@@ -18,6 +18,7 @@ mod division;
 mod map;
 pub(super) mod map_outputs;
 pub(super) mod partitions;
+mod preview;
 mod reduce;
 mod shuffle;
 mod wave;
@@ -160,6 +161,11 @@ impl Stage {
         !self.has_broadcast(wave) && self.waves[wave as usize].tasks().is_empty()
     }
 
+    /// The size of the map outputs that its stage maps read.
+    pub fn source_bytes(&self) -> u64 {
+        (0..self.plan.waves).map(|wave| self.sources_of(wave).1).fold(0, u64::saturating_add)
+    }
+
     /// Whether some map outputs of a wave have yet to be given to a stage map.
     pub fn has_waiting_sources(&self, wave: Wave) -> bool {
         !self.waves[wave as usize].pending().is_empty()
@@ -286,6 +292,9 @@ impl Stage {
         match output.step {
             StageStep::Map(wave) | StageStep::Forward(wave) => {
                 self.mapped(cx, worker, wave, output)
+            }
+            StageStep::Reduce(_) if output.digest == StageTask::PREVIEW_DIGEST => {
+                self.previewed(output)
             }
             StageStep::Reduce(partition) => {
                 self.reduced_for_broadcast(cx, worker, partition, output)
