@@ -53,6 +53,23 @@ These are the tasks on one thread of a busy machine, the least of seven runs, fo
 | answers of the others | 421 ms, 2,148 kB | 103 ms, 51 kB |
 | the last reduce, and the parts | 177 ms, 1,214 kB | 42 ms, the same bytes |
 
+And this is `second-night` with 100 workers and 1.5 GB, in one run each on an overloaded machine. So the bytes count, and the
+times hardly do. Without a base the planner chose one stage.
+
+| | `--reuse pileups` | on a base |
+|---|---|---|
+| shuffle | 63,591 kB | 261 kB |
+| broadcast | | 501 kB |
+| second copy | 1,288 kB | 196 kB |
+| CPU seconds, and seconds to delivery | 13.1, 4.6 | 7.2, 1.9 |
+
+## Waves
+
+We first gave such a job one wave, since it has so little to shuffle. But at full size the new files' maps, the reading of
+all old pileups and the last reduces then follow each other. In the simulator the customer's second night took 146 s with
+one wave and 131 s with eight, after a first night of 978 s. A small job keeps one wave, as its time goes to transfers. Most
+of what is left is the reading of the old pileups, of which about 60% are of windows without a new allele. Nothing skips those.
+
 ## The second copy
 
 | option | verdict |
@@ -66,5 +83,6 @@ which an ordinary copy had brought meanwhile, and which the commit counted on. S
 ## The broadcast still has the old rows
 
 Only a worker with new samples needs them. But new files are split among nearly all workers, so the old rows would have to be
-sent by partition, as a second kind of broadcast with faults of its own. By arithmetic that would save 18 of 22 GB at full size,
-or three seconds of the switch. We did not build it. A worker that has only settled samples does skip the old rows undecoded.
+sent by partition, as a second kind of broadcast with faults of its own. The broadcast is now the largest item, and has 43 GB in the
+simulator at full size, where waves hide much of its time. We did not build it. A worker that has only settled samples
+does skip the old rows undecoded.

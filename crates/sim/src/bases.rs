@@ -25,7 +25,7 @@ pub(crate) const BASE_ROWS_WORK_PART: f64 = 0.04;
 pub(crate) const FINISH_ON_BASE_WORK_PART: f64 = 0.3;
 
 /// How many jobs follow each other in a randomized run.
-pub(crate) const NIGHTS: u32 = 4;
+const NIGHTS: u32 = 4;
 
 pub(crate) fn labels_in(name: &str) -> Vec<String> {
     name.split(' ').skip(1).map(String::from).collect()
@@ -67,6 +67,7 @@ impl World {
             let (name, series) = (format!("night{night}"), Some(ContentHash::default()));
             let submit = Request::Submit(JobSpec { series, ..spec(name.clone(), inputs.clone()) });
             let node = self.add(Node::client("user0", &name, Client::new([submit])));
+            self.client_mut(node).awaits_turn = true;
             self.start_after(earlier.replace(node), node);
         }
     }
@@ -74,7 +75,11 @@ impl World {
     fn start_after(&mut self, earlier: Option<usize>, node: usize) {
         self.after(ms(300), move |world| {
             match earlier.is_none_or(|it| world.client(it).is_done()) {
-                true => world.start(node),
+                true => {
+                    (world.client_mut(node).began, world.client_mut(node).awaits_turn) =
+                        (world.now, false);
+                    world.start(node)
+                }
                 false => world.start_after(earlier, node),
             }
         });

@@ -31,6 +31,9 @@ pub(crate) struct Client {
     /// Whether it stops at the first refusal, and what that was.
     pub gives_up: bool,
     pub refusal: Option<Refusal>,
+    /// Whether it waits for another client's job to end, and when it was last free to submit one.
+    pub awaits_turn: bool,
+    pub began: Time,
     asked: u64,
 }
 
@@ -201,11 +204,11 @@ impl World {
             }
             _ => {}
         }
-        let client = self.client_mut(node);
+        let (now, client) = (self.now, self.client_mut(node));
         if client.is_done()
             && let Some(spec) = client.later_jobs.pop_front()
         {
-            client.status = None;
+            (client.status, client.began) = (None, now);
             client.script.push_back(Request::Submit(spec));
         }
         self.ask(node);

@@ -1,7 +1,6 @@
 //! Randomized runs: a small cluster works through random faults. When the faults stop, every job
 //! must finish, every promised blob must be back on two machines, and nothing else may be left.
 
-use crate::bases::NIGHTS;
 use crate::check::Marks;
 use crate::client::{Client, shared_files, spec};
 use crate::stages::{Speedups, StagedWork};
@@ -158,13 +157,7 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
     if matches!(variation, Variation::Attachments | Variation::Exports) && world.rng.random() {
         add_edge_cases(&mut world);
     }
-    // Three jobs at most have ten minutes, and each further one has as much as they do.
-    let further_jobs = match variation {
-        Variation::Bases | Variation::Nights => NIGHTS,
-        Variation::Reuse => 6,
-        _ => 0,
-    };
-    inject_faults_and_check(world, workers, ms(600_000) + ms(200_000) * further_jobs)
+    inject_faults_and_check(world, workers)
 }
 
 fn add_recomputation(world: &mut World, workers: usize) {
@@ -263,7 +256,7 @@ fn upgrade_workers(world: &mut World, workers: usize) {
 
 /// Injects faults for a while, and then demands that every client ends and that nothing is left
 /// over.
-fn inject_faults_and_check(mut world: World, workers: usize, limit: Duration) -> Marks {
+fn inject_faults_and_check(mut world: World, workers: usize) -> Marks {
     world.faults_enabled = true;
     let fault_period = world.between(5_000, 40_000);
     let mean_gap_ms = world.rng.random_range(300..4000);
@@ -275,9 +268,19 @@ fn inject_faults_and_check(mut world: World, workers: usize, limit: Duration) ->
     world.run(fault_period, |_| false);
     world.faults_enabled = false;
 
+    // A client has ten minutes for each job, from now or from when it may submit that one.
+    let (calm, limit) = (world.now, ms(600_000));
     let clients_are_done =
         |world: &World| world.nodes.iter().flat_map(|node| &node.client).all(Client::is_done);
-    if !world.run(limit, clients_are_done) {
+    let deadline = |world: &World| {
+        let busy = world.nodes.iter().flat_map(|node| &node.client).filter(|it| !it.is_done());
+        busy.filter(|it| !it.awaits_turn).map(|it| it.began.max(calm) + limit).min()
+    };
+    while let left = deadline(&world).map_or(limit, |deadline| deadline - world.now)
+        && !left.is_zero()
+        && !world.run(left, clients_are_done)
+    {}
+    if !clients_are_done(&world) {
         let stuck =
             world.nodes.iter().flat_map(|node| &node.client).filter(|client| !client.is_done());
         panic!(
