@@ -2,7 +2,7 @@
 //! hashes later still.
 //!
 //! ```text
-//! Begin ─► Listed, for each worker ─► Seal ─► Listed, with further copies only ─► Close
+//! Begin ─► Listed, as workers come ─► Seal ─► Listed, with further copies only ─► Close
 //!                                 └─► Fail
 //! ```
 //!
@@ -37,6 +37,9 @@ pub(crate) enum AdoptionState {
     Failed(String),
 }
 
+/// The files that each of some workers has found.
+pub(crate) type Listings = BTreeMap<String, Vec<FoundFile>>;
+
 /// One step of a lazy adoption. Those that follow `Begin` name the data set by its identity, so that
 /// none can reach a later data set of the same name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,8 +47,8 @@ pub(crate) enum AdoptionState {
 pub enum AdoptionStep {
     /// Adds a data set without files, unless its name is taken.
     Begin { name: String, owner: String, token: String, adoption: LazyAdoption },
-    /// Takes in a worker's listing.
-    Listed { dataset: ContentHash, worker: String, files: Vec<FoundFile> },
+    /// Takes in some workers' listings.
+    Listed(ContentHash, Listings),
     /// The data set has all of its files.
     Seal(ContentHash),
     /// It never will, for this reason.
@@ -90,48 +93,56 @@ impl Entry {
         }
     }
 
-    fn take_listing(&mut self, worker: &str, listing: &[FoundFile]) {
+    fn take_listings(&mut self, listings: &Listings) {
         let is_growing = self.is_growing();
         let Some(adoption) = self.adoption.as_mut() else { return };
-        if !adoption.answered.insert(worker.into()) {
-            return;
+        let mut found = BTreeMap::<_, Vec<_>>::new();
+        for (worker, files) in listings.iter().filter(|it| adoption.answered.insert(it.0.clone())) {
+            files.iter().for_each(|it| found.entry(&it.name).or_default().push((worker, it)));
         }
-        let files = &mut Arc::make_mut(&mut self.dataset).files;
-        let mut new = BTreeMap::from_iter(listing.iter().map(|found| (&found.name, found)));
-        let copy = |found: &FoundFile| (worker.to_owned(), found.file.clone());
-        for file in files.iter_mut() {
-            match new.remove(&file.name) {
-                Some(found) if found.bytes == file.bytes => file.unproved.copies.push(copy(found)),
-                Some(_) => file.unproved.differing.push(worker.into()),
-                None => {}
+        let add_copies = |file: &mut DataFile, copies: Vec<(&String, &FoundFile)>| {
+            for (worker, copy) in copies {
+                match copy.bytes == file.bytes {
+                    true => file.unproved.copies.push((worker.clone(), copy.file.clone())),
+                    false => file.unproved.differing.push(worker.clone()),
+                }
             }
+        };
+        let files = &mut Arc::make_mut(&mut self.dataset).files;
+        for file in files.iter_mut() {
+            add_copies(file, found.remove(&file.name).unwrap_or_default());
         }
-        files.extend(new.into_values().filter(|_| is_growing).map(|found| DataFile {
-            unproved: Unproved { copies: vec![copy(found)], ..Unproved::default() },
-            ..DataFile::new(found.name.clone(), found.bytes, None, Location::Adopted(Vec::new()))
-        }));
+        for (name, copies) in found.into_iter().filter(|_| is_growing) {
+            let (bytes, location) = (copies[0].1.bytes, Location::Adopted(Vec::new()));
+            let mut file = DataFile::new(name.clone(), bytes, None, location);
+            add_copies(&mut file, copies);
+            files.push(file);
+        }
         if files.len() > MAX_LAZY_FILES {
             let reason = format!("it has over {MAX_LAZY_FILES} files; use `sluice data adopt`");
-            self.fail(&reason);
+            self.stop_growing(AdoptionState::Failed(reason));
         }
     }
 
-    fn fail(&mut self, reason: &str) {
-        if let Some(adoption) = &mut self.adoption {
-            adoption.state = AdoptionState::Failed(reason.into());
+    /// The first of a seal and a failure stands, since a job may have acted on it.
+    fn stop_growing(&mut self, end: AdoptionState) {
+        if let Some(LazyAdoption { state: state @ AdoptionState::Growing, .. }) = &mut self.adoption
+        {
+            *state = end;
         }
     }
 }
 
 /// Compares a copy with the others, now that it is hashed.
-fn prove(file: &mut DataFile, worker: String, HashedCopy { listed, found, hash }: &HashedCopy) {
-    // What a copy held before it was written is lost. That matters unless nothing rests on it.
+fn prove(file: &mut DataFile, worker: String, copy: &HashedCopy, has_others: bool) {
+    let HashedCopy { listed, found, bytes, hash } = copy;
+    // What a copy held before it was written is lost. That is harmless if no job has counted it, and
+    // another copy can vouch for what it holds now.
     let is_written = found.modified_ns != listed.modified_ns;
     let was_read = file.unproved.readers.iter().any(|(_, read)| *read == worker);
-    let is_equal = match file.hash {
-        Some(known) => known == *hash && !(is_written && was_read),
-        None => !is_written,
-    };
+    let is_equal = *bytes == file.bytes
+        && file.hash.is_none_or(|known| known == *hash)
+        && !(is_written && (was_read || !has_others));
     match &mut file.location {
         Location::Adopted(proved) if is_equal => {
             proved.push((worker, PlainFile { path: listed.path.clone(), ..*found }));
@@ -161,15 +172,15 @@ impl MetaState {
                 let identity = hash_of(&(name, owner, token, folder, options, self.last_job));
                 self.add(Entry { identity, adoption: Some(adoption.clone()), ..entry });
             }
-            AdoptionStep::Listed { dataset, worker, files } => {
-                self.with_adoption(dataset, |entry| entry.take_listing(worker, files))
+            AdoptionStep::Listed(dataset, listings) => {
+                self.with_adoption(dataset, |entry| entry.take_listings(listings))
             }
-            AdoptionStep::Seal(dataset) => self.with_adoption(dataset, |entry| {
-                entry.adoption.iter_mut().for_each(|it| it.state = AdoptionState::Sealed)
+            AdoptionStep::Seal(dataset) => {
+                self.with_adoption(dataset, |entry| entry.stop_growing(AdoptionState::Sealed))
+            }
+            AdoptionStep::Fail(dataset, reason) => self.with_adoption(dataset, |it| {
+                it.stop_growing(AdoptionState::Failed(reason.clone()))
             }),
-            AdoptionStep::Fail(dataset, reason) => {
-                self.with_adoption(dataset, |it| it.fail(reason))
-            }
             AdoptionStep::Close(dataset) => self.with_adoption(dataset, |entry| {
                 entry.adoption.take_if(|it| it.state == AdoptionState::Sealed);
             }),
@@ -195,9 +206,10 @@ impl MetaState {
         let mut changed = Vec::new();
         for (name, entry) in self.datasets.iter_mut().filter(|it| it.1.kept_files().any(has_any)) {
             for file in entry.kept_files_mut() {
+                let has_others = file.adopted_copies().nth(1).is_some();
                 for copy in std::mem::take(&mut file.unproved.copies) {
                     match find(&copy) {
-                        Some(hashed) => prove(file, copy.0, hashed),
+                        Some(hashed) => prove(file, copy.0, hashed, has_others),
                         None => file.unproved.copies.push(copy),
                     }
                 }
@@ -278,5 +290,60 @@ impl MetaState {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::meta::Change;
+
+    fn take(meta: &mut MetaState, step: AdoptionStep) {
+        meta.apply(&Change::Adoption(step.into()));
+    }
+
+    /// A sealed data set, whose one file is on the workers `a` and `b`.
+    fn sealed() -> MetaState {
+        let (mut meta, state) = (MetaState::default(), AdoptionState::Growing);
+        let (folder, options, by_operator, answered, owner, token) = Default::default();
+        let adoption = LazyAdoption { folder, options, by_operator, answered, state };
+        take(&mut meta, AdoptionStep::Begin { name: "reads".into(), owner, token, adoption });
+        let (name, bytes, hash, file) = Default::default();
+        let found = FoundFile { name, bytes, hash, file };
+        let listings = ["a", "b"].map(|worker| (worker.into(), vec![found.clone()]));
+        let dataset = meta.datasets["reads"].identity;
+        take(&mut meta, AdoptionStep::Listed(dataset, listings.into()));
+        take(&mut meta, AdoptionStep::Seal(dataset));
+        meta
+    }
+
+    #[test]
+    fn a_failure_that_was_proposed_behind_the_seal_changes_nothing() {
+        let mut meta = sealed();
+        let late = AdoptionStep::Fail(meta.datasets["reads"].identity, "late".into());
+        take(&mut meta, late);
+        assert_eq!(meta, sealed());
+    }
+
+    #[test]
+    fn a_copy_that_was_written_is_compared_as_it_is_unless_a_job_has_counted_it() {
+        let written = PlainFile { changed_ns: 1, modified_ns: 1, ..PlainFile::default() };
+        for (bytes, reader, differing) in
+            [(0, "b", vec![]), (0, "a", vec!["a"]), (1, "b", vec!["a"])]
+        {
+            let (mut meta, hash) = (sealed(), ContentHash::of(b"same"));
+            let files = meta.datasets.values_mut().flat_map(Entry::kept_files_mut);
+            files.for_each(|file| file.unproved.readers.push((JobId(1), reader.into())));
+            let touched = PlainFile { changed_ns: 1, ..PlainFile::default() };
+            for (worker, found, bytes) in [("a", written.clone(), bytes), ("b", touched, 0)] {
+                let copy = HashedCopy { listed: PlainFile::default(), found, bytes, hash };
+                take(&mut meta, AdoptionStep::Hashed(vec![(worker.into(), copy)]));
+            }
+            let file = &meta.datasets["reads"].dataset.files[0];
+            assert_eq!(file.unproved.differing, differing);
+            // What was made from a copy before it was touched is not taken for the file's.
+            let as_listed = file.identity_of_copy(&("b".into(), PlainFile::default()));
+            assert!(file.identities().all(|identity| identity != as_listed));
+        }
     }
 }
