@@ -71,9 +71,11 @@ pub const LONE_COPY_WEIGHT: f64 = 0.5;
 
 // Kept runs (`journal/kept-runs.md`).
 
-/// No file is mapped for this long while a worker looks at its kept runs of it. A later offer is
-/// still taken, as far as the input is then free.
-pub const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A file is held back while a worker looks at its kept runs, for this part of the time that they
+/// would save. A later offer is still taken, as far as the input is then free.
+pub const OFFER_TIMEOUT_PART: f64 = 0.05;
+/// It is held back for at least so many seconds, since a busy worker may be slow to begin.
+pub const MIN_OFFER_TIMEOUT_S: f64 = 5.0;
 
 // The size of splits (`journal/shares.md`, `journal/small-jobs.md`).
 

@@ -238,6 +238,14 @@ mod tests {
     }
 
     #[test]
+    fn a_long_job_waits_for_workers_that_are_starting_and_not_for_one_that_stays_away() {
+        let (mapped, took_s) = night(&mut after_a_first_night(200), 0..WORKERS);
+        assert!(mapped == 0.0 && took_s < 21.0, "{mapped} in {took_s} s");
+        let (mapped, took_s) = night(&mut after_a_first_night(200), 0..WORKERS - 1);
+        assert!(mapped < 0.07 && took_s < 40.0, "{mapped} in {took_s} s");
+    }
+
+    #[test]
     fn a_short_job_maps_again_rather_than_wait() {
         let (mapped, took_s) = night(&mut after_a_first_night(1), 0..WORKERS);
         assert!(mapped > 0.5 && took_s < 10.0, "{mapped} in {took_s} s");

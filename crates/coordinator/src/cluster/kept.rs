@@ -89,6 +89,10 @@ impl KeptFiles {
         self.holders.get(file).map_or(&[], Vec::as_slice)
     }
 
+    pub fn is_held_by(&self, file: &FileKey, worker: NodeId) -> bool {
+        self.held.get(&worker).is_some_and(|files| files.contains(file))
+    }
+
     pub fn held_by(&self, worker: NodeId) -> impl Iterator<Item = &FileKey> {
         self.held.get(&worker).into_iter().flatten()
     }

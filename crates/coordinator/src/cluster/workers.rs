@@ -270,6 +270,14 @@ impl Cluster {
         settings.expect_workers.saturating_sub(came as u32)
     }
 
+    /// In how many seconds to expect a worker, if it is among those that have yet to start. Nobody
+    /// knows which will come next, so each is expected halfway through.
+    pub fn expected_in_s(&self, id: NodeId) -> Option<f64> {
+        let (worker, coming) = (&self.workers[id], self.coming());
+        let is_expected = coming > 0 && self.workers.is_yet_to_come(worker) && !worker.draining;
+        is_expected.then(|| self.settings.stagger.as_secs_f64() * f64::from(coming + 1) / 2.0)
+    }
+
     /// Counts threads and partitions that a job has taken on a worker.
     pub fn occupy(&mut self, worker: NodeId, usage: Usage) {
         self.workers[worker].mapping += usage.threads;

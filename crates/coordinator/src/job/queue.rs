@@ -203,6 +203,10 @@ impl Jobs {
         worker: NodeId,
         event: TaskEvent,
     ) {
+        let awaits_offers = |jobs: &Jobs| {
+            jobs.running.get(&job).is_some_and(|it| it.stages.map.kept().awaits_any())
+        };
+        let awaited_offers = awaits_offers(self);
         self.with(cluster, job, |job, cluster| {
             job.handle(cluster, |stages, cx| stages.task_ended(cx, worker, event))
         });
@@ -210,6 +214,10 @@ impl Jobs {
         self.with(cluster, job, |job, cluster| {
             job.handle(cluster, |stages, cx| stages.map.flush_if_due(cx, worker))
         });
+        // The last offer is like the job's start, after which a small one should not wait for a tick.
+        if awaited_offers && !awaits_offers(self) {
+            self.tick(cluster);
+        }
     }
 
     pub fn worker_joined(

@@ -91,7 +91,7 @@ impl MapStage {
     pub fn propose_plan_if_due(&mut self, cx: &mut Context) {
         let is_due = |sample| policy::partitioning::is_due(&self.view(cx.job, cx.cluster), sample);
         if cx.job.is_running()
-            && !self.kept.awaits_any()
+            && !self.kept.holds_plan_up(self.input.bytes())
             && self.sample.as_ref().is_some_and(is_due)
         {
             let sample = self.sample.take().unwrap_or_default();

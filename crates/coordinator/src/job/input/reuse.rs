@@ -5,6 +5,9 @@
 //! are already mapped, with neighbouring runs joined into one. From there on they are like any
 //! others, so the same rules see to it that each record counts once. If they are given up, the
 //! worker is asked again, since it has by then dropped any run that was damaged.
+//!
+//! A worker that is down is not waited for, unless the workers are still starting and it should
+//! come sooner than its input could be mapped.
 
 use super::*;
 use crate::cluster::kept::Keeping;
@@ -26,6 +29,8 @@ pub(in crate::job) struct KeptInput {
     bytes_by_file: FxHashMap<u32, u64>,
     bytes: u64,
     whole_files: u32,
+    /// The input that the questions which have been answered were expected to save.
+    promised_bytes: u64,
     /// The workers that have taken runs up, and have not been told to flush them.
     unflushed: BTreeSet<NodeId>,
 }
@@ -34,8 +39,17 @@ pub(in crate::job) struct KeptInput {
 #[derive(Default)]
 struct Question {
     files: BTreeSet<u32>,
-    since: Option<Time>,
+    /// Set when the leader first goes over it.
+    stakes: Option<Stakes>,
     is_sent: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Stakes {
+    since: Time,
+    /// About how much input the worker has runs of, and how long it would take to map that.
+    bytes: u64,
+    map_s: f64,
 }
 
 impl KeptInput {
@@ -52,12 +66,17 @@ impl KeptInput {
     }
 
     /// Whether some worker may be about to offer runs, of any file or of this one.
-    pub(super) fn awaits_any(&self) -> bool {
+    pub fn awaits_any(&self) -> bool {
         !self.awaited.is_empty()
     }
 
     pub fn awaits(&self, file: u32) -> bool {
         self.awaited.contains_key(&file)
+    }
+
+    /// Whether the plan should wait for more offers, and for their samples.
+    pub(super) fn holds_plan_up(&self, input_bytes: u64) -> bool {
+        self.awaits_any() && self.bytes < input_bytes / 2
     }
 
     pub(super) fn is_reused(&self, split: &Split) -> bool {
@@ -127,6 +146,7 @@ impl MapStage {
 
     /// The same for a worker that has joined.
     pub(super) fn expect_kept_on(&mut self, cluster: &Cluster, worker: NodeId) {
+        self.stop_waiting_for(worker);
         let files = cluster.kept().held_by(worker).filter_map(|it| self.kept.files_by_key.get(it));
         for file in Vec::from_iter(files.flatten().copied()) {
             self.kept.ask(worker, file);
@@ -149,14 +169,19 @@ impl MapStage {
     /// Sends the questions that can be sent, and gives up on those that take too long.
     pub fn ask_for_kept(&mut self, cx: &mut Context) {
         for worker in Vec::from_iter(self.kept.questions.keys().copied()) {
+            let Stakes { since, map_s, .. } = self.stakes(cx, worker);
             let (now, info) = (cx.now(), &cx.cluster.workers()[worker]);
-            let question = self.kept.questions.get_mut(&worker).expect("it was just listed");
-            let is_overdue = now - *question.since.get_or_insert(now) > OFFER_TIMEOUT;
+            let timeout_s = (map_s * OFFER_TIMEOUT_PART).max(MIN_OFFER_TIMEOUT_S);
             let can_help = info.is_schedulable(now) && info.can_run(&cx.job.program);
             let is_awaited = match cx.job.spec.reuse {
                 Reuse::None => self.replace_kept(cx, worker),
-                _ if is_overdue || !can_help => false,
-                _ if question.is_sent => true,
+                // The runs may all be of other options, which the workers that came first will show.
+                _ if !info.up => {
+                    self.kept.bytes >= self.kept.promised_bytes / 2
+                        && cx.cluster.expected_in_s(worker).is_some_and(|wait_s| wait_s < map_s)
+                }
+                _ if !can_help || (now - since).as_secs_f64() > timeout_s => false,
+                _ if self.kept.questions[&worker].is_sent => true,
                 _ => !cx.cluster.has_attachments(worker, &cx.job.program) || self.send(cx, worker),
             };
             if !is_awaited && self.kept.stop_waiting(worker) {
@@ -165,13 +190,24 @@ impl MapStage {
         }
     }
 
+    fn stakes(&mut self, cx: &Context, worker: NodeId) -> Stakes {
+        let question = self.kept.questions.get_mut(&worker).expect("callers have looked it up");
+        *question.stakes.get_or_insert_with(|| {
+            let share =
+                |file: &u32| self.locality.file(*file).bytes / u64::from(self.kept.awaited[file]);
+            let bytes = question.files.iter().map(share).fold(0, u64::saturating_add);
+            let speed = cx.cluster.workers().speeds(cx.job.kind())[worker.0 as usize];
+            Stakes { since: cx.now(), bytes, map_s: bytes as f64 / speed.max(1.0) }
+        })
+    }
+
     /// The files of a worker's question, with the keys under which it has runs of each.
     fn files_asked(&self, cluster: &Cluster, worker: NodeId) -> Vec<(u32, Vec<FileKey>)> {
         let with_keys = |&file: &u32| {
             let mut keys = self.kept.keeping[file as usize]
                 .as_ref()?
                 .keys_of(self.locality.file(file), self.locality.identity(file));
-            keys.retain(|key| cluster.kept().holders(key).contains(&worker));
+            keys.retain(|key| cluster.kept().is_held_by(key, worker));
             Some((file, keys))
         };
         self.kept.questions[&worker].files.iter().filter_map(with_keys).collect()
@@ -260,18 +296,15 @@ impl MapStage {
         }
         let files = BTreeSet::from_iter(taken.iter().map(|(_, split)| split.file));
         cx.cluster.send(worker, FromLeader::Reuse(cx.job.id, taken));
-        if self.kept.questions.get(&worker).is_some_and(|it| it.is_sent) {
+        if let Some(Question { stakes, is_sent: true, .. }) = self.kept.questions.get(&worker) {
+            let bytes = stakes.map_or(0, |it| it.bytes);
+            self.kept.promised_bytes = self.kept.promised_bytes.saturating_add(bytes);
             self.kept.stop_waiting(worker);
         }
         files.into_iter().for_each(|file| self.verify(cx, file));
         self.kept.unflushed.insert(worker);
         self.shares.invalidate();
         self.flush_reused(cx);
-        // The job may have nothing else to do, and so should not wait for a tick.
-        if cx.job.plan.is_none() && self.kept.questions.is_empty() && cx.job.is_running() {
-            self.replan_if_due(cx);
-            self.propose_plan_if_due(cx);
-        }
     }
 
     fn can_reuse(&self, Mapped { split, content, boundaries, .. }: &Mapped) -> bool {
