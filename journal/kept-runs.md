@@ -31,6 +31,14 @@ tombstone.
 The planner needs samples of the keys and a trial of the stages. Both depend on the job's thresholds and regions, so they
 cannot be kept. Each worker reads a twelfth of its runs for them, and eight at most.
 
+## Workers that start one after another
+
+At first no worker that was down was waited for. In a staggered start the first workers then mapped again what the others
+were about to offer: 6.4% of the input in a simulation of 20 workers, which ended 3.5 s after the last had come. Now the leader
+remembers what an absent worker had, and holds that input back if the worker is expected sooner than it could map it. Nothing is
+then mapped. A short job still does not wait, and nor does one for which the first workers had nothing, since the leader knows
+only the files and not the options.
+
 ## The key
 
 A forgotten option would be a silent wrong answer, so the job destructures its options, and a new one does not compile

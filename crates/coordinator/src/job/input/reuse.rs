@@ -193,8 +193,12 @@ impl MapStage {
     fn stakes(&mut self, cx: &Context, worker: NodeId) -> Stakes {
         let question = self.kept.questions.get_mut(&worker).expect("callers have looked it up");
         *question.stakes.get_or_insert_with(|| {
-            let share =
-                |file: &u32| self.locality.file(*file).bytes / u64::from(self.kept.awaited[file]);
+            let share = |&file: &u32| {
+                let (data, keeping) = (self.locality.file(file), &self.kept.keeping[file as usize]);
+                let keys = keeping.iter().flat_map(|it| it.keys(data));
+                let holders: usize = keys.map(|key| cx.cluster.kept().holders(&key).len()).sum();
+                data.bytes / holders.max(1) as u64
+            };
             let bytes = question.files.iter().map(share).fold(0, u64::saturating_add);
             let speed = cx.cluster.workers().speeds(cx.job.kind())[worker.0 as usize];
             Stakes { since: cx.now(), bytes, map_s: bytes as f64 / speed.max(1.0) }
