@@ -11,7 +11,7 @@
 //!   are full.
 //! - If the switch was still far behind when the maps ended, faster maps would have gained nothing
 //!   since it fell behind. So that stretch of the maps is charged to the switch too.
-//! - A step that the job has been past before is lost work.
+//! - A step that the job has been past before is lost work, unless a large partition was divided.
 
 use sluice_protocol::{Cause, Partition, Step, Wave};
 use std::collections::BTreeMap;
@@ -155,7 +155,9 @@ impl Ledger {
         self.furthest = self.furthest.max(step);
         (self.step, self.slots, self.shares) = match step < self.furthest {
             true => {
-                let blame = Blame { worker: lost, ..Cause::LostWork.into() };
+                let last = self.shares.first().map(|(blame, _)| *blame);
+                let divided = last.filter(|it| it.cause == Cause::LargePartition && lost.is_none());
+                let blame = divided.unwrap_or(Blame { worker: lost, ..Cause::LostWork.into() });
                 (step, Slots::default(), vec![(blame, 1.0)])
             }
             false => (step, slots, shares),
@@ -312,6 +314,15 @@ mod tests {
             (1, Reduce, IDLE, &only(Finishing)),
         ]);
         assert_eq!(parts[1..], [(Map, on(LostWork, 9), 3.0), (Reduce, Finishing.into(), 2.0)]);
+    }
+
+    #[test]
+    fn shuffling_the_pieces_of_a_large_partition_is_charged_to_it() {
+        let mut ledger = Ledger::new(Queue);
+        ledger.observe(0.0, Reduce, IDLE, only(LargePartition).into(), None);
+        ledger.observe(1.0, Shuffle, IDLE, only(Finishing).into(), None);
+        ledger.observe(2.0, Shuffle, IDLE, only(Finishing).into(), None);
+        assert!(ledger.parts(3.0, 0.0, 0.0).iter().all(|it| it.1.blame.cause == LargePartition));
     }
 
     proptest! {
