@@ -18,6 +18,7 @@ mod division;
 mod map;
 pub(super) mod map_outputs;
 pub(super) mod partitions;
+mod preview;
 mod reduce;
 mod shuffle;
 mod wave;
@@ -64,6 +65,8 @@ pub(super) struct Stage {
     map_failures: u32,
     /// How many parts it has made, in how many seconds, and of how many bytes.
     reduces: (u32, f64, f64),
+    /// When each reducer last made one.
+    last_reduced: BTreeMap<NodeId, Time>,
     pub changes: Changes,
 }
 
@@ -104,6 +107,7 @@ impl Stage {
             copies_computed: 0,
             map_failures: 0,
             reduces: Default::default(),
+            last_reduced: BTreeMap::new(),
             changes: Changes::default(),
             plan,
         }
@@ -145,7 +149,7 @@ impl Stage {
         self.waves[wave as usize].is_direct = true;
     }
 
-    pub fn skips(&self, wave: Wave) -> bool {
+    fn skips(&self, wave: Wave) -> bool {
         self.is_direct(wave) && !self.is_last()
     }
 
@@ -291,6 +295,9 @@ impl Stage {
         match output.step {
             StageStep::Map(wave) | StageStep::Forward(wave) => {
                 self.mapped(cx, worker, wave, output)
+            }
+            StageStep::Reduce(_) if output.digest == StageTask::PREVIEW_DIGEST => {
+                self.previewed(output)
             }
             StageStep::Reduce(partition) => {
                 self.reduced_for_broadcast(cx, worker, partition, output)
