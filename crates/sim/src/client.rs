@@ -31,6 +31,9 @@ pub(crate) struct Client {
     /// Whether it stops at the first refusal, and what that was.
     pub gives_up: bool,
     pub refusal: Option<Refusal>,
+    /// Whether it waits for another client's job to end, and when it was last free to submit one.
+    pub awaits_turn: bool,
+    pub began: Time,
     asked: u64,
 }
 
@@ -121,6 +124,15 @@ impl World {
             self.marks.note("job was refused for its adoption");
             return self.client_mut(node).script.clear();
         }
+        if let (Err(refusal), Some(Request::Adopt { name, .. })) =
+            (&reply, self.client(node).script.front())
+            && refusal.reason.contains("this token")
+            && self.checker.folders.has_touched(name)
+        {
+            self.marks.note("repeated adoption found a copy touched");
+            self.client_mut(node).script.pop_front();
+            return self.ask(node);
+        }
         let client = self.nodes[node].client.as_mut().expect("only clients ask");
         let reply = match reply {
             Ok(reply) => reply,
@@ -201,11 +213,11 @@ impl World {
             }
             _ => {}
         }
-        let client = self.client_mut(node);
+        let (now, client) = (self.now, self.client_mut(node));
         if client.is_done()
             && let Some(spec) = client.later_jobs.pop_front()
         {
-            client.status = None;
+            (client.status, client.began) = (None, now);
             client.script.push_back(Request::Submit(spec));
         }
         self.ask(node);

@@ -16,7 +16,7 @@ mod profiles;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
-pub(crate) use lazy_adoption::AdoptionState;
+pub(crate) use lazy_adoption::{AdoptionState, Listings};
 pub use lazy_adoption::{AdoptionStep, LazyAdoption};
 pub use profiles::Profiles;
 
