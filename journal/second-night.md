@@ -70,8 +70,11 @@ each was made to demand that reuse happens.
 | A first night that was refused as busy left its data set behind, and so its retry was refused for good. | torture |
 | A job failed because an unproved copy had been put back after the loss of a machine. | torture |
 
-@COUNTS@
+All five were mended. After that, 2,120 new nights equalled the model. Two runs of the torture test had 128 faults and
+110 nights, and broke no promise; in one, each worker could keep only 100 kB. Of their jobs, 90 reused pileups and 62
+had a base. Seven counted a file whose copies differ, and each gave the answer of one copy.
 
 **Not checked.** Privacy is tested only without faults, in `end_to_end`: under faults a job may rightly reuse its own
-runs, so the torture test could not tell a leak. A job with `--regions` that reuses pileups reports the read counters
+runs, so the torture test could not tell a leak. So is the report of copies that differ, since the torture's clients
+removed those data sets before any was reported. A job with `--regions` that reuses pileups reports the read counters
 of whole files, and the model does not compare those.
