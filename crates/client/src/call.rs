@@ -277,6 +277,7 @@ fn changes_something(request: &Request) -> bool {
         | Fetch(_)
         | Export(_)
         | RenderAhead { .. }
+        | FinishedParts { .. }
         | Probe
         | Backup { .. }
         | Sharings

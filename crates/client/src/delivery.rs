@@ -8,15 +8,17 @@
 use crate::download::below;
 use crate::error::{Error, Result, at};
 use crate::export::{Output, blocking};
-use crate::{Client, Destination, Notice};
+use crate::{Client, Destination, Notice, StagingFolder};
 use sluice_mapreduce::{Host, Layout, PartFile, Placement, Registry, assemble, disk};
 use sluice_protocol::{
-    Dataset, ExportStep, Exported, Program, Rendering, Selection, Target, UploadAs, Written,
+    Dataset, ExportStep, Exported, Fragment, Program, Rendering, Selection, Target, UploadAs,
+    Written,
 };
-use sluice_storage::{Renderings, plan_upload, rendered_differently};
+use sluice_storage::{Renderings, UploadPlan, rendered_differently};
 use std::collections::BTreeMap;
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -115,6 +117,7 @@ impl Client {
             (registry.revision(&kind)?, Arc::new(Renderings::new(scratch.clone())));
         Ok(Output {
             dataset,
+            is_committed: true,
             kind,
             revision,
             format,
@@ -157,8 +160,13 @@ impl Client {
         }
     }
 
-    async fn render(&mut self, output: &Output, header: &[u8]) -> Result<Vec<Rendering>> {
-        let steps = (0..output.dataset.files.len() as u32).map(|part| (part, ExportStep::Render));
+    async fn render(
+        &mut self,
+        output: &Output,
+        header: &[u8],
+        parts: Range<usize>,
+    ) -> Result<Vec<Rendering>> {
+        let steps = parts.map(|part| (part as u32, ExportStep::Render));
         let rendering = |result| match result {
             Exported::Rendered(rendering) => Ok(rendering),
             _ => Err(Error::InvalidReply("expected a part to have been rendered".into())),
@@ -177,85 +185,138 @@ impl Client {
         destination: &Destination,
         registry: &Registry,
     ) -> Result<()> {
-        let mut staging = destination.stage()?;
-        let mut output =
-            self.open_output(dataset.clone(), program.clone(), registry, staging.host()).await?;
-        output.through_client |= destination.through_client;
-        output.destination = Some(destination.path().to_string_lossy().into_owned());
-        let header = match output.format.needs_header() {
-            true => self.context(&output, ExportStep::ReadHeader).await?,
-            false => Vec::new(),
-        };
-        let is_verbatim = output.format.is_verbatim();
-        let renderings =
-            if is_verbatim { Vec::new() } else { self.render(&output, &header).await? };
-        let mut lengths = Vec::from_iter(dataset.files.iter().enumerate().map(|(part, file)| {
-            renderings.get(part).map_or(file.bytes, |rendering| rendering.bytes)
-        }));
-        let layout = output.format.layout();
-        let places = layout.place(&lengths);
-        let mut names = Vec::new();
-        for (place, bytes) in places.iter().zip(&mut lengths).filter(|(place, _)| place.ends_file) {
-            *bytes += layout.trailer().len() as u64;
-            names.push(place.name.clone());
-        }
-        let mut targets = targets_of_parts(&staging.create(names)?, &places, &lengths);
-
-        // On S3 the short parts go first, so that the others can gather them.
-        let is_fragment =
-            |part: &usize| matches!(targets[*part], Target::Upload(_, UploadAs::Fragment));
-        let (short, others): (Vec<_>, Vec<_>) = (0..places.len()).partition(is_fragment);
-        let mut pieces = vec![Vec::new(); places.len()];
-        for parts in [short, others] {
-            let steps = parts.iter().map(|&part| {
-                let Placement { offset, ends_file, .. } = places[part];
-                let (target, expected) = (targets[part].clone(), renderings.get(part).copied());
-                (part as u32, ExportStep::Write { target, offset, ends_file, expected })
-            });
-            let results = self.export(&output, header.clone(), steps.collect()).await?;
-            for (part, result) in parts.into_iter().zip(results) {
-                let Written { bytes, index, chunks, fragment } = written(result)?;
-                if bytes != lengths[part] {
-                    return Err(Error::InvalidReply(format!("part {part} changed its length")));
-                }
-                pieces[part] = index;
-                staging.record(&places[part].name, bytes, chunks);
-                let Some(fragment) = fragment else { continue };
-                let gatherer = targets[part..].iter_mut().find_map(|target| match target {
-                    Target::Upload(_, UploadAs::Chunks { fragments, .. }) => Some(fragments),
-                    _ => None,
-                });
-                gatherer.into_iter().for_each(|fragments| fragments.push(fragment));
-            }
-        }
-
-        let write_index = move |folder: &std::path::Path| {
-            let Layout::Joined { index, .. } = layout else { return Ok(()) };
-            let path = folder.join(index);
-            let file = File::create(&path);
-            file.and_then(|mut it| output.format.write_index(pieces, &mut it)).map_err(disk(&path))
-        };
-        staging.publish(write_index).await
+        let delivery =
+            Delivery::begin(self, dataset.clone(), program.clone(), destination, registry);
+        delivery.await?.finish(self).await
     }
 }
 
-/// Where each part is written, given the target of each file.
-fn targets_of_parts(
-    files: &BTreeMap<String, Target>,
-    places: &[Placement],
-    lengths: &[u64],
-) -> Vec<Target> {
-    let mut targets = Vec::new();
-    for of_file in places.split_inclusive(|place| place.ends_file) {
-        let lengths = &lengths[targets.len()..][..of_file.len()];
-        match &files[&of_file[0].name] {
-            Target::Upload(upload, _) => targets.extend(
-                plan_upload(lengths).into_iter().map(|it| Target::Upload(upload.clone(), it)),
-            ),
-            file => targets.extend(vec![file.clone(); lengths.len()]),
-        }
+/// An output on its way to a destination. Its parts are written in order, in one round or several.
+pub(crate) struct Delivery {
+    pub output: Output,
+    staging: StagingFolder,
+    /// The target of each file that has been begun.
+    files: BTreeMap<String, Target>,
+    /// For each part that has been written, its length and its piece of the index.
+    lengths: Vec<u64>,
+    pieces: Vec<Vec<u8>>,
+    /// On S3, the chunks of the file that is not yet whole, and the fragments that wait for the next.
+    plan: UploadPlan,
+    fragments: Vec<Fragment>,
+}
+
+impl Delivery {
+    pub async fn begin(
+        client: &mut Client,
+        dataset: Dataset,
+        program: Program,
+        destination: &Destination,
+        registry: &Registry,
+    ) -> Result<Delivery> {
+        let staging = destination.stage()?;
+        let mut output = client.open_output(dataset, program, registry, staging.host()).await?;
+        output.through_client |= destination.through_client;
+        output.destination = Some(destination.path().to_string_lossy().into_owned());
+        let (files, lengths, pieces, plan, fragments) = Default::default();
+        Ok(Delivery { output, staging, files, lengths, pieces, plan, fragments })
     }
-    targets
+
+    /// Writes the parts that are left, adds the index and publishes.
+    pub async fn finish(mut self, client: &mut Client) -> Result<()> {
+        self.write(client, 0).await?;
+        let Delivery { output: Output { format, .. }, staging, pieces, .. } = self;
+        let write_index = move |folder: &std::path::Path| {
+            let Layout::Joined { index, .. } = format.layout() else { return Ok(()) };
+            let path = folder.join(index);
+            let file = File::create(&path);
+            file.and_then(|mut it| format.write_index(pieces, &mut it)).map_err(disk(&path))
+        };
+        staging.publish(write_index).await
+    }
+
+    /// Writes the output's parts that have not been written. About `more_parts` will follow them, and
+    /// none if that is 0.
+    pub async fn write(&mut self, client: &mut Client, more_parts: u32) -> Result<()> {
+        let (output, first) = (&self.output, self.lengths.len());
+        let parts = first..output.dataset.files.len();
+        let header = match output.format.needs_header() {
+            true => client.context(output, ExportStep::ReadHeader).await?,
+            false => Vec::new(),
+        };
+        let renderings = match output.format.is_verbatim() {
+            true => Vec::new(),
+            false => client.render(output, &header, parts.clone()).await?,
+        };
+        self.lengths.extend(parts.clone().map(|part| {
+            renderings.get(part - first).map_or(output.dataset.files[part].bytes, |it| it.bytes)
+        }));
+        self.pieces.resize(parts.end, Vec::new());
+        let (places, mut targets) = self.place(first, more_parts)?;
+
+        // On S3 the short parts go first, so that the others can gather them.
+        let is_fragment =
+            |at: &usize| matches!(targets[*at], Target::Upload(_, UploadAs::Fragment));
+        let (short, others): (Vec<_>, Vec<_>) = (0..places.len()).partition(is_fragment);
+        let mut fragments = vec![None; places.len()];
+        for (round, gathers) in [(short, false), (others, true)] {
+            for (target, fragment) in targets.iter_mut().zip(&fragments).filter(|_| gathers) {
+                self.fragments.extend(*fragment);
+                if let Target::Upload(_, UploadAs::Chunks { fragments, .. }) = target {
+                    *fragments = std::mem::take(&mut self.fragments);
+                }
+            }
+            let steps = round.iter().map(|&at| {
+                let Placement { offset, ends_file, .. } = places[at];
+                let (target, expected) = (targets[at].clone(), renderings.get(at).copied());
+                ((first + at) as u32, ExportStep::Write { target, offset, ends_file, expected })
+            });
+            let results = client.export(&self.output, header.clone(), steps.collect()).await?;
+            for (at, result) in round.into_iter().zip(results) {
+                let (part, Written { bytes, index, chunks, fragment }) =
+                    (first + at, written(result)?);
+                if bytes != self.lengths[part] {
+                    return Err(Error::InvalidReply(format!("part {part} changed its length")));
+                }
+                (self.pieces[part], fragments[at]) = (index, fragment);
+                self.staging.record(&places[at].name, bytes, chunks);
+            }
+        }
+        Ok(())
+    }
+
+    /// Says where each part from the `first` on is written, and begins the files that are new.
+    fn place(&mut self, first: usize, more_parts: u32) -> Result<(Vec<Placement>, Vec<Target>)> {
+        let layout = self.output.format.layout();
+        let mean_bytes = self.lengths.iter().fold(0, |sum: u64, it| sum.saturating_add(*it))
+            / self.lengths.len() as u64;
+        let more_bytes = (more_parts > 0).then(|| mean_bytes.saturating_mul(more_parts.into()));
+        let places = layout.place(&Vec::from_iter(self.lengths.iter().copied().chain(more_bytes)));
+        let places = &places[first..self.lengths.len()];
+        let mut names = Vec::from_iter(places.iter().map(|place| place.name.clone()));
+        names.dedup();
+        names.retain(|name| !self.files.contains_key(name));
+        self.files.extend(self.staging.create(names)?);
+
+        let mut targets = Vec::new();
+        for of_file in places.split_inclusive(|place| place.ends_file) {
+            let lengths = &mut self.lengths[first + targets.len()..][..of_file.len()];
+            let ends_file = of_file[of_file.len() - 1].ends_file;
+            if ends_file {
+                lengths[of_file.len() - 1] += layout.trailer().len() as u64;
+            }
+            match &self.files[&of_file[0].name] {
+                Target::Upload(upload, _) => {
+                    let roles = match ends_file {
+                        true => std::mem::take(&mut self.plan).extend(lengths, None),
+                        false => self.plan.extend(lengths, more_bytes),
+                    };
+                    targets.extend(roles.into_iter().map(|it| Target::Upload(upload.clone(), it)));
+                }
+                file => targets.extend(vec![file.clone(); lengths.len()]),
+            }
+        }
+        Ok((places.to_vec(), targets))
+    }
 }
 
 fn is_rendered_differently(error: &Error) -> bool {

@@ -18,9 +18,11 @@ use tempfile::NamedTempFile;
 /// Parts that no worker could handle are downloaded in batches of about this size.
 const BATCH_BYTES: u64 = 1 << 30;
 
-/// A job's committed output.
+/// A job's output.
 pub(crate) struct Output {
     pub dataset: Dataset,
+    /// If not, the data set has only the first parts, and those cannot be downloaded.
+    pub is_committed: bool,
     pub kind: String,
     /// The revision of that kind of job in this program.
     pub revision: u32,
@@ -54,7 +56,8 @@ impl Client {
         context: Vec<u8>,
         steps: Vec<(u32, ExportStep)>,
     ) -> Result<Vec<Exported>> {
-        let task = |(id, (part, step))| ExportTask { id, part, step };
+        let hash = |part: u32| output.dataset.files[part as usize].hash;
+        let task = |(id, (part, step))| ExportTask { id, part, hash: hash(part), step };
         let tasks = Vec::from_iter((0..).zip(steps).map(task));
         let setup = ExportSetup {
             kind: output.kind.clone(),
@@ -78,6 +81,10 @@ impl Client {
         }
         let is_done = |task: &ExportTask| matches!(results.get(&task.id), Some(Ok(_)));
         let mut left = VecDeque::from_iter(tasks.iter().filter(|task| !is_done(task)).cloned());
+        if !output.is_committed && !left.is_empty() {
+            let too_large = || Error::Local("the request is too large for the workers".into());
+            return Err(failures.next().cloned().map_or_else(too_large, Error::from));
+        }
         if let Some(failure) = failures.next() {
             let (parts, all) = (left.len(), tasks.len());
             (self.observer)(Notice::Detour(format!(
@@ -115,7 +122,9 @@ impl Client {
         let hear = |id: u32, result: TaskResult| {
             let Some(task) = tasks.get(id as usize) else { return };
             let mut state = results.state();
-            if matches!((&task.step, &result), (ExportStep::Write { .. }, Ok(_))) {
+            if matches!((&task.step, &result), (ExportStep::Write { .. }, Ok(_)))
+                && output.is_committed
+            {
                 state.written_bytes = state.written_bytes.saturating_add(bytes_of(task));
                 observer(Notice::Moved { bytes: state.written_bytes, total_bytes });
             }

@@ -14,7 +14,7 @@
 //! let destination = Destination::new("counts".as_ref(), false)?;
 //! let mut client = Client::new(&Contact::parse("my-cluster")?)?;
 //! let job = client.submit(&spec).await?.job;
-//! if let Some(output) = client.wait(job, None, |_| ()).await?.output {
+//! if let Some(output) = client.wait(job, None, None, |_| ()).await?.output {
 //!     client.fetch(&output, &destination, &registry).await?;
 //! }
 //! # Ok(())
@@ -27,6 +27,7 @@ mod contact;
 mod delivery;
 mod destination;
 mod download;
+mod early_upload;
 mod error;
 mod export;
 mod input;
@@ -38,6 +39,7 @@ mod upload;
 pub use call::{Client, Notice};
 pub use contact::Contact;
 pub use destination::{Destination, StagingFolder};
+pub use early_upload::EarlyUpload;
 pub use error::{Error, Result};
 pub use input::{LocalFile, inputs};
 pub use s3_input::{cached_copy, copy_objects};

@@ -3,7 +3,7 @@
 use crate::attachments::detach_options;
 use crate::call::Deadline;
 use crate::error::{Error, Result};
-use crate::{Client, Notice};
+use crate::{Client, EarlyUpload, Notice};
 use sluice_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
@@ -69,11 +69,13 @@ impl Client {
     /// till then. Meanwhile this uploads the job's on-demand files, if a worker lacks them.
     ///
     /// If the [name](sluice_mapreduce::OutputFormat::name) of the job's output format is given, its
-    /// parts are rendered as they are made, for a fetch that will follow.
+    /// parts are rendered as they are made, for a fetch that will follow. With `upload`, they are
+    /// also uploaded.
     pub async fn wait(
         &mut self,
         job: JobId,
         format: Option<&str>,
+        mut upload: Option<&mut EarlyUpload<'_>>,
         mut progress: impl FnMut(&JobStatus),
     ) -> Result<JobStatus> {
         let (mut failed_uploads, mut reports) = (0, 0);
@@ -91,6 +93,9 @@ impl Client {
                 return Ok(status);
             }
             progress(&status);
+            if let Some(upload) = &mut upload {
+                upload.advance(self, &status).await;
+            }
             // The job may be able to end without the file, so a failure does not end the wait.
             if let Some(file) = status.wanted.first().filter(|_| failed_uploads < MAX_UPLOAD_TRIES)
                 && let Err(error) = self.supply(file).await
@@ -141,6 +146,16 @@ impl Client {
     /// One data set and, if it is a job's output, the program that made it.
     pub async fn dataset(&mut self, name: &str) -> Result<(Dataset, Option<Program>)> {
         let reply = self.ask(Request::Dataset(name.into())).await?;
+        expect!(reply, Reply::Dataset(dataset, program) => (dataset, program))
+    }
+
+    /// See [`Request::FinishedParts`].
+    pub(crate) async fn finished_parts(
+        &mut self,
+        job: JobId,
+        from: u32,
+    ) -> Result<(Dataset, Option<Program>)> {
+        let reply = self.ask(Request::FinishedParts { job, from }).await?;
         expect!(reply, Reply::Dataset(dataset, program) => (dataset, program))
     }
 

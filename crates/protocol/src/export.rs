@@ -1,4 +1,4 @@
-//! Exports: work on the parts of a committed output, done by the workers that hold them.
+//! Exports: work on the parts of an output, done by the workers that hold them.
 //!
 //! The client drives an export. It prepares a place on storage, asks for one task for each part,
 //! and publishes the result once every task has succeeded. The leader only chooses a holder for
@@ -26,7 +26,7 @@ pub fn staged_in(path: &Path) -> Option<&Path> {
 /// Some tasks on one job's output.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Export {
-    /// The output's name in the catalog.
+    /// The name that the output has in the catalog, or will have.
     pub dataset: String,
     /// The folder or prefix where the client will publish what the tasks write, if they write. The
     /// audit log records it.
@@ -74,6 +74,8 @@ pub struct ExportTask {
     pub id: u32,
     /// The part, by its place in the output.
     pub part: u32,
+    /// Its hash. Before the commit a part may be replaced, and the task is then refused.
+    pub hash: Option<ContentHash>,
     /// What to do.
     pub step: ExportStep,
 }
@@ -96,6 +98,12 @@ pub enum ExportStep {
 }
 
 impl ExportStep {
+    /// Whether it lets nobody read a row, and so may be taken before the job's commit.
+    pub fn may_precede_commit(&self) -> bool {
+        use ExportStep::*;
+        matches!(self, ReadHeader | Render | Write { target: Target::Upload(..), .. })
+    }
+
     /// Whether all that it writes is staged for publication at `destination`.
     pub fn keeps_to(&self, destination: Option<&str>) -> bool {
         let is_plain = |path: &Path| path.components().all(|step| step != Component::ParentDir);

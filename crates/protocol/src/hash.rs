@@ -22,6 +22,15 @@ impl ContentHash {
         hasher.finish()
     }
 
+    /// Encrypts or decrypts `content`, with this as the key. A key must serve only one content.
+    pub fn mask(&self, content: &mut [u8]) {
+        let (mut stream, mut mask) = (blake3::Hasher::new_keyed(&self.0).finalize_xof(), [0; 4096]);
+        for piece in content.chunks_mut(mask.len()) {
+            stream.fill(&mut mask);
+            piece.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+        }
+    }
+
     /// The hash of one chunk, which is a leaf of the tree.
     pub fn of_chunk(chunk: &[u8]) -> [u8; 32] {
         blake3::hash(chunk).into()

@@ -82,6 +82,10 @@ pub enum Request {
     /// Have a running `job`'s parts rendered in this output `format` as they are made, for an export
     /// that will follow its commit. It is only a hint, and is answered at once by [`Reply::Done`].
     RenderAhead { job: JobId, format: String },
+    /// List the parts that begin a running `job`'s output, `from` this one on, as far as they are
+    /// finished. They may be exported, but may yet change, and the last part is never among them. The
+    /// answer is a [`Reply::Dataset`], with the program if it has the first part.
+    FinishedParts { job: JobId, from: u32 },
 }
 
 /// What else happens to a data set in the one step in which it gains some files. Jobs that were

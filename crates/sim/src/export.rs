@@ -45,7 +45,12 @@ impl World {
             let write =
                 ExportStep::Write { target, offset: id.into(), ends_file: true, expected: None };
             let step = if selects { ExportStep::Select } else { write };
-            ExportTask { id, part: id, step: if is_rendering { ExportStep::Render } else { step } }
+            ExportTask {
+                id,
+                part: id,
+                hash: None,
+                step: if is_rendering { ExportStep::Render } else { step },
+            }
         };
         let tasks = parts.keys().map(task).collect();
         self.client_mut(node).delivery =

@@ -8,7 +8,7 @@ use crate::progress::Progress;
 use crate::show;
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
-use sluice_client::{Client, Destination};
+use sluice_client::{Client, Destination, EarlyUpload};
 use sluice_mapreduce::Registry;
 use sluice_protocol::{JobId, JobSpec, JobState, JobStatus, Selection};
 use std::time::Duration;
@@ -87,9 +87,17 @@ async fn follow(
 ) -> Result<Outcome> {
     let progress = Progress::new();
     progress.follow(client);
-    let status = client.wait(job, format.as_deref(), |status| progress.job(status)).await?;
+    let mut upload = EarlyUpload::new(destination.as_ref(), registry);
+    let status = client
+        .wait(job, format.as_deref(), Some(&mut upload), |status| progress.job(status))
+        .await?;
     client.timeout = Duration::MAX;
-    let outcome = deliver(client, &status, destination, registry).await;
+    let outcome = match (&status.output, destination) {
+        (Some(name), Some(destination)) if upload.finish(client, name).await => {
+            delivered(&status, &destination)
+        }
+        (_, destination) => deliver(client, &status, destination, registry).await,
+    };
     progress.clear();
     Ok(outcome)
 }

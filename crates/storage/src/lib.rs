@@ -12,7 +12,7 @@ mod step;
 
 pub use renderings::{RenderingKey, Renderings};
 pub use s3::{Object, ObjectInfo, is_s3};
-pub use sink::{open_to_workers, plan_upload, upload};
+pub use sink::{UploadPlan, open_to_workers, upload};
 pub use step::{Exporter, failure_of, rendered_differently};
 
 use sluice_mapreduce::{Host, Result};

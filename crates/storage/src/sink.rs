@@ -2,7 +2,8 @@
 //!
 //! On S3 the file is a multipart upload, whose chunks must not be short. A part that is too short
 //! becomes an object of its own, called a fragment. The next part that is long enough reads the
-//! fragments before it, and uploads them with its own bytes.
+//! fragments before it, and uploads them with its own bytes. Fragments are encrypted with the
+//! upload's key, so nothing of the file can be read before the upload is completed.
 //!
 //! A worker has more rights than the user for whom it writes. So it writes only where she has shown
 //! that she could write herself, and only for whoever knows her secret: to a file that she has made
@@ -106,6 +107,7 @@ impl<'a> Sink<'a> {
                 Place::Fragment(upload) => {
                     let fragment =
                         Fragment { offset: *offset, bytes, hash: ContentHash::of(buffer) };
+                    key_of(upload, &fragment).mask(buffer);
                     object_of(upload, &fragment)?.write(std::mem::take(buffer))?;
                     written.fragment = Some(fragment);
                 }
@@ -148,30 +150,55 @@ fn misfit() -> Failure {
 
 /// Says what each part of a file becomes, given their lengths. The fragments are left for the
 /// caller to fill in, once they have been written.
-pub fn plan_upload(parts: &[u64]) -> Vec<UploadAs> {
-    let total = parts.iter().fold(0, |sum: u64, bytes| sum.saturating_add(*bytes));
-    let shortest =
-        MultipartUpload::MIN_CHUNK_BYTES.max(total.div_ceil(MultipartUpload::MAX_CHUNKS - 1));
-    let (mut waiting, mut next) = (0u64, 0);
-    let plan = |(index, bytes): (usize, &u64)| {
-        waiting = waiting.saturating_add(*bytes);
-        if waiting < shortest && index + 1 < parts.len() {
-            return UploadAs::Fragment;
-        }
-        let bytes = std::mem::take(&mut waiting);
-        // The last chunk of a file may be short, but none may be empty unless the file is.
-        let count = (bytes / shortest).max((bytes > 0 || next == 0).into());
-        let length = |chunk| if chunk + 1 < count { shortest } else { bytes - chunk * shortest };
-        let (first, lengths) = (next, (0..count).map(length).collect());
-        next += count as u32;
-        UploadAs::Chunks { fragments: Vec::new(), first, lengths }
-    };
-    parts.iter().enumerate().map(plan).collect()
+#[derive(Default)]
+pub struct UploadPlan {
+    /// The length from which parts make a chunk. It never falls, so that the fragments which wait
+    /// always fit into one.
+    shortest: u64,
+    waiting_bytes: u64,
+    next_chunk: u32,
+}
+
+impl UploadPlan {
+    /// So many chunks may be used before the file's length is known.
+    const EARLY_CHUNKS: u64 = MultipartUpload::MAX_CHUNKS * 4 / 5;
+
+    /// Plans the next parts. They end the file, unless `more_bytes` estimates what will follow.
+    pub fn extend(&mut self, parts: &[u64], more_bytes: Option<u64>) -> Vec<UploadAs> {
+        let left_bytes = parts.iter().chain(&more_bytes);
+        let left_bytes = left_bytes.fold(self.waiting_bytes, |sum, it| sum.saturating_add(*it));
+        let chunks = more_bytes.map_or(MultipartUpload::MAX_CHUNKS - 1, |_| Self::EARLY_CHUNKS);
+        let left_chunks = chunks.saturating_sub(self.next_chunk.into());
+        let needed = left_bytes.div_ceil(left_chunks.max(1));
+        self.shortest = self.shortest.max(MultipartUpload::MIN_CHUNK_BYTES).max(needed);
+        let UploadPlan { shortest, waiting_bytes, next_chunk } = self;
+        let plan = |(index, bytes): (usize, &u64)| {
+            *waiting_bytes = waiting_bytes.saturating_add(*bytes);
+            let is_last = index + 1 == parts.len() && more_bytes.is_none();
+            if *waiting_bytes < *shortest && !is_last {
+                return UploadAs::Fragment;
+            }
+            let bytes = std::mem::take(waiting_bytes);
+            // The last chunk of a file may be short, but none may be empty unless the file is.
+            let count = (bytes / *shortest).max((bytes > 0 || *next_chunk == 0).into());
+            let length =
+                |chunk| if chunk + 1 < count { *shortest } else { bytes - chunk * *shortest };
+            let (first, lengths) = (*next_chunk, (0..count).map(length).collect());
+            *next_chunk += count as u32;
+            UploadAs::Chunks { fragments: Vec::new(), first, lengths }
+        };
+        parts.iter().enumerate().map(plan).collect()
+    }
+}
+
+/// What a part becomes that is a whole file.
+fn alone(bytes: u64) -> UploadAs {
+    UploadPlan::default().extend(&[bytes], None).remove(0)
 }
 
 /// Writes `content`, which has so many `bytes`, as the whole of an upload.
 pub fn upload(mut content: impl Read, bytes: u64, upload: MultipartUpload) -> Result<Written> {
-    let target = Target::Upload(upload, plan_upload(&[bytes]).remove(0));
+    let target = Target::Upload(upload, alone(bytes));
     let mut sink = Sink::open(Writer::CLIENT, &target, 0)?;
     io::copy(&mut content, &mut sink).map_err(crate::failure_of)?;
     sink.finish()
@@ -201,6 +228,7 @@ fn gather(writer: Writer<'_>, upload: &MultipartUpload, fragments: &[Fragment]) 
         writer.gate.pass(StorageAccess::Read, fragment.bytes, &mut || {
             source.read(Some(0..fragment.bytes), None).map(|bytes| content = bytes)
         })?;
+        key_of(upload, fragment).mask(&mut content);
         if ContentHash::of(&content) != fragment.hash {
             let why = "were changed after they were written; deliver the output again";
             return Err(Failure::Fatal(format!("the fragments of {} {why}", upload.url)));
@@ -263,9 +291,19 @@ fn object_of(upload: &MultipartUpload, fragment: &Fragment) -> Result<Object> {
 
 /// Only whoever has the upload's key can name these objects, and so have a worker use them.
 fn scratch_object(upload: &MultipartUpload, purpose: &str) -> Result<Object> {
-    let MultipartUpload { url, id, scratch, key, .. } = upload;
+    Object::parse(&format!("{}/{}", upload.scratch, derived_secret(upload, purpose)))
+}
+
+fn key_of(upload: &MultipartUpload, Fragment { offset, hash, .. }: &Fragment) -> ContentHash {
+    derived_secret(upload, &format!("key of {offset} {hash}"))
+}
+
+fn derived_secret(
+    MultipartUpload { url, id, key, .. }: &MultipartUpload,
+    purpose: &str,
+) -> ContentHash {
     let fields = [&key.0, url, &id.0, purpose].map(|field| ContentHash::of(field.as_bytes()).0);
-    Object::parse(&format!("{scratch}/{}", ContentHash::of(fields.as_flattened())))
+    ContentHash::of(fields.as_flattened())
 }
 
 /// Opens a file that a client has made for us.
@@ -342,11 +380,11 @@ mod tests {
         let fragment = write(&host, &of_ada, UploadAs::Fragment, "hers").unwrap().fragment.unwrap();
         let of_bob = MultipartUpload { key: Secret("a guess".into()), ..of_ada.clone() };
         assert!(write(&host, &of_bob, UploadAs::Fragment, "mine").is_err());
-        assert!(write(&host, &of_bob, plan_upload(&[4]).remove(0), "mine").is_err());
+        assert!(write(&host, &of_bob, alone(4), "mine").is_err());
         // Bob can put a ticket under a prefix of his own.
         let of_bob = MultipartUpload { scratch: "s3://listed/bob/.sluice-y".into(), ..of_bob };
         open_to_workers(&of_bob).unwrap();
-        assert!(write(&host, &of_bob, plan_upload(&[4]).remove(0), "mine").is_err());
+        assert!(write(&host, &of_bob, alone(4), "mine").is_err());
 
         let (_, etag) = write(&host, &of_ada, chunk_after(fragment), "!").unwrap().chunks.remove(0);
         let file = Object::parse(&of_ada.url).unwrap();
@@ -358,6 +396,7 @@ mod tests {
     fn a_fragment_that_has_changed_is_not_gathered() {
         let (upload, host) = begun("changed");
         let fragment = write(&host, &upload, UploadAs::Fragment, "hers").unwrap().fragment.unwrap();
+        assert_ne!(object_of(&upload, &fragment).unwrap().read(None, None).unwrap(), b"hers");
         for forged in ["mine", "her"] {
             object_of(&upload, &fragment).unwrap().write(forged.into()).unwrap();
             let failure = write(&host, &upload, chunk_after(fragment), "!").unwrap_err();
@@ -384,10 +423,18 @@ mod tests {
         #[test]
         fn planned_chunks_tile_any_file_as_s3_wants(
             parts in proptest::collection::vec((0..4u64, 0..34u32), 1..40),
+            rounds in proptest::collection::vec((0..9usize, 0..1u64 << 38), 0..6),
         ) {
             let parts = Vec::from_iter(parts.into_iter().map(|(number, shift)| number << shift));
             let (mut all, mut waiting) = (Vec::new(), 0);
-            for (role, bytes) in plan_upload(&parts).into_iter().zip(&parts) {
+            // The estimates of what will follow may be as wrong as they like.
+            let (mut plan, mut roles) = (UploadPlan::default(), Vec::new());
+            for (count, more_bytes) in rounds {
+                let next = roles.len()..(roles.len() + count).min(parts.len() - 1);
+                roles.extend(plan.extend(&parts[next], Some(more_bytes)));
+            }
+            roles.extend(plan.extend(&parts[roles.len()..], None));
+            for (role, bytes) in roles.into_iter().zip(&parts) {
                 let UploadAs::Chunks { first, lengths, .. } = role else {
                     waiting += bytes;
                     continue;

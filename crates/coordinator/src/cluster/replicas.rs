@@ -103,6 +103,12 @@ impl Replicas {
         Some(Item::Blob { blob: id, bytes: blob.bytes, hash: blob.hash })
     }
 
+    /// The same, also for a blob that is kept for a job or a request.
+    pub fn owned_item(&self, id: BlobId) -> Option<Item> {
+        let blob = self.blobs.get(&id).filter(|blob| blob.owner.is_some())?;
+        Some(Item::Blob { blob: id, bytes: blob.bytes, hash: blob.hash })
+    }
+
     /// The data sets that these blobs belong to. Each must belong to one.
     pub fn datasets_of(&self, blobs: &[BlobId]) -> Result<DatasetNames, Refusal> {
         let mut names = BTreeSet::new();

@@ -10,7 +10,7 @@
 use super::operation::{ClientReachability, OperationResult, Success};
 use crate::cluster::replicas::Renderer;
 use crate::cluster::{Cluster, RequestId};
-use crate::meta::Origin;
+use crate::meta::{Entry, Origin};
 use crate::network::{NodeId, Outcome};
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
@@ -51,17 +51,38 @@ struct Try {
 }
 
 impl RunningExport {
-    pub fn new(cluster: &Cluster, export: Export) -> Result<RunningExport, Refusal> {
+    /// `finished` lists the parts that a running job has so far.
+    pub fn new(
+        cluster: &Cluster,
+        export: Export,
+        finished: impl FnOnce(JobId) -> Vec<DataFile>,
+    ) -> Result<RunningExport, Refusal> {
         let Export { dataset, setup, tasks, .. } = export;
-        let entry = cluster.meta().entry(&dataset)?;
+        let (program, files) = match Resource::in_catalog(&dataset) {
+            Resource::Job(job)
+                if let Some(record) = cluster.meta().jobs.get(&job)
+                    && record.end.is_none() =>
+            {
+                if !tasks.iter().all(|task| task.step.may_precede_commit()) {
+                    return Err(Refusal::conflict(format!("job {job} is not committed yet")));
+                }
+                (Some(&record.spec.program), &finished(job))
+            }
+            _ => match cluster.meta().entry(&dataset)? {
+                Entry { origin: Origin::Job { program, .. }, dataset, .. } => {
+                    (Some(program), &dataset.files)
+                }
+                Entry { dataset, .. } => (None, &dataset.files),
+            },
+        };
         // A format may trust its own job's parts, so it is never given bytes that a user chose.
-        if !matches!(&entry.origin, Origin::Job { program, .. } if program.kind == setup.kind) {
+        if program.is_none_or(|program| program.kind != setup.kind) {
             return Err(Refusal::invalid(format!("no {} job made {dataset}", setup.kind)));
         }
-        let files = &entry.dataset.files;
-        let task = |ExportTask { id, part, step }| {
-            let location = files.get(part as usize).map(|file| &file.location);
-            let Some(Location::Blocks(blocks)) = location else { return None };
+        let task = |ExportTask { id, part, hash, step }| {
+            let file =
+                files.get(part as usize).filter(|file| hash.is_none() || hash == file.hash)?;
+            let Location::Blocks(blocks) = &file.location else { return None };
             let [Block { blob, .. }] = blocks[..] else { return None };
             Some(Task { id, step, blob, failures: Vec::new(), sending: None })
         };
@@ -184,7 +205,7 @@ impl RunningExport {
         places.sort_by_key(|place| running.contains_key(place));
         for place in places {
             let (task, tries) = (&self.tasks[&place], running.remove(&place).unwrap_or_default());
-            let Some(Item::Blob { blob, bytes, hash }) = cluster.replicas().catalog_item(task.blob)
+            let Some(Item::Blob { blob, bytes, hash }) = cluster.replicas().owned_item(task.blob)
             else {
                 return Some(Err(Refusal::not_found("the output was removed while it was read")));
             };

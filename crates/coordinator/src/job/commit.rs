@@ -52,11 +52,21 @@ impl VerifiedOutput {
 
     /// The files of the job's output, as the catalog lists them.
     pub fn into_files(self, cluster: &Cluster) -> Vec<DataFile> {
-        let file = |Part { partition, blob, bytes, hash, .. }| {
-            let holders = cluster.replicas().holder_names(blob, cluster.workers());
-            let location = Location::Blocks(vec![Block { blob, hash, range: 0..bytes, holders }]);
-            DataFile { name: format!("part-{partition:05}"), bytes, hash: Some(hash), location }
-        };
-        self.0.into_iter().map(file).collect()
+        self.0.into_iter().map(|part| file_of(cluster, part)).collect()
     }
+}
+
+/// The parts from this one on, up to the first that is not on two machines, and never the last. They
+/// are not verified, and may yet be replaced.
+pub(super) fn finished_parts(last: &Stage, cluster: &Cluster, from: Partition) -> Vec<DataFile> {
+    let is_copied = |part: &Part| cluster.replicas().holders(part.blob).len() > 1;
+    let partitions = from..last.partitions().len().saturating_sub(1);
+    let parts = partitions.map_while(|it| last.current_part(cluster, it).filter(is_copied));
+    parts.map(|part| file_of(cluster, part)).collect()
+}
+
+fn file_of(cluster: &Cluster, Part { partition, blob, bytes, hash, .. }: Part) -> DataFile {
+    let holders = cluster.replicas().holder_names(blob, cluster.workers());
+    let location = Location::Blocks(vec![Block { blob, hash, range: 0..bytes, holders }]);
+    DataFile { name: format!("part-{partition:05}"), bytes, hash: Some(hash), location }
 }

@@ -324,6 +324,12 @@ impl Jobs {
             .or_else(|| self.ended.get(id))
     }
 
+    /// See [`Request::FinishedParts`].
+    pub fn finished_parts(&self, cluster: &Cluster, id: JobId, from: u32) -> Vec<DataFile> {
+        let last = self.running.get(&id).and_then(|job| job.stages.list.last());
+        last.map_or(Vec::new(), |last| super::commit::finished_parts(last, cluster, from))
+    }
+
     /// How an unfinished job stands.
     pub fn progress(
         &self,

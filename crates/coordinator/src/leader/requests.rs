@@ -145,8 +145,18 @@ impl Leader {
                 return self.start_operation(request_id, &user, Operation::Download(download));
             }
             Request::Export(export) => {
-                let export = RunningExport::new(&self.cluster, export)?;
+                let finished = |job| self.jobs.finished_parts(&self.cluster, job, 0);
+                let export = RunningExport::new(&self.cluster, export, finished)?;
                 return self.start_operation(request_id, &user, Operation::Export(export));
+            }
+            Request::FinishedParts { job, from } => {
+                let spec = &meta.jobs.get(&job).ok_or_else(|| MetaState::no_job(job))?.spec;
+                let files = self.jobs.finished_parts(&self.cluster, job, from);
+                let program = (from == 0 && !files.is_empty()).then(|| spec.program.clone());
+                Reply::Dataset(
+                    Dataset { name: output_name(job), files, copies: spec.copies },
+                    program,
+                )
             }
             Request::RenderAhead { job, format } => {
                 self.render_ahead.begin(&self.cluster, job, format);

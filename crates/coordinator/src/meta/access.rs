@@ -276,7 +276,9 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         Request::Status { job, .. } | Request::Trace(job) => {
             vec![of(Action::Inspect, Resource::Job(*job), "")]
         }
-        Request::RenderAhead { job, .. } => vec![of(Action::List, Resource::Job(*job), "")],
+        Request::RenderAhead { job, .. } | Request::FinishedParts { job, .. } => {
+            vec![of(Action::List, Resource::Job(*job), "")]
+        }
         Request::Cancel(job) => vec![of(Action::Cancel, Resource::Job(*job), "")],
         Request::Dataset(name) => vec![of(Action::List, Resource::in_catalog(name), "")],
         Request::Put { name, files, edit: Some(Edit { remove, .. }), .. } => {

@@ -96,6 +96,7 @@ fn reads_of_the_job() -> Vec<Request> {
         Request::Status { job: JobId(1), timeout: Duration::ZERO },
         Request::Trace(JobId(1)),
         Request::RenderAhead { job: JobId(1), format: "tsv".into() },
+        Request::FinishedParts { job: JobId(1), from: 0 },
         Request::Dataset("job-1".into()),
         Request::Dataset(ATTACHMENT.into()),
         Request::Fetch(vec![PART]),
@@ -315,7 +316,10 @@ fn export(destination: Option<&str>, steps: Vec<ExportStep>) -> Export {
         dataset: "job-1".into(),
         destination: destination.map(String::from),
         setup: Arc::new(ExportSetup { kind: "sort".into(), ..ExportSetup::default() }),
-        tasks: (0..).zip(steps).map(|(id, step)| ExportTask { id, part: 0, step }).collect(),
+        tasks: (0..)
+            .zip(steps)
+            .map(|(id, step)| ExportTask { id, part: 0, hash: None, step })
+            .collect(),
     }
 }
 
@@ -378,6 +382,19 @@ fn an_export_reads_only_its_own_jobs_parts_each_once_and_few_run_together() {
 }
 
 #[test]
+fn no_row_of_a_running_job_can_be_selected_or_written_to_a_file() {
+    let mut scenario = scenario();
+    scenario.ok(ADA, Request::Submit(JobSpec { token: "second".into(), ..reading("genome") }));
+    let Request::Export(to_file) = delivery(Some("/data/out"), "/data/.sluice-x/part") else {
+        panic!()
+    };
+    for export in [to_file, export(None, vec![ExportStep::Select])] {
+        let early = Request::Export(Export { dataset: "job-2".into(), ..export });
+        assert_eq!(scenario.code(ADA, early), Some(Conflict));
+    }
+}
+
+#[test]
 fn a_rendering_is_waited_for_as_long_as_it_took_and_is_not_left_behind() {
     const RENDERER: SessionId = SessionId(2);
     const OTHER: SessionId = SessionId(3);
@@ -390,7 +407,7 @@ fn a_rendering_is_waited_for_as_long_as_it_took_and_is_not_left_behind() {
         Event::Opened(session, hello(name, name, Some(inventory)), Role::Worker)
     };
     let asks = |number, step: ExportStep| {
-        let task = |part| ExportTask { id: part, part, step: step.clone() };
+        let task = |part| ExportTask { id: part, part, hash: None, step: step.clone() };
         let (dataset, tasks) = ("job-2".into(), vec![task(0), task(1)]);
         let both = Export { dataset, tasks, ..export(Some("/data/out"), Vec::new()) };
         Event::Received(ADA, ToLeader::Request(number, Request::Export(both)))

@@ -1,6 +1,7 @@
 //! Input, the reference and output on S3, against a real server: SeaweedFS, on loopback.
 
-use crate::sandbox::{Sandbox, VARIANTS, has_tool, until};
+use crate::sandbox::{Running, Sandbox, VARIANTS, has_tool, until};
+use sluice::local_cluster::Signal;
 use sluice_protocol::Purpose;
 use std::fs::{self, File};
 use std::net::TcpListener;
@@ -92,6 +93,76 @@ fn keys(sandbox: &Sandbox, prefix: &str) -> Vec<String> {
     listed.split("<Key>").skip(1).map(|it| it.split('<').next().unwrap().into()).collect()
 }
 
+const DENSE: &str = "--min-alt-reads 1";
+
+/// Makes `cohort/`, with so many rows that their upload has several chunks.
+fn dense_cohort(sandbox: &Sandbox) {
+    sandbox.write("noise.py", NOISE);
+    sandbox.shell("mkdir cohort; cd cohort; python3 ../noise.py");
+    sandbox.ok(&format!("run {VARIANTS} {DENSE} -o dense cohort/*.sam"));
+    let vcf_bytes = sandbox.path("dense/variants.vcf.gz").metadata().unwrap().len();
+    assert!(vcf_bytes > 11 << 20, "{vcf_bytes}");
+}
+
+/// The VCF under this prefix must give all of that cohort's rows, by way of its index.
+fn compare(sandbox: &Sandbox, prefix: &str) {
+    s3(sandbox, &format!("s3 /{prefix}/variants.vcf.gz >got.gz"));
+    s3(sandbox, &format!("s3 /{prefix}/variants.vcf.gz.csi >got.gz.csi; bgzip -t got.gz"));
+    sandbox.shell("cmp <(tabix got.gz $(tabix -l got.gz)) <(zgrep -v '^#' dense/*.gz)");
+}
+
+/// Starts a job that cannot commit before `worker-3` is undrained, and waits for a chunk of `file`.
+fn uploading_before_its_commit(sandbox: &Sandbox, job: &str, file: &str) -> Running {
+    sandbox.ok("admin drain worker-3");
+    let run = sandbox.start(&format!("run {job} --copies 3 -o s3://lab/out"));
+    let chunks = format!(
+        "id=$(s3 '?uploads=' | grep -oP '(?<=/{file}</Key><UploadId>)[^<]*') || exit 0
+        s3 \"/out/{file}?uploadId=$id\""
+    );
+    until("a chunk is uploaded", || s3(sandbox, &chunks).contains("<ETag>"));
+    let objects = s3(sandbox, "s3 '?list-type=2&prefix=out'");
+    assert_eq!(objects.matches("<Key>").count(), objects.matches("<Key>out/.sluice-").count());
+    run
+}
+
+#[test]
+fn what_is_uploaded_before_the_commit_is_used_after_it_or_else_discarded() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    dense_cohort(&sandbox);
+    sandbox.up("--workers 5 --threads 2 --allow-stream");
+    sandbox.set("SLUICE_LOG", "sluice_client=info");
+    sandbox.shell("sluice admin drain worker-4; sluice admin drain worker-5");
+    sandbox.ok("data put cohort cohort/*.sam");
+    let variants = format!("{VARIANTS} {DENSE} --stages 1 --reducers 9 data:cohort");
+
+    let run = uploading_before_its_commit(&sandbox, &variants, "variants.vcf.gz");
+    assert_eq!(sandbox.ok("cancel 1")["state"], "cancelled");
+    run.ends_with(1);
+    assert_eq!(keys(&sandbox, "out"), [""; 0]);
+
+    let mut run = uploading_before_its_commit(&sandbox, &variants, "variants.vcf.gz");
+    sandbox.ok("admin undrain worker-3");
+    run.until_it_says("parts were uploaded before the commit");
+    run.ends_with(0);
+    compare(&sandbox, "out");
+    s3(&sandbox, "for f in _SUCCESS variants.vcf.gz{,.csi}; do s3 /out/$f -X DELETE; done");
+
+    // These parts are lost after their upload, and come out differently the second time.
+    sandbox.shell("seq 100000 >numbers; echo 'sed s/$/-$(date +%N)/' >stamp");
+    let stream = "stream --file stamp --mapper stamp --reducers 4 numbers";
+    let run = uploading_before_its_commit(&sandbox, stream, "part-00000.tsv");
+    ["worker-1", "worker-2"].into_iter().for_each(|worker| sandbox.signal(worker, Signal::KILL));
+    sandbox.shell("for n in 3 4 5; do sluice admin undrain worker-$n; done");
+    run.ends_with(0);
+    sandbox.ok("fetch 3 -o committed");
+    s3(&sandbox, "cd committed; for part in *; do s3 /out/$part | cmp - $part; done");
+    assert_eq!(keys(&sandbox, "out").len(), sandbox.names("committed").len() + 1);
+}
+
 #[test]
 fn a_job_reads_and_writes_s3_and_tells_no_secrets() {
     if !has_tool(&format!("{WEED} version")) {
@@ -99,28 +170,18 @@ fn a_job_reads_and_writes_s3_and_tells_no_secrets() {
     }
     let mut sandbox = Sandbox::new();
     let _server = Server::start(&mut sandbox);
-    // So many rows that the upload has several chunks.
-    sandbox.write("noise.py", NOISE);
-    sandbox.shell("mkdir cohort; cd cohort; python3 ../noise.py");
-    let dense = "--min-alt-reads 1";
-    sandbox.ok(&format!("run {VARIANTS} {dense} -o dense cohort/*.sam"));
-    let vcf_bytes = sandbox.path("dense/variants.vcf.gz").metadata().unwrap().len();
-    assert!(vcf_bytes > 11 << 20, "{vcf_bytes}");
+    dense_cohort(&sandbox);
     s3(&sandbox, "cd cohort; for f in *.sam; do s3 /in/$f -T $f; done; s3 /ref.fa -T reference.fa");
     sandbox.up("--threads 2");
 
-    let run = format!("run variants --reference s3://lab/ref.fa {dense} --reducers 2 s3://lab/in");
+    let run = format!("run variants --reference s3://lab/ref.fa {DENSE} --reducers 2 s3://lab/in");
     sandbox.ok(&format!("{run} -o s3://lab/out"));
     let whole = ["out/_SUCCESS", "out/variants.vcf.gz", "out/variants.vcf.gz.csi"];
     assert_eq!(
         (keys(&sandbox, "out"), sandbox.moved(Purpose::Download)),
         (whole.map(String::from).into(), 0)
     );
-    let compare = |prefix: &str| {
-        s3(&sandbox, &format!("s3 /{prefix}/variants.vcf.gz >got.gz"));
-        s3(&sandbox, &format!("s3 /{prefix}/variants.vcf.gz.csi >got.gz.csi; bgzip -t got.gz"));
-        sandbox.shell("cmp <(tabix got.gz $(tabix -l got.gz)) <(zgrep -v '^#' dense/*.gz)");
-    };
+    let compare = |prefix| compare(&sandbox, prefix);
     compare("out");
 
     // Parts that are too short for a chunk are gathered by later ones.
