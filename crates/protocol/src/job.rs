@@ -1,7 +1,7 @@
 //! Jobs, as clients describe them and as they are told about them.
 
 use crate::encoding::since;
-use crate::{Block, ContentHash, DataFile, Diagnosis, JobId, Purpose};
+use crate::{Account, Block, ContentHash, DataFile, JobId, Purpose, RetiredDiagnosis};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -222,6 +222,10 @@ pub struct JobSpec {
     pub reducers: Option<u32>,
     /// The job's stages, if it has any.
     pub staged: Option<Staging>,
+    /// Jobs of one user, kind and revision that have the same value here may build on each other's
+    /// outputs.
+    #[serde(default, with = "since::OptionalField::<4>")]
+    pub series: Option<ContentHash>,
     /// One for a plan of one stage, and more for the job's own stages, if not the planner's choice.
     /// No wave then goes direct.
     pub stages: Option<u32>,
@@ -253,6 +257,7 @@ impl JobSpec {
             split_bytes: None,
             reducers: None,
             staged: None,
+            series: None,
             stages: None,
             waves: None,
             copies: crate::DEFAULT_COPIES,
@@ -330,8 +335,13 @@ pub struct JobReport {
     pub remaining_s: Option<f64>,
     /// The lower bound, by the speeds and starts that the engine measured.
     pub bound_s: Option<f64>,
-    /// Why it takes as long as it does, once some of it is mapped.
-    pub diagnosis: Option<Diagnosis>,
+    /// Read from old disks, and never sent.
+    #[serde(default, with = "since::Removed::<4>")]
+    #[serde(skip_serializing_if = "since::Removed::<4>::applies")]
+    pub diagnosis: Option<RetiredDiagnosis>,
+    /// Where its time has gone, once it has begun.
+    #[serde(default, with = "since::OptionalField::<4>")]
+    pub account: Option<Account>,
     /// When the last split was mapped, in seconds from submission.
     pub mapped_s: Option<f64>,
     /// When the last segment reached its reducer, in seconds from submission.
@@ -384,6 +394,22 @@ pub struct JobReport {
     pub bytes: BTreeMap<Purpose, u64>,
     /// The job's own counters, once it is committed.
     pub counters: BTreeMap<String, u64>,
+    /// The earlier output that it builds on, if any.
+    #[serde(default, with = "since::OptionalField::<4>")]
+    pub base: Option<BaseReport>,
+}
+
+/// What a job takes from its [base](crate::JobPlan::base).
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BaseReport {
+    /// The job whose output that is.
+    pub job: JobId,
+    /// The labels, such as samples, whose results are taken from it.
+    pub settled_labels: u32,
+    /// All labels that the job has met.
+    pub labels: u32,
+    /// The copies of parts that their holders computed, and that did not cross the switch.
+    pub computed_copies: u32,
 }
 
 /// When one wave passed each of its steps, in seconds from submission. A step that a fault or a

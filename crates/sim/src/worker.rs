@@ -5,6 +5,7 @@
 //! fractions of the key space. No two attempts at a split yield the same records, so the job is as
 //! far from deterministic as a job can be.
 
+use crate::bases::{labels_in, labels_of_split};
 use crate::rows::Rows;
 use crate::sickness::Health;
 use crate::stages::{Content, HEADER_BYTES, StagedWork};
@@ -56,6 +57,8 @@ pub(crate) struct Workload {
     pub unsorted_every: u32,
     /// How many times as long as a sorted file such a file takes a core.
     pub unsorted_slowdown: f64,
+    /// A file that cannot be split.
+    pub unsplittable_file: Option<u32>,
     /// A file that claims to ascend, and descends.
     pub lying_file: Option<u32>,
     /// The work of rendering a byte of a part, as the bytes that a core would map instead. Without
@@ -375,10 +378,14 @@ impl World {
         split: &Split,
         file_bytes: u64,
     ) -> Option<Failure> {
+        let is_cut = split.range != (0..file_bytes);
         match source {
+            _ if is_cut && self.workload.unsplittable_file == Some(split.file) => {
+                Some(Failure::Indivisible)
+            }
             _ if !self.has_edge_cases => None,
             _ if let Some(failure) = self.stale_mount(node, source) => Some(failure),
-            _ if split.file == 0 && split.range != (0..file_bytes) => Some(Failure::Indivisible),
+            _ if split.file == 0 && is_cut => Some(Failure::Indivisible),
             // Only at the start of a file, where no wrong guess can add to the split's failures.
             _ => (split.range.start == 0 && self.minor_fault(0.01))
                 .then(|| Failure::Retryable("a panic".into())),
@@ -409,7 +416,8 @@ impl World {
 
     fn map(&mut self, node: usize, job: JobId, task: MapTask, took: Duration) -> TaskResult {
         self.read_attachments(node, job)?;
-        let MapTask { attempt, split, file_bytes, source, first, wants_trial, .. } = task;
+        let mut labels = BTreeSet::from_iter(labels_of_split(&task));
+        let MapTask { attempt, split, name, file_bytes, source, first, wants_trial, .. } = task;
         let (workload, Range { start, end }) = (self.workload, split.range.clone());
         if workload.poison.is_some_and(|(of, at)| of == job && split.range.contains(&at)) {
             return Err(Failure::Retryable("the task's process ran out of memory".into()));
@@ -484,7 +492,10 @@ impl World {
             mapped.trial = workload.trial(&mapped, part, self.worker(node).core_speed());
         }
         self.checker.mapped_bytes += end - start;
-        let labels = [label(&mapped.split, boundaries)].into();
+        if misguessed || labels_in(&name).is_empty() {
+            labels.insert(label(&mapped.split, boundaries));
+        }
+        self.checker.file_names.insert((job, mapped.split.file), name);
         let accumulators = Accumulators { labels, ..Accumulators::default() };
         Ok(Product::Run(Box::new(MappedRun { mapped, run: keys, accumulators })))
     }
@@ -521,8 +532,11 @@ impl World {
 
     fn start_flush(&mut self, node: usize, key: TaskKey, flush: Flush<ModelDisk>) {
         let bounds = self.plan(node, key.job).bounds.clone();
-        let content =
-            |run: &MappedRun<_>| Content::of(run, self.workload.is_sorted(run.mapped.split.file));
+        let content = |run: &MappedRun<_>| {
+            let file = run.mapped.split.file;
+            let labels = labels_in(&self.checker.file_names[&(key.job, file)]);
+            Content::of(run, self.workload.is_sorted(file), labels)
+        };
         self.checker.contents.insert(flush.id, flush.runs.iter().map(content).collect());
         let segments: Vec<_> = segment_sizes(&flush.runs, &bounds, self.workload.hot_share)
             .map(|(partition, bytes)| Segment { partition, bytes, totals: totals(flush.id) })
@@ -573,6 +587,9 @@ impl World {
 
     /// The output of a reduce that reads so many bytes.
     fn output_bytes(&self, job: JobId, task: &ReduceTask, bytes: u64) -> f64 {
+        if let Some(part) = task.base.part {
+            return part.bytes as f64;
+        }
         let last_part = self.staged_work(job, task).map_or(1.0, |it| it.last_part);
         bytes as f64 * self.workload.output / last_part
     }
@@ -600,7 +617,17 @@ impl World {
         let (bytes, mut totals) = add_up(&inputs.segments);
         totals += inputs.correction;
         let bytes = self.output_bytes(job, &task, bytes) as u64;
-        self.checker.parts.insert(blob, task);
+        self.read_base(node, &task.base)?;
+        if task.expected.is_none() {
+            self.checker.parts.insert(blob, task);
+        } else if self.checker.parts[&blob] != (ReduceTask { expected: None, ..task }) {
+            panic!("a copy of blob {blob} was computed from other input");
+        } else if self.minor_fault(0.05) {
+            self.marks.note("a computed copy differed");
+            return Err(Failure::Retryable("it came out otherwise".into()));
+        } else {
+            self.marks.note("a copy was computed");
+        }
         self.store(node, blob);
         self.checker.part_bytes.insert(blob, bytes);
         Ok(Product::Part(Part {
@@ -693,7 +720,7 @@ fn totals(map_output: MapOutputId) -> RecordTotals {
 }
 
 /// A split that guessed wrong sees a label that is not in the input.
-pub(crate) fn label(split: &Split, boundaries: RecordBoundaries) -> String {
+fn label(split: &Split, boundaries: RecordBoundaries) -> String {
     if boundaries.first == split.range.start {
         format!("sample {}", split.file % 3)
     } else {

@@ -3,6 +3,7 @@
 use sluice_protocol::units::show_bytes;
 pub use sluice_protocol::units::show_seconds as seconds;
 use sluice_protocol::*;
+use sluice_web::TimeRow;
 use time::UtcDateTime;
 
 /// A job's state, and the reason for it.
@@ -154,6 +155,10 @@ fn figures(report: &JobReport) -> Vec<[String; 2]> {
         let (bytes, files) = (show_bytes(report.reused_bytes), report.reused_files);
         rows.push(("reused", format!("{bytes} of the input, with {files} whole files")));
     }
+    if let Some(base) = report.base {
+        let (job, settled, all) = (base.job, base.settled_labels, base.labels);
+        rows.push(("built on", format!("job {job}, for {settled} of {all} samples")));
+    }
     if report.remapped_bytes > 0 {
         rows.push(("mapped again", show_bytes(report.remapped_bytes)));
     }
@@ -164,6 +169,20 @@ fn figures(report: &JobReport) -> Vec<[String; 2]> {
     ));
     rows.push(("second copy", moved(Purpose::OutputCopy)));
     rows.into_iter().map(|(name, value)| [name.into(), value]).collect()
+}
+
+/// Where a job's time went.
+pub fn time(rows: &[TimeRow]) -> String {
+    if rows.is_empty() {
+        return String::new();
+    }
+    let all_s: f64 = rows.iter().map(|row| row.seconds).sum();
+    let all = TimeRow { step: "in all", seconds: all_s, why: String::new() };
+    let rows = rows.iter().chain([&all]).map(|row| {
+        let percent = format!("{:3.0}%", 100.0 * row.seconds / all_s.max(f64::MIN_POSITIVE));
+        [row.step.into(), seconds(row.seconds), percent, row.why.clone()]
+    });
+    format!("\n{}", headed(["STEP", "TIME", "", "WHY"], rows))
 }
 
 /// The job's own counters.
