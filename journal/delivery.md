@@ -65,6 +65,26 @@ The client of `sluice fetch`, with four workers of two threads, single runs:
 
 A piece of 1,000 positions and two samples of the 111 MB took 0.24 s, and was 41 kB.
 
+## Uploading before the commit
+
+On 192 machines the commit came at 1.15 Tm, and the delivery to S3 [ended 4 s later](separate-machines.md), since it
+began only then. A chunk of a multipart upload cannot be read until the upload is completed, so it can go earlier.
+
+The waiting client now asks the leader which of the first parts are on two machines, and has them rendered and
+uploaded in rounds, with the code that delivers after the commit. The last part always waits, since it ends the file.
+The leader remembers nothing of this, so a new leader needs nothing. The design has to answer three things.
+
+- **A part can be replaced** until the commit, and a job that is not deterministic then makes other bytes. So each step names
+  the hash of its part, and after the commit the client checks that the output begins with the parts that it has uploaded.
+  If not, it starts again. Replacing only the chunks that differ would save time in a rare case, and was not built.
+- **Short parts were ordinary objects,** which wait in the bucket for a later part to gather them. Before the commit that
+  would have shown rows of a job that may still fail. They are now masked with a stream derived from the upload's key.
+- **The size of the whole is not known,** and S3 allows 10,000 chunks. The plan sizes its chunks from the mean of the parts so far,
+  and keeps 2,000 numbers for what follows the commit.
+
+Only a prefix of the parts is uploaded, so one late part holds back all that follow it. **The gain is not measured.** The test shows
+that parts are uploaded before the commit and used, that a cancelled job leaves no object, and that replaced parts are not published.
+
 ## Mistakes
 
 - A worker gets the output's format by name, since it no longer has the job's options. A test's job

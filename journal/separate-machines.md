@@ -190,7 +190,8 @@ work can help that, and no wave can close before it. Only cheaper unsorted reads
 **What is left** is the delivery: 3.6 to 4.8 s from the commit until the object is whole, with the start of the command. Nothing is
 written to the store before the commit, and then 1.7 GB go to six machines. Many parts are under 5 MiB, so they pass through
 the store [two or three times](compact-parts.md#s3). We did not trace those seconds. An upload is invisible until it is
-completed, and its chunks need numbers but no offsets, so finished waves could be uploaded before the commit. That is not built.
+completed, and its chunks need numbers but no offsets, so finished waves could be uploaded before the commit.
+That was [built afterwards](delivery.md#uploading-before-the-commit).
 
 **Checks.** Twelve of the thirteen outputs were read back, and all had the same text after their `##` lines. In two, three samples'
 151,891 expected rows were compared with the generator's own counts, and none was missing or wrong. In one further run of the last
