@@ -3,6 +3,23 @@
 One file for each decision that shaped Sluice: the problem, what was tried, the numbers, and what went wrong. Entries record
 what was true when they were written; [the documents](../README.md#documents) describe what is.
 
+## Where to begin
+
+These ten, in this order, explain most of the design. They use today's names and assume only [the README](../README.md).
+
+1. [What we took from divisible-load theory](01-divisible-load.md): why a job is planned as shares that all end together.
+2. [Shares](shares.md): how that works when each file lies on two disks and nobody knows the workers' speeds.
+3. [The slot table](slot-table.md): how the leader keeps the switch full and never overfull.
+4. [Grants and leases at the two ends](leases-at-the-ends.md): how a transfer is stopped in time, even if its process is paused.
+5. [Each record once](exactly-once.md): the one rule that keeps the answer right through every fault.
+6. [The lab's switch](lab-switch.md): how a congested network is built on one machine, so that all this can be measured.
+7. [Four policies](policies.md): where planning pays, and where it gains nothing.
+8. [What the mappers of `variants` send](pileups.md): why counting alleles is hard on a network.
+9. [Sites first](sites-first.md): how to send only the counts that get a row.
+10. [A plain model of the counting rules](plain-model.md): a wrong answer that 789 tests missed, and the test that followed.
+
+## All entries
+
 **The idea**
 - [What we took from divisible-load theory](01-divisible-load.md), and the first version
 - [Shares, when input has holders and speeds are unknown](shares.md)
@@ -20,7 +37,7 @@ what was true when they were written; [the documents](../README.md#documents) de
 - [Probing the switch](probing-the-switch.md)
 
 **Right answers**
-- [Each record once, and the storms that test it](exactly-once.md)
+- [Each record once, and the randomized runs that test it](exactly-once.md)
 - [A job as stages](stages.md), and the heuristics that it did not need
 - [The leader in layers](layers.md), and what went on the way
 - [One worker state machine for the cluster and the simulator](worker-state.md)

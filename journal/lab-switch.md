@@ -1,18 +1,19 @@
 # The lab's switch
 
 **Problem.** Every claim about slots needs a switch that congests as a real one does, for a thousand nodes, on one
-box, without root. It must also not measure the box.
+box, without root. The results must also not depend on how fast the box is.
 
-**Choice.** A routed star of network namespaces, with HTB and drop-tail queues at each uplink, at one shared `ifb`
-core and at each port. Three details were settled by reasoning and then checked, not compared with alternatives:
+**Choice.** Each node gets a network stack of its own (a Linux *namespace*), with a virtual cable to one router. The kernel limits the
+rate at three places: where a node sends, at one *core* that all packets share, and at the port to the receiver. Each has a short queue
+that drops packets when it is full. A core that carries K times a port's rate has K slots. [The lab's page](../docs/lab.md#the-switch) has a drawing. Three details were settled by reasoning and then checked, not compared with alternatives:
 
-- The core is entered on the way *out* of the router, from one filter block that all ports share. That puts the
-  nftables cuts before the core, so a partitioned node neither loads it nor shows at the meter.
+- Packets enter the core on their way *out* of the router, after the firewall that cuts nodes off from each other. So a node that is
+  cut off neither loads the core nor shows at the meter, which counts transfers.
 - Small packets have their own allowance. Had acknowledgements been charged to the core, K full-rate transfers would
   oversubscribe K slots by a few percent, and the drops would be the lab's and not the schedule's.
-- Control packets skip the core altogether, and are counted by nftables, to spare its one serial queue.
+- Packets to and from the schedulers skip the core, to spare its one queue, and the firewall counts them.
 
-CUBIC is named on each node's route, because a namespace inherits the host's choice, which here was BBR.
+Each node is told to use CUBIC, Linux's usual control of congestion, because a namespace inherits the host's choice, which here was BBR.
 
 **Measured** on 32 cores that other work was also using (load about 8). K long transfers for one second, once each:
 

@@ -1,23 +1,27 @@
 # What the mappers of `variants` send
 
-Whether an allele gets a row is known only at the reducer, and the row needs every sample's depth there. So a mapper
-must describe every position of every sample, and that description is the shuffle.
+The output of `variants` has a row for each *allele*, a difference from the reference genome, that enough reads support. The row gives
+every sample's *depth* there, which is its number of reads at that position. Only the reducer knows whether an allele gets a row.
+So a mapper must describe every position of every sample. That description is a *pileup*, and in a plan of one stage
+the pileups are what crosses the switch. This entry is about making them small.
 
 All figures are from the synthetic cohort (30×, 150-base reads), on a machine that was busy with other builds.
 
 ## The code
 
-A record is one sample in one window of 3,072 bases. We coded the same 8,000 windows of a 383 MB cohort in four ways:
+A record is one sample in one window of 3,072 bases. It can give counts for each position, or list *events*: where reads start and end,
+where one has a base too uncertain to count (a *hole*), and where one has another base than the reference (an *SNV*). A Rice code writes
+small numbers, such as the gaps between events, in few bits. We coded the same 8,000 windows of a 383 MB cohort in four ways:
 
 | | bytes a window | µs to code |
 |---|---|---|
 | reference support as deltas, one byte a position, zstd level 1 | 2,270 | 67 |
-| events (starts, ends, faint bases, SNVs), one byte a cell, zstd level 1 | 2,780 | 90 |
+| events (starts, ends, holes, SNVs), one byte a cell, zstd level 1 | 2,780 | 90 |
 | events as varint gaps and counts, zstd level 1 | 2,192 | 59 |
 | **events as Rice-coded gaps, with repeats as a subset** | **1,664** | **36** |
 | order-0 entropy of the events' columns | 1,529 | |
 
-The zstd rows leave out indels and the time to lay out the bytes, which flatters them. A code without tables also suits
+The last row is about the least that a code of each column by itself could reach. The zstd rows leave out insertions and deletions (*indels*) and the time to lay out the bytes, which flatters them. A code without tables also suits
 unsorted input, where a record may hold a single read. An arithmetic coder could save about 8%; we did not try one.
 
 The surprise was where the bytes go. We had designed for read starts and ends, and code a read of the usual length as

@@ -1,8 +1,8 @@
 # A plain model of the counting rules
 
-**The problem.** `--min-alt-fraction` dropped some long indels on one machine and in one stage, and the job exited 0.
-A long indel has a record of its own, which follows its sample's pileup and has no depth. The reducer took the depth
-from the pileup that it had decoded last. Then a speed-up skipped the decoding of pileups that had no candidate, and
+**The problem.** `--min-alt-fraction` dropped some long insertions and deletions (*indels*) on one machine and in one stage, and the job exited 0.
+A long indel has a record of its own, which follows its sample's [pileup](pileups.md) and has no depth. The reducer took the depth
+from the pileup that it had decoded last. Then a speed-up skipped the decoding of pileups that had no candidate for a row, and
 the depth became that of an earlier sample. 789 tests missed this. Those that compare with samtools use large, noisy
 cohorts, in which every pileup has a candidate.
 
@@ -18,7 +18,7 @@ What matters in the generator is that files differ. Two in five have no errors a
 others are as noisy as nanopore reads. With that, the bug showed in the first 40 cases, three times.
 `scripts/mutation-tests.sh depth-of-another-sample` puts it back.
 
-Waves end early only if the mapping outlasts a wave's stages, so those cases use up to 300 splits. The test counts the
+[Waves](sites-first.md) end early only if the mapping outlasts a wave's stages, so those cases use up to 300 splits. The test counts the
 cases in which a part was made before the last split was mapped, and fails if they are under one in twenty. They were
 54 of 300. One file in ten claims an order that it does not have.
 

@@ -1,8 +1,20 @@
 # Four policies, at the baseline
 
-Does it pay to keep transfers within the slots? These runs are at commit `36b2556`, tagged `baseline`, which later work
+Does it pay to keep transfers within the slots? The lab can run one job under four policies.
+
+| policy | who may send |
+|---|---|
+| `planned` | Sluice's own: the leader gives each free slot to a transfer |
+| `rounds` | as many as there are slots, in fixed rounds that each wait for their slowest transfer |
+| `pull` | each reducer fetches from a few mappers at once, whatever the switch carries |
+| `flood` | everyone, as soon as there is something to send |
+
+In the tables, the *peak at the meter* is the most transfers that crossed the switch at once, and *drops* are the packets that it lost.
+A *segment* is what one mapper sends to one reducer at a time.
+
+These runs are at commit `36b2556`, tagged `baseline`, which later work
 on speed is measured against. They are `sluice-lab bench NAME --policy P --buffers B --seed S` at full size, for seeds
-1, 2 and 3, and every cell gives the three runs in that order. Deep buffers are 32 times the default, shallow ones.
+1, 2 and 3, and every cell gives the three runs in that order. The switch's buffers are *shallow* by default, and *deep* ones are 32 times as large.
 
 Each run had a virtual machine of 8 cores to itself. Such machines vary, but here the host was not the limit: the switch
 passed its calibration in every run that finished, and the median use of the cores was at most 43%. Every finished run
@@ -54,7 +66,7 @@ built for it might give up and fetch again sooner.
 ## `nightly`: the shares decide
 
 The bound is 50.9 s, nearly all of it mapping. The rivals stand for engines that share the input equally; in the last
-three rows they were given the planner's shares, with `--strategy installments`.
+three rows they were given the planner's shares, which follow each worker's speed and start.
 
 | buffers | policy | shares | commit, s | peak at the meter | drops |
 |---|---|---|---|---|---|

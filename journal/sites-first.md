@@ -1,9 +1,13 @@
 # Sites first, in the order of the genome
 
-**The problem.** Where the switch is the limit, one shuffle took 2.74 times the map time Tm on
-`congested` (68.4 s). Over 95% of the positions that it sent never got a row, and all reducing
-waited for the last map. [We had turned a second exchange down](convoys.md), because a whole round
-would follow the last map. That was wrong: it need not, if the input is mapped in order.
+**The problem.** On the benchmark `congested`, where the switch is the limit, sending [every pileup](pileups.md) took 68.4 s. That is
+2.74 times Tm, the time that the mapping alone needs. Over 95% of the positions that were sent never got a row, and all reducing
+waited for the last map.
+
+**The idea** is to ask twice. In a first *stage*, workers send only the alleles that they have seen, and the reducers work out which
+*sites* may get a row. That list is *broadcast* to all workers. In the second stage each sends its *answers*, the counts at those sites alone.
+[We had turned this down](convoys.md), because both stages would follow the last map. That was wrong. Most files are sorted along the
+genome, so its first stretch can go through both stages while the rest is still being mapped. Each such stretch is a *wave*.
 
 Figures here are single runs with encryption on a quiet 32-core machine, often with two labs side by
 side, while the design was being tuned on seeds 1 to 3. [The final ones](earlier-figures.md) are
@@ -18,8 +22,8 @@ from other seeds.
 | Thresholds at the mapper, so that single reads are never sent | Not built. A mapper cannot know whether a worker that has not started yet holds another lane of its sample. |
 | **Map outputs stay, and each stage derives what it sends from them** | Built. |
 
-The map is the same in both plans, so the choice can wait for a sample. A stage maps a worker's own
-map outputs, for one *wave* of partitions, together with what the stage before has broadcast. Its
+The map is the same in both plans, so the choice can wait for a sample. A stage reads a worker's own
+map outputs for one wave, together with what the stage before has broadcast. Its
 results are shuffled by the same code as any map output. Three rules keep the answer right.
 
 - Each wave of each map output is in exactly one task of each stage, and that task must have read
@@ -27,7 +31,7 @@ results are shuffled by the same code as any map output. Three rules keep the an
 - A stage's results are tied to the *content* of the broadcast, not to its history. If a lost
   worker's input is mapped again and gives the same sites, the other workers' answers stay valid.
 - A wave is finished on the mere belief that it has all of its records. A late record changes a
-  digest, which makes the wave stale. So a header that lies needs no special case, and costs time.
+  hash, so the wave is done again. A file whose header wrongly says that it is sorted therefore needs no special case, and costs time.
 
 In the simulator every byte of input has a number, and each stage multiplies by the broadcast, so a
 part's checksum is right only if all of that held. The first 15,000 runs with faults found one bug:
@@ -73,6 +77,9 @@ The planner now chooses about 5 waves of 15 reducers there. The optimum is flat.
   now asks for a layout that suits a third of its estimate as well.
 
 ## What is still slow
+
+This section is as things stood then. Later entries deal with [the output's size](compact-parts.md),
+[the reducers](layout.md) and [a lost worker](recomputation.md).
 
 `congested-400` went from 96 s to 83 s with these changes, against a target of 70. Its 400 mappers
 send 64 reducers about 83,000 transfers of 500 bytes, the leader follows about 3,500 a second, and the

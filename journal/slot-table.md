@@ -1,31 +1,36 @@
 # The slot table
 
-**Problem.** A transfer may last 15 ms, so a hand-over must take well under one; yet two transfers must never share a slot, though
-any node may be paused at any instruction, and the leader replaced.
+The switch carries only so many transfers at full rate, and each such place is a *slot*. The leader's slot table decides which
+transfer has which slot, and when. It tells the two ends by a *grant*, which holds for a short time, its *lease*, unless it is renewed.
 
-**Connect first, grant later.** A transfer is *staged* (both ends are told, they connect, the sender reads its first buffer) while
-it holds its two ports but no slot. A hand-over is then one message up and one down. A third more transfers than slots are staged:
-a staged transfer ties up ports that a busy reducer needs. An end that is dead or cut off never gets as far as a slot.
+**Problem.** A transfer may last only 15 ms, so passing a slot to the next must take well under one. Yet two transfers must never share a
+slot, though any node may be paused at any instruction, and the leader may be replaced.
 
-**One connection a transfer.** We did not pool them. The meter counts a connection that pauses for under ten packets as one
-transfer, so reuse could show an overlap that never happened; and in an all-to-all no pair meets twice.
+**Connect first, grant later.** A transfer is prepared before it has a slot: both ends are told, they connect, and the sender reads its
+first buffer. Passing a slot on then takes one message to the leader and one back. An end that is dead or cut off never gets as far as a
+slot. Only a third more transfers are prepared than there are slots, since each ties up two ports that a busy reducer may need.
+
+**One connection for each transfer.** At first we kept no connection for later use. The lab's meter counts a connection that pauses for
+under ten packets as one transfer, so reuse could show an overlap that never happened. Also, when every worker sends once to every other, no
+pair meets twice. [That changed later.](kept-connections.md)
 
 **No tokens.** Each end hears its grant from the leader over its own session, so there is nothing to forge or replay.
 
-**Leases on the node's clock.** "You have 1.25 s from now" is unsafe: the message may lie in a paused process's buffer for a minute.
-The leader knows a reading of the node's clock that is certainly past (its last beat) and sends a deadline on that clock.
+**A lease ends by the node's own clock.** "You have 1.25 s from now" is unsafe, because that message may lie in a paused process's buffer for a
+minute. But each heartbeat tells the leader a reading of the node's clock that is certainly past, so it sends a deadline on that clock.
 
-**Leases from the quorum, not from the grant.** Each ends 1.25 s after a quorum last confirmed the leader. A successor then needs
-nobody's report: it waits out one lease and one margin after its election, about 2.2 s. Asking the workers would be quicker when all
-answer, but one paused worker brings back the full wait, and it would be a second mechanism to get right.
+**A lease counts from the leader's last confirmation, and not from the grant.** It ends 1.25 s after a majority of the schedulers last
+confirmed the leader. So a new leader needs nobody's report. After its election it waits for one lease and a margin, about 2.2 s, and then
+all slots are free. Asking the workers would be quicker when all answer. But one paused worker would bring back the full wait, and it
+would be a second mechanism to get right.
 
-**Only the receiver's last byte frees a slot early.** After an error, an abort or a death, the slot cools until its lease and margin
-are over, since a kernel may still be sending. That costs one slot for two seconds a failure.
+**Only the receiver's last byte frees a slot early.** After an error, an abort or a death, a kernel may still be sending. So the slot stays empty
+until its lease and the margin are over. Each failure thus costs one slot for two seconds.
 
-**A slow transfer yields** below an eighth of the port's rate, if another is waiting; on its next try below a thirty-second. After three
-tries the pair is taken to be cut off, and the job moves the partition or picks another holder.
+**A slow transfer gives up its slot** if it runs below an eighth of the port's rate while another is waiting. On its next try the limit is a
+thirty-second. After three tries the two workers are taken to be cut off from each other, and the job picks another reducer or another holder.
 
-These were argued, not raced against alternatives. What was measured is in [leases at the ends](leases-at-the-ends.md) and
+We reasoned these choices out, and did not measure them against others. What was measured is in [leases at the ends](leases-at-the-ends.md) and
 [which transfer next](reducers-and-installments.md).
 
 **A job's last copies keep their ports.** In 2 of 4,000 simulated runs, an analyst with half of the switch finished after
