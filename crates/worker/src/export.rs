@@ -20,6 +20,7 @@ use std::io::{self, Write};
 use std::sync::{Arc, Mutex, Once};
 use tokio::sync::Semaphore;
 
+#[derive(Clone)]
 pub struct Exports {
     /// The tries that are waiting or running, by their numbers.
     tokens: Arc<Mutex<BTreeMap<u64, CancelToken>>>,
@@ -97,6 +98,10 @@ impl Exports {
             let renderings = self.renderings.clone();
             tokio::task::spawn_blocking(move || renderings.drop_all_of(part));
         }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        lock(&self.tokens).is_empty()
     }
 
     pub fn stop(&self, number: u64) {

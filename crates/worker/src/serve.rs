@@ -68,10 +68,11 @@ pub async fn serve_until(
     end: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let mut node = Node::start(config, registry)?;
-    let (worker, exchange) = (node.worker.clone(), node.exchange.clone());
+    let (worker, exchange, exports) =
+        (node.worker.clone(), node.exchange.clone(), node.exports.clone());
     tokio::select! {
         never = node.keep_in_session() => match never {},
-        never = scrub(&worker, &exchange) => match never {},
+        never = scrub(&worker, &exchange, &exports) => match never {},
         () = end => {}
     }
     node.exchange.detach();
@@ -290,14 +291,15 @@ impl Node {
     }
 }
 
-/// Checks the blobs slowly, and only while no task or transfer wants the disk.
-async fn scrub(worker: &Arc<Worker>, exchange: &Arc<Exchange>) -> Infallible {
+/// Checks the blobs slowly, and only while no task, transfer or export wants the disk.
+async fn scrub(worker: &Arc<Worker>, exchange: &Arc<Exchange>, exports: &Exports) -> Infallible {
     let mut pass = Scrub::new(&worker.store);
     loop {
         sleep(SCRUB_EVERY.mul_f64(rand::random_range(0.5..1.5))).await;
-        let (reporter, exchange) = (worker.clone(), exchange.clone());
+        let (reporter, exchange, exports) = (worker.clone(), exchange.clone(), exports.clone());
         let stepped = spawn_blocking(move || {
-            let is_idle = |_: &u32| reporter.pool.is_idle() && exchange.transfers() == 0;
+            let is_idle =
+                |_: &u32| reporter.pool.is_idle() && exchange.transfers() == 0 && exports.is_idle();
             for _ in (0..SCRUB_STEPS).take_while(is_idle) {
                 for blob in pass.step(SCRUB_STEP_BYTES) {
                     reporter.report(ToLeader::LostBlob(blob));

@@ -48,7 +48,8 @@ struct Flags {
 /// A worker whose folder `dir` lies inside its root.
 pub struct Rig {
     pub root: TempDir,
-    threads: u32,
+    /// What its command line has beyond the usual.
+    pub flags: String,
     listener: TcpListener,
     running: Option<(oneshot::Sender<()>, JoinHandle<anyhow::Result<()>>)>,
 }
@@ -59,8 +60,9 @@ impl Rig {
     }
 
     pub async fn with_threads(threads: u32) -> Rig {
+        let flags = format!("--threads {threads}");
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut rig = Rig { root: TempDir::new().unwrap(), threads, listener, running: None };
+        let mut rig = Rig { root: TempDir::new().unwrap(), flags, listener, running: None };
         rig.restart().await;
         rig
     }
@@ -77,8 +79,8 @@ impl Rig {
         let (root, leader) = (self.root.path().display(), self.listener.local_addr().unwrap());
         let flags = format!(
             "worker --dir {root}/dir --root {root} --root {root}/dir/inside --cluster {leader} \
-             --listen 127.0.0.1:0 --threads {}",
-            self.threads
+             --listen 127.0.0.1:0 {}",
+            self.flags
         );
         let mut config = Flags::parse_from(flags.split_whitespace()).config;
         config.executor_arguments =

@@ -2,6 +2,9 @@
 
 use crate::script::*;
 use sluice_protocol::*;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 const LOST: MapOutputId = MapOutputId(10);
 
@@ -148,8 +151,39 @@ async fn the_scrub_leaves_the_disk_to_a_transfer_and_then_finds_the_damage() {
     flip_a_bit(&rig.path("dir/blobs/20"));
 
     // The scrub wakes every 5 to 15 s.
-    let heard = tokio::time::timeout(std::time::Duration::from_secs(16), leader.hear()).await;
+    let heard = tokio::time::timeout(Duration::from_secs(16), leader.hear()).await;
     assert!(heard.is_err(), "{heard:?}");
     leader.send(FromLeader::Transfer(TransferOrder::Abort(transfer)));
     assert!(matches!(leader.hear().await, Some(ToLeader::LostBlob(BlobId(20)))));
+}
+
+#[tokio::test]
+async fn the_scrub_leaves_the_disk_to_a_delivery_and_then_finds_the_damage() {
+    let mut rig = Rig::start().await;
+    let mut leader = rig.session().await;
+    let Item::Blob { blob, hash, .. } = make_blob(&rig, &mut leader, "aa\ncc\n").await else {
+        unreachable!()
+    };
+    rig.flags += " --storage-behind-switch";
+    rig.restart().await;
+    let mut leader = rig.session().await;
+    let staged = rig.path(".sluice-staging/part");
+    fs::create_dir(staged.parent().unwrap()).unwrap();
+    fs::File::create(&staged).unwrap().set_permissions(Permissions::from_mode(0o666)).unwrap();
+    let target = Target::File(Secret(staged.to_str().unwrap().into()));
+    let step = ExportStep::Write { target, offset: 0, ends_file: true, expected: None };
+    let format = "tsv".into();
+    let setup = ExportSetup { kind: "probe".into(), format, ..ExportSetup::default() }.into();
+    leader.send(FromLeader::Export(Box::new(ExportOrder { number: 1, setup, step, blob, hash })));
+    // The delivery lasts for as long as it gets no slot.
+    let heard = leader.hear().await;
+    let Some(ToLeader::BorrowForStorage { number, .. }) = heard else { panic!("{heard:?}") };
+    flip_a_bit(&rig.path("dir/blobs/20"));
+
+    let heard = tokio::time::timeout(Duration::from_secs(16), leader.hear()).await;
+    assert!(heard.is_err(), "{heard:?}");
+    let until = sluice_wire::now() + Duration::from_secs(60);
+    leader.send(FromLeader::Loan(number, Loan::Prepared(TransferId(1))));
+    leader.send(FromLeader::Transfer(TransferOrder::Grant(TransferId(1), until)));
+    while !matches!(leader.hear().await.unwrap(), ToLeader::LostBlob(BlobId(20))) {}
 }
