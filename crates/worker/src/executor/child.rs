@@ -1,6 +1,7 @@
 //! The executor's side: a process that does as its worker says, until that hangs up.
 
 use super::channel::Channel;
+use super::read_step::ReadStep;
 use super::{BaseFile, Call, Greeting, InputFile, MAX_READ_BYTES, Order, Request};
 use crate::budget::{Budget, tune_allocator};
 use crate::input::ShortcutReader;
@@ -250,7 +251,13 @@ impl ReadAt for SplitFile<'_> {
         if buffer.is_empty() {
             return Ok(0);
         }
-        let direct = lock(&self.shortcut).as_mut().and_then(|it| it.read_at(offset, buffer));
+        // What is learnt of the disk outlasts the split.
+        static STEP: Mutex<ReadStep> = Mutex::new(ReadStep::UNLIMITED);
+        let direct = lock(&self.shortcut).as_mut().and_then(|shortcut| {
+            let mut step = lock(&STEP);
+            let read = shortcut.read_at(offset, step.clip(buffer));
+            read.inspect(|bytes| step.note(*bytes, began.elapsed()))
+        });
         let read = direct.map_or_else(|| self.read_from_worker(offset, buffer), Ok);
         *lock(&self.reading) += began.elapsed();
         read

@@ -21,6 +21,7 @@
 mod channel;
 mod child;
 mod parent;
+mod read_step;
 
 pub use child::run_executor;
 pub use parent::{Executor, Services, kill_tree, process_tree};
