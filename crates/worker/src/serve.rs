@@ -5,6 +5,7 @@ use crate::budget::{Budget, tune_allocator};
 use crate::context::remove_leftovers;
 use crate::export::Exports;
 use crate::item_store::WorkerItemStore;
+use crate::kept::{self, KeptFolder};
 use crate::list::Listing;
 use crate::pool::Pool;
 use crate::storage_slots::StorageSlots;
@@ -39,6 +40,8 @@ const SCRUB_EVERY: Duration = Duration::from_secs(10);
 const SCRUB_STEPS: u32 = 128;
 const SCRUB_STEP_BYTES: u64 = 64 << 10;
 const SCRUB_PAUSE: Duration = Duration::from_secs(3600);
+/// A mount may come up a little after the worker.
+const FIRST_SWEEP_AFTER: Duration = Duration::from_secs(10);
 /// How long a worker that is told to end waits for its tasks to stop.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -73,6 +76,7 @@ pub async fn serve_until(
     tokio::select! {
         never = node.keep_in_session() => match never {},
         never = scrub(&worker, &exchange, &exports) => match never {},
+        never = sweep_kept(&worker) => match never {},
         () = end => {}
     }
     node.exchange.detach();
@@ -135,7 +139,10 @@ impl Node {
         };
         let slots = StorageSlots::new(config.storage_behind_switch);
         let pool = Pool::new(budget, config.executor_arguments.clone());
-        let worker = Arc::new(Worker::new(store, pool, registry, host, budget, slots));
+        let (folder, runs) = KeptFolder::open(config.dir.join("kept"))
+            .with_context(|| format!("cannot use {}/kept", config.dir.display()))?;
+        let worker = Arc::new(Worker::new(store, folder, pool, registry, host, budget, slots));
+        kept::adopt(&worker, runs);
         let machine = config.machine();
         let name =
             config.name(&security)?.unwrap_or_else(|| format!("{machine}:{}", listening.port()));
@@ -193,8 +200,9 @@ impl Node {
     async fn connect(&mut self) -> io::Result<Session> {
         let address = self.config.advertise(self.listening).await?;
         let store = self.worker.store.clone();
+        let free_bytes = kept::measure_room(&self.worker, self.config.keep_limit);
         let hello = || {
-            let (blobs, jobs) = self.worker.update(|state| state.take_inventory(&store));
+            let held = self.worker.update(|state| state.take_inventory(&store));
             let (threads, speed) = (self.worker.budget.threads as u32, self.speed);
             Hello {
                 name: self.name.clone(),
@@ -205,10 +213,9 @@ impl Node {
                     address,
                     threads,
                     speed,
-                    free_bytes: store.free_bytes(),
-                    blobs,
-                    jobs,
+                    free_bytes,
                     revisions: self.worker.registry.revisions(),
+                    ..held
                 }),
             }
         };
@@ -239,7 +246,7 @@ impl Node {
                 _ = renew.tick(), if storage_slots.is_behind_switch() => storage_slots.renew(),
                 order = session.recv() => self.obey(order?, &session)?,
                 _ = measure.tick() => {
-                    session.set_free_bytes(self.worker.store.free_bytes());
+                    session.set_free_bytes(kept::measure_room(&self.worker, self.config.keep_limit));
                     self.exports.trim_renderings(&self.worker.store);
                 }
                 _ = watch.tick() => for job in self.worker.pool.advancing_jobs() {
@@ -288,6 +295,19 @@ impl Node {
             }
         }
         Ok(())
+    }
+}
+
+/// Looks now and then for kept runs whose files are gone.
+async fn sweep_kept(worker: &Arc<Worker>) -> Infallible {
+    sleep(FIRST_SWEEP_AFTER).await;
+    loop {
+        while !worker.pool.is_idle() {
+            sleep(SCRUB_EVERY).await;
+        }
+        let worker = worker.clone();
+        _ = spawn_blocking(move || kept::drop_orphans(&worker)).await;
+        sleep(SCRUB_PAUSE.mul_f64(rand::random_range(0.5..1.0))).await;
     }
 }
 

@@ -176,6 +176,7 @@ impl Stages {
         if cx.job.reconcile_at.take_if(|time| *time <= now).is_some() {
             self.reconcile(cx);
         }
+        self.map.ask_for_kept(cx);
         if !self.map.is_complete() {
             self.map.replan_if_due(cx);
             self.map.propose_plan_if_due(cx);
@@ -232,6 +233,7 @@ impl Stages {
         }
         match event {
             TaskEvent::Checked(failures) => self.map.checked(cx, worker, failures),
+            TaskEvent::Offered(offer) => self.map.offered(cx, worker, offer),
             TaskEvent::Mapped(mapped) => self.map.mapped(cx, worker, mapped),
             TaskEvent::Flushed(output) => self.map.flushed(cx, worker, output),
             TaskEvent::StageDone(output) => self.stage_done(cx, worker, output),
@@ -340,7 +342,7 @@ impl Stages {
     }
 
     pub fn worker_joined(&mut self, cx: &mut Context, worker: NodeId) {
-        self.map.worker_joined(worker);
+        self.map.worker_joined(cx, worker);
         if self.map.is_complete() {
             cx.reconcile_in(Duration::ZERO);
         }

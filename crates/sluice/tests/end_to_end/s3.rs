@@ -137,7 +137,7 @@ fn what_is_uploaded_before_the_commit_is_used_after_it_or_else_discarded() {
     sandbox.set("SLUICE_LOG", "sluice_client=info");
     sandbox.shell("sluice admin drain worker-4; sluice admin drain worker-5");
     sandbox.ok("data put cohort cohort/*.sam");
-    let variants = format!("{VARIANTS} {DENSE} --stages 1 --reducers 9 data:cohort");
+    let variants = format!("{VARIANTS} {DENSE} --reuse none --stages 1 --reducers 9 data:cohort");
 
     let run = uploading_before_its_commit(&sandbox, &variants, "variants.vcf.gz");
     assert_eq!(sandbox.ok("cancel 1")["state"], "cancelled");
@@ -174,7 +174,9 @@ fn a_job_reads_and_writes_s3_and_tells_no_secrets() {
     s3(&sandbox, "cd cohort; for f in *.sam; do s3 /in/$f -T $f; done; s3 /ref.fa -T reference.fa");
     sandbox.up("--threads 2");
 
-    let run = format!("run variants --reference s3://lab/ref.fa {DENSE} --reducers 2 s3://lab/in");
+    let run = format!(
+        "run variants --reference s3://lab/ref.fa {DENSE} --reuse none --reducers 2 s3://lab/in"
+    );
     sandbox.ok(&format!("{run} -o s3://lab/out"));
     let whole = ["out/_SUCCESS", "out/variants.vcf.gz", "out/variants.vcf.gz.csi"];
     assert_eq!(

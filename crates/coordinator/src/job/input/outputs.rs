@@ -75,6 +75,7 @@ pub(in crate::job) enum MapEvent {
 
 impl MapStage {
     pub fn flush_what_is_due(&mut self, cx: &mut Context) {
+        self.flush_reused(cx);
         for worker in policy::flush::due(&self.view(cx.job, cx.cluster)) {
             self.flush(cx, worker);
         }
@@ -86,7 +87,7 @@ impl MapStage {
         }
     }
 
-    fn flush(&mut self, cx: &mut Context, worker: NodeId) {
+    pub(super) fn flush(&mut self, cx: &mut Context, worker: NodeId) {
         // The runs of settled files are kept apart, so that the first stage need not read them.
         let is_settled =
             |id: &AttemptId| cx.job.base.iter().any(|it| it.settles(self.attempts[*id].split.file));
@@ -150,7 +151,10 @@ impl MapStage {
             self.remove(cx, attempt);
         }
         let mut file_labels = Vec::new();
-        let take = |FlushedSplit { split, boundaries, watermark, labels, .. }| {
+        let take = |FlushedSplit { split, boundaries, watermark, labels, is_reused, .. }| {
+            if is_reused {
+                self.note_reused(&split, worker);
+            }
             cx.learn_labels(split.file, &labels);
             file_labels.extend(labels.into_iter().map(|label| (split.file, label)));
             self.input.set_mapped(&split, boundaries);
@@ -173,7 +177,9 @@ impl MapStage {
 
     pub fn flush_failed(&mut self, cx: &mut Context, output: MapOutputId, failure: &Failure) {
         self.abandon_where(cx, |attempt| attempt.state == AttemptState::Flushing(output));
-        self.failed_flushes += u32::from(!matches!(failure, Failure::Disk(_)));
+        // A flush loses a segment only if a kept run is damaged, which is no fault of the job.
+        let is_of_job = !matches!(failure, Failure::Disk(_) | Failure::LostSegment(_));
+        self.failed_flushes += u32::from(is_of_job);
         // A large job may be unlucky more often than a small one.
         let allowed = MAX_TRIES as usize + cx.job.workers.len() + self.outputs.len() / 4;
         if self.failed_flushes as usize >= allowed {

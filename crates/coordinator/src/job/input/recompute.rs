@@ -14,6 +14,11 @@ use super::*;
 impl MapStage {
     /// Has the splits of a map output mapped again, without taking it out of the job.
     pub fn recompute(&mut self, id: MapOutputId) {
+        // A split that was joined from kept runs may be far too large to map as one.
+        let is_reused = |split| self.kept.is_reused(split);
+        if self.outputs.get(&id).is_some_and(|lineage| lineage.splits.iter().any(is_reused)) {
+            return self.invalidate(id);
+        }
         let Some(lineage) = self.outputs.remove(&id) else { return };
         for split in &lineage.splits {
             self.input.mark_lost(split, id);
