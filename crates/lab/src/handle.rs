@@ -179,7 +179,9 @@ impl Lab {
     }
 
     fn ask_for_nodes(&self, timeout: &str) -> Result<Value> {
-        let output = self.sluice()?.args(["nodes", "--json", "--timeout", timeout]).output()?;
+        // Older builds, which the benchmarks compare with, know the timeout by the second name.
+        let timeouts = [("SLUICE_TIMEOUT", timeout), ("SLUICE_PATIENCE", timeout)];
+        let output = self.sluice()?.args(["nodes", "--json"]).envs(timeouts).output()?;
         let said =
             || String::from_utf8_lossy(&[&output.stderr[..], &output.stdout].concat()).into_owned();
         ensure!(output.status.success(), "`sluice nodes` failed: {}", said().trim());

@@ -19,6 +19,7 @@ use std::time::Duration;
 #[serde(rename_all = "kebab-case")]
 pub enum Policy {
     /// The shipped scheduler: a freed slot is refilled at once.
+    #[value(alias = "slots")]
     Planned,
     /// As many transfers as slots, and no more until all of those have ended.
     Rounds,

@@ -103,7 +103,10 @@ impl Client<'_> {
 
     /// Makes a data set of all that the workers have in their input folders.
     pub fn adopt(self, name: &str, folder: &str, trusts_copies: bool) -> Result<()> {
-        let flag = trusts_copies.then_some("--trust-copies");
+        // An older program, which is run for comparison, never hashes and has no flag for it.
+        let help = self.lab.sluice()?.args(["data", "adopt", "--help"]).output()?.stdout;
+        let flag = Some("--trust-copies")
+            .filter(|it| trusts_copies && String::from_utf8_lossy(&help).contains(it));
         self.output(self.lab.sluice()?.args(["data", "adopt", name, folder]).args(flag)).map(drop)
     }
 

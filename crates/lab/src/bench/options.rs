@@ -135,6 +135,9 @@ pub struct Options {
     /// Have the messages to and from the schedulers share the switch with the data.
     #[arg(long)]
     pub(super) control_through_switch: bool,
+    /// Encrypt control and data [default].
+    #[arg(long, conflicts_with = "plaintext")]
+    pub(super) tls: bool,
     /// Do not encrypt.
     #[arg(long)]
     pub(super) plaintext: bool,

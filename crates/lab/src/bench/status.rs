@@ -1,5 +1,5 @@
 //! What the benchmarks read of the engine's JSON. These are not the protocol's own types, because
-//! the engine may be of another build.
+//! the engine may be of another build. The aliases are the names that commit 0f80847 uses.
 
 use serde::{Deserialize, de::IgnoredAny};
 use sluice_protocol::{JobId, JobState};
@@ -32,6 +32,7 @@ pub struct JobReport {
     pub reused_bytes: u64,
     /// What the job says of the earlier output that it built on.
     pub base: Option<serde_json::Value>,
+    #[serde(alias = "sealed_bytes")]
     pub flushed_bytes: u64,
     pub output_bytes: u64,
     pub partitions: u32,
@@ -40,6 +41,7 @@ pub struct JobReport {
     pub stages: Vec<IgnoredAny>,
     #[serde(default)]
     pub waves: Vec<IgnoredAny>,
+    #[serde(alias = "installments")]
     pub map_outputs: u64,
     /// Completed transfers, and their bytes, by purpose.
     pub transfers: BTreeMap<String, u64>,

@@ -11,6 +11,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+/// Lists of workers' properties are dealt out to them in turn.
 #[derive(Debug, clap::Args)]
 pub struct Up {
     /// A folder for the lab's files. It names the lab in the other commands
@@ -44,11 +45,18 @@ pub struct Up {
     /// Read speeds, dealt to the workers in turn: multiples of --read-rate (1,2,4) or rates
     /// (2MB/s,8MB/s)
     #[arg(long, help_heading = "Workers", value_name = "LIST", value_delimiter = ',')]
-    #[arg(value_parser = parse_speed)]
-    speeds: Vec<Speed>,
+    #[arg(value_parser = parse_speeds)]
+    speeds: Vec<Speeds>,
     /// The read speed that 1 stands for [default with --speeds: 4MB/s; without: no limit]
     #[arg(long, help_heading = "Workers", value_name = "RATE", value_parser = parse_rate)]
     read_rate: Option<u64>,
+    /// Cores for each worker, dealt in turn, such as 0.5,1 (needs a writable cgroup)
+    #[arg(long, help_heading = "Workers", value_name = "LIST", value_delimiter = ',')]
+    cpu_shares: Vec<f64>,
+    /// Port rates that differ from --port-rate, dealt in turn
+    #[arg(long, help_heading = "Workers", value_name = "LIST", value_delimiter = ',')]
+    #[arg(value_parser = parse_rate)]
+    port_rates: Vec<u64>,
     /// Each worker's --threads
     #[arg(long, help_heading = "Workers", value_name = "N", default_value_t = 1)]
     threads: usize,
@@ -66,7 +74,10 @@ pub struct Up {
     #[arg(long, help_heading = "Switch", value_name = "LIST", value_delimiter = ',')]
     #[arg(value_parser = parse_ports)]
     data_ports: Option<Vec<RangeInclusive<u16>>>,
-    /// Have the messages to and from the schedulers share the switch with the data
+    /// The TCP ports that bypass the shapers [default: 7400,7402]
+    #[arg(long, help_heading = "Switch", value_name = "LIST", value_delimiter = ',')]
+    control_ports: Option<Vec<u16>>,
+    /// Send their packets through the shapers after all
     #[arg(long, help_heading = "Switch")]
     control_through_switch: bool,
     /// This box and then the others, which run `sluice-lab join` and take the workers (needs root)
@@ -105,12 +116,17 @@ enum Speed {
     BytesPerSecond(u64),
 }
 
-fn parse_speed(text: &str) -> Result<Speed, String> {
-    match text.parse::<f64>() {
+/// One entry of `--speeds`, which may itself be a ratio such as `1:2:4`.
+#[derive(Clone, Debug)]
+struct Speeds(Vec<Speed>);
+
+fn parse_speeds(text: &str) -> Result<Speeds, String> {
+    let speed = |text: &str| match text.parse::<f64>() {
         Ok(times) if times > 0.0 && times < 1e6 => Ok(Speed::Times(times)),
         Ok(_) => Err(format!("a relative speed of {text} makes no sense: write it like 1,2,4")),
         Err(_) => parse_rate(text).map(Speed::BytesPerSecond),
-    }
+    };
+    text.split(':').map(speed).collect::<Result<_, _>>().map(Speeds)
 }
 
 fn parse_ports(text: &str) -> Result<RangeInclusive<u16>> {
@@ -166,18 +182,22 @@ impl Up {
     }
 
     fn shape(&self) -> Shape {
-        let mut speeds = self.speeds.iter().cycle();
-        let machine = |_| Machine {
-            read_rate: match speeds.next().copied() {
+        fn dealt<T: Copy>(list: &[T], worker: usize) -> Option<T> {
+            worker.checked_rem(list.len()).map(|place| list[place])
+        }
+        let speeds: Vec<Speed> = self.speeds.iter().flat_map(|speeds| speeds.0.clone()).collect();
+        let machine = |worker| Machine {
+            read_rate: match dealt(&speeds, worker) {
                 Some(Speed::Times(times)) => {
                     Some((times * self.read_rate.unwrap_or(DEFAULT_READ_RATE) as f64) as u64)
                 }
                 Some(Speed::BytesPerSecond(rate)) => Some(rate),
                 None => self.read_rate,
             },
+            cpu_share: dealt(&self.cpu_shares, worker),
+            port_rate: dealt(&self.port_rates, worker),
             threads: self.threads,
             memory_bytes: self.memory,
-            ..Machine::default()
         };
         let usual = Shape::new(0, self.slots, self.port_rate);
         Shape {
@@ -187,6 +207,7 @@ impl Up {
             core_buffer_bytes: self.core_buffer.unwrap_or(usual.core_buffer_bytes),
             port_buffer_bytes: self.port_buffer.unwrap_or(usual.port_buffer_bytes),
             data_ports: self.data_ports.clone().unwrap_or(usual.data_ports),
+            control_ports: self.control_ports.clone().unwrap_or(usual.control_ports),
             shapes_control: self.control_through_switch,
             stagger: self.stagger,
             tls: !self.plaintext,
