@@ -26,6 +26,8 @@ pub(crate) struct Client {
     pub status: Option<JobStatus>,
     pub trace: Option<Arc<JobTrace>>,
     pub forecast: Option<Forecast>,
+    pub datasets: Vec<DatasetSummary>,
+    pub jobs: Vec<JobStatus>,
     /// Whether it stops at the first refusal, and what that was.
     pub gives_up: bool,
     pub refusal: Option<Refusal>,
@@ -64,7 +66,7 @@ pub(crate) fn put(name: &str, files: Vec<(String, u64)>, block_bytes: u64) -> Re
 pub(crate) fn shared_files(lengths: &[u64], path: &str) -> Vec<Input> {
     let file = |(index, &bytes)| {
         let location = Location::Shared(PlainFile { path: path.into(), ..PlainFile::default() });
-        Input::File(DataFile { name: format!("f{index}"), bytes, hash: None, location })
+        Input::File(DataFile::new(format!("f{index}"), bytes, None, location))
     };
     lengths.iter().enumerate().map(file).collect()
 }
@@ -111,6 +113,14 @@ impl World {
     }
 
     pub fn answered(&mut self, node: usize, reply: Result<Reply, Refusal>) {
+        if let (Err(refusal), Some(Request::Submit(spec))) =
+            (&reply, self.client(node).script.front())
+            && let [Input::Dataset(name)] = &spec.inputs[..]
+            && self.may_fail(name, &refusal.reason)
+        {
+            self.marks.note("job was refused for its adoption");
+            return self.client_mut(node).script.clear();
+        }
         let client = self.nodes[node].client.as_mut().expect("only clients ask");
         let reply = match reply {
             Ok(reply) => reply,
@@ -183,6 +193,8 @@ impl World {
                 client.script.push_front(Request::Fetch(client.wanted.iter().copied().collect()));
             }
             (_, Reply::Forecast(forecast)) => client.forecast = Some(forecast),
+            (_, Reply::Datasets(datasets)) => client.datasets = datasets,
+            (_, Reply::Jobs(jobs)) => client.jobs = jobs,
             (_, Reply::Trace(_, trace)) => client.trace = trace,
             (Some(Request::Fetch(_)), _) => {
                 assert!(client.wanted.is_empty(), "a download was called done and is not")

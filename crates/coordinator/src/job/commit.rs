@@ -71,5 +71,5 @@ pub(super) fn finished_parts(last: &Stage, cluster: &Cluster, from: Partition) -
 fn file_of(cluster: &Cluster, Part { partition, blob, bytes, hash, .. }: Part) -> DataFile {
     let holders = cluster.replicas().holder_names(blob, cluster.workers());
     let location = Location::Blocks(vec![Block { blob, hash, range: 0..bytes, holders }]);
-    DataFile { name: format!("part-{partition:05}"), bytes, hash: Some(hash), location }
+    DataFile::new(format!("part-{partition:05}"), bytes, Some(hash), location)
 }
