@@ -82,8 +82,12 @@ The leader remembers nothing of this, so a new leader needs nothing. The design 
 - **The size of the whole is not known,** and S3 allows 10,000 chunks. The plan sizes its chunks from the mean of the parts so far,
   and keeps 2,000 numbers for what follows the commit.
 
-Only a prefix of the parts is uploaded, so one late part holds back all that follow it. **The gain is not measured.** The test shows
-that parts are uploaded before the commit and used, that a cancelled job leaves no object, and that replaced parts are not published.
+Only a prefix of the parts is uploaded, so one late part holds back all that follow it. In the lab, with 24 workers, 800 MB of input
+and eight waves, 21 of 24 parts were uploaded before the commit in each of three runs. With one stage, where all parts are made at the
+end, it usually did not begin. **The time that this saves is not measured,** since the lab's S3 server is too quick to show it.
+
+The test shows that parts are uploaded before the commit and used, that a cancelled job leaves no object, and that replaced parts are not
+published. The independent check, aimed at waves and at deliveries, dealt 212 faults to 46 jobs and found no violation.
 
 ## Mistakes
 
