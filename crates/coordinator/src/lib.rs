@@ -33,7 +33,9 @@ mod tuning;
 
 pub use cluster::{Command, Effort, LeaderInit, Policies, SessionId};
 pub use leader::{Event, Leader};
-pub use meta::{AdoptionStep, Change, DatasetEdit, Ending, LazyAdoption, MetaState, PendingUpload};
+pub use meta::{
+    AdoptionStep, Change, DatasetEdit, Ending, LazyAdoption, MetaState, PendingUpload, Profiles,
+};
 pub use settings::Settings;
 pub use strategy::{Installments, JobView, Strategy};
 pub use tuning::MIN_SPLIT_BYTES;

@@ -62,6 +62,15 @@ fn a_congested_job_is_encrypted_metered_and_delivered() {
 }
 
 #[test]
+fn files_that_were_never_seen_are_counted_and_their_copies_compared() {
+    let figures = bench("first-night", SMALL_CONGESTED);
+    assert_eq!(figures["adopt_s"], 0.0);
+    assert_ascending(&figures, &["map_bound_s", "delivered_s", "proved_s"]);
+    let copies_read = number(&figures, "read_bytes_until_proved") / number(&figures, "input_bytes");
+    assert!(copies_read >= 2.0, "a copy was taken on trust: {figures}");
+}
+
+#[test]
 fn both_of_two_nights_are_counted_right() {
     let figures = bench("second-night", &format!("{SMALL_CONGESTED} --replaced 2"));
     assert_ascending(&figures, &["map_bound_s", "bound_s", "delivered_s"]);
@@ -82,7 +91,7 @@ fn one_copy_of_the_input_is_enough() {
 
 #[test]
 fn jobs_with_uneven_keys_count_right() {
-    for keys in ["words", "kmers", "site"] {
+    for keys in ["words", "lists", "kmers", "site"] {
         let shape = "--workers 4 --slots 2 --size 4MB --map-time 1s --port-rate 20Mbit";
         let figures = bench("skew", &format!("--keys {keys} {shape}"));
         assert_ascending(&figures, &["map_bound_s", "bound_s", "wall_s"]);
@@ -119,6 +128,13 @@ fn each_plan_gives_the_right_answer_on_a_noisy_machine_and_the_worst_regret_is_r
     }
     let worst = shapes.iter().map(|shape| number(shape, "regret")).fold(0.0, f64::max);
     assert_eq!(number(&figures, "regret"), worst);
+}
+
+#[test]
+fn a_new_leader_predicts_a_job_before_its_workers_are_up() {
+    let figures =
+        bench("forecast", "--pair congested --workers 4 --size 4MB --samples 6 --map-time 1s");
+    assert!(number(&figures, "predicted_s") > 0.0, "{figures}");
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //! parts of any job, read in order, are sorted.
 
 use crate::{
-    Base, Cache, ContentHash, Failure, Legend, OnDemand, OutputFormat, PartitionBounds, PlainParts,
+    Base, Cache, ContentHash, Failure, KeyRange, Legend, OnDemand, OutputFormat, PlainParts,
     RecordBoundaries, Selectivity, Staged, Workspace,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -219,8 +219,8 @@ pub trait SkewSplitter {
 
     /// Divides a record at `bounds`, which ascend and lie inside its group. Calls `share` with the
     /// number of each key range that needs any of the record (0 is the range before the first
-    /// bound), and the value for that range. The shares keep the record's key, and if they were
-    /// combined again they must stand for what it did.
+    /// bound), and the value for that range. The shares keep the record's key. Each must have
+    /// all that the rows in its range need, so two may overlap, and they are never combined again.
     fn divide(
         &self,
         key: &[u8],
@@ -247,7 +247,8 @@ pub struct InputSplit<'a> {
     pub file_bytes: u64,
     /// The split owns the records that begin in these bytes.
     pub range: Range<u64>,
-    /// The split's [`RecordBoundaries::first`], if it is known for certain.
+    /// The split's [`RecordBoundaries::first`], if another split has told it. The job can take it
+    /// for certain. If it proves wrong, whatever came of it is discarded, and so is a failure.
     pub first: Option<u64>,
     /// What the job's own code may use.
     pub workspace: &'a Workspace,
@@ -261,6 +262,9 @@ pub trait Emit {
     fn count(&mut self, counter: &str, amount: u64);
     /// Adds a name to the set that every reducer is given, in [`PartitionContext::labels`].
     fn label(&mut self, label: &str);
+    /// Adds a hash of something that has decided this split's records, and that is not in the job's
+    /// [`Staged::series`]. Only a file whose premises an earlier job had too is taken to be unchanged.
+    fn premise(&mut self, hash: u64);
     /// Claims that the input is ordered: no record that comes from a later place in this file will
     /// have a group below `group`. The engine may then finish early partitions while later ones are
     /// still being mapped. A false claim costs time, but never changes the output.
@@ -272,10 +276,11 @@ pub trait Emit {
 
 /// What a reducer is to make.
 pub struct PartitionContext<'a> {
-    /// Its index among the partitions.
+    /// Its number, which no other partition of the job has. The numbers follow the keys, except
+    /// for the pieces of a partition that was divided while the job ran.
     pub index: u32,
-    /// Where all partitions are divided, for a job that has output for keys that no mapper emitted.
-    pub bounds: &'a PartitionBounds,
+    /// Its keys, for a job that has output for keys that no mapper emitted.
+    pub keys: &'a KeyRange,
     /// Every label that any mapper gave.
     pub labels: &'a BTreeSet<String>,
     /// What an earlier job has made of it, in the stages of a job that has a [`Staged::series`].
@@ -287,8 +292,7 @@ pub struct PartitionContext<'a> {
 impl<'a> PartitionContext<'a> {
     /// The one partition of keys that are not divided.
     pub fn sole(labels: &'a BTreeSet<String>, workspace: &'a Workspace) -> Self {
-        let bounds = &crate::run::UNPARTITIONED;
-        PartitionContext { index: 0, bounds, labels, base: Base::NONE, workspace }
+        PartitionContext { index: 0, keys: &KeyRange::ALL, labels, base: Base::NONE, workspace }
     }
 }
 

@@ -6,7 +6,7 @@
 use crate::merge::{Merge, Source, merge};
 use crate::partitioner::{Undivided, write_partitioned};
 use crate::run::{RunWriter, UNPARTITIONED};
-use crate::sample::{MAX_KEY_BYTES, Sampler};
+use crate::sample::{KEY_BYTES, Sampler};
 use crate::sorter::Sorter;
 use crate::{
     Accumulators, Emit, Extent, Failure, InputSplit, Job, PartitionBounds, PartitionContext,
@@ -92,8 +92,8 @@ pub(crate) fn map_into(
     })
 }
 
-/// Merges and combines runs into one that is partitioned by `bounds`, however they were partitioned
-/// before.
+/// Merges and combines runs into one that is partitioned by `bounds`. A run that has other
+/// bounds must have none inside a group, because the shares of a record may overlap.
 pub fn flush(
     job: &dyn Job,
     runs: Vec<Run>,
@@ -261,8 +261,12 @@ impl Emit for Collector<'_> {
         }
     }
 
+    fn premise(&mut self, hash: u64) {
+        self.accumulators.premises.insert(hash);
+    }
+
     fn advance(&mut self, group: &[u8]) {
-        group[..group.len().min(MAX_KEY_BYTES)].clone_into(self.watermark.get_or_insert_default());
+        group[..group.len().min(KEY_BYTES)].clone_into(self.watermark.get_or_insert_default());
     }
 
     fn note(&mut self, note: Vec<u8>) {

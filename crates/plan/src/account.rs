@@ -11,7 +11,7 @@
 //!   are full.
 //! - If the switch was still far behind when the maps ended, faster maps would have gained nothing
 //!   since it fell behind. So that stretch of the maps is charged to the switch too.
-//! - A step that the job has been past before is lost work.
+//! - A step that the job has been past before is lost work, unless a large partition was divided.
 
 use sluice_protocol::{Cause, Partition, Step, Wave};
 use std::collections::BTreeMap;
@@ -22,6 +22,8 @@ const FULL: f64 = 0.8;
 const BEHIND: f64 = 0.7;
 /// It was far behind if it then needed this part of the job's time to catch up.
 const FAR_BEHIND: f64 = 0.1;
+/// The configured rate of a port counts for as much as this long a measurement.
+const PRIOR_S: f64 = 0.5;
 
 /// A cause, with the numbers of whatever it concerns.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -122,6 +124,8 @@ pub struct Ledger {
     stretch: Stretch,
     /// For how long after the maps the slots were full of what the maps had made.
     catching_up_s: f64,
+    /// The time for which the job has held slots, as if it had held all of them.
+    switch_s: f64,
     /// The last observation, and its time.
     step: Step,
     slots: Slots,
@@ -151,7 +155,9 @@ impl Ledger {
         self.furthest = self.furthest.max(step);
         (self.step, self.slots, self.shares) = match step < self.furthest {
             true => {
-                let blame = Blame { worker: lost, ..Cause::LostWork.into() };
+                let last = self.shares.first().map(|(blame, _)| *blame);
+                let divided = last.filter(|it| it.cause == Cause::LargePartition && lost.is_none());
+                let blame = divided.unwrap_or(Blame { worker: lost, ..Cause::LostWork.into() });
                 (step, Slots::default(), vec![(blame, 1.0)])
             }
             false => (step, slots, shares),
@@ -171,9 +177,17 @@ impl Ledger {
         waves.max_by(|a, b| a.1.seconds.total_cmp(&b.1.seconds))
     }
 
+    /// What a slot has carried while the job held it, as a part of the rate of a port, if the job's
+    /// bytes need the switch for `crossing_s` at that rate. A short job tells little, so its
+    /// figure is near 1.
+    pub fn slot_efficiency(&self, crossing_s: f64) -> f64 {
+        (crossing_s + PRIOR_S) / (self.switch_s + PRIOR_S)
+    }
+
     fn charge_until(&mut self, now_s: f64) {
         let seconds = (now_s - self.since_s).max(0.0);
         self.since_s += seconds;
+        self.switch_s += seconds * self.slots.busy * self.slots.own;
         let (step, is_full) = (self.step, self.slots.busy >= FULL);
         if is_full && (Step::Flush..=Step::Shuffle).contains(&step) {
             self.catching_up_s += seconds;
@@ -300,6 +314,15 @@ mod tests {
             (1, Reduce, IDLE, &only(Finishing)),
         ]);
         assert_eq!(parts[1..], [(Map, on(LostWork, 9), 3.0), (Reduce, Finishing.into(), 2.0)]);
+    }
+
+    #[test]
+    fn shuffling_the_pieces_of_a_large_partition_is_charged_to_it() {
+        let mut ledger = Ledger::new(Queue);
+        ledger.observe(0.0, Reduce, IDLE, only(LargePartition).into(), None);
+        ledger.observe(1.0, Shuffle, IDLE, only(Finishing).into(), None);
+        ledger.observe(2.0, Shuffle, IDLE, only(Finishing).into(), None);
+        assert!(ledger.parts(3.0, 0.0, 0.0).iter().all(|it| it.1.blame.cause == LargePartition));
     }
 
     proptest! {

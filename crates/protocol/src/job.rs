@@ -176,10 +176,14 @@ impl Default for Selectivity {
 pub struct Staging {
     /// The number of stages.
     pub stages: u32,
-    // Version 3 stored the job's own estimates here. Nothing reads them any more.
+    // Version 3 stored the job's own estimates here.
+    #[serde(with = "since::Removed::<4>")]
     shuffle_part: f64,
+    #[serde(with = "since::Removed::<4>")]
     broadcast_bytes_per_row: f64,
+    #[serde(with = "since::Removed::<4>")]
     shuffle_bytes_per_cell: f64,
+    #[serde(with = "since::Removed::<4>")]
     output_bytes_per_cell: f64,
     /// Whether mapping the same split always makes the same records. A lost map output can then be
     /// made again for the waves that still need it, and the others are kept. A job that says so
@@ -218,6 +222,9 @@ pub struct JobSpec {
     pub strategy: RetiredStrategy,
     /// The largest split, if not the planner's choice.
     pub split_bytes: Option<u64>,
+    /// The bytes beyond which a partition is divided, if that is not the planner's choice.
+    #[serde(default, with = "since::OptionalField::<4>")]
+    pub partition_bytes: Option<u64>,
     /// The number of reducers of each wave, if not the planner's choice.
     pub reducers: Option<u32>,
     /// The job's stages, if it has any.
@@ -255,6 +262,7 @@ impl JobSpec {
             selectivity: Selectivity::default(),
             strategy: RetiredStrategy::default(),
             split_bytes: None,
+            partition_bytes: None,
             reducers: None,
             staged: None,
             series: None,
@@ -367,6 +375,9 @@ pub struct JobReport {
     /// How many of them have left the stages, and send their map output in one shuffle.
     #[serde(default, with = "since::OptionalField::<4>")]
     pub direct_waves: u32,
+    /// How many partitions turned out large, and were divided. Their pieces count as partitions.
+    #[serde(default, with = "since::OptionalField::<4>")]
+    pub divisions: u32,
     /// Partitions reduced.
     pub reduced: u32,
     /// Parts that are on two machines.
@@ -464,6 +475,10 @@ pub struct Forecast {
     pub predicted_s: f64,
     /// What no schedule could beat.
     pub bound_s: f64,
+    /// The input of which workers have kept runs. The times take it to be reused.
+    pub kept_bytes: u64,
+    /// The time if none can be, because the job's options call for other runs.
+    pub without_reuse_s: f64,
     /// The plan that the times are for, if it has several stages.
     pub staged: Option<StagedForecast>,
 }

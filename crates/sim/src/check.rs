@@ -46,8 +46,12 @@ pub(crate) struct Checker {
     pub stage_outputs: FxHashMap<MapOutputId, StageOutput>,
     /// The name of each job's files, and the parts that it has committed.
     pub file_names: BTreeMap<(JobId, u32), String>,
+    /// The version of its file that each attempt read.
+    pub versions_read: FxHashMap<AttemptId, u64>,
     pub outputs: BTreeMap<JobId, Vec<BlobId>>,
     pub plans: BTreeMap<JobId, Arc<JobPlan>>,
+    /// The bounds between the parts that each job committed.
+    pub part_bounds: BTreeMap<JobId, PartitionBounds>,
     /// The machines on which each blob was ever synced.
     pub synced: FxHashMap<BlobId, BTreeSet<String>>,
     /// Blobs that clients were promised, by data set.
@@ -87,13 +91,21 @@ impl Checker {
         segments.binary_search_by_key(&partition, |it| it.partition).ok().map(|at| segments[at])
     }
 
-    /// Checks that each map output was used in exactly its partitions.
-    fn map_outputs_used_whole(&self, used: BTreeMap<MapOutputId, Vec<Partition>>) -> UsedInput<'_> {
+    /// Checks that each map output was used in exactly those of the `parts` that it has records for.
+    fn map_outputs_used_whole(
+        &self,
+        used: BTreeMap<MapOutputId, Vec<Partition>>,
+        plan: &JobPlan,
+        parts: &[Partition],
+    ) -> UsedInput<'_> {
         let (mut splits, mut labels) = (Vec::new(), BTreeSet::new());
         for (id, partitions) in used {
             let map_output = &self.map_outputs[&id];
-            let flushed = map_output.segments.iter().map(|segment| segment.partition);
-            assert!(flushed.eq(partitions), "P1: map output {id} was not used whole, once");
+            let own = (0..).zip(parts).filter(|(_, it)| self.bytes_in(&id, plan, **it).is_some());
+            assert!(
+                own.map(|(index, _): (u32, _)| index).eq(partitions),
+                "P1: map output {id} was not used whole, once"
+            );
             splits.extend(map_output.splits.iter().map(|it| (&it.split, it.boundaries)));
             labels.extend(map_output.accumulators.labels.iter().cloned());
         }
@@ -125,13 +137,13 @@ impl Checker {
             }
         }
         let (mut splits, mut labels) = (Vec::new(), BTreeSet::new());
-        for (FlushedSplit { split, boundaries, labels: given, .. }, own, mut found) in
+        for (FlushedSplit { split, boundaries, labelling, .. }, own, mut found) in
             by_split.into_values()
         {
             found.sort_unstable();
             assert_eq!(found, Vec::from_iter(own), "P1: {split:?} was not used whole, once");
             splits.push((split, *boundaries));
-            labels.extend(given.iter().cloned());
+            labels.extend(labelling.labels.iter().cloned());
         }
         (splits, labels)
     }
@@ -223,6 +235,11 @@ impl World {
                 self.checker.plans.entry(*job).or_insert_with(|| plan.clone());
                 return;
             }
+            Change::Divide((job, division)) => {
+                let plan = self.checker.plans.get_mut(job).expect("only a plan can be divided");
+                plan.divided(division).into_iter().for_each(|divided| *plan = divided.into());
+                return;
+            }
             Change::Remove(name) if self.checker.promised.remove(name).is_some() => {
                 let is_attachment = Attachment::is_dataset(name);
                 return self.marks.note(if is_attachment {
@@ -252,10 +269,15 @@ impl World {
         let checker = &self.checker;
         let made: Vec<_> = blobs(parts).map(|blob| checker.parts[&blob].clone()).collect();
         let mut reduced: BTreeMap<MapOutputId, Vec<Partition>> = BTreeMap::new();
-        for (partition, part) in (0..).zip(&made) {
-            assert_eq!(part.partition, partition, "P1: the parts are out of order");
-            let sources = checker.sources_of(part, &checker.plans[&job]);
-            sources.iter().for_each(|id| reduced.entry(*id).or_default().push(partition));
+        let (plan, mut bounds) = (&checker.plans[&job], PartitionBounds::default());
+        let partitions = Vec::from_iter(made.iter().map(|part| part.partition));
+        for (index, part) in (0..).zip(&made) {
+            let KeyRange { start, end } = plan.keys_of(part.partition);
+            assert_eq!(start.as_ref(), bounds.0.last(), "P1: the parts are out of order");
+            assert_eq!(end.is_none(), index + 1 == made.len() as u32, "P1: the parts end wrongly");
+            bounds.0.extend(end);
+            let sources = checker.sources_of(part, plan);
+            sources.iter().for_each(|id| reduced.entry(*id).or_default().push(index));
         }
         self.check_copies(job, reduced.keys().copied());
         let checker = &self.checker;
@@ -263,8 +285,8 @@ impl World {
         let plan = &checker.plans[&job];
         let is_deterministic = self.workload.staged.is_some_and(|work| work.is_deterministic);
         let (mut splits, labels) = match is_deterministic && plan.is_staged() {
-            true => checker.splits_used_whole(&reduced, &plan.bounds, &mut self.marks),
-            false => checker.map_outputs_used_whole(reduced),
+            true => checker.splits_used_whole(&reduced, &bounds, &mut self.marks),
+            false => checker.map_outputs_used_whole(reduced, plan, &partitions),
         };
         assert!(
             made.iter().all(|part| part.labels == labels),
@@ -287,7 +309,7 @@ impl World {
             reached.into_iter().eq(input.iter().copied().map(Some)),
             "P1: some input was not mapped"
         );
-        match made.iter().filter(|part| part.is_direct).count() {
+        match made.iter().filter(|part| part.is_direct && plan.is_staged()).count() {
             0 => {}
             direct if direct == made.len() => self.marks.note("every wave went direct"),
             _ => self.marks.note("only some waves went direct"),
@@ -297,5 +319,7 @@ impl World {
         } else {
             "job committed"
         });
+        self.note_divisions(job, &partitions);
+        self.checker.part_bounds.insert(job, bounds);
     }
 }

@@ -1,6 +1,7 @@
 //! The simulator's side of keeping runs for later jobs. The decisions are those of the real
 //! worker's state machine.
 
+use crate::bases::labels_in;
 use crate::worker::{ModelDisk, Worker};
 use crate::world::{World, ms};
 use rand::Rng;
@@ -9,6 +10,7 @@ use sluice_protocol::*;
 use sluice_worker::state::{Audience, FoundRuns, KeptRun, MappedRun, Product, TaskKey};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 /// As in the real worker.
 const RUNS_PER_SAMPLE: usize = 12;
@@ -20,8 +22,16 @@ pub(crate) struct KeptContent {
     mapped: Mapped,
     keys: Range<f64>,
     accumulators: Accumulators,
+    /// The bounds by which it is divided, unless it was mapped before its job had any.
+    bounds: Option<Arc<PartitionBounds>>,
     /// Only reading its records finds this out.
     pub is_damaged: bool,
+}
+
+impl KeptContent {
+    pub fn has(&self, bounds: &Arc<PartitionBounds>) -> bool {
+        self.bounds.as_ref() == Some(bounds)
+    }
 }
 
 impl Worker {
@@ -32,8 +42,8 @@ impl Worker {
 }
 
 impl World {
-    /// Has runs kept, each job followed by two more on the same input, and some kept runs harmed.
-    pub fn run_every_job_again(&mut self, workers: usize) {
+    /// Has workers keep their runs, in more or less room.
+    pub fn keep_runs(&mut self) {
         self.workload.keep_limit = 1 << self.rng.random_range(18..26);
         for client in self.nodes.iter_mut().flat_map(|node| &mut node.client) {
             for request in &mut client.script {
@@ -41,6 +51,13 @@ impl World {
                     files.iter_mut().for_each(|it| it.hash = ContentHash::of(it.name.as_bytes()));
                 }
             }
+        }
+    }
+
+    /// Has runs kept, each job followed by two more on the same input, and some kept runs harmed.
+    pub fn run_every_job_again(&mut self, workers: usize) {
+        self.keep_runs();
+        for client in self.nodes.iter_mut().flat_map(|node| &mut node.client) {
             let Some(Request::Submit(first)) = client.script.back().cloned() else { continue };
             for again in 0..2 {
                 let reuse = if self.rng.random_bool(0.1) { Reuse::None } else { Reuse::All };
@@ -48,6 +65,11 @@ impl World {
                 client.later_jobs.push_back(JobSpec { token, reuse, ..first.clone() });
             }
         }
+        self.harm_kept_runs(workers);
+    }
+
+    /// Has a few kept runs lost or damaged, at random times.
+    pub fn harm_kept_runs(&mut self, workers: usize) {
         for _ in 0..self.rng.random_range(0..10) {
             let (node, delay) = (self.rng.random_range(0..workers), self.between(0, 60_000));
             self.after(delay, move |world| world.harm_kept_run(node));
@@ -64,7 +86,13 @@ impl World {
     }
 
     /// Keeps a map's run, if the workload's job says what its map depends on.
-    pub fn keep_run(&mut self, node: usize, keep: Option<KeepAs>, run: &mut MappedRun<ModelDisk>) {
+    pub fn keep_run(
+        &mut self,
+        node: usize,
+        job: JobId,
+        keep: Option<KeepAs>,
+        run: &mut MappedRun<ModelDisk>,
+    ) {
         let Mapped { attempt, split: Split { range, .. }, run_bytes, .. } = &run.mapped;
         let limit_bytes = self.workload.keep_limit;
         let Some(keep) = keep.filter(|_| limit_bytes > 0 && !range.is_empty()) else { return };
@@ -80,8 +108,10 @@ impl World {
         let (sample, skew_sample, trial) = Default::default();
         let mapped = Mapped { sample, skew_sample, trial, ..run.mapped.clone() };
         let (keys, accumulators) = (run.run.clone(), run.accumulators.clone());
+        let bounds = self.job(node, job).bounds().cloned();
         let Worker { state, disk, .. } = self.worker(node);
-        disk.kept.insert(name, KeptContent { mapped, keys, accumulators, is_damaged: false });
+        disk.kept
+            .insert(name, KeptContent { mapped, keys, accumulators, bounds, is_damaged: false });
         state.limit_kept(limit_bytes);
         run.kept.push(name);
     }
@@ -95,9 +125,17 @@ impl World {
         let (mut runs, mut lost) = (Vec::new(), Vec::new());
         let sizes = BTreeMap::from_iter(files.iter().map(|(it, _)| (it.file, it.file_bytes)));
         for (file, names) in files {
-            self.checker.file_names.insert((key.job, file.file), file.name.clone());
+            let version = self.workload.version_of(key.job, file.file);
+            self.checker
+                .file_names
+                .insert((key.job, file.file), format!("{version}/{}", file.name));
             let is_readable = self.stale_mount(node, &file.source).is_none();
             for name in names.into_iter().filter(|_| is_readable) {
+                // Only the files of nights change unannounced. A real worker sees that by `ctime`.
+                let was = self.checker.versions_read[&AttemptId(name.serial)];
+                if was != version && !labels_in(&file.name).is_empty() {
+                    continue;
+                }
                 let Some(kept) = self.worker(node).disk.kept.get(&name).cloned() else {
                     lost.push(name);
                     continue;
@@ -145,5 +183,80 @@ impl World {
         state.drop_kept(&damaged);
         self.marks.note("kept run was damaged");
         Err(Failure::LostSegment(output))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client::{Client, shared_files, spec};
+    use crate::worker::Workload;
+    use crate::world::Node;
+    use sluice_coordinator::Settings;
+    use std::time::Duration;
+
+    const WORKERS: usize = 20;
+    const STAGGER: Duration = Duration::from_secs(1);
+
+    /// Runs a job that each worker maps for about so many seconds, and then stops them all.
+    fn after_a_first_night(map_s: u64) -> World {
+        let workload = Workload {
+            selectivity: 0.001,
+            output: 0.1,
+            merge_speedup: 8.0,
+            keep_limit: u64::MAX,
+            ..Workload::default()
+        };
+        let expect_workers = WORKERS as u32;
+        let settings = Settings { expect_workers, stagger: STAGGER, ..Settings::default() };
+        let mut world = World::new(1, settings, workload);
+        world.checker.input = Vec::from_iter((0..WORKERS as u64).map(|it| map_s * 10_000_000 + it));
+        world.start_cluster(WORKERS, 10e6);
+        world.run(ms(5000), |_| false);
+        night(&mut world, 0..0);
+        (0..WORKERS).for_each(|worker| world.kill(worker));
+        world.run(ms(5000), |_| false);
+        world
+    }
+
+    /// Runs the job while these workers start, and returns the part of its input that it mapped,
+    /// and its seconds.
+    fn night(world: &mut World, starting: Range<usize>) -> (f64, f64) {
+        let token = world.nodes.len().to_string();
+        let job = Request::Submit(spec(token.clone(), shared_files(&world.checker.input, "")));
+        let client = world.add(Node::client("analyst", &token, Client::new([job])));
+        world.start(client);
+        for worker in starting {
+            world.after(ms(100) + STAGGER * worker as u32, move |world| world.start(worker));
+        }
+        world.checker.mapped_bytes = 0;
+        assert!(world.answers_within(ms(1_000_000), &[client]));
+        let JobStatus { state: JobState::Committed, report, .. } = world.status(client) else {
+            panic!("the job has failed")
+        };
+        (world.checker.mapped_bytes as f64 / report.input_bytes as f64, report.elapsed_s)
+    }
+
+    #[test]
+    fn a_long_job_waits_for_workers_that_are_starting_and_not_for_one_that_stays_away() {
+        let (mapped, took_s) = night(&mut after_a_first_night(200), 0..WORKERS);
+        assert!(mapped == 0.0 && took_s < 21.0, "{mapped} in {took_s} s");
+        let (mapped, took_s) = night(&mut after_a_first_night(200), 0..WORKERS - 1);
+        assert!(mapped < 0.07 && took_s < 40.0, "{mapped} in {took_s} s");
+    }
+
+    #[test]
+    fn a_short_job_maps_again_rather_than_wait() {
+        let (mapped, took_s) = night(&mut after_a_first_night(1), 0..WORKERS);
+        assert!(mapped > 0.5 && took_s < 10.0, "{mapped} in {took_s} s");
+    }
+
+    #[test]
+    fn nor_does_a_job_wait_once_the_first_workers_have_had_nothing_for_it() {
+        let mut world = after_a_first_night(200);
+        // The workers still list their runs, and find them gone only when they look.
+        (0..WORKERS).for_each(|worker| world.worker(worker).disk.kept.clear());
+        let (mapped, took_s) = night(&mut world, 0..WORKERS);
+        assert!(mapped >= 1.0 && took_s < 215.0, "{mapped} in {took_s} s");
     }
 }

@@ -17,6 +17,7 @@ pub mod bound;
 mod check;
 mod client;
 mod consensus;
+mod division;
 mod edits;
 mod export;
 #[cfg(test)]
@@ -33,6 +34,7 @@ pub mod rivals;
 mod rows;
 #[cfg(test)]
 mod scenarios;
+mod second_night;
 mod sickness;
 mod stages;
 mod transfers;

@@ -3,6 +3,7 @@
 use crate::bound::{self, HeldFile};
 use crate::client::{Client, spec};
 use crate::consensus::LeaderWork;
+use crate::second_night::known_file;
 use crate::sickness::Sickness;
 use crate::stages::StagedWork;
 use crate::transfers::Overheads;
@@ -12,11 +13,14 @@ use crate::{first_night, fleet};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde::Serialize;
-use sluice_coordinator::Settings;
+use sluice_coordinator::{Profiles, Settings};
 use sluice_plan::{Load, Mapper, Switch};
 use sluice_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
+
+/// The data set that the job reads.
+pub(crate) const INPUT: &str = "input";
 
 /// A cluster, and one job for it.
 #[derive(Clone, Debug)]
@@ -64,6 +68,8 @@ pub struct NightlyJob {
     pub loss: Option<f64>,
     /// The part of the map output that has one and the same key.
     pub hot_share: f64,
+    /// The part of the keys, at their end, that the first samples fail to show.
+    pub unsampled_share: f64,
     /// What the job does in a plan of several stages, if it can have one.
     pub staged: Option<StagedWork>,
     /// The work of rendering a byte of a part, as the bytes that a core would map instead.
@@ -74,6 +80,9 @@ pub struct NightlyJob {
     pub unsorted_slowdown: f64,
     /// Its trials tell the planner that a cell costs this many times the bytes that it does.
     pub overstated: f64,
+    /// With more than 0, the job is run again, with this share of its files replaced by new ones.
+    /// The result is then that of the second night.
+    pub replaced_share: f64,
     /// The stages and the waves, where they are not left to the planner.
     pub forced_plan: (Option<u32>, Option<u32>),
 }
@@ -97,6 +106,9 @@ pub struct NightlyResult {
     pub wall_s: f64,
     /// From submission until the output is whole on shared storage.
     pub delivered_s: f64,
+    /// The same for the night before, if this is a second night.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_delivered_s: Option<f64>,
     /// The lower bound, by the true speeds and starts.
     pub bound_s: f64,
     /// The time that mapping alone needs, if each block is mapped by a worker that holds it.
@@ -107,8 +119,11 @@ pub struct NightlyResult {
     pub leader_work: LeaderWork,
     /// What the leader says of the job.
     pub report: JobReport,
-    /// The time that `plan` then predicts for the same job, with all workers up from the start.
-    pub predicted_again_s: Option<f64>,
+    /// The time that `plan` predicted, if the job [followed another](NightlyJob::run_after).
+    pub predicted_s: Option<f64>,
+    /// What the metadata then had of this job and those before it.
+    #[serde(skip)]
+    pub profiles: Profiles,
     /// What it saw of it.
     #[serde(skip)]
     pub trace: Option<Arc<JobTrace>>,
@@ -117,6 +132,12 @@ pub struct NightlyResult {
 impl NightlyJob {
     /// Runs it. Every promise is checked as in a randomized run.
     pub fn run(&self, seed: u64) -> NightlyResult {
+        self.run_after(None, seed)
+    }
+
+    /// The same, but the metadata knows of an `earlier` job, and `plan` is asked first. The leader
+    /// is new, and no worker is up yet. With the same seed, the workers are the same.
+    pub fn run_after(&self, earlier: Option<&NightlyResult>, seed: u64) -> NightlyResult {
         let NightlyJob { load, switch, stagger, .. } = *self;
         let settings = Settings {
             slots: switch.slots,
@@ -125,9 +146,11 @@ impl NightlyJob {
             stagger,
             ..Settings::default()
         };
+        let has_second_night = self.replaced_share > 0.0;
         let workload = Workload {
-            keep_limit: 0,
+            keep_limit: if has_second_night { u64::MAX } else { 0 },
             poison: None,
+            makes_text: false,
             selectivity: load.selectivity(),
             output: load.output_bytes / load.shuffle_bytes,
             files_per_sample: self.files_per_sample,
@@ -135,6 +158,7 @@ impl NightlyJob {
             reading: 0.0,
             overhead_bytes: 15e3,
             hot_share: self.hot_share,
+            unsampled_share: self.unsampled_share,
             staged: self.staged,
             overstated: Some(self.overstated),
             unsorted_every: self.unsorted_every,
@@ -150,6 +174,7 @@ impl NightlyJob {
         let files = self.place_input(&mut world, &speeds);
         speeds[0] /= self.straggling;
         world.worker(0).speed = speeds[0];
+        world.quorum.meta.profiles = earlier.map(|it| it.profiles.clone()).unwrap_or_default();
         world.elect();
         world.run(ms(10_000), |_| false);
 
@@ -158,17 +183,13 @@ impl NightlyJob {
             bound_hints,
             staged: self.staged.map(|work| work.staging()),
             stages: self.forced_plan.0,
-            waves: self.forced_plan.1,
-            ..spec(format!("{}:nightly", self.strategy), vec![Input::Dataset("input".into())])
+            waves: self.forced_plan.1.filter(|_| !has_second_night),
+            series: has_second_night.then(ContentHash::default),
+            ..spec(format!("{}:nightly", self.strategy), vec![Input::Dataset(INPUT.into())])
         };
-        let script = [Request::Submit(spec.clone()), Request::Trace(JobId(1)), Request::Plan(spec)];
-        let adoption = self.is_first_night.then(|| first_night::adopt("input", Default::default()));
-        let mut analyst = Client::new(adoption.into_iter().chain(script));
-        (analyst.fetches, analyst.delivery.uses_workers, analyst.delivery.renders) =
-            (true, true, true);
-        let client = world.add(Node::client("analyst", "client", analyst));
-        let submitted = world.now;
-        world.start(client);
+        let adoption = self.is_first_night.then(|| first_night::adopt(INPUT, Default::default()));
+        let before = adoption.into_iter().chain(earlier.map(|_| Request::Plan(spec.clone())));
+        let (client, submitted) = (submit(&mut world, before, JobId(1), spec.clone()), world.now);
         if let Some(sickness) = self.sickness {
             world.after(sickness.after, move |world| world.fall_sick(sickness));
         }
@@ -181,6 +202,34 @@ impl NightlyJob {
             let victim = world.fastest_reducers().first().copied();
             world.kill(victim.expect("some segment has been sent by then"));
         }
+        let mapper =
+            |(index, speed): (u32, f64)| Mapper { start_s: (stagger * index).as_secs_f64(), speed };
+        let mut mappers = Vec::from_iter((0..).zip(speeds).map(mapper));
+        let first = self.await_result(&mut world, client, submitted, &mappers, &files);
+        if !has_second_night {
+            return first;
+        }
+
+        let began = world.now;
+        (world.checker.peak, world.quorum.work) = Default::default();
+        mappers.iter_mut().for_each(|mapper| mapper.start_s = 0.0);
+        let spec = JobSpec { waves: self.forced_plan.1, ..spec };
+        let (spec, unread) = self.replace_files(&mut world, spec);
+        let client = submit(&mut world, None, JobId(2), spec);
+        let second = self.await_result(&mut world, client, began, &mappers, &[unread]);
+        NightlyResult { first_delivered_s: Some(first.delivered_s), ..second }
+    }
+
+    /// Runs until the client is done. `files` is the input that no earlier job has read.
+    fn await_result(
+        &self,
+        world: &mut World,
+        client: usize,
+        submitted: Time,
+        mappers: &[Mapper],
+        files: &[HeldFile],
+    ) -> NightlyResult {
+        let switch = self.switch;
         let mut seconds_until = |is_over: fn(&Client) -> bool| {
             let ended = world.run(ms(100_000_000), |world| is_over(world.client(client)));
             assert!(ended, "a job without faults ends");
@@ -192,27 +241,26 @@ impl NightlyJob {
         let Client { status, trace, forecast, .. } = std::mem::take(world.client_mut(client));
         let report = status.expect("the job has ended").report;
 
-        let mapper =
-            |(index, speed): (u32, f64)| Mapper { start_s: (stagger * index).as_secs_f64(), speed };
         let crossed = |purpose| report.bytes.get(&purpose).map_or(0.0, |bytes| *bytes as f64);
         let load = Load {
-            input_bytes: report.input_bytes as f64,
+            input_bytes: (report.input_bytes - report.reused_bytes) as f64,
             shuffle_bytes: crossed(Purpose::Shuffle),
             output_bytes: crossed(Purpose::OutputCopy),
         };
-        let mappers = Vec::from_iter((0..).zip(speeds).map(mapper));
         let yields_alike = self.unsorted_every == 0;
-        let bound_s = bound::remote_map_time(&mappers, &files, load, switch)
-            .max(bound::crossing_time(&mappers, load, switch, yields_alike));
+        let bound_s = bound::remote_map_time(mappers, files, load, switch)
+            .max(bound::crossing_time(mappers, load, switch, yields_alike));
         NightlyResult {
             wall_s,
             delivered_s,
+            first_delivered_s: None,
             bound_s,
-            map_bound_s: bound::local_map_time(&mappers, &files),
+            map_bound_s: bound::local_map_time(mappers, files),
             peak_transfers: world.checker.peak,
             leader_work: world.quorum.work,
             report,
-            predicted_again_s: forecast.map(|it| it.predicted_s),
+            predicted_s: forecast.map(|it| it.predicted_s),
+            profiles: world.quorum.meta.profiles.clone(),
             trace,
         }
     }
@@ -266,9 +314,7 @@ impl NightlyJob {
                 let names = holders.iter().map(|holder| format!("w{holder}"));
                 if self.is_first_night {
                     let (folders, name) = (&mut world.checker.folders, format!("f{file}"));
-                    holders
-                        .iter()
-                        .for_each(|holder| folders.lay("input", &name, *holder, bytes, 0));
+                    holders.iter().for_each(|holder| folders.lay(INPUT, &name, *holder, bytes, 0));
                 } else if bytes <= self.block_bytes {
                     adopters.extend(names.map(|name| (name, PlainFile::default())));
                 } else {
@@ -281,16 +327,34 @@ impl NightlyJob {
                 true => Location::Adopted(adopters),
                 false => Location::Blocks(blocks),
             };
-            files.push(DataFile::new(format!("f{file}"), bytes, None, location));
+            files.push(match self.replaced_share > 0.0 {
+                true => known_file(file as usize, bytes, location),
+                false => DataFile::new(format!("f{file}"), bytes, None, location),
+            });
         }
         world.checker.input = sizes;
         if !self.is_first_night {
             world.add_public(Arc::new(Dataset {
-                name: "input".into(),
+                name: INPUT.into(),
                 files,
                 copies: self.copies as _,
             }));
         }
         held
     }
+}
+
+/// Starts an analyst who asks these things, runs the job, has it delivered, and asks for its trace.
+fn submit(
+    world: &mut World,
+    before: impl IntoIterator<Item = Request>,
+    job: JobId,
+    spec: JobSpec,
+) -> usize {
+    let mut analyst =
+        Client::new(before.into_iter().chain([Request::Submit(spec), Request::Trace(job)]));
+    (analyst.fetches, analyst.delivery.uses_workers, analyst.delivery.renders) = (true, true, true);
+    let client = world.add(Node::client("analyst", "client", analyst));
+    world.start(client);
+    client
 }

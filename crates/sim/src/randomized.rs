@@ -35,7 +35,11 @@ pub enum Variation {
     /// The jobs begin in stages, and their broadcasts are so large that some or
     /// all of their waves go direct. Half of the runs recompute what is lost.
     ChangeOfPlan,
-    /// One user also runs a job on each of four nights, over mostly the same files, so that each can
+    /// The first samples miss many of the keys, and partitions are divided: in one stage, in several,
+    /// and in waves that go direct. Workers are killed soon after they have cut pieces. In
+    /// half of the runs the parts are copied compressed, and some compressed forms are lost.
+    Division,
+    /// One user also runs a job on each of a few nights, over mostly the same files, so that each can
     /// build on the last one's output. Some runs have two revisions of the code and three copies.
     Bases,
     /// The clients have the workers deliver their output, or select from it.
@@ -51,6 +55,8 @@ pub enum Variation {
     /// Workers keep their runs, in more or less room, and each client runs its job three times.
     /// Some kept runs are lost or damaged. Most runs also have stages, or else the edge cases.
     Reuse,
+    /// Jobs build on each other's outputs, and reuse each other's runs too.
+    Nights,
     /// Bits flip in segments, and nobody knows until a merge reads them.
     Corruption,
     /// All schedulers are once rolled back, or restored from a backup. No blob that is newer than
@@ -79,6 +85,24 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
             add_stages(&mut world, workers, is_deterministic);
             enlarge_broadcasts(&mut world, workers);
         }
+        Variation::Division => {
+            world.kills_after_stage_maps = world.rng.random_range(0..4);
+            let is_deterministic = world.rng.random();
+            match world.rng.random_range(0..7) {
+                0 => add_edge_cases(&mut world),
+                1 => corrupt_segments(&mut world, workers),
+                2 => world.workload.hot_share = 0.3,
+                3 => {}
+                kind => {
+                    add_stages(&mut world, workers, is_deterministic);
+                    if kind == 4 {
+                        enlarge_broadcasts(&mut world, workers);
+                    }
+                }
+            }
+            world.workload.makes_text = world.rng.random();
+            world.mislead_the_planner();
+        }
         Variation::Bases => {
             world.add_nights();
             let is_deterministic = world.rng.random();
@@ -99,6 +123,7 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
         Variation::Edits => world.edit_every_dataset(),
         Variation::FirstNight => {
             world.count_unseen_files(workers);
+            world.touch_some_copies();
             let kind = world.rng.random_range(0..6);
             match kind {
                 0 => add_edge_cases(&mut world),
@@ -118,6 +143,13 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
                 kind => add_stages(&mut world, workers, kind == 2),
             }
             world.run_every_job_again(workers);
+        }
+        Variation::Nights => {
+            world.add_nights();
+            let is_deterministic = world.rng.random();
+            add_stages(&mut world, workers, is_deterministic);
+            world.keep_runs();
+            world.harm_kept_runs(workers);
         }
         Variation::Corruption => corrupt_segments(&mut world, workers),
         Variation::LostHistory => world.lose_history_once(),
@@ -237,9 +269,19 @@ fn inject_faults_and_check(mut world: World, workers: usize) -> Marks {
     world.run(fault_period, |_| false);
     world.faults_enabled = false;
 
+    // A client has ten minutes for each job, from now or from when it may submit that one.
+    let (calm, limit) = (world.now, ms(600_000));
     let clients_are_done =
         |world: &World| world.nodes.iter().flat_map(|node| &node.client).all(Client::is_done);
-    if !world.run(ms(600_000), clients_are_done) {
+    let deadline = |world: &World| {
+        let busy = world.nodes.iter().flat_map(|node| &node.client).filter(|it| !it.is_done());
+        busy.filter(|it| !it.awaits_turn).map(|it| it.began.max(calm) + limit).min()
+    };
+    while let left = deadline(&world).map_or(limit, |deadline| deadline - world.now)
+        && !left.is_zero()
+        && !world.run(left, clients_are_done)
+    {}
+    if !clients_are_done(&world) {
         let stuck =
             world.nodes.iter().flat_map(|node| &node.client).filter(|client| !client.is_done());
         panic!(

@@ -222,8 +222,8 @@ fn stage_maps_that_take_many_minutes_are_not_taken_to_hang() {
     }
 }
 
-/// The job understates its broadcasts, and they are from a fifth to thrice of what one shuffle costs.
-/// A leader that inherits the plan has no estimates at all.
+/// The broadcasts are from a fifth to thrice of what one shuffle costs. The job is too small for
+/// trials, so neither the first leader nor its successor has any estimate.
 #[test]
 fn no_leader_broadcasts_more_than_one_shuffle_would_send() {
     let mut direct_waves = [0, 0];
@@ -248,6 +248,76 @@ fn no_leader_broadcasts_more_than_one_shuffle_would_send() {
         direct_waves[is_inherited as usize] += report.direct_waves;
     }
     assert!(direct_waves.iter().all(|waves| (60..170).contains(waves)), "{direct_waves:?}");
+}
+
+/// The trials overstate the answers. The broadcasts are small, so a leader without estimates would
+/// keep every wave in the stages.
+#[test]
+fn a_new_leader_learns_from_the_workers_which_waves_have_gone_direct() {
+    for seed in 0..20 {
+        let mut world = staged_cluster(seed);
+        world.workload.overstated = Some(100.0);
+        let client = world.submit("ada", 0);
+        if let Some(Request::Submit(spec)) = world.client_mut(client).script.front_mut() {
+            (spec.stages, spec.selectivity.shuffle) = (None, 1.0);
+        }
+        assert!(world.run(ms(60_000), |world| !world.checker.parts.is_empty()));
+        assert!(world.checker.parts.values().all(|part| part.is_direct), "seed {seed}");
+        world.depose(LeaderFault::Killed, ms(300));
+        world.commits_within(ms(600_000), client, &format!("seed {seed}"));
+        assert!(world.status(client).report.direct_waves > 0, "seed {seed}");
+    }
+}
+
+/// The last splits of two files give the label `late`. It is settled until the new file does, and by
+/// then the first waves are finished without it.
+#[test]
+fn a_label_that_is_first_seen_as_it_stops_being_settled_makes_the_finished_waves_stale() {
+    for seed in 0..20 {
+        let mut world = staged_cluster(seed);
+        for node in 0..WORKERS {
+            (world.worker(node).speed, world.worker(node).core_speed) = (2e4, Some(50e6));
+        }
+        // The old file with that label has only the later keys, so the first broadcast stays the same.
+        (world.checker.input, world.workload.files_per_sample) = (vec![2_000_000; 4], 2);
+        for (night, first) in ["old a", "new b late"].into_iter().enumerate() {
+            let client = world.submit("ada", 0);
+            let Request::Submit(spec) = &mut world.client_mut(client).script[0] else { continue };
+            (spec.series, spec.reducers) =
+                (Some(ContentHash::default()), (night == 0).then_some(2));
+            for (input, name) in spec.inputs.iter_mut().zip([first, "f c late", "g d", "h e"]) {
+                let Input::File(file) = input else { continue };
+                file.name = name.into();
+            }
+            world.commits_within(ms(600_000), client, &format!("seed {seed}"));
+            assert_eq!(world.status(client).report.base.is_some(), night > 0);
+        }
+    }
+}
+
+/// No wave of unsorted input closes before the last map, and by then the switch has idled too long.
+#[test]
+fn a_job_whose_sample_missed_a_huge_broadcast_leaves_the_stages_while_it_is_still_mapping() {
+    let run = |seed, stages: Option<u32>| {
+        let mut world = staged_cluster(seed);
+        (world.workload.files_per_sample, world.workload.output) = (0, 0.01);
+        world.workload.staged.iter_mut().for_each(|work| work.last_part = 0.01);
+        world.checker.input = vec![2_000_000; WORKERS];
+        (0..WORKERS).for_each(|node| world.worker(node).speed = 2e5);
+        let client = world.submit("ada", 0);
+        if let Some(Request::Submit(spec)) = world.client_mut(client).script.front_mut() {
+            (spec.stages, spec.waves) = (stages, Some(1));
+        }
+        assert!(world.run(ms(60_000), |world| !world.checker.plans.is_empty()));
+        world.workload.staged.iter_mut().for_each(|work| work.broadcast_bytes_per_row = 4000.0);
+        assert!(world.answers_within(ms(600_000), &[client]));
+        world.status(client).report.clone()
+    };
+    for seed in 0..10 {
+        let (changed, one_stage) = (run(seed, None), run(seed, Some(1)));
+        let regret = changed.elapsed_s / one_stage.elapsed_s;
+        assert!(changed.direct_waves == 1 && regret < 1.2, "seed {seed}: {regret:.2}");
+    }
 }
 
 #[test]

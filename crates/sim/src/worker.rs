@@ -5,7 +5,7 @@
 //! fractions of the key space. No two attempts at a split yield the same records, so the job is as
 //! far from deterministic as a job can be.
 
-use crate::bases::{labels_in, labels_of_split};
+use crate::bases::{FINISH_ON_BASE_WORK_PART, labels_in, labels_of_split};
 use crate::kept::KeptContent;
 use crate::rows::Rows;
 use crate::sickness::Health;
@@ -48,6 +48,10 @@ pub(crate) struct Workload {
     pub overhead_bytes: f64,
     /// The part of the map output that has the middle key.
     pub hot_share: f64,
+    /// Whether the parts are text, and so can be compressed to a third.
+    pub makes_text: bool,
+    /// The part of the keys, at their end, that the first samples fail to show.
+    pub unsampled_share: f64,
     /// A job whose mapper takes all of its worker's memory when it comes to this byte of a file.
     pub poison: Option<(JobId, u64)>,
     /// What the job does in a plan of several stages, if it can have one.
@@ -70,6 +74,11 @@ pub(crate) struct Workload {
 }
 
 impl Workload {
+    /// Whether the run is to predict a time. Those with faults leave the finer costs out.
+    pub fn is_timed(&self) -> bool {
+        self.rendering_work.is_some()
+    }
+
     pub fn is_sorted(&self, file: u32) -> bool {
         self.files_per_sample > 0 && (file + 1).checked_rem(self.unsorted_every) != Some(0)
     }
@@ -95,12 +104,16 @@ pub(crate) struct Worker {
     pub health: Health,
     /// The parts that it has rendered, where that is timed.
     pub rendered: BTreeSet<BlobId>,
+    /// The parts of which it holds a compressed form.
+    pub compressed: BTreeSet<BlobId>,
     /// Segments whose bytes are wrong. The state still lists them, and only a merge finds out.
     pub corrupt: BTreeSet<SegmentId>,
     /// The maps that can be preempted, and how long each has yet to pause for those that did.
     pauses: BTreeMap<AttemptId, Duration>,
     /// When each core is done with the tasks that it has, other than maps.
     tasks_end: Vec<Time>,
+    /// When the disk is done with what those have to read.
+    reads_end: Time,
     /// The time that those have taken from the maps, and that no map has been charged yet.
     displaced: Duration,
 }
@@ -170,6 +183,7 @@ impl Worker {
         self.state = WorkerState::default();
         self.restore_kept();
         self.corrupt.clear();
+        self.compressed.clear();
         self.pauses.clear();
         self.tasks_end.clear();
         self.displaced = Duration::ZERO;
@@ -269,6 +283,7 @@ impl World {
             match effect {
                 Effect::Start(Task { key, work }) => match work {
                     Work::Check(files) => self.check_input(node, key, &files),
+                    Work::Sample(partition) => self.start_sample(node, key, partition),
                     Work::Offer(files) => self.start_offer(node, key, files),
                     Work::Map(task) => self.start_map(node, key, task),
                     Work::Flush(flush) => self.start_flush(node, key, flush),
@@ -321,6 +336,7 @@ impl World {
             }
             FromLeader::Flush(job, ..)
             | FromLeader::Reduce(job, _)
+            | FromLeader::Sample(job, _)
             | FromLeader::RunStage(job, _) => _ = self.plan(node, *job),
             FromLeader::Export(order) => return self.run_export_step(node, (**order).clone()),
             FromLeader::List(number, folder, options, _) => {
@@ -379,6 +395,7 @@ impl World {
             Failure::Indivisible => "file could not be split",
             Failure::Input(_) => "mount was stale",
             Failure::Retryable(_) => "task failed by chance",
+            Failure::Touched(_) => "map found its copy touched",
             Failure::LostBlob(_) => "map found its block damaged",
             Failure::LostSegment(_) => "reduce found a segment damaged",
             _ => "task found its disk full",
@@ -443,7 +460,9 @@ impl World {
 
     fn map(&mut self, node: usize, job: JobId, task: MapTask, took: Duration) -> TaskResult {
         self.read_attachments(node, job)?;
+        self.check_untouched(node, &task.source)?;
         let mut labels = BTreeSet::from_iter(labels_of_split(&task));
+        let refusal = task.excuse(Failure::Input("not a record".into()));
         let MapTask {
             attempt,
             split,
@@ -452,6 +471,7 @@ impl World {
             source,
             content,
             first,
+            likely_first,
             wants_trial,
             keep,
             ..
@@ -464,12 +484,23 @@ impl World {
             first.is_none_or(|first| first == start),
             "a start was called certain and is wrong"
         );
-        let misguessed = start > 0 && first.is_none() && self.minor_fault(0.03);
+        let misguessed = match likely_first.filter(|_| first.is_none()) {
+            Some(likely) => {
+                self.marks.note(match likely == start {
+                    true => "a likely start was right",
+                    false => "a likely start was wrong",
+                });
+                likely != start
+            }
+            None => start > 0 && first.is_none() && self.minor_fault(0.03),
+        };
         let overhang = if self.minor_fault(0.05) { 200_000 } else { 0 };
         let read = Split { file: split.file, range: start..file_bytes.min(end + overhang) };
         let edge_case = self.edge_case_failure(node, &source, &split, file_bytes);
-        let bad_guess = (misguessed && self.rng.random())
-            .then(|| Failure::UncertainBoundary("not a record".into()));
+        let bad_guess = (misguessed && self.rng.random()).then(|| match likely_first {
+            Some(_) => refusal,
+            None => Failure::UncertainBoundary("not a record".into()),
+        });
         if let Some(failure) = self
             .worker(node)
             .lacks(job, &source, content, &read)
@@ -521,10 +552,14 @@ impl World {
         if misguessed || labels_in(&name).is_empty() {
             labels.insert(label(&mapped.split, boundaries));
         }
-        self.checker.file_names.insert((job, mapped.split.file), name);
-        let accumulators = Accumulators { labels, counters };
+        let version = workload.version_of(job, mapped.split.file);
+        self.checker.file_names.insert((job, mapped.split.file), format!("{version}/{name}"));
+        self.checker.versions_read.insert(attempt, version);
+        // Any one split may be the only one to show a change.
+        let premises = (end == file_bytes).then_some(version).into_iter().collect();
+        let accumulators = Accumulators { labels, premises, counters };
         let mut run = MappedRun { mapped, run: keys, accumulators, kept: vec![], is_reused: false };
-        self.keep_run(node, keep, &mut run);
+        self.keep_run(node, job, keep, &mut run);
         Ok(Product::Run(Box::new(run)))
     }
 
@@ -549,6 +584,7 @@ impl World {
     pub fn sampled(&self, mapped: Mapped, keys: &Range<f64>, file_bytes: u64) -> Mapped {
         let (split, jitter) = (&mapped.split, (mapped.attempt.0 as f64 * 0.618).fract());
         let at = |step| keys.start + (keys.end - keys.start) * (f64::from(step) + jitter) / 16.0;
+        let at = |step| at(step) * (1.0 - self.workload.unsampled_share);
         let ends = Some([keys.start, keys.end].map(key));
         let mut skew_sample = SkewSample { ends, records: 1, groups: 1, ..SkewSample::default() };
         if let Some(staged) = self.workload.staged {
@@ -589,19 +625,33 @@ impl World {
     }
 
     fn start_flush(&mut self, node: usize, key: TaskKey, flush: Flush<ModelDisk>) {
-        let bounds = self.plan(node, key.job).bounds.clone();
+        let plan = self.plan(node, key.job);
+        let (bounds, disk) =
+            (&plan.bounds, &self.nodes[node].worker.as_ref().expect("it flushes").disk);
+        // A stage's map can read kept runs as they are, if they have the job's bounds.
+        let fits = |run: &&KeptRun| {
+            self.workload.is_timed()
+                && plan.is_staged()
+                && disk.kept.get(run).is_some_and(|it| it.has(bounds))
+        };
+        let reused =
+            Vec::from_iter(flush.runs.iter().filter(|run| run.is_reused).flat_map(|run| &run.kept));
+        let reused_bytes: u64 = reused.iter().map(|run| run.bytes).sum();
+        let unread_bytes: u64 = reused.iter().copied().filter(fits).map(|run| run.bytes).sum();
+        let unread_part = unread_bytes as f64 / reused_bytes.max(1) as f64;
+        let reused = Vec::from_iter(reused.into_iter().copied());
         let content = |run: &MappedRun<_>| {
             let file = run.mapped.split.file;
             let labels = labels_in(&self.checker.file_names[&(key.job, file)]);
-            Content::of(run, self.workload.is_sorted(file), labels)
+            Content::of(run, &self.workload, labels, if run.is_reused { unread_part } else { 0.0 })
         };
         self.checker.contents.insert(flush.id, flush.runs.iter().map(content).collect());
-        let segments: Vec<_> = segment_sizes(&flush.runs, &bounds, self.workload.hot_share)
+        let segments: Vec<_> = segment_sizes(&flush.runs, bounds, self.workload.hot_share)
             .map(|(partition, bytes)| Segment { partition, bytes, totals: totals(flush.id) })
             .collect();
-        let took = self.flush_time(node, segments.iter().map(|segment| segment.bytes).sum());
-        let reused = flush.runs.iter().filter(|run| run.is_reused).flat_map(|run| &run.kept);
-        let reused = Vec::from_iter(reused.copied());
+        let bytes = segments.iter().map(|segment| segment.bytes).sum::<u64>();
+        let reading = self.queue_read(node, (reused_bytes - unread_bytes) as f64);
+        let took = self.flush_time(node, bytes.saturating_sub(unread_bytes)).max(reading);
         let output = MapOutput { segments, ..flush.into_parts().0 };
         self.on(node, took, move |world| {
             world.finish(node, key, |world| {
@@ -643,6 +693,21 @@ impl World {
         start + took - now
     }
 
+    /// Has the disk read what an earlier job left, and returns when that will be done. The disk is
+    /// as fast as the maps, which wait meanwhile. What a job has written itself is taken to be in
+    /// memory.
+    pub fn queue_read(&mut self, node: usize, bytes: f64) -> Duration {
+        let (now, is_timed, worker) = (self.now, self.workload.is_timed(), self.worker(node));
+        if bytes == 0.0 || !is_timed {
+            return Duration::ZERO;
+        }
+        let took = Duration::from_secs_f64(bytes / worker.speed);
+        let maps: usize = worker.state.jobs().map(|(_, job)| job.busy_attempts().len()).sum();
+        worker.displaced += took * worker.threads.min(maps as u32);
+        worker.reads_end = worker.reads_end.max(now) + took;
+        worker.reads_end - now
+    }
+
     /// The job's stages, if a reduce is the end of them.
     fn staged_work(&self, job: JobId, task: &ReduceTask) -> Option<StagedWork> {
         self.workload.staged.filter(|_| self.checker.plans[&job].is_staged() && !task.is_direct)
@@ -664,7 +729,14 @@ impl World {
             Some(staged) => self.output_bytes(key.job, &task, bytes) / staged.speedups.output,
             None => bytes as f64 / self.workload.merge_speedup,
         };
-        let delay = self.queue_task(node, Lanes::Threads, work) + self.sync_delay(node);
+        let (work, base_bytes) = task
+            .base
+            .part
+            .filter(|_| self.workload.is_timed())
+            .map_or((work, 0), |part| (work * FINISH_ON_BASE_WORK_PART, part.bytes));
+        let reading = self.queue_read(node, base_bytes as f64);
+        let delay =
+            self.queue_task(node, Lanes::Threads, work).max(reading) + self.sync_delay(node);
         self.on(node, delay, move |world| {
             world.finish(node, key, |world| world.reduce(node, key.job, task));
         });
@@ -672,7 +744,7 @@ impl World {
 
     fn reduce(&mut self, node: usize, job: JobId, task: ReduceTask) -> TaskResult {
         self.read_attachments(node, job)?;
-        let ReduceTask { partition, blob, digest, .. } = task;
+        let ReduceTask { partition, blob, digest, may_compress, .. } = task;
         let inputs = self.job(node, job).merge_inputs(&task.map_outputs, partition)?;
         self.read_segments(node, job, partition, &inputs.segments)?;
         self.read_broadcast(node, job, task.broadcast, partition)?;
@@ -683,7 +755,7 @@ impl World {
         self.read_base(node, &task.base)?;
         if task.expected.is_none() {
             self.checker.parts.insert(blob, task);
-        } else if self.checker.parts[&blob] != (ReduceTask { expected: None, ..task }) {
+        } else if !self.checker.repeats(&task, &self.checker.parts[&blob]) {
             panic!("a copy of blob {blob} was computed from other input");
         } else if self.minor_fault(0.05) {
             self.marks.note("a computed copy differed");
@@ -693,7 +765,12 @@ impl World {
         }
         self.store(node, blob);
         self.checker.part_bytes.insert(blob, bytes);
+        let compressed_bytes = (may_compress && self.workload.makes_text).then_some(bytes / 3);
+        if compressed_bytes.is_some() && !self.minor_fault(0.05) {
+            self.worker(node).compressed.insert(blob);
+        }
         Ok(Product::Part(Part {
+            compressed_bytes,
             partition,
             blob,
             bytes,

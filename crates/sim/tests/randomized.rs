@@ -55,6 +55,8 @@ fn every_promise_holds_and_every_job_ends() {
         "map preempted another",
         "task found its disk full",
         "wrong guess broke a map",
+        "a likely start was right",
+        "a likely start was wrong",
         "everything killed",
         "job cancelled",
     ];
@@ -114,11 +116,29 @@ fn every_promise_holds_when_waves_leave_the_stages() {
     check_all_seeds(
         Variation::ChangeOfPlan,
         &[
+            "a broadcast was previewed",
             "every wave went direct",
             "only some waves went direct",
             "a wave went direct before its first stage",
             "a wave went direct after its last stage had begun",
             "a split was used from two map outputs",
+            "leader killed",
+        ],
+    );
+}
+
+#[test]
+fn every_promise_holds_when_partitions_are_divided() {
+    check_all_seeds(
+        Variation::Division,
+        &[
+            "a piece was reduced in one stage",
+            "a piece went through several stages",
+            "a piece was divided again",
+            "a part was copied compressed",
+            "only some waves went direct",
+            "a split was used from two map outputs",
+            "corrupt segment was sent",
             "leader killed",
         ],
     );
@@ -135,6 +155,12 @@ fn every_promise_holds_when_jobs_build_on_earlier_outputs() {
         "a computed copy differed",
     ];
     check_all_seeds(Variation::Bases, &rare);
+}
+
+#[test]
+fn every_promise_holds_when_nights_reuse_both_runs_and_outputs() {
+    let rare = ["kept run was damaged", "a part was built on a base", "a base was given up"];
+    check_all_seeds(Variation::Nights, &rare);
 }
 
 #[test]
@@ -183,6 +209,7 @@ fn every_promise_holds_when_files_are_counted_as_they_are_found() {
     let rare = [
         "a committed job was told that copies differ",
         "job failed for its adoption",
+        "map found its copy touched",
         "job was refused for its adoption",
         "a split was used from two map outputs",
         "remote read",

@@ -28,6 +28,9 @@ pub struct JobArgs {
     /// The largest split [default: the planner's choice]
     #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes, help_heading = "Scheduling")]
     pub split_size: Option<u64>,
+    /// Divide a partition once it has more to shuffle than this [default: the planner's choice]
+    #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes, help_heading = "Scheduling")]
+    partition_size: Option<u64>,
     /// How many workers reduce, in each wave [default: the planner's choice]
     #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u32).range(1..), help_heading = "Scheduling")]
@@ -222,6 +225,7 @@ impl Submission {
             inputs: self.inputs,
             strategy: Default::default(),
             split_bytes: self.args.split_size,
+            partition_bytes: self.args.partition_size,
             reducers: self.args.reducers,
             staged: job.staged().map(|staged| staged.staging()),
             series: job.staged().and_then(|staged| staged.series()),

@@ -13,10 +13,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// One user's outputs lose their provenance beyond this much, the oldest first. A file takes about
-/// 50 bytes.
+/// 60 bytes.
 const MAX_PROVENANCE_BYTES: u64 = 8 << 20;
 /// A job's files are compared with those of so many outputs at most, the newest first.
-const MAX_CANDIDATES: usize = 128;
+const MAX_CANDIDATES: usize = 16;
 /// Partition bounds are reused until the input is this many times that for which they were chosen.
 const MAX_GROWTH: u64 = 2;
 
@@ -25,6 +25,8 @@ const MAX_GROWTH: u64 = 2;
 pub struct Provenance {
     series: ContentHash,
     files: Vec<LabelledFile>,
+    /// Whether its job read every file afresh. Older outputs may rest on a change that went unnoticed.
+    supersedes: bool,
     pub(crate) layout: Layout,
 }
 
@@ -42,7 +44,7 @@ pub(crate) struct Layout {
 struct LabelledFile {
     key: ContentHash,
     bytes: u64,
-    labels: BTreeSet<String>,
+    labelling: Labelling,
 }
 
 /// The keys by which a job's files are recognized. A file's name counts, since it can give a label.
@@ -60,11 +62,11 @@ impl FileKeys {
     /// Those of some files, each with the identity of the content that is read of it.
     pub fn of<'a>(files: impl IntoIterator<Item = (&'a DataFile, ContentHash)>) -> FileKeys {
         let keyed = |(file, read): (&DataFile, ContentHash)| {
-            // Nothing here would tell if a copy that was never hashed had changed since.
-            let is_known =
-                file.hash == Some(read) || !matches!(file.location, Location::Adopted(_));
             let key = |identity| hash_of(&(&file.name, identity));
-            let known_as = file.identities().filter(|_| is_known).map(key).collect();
+            let known_as = match file.identities().any(|identity| identity == read) {
+                true => file.identities().map(key).collect(),
+                false => vec![key(read)],
+            };
             KeyedFile { key: key(read), known_as, bytes: file.bytes }
         };
         FileKeys(files.into_iter().map(keyed).collect())
@@ -77,8 +79,8 @@ impl FileKeys {
 
 /// How a job's files compare with those of its base.
 pub(crate) struct Comparison<'a> {
-    /// For each of the job's files, its labels in the base, if it is there.
-    pub file_labels: Vec<Option<&'a BTreeSet<String>>>,
+    /// For each of the job's files, what it gave the base, if it is there.
+    pub labellings: Vec<Option<&'a Labelling>>,
     /// The labels that have lost no file. One that turns out to have gained a file is not settled.
     pub intact: BTreeSet<&'a String>,
     /// The size of the files that are in the base, and have only such labels.
@@ -90,16 +92,22 @@ fn series_of(spec: &JobSpec) -> Option<ContentHash> {
 }
 
 impl Provenance {
-    /// That of a job's output, given each file's labels, unless no job could build on it.
+    /// That of a job's output, given what each file gave it, unless no job could build on it.
     pub(crate) fn new(
         spec: &JobSpec,
         files: FileKeys,
-        labels: impl Iterator<Item = BTreeSet<String>>,
+        labellings: Vec<Labelling>,
         layout: Layout,
     ) -> Option<Provenance> {
-        let labelled = |(KeyedFile { key, bytes, .. }, labels)| LabelledFile { key, bytes, labels };
-        let (series, files) = (series_of(spec)?, files.0.into_iter().zip(labels).map(labelled));
-        let provenance = Provenance { series, files: files.collect(), layout };
+        let labelled =
+            |(KeyedFile { key, bytes, .. }, labelling)| LabelledFile { key, bytes, labelling };
+        let (series, files) = (series_of(spec)?, files.0.into_iter().zip(labellings).map(labelled));
+        let provenance = Provenance {
+            series,
+            files: files.collect(),
+            supersedes: spec.reuse == Reuse::None,
+            layout,
+        };
         (size_of(&provenance) <= MAX_PROVENANCE_BYTES / 2).then_some(provenance)
     }
 
@@ -110,13 +118,18 @@ impl Provenance {
         let find =
             |it: &KeyedFile| it.known_as.iter().find_map(|key| unmatched.get_mut(key)?.pop());
         let matched = Vec::from_iter(files.0.iter().map(find));
-        let lost = BTreeSet::from_iter(unmatched.values().flatten().flat_map(|it| &it.labels));
+        let lost =
+            BTreeSet::from_iter(unmatched.values().flatten().flat_map(|it| &it.labelling.labels));
         let staying = || matched.iter().flatten();
-        let whole = staying().filter(|file| !file.labels.iter().any(|it| lost.contains(it)));
+        let whole =
+            staying().filter(|file| !file.labelling.labels.iter().any(|it| lost.contains(it)));
         Comparison {
-            intact: staying().flat_map(|it| &it.labels).filter(|it| !lost.contains(it)).collect(),
+            intact: staying()
+                .flat_map(|it| &it.labelling.labels)
+                .filter(|it| !lost.contains(it))
+                .collect(),
             intact_bytes: whole.map(|file| file.bytes).fold(0, u64::saturating_add),
-            file_labels: matched.iter().map(|file| file.map(|it| &it.labels)).collect(),
+            labellings: matched.iter().map(|file| file.map(|it| &it.labelling)).collect(),
         }
     }
 
@@ -152,7 +165,14 @@ impl MetaState {
             (settled > 0 && settled >= bytes.max(it.bytes()).div_ceil(2)).then_some((job, settled))
         };
         let candidates = self.bases_of(&spec.user).filter(fits).take(MAX_CANDIDATES);
-        let mut bases = Vec::from_iter(candidates.filter_map(weigh));
+        let mut bases = Vec::new();
+        for (job, provenance) in candidates {
+            let Some(base) = weigh((job, provenance)) else { continue };
+            bases.push(base);
+            if provenance.supersedes {
+                break;
+            }
+        }
         bases.sort_by_key(|(_, settled)| std::cmp::Reverse(*settled));
         bases
     }
@@ -194,9 +214,13 @@ mod tests {
     }
 
     fn provenance(names: &str, input_bytes: u64) -> Provenance {
-        let letters = |name: &str| name.matches(char::is_alphabetic).map(String::from).collect();
+        let letters = |name: &str| Labelling {
+            labels: name.matches(char::is_alphabetic).map(String::from).collect(),
+            ..Labelling::default()
+        };
         let layout = Layout { bounds: Arc::default(), input_bytes, waves: 1 };
-        Provenance::new(&spec("", 0), keys(names), names.split(' ').map(letters), layout).unwrap()
+        Provenance::new(&spec("", 0), keys(names), names.split(' ').map(letters).collect(), layout)
+            .unwrap()
     }
 
     fn commit(meta: &mut MetaState, user: &str, provenance: Provenance) -> JobId {
@@ -204,17 +228,17 @@ mod tests {
         meta.apply(&Change::Submit { spec: spec.clone(), unix_ms: 0 });
         let (job, ending) = (meta.job_of(&spec).unwrap(), Ending::Committed(Vec::new()));
         let (report, provenance) = (Box::default(), Some(Arc::new(provenance)));
-        meta.apply(&Change::End { job, ending, report, unix_ms: 0, provenance });
+        meta.apply(&Change::End { job, ending, report, unix_ms: 0, provenance, profile: None });
         job
     }
 
     #[test]
     fn a_label_that_loses_a_file_is_not_intact_but_its_neighbours_in_other_files_are() {
         let base = provenance("a1 a2 ab c d d", 0);
-        let Comparison { file_labels, intact, intact_bytes } = base.compare(&keys("a1 ab c d e c"));
+        let Comparison { labellings, intact, intact_bytes } = base.compare(&keys("a1 ab c d e c"));
         assert_eq!(Vec::from_iter(intact), ["b", "c"]);
         assert_eq!(intact_bytes, 100);
-        let is_old = Vec::from_iter(file_labels.iter().map(Option::is_some));
+        let is_old = Vec::from_iter(labellings.iter().map(Option::is_some));
         assert_eq!(is_old, [true, true, true, true, false, false]);
 
         let mut touched = file("c");
@@ -235,6 +259,10 @@ mod tests {
         let (spec, files) = (spec("ada", 99), &keys("a b c e"));
         assert_eq!(meta.possible_bases(&spec, files), [(near, 300), (far, 200)]);
 
+        let checked = Provenance { supersedes: true, ..provenance("a b x y", 400) };
+        let checked = commit(&mut meta, "ada", checked);
+        assert_eq!(meta.possible_bases(&spec, files), [(checked, 200)]);
+
         let program = Program { revision: 2, ..spec.program.clone() };
         for other in [JobSpec { series: None, ..spec.clone() }, JobSpec { program, ..spec }] {
             assert_eq!(meta.possible_bases(&other, files), []);
@@ -244,7 +272,7 @@ mod tests {
     #[test]
     fn a_users_oldest_outputs_lose_their_provenance() {
         let (mut meta, mut large) = (MetaState::default(), provenance("a", 0));
-        large.files[0].labels.insert("x".repeat(MAX_PROVENANCE_BYTES as usize * 2 / 5));
+        large.files[0].labelling.labels.insert("x".repeat(MAX_PROVENANCE_BYTES as usize * 2 / 5));
         let jobs = ["ada", "eve", "ada", "ada"].map(|user| commit(&mut meta, user, large.clone()));
         assert_eq!(jobs.map(|job| meta.base(job).is_some()), [false, true, true, true]);
     }

@@ -63,6 +63,7 @@ pub fn scenario() -> Scenario {
         report,
         unix_ms: 0,
         provenance: None,
+        profile: None,
     }));
     let inventory = Inventory { blobs: vec![GENOME, OPTIONS, PART], ..inventory("w:1") };
     scenario.happen(Event::Opened(WORKER, hello("w", "m", Some(inventory)), Role::Worker));
@@ -413,6 +414,7 @@ fn a_rendering_is_waited_for_as_long_as_it_took_and_is_not_left_behind() {
         report,
         unix_ms: 0,
         provenance: None,
+        profile: None,
     }));
     let joins = |session, name: &str| {
         let inventory = Inventory { blobs: parts.into(), ..inventory(name) };

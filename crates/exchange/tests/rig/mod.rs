@@ -40,7 +40,9 @@ pub fn blob(number: u64, bytes: u64) -> Item {
 
 pub fn number(item: &Item) -> u64 {
     match item {
-        Item::Blob { blob, .. } | Item::Upload { blob, .. } => blob.0,
+        Item::Blob { blob, .. } | Item::Upload { blob, .. } | Item::CompressedPart { blob, .. } => {
+            blob.0
+        }
         Item::Segment { map_output, .. } => map_output.0,
         Item::RemoteRange { file, .. } => u64::from(*file),
         Item::Foreign { number, .. } => *number,

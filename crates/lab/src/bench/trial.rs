@@ -37,6 +37,8 @@ pub struct Trial<'a> {
     pub times_delivery: bool,
     /// Whether all input yields about the same map output for each byte.
     pub yields_alike: bool,
+    /// The last job before the one that [`Trial::time`] runs.
+    pub earlier_job: Option<JobId>,
     /// Names the trial's folder of logs.
     name: &'a str,
     calibration: Calibration,
@@ -111,7 +113,8 @@ impl Watch {
 }
 
 impl<'a> Trial<'a> {
-    /// Builds the lab, lays the files on its workers, and has them adopted.
+    /// Builds the lab, lays the files on its workers, and has them adopted. On a first night that
+    /// is left to the job, and no worker is started.
     pub fn prepare(
         options: &'a Options,
         name: &'a str,
@@ -145,6 +148,7 @@ impl<'a> Trial<'a> {
             options,
             times_delivery: !options.skip_delivery,
             yields_alike: true,
+            earlier_job: None,
             name,
             calibration,
             adopt_s: 0.0,
@@ -153,6 +157,9 @@ impl<'a> Trial<'a> {
             limits_lifted: AtomicBool::new(false),
         };
         trial.lab.start_schedulers()?;
+        if options.name == Name::FirstNight {
+            return Ok(trial);
+        }
         trial.lab.shape().worker_nodes().try_for_each(|worker| trial.lab.start_node(worker))?;
         trial.lab.await_workers(speeds.len())?;
         let began = Instant::now();
@@ -201,7 +208,7 @@ impl<'a> Trial<'a> {
     ) -> Result<(Outcome, T)> {
         let job = [job, self.scheduling_flags(), vec![format!("data:{INPUT}")]].concat();
         let (output, unread) = (self.output(), self.files.clone());
-        let night = Night { earlier: None, dropped: &[], job, output, unread };
+        let night = Night { earlier: self.earlier_job, dropped: &[], job, output, unread };
         let (outcome, beside) = self.time_night(night, starting, beside)?;
         outcome.job.require_nothing_reused()?;
         self.save_records(&outcome, "")?;
@@ -218,6 +225,7 @@ impl<'a> Trial<'a> {
         output: &Path,
     ) -> Result<Outcome> {
         let mut job = [job, self.scheduling_flags(), vec![format!("data:{INPUT}")]].concat();
+        job.extend(self.options.reuse.iter().map(|reuse| format!("--reuse={reuse}")));
         job.extend(added.iter().map(|file| file.display().to_string()));
         let holders = (0..self.lab.shape().workers.len()).collect();
         let unread = vec![HeldFile { bytes: sizes(added)?.iter().sum(), holders }];
@@ -451,7 +459,9 @@ impl Outcome {
         // An engine that overstated its bytes would loosen its own bound, so the meter has the last
         // word.
         let metered = self.reading.payload_bytes.saturating_sub(report.bytes_for("remote_read"));
-        let output_bytes = report.output_bytes.min(metered);
+        // Text is compressed on its way, so its copy counts as what it then took.
+        let others_sent = report.bytes_for("shuffle") + report.bytes_for("broadcast");
+        let output_bytes = report.output_bytes.min(metered.saturating_sub(others_sent));
         let metered = (metered - output_bytes) as f64;
         Load {
             input_bytes: input_bytes as f64,

@@ -13,6 +13,8 @@ fn busy() -> Option<(Rig, Vec<[Running; 2]>)> {
     let rig = Rig::start(bare(2 * SLOTS + 2, SLOTS as u32, MBIT))?;
     let streams = (0..SLOTS).map(|pair| rig.stream(2 * pair, 2 * pair + 1)).collect();
     eventually(|| senders(&rig) == SLOTS && rig.carried_bytes().unwrap() > 300_000);
+    // On a starved host, the streams may have taken turns so far.
+    eventually(|| rig.meter().unwrap().peak_transfers >= SLOTS as u32);
     assert_eq!(rig.meter().unwrap().peak_transfers, SLOTS as u32);
     Some((rig, streams))
 }
@@ -25,8 +27,7 @@ fn senders(rig: &Rig) -> usize {
 fn one_stream_too_many_is_seen() {
     let Some((rig, _streams)) = busy() else { return };
     let _extra = rig.stream(6, 7);
-    let before = rig.carried_bytes().unwrap();
-    eventually(|| senders(&rig) == SLOTS + 1 && rig.carried_bytes().unwrap() > before + 300_000);
+    eventually(|| rig.meter().unwrap().peak_transfers > SLOTS as u32);
     assert_eq!(rig.meter().unwrap().peak_transfers, SLOTS as u32 + 1);
 }
 

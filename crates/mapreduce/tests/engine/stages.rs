@@ -141,7 +141,8 @@ fn all(records: &mut dyn Records) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
 fn input(partition: u32, runs: &[Run], broadcast: Option<&Run>) -> StageInput {
     let segment = |(id, run): (_, &Run)| Some((MapOutputId(id), run.extent(partition)?));
     let segments = (0..).zip(runs).filter_map(segment).collect();
-    StageInput { partition, segments, broadcast: broadcast.and_then(|run| segment((99, run))) }
+    let broadcast = broadcast.and_then(|run| segment((99, run)));
+    StageInput { partition, keys: KeyRange::ALL, segments, broadcast }
 }
 
 /// The totals that were written into the runs, in one partition or in all.
@@ -175,7 +176,7 @@ proptest! {
         };
         let workers = Vec::from_iter(workers.iter().map(map_all));
         let labels = &BTreeSet::new();
-        let partition = |index| PartitionContext { index, bounds, labels, base: Base::NONE, workspace };
+        let partition = |index| PartitionContext { index, ..PartitionContext::sole(labels, workspace) };
 
         let (mut broadcasts, mut staged) = (Vec::<Run>::new(), Vec::new());
         for stage in 0..3 {
@@ -184,7 +185,7 @@ proptest! {
                 let inputs = (0..bounds.partitions())
                     .map(|index| input(index, runs, broadcasts.get(index as usize)));
                 let (run, read) =
-                    stage_map(job, stage, bounds, &Vec::from_iter(inputs), Base::NONE.settled, workspace).unwrap();
+                    stage_map(job, stage, &Vec::from_iter(inputs), Base::NONE.settled, workspace).unwrap();
                 prop_assert_eq!(read, totals(runs, None));
                 sent.push(run);
             }
@@ -202,13 +203,43 @@ proptest! {
             }
         }
 
+        let (mut forwarded, mut direct) = (Vec::new(), Vec::new());
+        for runs in &workers {
+            let inputs = (0..bounds.partitions()).map(|index| input(index, runs, None));
+            let (run, read) = stage_forward(job, &Vec::from_iter(inputs), workspace).unwrap();
+            prop_assert_eq!(read, totals(runs, None));
+            forwarded.push(run);
+        }
+
         let (runs, mut one_round) = (Vec::from_iter(workers.into_iter().flatten()), Vec::new());
         for index in 0..bounds.partitions() {
             let segments = input(index, &runs, None).segments;
             reduce(job, &partition(index), &segments, &mut one_round).unwrap();
+            let segments = input(index, &forwarded, None).segments;
+            reduce(job, &partition(index), &segments, &mut direct).unwrap();
         }
-        prop_assert_eq!(staged, one_round);
+        prop_assert_eq!(&staged, &one_round);
+        prop_assert_eq!(direct, one_round);
     }
+}
+
+#[test]
+fn a_trial_runs_every_step_on_a_small_part_of_a_run() {
+    let bench = Bench::new(64 << 20);
+    let tried = |readings: &[[u8; 4]]| {
+        let run = map_log(&bench, readings, None).run;
+        let tried =
+            trial(&DailyMedian, run.extents().collect(), &BTreeSet::new(), &bench.workspace);
+        (tried.unwrap(), run.bytes())
+    };
+    assert_eq!(tried(&[]).0, None);
+
+    let reading = |it: u32| it.wrapping_mul(0x9e37_79b9).to_be_bytes();
+    let (tried, run_bytes) = tried(&Vec::from_iter((0..200_000).map(reading)));
+    let (pass, sample_bytes) = tried.map(|it| (it.plain, it.sample_bytes)).unwrap();
+    assert!((1..run_bytes / 10).contains(&sample_bytes), "{sample_bytes} of {run_bytes}");
+    assert!([pass.early_map, pass.early_reduce, pass.last_map].iter().all(|it| it.bytes > 0));
+    assert!(pass.finish.bytes > 0 && pass.finish.bytes == pass.direct.bytes, "{pass:?}");
 }
 
 #[test]
@@ -305,16 +336,10 @@ impl Staged for Careless {
 
 /// The outcomes of a stage's map, its reduce and the last reduce, all on the same input.
 fn outcomes(bench: &Bench, job: &dyn Job, input: &StageInput) -> [Result<RecordTotals>; 3] {
-    let (bounds, workspace) = (&PartitionBounds::default(), &bench.workspace);
-    let partition = &PartitionContext {
-        index: 0,
-        bounds,
-        labels: &BTreeSet::new(),
-        base: Base::NONE,
-        workspace,
-    };
+    let (labels, workspace) = (&BTreeSet::new(), &bench.workspace);
+    let partition = &PartitionContext::sole(labels, workspace);
     [
-        stage_map(job, 1, bounds, std::slice::from_ref(input), Base::NONE.settled, workspace)
+        stage_map(job, 1, std::slice::from_ref(input), Base::NONE.settled, workspace)
             .map(|made| made.1),
         stage_reduce(job, 1, partition, input).map(|made| made.1),
         stage_finish(job, partition, input, &mut Vec::new()),

@@ -6,8 +6,6 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::Value;
 use std::process::Command;
 
-const STUCK: &str = "sleep 600";
-
 /// A cluster with twenty files of numbers.
 fn cluster() -> Sandbox {
     let sandbox = Sandbox::with_cluster("--workers 4 --threads 1 --schedulers 1 --allow-stream");
@@ -65,7 +63,16 @@ fn a_reducer_that_is_stuck_on_most_of_the_records_has_a_hot_key() {
 #[test]
 fn a_job_that_gets_no_thread_is_limited_by_other_jobs() {
     let sandbox = cluster();
-    (0..2).for_each(|_| submit(&sandbox, STUCK, "cat"));
+    sandbox.write("map", "#!/bin/sh\nsleep 600\n");
+    let job = "submit stream --file map --mapper map --reducer cat --split-size 70kB input/*.txt";
+    // Without its priority, the first job could be preempted once it seems long.
+    sandbox.ok(&format!("{job} --priority 1"));
+    until("every thread has a split", || {
+        let workers = sandbox.ok("report 1")["trace"]["workers"].take();
+        let is_mapping = |it: &&Value| it["map"].as_str().unwrap().contains(|digit| digit != '0');
+        workers.as_array().unwrap().iter().filter(is_mapping).count() == 4
+    });
+    sandbox.ok(job);
     comes_to_be_limited_by(&sandbox, 2, "other jobs");
     ["cancel 2", "cancel 1"].into_iter().for_each(|command| drop(sandbox.ok(command)));
 }

@@ -26,6 +26,8 @@ pub struct OpenJob<D: Disk> {
 
 pub(super) struct RunningTask {
     pub id: Option<TaskId>,
+    /// The partition that it reduces.
+    pub reduces: Option<Partition>,
     /// The attempts that it maps or flushes.
     pub attempts: Vec<(AttemptId, Split)>,
     /// The session in which it was started.
@@ -144,6 +146,16 @@ impl<D: Disk> OpenJob<D> {
         Ok(inputs)
     }
 
+    /// The segments that the map outputs made here have for a planned partition.
+    pub fn own_segments(&self, partition: Partition) -> Vec<(MapOutputId, D::Segment)> {
+        let mut found = Vec::new();
+        for id in self.map_outputs().map(|output| output.id) {
+            let segments = self.segments.own(id).map(|own| D::segments(own, partition));
+            found.extend(segments.into_iter().flatten().map(|segment| (id, segment)));
+        }
+        found
+    }
+
     pub(super) fn unfinished_blobs(&self) -> impl Iterator<Item = BlobId> {
         self.running.values().filter_map(RunningTask::blob)
     }
@@ -168,6 +180,7 @@ impl<D: Disk> OpenJob<D> {
     pub(super) fn keep(&mut self, job: JobId, product: Product<D>) -> Option<ToLeader> {
         match product {
             Product::Checked(failures) => Some(ToLeader::Checked(job, failures)),
+            Product::Sampled(sample) => Some(ToLeader::Sampled(job, sample)),
             Product::Run(run) => {
                 let report = ToLeader::Mapped(job, run.mapped.clone());
                 self.runs.insert(run.mapped.attempt, *run);

@@ -183,6 +183,7 @@ impl<D: Disk> WorkerState<D> {
             FromLeader::Plan(job, plan) => return self.set_plan(job, plan),
             FromLeader::RunStage(job, task) => self.start(job, Work::Stage(task)),
             FromLeader::Check(job, files) => self.start(job, Work::Check(files)),
+            FromLeader::Sample(job, partition) => self.start(job, Work::Sample(partition)),
             FromLeader::Map(job, task) => self.start(job, Work::Map(task)),
             FromLeader::Abandon(job, attempt) => self.abandon(job, attempt),
             FromLeader::Flush(job, id, attempts) => self.flush(job, id, &attempts),
@@ -253,7 +254,13 @@ impl<D: Disk> WorkerState<D> {
 
     fn set_plan(&mut self, id: JobId, plan: Arc<JobPlan>) -> Result<(), PlanChanged> {
         let Some(job) = self.jobs.get_mut(&id) else { return Ok(()) };
-        if *job.plan.get_or_insert_with(|| plan.clone()) == plan {
+        if job.plan.as_ref().is_none_or(|earlier| plan.extends(earlier)) {
+            // The pieces of a divided partition need the thread that is still reducing it.
+            let is_divided = |partition| plan.is_divided(partition);
+            let stopped =
+                job.running.extract_if(.., |_, task| task.reduces.is_some_and(is_divided));
+            self.effects.extend(stopped.map(|(key, _)| Effect::Stop(key)));
+            job.plan = Some(plan);
             return Ok(());
         }
         self.close(id);
@@ -272,7 +279,8 @@ impl<D: Disk> WorkerState<D> {
         self.serial += 1;
         let makes_copy = matches!(&work, Work::Reduce(task) if task.expected.is_some());
         let key = TaskKey { job, serial: self.serial, makes_copy };
-        let task = RunningTask { id, attempts: work.attempts(), ordered_in: self.session };
+        let (reduces, attempts) = (work.reduces(), work.attempts());
+        let task = RunningTask { id, reduces, attempts, ordered_in: self.session };
         state.running.insert(key, task);
         self.effects.push_back(Effect::Start(Task { key, work }));
     }
@@ -333,7 +341,7 @@ impl<D: Disk> WorkerState<D> {
     /// Gets rid of what a stopped task made.
     fn discard(&mut self, key: TaskKey, result: Result<Product<D>, Failure>) {
         let effect = match result {
-            Ok(Product::Checked(_)) | Err(_) => return,
+            Ok(Product::Checked(_) | Product::Sampled(_)) | Err(_) => return,
             Ok(Product::Run(run)) => {
                 self.effects.extend(run.kept.iter().map(|it| Effect::DeleteKept(vec![*it])));
                 Effect::Drop(Garbage::Runs(vec![*run]))

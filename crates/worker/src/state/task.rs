@@ -39,6 +39,9 @@ pub enum Work<D: Disk> {
     Reduce(ReduceTask),
     /// Map a wave or reduce a partition into a [`Product::Staged`].
     Stage(StageTask),
+    /// Sample the keys of a partition, to make a [`Product::Sampled`]. The leader is not told of a
+    /// failure, since it can do without.
+    Sample(Partition),
     /// Merge some received segments into a [`Product::Premerged`]. The worker does this of its own
     /// accord. A failure costs nothing, as the reduce will then read the segments themselves.
     Premerge {
@@ -56,14 +59,25 @@ impl<D: Disk> Work<D> {
             Work::Map(task) => Some(TaskId::Map(task.attempt)),
             Work::Flush(flush) => Some(TaskId::Flush(flush.id)),
             Work::Reduce(task) => Some(TaskId::Reduce(task.blob)),
+            // The leader must not hear of a preview that fails, since its input was not all there.
+            Work::Stage(task) if task.digest == StageTask::PREVIEW_DIGEST => None,
             Work::Stage(task) => Some(TaskId::Stage(task.output)),
-            Work::Check(_) | Work::Offer(_) | Work::Premerge { .. } => None,
+            Work::Check(_) | Work::Offer(_) | Work::Sample(_) | Work::Premerge { .. } => None,
         }
     }
 
     /// Whether the leader gives it up if it shows no progress. A slow map is only raced.
     pub fn can_time_out(&self) -> bool {
         matches!(self, Work::Flush(_) | Work::Reduce(_) | Work::Stage(_))
+    }
+
+    /// The partition that it reduces, in any stage.
+    pub(super) fn reduces(&self) -> Option<Partition> {
+        match *self {
+            Work::Reduce(ReduceTask { partition, .. })
+            | Work::Stage(StageTask { step: StageStep::Reduce(partition), .. }) => Some(partition),
+            _ => None,
+        }
     }
 
     /// The attempts that an inventory lists as busy while the task runs.
@@ -84,6 +98,8 @@ impl<D: Disk> Work<D> {
 pub enum Product<D: Disk> {
     /// The input files that failed their check. Nothing is kept.
     Checked(Vec<(u32, Failure)>),
+    /// The sample of a partition's keys. Nothing is kept.
+    Sampled(PartitionSample),
     /// Kept runs that can stand in for maps.
     Found(FoundRuns<D>),
     /// A run, which is held until it is flushed or abandoned.
@@ -128,14 +144,15 @@ impl<D: Disk> Flush<D> {
         for MappedRun { mapped, run, accumulators, is_reused, .. } in self.runs {
             let Mapped { attempt, split, content, boundaries, watermark, .. } = mapped;
             all.absorb(&accumulators);
-            let labels = accumulators.labels;
+            let labelling =
+                Labelling { labels: accumulators.labels, premises: accumulators.premises };
             splits.push(FlushedSplit {
                 attempt,
                 split,
                 content,
                 boundaries,
                 watermark,
-                labels,
+                labelling,
                 is_reused,
             });
             runs.push(run);

@@ -76,6 +76,7 @@ impl Driver {
     fn map(&mut self, attempt: u64) {
         let task = MapTask {
             wants_trial: false,
+            is_unchecked: false,
             attempt: AttemptId(attempt),
             split: Split { file: 0, range: attempt..attempt + 1 },
             name: String::new(),
@@ -83,6 +84,7 @@ impl Driver {
             source: Source::Blobs(Vec::new()),
             content: ContentId(0),
             first: None,
+            likely_first: None,
             precedence: Precedence::NonPreemptible,
             keep: None,
         };
@@ -122,6 +124,7 @@ impl Driver {
         let Task { key, work } = self.tasks.pop_front().unwrap();
         let product = match work {
             Work::Check(_) => Product::Checked(Vec::new()),
+            Work::Sample(_) => Product::Sampled(PartitionSample::default()),
             Work::Offer(files) => {
                 let names = files.into_iter().flat_map(|(_, names)| names);
                 let runs = names.map(|name| run_of(name, true)).collect();
@@ -142,6 +145,7 @@ impl Driver {
             Work::Reduce(ReduceTask { partition, blob, digest, .. }) => {
                 self.disk.0.insert(blob);
                 Product::Part(Part {
+                    compressed_bytes: None,
                     partition,
                     blob,
                     totals: records(0),
@@ -261,6 +265,20 @@ fn an_abandoned_attempt_is_never_heard_of_again() {
     worker.expect(&["start map 2", "drop 1 runs", "stop", "drop 1 runs"]);
     let (_, jobs) = worker.reconnect();
     assert!(jobs[0].busy.is_empty() && jobs[0].mapped.is_empty());
+}
+
+#[test]
+fn a_division_stops_the_reduce_of_its_partition_and_no_other() {
+    for (partition, expected) in [(0, &["start reduce 7", "stop"][..]), (1, &["start reduce 7"])] {
+        let (mut worker, plan) =
+            (Driver::new(), JobPlan::simple(PartitionBounds(vec![vec![5]]), 1));
+        let divided =
+            plan.divided(&Division { partition, cuts: vec![vec![3 + 4 * partition as u8]] });
+        worker.obey(FromLeader::Plan(JOB, Arc::new(plan)));
+        worker.reduce(7);
+        worker.obey(FromLeader::Plan(JOB, Arc::new(divided.unwrap())));
+        worker.expect(expected);
+    }
 }
 
 #[test]
@@ -506,4 +524,18 @@ fn a_new_leader_hears_of_kept_files_and_not_of_what_the_last_had_yet_to_flush() 
     worker.reuse(1, 0..10);
     let Inventory { kept, jobs, .. } = worker.state.take_inventory(&worker.disk);
     assert_eq!((kept, jobs[0].mapped.len()), (vec![FILE], 0));
+}
+
+#[test]
+fn a_preview_that_fails_is_not_reported() {
+    for (digest, reports) in [(0, 1), (StageTask::PREVIEW_DIGEST, 0)] {
+        let mut worker = Driver::new();
+        let (output, step, base) = (MapOutputId(1), StageStep::Reduce(0), BaseInput::default());
+        let (inputs, broadcasts) = Default::default();
+        let task = StageTask { output, stage: 0, step, inputs, broadcasts, base, digest };
+        worker.obey(FromLeader::RunStage(JOB, task));
+        worker.log.clear();
+        worker.fail();
+        assert_eq!(worker.log.len(), reports);
+    }
 }

@@ -4,14 +4,15 @@
 //! broadcast known ─► every source mapped ─► complete ─► its partitions are reduced
 //! ```
 //!
-//! A fault or a late record can send a wave back to any earlier step. In a plan of one stage there
-//! are no sources and no broadcast, and the one wave is complete when the job's maps are.
+//! A fault or a late record can send a wave back to any earlier step. The planned wave of a plan
+//! of one stage has no sources and no broadcast, and is complete when the job's maps are.
 //!
 //! A *source* is one of the job's map outputs that has segments in the wave. It is in exactly one
 //! task, or else *pending* or, while it is being recomputed, *missing*. So a wave whose sources are
 //! all in finished tasks has every record once.
 
 use super::broadcast::{DIRECT_DIGEST, WaveBroadcast};
+use super::preview::Preview;
 use crate::network::NodeId;
 use sluice_protocol::{MapOutputId, RecordTotals, Segment, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +25,7 @@ pub(super) struct WaveState {
     pub broadcast_bytes: u64,
     /// Whether the wave has left the stages, which is for good. All but the last then leave it alone.
     pub is_direct: bool,
+    pub preview: Preview,
     sources: BTreeMap<MapOutputId, Source>,
     /// The wrapping sum of their sizes.
     source_bytes: u64,
@@ -83,6 +85,11 @@ impl WaveState {
         self.broadcast.as_ref().is_some_and(|it| it.spread.has_all(worker))
     }
 
+    /// Whether most of the stage maps that have been started have ended.
+    pub fn is_mostly_mapped(&self) -> bool {
+        4 * self.running <= self.tasks.len()
+    }
+
     /// Whether every source is mapped, with the present broadcast.
     pub fn is_mapped(&self) -> bool {
         self.broadcast.is_some()
@@ -117,6 +124,10 @@ impl WaveState {
         self.set_task(id, self.task_of(id));
     }
 
+    pub fn is_lost(&self, id: MapOutputId) -> bool {
+        self.sources.get(&id).is_some_and(|source| source.is_lost)
+    }
+
     /// Forgets a source. A task that has read it is left with its replacements.
     pub fn remove_source(&mut self, id: MapOutputId) {
         if let Some(task) = self.task_of(id).and_then(|task| self.tasks.get_mut(&task)) {
@@ -126,6 +137,11 @@ impl WaveState {
         self.take_pending(id);
         let bytes = self.sources.remove(&id).map_or(0, |source| source.bytes);
         self.source_bytes = self.source_bytes.wrapping_sub(bytes);
+    }
+
+    /// The size of the sources that do not wait for a task.
+    pub fn mapped_bytes(&self) -> u64 {
+        self.pending.values().fold(self.source_bytes, |rest, it| rest.wrapping_sub(it.bytes))
     }
 
     pub fn source_bytes(&self) -> u64 {

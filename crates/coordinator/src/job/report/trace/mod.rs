@@ -109,6 +109,11 @@ impl Trace {
         history.bytes = history.bytes.saturating_add(bytes);
     }
 
+    /// A partition's pieces have taken its place.
+    pub fn divided(&mut self, partition: Partition) {
+        *entry(&mut self.partitions, partition) = Default::default();
+    }
+
     pub fn reducing(&mut self, partition: Partition, at_s: f64) {
         entry(&mut self.partitions, partition).reducing_since_s = Some(at_s);
         self.shuffled_s = Some(at_s);
@@ -119,6 +124,12 @@ impl Trace {
         if let Some((since_s, reducer)) = history.reducing_since_s.take().zip(reducer) {
             self.track(reducer).reduce.add(since_s..at_s, 1.0);
         }
+    }
+
+    /// The time for which each worker has had something to reduce, added up.
+    pub fn reducing_s(&self, now_s: f64) -> f64 {
+        let busy = self.tracks.iter().flat_map(|track| track.reduce.clone().means(now_s));
+        busy.map(|mean| f64::from(mean.min(1.0))).sum::<f64>() * bucket_s(now_s)
     }
 
     pub fn transferred(&mut self, route: Route, bytes: u64, span: Range<f64>) {
