@@ -53,6 +53,11 @@ until it is listed. Three things did not fit in a key.
   machine. So the worker also records the `ctime` that it saw itself. It does not keep a run of a file that is less than 20 ms old,
   since a second write within one tick of the kernel's clock would not show.
 
+We missed a fourth, which an independent check found. A map that follows a BAM file's index reports where the next *wanted*
+record begins, and not the next record. A job with regions took some runs of the whole file and mapped the rest by the index, so their
+boundaries never met and the job failed. Translating the kept boundaries would let a wrong guess in a skipped stretch pass for
+right. So a run now serves only a job that skips exactly what it skipped.
+
 Only a holder can tell that an adopted file has changed, so a split that was read through the switch is not kept.
 
 ## Privacy

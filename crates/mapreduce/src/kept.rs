@@ -39,7 +39,8 @@ pub trait Reusable: Sync {
     fn keys(&self) -> &[ContentHash];
 
     /// Whether a map that had one of those keys, and that left this [note](Emit::note), can stand
-    /// in for one of a file of this name. It must not if that one would fail.
+    /// in for one of a file of this name. It must not if that one would fail, or would give
+    /// other record boundaries, since the run may lie next to a split that the job maps itself.
     fn accepts(&self, _file: &str, _note: &[u8]) -> bool {
         true
     }

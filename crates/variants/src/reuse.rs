@@ -20,6 +20,8 @@ pub struct Note<'a> {
     saw_ungrouped: bool,
     names: ContentHash,
     has_regions: bool,
+    /// What the map skipped by an index. That moves its record boundaries, so its run joins up only
+    /// with those that skipped exactly the same, even if another has all of its reads.
     index_chunks: Option<u64>,
 }
 
@@ -60,7 +62,7 @@ impl Reusable for Counting {
         let has_undeclared = saw_ungrouped && !samples.declares_ungrouped();
         names == names_in_use(&samples, &read_groups, saw_ungrouped)
             && !(has_undeclared && has_regions != prepared.regions.is_some())
-            && (index_chunks.is_none() || index_chunks == prepared.index_chunks.checksum(file))
+            && index_chunks == prepared.index_chunks.checksum(file)
     }
 
     fn needs(&self, first: &[u8], last: Option<&[u8]>) -> bool {

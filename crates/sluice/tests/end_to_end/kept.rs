@@ -2,7 +2,7 @@
 //! machine makes from scratch.
 
 use crate::integrity::{cluster_with_own_disks, tamper};
-use crate::sandbox::{Sandbox, VARIANTS, until};
+use crate::sandbox::{Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
 use std::fs;
 use std::path::PathBuf;
@@ -95,6 +95,25 @@ fn a_map_that_skipped_reads_serves_only_the_same_regions() {
     let sandbox = cluster_and_cohort();
     let options = ["--regions chr1", "--regions chr1", "--regions chr1,chr2", ""];
     assert_eq!(options.map(|it| reused(&sandbox, it, "cohort")), [0.0, 1.0, 0.0, 0.0]);
+}
+
+/// A map that skips by an index ends at another record than one that reads on.
+#[test]
+fn the_runs_of_a_whole_file_are_never_joined_to_those_that_an_index_led_through_it() {
+    if !has_tool("samtools --version") {
+        return;
+    }
+    let sandbox = cluster_and_cohort();
+    sandbox.shell("for file in cohort/*.bam; do samtools index $file; done");
+    let (regions, splits) = ("--regions chr2:1000-3000", "--split-size 50kB");
+    reused(&sandbox, splits, "cohort");
+    kept_files(&sandbox).iter().step_by(3).for_each(|path| fs::remove_file(path).unwrap());
+    assert_eq!([0; 2].map(|_| reused(&sandbox, regions, "cohort")), [0.0, 1.0]);
+
+    // Nor is a run that skipped joined to the maps of a file that has lost its index.
+    sandbox.shell("rm cohort/*.bai");
+    let part = reused(&sandbox, regions, "cohort");
+    assert!(0.0 < part && part < 0.9, "{part}");
 }
 
 #[test]
