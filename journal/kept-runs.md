@@ -31,6 +31,14 @@ tombstone.
 The planner needs samples of the keys and a trial of the stages. Both depend on the job's thresholds and regions, so they
 cannot be kept. Each worker reads a twelfth of its runs for them, and eight at most.
 
+## Workers that start one after another
+
+At first no worker that was down was waited for. In a staggered start the first workers then mapped again what the others
+were about to offer: 6.4% of the input in a simulation of 20 workers, which ended 3.5 s after the last had come. Now the leader
+remembers what an absent worker had, and holds that input back if the worker is expected sooner than it could map it. Nothing is
+then mapped. A short job still does not wait, and nor does one for which the first workers had nothing, since the leader knows
+only the files and not the options.
+
 ## The key
 
 A forgotten option would be a silent wrong answer, so the job destructures its options, and a new one does not compile
@@ -44,6 +52,11 @@ until it is listed. Three things did not fit in a key.
 - **The content of a file without a hash.** The client's times are in the key, but sites put equal copies at one path on every
   machine. So the worker also records the `ctime` that it saw itself. It does not keep a run of a file that is less than 20 ms old,
   since a second write within one tick of the kernel's clock would not show.
+
+We missed a fourth, which an independent check found. A map that follows a BAM file's index reports where the next *wanted*
+record begins, and not the next record. A job with regions took some runs of the whole file and mapped the rest by the index, so their
+boundaries never met and the job failed. Translating the kept boundaries would let a wrong guess in a skipped stretch pass for
+right. So a run now serves only a job that skips exactly what it skipped.
 
 Only a holder can tell that an adopted file has changed, so a split that was read through the switch is not kept.
 

@@ -106,6 +106,13 @@ fn the_rival_that_hands_out_blocks_counts_right() {
     assert!(number(&figures, "peak_transfers") > 3.0, "{figures}");
 }
 
+/// The fault tests choose a rival in the same way.
+#[test]
+fn a_job_whose_token_names_equal_shares_has_one_map_output_for_each_worker() {
+    let figures = bench("nightly", &format!("{SMALL_NIGHTLY} --strategy equal --skip-delivery"));
+    assert_eq!(figures["installments"], 12, "{figures}");
+}
+
 #[test]
 fn a_small_exchange_fills_the_slots() {
     let figures = bench("exchange", SMALL_EXCHANGE);

@@ -23,6 +23,15 @@ impl ContentHash {
         hasher.finish()
     }
 
+    /// Encrypts or decrypts `content`, with this as the key. A key must serve only one content.
+    pub fn mask(&self, content: &mut [u8]) {
+        let (mut stream, mut mask) = (blake3::Hasher::new_keyed(&self.0).finalize_xof(), [0; 4096]);
+        for piece in content.chunks_mut(mask.len()) {
+            stream.fill(&mut mask);
+            piece.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+        }
+    }
+
     /// Enough of it to tell apart the few contents that one file of a job may have.
     pub fn id(&self) -> ContentId {
         ContentId(u64::from_le_bytes(std::array::from_fn(|at| self.0[at])))

@@ -5,10 +5,10 @@ use crate::interrupt::{Interrupted, Interrupts};
 use crate::job_args::{Adoption, OutputArgs, PieceArgs, Submission};
 use crate::outcome::{Outcome, say};
 use crate::progress::Progress;
-use crate::show;
+use crate::{data, show};
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
-use sluice_client::{Client, Destination, Error};
+use sluice_client::{Client, Destination, EarlyUpload, Error};
 use sluice_mapreduce::Registry;
 use sluice_protocol::{JobId, JobSpec, JobState, JobStatus, RefusalCode, Selection};
 use std::time::Duration;
@@ -63,7 +63,7 @@ async fn adopt(
 ) -> sluice_client::Result<Option<String>> {
     let Some(Adoption { name, folder, options }) = adoption else { return Ok(None) };
     let is_new = client.datasets().await?.iter().all(|dataset| dataset.name != name);
-    client.adopt(&name, &folder, options, None, token).await?;
+    data::adopt_and_warn(client, &name, &folder, options, None, token).await?;
     Ok(is_new.then_some(name))
 }
 
@@ -121,9 +121,17 @@ async fn follow(
 ) -> Result<Outcome> {
     let progress = Progress::new();
     progress.follow(client);
-    let status = client.wait(job, format.as_deref(), |status| progress.job(status)).await?;
+    let mut upload = EarlyUpload::new(destination.as_ref(), registry);
+    let status = client
+        .wait(job, format.as_deref(), Some(&mut upload), |status| progress.job(status))
+        .await?;
     client.timeout = Duration::MAX;
-    let outcome = deliver(client, &status, destination, registry).await;
+    let outcome = match (&status.output, destination) {
+        (Some(name), Some(destination)) if upload.finish(client, name).await => {
+            delivered(&status, &destination)
+        }
+        (_, destination) => deliver(client, &status, destination, registry).await,
+    };
     progress.clear();
     Ok(outcome)
 }
