@@ -71,7 +71,7 @@ of which about 1.4 s fell into the job. Without the wait `site` took 1.41, 1.52 
 The benchmark is now mostly a test of the first bounds. To see divisions, we ran `site` with `--size 60MB --port-rate 0.25Mbit
 --stages 1`, where the sample misjudges the site. It took 10.7 s with two divisions (1.5 times its bound), and 21.5 s with
 `--reducers 8`, which turns them off; one run each, on a busy machine. A simulated job whose sample misses half of the keys ends within
-1.25 of its bound. Nothing is divided in the simulated `lab-congested`, `lab-congested-400`, `lab-nightly`, `lab-tight` or `customer`.
+1.25 of its bound. Nothing is divided in the simulated `lab-congested`, `lab-congested-400`, `lab-nightly`, `lab-tight`, `customer` or `thousand`.
 
 ## What is left
 
