@@ -466,8 +466,8 @@ pub struct Forecast {
     /// Map output for each byte of input: as last measured for this kind of job, or else assumed.
     #[serde(rename = "gamma")]
     pub selectivity: f64,
-    /// Whether some worker has been timed on this kind of job. If not, speeds come from a short
-    /// calibration.
+    /// Whether an earlier job of this kind, and not a tiny one, has left a profile. If not, speeds
+    /// may come from a short calibration.
     pub measured: bool,
     /// Each worker's share, expected workers included.
     pub shares: Vec<Share>,

@@ -35,10 +35,34 @@ impl FileKey {
         FileKey::of(&DataFile { hash: None, ..file.clone() }.identity().0, false)
     }
 
+    /// A key under which a worker also lists the file, if it has runs of it for this audience.
+    pub fn serving(self, audience: Audience) -> FileKey {
+        FileKey::of(&[&self.hash[..], &audience.0.to_le_bytes()].concat(), false)
+    }
+
     fn of(bytes: &[u8], is_in_catalog: bool) -> FileKey {
         let hash = *ContentHash::of(bytes).0.first_chunk().expect("a hash has 32 bytes");
         FileKey { hash, is_in_catalog }
     }
+}
+
+/// Whose jobs may use a kept run: one user's, by a hash of the name, or everyone's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Audience(pub u128);
+
+impl Audience {
+    /// All who may read the file.
+    pub const ALL: Audience = Audience(0);
+
+    /// This user alone.
+    pub fn of(user: &str) -> Audience {
+        Audience(short_hash(user.as_bytes()))
+    }
+}
+
+/// The first half of a content hash.
+pub fn short_hash(bytes: &[u8]) -> u128 {
+    u128::from_le_bytes(*ContentHash::of(bytes).0.first_chunk().expect("a hash has 32 bytes"))
 }
 
 /// How to keep the run of a split, if its job's runs can be reused.

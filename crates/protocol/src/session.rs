@@ -51,7 +51,7 @@ pub struct Inventory {
     pub jobs: Vec<JobHoldings>,
     /// The [`Program::revision`] of each kind of job that it knows.
     pub revisions: BTreeMap<String, u32>,
-    /// The files of which it has kept runs.
+    /// The files of which it has kept runs, and [whom those serve](FileKey::serving).
     pub kept: Vec<FileKey>,
 }
 

@@ -9,6 +9,7 @@ use crate::network::NodeId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_protocol::*;
 use std::collections::BTreeMap;
+use std::path::Path;
 
 #[derive(Default)]
 pub(crate) struct KeptFiles {
@@ -56,6 +57,8 @@ impl Cluster {
     /// not.
     pub fn keeping_of(&self, job: JobId, spec: &JobSpec) -> Vec<Option<Keeping>> {
         let (is_operators, mut all) = (spec.program.folders.is_none(), Vec::new());
+        // A forecast's job has not been accepted, and reads the newest version of a data set.
+        let accepted = self.meta.jobs.contains_key(&job).then_some(job);
         for input in &spec.inputs {
             let Input::Dataset(name) = input else {
                 all.push(Some(Keeping { owner: None, is_for_all: is_operators }));
@@ -64,9 +67,24 @@ impl Cluster {
             let Ok(entry) = self.meta.entry(name) else { continue };
             let is_for_all = is_operators || entry.owner == spec.user;
             let keeping = keeping_in(entry).map(|it| Keeping { is_for_all, ..it });
-            all.extend(std::iter::repeat_n(keeping, entry.files_for(Some(job)).len()));
+            all.extend(std::iter::repeat_n(keeping, entry.files_for(accepted).len()));
         }
         all
+    }
+
+    /// Whether some worker has runs of a file that it would offer to this job. The answer goes to the
+    /// job's user, so it tells nothing of runs that serve others, or of files that she may not read.
+    pub fn has_runs_for(&self, spec: &JobSpec, file: &DataFile, keeping: &Keeping) -> bool {
+        let may_read = match (&file.location, &spec.program.folders) {
+            (Location::Shared(plain), Some(folders)) => {
+                folders.iter().any(|folder| Path::new(&plain.path).starts_with(folder))
+            }
+            _ => true,
+        };
+        let audiences = [Audience::ALL, Audience::of(&spec.user)];
+        let mut keys =
+            keeping.keys(file).into_iter().flat_map(|key| audiences.map(|it| key.serving(it)));
+        may_read && keys.any(|key| !self.kept.holders(&key).is_empty())
     }
 }
 

@@ -256,7 +256,10 @@ fn an_analyst_gets_only_her_own_and_those_of_a_files_owner() {
         sandbox.ok(&format!("--credential cluster/credentials/client-{user}.pem {line}"))
     };
     let reuses = |user, options: &str| {
-        by(user, &format!("run {VARIANTS} {options}"))["report"]["reused_bytes"] != 0
+        let is_promised = by(user, &format!("plan {VARIANTS} {options}"))["kept_bytes"] != 0;
+        let reuses = by(user, &format!("run {VARIANTS} {options}"))["report"]["reused_bytes"] != 0;
+        assert_eq!(is_promised, reuses, "the plan of {user} for {options}");
+        reuses
     };
     for user in ["ada", "bob", "eve"] {
         sandbox.ok(&format!("credentials issue cluster/credentials --user {user}"));
@@ -273,4 +276,11 @@ fn an_analyst_gets_only_her_own_and_those_of_a_files_owner() {
     // Equal content in a data set of her own tells her nothing, and she cannot drop Ada's.
     assert!(!reuses("eve", "data:guess"));
     assert!(!reuses("eve", "--reuse none data:hers") && reuses("bob", "--reuse pileups data:hers"));
+    // An operator's serve everyone, but a plan shows them only to those who may read the file.
+    sandbox.ok(&format!("run {VARIANTS} cohort/s.sam"));
+    sandbox.ok("credentials issue cluster/credentials --user sam");
+    let kept = |user| by(user, &format!("plan {VARIANTS} cohort/s.sam"))["kept_bytes"] != 0;
+    assert!(!kept("sam"));
+    sandbox.ok(&format!("share {folder} sam"));
+    assert!(kept("sam"));
 }

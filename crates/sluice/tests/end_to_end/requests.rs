@@ -131,7 +131,19 @@ fn a_plan_shares_out_all_of_the_input_and_runs_nothing() {
     sandbox.write("few", "word\n".repeat(10_000));
     sandbox.ok("run wordcount few");
     assert_eq!(sandbox.ok("plan wordcount large")["measured"], false);
-    sandbox.write("words", "word ".repeat(1 << 20));
+    sandbox.write("words", "word ".repeat(3 << 20));
     sandbox.ok("run wordcount words");
     assert_eq!(sandbox.ok("plan wordcount large")["measured"], true);
+}
+
+#[test]
+fn a_plan_is_for_the_newest_version_of_a_data_set_while_a_job_reads_an_older_one() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1 --allow-stream");
+    ["a", "b"].into_iter().for_each(|name| _ = sandbox.write(name, format!("{name}\n")));
+    sandbox.write("map", "#!/bin/sh\nsleep 600\n");
+    sandbox.ok("data put words a b");
+    sandbox.ok("submit stream --file map --mapper map --reducer cat data:words");
+    sandbox.ok("data drop words b");
+    assert_eq!(sandbox.ok("plan wordcount data:words")["input_bytes"], 2);
+    sandbox.ok("cancel 1");
 }

@@ -31,23 +31,10 @@ pub struct KeptRun {
     pub serial: u64,
 }
 
-/// Whose jobs may use a kept run: one user's, by a hash of the name, or everyone's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Audience(pub u128);
-
-impl Audience {
-    /// All who may read the file.
-    pub const ALL: Audience = Audience(0);
-
-    /// This user alone.
-    pub fn of(user: &str) -> Audience {
-        Audience(short_hash(user.as_bytes()))
+impl KeptRun {
+    fn served_key(&self) -> FileKey {
+        self.file.serving(self.audience)
     }
-}
-
-/// The first half of a content hash.
-pub fn short_hash(bytes: &[u8]) -> u128 {
-    u128::from_le_bytes(*ContentHash::of(bytes).0.first_chunk().expect("a hash has 32 bytes"))
 }
 
 /// What came of looking at kept runs for a job.
@@ -68,8 +55,12 @@ pub(super) struct KeptRuns {
 }
 
 impl KeptRuns {
+    /// The keys of the files, and the same for each audience that they have.
     pub fn files(&self) -> Vec<FileKey> {
-        self.files.keys().copied().collect()
+        let served = self.files.values().flat_map(BTreeMap::keys).map(KeptRun::served_key);
+        let mut keys = Vec::from_iter(self.files.keys().copied().chain(served));
+        keys.dedup();
+        keys
     }
 
     fn of(&self, file: &FileKey) -> impl Iterator<Item = &KeptRun> + use<'_> {
@@ -145,6 +136,8 @@ impl<D: Disk> WorkerState<D> {
             if others.remove(run).is_some() {
                 self.kept.bytes -= run.bytes;
                 dropped.push(*run);
+                let is_last = others.keys().all(|it| it.audience != run.audience);
+                lost.extend(is_last.then(|| run.served_key()));
             }
             if others.is_empty() {
                 self.kept.files.remove(&run.file);
@@ -171,7 +164,8 @@ impl<D: Disk> WorkerState<D> {
 
     fn enter_kept(&mut self, run: KeptRun) {
         let runs = self.kept.files.entry(run.file).or_default();
-        let is_first = runs.is_empty();
+        let mut gained = Vec::from_iter(runs.is_empty().then_some(run.file));
+        gained.extend(runs.keys().all(|it| it.audience != run.audience).then(|| run.served_key()));
         // The runs of one recipe do not overlap, so those in the way come just before the end.
         let earlier = runs.range(..KeptRun { start: run.end, end: 0, ..run }).rev();
         let is_in_the_way = |it: &KeptRun| {
@@ -182,8 +176,8 @@ impl<D: Disk> WorkerState<D> {
         self.kept.touch(&run);
         self.kept.bytes += run.bytes;
         self.drop_kept(&replaced);
-        if is_first {
-            self.report(ToLeader::KeptFiles { gained: vec![run.file], lost: Vec::new() });
+        if !gained.is_empty() {
+            self.report(ToLeader::KeptFiles { gained, lost: Vec::new() });
         }
     }
 

@@ -26,9 +26,10 @@ mod task;
 mod tests;
 
 pub use job::OpenJob;
-pub use kept::{Audience, FoundRuns, KeptRun, short_hash};
+pub use kept::{FoundRuns, KeptRun};
 pub use outbox::Outbox;
 pub use segments::{MergeInputs, PremergedRun, SegmentId};
+pub use sluice_protocol::{Audience, short_hash};
 pub use task::{Flush, MappedRun, Product, Task, TaskKey, Work};
 
 use job::RunningTask;

@@ -192,7 +192,8 @@ impl Driver {
                     )
                 }
                 Effect::Report(ToLeader::KeptFiles { gained, lost }) => {
-                    format!("gained {}, lost {}", gained.len(), lost.len())
+                    let files = |keys: &[FileKey]| keys.iter().filter(|it| **it == FILE).count();
+                    format!("gained {}, lost {}", files(&gained), files(&lost))
                 }
                 Effect::Report(ToLeader::Offered(_, it)) => format!("offered {}", it.runs.len()),
                 Effect::Report(ToLeader::Mapped(_, it)) => format!("mapped {}", it.attempt),
