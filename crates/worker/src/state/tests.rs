@@ -192,8 +192,7 @@ impl Driver {
                     )
                 }
                 Effect::Report(ToLeader::KeptFiles { gained, lost }) => {
-                    let files = |keys: &[FileKey]| keys.iter().filter(|it| **it == FILE).count();
-                    format!("gained {}, lost {}", files(&gained), files(&lost))
+                    format!("gained {}, lost {}", gained.len(), lost.len())
                 }
                 Effect::Report(ToLeader::Offered(_, it)) => format!("offered {}", it.runs.len()),
                 Effect::Report(ToLeader::Mapped(_, it)) => format!("mapped {}", it.attempt),
@@ -454,7 +453,9 @@ impl Driver {
         let mut worker = Driver::new();
         worker.state.restore_kept(runs.into());
         worker.state.limit_kept(limit_bytes);
-        worker.expect(&["gained 1, lost 0"]);
+        // The file is listed once, and once more for each audience.
+        let is_private = runs.iter().any(|run| run.audience != Audience::ALL);
+        worker.expect(&["gained 2, lost 0", "gained 1, lost 0"][..1 + usize::from(is_private)]);
         worker
     }
 
@@ -498,7 +499,7 @@ fn the_kept_runs_that_were_used_longest_ago_make_room() {
     assert_eq!(worker.state.yield_room(31), []);
     assert_eq!(worker.state.yield_room(1), [kept(20, 30), kept(0, 10)]);
     worker.state.limit_kept(0);
-    worker.expect(&["delete kept [20..30, 0..10]", "delete kept [30..40]", "gained 0, lost 1"]);
+    worker.expect(&["delete kept [20..30, 0..10]", "delete kept [30..40]", "gained 0, lost 2"]);
 }
 
 #[test]
@@ -524,5 +525,5 @@ fn a_new_leader_hears_of_kept_files_and_not_of_what_the_last_had_yet_to_flush() 
     worker.offer();
     worker.reuse(1, 0..10);
     let Inventory { kept, jobs, .. } = worker.state.take_inventory(&worker.disk);
-    assert_eq!((kept, jobs[0].mapped.len()), (vec![FILE], 0));
+    assert_eq!((kept, jobs[0].mapped.len()), (vec![FILE, FILE.serving(Audience::ALL)], 0));
 }
