@@ -56,11 +56,24 @@ pub(super) fn verify(
 impl VerifiedOutput {
     /// The files of the job's output, as the catalog lists them.
     pub fn into_files(self, cluster: &Cluster) -> Vec<DataFile> {
-        let file = |(index, Part { blob, bytes, hash, .. })| {
-            let holders = cluster.replicas().holder_names(blob, cluster.workers());
-            let location = Location::Blocks(vec![Block { blob, hash, range: 0..bytes, holders }]);
-            DataFile::new(format!("part-{index:05}"), bytes, Some(hash), location)
-        };
-        self.0.into_iter().enumerate().map(file).collect()
+        self.0.into_iter().enumerate().map(|(index, part)| file_of(cluster, index, part)).collect()
     }
+}
+
+/// The parts from this one on, up to the first that is not on two machines, and never the last. They
+/// are not verified, and may yet be replaced.
+pub(super) fn finished_parts(last: &Stage, cluster: &Cluster, from: u32) -> Vec<DataFile> {
+    let is_copied = |part: &Part| cluster.replicas().holders(part.blob).len() > 1;
+    let mut partitions = last.plan().parts();
+    partitions.pop();
+    let file = |(index, partition)| {
+        Some(file_of(cluster, index, last.current_part(cluster, partition).filter(is_copied)?))
+    };
+    partitions.into_iter().enumerate().skip(from as usize).map_while(file).collect()
+}
+
+fn file_of(cluster: &Cluster, index: usize, Part { blob, bytes, hash, .. }: Part) -> DataFile {
+    let holders = cluster.replicas().holder_names(blob, cluster.workers());
+    let location = Location::Blocks(vec![Block { blob, hash, range: 0..bytes, holders }]);
+    DataFile::new(format!("part-{index:05}"), bytes, Some(hash), location)
 }
