@@ -139,7 +139,7 @@ fn a_plan_shares_out_all_of_the_input_and_runs_nothing() {
 #[test]
 fn a_plan_is_for_the_newest_version_of_a_data_set_while_a_job_reads_an_older_one() {
     let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1 --allow-stream");
-    ["a", "b"].into_iter().for_each(|name| _ = sandbox.write(name, format!("{name}\n")));
+    ["a", "b"].into_iter().for_each(|name| sandbox.write(name, format!("{name}\n")));
     sandbox.write("map", "#!/bin/sh\nsleep 600\n");
     sandbox.ok("data put words a b");
     sandbox.ok("submit stream --file map --mapper map --reducer cat data:words");

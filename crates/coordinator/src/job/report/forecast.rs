@@ -35,7 +35,11 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
         let outset = outset(&view, expected_mappers(&view, speeds), to_read);
         (outset.predict(&earlier, cluster.selectivity_of(spec)), outset)
     };
-    let is_kept = |file: &u32| spec.reuse != Reuse::None && job.stages.map.kept().awaits(*file);
+    let keeping = cluster.keeping_of(job.core.id, spec);
+    let is_kept = |file: &u32| {
+        let keeping = keeping[*file as usize].as_ref().filter(|_| spec.reuse != Reuse::None);
+        keeping.is_some_and(|it| cluster.has_runs_for(spec, view.locality.file(*file), it))
+    };
     let (kept, to_read): (Vec<_>, Vec<_>) = files(&view).partition(is_kept);
     let (prediction, outset) = predict(&to_read);
     let without_reuse = (!kept.is_empty()).then(|| predict(&Vec::from_iter(files(&view))).0);
@@ -64,7 +68,7 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
         staged,
         input_bytes: view.input.bytes(),
         selectivity: prediction.selectivity.shuffle,
-        measured: !earlier.is_empty() || cluster.workers().has_timed(job.core.kind()),
+        measured: !earlier.is_empty(),
         shares: shares.filter(|(_, (mapper, _))| mapper.start_s.is_finite()).map(share).collect(),
         predicted_s: prediction.end_s,
         bound_s: prediction.bound_s,
