@@ -69,17 +69,21 @@ async fn adopt(
 
 /// Submits a job. If it is refused, the data set that was `made` for it goes, so that the command has
 /// changed nothing and can be given again. But copies that differ are left for the user to look at.
+/// If the data set cannot be removed, the command is half done, and only its token can finish it.
 async fn submit_or_remove(
     client: &mut Client,
     spec: &JobSpec,
     made: Option<String>,
 ) -> sluice_client::Result<JobStatus> {
     let submitted = client.submit(spec).await;
-    if let (Err(Error::Refused(refusal)), Some(name)) = (&submitted, made)
-        && refusal.code != RefusalCode::Conflict
-        && let Err(error) = client.remove(&name).await
-    {
-        say(format_args!("warning: data:{name} is left behind: {error}"));
+    let (Err(error), Some(name)) = (&submitted, made) else { return submitted };
+    let is_left = match error {
+        Error::Refused(refusal) if refusal.code == RefusalCode::Conflict => false,
+        Error::Refused(_) => client.remove(&name).await.is_err(),
+        _ => matches!(error, Error::Unreachable(_)),
+    };
+    if is_left {
+        return Err(Error::Unanswered(format!("data:{name} was made, but not the job: {error}")));
     }
     submitted
 }
