@@ -440,12 +440,12 @@ impl MetaState {
     pub(crate) fn added_by(&self, name: &str, token: &str) -> Result<Option<&Entry>, Refusal> {
         match self.datasets.get(name) {
             None => Ok(None),
-            Some(_) if self.is_vacant(name) => Ok(None),
             Some(entry @ Entry { origin: Origin::Client { token: earlier }, .. })
                 if earlier == token =>
             {
                 Ok(Some(entry))
             }
+            Some(_) if self.is_vacant(name) => Ok(None),
             Some(_) => Err(Refusal::conflict(format!(
                 "a data set {name} exists; remove it or choose another name"
             ))),
@@ -458,9 +458,11 @@ impl MetaState {
         has_failed && self.first_reader(name).is_none()
     }
 
-    /// Adds a data set, unless its name is taken.
+    /// Adds a data set, unless its name is taken. The repeat of a failed adoption leaves it as it is,
+    /// so that its job is found again.
     fn add(&mut self, entry: Entry) {
-        if self.is_vacant(&entry.dataset.name) {
+        let name = &entry.dataset.name;
+        if self.is_vacant(name) && self.datasets[name].origin != entry.origin {
             self.remove(&entry.dataset.name);
         }
         self.datasets.entry(entry.dataset.name.clone()).or_insert(entry);

@@ -28,6 +28,8 @@ fn one_stream_too_many_is_seen() {
     let Some((rig, _streams)) = busy() else { return };
     let _extra = rig.stream(6, 7);
     eventually(|| rig.meter().unwrap().peak_transfers > SLOTS as u32);
+    let before = rig.carried_bytes().unwrap();
+    eventually(|| rig.carried_bytes().unwrap() > before + 300_000);
     assert_eq!(rig.meter().unwrap().peak_transfers, SLOTS as u32 + 1);
 }
 

@@ -90,11 +90,13 @@ fn a_named_file_is_waited_for_and_one_that_is_nowhere_fails_the_job() {
     lay(&sandbox, &[1], "a", "a");
     lay(&sandbox, &[2], "unwanted", "x");
     sandbox.write("list", "a\ntypo\n");
-    let mut running = sandbox.start(&format!("{COUNT} --adopt reads --adopt-list list"));
+    let with_typo = format!("{COUNT} --adopt reads --adopt-list list --token night-1");
+    let mut running = sandbox.start(&with_typo);
     until_it_waits(&sandbox, 1, "waiting for typo");
     sandbox.restart();
     assert!(running.ends()["error"].to_string().contains("no worker has typo"));
     sandbox.fails(COUNT, "no worker has typo");
+    assert_eq!(sandbox.start(&with_typo).ends_with(1)["job"], 1);
 
     sandbox.signal("worker-3", Signal::KILL);
     sandbox.write("list", "a\n");
