@@ -138,6 +138,9 @@ impl Adoption {
         if self.options.is_lazy && !is_whole && !self.is_repeat {
             return Some(self.begin_lazily(cluster, request_id).map(Success::Change));
         }
+        if let Some(failed) = earlier.as_ref().filter(|it| it.failure().is_some()) {
+            return Some(Err(failed.token_conflict()));
+        }
         self.is_repeat |= earlier.is_some();
         // Otherwise only the workers that answer matter.
         let needs_all = !self.is_repeat && self.options.only.is_empty();

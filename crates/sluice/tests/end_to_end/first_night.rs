@@ -97,6 +97,7 @@ fn a_named_file_is_waited_for_and_one_that_is_nowhere_fails_the_job() {
     assert!(running.ends()["error"].to_string().contains("no worker has typo"));
     sandbox.fails(COUNT, "no worker has typo");
     assert_eq!(sandbox.start(&with_typo).ends_with(1)["job"], 1);
+    sandbox.fails("data adopt reads reads a typo --token night-1", "token");
 
     sandbox.signal("worker-3", Signal::KILL);
     sandbox.write("list", "a\n");
