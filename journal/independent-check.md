@@ -361,3 +361,29 @@ Seeds 8141 to 8144 were stopped within half a minute, and not judged, because a 
 The project's own tests found two faults that these runs did not: a hard link that refused an adoption, and
 [a last copy that nobody counted](store.md). Their fixes were read. The first is sound. The second could have counted a copy on a worker
 that had since come back empty, which `5dcd8e2` mends.
+
+## Repeated for kept pileups, first nights and divided partitions
+
+Eighteen runs under faults, on four commits from `42f7c9e` to `538d4c4`, gave no wrong answer and lost no data. They used the torture
+test, the checker, and a script that was written from the documents alone. With its directed cases, the check found five defects.
+
+| found | mended in |
+|---|---|
+| A job with `--regions` failed if it reused only some pileups of an indexed BAM file. Our own fault tests gave such files no index. | `65ee504` |
+| `sluice plan` showed which files on shared storage another analyst had counted. | `8d6e9ca` |
+| `run --adopt --allow-absent` did not name the absent workers. | `bb8076a` |
+| A first night that had made its data set, but not its job, said that nothing had changed. | `a180168` |
+| The repeat of a failed first night was refused, and not given its job. | `6ed0fb4` |
+
+The two torture runs that showed the last of these (seeds 77304 and 77501) had no violation on `6ed0fb4`, with 162 faults and 332 jobs.
+A reading of that fix found that an eager adoption with the same token would now seem to succeed, which `7df681f` mends.
+
+**Not checked:** loss of power, input on S3, Parquet, and large clusters.
+
+| changed test | as strict? |
+|---|---|
+| The simulator's runs of several jobs in a row | Their limit was first raised after four seeds overran it, which was looser. Now each job has the old 600 s, but their sum has no bound. |
+| The simulated client after a copy is touched | **No.** It accepts any refusal of its token once some copy in the folder was touched. |
+| The straggler of `diagnosis.rs` | **No.** It has another workload, and accepts two causes. |
+| The torture's rule for work that must fail | Yes. But the data sets of first nights escape its check for unknown names. |
+| The meter's tests wait until their streams overlap | They still fail on a wrong peak, but no longer demand the overlap within 300 kB. |
