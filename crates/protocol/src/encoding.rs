@@ -45,8 +45,12 @@ pub struct Versions {
 }
 
 impl Versions {
-    /// Those of this build.
-    pub const SUPPORTED: Versions = Versions { oldest: 4, newest: 4 };
+    /// Those in which a scheduler of this build serves clients and borrowers.
+    pub const SUPPORTED: Versions = Versions { oldest: 4, newest: 5 };
+
+    /// Those that this build asks of other schedulers, of workers, and of the leader that it calls.
+    /// Nodes of version 4 can lose data, so none may take part in a cluster.
+    pub const OF_NODES: Versions = Versions { oldest: 5, ..Versions::SUPPORTED };
 
     /// The oldest version in which stored bytes can still be read, though no connection uses it.
     pub const OLDEST_STORED: Version = 3;

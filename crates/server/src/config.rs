@@ -108,7 +108,7 @@ impl Config {
             folder: self.dir.clone(),
             security,
             presume_lost,
-            versions: Versions::SUPPORTED,
+            versions: Versions::OF_NODES,
         })
     }
 

@@ -7,6 +7,7 @@
 
 use crate::Handle;
 use crate::session::{Caller, Connection, NewSession};
+use sluice_protocol::encoding::Versions;
 use sluice_protocol::{FromLeader, Hello, SESSION_TIMEOUT};
 use sluice_wire::{
     Identity, MAX_FRAME_BYTES, Opening, Role, Security, compress, framed, move_to_current_runtime,
@@ -103,6 +104,10 @@ impl Listener {
         receiver.share_budget(budget);
         let opening =
             timeout(OPENING_TIMEOUT, receiver.recv_unless_silent(SESSION_TIMEOUT)).await??;
+        if !matches!(opening, Opening::Session(Hello { worker: None, .. })) {
+            let theirs = Versions { oldest: receiver.version(), newest: receiver.version() };
+            Versions::OF_NODES.negotiate(theirs)?;
+        }
         if let Opening::Session(Hello { worker: Some(_), .. }) = opening {
             compress(&mut receiver, &mut sender)?;
         }

@@ -6,8 +6,9 @@
 //! one is called only once.
 
 use crate::session::Welcomed;
-use crate::{MAX_FRAME_BYTES, Role, Security, Session, at, compress, framed, now};
+use crate::{MAX_FRAME_BYTES, Role, Security, Session, at, compress, framed_with, now};
 use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::Versions;
 use sluice_protocol::{FromLeader, Hello, MissingSchedulers, NoLeader, Term};
 use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind};
@@ -229,7 +230,9 @@ impl Caller {
     async fn call(&self, address: &str) -> io::Result<Answer> {
         let stream = self.security.connect(address, Role::Scheduler).await?;
         let (mut from_leader, mut to_leader) =
-            framed(stream, MAX_FRAME_BYTES).await.map_err(|error| at(address, error))?;
+            framed_with(Versions::OF_NODES, stream, MAX_FRAME_BYTES)
+                .await
+                .map_err(|error| at(address, error))?;
         // If this fails, the read below says why: a refusal may be waiting there.
         let _ =
             to_leader.send(&Opening::Session(Hello { clock: now(), ..self.hello.clone() })).await;
