@@ -17,6 +17,7 @@ mod job_kinds;
 mod kept;
 mod lost_schedulers;
 mod old_disks;
+mod old_disks_4;
 mod output_folder;
 mod privacy;
 mod progress;
