@@ -39,6 +39,11 @@ class Lab:
     def node_folder(self, node):
         return self.folder / "lab" / "lab.d" / node
 
+    def had_most_schedulers_down(self):
+        """Whether a scheduler started while too few others were up to vouch for the log."""
+        logs = [self.node_folder(node) / "log" for node in self.schedulers]
+        return any(b"most schedulers were down at once" in log.read_bytes() for log in logs)
+
     def blobs(self):
         """The names of the files in each worker's store."""
         folders = {worker: self.node_folder(worker) / "disk" / "blobs" for worker in self.workers}

@@ -140,7 +140,7 @@ def audit(lab, jobs):
     lab.fault("wipe", lab.workers[0])
     lab.fault("restart", lab.workers[0])
     lab.wait_until(lambda: lab.all_up("workers"))
-    if lab.had_total_outage:
+    if lab.had_total_outage or lab.had_most_schedulers_down():
         # Only then may blobs be set aside. If this deletes too much, reading back will show it.
         lab.insist("admin", "purge")
     lab.wait_until(repaired)

@@ -14,6 +14,7 @@
 //! Replacing one's own log with a more advanced one is safe for the same reason as voting for its
 //! holder: it has every entry of ours that is committed, or that ever can be.
 
+use crate::continuity::{Continuity, could_miss_a_commit};
 use crate::peers::{Call, Peers, Reply};
 use crate::raft::{self, LogId, Vote};
 use crate::store::{LogStore, RaftState, Write};
@@ -39,12 +40,16 @@ pub struct LogPosition {
     last: Option<LogId>,
     /// See [`Peers::running_since`].
     running_since: u64,
+    #[serde(with = "sluice_protocol::encoding::since::OptionalField::<5>")]
+    continuity: Continuity,
 }
 
 impl LogPosition {
     pub fn of(store: &LogStore, peers: &Peers) -> LogPosition {
         let running_since = peers.running_since.load(Relaxed);
-        store.read(|state| LogPosition { vote: state.vote, last: state.last(), running_since })
+        let continuity = *peers.continuity.borrow();
+        let (vote, last) = store.read(|state| (state.vote, state.last()));
+        LogPosition { vote, last, running_since, continuity }
     }
 }
 
@@ -54,10 +59,20 @@ type Positions = BTreeMap<MemberId, LogPosition>;
 /// Returns once the store holds all that this member may ever have promised.
 pub async fn catch_up(config: &Config, store: &LogStore, peers: &Peers) -> io::Result<()> {
     let started = Instant::now();
-    let mut warned = started;
+    let (mut warned, mut has_seen_a_term) = (started, false);
     loop {
         let old_votes_have_expired = started.elapsed() > VOTE_LIFETIME;
-        let (positions, silent) = ask_peers(config, store, peers).await;
+        let (mut positions, silent) = ask_peers(config, store, peers).await;
+        // If no peer has heard a leader, all are starting, and the next leader knows that anyway.
+        let is_in_doubt = positions.values().any(|it| it.running_since != u64::MAX)
+            && could_miss_a_commit(
+                config.members.len(),
+                positions.values().map(|it| it.continuity),
+            );
+        // Some of the answers may date from before a first election, and the next ones cannot.
+        if is_in_doubt && !std::mem::replace(&mut has_seen_a_term, true) {
+            continue;
+        }
         let enough = silent.keys().all(|id| config.presume_lost.contains(id))
             || old_votes_have_expired && enough_without_all(config.members.len(), &positions);
         let reason = if !enough {
@@ -65,13 +80,21 @@ pub async fn catch_up(config: &Config, store: &LogStore, peers: &Peers) -> io::R
                 "this disk may be old, and these schedulers may know what it has forgotten: \
                  {silent:?}"
             ))
+        } else if is_in_doubt && let Err(error) = doubt(config.id, &mut positions, peers).await {
+            error.to_string()
         } else {
             match fetch_best(config.id, &positions, store, peers).await {
                 Ok(copy) => {
                     for peer in positions.values() {
                         peers.running_since.fetch_min(peer.running_since, Relaxed);
+                        let since = peer.continuity.sound_since;
+                        peers
+                            .continuity
+                            .send_modify(|it| it.sound_since = it.sound_since.max(since));
                     }
-                    return adopt(config, &positions, copy, store).await;
+                    adopt(config, &positions, copy, store).await?;
+                    peers.continuity.send_modify(|it| it.is_caught_up = true);
+                    return Ok(());
                 }
                 Err(error) => error.to_string(),
             }
@@ -82,6 +105,22 @@ pub async fn catch_up(config: &Config, store: &LogStore, peers: &Peers) -> io::R
         }
         tokio::time::sleep(ASK_INTERVAL).await;
     }
+}
+
+/// Tells the peers that commits [may be lost](crate::continuity), and gives this member a vote in
+/// the next term, so that it follows no leader who was elected without knowing that.
+async fn doubt(me: MemberId, positions: &mut Positions, peers: &Peers) -> io::Result<()> {
+    let term = latest_vote(positions.values().map(|it| it.vote)).map_or(0, |it| it.leader_id.term);
+    tracing::warn!("most schedulers were down at once, so their logs may have lost commits");
+    for &id in positions.keys().filter(|id| **id != me) {
+        match peers.client(id).call(Call::Doubt(term)).await? {
+            Reply::Position(_) => {}
+            other => return Err(other.unexpected()),
+        }
+    }
+    peers.continuity.send_modify(|it| it.doubt(term));
+    positions.entry(me).and_modify(|it| it.vote = Some(Vote::new(term + 1, me)));
+    Ok(())
 }
 
 /// Asks every peer for its position. Also returns the error for each that did not give one.
@@ -184,10 +223,9 @@ mod tests {
     use super::*;
 
     fn positions(votes: &[(MemberId, Vote)]) -> Positions {
-        votes
-            .iter()
-            .map(|&(id, vote)| (id, LogPosition { vote: Some(vote), last: None, running_since: 0 }))
-            .collect()
+        let (last, continuity) = (None, Continuity::default());
+        let position = |vote| LogPosition { vote: Some(vote), last, running_since: 0, continuity };
+        votes.iter().map(|&(id, vote)| (id, position(vote))).collect()
     }
 
     #[test]

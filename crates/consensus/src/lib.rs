@@ -14,6 +14,7 @@
 //! Only the leader reads or changes the state, through its [`LeaderTerm`].
 
 mod catch_up;
+mod continuity;
 mod disk;
 mod duplicate_id;
 mod leader_term;

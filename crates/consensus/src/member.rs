@@ -165,10 +165,12 @@ impl<S: State> Member<S> {
             .map_err(io::Error::other)
     }
 
-    /// A term since which some member has been running at every moment, so that the log cannot have
-    /// been rolled back. While this member leads, it is at most the current term.
+    /// A term since which enough members have been running at every moment, so that the log cannot
+    /// have been rolled back. If it is later than the term that this member leads, that term is
+    /// about to end.
     pub fn running_since(&self) -> Term {
-        self.peers.running_since.load(Ordering::Relaxed)
+        let sound_since = self.peers.continuity.borrow().sound_since;
+        self.peers.running_since.load(Ordering::Relaxed).max(sound_since)
     }
 
     /// Looks at the state as far as this member has applied it, which may be out of date. This
@@ -260,6 +262,10 @@ impl<S: State> Member<S> {
     ) -> Result<Reply, Box<dyn std::error::Error + Send + Sync>> {
         Ok(match (call, self.raft.get()) {
             (Call::Identify | Call::Position, _) => {
+                Reply::Position(LogPosition::of(&self.store, &self.peers))
+            }
+            (Call::Doubt(term), _) => {
+                self.peers.continuity.send_modify(|it| it.doubt(term));
                 Reply::Position(LogPosition::of(&self.store, &self.peers))
             }
             (Call::Duplicate, _) => {

@@ -70,6 +70,9 @@ pub enum Call {
     Append(AppendEntriesRequest<Types>),
     /// Raft's InstallSnapshot.
     Snapshot(Vote, SnapshotMeta, Bytes),
+    /// Commits up to this term [may be lost](crate::continuity).
+    #[serde(with = "sluice_protocol::encoding::since::Variant::<5>")]
+    Doubt(u64),
 }
 
 /// The answer to a [`Call`]. It is sent with the [`ProcessId`] of the process that answers.
@@ -122,6 +125,7 @@ pub struct Peers {
     /// The first term whose leader was heard by this process, or by a peer that was running when it
     /// started, and so on back. `Term::MAX` until there is one.
     pub running_since: Arc<AtomicU64>,
+    pub continuity: Arc<tokio::sync::watch::Sender<crate::continuity::Continuity>>,
     /// The peer that has reported this process as a duplicate. From then on this process neither
     /// calls nor answers.
     reported_by: Arc<SetOnce<MemberId>>,
@@ -166,6 +170,7 @@ impl Peers {
             store,
             process: ProcessId::random(),
             running_since: Arc::new(AtomicU64::new(u64::MAX)),
+            continuity: Arc::default(),
             reported_by: Arc::default(),
             peers: Arc::new(Mutex::new(peers)),
         }

@@ -63,6 +63,30 @@ fn an_empty_disk_does_not_vote_for_a_running_member_that_missed_a_commit() {
     assert_eq!(cluster.diary(), ["precious", "late"]);
 }
 
+/// The survivor may have missed a commit, whether it led or followed, and cannot know.
+#[test]
+fn when_most_members_start_again_the_next_leader_knows_that_commits_may_be_lost() {
+    for survivor in [0, 1] {
+        let mut cluster = Cluster::started(3);
+        cluster.commit("early");
+        let mut others = cluster.roles::<3>().to_vec();
+        others.remove(survivor);
+        let term = cluster.leaders().into_values().max().unwrap_or(1);
+        // One at a time, they lose nothing.
+        others.iter().for_each(|&id| drop(cluster.back_up(id)));
+        cluster.commit("middle");
+        assert!(cluster.running_since(cluster.leader()) <= term);
+
+        let term = cluster.leaders().into_values().max().unwrap_or(term);
+        others.iter().for_each(|&id| cluster.kill(id));
+        others.iter().for_each(|&id| cluster.start(id));
+        cluster.await_caught_up();
+        cluster.commit("late");
+        assert!((1..=3).all(|id| cluster.running_since(id) > term));
+        assert!(cluster.leaders().into_values().all(|later| later > term));
+    }
+}
+
 #[test]
 fn one_disk_restores_two_empty_ones() {
     let mut cluster = Cluster::started(3);

@@ -203,6 +203,10 @@ impl Cluster {
         self.running[&id].member.status().caught_up
     }
 
+    pub fn running_since(&self, id: MemberId) -> u64 {
+        self.running[&id].member.running_since()
+    }
+
     pub fn await_caught_up(&self) {
         eventually("all caught up", || {
             self.running.keys().all(|&id| self.caught_up(id)).then_some(())

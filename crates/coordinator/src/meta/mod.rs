@@ -165,7 +165,7 @@ pub enum Change {
     EndUpload(BlobId),
     /// Notes a worker that has joined for the first time.
     RegisterWorker(String),
-    /// Made by the first leader after a time when no scheduler was running.
+    /// Made by the first leader after a time when most schedulers were not running.
     ///
     /// Their disks may have been rolled back meanwhile, and nothing on those disks could say so.
     /// Workers and clients may then remember ids from a history that the log has lost. The leader
@@ -264,8 +264,8 @@ impl MetaState {
         (!serials.is_empty()).then_some(FromLeader::Revoked(serials))
     }
 
-    /// The next change that the leader of `term` must commit before it serves, if any. Some
-    /// scheduler has been running at every moment since the term `running_since`. A cluster without
+    /// The next change that the leader of `term` must commit before it serves, if any. Enough
+    /// schedulers have been running at every moment since the term `running_since`. A cluster without
     /// an identity takes that of the `backup`, or else a new one.
     pub fn next_step_to_serve(
         &self,
@@ -274,7 +274,7 @@ impl MetaState {
         backup: Option<&MetaState>,
         rng: &mut impl Rng,
     ) -> Option<Change> {
-        let is_cold = self.cold_start_term.is_none_or(|latest| latest < running_since);
+        let is_cold = self.cold_start_term.is_none_or(|latest| latest < running_since.min(term));
         match (self.cluster, backup) {
             (None, Some(backup)) => Some(Change::Restore(Box::new(backup.clone()))),
             // A new cluster has a new identity, so no earlier id can be taken for one of its own.

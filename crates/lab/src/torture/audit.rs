@@ -37,10 +37,16 @@ pub fn audit(client: Client) -> Result<Remains> {
     };
 
     client.insist(&Ask::Jobs, &[])?;
-    // If all schedulers were down at once, the blobs of the work that this interrupted are set
+    // If most schedulers were down at once, the blobs of the work that this interrupted are set
     // aside until a purge. It comes once, before anything is read or removed: it must neither
     // delete too much unnoticed, nor clear away what a removal leaves behind.
-    if arena.recorder.history().blows.iter().any(|it| it.harm == Harm::KillEverything) {
+    let says_so = |node| {
+        let log = std::fs::read(arena.lab.log(node)).unwrap_or_default();
+        String::from_utf8_lossy(&log).contains("most schedulers were down at once")
+    };
+    if arena.recorder.history().blows.iter().any(|it| it.harm == Harm::KillEverything)
+        || arena.servers().any(says_so)
+    {
         settle(&mut || {
             let nodes = client.ask(&Ask::Nodes, &[])?;
             Ok(matches!(nodes, Answer::Nodes(it) if it.up == arena.servers().count()))
