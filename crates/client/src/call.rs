@@ -9,7 +9,8 @@ use crate::export::TaskResult;
 use crate::requests::done;
 use sluice_exchange::{Exchange, ItemStore};
 use sluice_protocol::{
-    Failure, FromLeader, HEARTBEAT_INTERVAL, HashProgress, Hello, Refusal, Reply, Request, ToLeader,
+    Failure, FromLeader, HEARTBEAT_INTERVAL, HashProgress, Hello, Nonce, Proviso, Refusal,
+    RefusalCode, Reply, Request, ToLeader, Try,
 };
 use sluice_wire::{Dialer, Security, Session};
 use std::io;
@@ -64,6 +65,21 @@ pub struct Client {
     requests: u64,
 }
 
+/// What all tries of one request have in common, besides the request. The leader answers each with
+/// the outcome of the one that took effect.
+#[derive(Clone, Debug)]
+pub struct Command {
+    nonce: Nonce,
+    pub(crate) proviso: Option<Proviso>,
+}
+
+impl Command {
+    /// A command that has not been sent.
+    pub fn new(proviso: Option<Proviso>) -> Command {
+        Command { nonce: rand::random(), proviso }
+    }
+}
+
 /// When a call that finds no leader gives up.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Deadline {
@@ -105,7 +121,16 @@ impl Client {
     }
 
     pub(crate) async fn call(&mut self, request: Request, deadline: Deadline) -> Result<Reply> {
-        self.call_with(|| request.clone(), deadline, None, &|_, _| ()).await
+        self.call_as(Command::new(None), request, deadline).await
+    }
+
+    pub(crate) async fn call_as(
+        &mut self,
+        command: Command,
+        request: Request,
+        deadline: Deadline,
+    ) -> Result<Reply> {
+        self.call_with(command, || request.clone(), deadline, None, &|_, _| ()).await
     }
 
     /// Makes a request that moves bulk bytes, and takes as long as that does.
@@ -116,10 +141,11 @@ impl Client {
         abort: &Abort,
         hear: &(dyn Fn(u32, TaskResult) + Sync),
     ) -> Result<()> {
+        let call = self.call_with(Command::new(None), request, Deadline::SinceContact, items, hear);
         tokio::select! {
             biased;
             failure = abort.0.wait() => Err(failure.clone().into()),
-            reply = self.call_with(request, Deadline::SinceContact, items, hear) => done(reply?),
+            reply = call => done(reply?),
         }
     }
 
@@ -127,6 +153,7 @@ impl Client {
     /// and passes the result of each task of an export to `hear`.
     async fn call_with(
         &mut self,
+        Command { nonce, proviso }: Command,
         request: impl Fn() -> Request,
         deadline: Deadline,
         items: Option<Arc<dyn ItemStore>>,
@@ -162,14 +189,24 @@ impl Client {
 
             let (request, asked) = (request(), Instant::now());
             self.requests += 1;
-            in_doubt = changes_something(&request);
+            in_doubt = request.changes_something();
             // A submitter is told of a full queue at once. Other reasons to postpone a request,
             // such as a worker that is restarting, pass quickly.
-            let may_be_postponed = !matches!(request, Request::Submit(_));
+            let is_submission = matches!(request, Request::Submit(_));
+            let may_be_postponed = |refusal: &Refusal| {
+                !is_submission || (proviso.is_some() && refusal.code == RefusalCode::Unavailable)
+            };
+            let number = self.requests;
+            let message = match in_doubt {
+                true => {
+                    ToLeader::Try(Try { number, nonce, request, proviso: proviso.clone() }.into())
+                }
+                false => ToLeader::Request(number, request),
+            };
             let answer = ask(
                 &mut session,
-                self.requests,
-                request,
+                number,
+                message,
                 exchange.as_ref().map(|held| &held.0),
                 &self.observer,
                 hear,
@@ -182,7 +219,7 @@ impl Client {
             .await
             {
                 Ok(Ok(Err(refusal @ Refusal { retry_after: Some(pause), .. })))
-                    if may_be_postponed =>
+                    if may_be_postponed(&refusal) =>
                 {
                     (in_doubt, last_contact) = (false, Instant::now());
                     if postponed_since.get_or_insert(last_contact).elapsed() + pause > timeout {
@@ -228,7 +265,7 @@ impl Client {
 async fn ask(
     session: &mut Session,
     number: u64,
-    request: Request,
+    message: ToLeader,
     exchange: Option<&Exchange>,
     observer: &Observer,
     hear: &(dyn Fn(u32, TaskResult) + Sync),
@@ -237,7 +274,7 @@ async fn ask(
     if let Some(exchange) = exchange {
         exchange.attach(session.uplink(), session.socket_limits);
     }
-    session.uplink().send(ToLeader::Request(number, request));
+    session.uplink().send(message);
     loop {
         match (session.recv().await?, exchange) {
             (FromLeader::Reply(answered, answer), _) if answered == number => return Ok(answer),
@@ -251,39 +288,6 @@ async fn ask(
             (FromLeader::Goodbye(reason), _) => return Err(io::Error::other(reason)),
             _ => {}
         }
-    }
-}
-
-fn changes_something(request: &Request) -> bool {
-    use Request::*;
-    match request {
-        Submit(_)
-        | Cancel(_)
-        | Put { .. }
-        | Adopt { .. }
-        | Remove(_)
-        | RemoveFiles { .. }
-        | Configure(_)
-        | Purge
-        | Share(_)
-        | Unshare(_)
-        | Revoke(_) => true,
-        Plan(_)
-        | Status { .. }
-        | Jobs
-        | Cluster
-        | Datasets
-        | Dataset(_)
-        | Fetch(_)
-        | Export(_)
-        | RenderAhead { .. }
-        | FinishedParts { .. }
-        | Probe
-        | Backup { .. }
-        | Sharings
-        | Revoked
-        | Audit { .. }
-        | Trace(_) => false,
     }
 }
 

@@ -36,7 +36,7 @@ mod s3_input;
 mod s3_output;
 mod upload;
 
-pub use call::{Client, Notice};
+pub use call::{Client, Command, Notice};
 pub use contact::Contact;
 pub use destination::{Destination, StagingFolder};
 pub use early_upload::EarlyUpload;

@@ -3,7 +3,7 @@
 use crate::attachments::detach_options;
 use crate::call::Deadline;
 use crate::error::{Error, Result};
-use crate::{Client, EarlyUpload, Notice};
+use crate::{Client, Command, EarlyUpload, Notice};
 use sluice_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,23 +31,32 @@ impl Client {
     /// Submits a job. After [`Error::Unanswered`], submitting the same token again gives one job.
     /// Large options are uploaded first, which needs workers on two machines.
     pub async fn submit(&mut self, spec: &JobSpec) -> Result<JobStatus> {
+        self.submit_as(&Command::new(None), spec).await
+    }
+
+    /// Submits a job as this command, which may [adopt](Proviso::Adopting) its input in the same step.
+    /// If the command has submitted it before, the answer is that job, whatever has changed since.
+    pub async fn submit_as(&mut self, command: &Command, spec: &JobSpec) -> Result<JobStatus> {
         let (spec, attached) = detach_options(spec)?;
         // The output cannot be fetched without its options, so they need as many copies.
         let (copies, submit) = (spec.copies, Request::Submit(spec));
-        let Some((dataset, options)) = attached else {
-            return self.ask_of_job(submit, Deadline::SinceStart).await;
-        };
+        // To check the repeat of an adoption, the workers list its folder.
+        let deadline =
+            if command.proviso.is_some() { Deadline::SinceContact } else { Deadline::SinceStart };
         // The first try finds a job that was submitted before, without any upload. An attachment
         // that waits too long for its job is removed, so the upload may be needed twice.
-        for _ in 0..2 {
-            match self.ask_of_job(submit.clone(), Deadline::SinceStart).await {
-                Err(Error::Refused(refusal)) if refusal.code == RefusalCode::NotFound => {
-                    self.put_attachment(&dataset, options.as_bytes(), copies).await?
+        let mut uploads = 0;
+        loop {
+            match (self.call_as(command.clone(), submit.clone(), deadline).await, &attached) {
+                (Err(Error::Refused(refusal)), Some((dataset, options)))
+                    if refusal.code == RefusalCode::NotFound && uploads < 2 =>
+                {
+                    self.put_attachment(dataset, options.as_bytes(), copies).await?;
+                    uploads += 1;
                 }
-                answer => return answer,
+                (reply, _) => return expect!(reply?, Reply::Job(status) => *status),
             }
         }
-        self.ask_of_job(submit, Deadline::SinceStart).await
     }
 
     /// What the planner would do with a job now.
@@ -176,22 +185,22 @@ impl Client {
         done(self.call(request, Deadline::SinceContact).await?)
     }
 
-    /// Deletes a data set. Adopted files stay where they are.
+    /// Deletes the data set that has this name now. Adopted files stay where they are.
     pub async fn remove(&mut self, name: &str) -> Result<()> {
-        let existed = self.has(name).await?;
-        match self.ask(Request::Remove(name.into())).await {
-            // If the answer to the first try was lost, the second finds nothing to remove.
-            Err(Error::Refused(refusal)) if existed => match self.has(name).await {
-                Ok(true) => Err(refusal.into()),
-                Ok(false) => Ok(()),
-                Err(error) => Err(Error::Unanswered(error.to_string())),
-            },
-            reply => done(reply?),
-        }
+        let id = self.id_of(name).await?;
+        self.remove_exactly(name, id).await
     }
 
-    async fn has(&mut self, name: &str) -> Result<bool> {
-        Ok(self.datasets().await?.iter().any(|dataset| dataset.name == name))
+    /// The [`DatasetSummary::id`] of a data set, if this user can see one of that name.
+    pub async fn id_of(&mut self, name: &str) -> Result<Option<String>> {
+        Ok(self.datasets().await?.into_iter().find(|it| it.name == name).map(|it| it.id))
+    }
+
+    /// Deletes a data set. With an `id`, it succeeds once that one is gone, and spares any other that
+    /// has taken the name.
+    pub async fn remove_exactly(&mut self, name: &str, id: Option<String>) -> Result<()> {
+        let command = Command::new(id.map(Proviso::Removing));
+        done(self.call_as(command, Request::Remove(name.into()), Deadline::SinceStart).await?)
     }
 
     /// What this user has shared, and what is shared with this user.

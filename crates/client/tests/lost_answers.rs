@@ -9,7 +9,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::net::TcpListener;
 
-type Heard = Arc<Mutex<Vec<Request>>>;
+/// Each request, with the nonce and the proviso of one that changes something.
+type Heard = Arc<Mutex<Vec<(Request, Option<(Nonce, Option<Proviso>)>)>>>;
 
 /// Gives these answers in turn. At `None`, and after the last, it hears the request and hangs up.
 async fn leader(script: Vec<Option<Result<Reply, Refusal>>>) -> (Client, Heard) {
@@ -39,7 +40,11 @@ async fn leader(script: Vec<Option<Result<Reply, Refusal>>>) -> (Client, Heard) 
                 .unwrap();
             let mut ups = opening.retype::<ToLeader>(MAX_FRAME_BYTES);
             while let Ok(up) = ups.recv().await {
-                let ToLeader::Request(number, request) = up else { continue };
+                let (number, request) = match up {
+                    ToLeader::Request(number, request) => (number, (request, None)),
+                    ToLeader::Try(it) => (it.number, (it.request, Some((it.nonce, it.proviso)))),
+                    _ => continue,
+                };
                 log.lock().unwrap().push(request);
                 let Some(answer) = script.next().flatten() else { break };
                 downs.send(&FromLeader::Reply(number, answer)).await.unwrap();
@@ -65,7 +70,8 @@ async fn only_a_change_that_was_sent_has_an_unknown_outcome() {
     assert!(matches!(client.submit(&spec()).await, Err(Error::Unanswered(_))));
     let requests = heard.lock().unwrap().clone();
     assert!(
-        !requests.is_empty() && requests.iter().all(|request| *request == Request::Submit(spec()))
+        !requests.is_empty()
+            && requests.iter().all(|(request, _)| *request == Request::Submit(spec()))
     );
     assert!(matches!(client.jobs().await, Err(Error::Unreachable(_))));
 
@@ -82,6 +88,7 @@ async fn a_request_is_repeated_unchanged_until_it_is_answered() {
     client.adopt("reads", "/scratch", AdoptOptions::default(), None, "token").await.unwrap();
     let heard = heard.lock().unwrap();
     assert!(heard.len() == 4 && heard.iter().all(|request| *request == heard[0]));
+    assert!(heard[0].1.is_some());
 }
 
 #[tokio::test]
@@ -95,7 +102,7 @@ async fn a_full_queue_is_reported_at_once() {
 }
 
 #[tokio::test]
-async fn a_removal_whose_answer_was_lost_has_succeeded() {
+async fn a_removal_whose_answer_was_lost_is_repeated_for_the_same_data_set() {
     let listed = DatasetSummary {
         name: "reads".into(),
         owner: "ada".into(),
@@ -103,14 +110,17 @@ async fn a_removal_whose_answer_was_lost_has_succeeded() {
         bytes: 1,
         copies: 2,
         wanted_copies: 2,
+        id: "first".into(),
         ..DatasetSummary::default()
     };
     let catalog = |datasets| Some(Ok(Reply::Datasets(datasets)));
     let gone = || Some(Err(Refusal::not_found("there is no data set reads")));
-    let script =
-        vec![catalog(vec![listed]), None, gone(), catalog(vec![]), catalog(vec![]), gone()];
-    let (mut client, _) = leader(script).await;
+    let script = vec![catalog(vec![listed]), None, Some(Ok(Reply::Done)), catalog(vec![]), gone()];
+    let (mut client, heard) = leader(script).await;
     client.remove("reads").await.unwrap();
+    let tries = heard.lock().unwrap()[1..].to_vec();
+    assert_eq!(tries[0], tries[1]);
+    assert!(matches!(&tries[0].1, Some((_, Some(Proviso::Removing(id)))) if id == "first"));
     assert!(matches!(client.remove("reads").await, Err(Error::Refused(_))));
 }
 

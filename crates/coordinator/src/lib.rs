@@ -34,7 +34,8 @@ mod tuning;
 pub use cluster::{Command, Effort, LeaderInit, Policies, SessionId};
 pub use leader::{Event, Leader};
 pub use meta::{
-    AdoptionStep, Change, DatasetEdit, Ending, LazyAdoption, MetaState, PendingUpload, Profiles,
+    AdoptionStep, Asker, Change, DatasetEdit, Ending, LazyAdoption, MetaState, PendingUpload,
+    Profiles, Requested,
 };
 pub use settings::Settings;
 pub use strategy::{Installments, JobView, Strategy};

@@ -88,6 +88,82 @@ pub enum Request {
     FinishedParts { job: JobId, from: u32 },
 }
 
+impl Request {
+    /// Whether it may change the cluster's state, so that a lost answer leaves its sender in doubt.
+    pub fn changes_something(&self) -> bool {
+        use Request::*;
+        match self {
+            Submit(_)
+            | Cancel(_)
+            | Put { .. }
+            | Adopt { .. }
+            | Remove(_)
+            | RemoveFiles { .. }
+            | Configure(_)
+            | Purge
+            | Share(_)
+            | Unshare(_)
+            | Revoke(_) => true,
+            Plan(_)
+            | Status { .. }
+            | Jobs
+            | Cluster
+            | Datasets
+            | Dataset(_)
+            | Fetch(_)
+            | Export(_)
+            | RenderAhead { .. }
+            | FinishedParts { .. }
+            | Probe
+            | Backup { .. }
+            | Sharings
+            | Revoked
+            | Audit { .. }
+            | Trace(_) => false,
+        }
+    }
+}
+
+/// A random number that a command puts on every try of one request. Unlike a token, it is never used
+/// by another command.
+pub type Nonce = u128;
+
+/// One try of a request that changes something. If an earlier try has taken effect, the answer is
+/// that one's, whatever has happened since.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Try {
+    /// The reply repeats it. Each try has a higher one than the last.
+    pub number: u64,
+    /// The same for all tries.
+    pub nonce: Nonce,
+    /// What is asked.
+    pub request: Request,
+    /// What else must hold for it.
+    pub proviso: Option<Proviso>,
+}
+
+/// Something that a request depends on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Proviso {
+    /// A [`Request::Submit`] also begins this adoption, under its own token. Both take effect, or
+    /// neither does.
+    Adopting(NewAdoption),
+    /// A [`Request::Remove`] is meant only for the data set that has this [`DatasetSummary::id`]. It
+    /// is done if that one is gone.
+    Removing(String),
+}
+
+/// The lazy adoption of one of a job's inputs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NewAdoption {
+    /// The new data set.
+    pub name: String,
+    /// The folder on the workers.
+    pub folder: String,
+    /// Which of its files are taken.
+    pub options: AdoptOptions,
+}
+
 /// What else happens to a data set in the one step in which it gains some files. Jobs that were
 /// accepted before that step read the data set as it was.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -192,6 +268,9 @@ pub struct DatasetSummary {
     /// How many of its files have copies that differ.
     #[serde(default)]
     pub differing_files: u64,
+    /// Tells it from any earlier or later data set of its name.
+    #[serde(default, with = "crate::encoding::since::OptionalField::<5>")]
+    pub id: String,
 }
 
 /// The cluster as its leader sees it.

@@ -123,6 +123,16 @@ pub enum ToLeader {
     Offered(JobId, Offer),
     /// The answer to [`FromLeader::Sample`].
     Sampled(JobId, PartitionSample),
+    /// Takes the place of [`ToLeader::Request`] for a request that changes something.
+    #[serde(with = "crate::encoding::since::Variant::<5>")]
+    Try(Box<crate::Try>),
+}
+
+impl ToLeader {
+    /// Whether it is a client's request, which a [`FromLeader::Reply`] will answer.
+    pub fn is_request(&self) -> bool {
+        matches!(self, ToLeader::Request(..) | ToLeader::Try(_))
+    }
 }
 
 /// From the leader to a node.

@@ -78,7 +78,7 @@ impl Driver {
 
     fn received(&mut self, id: SessionId, message: ToLeader) {
         let Some(session) = self.sessions.get(&id) else { return };
-        if matches!(message, ToLeader::Request(..)) {
+        if message.is_request() {
             self.hold(id, Event::Received(id, message));
         } else if session.known {
             self.handle(Event::Received(id, message));

@@ -103,7 +103,7 @@ impl Leadership {
                 event = leader_term.next_event() => match event {
                     Ok(LeaderEvent::Applied(change)) => {
                         // Once the operator has her answer, the leader already refuses them.
-                        if let Change::Revoke(credentials) = &change {
+                        if let [Change::Revoke(credentials)] = change.parts() {
                             self.security.revoke(credentials.iter().map(|it| it.serial));
                         }
                         driver.applied(change);

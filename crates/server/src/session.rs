@@ -101,7 +101,7 @@ impl Link {
                 self.pass_on(Arrival::Progress).await;
                 continue;
             };
-            unanswered.fetch_add(matches!(message, ToLeader::Request(..)).into(), Relaxed);
+            unanswered.fetch_add(message.is_request().into(), Relaxed);
             self.pass_on(Arrival::Message(message)).await;
             if let Some((user, pacing)) = &self.analyst {
                 let pause = pacing.charge(now(), user, receiver.last_frame_bytes());

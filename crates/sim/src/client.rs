@@ -34,7 +34,11 @@ pub(crate) struct Client {
     /// Whether it waits for another client's job to end, and when it was last free to submit one.
     pub awaits_turn: bool,
     pub began: Time,
+    /// The adoption that it begins in one step with its job.
+    pub adopts: Option<NewAdoption>,
     asked: u64,
+    /// The request that is not yet answered, and the nonce of its tries.
+    command: Option<(Request, Nonce)>,
 }
 
 impl Client {
@@ -44,6 +48,11 @@ impl Client {
 
     pub fn is_done(&self) -> bool {
         self.script.is_empty()
+    }
+
+    pub fn jobs_to_submit(&self) -> usize {
+        let submissions = self.script.iter().filter(|it| matches!(it, Request::Submit(_)));
+        submissions.count() + self.later_jobs.len()
     }
 }
 
@@ -72,10 +81,6 @@ pub(crate) fn shared_files(lengths: &[u64], path: &str) -> Vec<Input> {
         Input::File(DataFile::new(format!("f{index}"), bytes, None, location))
     };
     lengths.iter().enumerate().map(file).collect()
-}
-
-fn is_edit(request: &Request) -> bool {
-    matches!(request, Request::Put { edit: Some(_), .. } | Request::RemoveFiles { .. })
 }
 
 /// A job that leaves every choice to the planner.
@@ -111,11 +116,26 @@ impl World {
         }
         let client = self.client_mut(node);
         client.asked += 1;
-        let message = ToLeader::Request(client.asked, request);
+        let (number, adopts) = (client.asked, client.adopts.clone());
+        let message = if request.changes_something() {
+            client.command.take_if(|(unanswered, _)| *unanswered != request);
+            let nonce = (node as Nonce) << 64 | Nonce::from(number);
+            let nonce = client.command.get_or_insert_with(|| (request.clone(), nonce)).1;
+            let adopts = adopts.filter(|_| matches!(request, Request::Submit(_)));
+            let proviso = adopts.map(Proviso::Adopting);
+            ToLeader::Try(Try { number, nonce, request, proviso }.into())
+        } else {
+            ToLeader::Request(number, request)
+        };
         self.report(node, message);
     }
 
     pub fn answered(&mut self, node: usize, reply: Result<Reply, Refusal>) {
+        if let Some((request, _)) = self.client_mut(node).command.take()
+            && self.was_edited_since(&request, &reply)
+        {
+            self.marks.note("repeat came after an edit");
+        }
         if let (Err(refusal), Some(Request::Submit(spec))) =
             (&reply, self.client(node).script.front())
             && let [Input::Dataset(name)] = &spec.inputs[..]
@@ -123,15 +143,6 @@ impl World {
         {
             self.marks.note("job was refused for its adoption");
             return self.client_mut(node).script.clear();
-        }
-        if let (Err(refusal), Some(Request::Adopt { name, .. })) =
-            (&reply, self.client(node).script.front())
-            && refusal.reason.contains("this token")
-            && self.checker.folders.has_touched(name)
-        {
-            self.marks.note("repeated adoption found a copy touched");
-            self.client_mut(node).script.pop_front();
-            return self.ask(node);
         }
         let client = self.nodes[node].client.as_mut().expect("only clients ask");
         let reply = match reply {
@@ -152,16 +163,6 @@ impl World {
                 if !client.attachments.is_empty() && client.status.is_none() =>
             {
                 client.attachments.iter().for_each(|put| client.script.push_front(put.clone()));
-                return self.ask(node);
-            }
-            // The first try took effect, and the data set was edited before the second.
-            Err(Refusal { code: RefusalCode::Conflict, reason, .. })
-                if self.has_edits
-                    && reason.contains("this token")
-                    && !client.script.front().is_some_and(is_edit) =>
-            {
-                self.marks.note("repeat came after an edit");
-                client.script.pop_front();
                 return self.ask(node);
             }
             Err(refusal) => panic!("a sound request was refused for good: {refusal}"),
@@ -217,7 +218,7 @@ impl World {
         if client.is_done()
             && let Some(spec) = client.later_jobs.pop_front()
         {
-            (client.status, client.began) = (None, now);
+            (client.status, client.adopts, client.began) = (None, None, now);
             client.script.push_back(Request::Submit(spec));
         }
         self.ask(node);

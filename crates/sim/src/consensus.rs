@@ -181,8 +181,8 @@ impl World {
 
     pub fn tell_leader(&mut self, session: usize, event: Event) {
         let term = self.sessions[session].term;
-        let needs_quorum =
-            matches!(event, Event::Opened(..) | Event::Received(_, ToLeader::Request(..)));
+        let needs_quorum = matches!(&event, Event::Opened(..))
+            || matches!(&event, Event::Received(_, it) if it.is_request());
         if !needs_quorum || self.quorum.confirms(term) {
             self.handle(term, event);
         }
@@ -245,6 +245,6 @@ impl World {
             self.check_attachment_is_unused(name);
         }
         self.quorum.meta.apply(change);
-        self.check_change(change);
+        change.parts().iter().for_each(|part| self.check_change(part));
     }
 }

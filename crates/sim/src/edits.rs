@@ -71,6 +71,24 @@ impl World {
         request
     }
 
+    /// Whether a data set has been edited since the request that is now answered made it or read it.
+    pub fn was_edited_since(&self, request: &Request, reply: &Result<Reply, Refusal>) -> bool {
+        let Versions { files, made } = &self.checker.versions;
+        match (request, reply) {
+            (Request::Put { name, edit: None, .. }, Ok(_)) => {
+                made.iter().any(|token| token.starts_with(name))
+            }
+            (Request::Submit(spec), Ok(Reply::Job(status)))
+                if self.has_edits
+                    && let [Input::Dataset(name)] = &spec.inputs[..] =>
+            {
+                let now = Vec::from_iter(files[name].iter().map(|file| file.bytes));
+                self.checker.other_inputs.get(&status.job).is_some_and(|then| *then != now)
+            }
+            _ => false,
+        }
+    }
+
     /// Notes what each job has to read, and promises it those blobs until it has ended.
     pub fn follow_versions(&mut self, change: &Change) {
         let checker = &mut self.checker;

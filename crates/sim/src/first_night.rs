@@ -61,10 +61,6 @@ impl Folders {
         self.copies.values().filter(move |copy| copy.folder == folder)
     }
 
-    pub fn has_touched(&self, folder: &str) -> bool {
-        self.of(folder).any(|copy| copy.changed_ns > 0)
-    }
-
     /// The names of the files in a folder whose copies differ.
     fn differing<'a>(&'a self, folder: &'a str) -> BTreeSet<&'a String> {
         let differs =
@@ -141,6 +137,12 @@ impl World {
             let Some(Request::Submit(spec)) = script.pop_back() else { unreachable!() };
             let spec = JobSpec { inputs: vec![Input::Dataset(folder.clone())], ..spec };
             *script = [adopt(&folder, names), Request::Submit(spec)].into();
+            // Every other client asks for both in one step.
+            if node % 2 == 0
+                && let Some(Request::Adopt { name, folder, options, .. }) = script.pop_front()
+            {
+                self.client_mut(node).adopts = Some(NewAdoption { name, folder, options });
+            }
         }
     }
 
@@ -227,7 +229,7 @@ impl World {
         // The edge cases drain a worker, which is taken to be retired while it is down.
         let may_lack = folders.lacking.contains(dataset) || self.has_edge_cases;
         (reason.contains("differs between") && !folders.differing(dataset).is_empty())
-            || (may_lack && (reason.contains("no worker has") || reason.contains("this token")))
+            || (may_lack && reason.contains("no worker has"))
     }
 
     pub fn may_job_fail(&self, job: JobId, reason: &str) -> bool {

@@ -258,6 +258,8 @@ fn upgrade_workers(world: &mut World, workers: usize) {
 /// Injects faults for a while, and then demands that every client ends and that nothing is left
 /// over.
 fn inject_faults_and_check(mut world: World, workers: usize) -> Marks {
+    let clients = world.nodes.iter().flat_map(|node| &node.client);
+    let jobs: usize = clients.map(|client| client.jobs_to_submit()).sum();
     world.faults_enabled = true;
     let fault_period = world.between(5_000, 40_000);
     let mean_gap_ms = world.rng.random_range(300..4000);
@@ -271,13 +273,16 @@ fn inject_faults_and_check(mut world: World, workers: usize) -> Marks {
 
     // A client has ten minutes for each job, from now or from when it may submit that one.
     let (calm, limit) = (world.now, ms(600_000));
+    // Together, three jobs have those ten minutes too, and each further one has as much as they do.
+    let end = calm + limit / 3 * jobs.max(3) as u32;
     let clients_are_done =
         |world: &World| world.nodes.iter().flat_map(|node| &node.client).all(Client::is_done);
     let deadline = |world: &World| {
         let busy = world.nodes.iter().flat_map(|node| &node.client).filter(|it| !it.is_done());
-        busy.filter(|it| !it.awaits_turn).map(|it| it.began.max(calm) + limit).min()
+        let own = busy.filter(|it| !it.awaits_turn).map(|it| it.began.max(calm) + limit);
+        own.fold(end, Time::min)
     };
-    while let left = deadline(&world).map_or(limit, |deadline| deadline - world.now)
+    while let left = deadline(&world) - world.now
         && !left.is_zero()
         && !world.run(left, clients_are_done)
     {}

@@ -287,7 +287,7 @@ impl World {
     /// Sends a message that has passed the node's outbox.
     pub fn send_report(&mut self, node: usize, message: ToLeader) {
         let session = self.nodes[node].session.expect("an outbox is open only during a session");
-        if !matches!(message, ToLeader::Request(..)) && self.minor_fault(0.002) {
+        if !message.is_request() && self.minor_fault(0.002) {
             self.send_to_leader(
                 session,
                 Event::Received(SessionId(session as u64), message.clone()),

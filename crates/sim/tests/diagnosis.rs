@@ -116,9 +116,7 @@ fn a_slow_worker_is_blamed_only_if_the_job_waits_for_it() {
     // Nobody else has its input, and its disk is what limits it.
     let night = NightlyJob { copies: 1, cores: Cores::Alike(100e6), ..night };
     let run = Run::of(&night);
-    let cause = run.account.by_cause()[0].0;
-    assert!([Cause::Holder, Cause::SickWorker].contains(&cause));
-    assert_eq!(run.largest(cause).worker.as_deref(), Some("w0"));
+    assert_eq!(run.is_limited_by(Cause::SickWorker).worker.as_deref(), Some("w0"));
 }
 
 #[test]

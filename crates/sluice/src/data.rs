@@ -129,6 +129,9 @@ pub enum Command {
         /// The data set
         #[arg(value_parser = bare_name)]
         name: String,
+        /// The token that an unanswered removal gave. Only the data set that it meant is removed
+        #[arg(long, value_parser = removal_token)]
+        token: Option<String>,
     },
 }
 
@@ -173,6 +176,12 @@ impl AdoptArgs {
 pub fn names(paths: Vec<PathBuf>) -> Arc<BTreeSet<String>> {
     let name = |path: PathBuf| path.strip_prefix(".").unwrap_or(&path).display().to_string();
     Arc::new(paths.into_iter().map(name).collect())
+}
+
+/// A made-up token would stand for no data set, so the removal would succeed and do nothing.
+fn removal_token(text: &str) -> Result<String, &'static str> {
+    let is_id = text.len() == 16 && text.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'));
+    is_id.then(|| text.into()).ok_or("give the token that `sluice data rm` printed, or none")
 }
 
 fn bare_name(text: &str) -> Result<String, Infallible> {
@@ -236,9 +245,13 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
             let datasets = client.datasets().await?;
             Outcome::new(json!({ "datasets": datasets }), show::datasets(&datasets))
         }
-        Command::Rm { name } => {
-            client.remove(&name).await?;
-            Outcome::done(format!("data:{name} is removed"))
+        Command::Rm { name, token } => {
+            let id = if token.is_some() { token } else { client.id_of(&name).await? };
+            match (client.remove_exactly(&name, id.clone()).await, id) {
+                (Ok(()), _) => Outcome::done(format!("data:{name} is removed")),
+                (Err(error), Some(id)) => Outcome::of_request(error.into(), &id),
+                (Err(error), None) => return Err(error.into()),
+            }
         }
     })
 }
@@ -262,23 +275,18 @@ async fn adopt(
     token: Option<String>,
 ) -> Outcome {
     let token = token.unwrap_or_else(new_token);
-    match adopt_and_warn(client, name, folder, options, edit, &token).await {
-        Ok(down) => describe(client, name).await.with("workers_down", down),
+    let allow_absent = options.allow_absent;
+    match client.adopt(name, folder, options, edit, &token).await {
+        Ok(()) => {
+            let down = warn_of_absent(client, allow_absent).await;
+            describe(client, name).await.with("workers_down", down)
+        }
         Err(error) => Outcome::of_request(error.into(), &token),
     }
 }
 
-/// Adopts files, and warns if some may have been left out. Returns the workers that are down.
-pub async fn adopt_and_warn(
-    client: &mut Client,
-    name: &str,
-    folder: &str,
-    options: AdoptOptions,
-    edit: Option<Edit>,
-    token: &str,
-) -> sluice_client::Result<Vec<String>> {
-    let allow_absent = options.allow_absent;
-    client.adopt(name, folder, options, edit, token).await?;
+/// Warns if an adoption may have left files out. Returns the workers that are down.
+pub async fn warn_of_absent(client: &mut Client, allow_absent: bool) -> Vec<String> {
     let workers = client.cluster().await.map(|cluster| cluster.workers).unwrap_or_default();
     let down: Vec<_> = workers.into_iter().filter(|it| !it.up).map(|it| it.name).collect();
     if allow_absent && !down.is_empty() {
@@ -287,7 +295,7 @@ pub async fn adopt_and_warn(
             down.join(", ")
         ));
     }
-    Ok(down)
+    down
 }
 
 /// What a data set now holds. The request has succeeded, whether or not this can be learned.

@@ -8,7 +8,7 @@ use sluice_client::Destination;
 use sluice_mapreduce::{Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
 use sluice_protocol::{
-    AdoptOptions, DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, OnDemand, Program, Reuse,
+    AdoptOptions, DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, NewAdoption, OnDemand, Program, Reuse,
 };
 use std::path::PathBuf;
 
@@ -78,13 +78,6 @@ pub struct FirstNightArgs {
     #[arg(long, requires = "adopt", conflicts_with = "adopt_list")]
     #[arg(help_heading = "Files on the workers")]
     allow_absent: bool,
-}
-
-/// A lazy adoption that is to begin just before its job is submitted.
-pub struct Adoption {
-    pub name: String,
-    pub folder: String,
-    pub options: AdoptOptions,
 }
 
 #[derive(Args)]
@@ -165,7 +158,7 @@ impl Submission {
     }
 
     /// The adoption that `run` or `submit` asks for, if any.
-    pub fn adoption(&self) -> Result<Option<Adoption>> {
+    pub fn adoption(&self) -> Result<Option<NewAdoption>> {
         let args = FirstNightArgs::from_arg_matches(&self.matches)?;
         let Some(folder) = args.adopt else { return Ok(None) };
         let mut names = self.inputs.iter().filter_map(|input| match input {
@@ -178,7 +171,7 @@ impl Submission {
         let listed = args.adopt_list.as_deref().map(input_args::read_list).transpose()?;
         let (only, allow_absent) = (data::names(listed.unwrap_or_default()), args.allow_absent);
         let options = AdoptOptions { only, allow_absent, trust_copies: false, is_lazy: true };
-        Ok(Some(Adoption { name, folder, options }))
+        Ok(Some(NewAdoption { name, folder, options }))
     }
 
     /// The further options of `run`, and its checked destination.

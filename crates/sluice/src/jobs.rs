@@ -2,15 +2,15 @@
 
 use crate::global::Global;
 use crate::interrupt::{Interrupted, Interrupts};
-use crate::job_args::{Adoption, OutputArgs, PieceArgs, Submission};
+use crate::job_args::{OutputArgs, PieceArgs, Submission};
 use crate::outcome::{Outcome, say};
 use crate::progress::Progress;
 use crate::{data, show};
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
-use sluice_client::{Client, Destination, EarlyUpload, Error};
+use sluice_client::{Client, Command, Destination, EarlyUpload};
 use sluice_mapreduce::Registry;
-use sluice_protocol::{JobId, JobSpec, JobState, JobStatus, RefusalCode, Selection};
+use sluice_protocol::{JobId, JobSpec, JobState, JobStatus, NewAdoption, Proviso, Selection};
 use std::time::Duration;
 
 /// How long someone who pressed Ctrl-C is kept waiting for a leader.
@@ -25,13 +25,10 @@ pub async fn run(
     let (_, destination) = submission.run_args()?;
     let (mut client, adoption) = (global.client()?, submission.adoption()?);
     let (spec, format) = submission.spec(&client.user, registry)?;
-    let made = match interrupts.or(adopt(&mut client, adoption, &spec.token)).await {
-        Ok(made) => made,
-        Err(error) => return Ok(Outcome::of_request(error, &spec.token)),
-    };
+    let command = Command::new(adoption.clone().map(Proviso::Adopting));
     let by_workers = destination.as_ref().is_some_and(|it| !it.through_client);
     let to_render = (by_workers && !format.is_verbatim()).then(|| format.name());
-    let job = match interrupts.or(submit_or_remove(&mut client, &spec, made)).await {
+    let job = match interrupts.or(submit_and_warn(&mut client, &command, &spec, adoption)).await {
         Ok(status) if status.state.is_final() => {
             say(format_args!("this token was submitted before, as job {}", status.job));
             status.job
@@ -41,57 +38,38 @@ pub async fn run(
             status.job
         }
         Err(error) if error.is::<Interrupted>() => {
-            return Ok(withdraw(client, &spec, None, interrupts).await);
+            return Ok(withdraw(client, &command, &spec, None, interrupts).await);
         }
         Err(error) => return Ok(Outcome::of_request(error, &spec.token)),
     };
     match interrupts.or(follow(&mut client, job, destination, to_render, registry)).await {
         Ok(outcome) => Ok(outcome),
         Err(error) if error.is::<Interrupted>() => {
-            Ok(withdraw(client, &spec, Some(job), interrupts).await)
+            Ok(withdraw(client, &command, &spec, Some(job), interrupts).await)
         }
         Err(error) => Ok(Outcome::default().with("job", job).failing(error)),
     }
 }
 
-/// Makes the data set that a job is to count, if it is a new one. The job's token covers this too.
-/// Returns its name, unless an earlier command has made it.
-async fn adopt(
+/// Submits a job, and warns if its adoption may leave files out.
+async fn submit_and_warn(
     client: &mut Client,
-    adoption: Option<Adoption>,
-    token: &str,
-) -> sluice_client::Result<Option<String>> {
-    let Some(Adoption { name, folder, options }) = adoption else { return Ok(None) };
-    let is_new = client.datasets().await?.iter().all(|dataset| dataset.name != name);
-    data::adopt_and_warn(client, &name, &folder, options, None, token).await?;
-    Ok(is_new.then_some(name))
-}
-
-/// Submits a job. If it is refused, the data set that was `made` for it goes, so that the command has
-/// changed nothing and can be given again. But copies that differ are left for the user to look at.
-/// If the data set cannot be removed, the command is half done, and only its token can finish it.
-async fn submit_or_remove(
-    client: &mut Client,
+    command: &Command,
     spec: &JobSpec,
-    made: Option<String>,
+    adoption: Option<NewAdoption>,
 ) -> sluice_client::Result<JobStatus> {
-    let submitted = client.submit(spec).await;
-    let (Err(error), Some(name)) = (&submitted, made) else { return submitted };
-    let is_left = match error {
-        Error::Refused(refusal) if refusal.code == RefusalCode::Conflict => false,
-        Error::Refused(_) => client.remove(&name).await.is_err(),
-        _ => matches!(error, Error::Unreachable(_)),
-    };
-    if is_left {
-        return Err(Error::Unanswered(format!("data:{name} was made, but not the job: {error}")));
+    let status = client.submit_as(command, spec).await?;
+    if let Some(adoption) = adoption {
+        data::warn_of_absent(client, adoption.options.allow_absent).await;
     }
-    submitted
+    Ok(status)
 }
 
 /// Cancels an interrupted run. If its submission was never answered, repeating it is how to learn
 /// its id.
 async fn withdraw(
     mut client: Client,
+    command: &Command,
     spec: &JobSpec,
     job: Option<JobId>,
     interrupts: &mut Interrupts,
@@ -101,7 +79,7 @@ async fn withdraw(
     let cancel = async {
         let job = match job {
             Some(job) => job,
-            None => client.submit(spec).await?.job,
+            None => client.submit_as(command, spec).await?.job,
         };
         client.cancel(job).await
     };
@@ -189,11 +167,8 @@ pub async fn submit(
 ) -> Result<Outcome> {
     let (mut client, adoption) = (global.client()?, submission.adoption()?);
     let (spec, _) = submission.spec(&client.user, registry)?;
-    let made = match interrupts.or(adopt(&mut client, adoption, &spec.token)).await {
-        Ok(made) => made,
-        Err(error) => return Ok(Outcome::of_request(error, &spec.token)),
-    };
-    Ok(match interrupts.or(submit_or_remove(&mut client, &spec, made)).await {
+    let command = Command::new(adoption.clone().map(Proviso::Adopting));
+    Ok(match interrupts.or(submit_and_warn(&mut client, &command, &spec, adoption)).await {
         Ok(status) => Outcome::new(&status, status.job.to_string()).with("token", spec.token),
         Err(error) => Outcome::of_request(error, &spec.token),
     })

@@ -5,7 +5,9 @@ use super::quota::cost_of_audit;
 use super::{Cluster, Command, RequestId};
 use crate::meta::access::{Caller, Facts, authorize, input_entry, listing_entry, output_entry};
 use crate::meta::limits::shorten;
-use crate::meta::{Change, Ending, Entry, Origin, dataset_names, output_name};
+use crate::meta::{
+    Asker, Change, Ending, Entry, Origin, Requested, Supposed, dataset_names, output_name,
+};
 use sluice_protocol::{Action, AuditEntry, Refusal, Request, Resource, Setting};
 
 impl Cluster {
@@ -14,7 +16,7 @@ impl Cluster {
         let (caller, mut entries) = (self.caller(id), Vec::new());
         let verdict = self.with_facts(|facts| authorize(facts, &caller, request, &mut entries));
         self.charge(id.0, cost_of_audit(entries.len()));
-        self.unaudited = entries;
+        self.unaudited.extend(entries);
         verdict
     }
 
@@ -47,8 +49,60 @@ impl Cluster {
         if let Change::End { ending: Ending::Failed(reason), .. } = &mut change {
             shorten(reason);
         }
+        match (request_id, &change) {
+            (None, _) | (_, Change::Audit(_)) => self.append(change, request_id),
+            (Some(id), Change::Edit(_)) => self.propose_together(vec![change], id),
+            (Some(id), _) if self.tries.contains_key(&id) => {
+                self.propose_together(vec![change], id)
+            }
+            (Some(_), _) => self.append(change, request_id),
+        }
+    }
+
+    /// Proposes all that a request does as one entry, with a receipt.
+    pub fn propose_together(&mut self, changes: Vec<Change>, id: RequestId) {
+        self.propose_audit(None);
+        let requested = Requested { asker: self.tries.get(&id).cloned(), changes };
+        self.append(Change::Requested(requested.into()), Some(id));
+    }
+
+    fn append(&mut self, change: Change, request_id: Option<RequestId>) {
         self.commands.push_back(Command::Propose(change.clone()));
         self.proposed.push_back((change, request_id));
+    }
+
+    /// Notes that a request is a command's latest try, until it is answered. Returns the try that it
+    /// takes over from.
+    pub fn open_try(&mut self, id: RequestId, asker: Asker) -> Option<RequestId> {
+        let earlier = self.try_of(&asker);
+        self.tries
+            .retain(|other, _| Some(*other) != earlier && self.sessions.contains_key(&other.0));
+        self.tries.insert(id, asker);
+        earlier
+    }
+
+    /// The try of a command that waits for its answer.
+    pub fn try_of(&self, asker: &Asker) -> Option<RequestId> {
+        self.tries.iter().find(|(_, other)| *other == asker).map(|(id, _)| *id)
+    }
+
+    /// Whether a try of this number waits for its answer.
+    pub fn is_waiting(&self, id: RequestId) -> bool {
+        self.tries.contains_key(&id)
+    }
+
+    /// Whether what a command asks for is on its way into the log.
+    pub fn has_proposed_for(&self, asker: &Asker) -> bool {
+        self.proposed.iter().any(|(change, _)| change.asker() == Some(asker))
+    }
+
+    /// See [`MetaState::suppose`](crate::meta::MetaState::suppose).
+    pub fn suppose(&mut self, begin: &Change) -> Result<Supposed, Refusal> {
+        self.meta.suppose(begin)
+    }
+
+    pub fn stop_supposing(&mut self, supposed: Supposed) {
+        self.meta.stop_supposing(supposed);
     }
 
     /// Proposes the entries that wait for the audit log. A request that is named does not go on
@@ -62,7 +116,7 @@ impl Cluster {
 
     /// The changes that are proposed and not yet applied, in order.
     pub fn proposed(&self) -> impl Iterator<Item = &Change> + Clone {
-        self.proposed.iter().map(|(change, _)| change)
+        self.proposed.iter().flat_map(|(change, _)| change.parts())
     }
 
     /// The requests that wait for those.
@@ -75,8 +129,13 @@ impl Cluster {
     pub fn apply(&mut self, change: &Change) -> (Option<RequestId>, Result<(), Refusal>) {
         // Matched by order, since a change that holds a NaN does not equal itself.
         let request_id = self.proposed.pop_front().and_then(|(_, request_id)| request_id);
-        let verdict = self.meta.check(change);
+        let verdict = self.meta.judge(change);
         self.apply_to_meta(change);
+        change.parts().iter().for_each(|part| self.follow(part, request_id));
+        (request_id, verdict)
+    }
+
+    fn follow(&mut self, change: &Change, request_id: Option<RequestId>) {
         match change {
             Change::Configure(setting) => self.configure(setting),
             Change::Add { .. } | Change::Edit(_) if let Some(id) = request_id => {
@@ -90,12 +149,11 @@ impl Cluster {
             Change::Audit(entries) => entries.iter().for_each(log),
             _ => {}
         }
-        (request_id, verdict)
     }
 
-    /// Changes the metadata, and keeps the list of copies in step with its catalog.
-    fn apply_to_meta(&mut self, change: &Change) {
-        let touched = match change {
+    /// The data sets whose files a change may alter.
+    fn touched_by(&self, change: &Change) -> Vec<String> {
+        match change {
             Change::Add { dataset, .. } => vec![dataset.name.clone()],
             Change::Edit(edit) => vec![edit.added.name.clone()],
             Change::Remove(name) => vec![name.clone()],
@@ -112,7 +170,12 @@ impl Cluster {
                 inputs.cloned().chain([output_name(*job)]).collect()
             }
             _ => Vec::new(),
-        };
+        }
+    }
+
+    /// Changes the metadata, and keeps the list of copies in step with its catalog.
+    fn apply_to_meta(&mut self, change: &Change) {
+        let touched = Vec::from_iter(change.parts().iter().flat_map(|it| self.touched_by(it)));
         let before = Vec::from_iter(touched.iter().map(|it| self.meta.datasets.get(it).cloned()));
         self.meta.apply(change);
         for (name, before) in touched.iter().zip(before) {

@@ -130,6 +130,8 @@ pub(crate) struct Cluster {
     commands: VecDeque<Command>,
     /// Changes proposed and not yet applied, in order, and who waits for each.
     proposed: VecDeque<(Change, Option<RequestId>)>,
+    /// The commands that wait for their answers, by their latest tries.
+    tries: std::collections::BTreeMap<RequestId, crate::meta::Asker>,
     /// Entries for the audit log about the request that is being handled. They are proposed before
     /// anything that it causes, and dropped if it proves to be invalid.
     unaudited: Vec<AuditEntry>,
@@ -195,6 +197,7 @@ impl Cluster {
             effort: Effort::default(),
             commands: VecDeque::new(),
             proposed: VecDeque::new(),
+            tries: Default::default(),
             unaudited: Vec::new(),
         };
         cluster.expect_workers();

@@ -43,7 +43,9 @@ impl Cluster {
         let open = self.uploads.0.values().filter(|tracked| tracked.last_active.is_some());
         let mut open = open.map(|tracked| &tracked.upload);
         if let Some(begun) = open.find(|it| it.request == request && it.owner == owner) {
-            return (begun.clone(), true);
+            let begun = begun.clone();
+            self.continue_upload(begun.first);
+            return (begun, true);
         }
         let first = BlobId(self.fresh_ids(blocks));
         let upload = PendingUpload { owner: owner.into(), request, first, blocks };
@@ -53,12 +55,11 @@ impl Cluster {
         (upload, false)
     }
 
-    /// Notes that a client is working on an upload.
-    pub fn continue_upload(&mut self, first: BlobId) {
-        self.uploads
-            .0
-            .entry(first)
-            .and_modify(|it| it.last_active = it.last_active.and(Some(self.now)));
+    /// Notes that a client is working on an upload. Returns false if its end has been proposed, after
+    /// which nothing keeps its blobs.
+    pub fn continue_upload(&mut self, first: BlobId) -> bool {
+        let last_active = self.uploads.0.get_mut(&first).and_then(|it| it.last_active.as_mut());
+        last_active.map(|time| *time = self.now).is_some()
     }
 
     /// Forgets an upload's copies in progress, which are withdrawn, so that a client that resumes it

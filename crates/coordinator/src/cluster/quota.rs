@@ -82,7 +82,7 @@ impl Cluster {
             return Ok(());
         }
         let mut footprint = Footprint::of(meta, &state.name);
-        for (change, _) in proposed {
+        for change in proposed.iter().flat_map(|(change, _)| change.parts()) {
             if let Change::Submit { spec, .. } = change
                 && spec.user == state.name
             {

@@ -239,6 +239,7 @@ impl Cluster {
     }
 
     pub fn reply(&mut self, RequestId(node, number): RequestId, mut reply: Result<Reply, Refusal>) {
+        self.tries.remove(&RequestId(node, number));
         match &mut reply {
             Ok(reply) => self.charge(node, cost_of_bytes(size_of(reply))),
             Err(refusal) => shorten(&mut refusal.reason),

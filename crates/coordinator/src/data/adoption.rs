@@ -13,7 +13,7 @@ use crate::cluster::quota::cost_of_bytes;
 use crate::cluster::workers::WorkerInfo;
 use crate::cluster::{Cluster, RequestId};
 use crate::meta::limits::size_of;
-use crate::meta::{AdoptionState, AdoptionStep, Change, Entry, LazyAdoption};
+use crate::meta::{AdoptionState, AdoptionStep, Change, Entry, LazyAdoption, MadeEdit};
 use crate::network::NodeId;
 use crate::tuning::*;
 use sluice_protocol::*;
@@ -220,8 +220,21 @@ impl Adoption {
         cluster.workers().find(worker).is_some_and(|id| self.answered.contains(&id))
     }
 
+    /// Whether all that was found is as an edit adopted it. What has become of those files since, in
+    /// the data set or on the disks from which they are gone, does not matter.
+    fn has_found_only(&self, made: &MadeEdit) -> bool {
+        self.found.values().all(|copies| {
+            copies.iter().any(|(_, copy)| made.has_adopted(copy, !self.options.trust_copies))
+                && copies.iter().all(|(_, other)| other.hash == copies[0].1.hash)
+        })
+    }
+
     /// Checks that the workers that answered found the files of the `earlier` request, and no more.
     fn check_repeat(&self, cluster: &Cluster, earlier: &Entry) -> Result<(), Refusal> {
+        let made = cluster.meta().receipts.edit_with_token(earlier, &self.dataset.token);
+        if let Some(made) = made.filter(|_| self.dataset.edit.is_some()) {
+            return self.has_found_only(made).then_some(()).ok_or(earlier.edit_conflict());
+        }
         let is_as_adopted = |file: &DataFile| {
             let Location::Adopted(_) = &file.location else { return false };
             let copies = Vec::from_iter(file.adopted_copies());

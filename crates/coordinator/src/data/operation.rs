@@ -162,6 +162,6 @@ impl Target {
     pub fn edited_before<'a>(&self, meta: &'a MetaState) -> Result<Option<&'a Entry>, Refusal> {
         let Some((_, request)) = self.edit else { return Ok(None) };
         let entry = meta.editable(&self.name)?;
-        Ok(entry.has_had(&self.token, request)?.then_some(entry))
+        Ok(meta.has_had(&self.name, &self.token, request)?.then_some(entry))
     }
 }

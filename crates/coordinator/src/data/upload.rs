@@ -93,7 +93,11 @@ impl Upload {
         cluster: &mut Cluster,
         request_id: RequestId,
     ) -> Option<OperationResult> {
-        cluster.continue_upload(self.pending.first);
+        // Otherwise the data set is proposed before the upload's end, and takes its blobs over.
+        if !cluster.continue_upload(self.pending.first) {
+            let reason = "the upload had been given up, and has to start again";
+            return Some(Err(Refusal::unavailable(reason, Duration::from_millis(100))));
+        }
         if self.is_resumed && !cluster.is_settled() {
             return None;
         }

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `sessions` | nodes that come and go, and what they send |
 //! | `requests`, `operations` | what clients ask for: at once, or with transfers to wait for |
+//! | `tries` | a request that a command may have sent before |
 //! | `rights` | what follows when something is no longer shared |
 //! | `transfers` | what became of each transfer |
 //! | `changes` | what the schedulers have committed |
@@ -14,6 +15,7 @@ mod requests;
 mod rights;
 mod sessions;
 mod transfers;
+mod tries;
 
 use crate::cluster::{Cluster, Command, Effort, LeaderInit, RequestId, SessionId};
 use crate::data::{LazyAdoptions, Operation, RenderAhead};
@@ -28,7 +30,7 @@ use std::time::Duration;
 
 /// Something that happened.
 ///
-/// `Opened` and each [`ToLeader::Request`] must be held back until a quorum has confirmed this
+/// `Opened` and each [request](ToLeader::is_request) must be held back until a quorum has confirmed this
 /// leader *after* they arrived, and all that was committed by then is `Applied`. A deposed leader
 /// could otherwise deny a commit, or delete the blobs of one.
 #[derive(Clone, Debug)]
@@ -58,6 +60,7 @@ pub struct Leader {
     attachments: Attachments,
     adoptions: LazyAdoptions,
     operations: BTreeMap<RequestId, Operation>,
+    tries: tries::Tries,
     /// Clients that wait for a job to end, and until when.
     watchers: Vec<(RequestId, JobId, Time)>,
     /// Transfers completed, and their bytes.
@@ -82,6 +85,7 @@ impl Leader {
             next_housekeeping: cluster.now(),
             cluster,
             operations: BTreeMap::new(),
+            tries: Default::default(),
             watchers: Vec::new(),
             transfers: 0,
             transferred_bytes: BTreeMap::new(),

@@ -102,6 +102,10 @@ impl Leader {
     }
 
     pub(super) fn advance_operation(&mut self, request_id: RequestId) {
+        // An upload is not abandoned while its client waits for the schedulers.
+        if let Some(Operation::Upload(upload)) = self.operations.get(&request_id) {
+            self.cluster.continue_upload(upload.pending.first);
+        }
         // No byte leaves before the audit log has the request.
         if self.cluster.proposers().any(|waiting| waiting == request_id) {
             return;
@@ -116,13 +120,18 @@ impl Leader {
     }
 
     pub(super) fn finish_operation(&mut self, request_id: RequestId, finish: OperationResult) {
-        let cluster = &mut self.cluster;
+        let (cluster, job) = (&mut self.cluster, self.tries.jobs.remove(&request_id));
         match self.operations.remove(&request_id) {
             Some(Operation::Upload(upload)) => cluster.suspend_upload(&upload.pending),
             Some(Operation::Export(export)) => export.stop(cluster),
             _ => {}
         }
         let reply = match finish {
+            Ok(success) if let Some(spec) = job => {
+                cluster.close_flow(request_id.flow());
+                let begin = if let Success::Change(begin) = success { Some(begin) } else { None };
+                return self.submit_with(request_id, spec, begin);
+            }
             Ok(Success::Change(change)) => return cluster.commit_flow(request_id, change),
             Ok(Success::Reply(reply)) => Ok(reply),
             Err(refusal) => Err(refusal),

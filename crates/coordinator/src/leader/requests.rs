@@ -33,9 +33,23 @@ impl Leader {
     pub(super) fn request(&mut self, request_id: RequestId, mut request: Request) {
         let caller = self.cluster.caller(request_id);
         let reply = self
-            .admit(request_id, &request)
-            .and_then(|()| self.cluster.authorize(request_id, &mut request))
+            .allow(request_id, &mut request)
             .and_then(|()| self.try_request(request_id, &caller, request));
+        self.conclude(request_id, reply);
+    }
+
+    /// Refuses a request that is over a limit, or that its user may not make.
+    pub(super) fn allow(&mut self, id: RequestId, request: &mut Request) -> Result<(), Refusal> {
+        self.admit(id, request)?;
+        self.cluster.authorize(id, request)
+    }
+
+    /// Has a request audited, and answers it unless it has to wait.
+    pub(super) fn conclude(
+        &mut self,
+        request_id: RequestId,
+        reply: Result<Option<Reply>, Refusal>,
+    ) {
         if reply.is_err() {
             self.cluster.discard_audit();
         }
@@ -56,7 +70,10 @@ impl Leader {
         let user = caller.user.clone();
         let meta = self.cluster.meta();
         Ok(Some(match request {
-            Request::Submit(spec) => return self.submit(request_id, spec),
+            Request::Submit(spec) => match self.submission(request_id, spec)? {
+                Ok(submit) => return self.change(request_id, submit),
+                Err(repeated) => Reply::Job(repeated),
+            },
             Request::Plan(spec) => {
                 meta.growing_input(&spec).map_or(Ok(()), Entry::check_whole)?;
                 meta.check_countable(None, &spec)?;
@@ -115,15 +132,20 @@ impl Leader {
                 let dataset = if let Some(edit) = edit {
                     let dataset = to_edit(meta, name, token, edit.clone(), &identity(contents()))?;
                     if dataset.edited_before(meta)?.is_some() {
-                        return Ok(Some(Reply::Done));
+                        return self.confirm_again(&dataset.name, &files).map(Some);
                     }
                     // The edit is judged again when it is made, but nothing need be sent in vain.
                     meta.entry(&dataset.name)?.displaced_by(&edit, contents())?;
                     dataset
                 } else if let Some(earlier) = meta.added_by(&name, &token)? {
-                    let is_repeat = identity(contents()) == earlier.identity
-                        && copies == earlier.dataset.copies;
-                    return is_repeat.then_some(Some(Reply::Done)).ok_or(earlier.token_conflict());
+                    let first = earlier.making.map_or(earlier.identity, |it| it.files);
+                    if identity(contents()) != first
+                        || copies != earlier.dataset.copies
+                        || self.still_in(&name, &files).len() < files.len()
+                    {
+                        return Err(earlier.token_conflict());
+                    }
+                    return self.confirm_again(&name, &files).map(Some);
                 } else {
                     Target { copies, ..new_dataset(name, &user, token)? }
                 };
@@ -221,8 +243,8 @@ impl Leader {
             Request::Jobs | Request::Sharings | Request::Dataset(_) => {
                 self.cluster.meta().jobs.len()
             }
-            // An edit goes over the data set's blocks and names a few times.
-            Request::Put { name, edit: Some(_), .. }
+            // An edit, or a repeat, goes over the data set's blocks and names a few times.
+            Request::Put { name, .. }
             | Request::Adopt { name, edit: Some(_), .. }
             | Request::RemoveFiles { name, .. } => {
                 let entry = self.cluster.meta().datasets.get(name);
@@ -273,9 +295,14 @@ impl Leader {
         self.operations.iter().filter(|(id, _)| self.is_of_user(**id, user)).map(|(_, it)| it)
     }
 
-    fn submit(&mut self, request_id: RequestId, spec: JobSpec) -> Result<Option<Reply>, Refusal> {
+    /// The change that accepts a job, or else the job that it repeats.
+    pub(super) fn submission(
+        &mut self,
+        request_id: RequestId,
+        spec: JobSpec,
+    ) -> Result<Result<Change, Box<JobStatus>>, Refusal> {
         if let Some(job) = self.cluster.meta().repeated_job(&spec)? {
-            return Ok(Some(Reply::Job(Box::new(self.status(job)?))));
+            return Ok(Err(Box::new(self.status(job)?)));
         }
         let plan_size = check_job(self.cluster.meta(), &spec)?;
         self.cluster.charge(request_id.0, cost_of_items(plan_size));
@@ -289,10 +316,8 @@ impl Leader {
             self.cluster.check_footprint(request_id.0)?;
             self.jobs.admit(&self.cluster, &spec)?;
         }
-        self.change(
-            request_id,
-            Change::Submit { spec: Arc::new(spec), unix_ms: self.cluster.unix_ms() },
-        )
+        let submit = Change::Submit { spec: Arc::new(spec), unix_ms: self.cluster.unix_ms() };
+        self.cluster.meta().check(&submit).map(|()| Ok(submit))
     }
 
     fn change(&mut self, request_id: RequestId, change: Change) -> Result<Option<Reply>, Refusal> {
@@ -303,11 +328,7 @@ impl Leader {
 
     /// The reply to the request that proposed a change, now that it is made.
     pub(super) fn answer_to(&self, change: &Change) -> Result<Reply, Refusal> {
-        let job = match change {
-            Change::Submit { spec, .. } => self.cluster.meta().job_of(spec),
-            Change::End { job, .. } => Some(*job),
-            _ => None,
-        };
+        let job = change.parts().iter().find_map(|part| self.cluster.meta().job_in(part));
         job.map_or(Ok(Reply::Done), |job| Ok(Reply::Job(Box::new(self.status(job)?))))
     }
 
@@ -407,6 +428,7 @@ impl Leader {
             },
             unproved_copies: unproved().map(|it| it.copies.len() as u64).sum(),
             differing_files: unproved().filter(|it| !it.differing.is_empty()).count() as u64,
+            id: entry.id(),
         }
     }
 

@@ -54,6 +54,7 @@ impl Leader {
             ToLeader::Request(number, request) if !is_worker => {
                 self.request(RequestId(node, number), request)
             }
+            ToLeader::Try(it) if !is_worker => self.take_try(RequestId(node, it.number), *it),
             ToLeader::Borrow(borrow) if !is_worker => self.loans.borrow(cluster, node, borrow),
             ToLeader::Checked(job, failures) if is_worker => {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::Checked(failures))

@@ -82,8 +82,8 @@ impl Entry {
         files
     }
 
-    /// Whether this request has been carried out. It is refused if another has used its token.
-    pub fn has_had(&self, token: &str, request: ContentHash) -> Result<bool, Refusal> {
+    /// Whether this request is among its latest edits. It is refused if another has used its token.
+    fn has_had(&self, token: &str, request: ContentHash) -> Result<bool, Refusal> {
         let token = hash_of(&token);
         match self.history.made.iter().find(|(other, _)| *other == token) {
             Some((_, earlier)) if *earlier != request => Err(self.edit_conflict()),
@@ -141,13 +141,64 @@ impl MetaState {
         Ok(entry)
     }
 
+    /// Whether this request has edited a data set. It is refused if another has used its token. So it
+    /// is if it edited an earlier data set of the name: to make it again might undo a later decision,
+    /// and to call it done would say what is not true of this one.
+    pub(crate) fn has_had(
+        &self,
+        name: &str,
+        token: &str,
+        request: ContentHash,
+    ) -> Result<bool, Refusal> {
+        let entry = self.editable(name)?;
+        match self.receipts.edit_with_token(entry, token) {
+            None => entry.has_had(token, request),
+            Some(made) if made.is_outlived => Err(Refusal::conflict(format!(
+                "this token has already edited an earlier data set called {name}, which was then \
+                 removed; if you mean to edit the present one too, use a new token"
+            ))),
+            Some(made) if made.request != request => Err(entry.edit_conflict()),
+            Some(_) => Ok(true),
+        }
+    }
+
+    /// An edit without the adopted files that would take the place of equal uploaded ones. Those stay
+    /// as they are, since only they are replicated and repaired.
+    pub(super) fn sparing_uploads(&self, edit: &DatasetEdit) -> Result<DatasetEdit, Refusal> {
+        let Dataset { name, files: added, .. } = &edit.added;
+        if self.has_had(name, &edit.token, edit.request)? {
+            return Ok(edit.clone());
+        }
+        let is_uploaded = |file: &&DataFile| matches!(file.location, Location::Blocks(_));
+        let uploaded = self.entry(name)?.dataset.files.iter().filter(is_uploaded);
+        let uploaded = BTreeMap::from_iter(uploaded.map(|file| (&file.name, file)));
+        let mut spared = BTreeSet::new();
+        for file in added.iter().filter(|file| !is_uploaded(file)) {
+            let Some(old) = uploaded.get(&file.name).filter(|old| old.bytes == file.bytes) else {
+                continue;
+            };
+            if file.hash.is_none() {
+                return Err(Refusal::conflict(format!(
+                    "{name} has an uploaded file {}, and without reading the one on the workers \
+                     nothing says that it differs; leave out --trust-copies, or that file",
+                    file.name
+                )));
+            }
+            spared.extend((file.hash == old.hash).then_some(&file.name));
+        }
+        let mut sparing = edit.clone();
+        sparing.added.files.retain(|file| !spared.contains(&file.name));
+        sparing.edit.remove.retain(|file| !spared.contains(file));
+        Ok(sparing)
+    }
+
     pub(super) fn check_edit(&self, edit: &DatasetEdit) -> Result<(), Refusal> {
         let Dataset { name, files: added, copies } = &edit.added;
         let entry = self.editable(name)?;
         if entry.owner != edit.owner || entry.dataset.copies != *copies {
             return Err(Refusal::conflict(format!("{name} was removed and made anew meanwhile")));
         }
-        if entry.has_had(&edit.token, edit.request)? {
+        if self.has_had(name, &edit.token, edit.request)? {
             return Ok(());
         }
         let displaced = edit.displaced(entry)?;

@@ -11,7 +11,7 @@
 //! [unproved](Unproved) until it has been hashed.
 
 use super::limits::{MAX_LAZY_FILES, MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
-use super::{Entry, MetaState, Origin, dataset_names, hash_of};
+use super::{Change, Entry, MetaState, Origin, dataset_names, hash_of};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,6 +60,10 @@ pub enum AdoptionStep {
     /// A job is about to commit. It has read these of its files, by their numbers, from these workers.
     Read(JobId, Vec<(u32, String)>),
 }
+
+/// The name of a data set that is only supposed to exist, and what had that name before.
+#[must_use]
+pub(crate) struct Supposed(Option<(String, Option<Entry>)>);
 
 impl Entry {
     /// Whether it may yet gain files.
@@ -161,16 +165,42 @@ impl MetaState {
         entry.adoption.as_ref().is_none_or(is_same).then_some(()).ok_or(entry.token_conflict())
     }
 
+    /// The data set that an adoption begins with.
+    fn begun(&self, name: &str, owner: &str, token: &str, adoption: &LazyAdoption) -> Entry {
+        let dataset = Dataset { name: name.into(), files: vec![], copies: DEFAULT_COPIES };
+        let entry = Entry::new(dataset.into(), owner, Origin::Client { token: token.into() });
+        // Its content is not known, so no job of an earlier data set may pass for one of its.
+        let LazyAdoption { folder, options, .. } = adoption;
+        let identity = hash_of(&(name, owner, token, folder, options, self.last_job));
+        Entry { identity, adoption: Some(adoption.clone()), ..entry }
+    }
+
+    /// Puts the data set that a change would begin in the catalog, so that a job on it can be judged.
+    /// It must be withdrawn before anything else happens.
+    pub(crate) fn suppose(&mut self, begin: &Change) -> Result<Supposed, Refusal> {
+        self.check(begin)?;
+        if let Change::Adoption(step) = begin
+            && let AdoptionStep::Begin { name, owner, token, adoption } = &**step
+            && self.added_by(name, token)?.is_none()
+        {
+            let entry = self.begun(name, owner, token, adoption);
+            return Ok(Supposed(Some((name.clone(), self.datasets.insert(name.clone(), entry)))));
+        }
+        Ok(Supposed(None))
+    }
+
+    pub(crate) fn stop_supposing(&mut self, supposed: Supposed) {
+        match supposed.0 {
+            Some((name, Some(failed))) => _ = self.datasets.insert(name, failed),
+            Some((name, None)) => _ = self.datasets.remove(&name),
+            None => {}
+        }
+    }
+
     pub(super) fn take_step(&mut self, step: &AdoptionStep) {
         match step {
             AdoptionStep::Begin { name, owner, token, adoption } => {
-                let dataset = Dataset { name: name.clone(), files: vec![], copies: DEFAULT_COPIES };
-                let entry =
-                    Entry::new(dataset.into(), owner, Origin::Client { token: token.clone() });
-                // Its content is not known, so no job of an earlier data set may pass for one of its.
-                let LazyAdoption { folder, options, .. } = adoption;
-                let identity = hash_of(&(name, owner, token, folder, options, self.last_job));
-                self.add(Entry { identity, adoption: Some(adoption.clone()), ..entry });
+                self.add(self.begun(name, owner, token, adoption))
             }
             AdoptionStep::Listed(dataset, listings) => {
                 self.with_adoption(dataset, |entry| entry.take_listings(listings))
@@ -296,7 +326,6 @@ impl MetaState {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::meta::Change;
 
     fn take(meta: &mut MetaState, step: AdoptionStep) {
         meta.apply(&Change::Adoption(step.into()));

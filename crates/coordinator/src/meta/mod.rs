@@ -13,12 +13,15 @@ mod edits;
 mod lazy_adoption;
 pub(crate) mod limits;
 mod profiles;
+mod receipts;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
-pub(crate) use lazy_adoption::{AdoptionState, Listings};
+pub(crate) use lazy_adoption::{AdoptionState, Listings, Supposed};
 pub use lazy_adoption::{AdoptionStep, LazyAdoption};
 pub use profiles::Profiles;
+pub(crate) use receipts::MadeEdit;
+pub use receipts::{Asker, Requested};
 
 use crate::meta::access::{AccessLists, output_entry};
 use crate::meta::audit::AuditLog;
@@ -61,6 +64,8 @@ pub struct MetaState {
     /// What committed jobs have measured.
     #[serde(with = "since::OptionalField::<4>")]
     pub profiles: Profiles,
+    #[serde(with = "since::OptionalField::<5>")]
+    pub(crate) receipts: receipts::Receipts,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,7 +78,7 @@ pub(crate) struct JobRecord {
     pub end: Option<(JobState, Option<String>, JobReport)>,
 }
 
-/// What decides a job's output. How the job is scheduled does not.
+/// What decides a job's output. The rest of what its token stands for stays in its spec.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Fingerprint {
     /// A hash of the program, the names of the data sets, and the shared files with their times.
@@ -91,6 +96,14 @@ impl Fingerprint {
     }
 }
 
+/// The options of a job that its fingerprint leaves out. They do not change its output, but whoever
+/// changes one wants to see the job run that way: `--reuse none` is a check of what was reused.
+fn how_it_runs(spec: &JobSpec) -> impl PartialEq {
+    let JobSpec { reuse, priority, split_bytes, partition_bytes, reducers, stages, waves, .. } =
+        *spec;
+    (reuse, priority, split_bytes, partition_bytes, reducers, stages, waves)
+}
+
 /// A data set in the catalog.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -106,6 +119,8 @@ pub(crate) struct Entry {
     /// For an output on which later jobs may build, what it was made from.
     #[serde(with = "since::OptionalField::<4>")]
     provenance: Option<Arc<Provenance>>,
+    #[serde(with = "since::OptionalField::<5>")]
+    pub making: Option<receipts::Making>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -192,6 +207,22 @@ pub enum Change {
     /// Adds a division to a job's plan, unless it does not fit.
     #[serde(with = "since::Variant::<4>")]
     Divide((JobId, Division)),
+    /// Does all that a client's request asks, unless an earlier try has.
+    #[serde(with = "since::Variant::<5>")]
+    Requested(Arc<Requested>),
+}
+
+impl Change {
+    /// The name and the token of the data set that it adds, if it adds one.
+    pub(crate) fn new_dataset(&self) -> Option<(&String, &String)> {
+        match self {
+            Change::Add { dataset, token, .. } => Some((&dataset.name, token)),
+            Change::Adoption(step) if let AdoptionStep::Begin { name, token, .. } = &**step => {
+                Some((name, token))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// How a job ends.
@@ -222,6 +253,11 @@ fn dataset_identity(dataset: &Dataset) -> ContentHash {
     identity(dataset.files.iter().map(|file| (&file.name, file.identity())))
 }
 
+/// Whether it has no adopted files.
+fn is_stored(dataset: &Dataset) -> bool {
+    dataset.files.iter().all(|file| matches!(file.location, Location::Blocks(_)))
+}
+
 impl Entry {
     fn new(dataset: Arc<Dataset>, owner: &str, origin: Origin) -> Entry {
         let (identity, history) = (dataset_identity(&dataset), Default::default());
@@ -233,6 +269,7 @@ impl Entry {
             history,
             adoption: None,
             provenance: None,
+            making: None,
         }
     }
 
@@ -334,6 +371,7 @@ impl MetaState {
                 let origin = Origin::Client { token: token.clone() };
                 self.add(Entry::new(dataset.clone(), owner, origin));
             }
+            Change::Requested(requested) => self.apply_requested(requested),
             Change::Edit(edit) => self.edit(edit),
             Change::Adoption(step) => self.take_step(step),
             Change::Remove(name) => self.remove(name),
@@ -371,7 +409,8 @@ impl MetaState {
             Change::Add { dataset, token, .. } => match self.added_by(&dataset.name, token)? {
                 Some(entry)
                     if entry.identity != dataset_identity(dataset)
-                        || entry.dataset.copies != dataset.copies =>
+                        || entry.dataset.copies != dataset.copies
+                        || is_stored(&entry.dataset) != is_stored(dataset) =>
                 {
                     Err(entry.token_conflict())
                 }
@@ -416,13 +455,21 @@ impl MetaState {
     /// Like [`MetaState::job_of`], but refuses a token that was used with other options or other
     /// content, because that job's output would be a wrong answer.
     pub(crate) fn repeated_job(&self, spec: &JobSpec) -> Result<Option<JobId>, Refusal> {
+        let repeats = |earlier: &JobRecord| {
+            self.fingerprint(spec).repeats(&earlier.fingerprint)
+                && how_it_runs(spec) == how_it_runs(&earlier.spec)
+        };
         match self.job_of(spec) {
-            Some(job) if !self.fingerprint(spec).repeats(&self.jobs[&job].fingerprint) => {
+            None if let Some(job) = self.receipts.job_with_token(&spec.user, &spec.token) => {
                 Err(Refusal::conflict(format!(
-                    "this token belongs to job {job}, which has other options or input; \
-                     use a new token"
+                    "this token belongs to job {job}, which ended long ago and is forgotten; use a \
+                     new token to run the job again"
                 )))
             }
+            Some(job) if !repeats(&self.jobs[&job]) => Err(Refusal::conflict(format!(
+                "this token belongs to job {job}, which has other options or input; \
+                     use a new token"
+            ))),
             job => Ok(job),
         }
     }
@@ -560,15 +607,23 @@ impl MetaState {
         };
         self.jobs.insert(JobId(self.last_job), record);
         if self.jobs.len() > REMEMBERED_JOBS {
-            let can_forget = |job, record: &JobRecord| {
-                record.end.is_some() && !self.datasets.contains_key(&output_name(job))
-            };
-            if let Some((&oldest, _)) =
-                self.jobs.iter().find(|(job, record)| can_forget(**job, record))
-            {
-                self.jobs.remove(&oldest);
-                self.access.forget(&Resource::Job(oldest));
+            self.forget_a_job();
+        }
+    }
+
+    /// Forgets the oldest job of the user who has most, of the jobs that are no longer needed.
+    fn forget_a_job(&mut self) {
+        let mut by_user = BTreeMap::new();
+        for (job, record) in &self.jobs {
+            if record.end.is_some() && !self.datasets.contains_key(&output_name(*job)) {
+                // A log from before there were receipts made no difference between users.
+                let user = self.receipts.are_kept().then_some(&record.spec.user);
+                by_user.entry(user).or_insert((0, *job)).0 += 1;
             }
+        }
+        if let Some((_, oldest)) = by_user.into_values().max() {
+            self.jobs.remove(&oldest);
+            self.access.forget(&Resource::Job(oldest));
         }
     }
 
@@ -619,6 +674,7 @@ impl MetaState {
     fn remove(&mut self, name: &str) {
         let Some(entry) = self.datasets.remove(name) else { return };
         self.access.forget(&Resource::Dataset(name.into()));
+        self.receipts.note_removed(&entry);
         self.note_removed(&entry.dataset.files);
     }
 

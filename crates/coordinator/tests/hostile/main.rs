@@ -6,6 +6,7 @@ mod divisions;
 mod last_copy;
 mod outsider;
 mod privacy;
+mod repeats;
 #[path = "../rig/mod.rs"]
 mod rig;
 

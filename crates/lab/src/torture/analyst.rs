@@ -185,8 +185,12 @@ impl<'a> Analyst<'a> {
         strategy: &str,
         more: &[String],
     ) -> Result<Option<JobId>> {
+        let is_adopting = more.iter().any(|word| word.starts_with("--adopt="));
+        let input = more.iter().find_map(|word| word.strip_prefix("data:"));
         loop {
-            let ask = Ask::Submit { token: self.new_name(&format!("{strategy}:token")), work };
+            let token = self.new_name(&format!("{strategy}:token"));
+            let adopts = input.filter(|_| is_adopting).map(String::from);
+            let ask = Ask::Submit { token, work, adopts };
             match self.client.ask(&ask, more)? {
                 // It is said to have changed nothing. If it did, there will be a job that nobody
                 // was told of.

@@ -7,7 +7,7 @@
 //! silence.
 
 use super::corpus::Work;
-use super::history::{Answer, Ask, Call, History, UNSEEN, output_of};
+use super::history::{Answer, Ask, Call, History, output_of};
 use sluice_protocol::{JobId, JobState};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -117,6 +117,16 @@ impl<'a> Checker<'a> {
             && !is_before(&self.removing_s, name, call.span.end)
     }
 
+    /// Whether a job that makes this data set may have been accepted by the end of the call. One that
+    /// was refused leaves none.
+    fn may_have_adopted(&self, name: &String, call: &Call) -> bool {
+        self.history.calls.iter().any(|it| {
+            matches!(&it.ask, Ask::Submit { adopts: Some(made), .. } if made == name)
+                && matches!(it.answer, Answer::Job(_) | Answer::Unknown(_))
+                && it.span.start < call.span.end
+        })
+    }
+
     fn is_allowed_to_answer(&mut self, call: &Call) {
         for silence in self.history.silences.iter().filter(|_| call.answer.is_a_leaders()) {
             if silence.span.contains(&call.span.start) && silence.span.contains(&call.span.end) {
@@ -200,8 +210,8 @@ impl<'a> Checker<'a> {
                     self.blame("P3", call, format_args!("{name} is not in the catalog"));
                 }
                 for name in catalog.iter().map(|set| &set.name) {
-                    // A job's submission makes such a data set, even if the job is refused.
-                    let is_known = self.promised_s.contains_key(name) || name.starts_with(UNSEEN);
+                    let is_known =
+                        self.promised_s.contains_key(name) || self.may_have_adopted(name, call);
                     if is_before(&self.removed_s, name, call.span.start) || !is_known {
                         self.blame(
                             "P2",

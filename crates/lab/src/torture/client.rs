@@ -87,7 +87,7 @@ impl Client<'_> {
         let (corpus, folder) = (&self.arena.corpus, &*folder.to_string_lossy());
         let line = |words: &[&str]| words.iter().map(|word| word.to_string()).collect::<Vec<_>>();
         match ask {
-            Ask::Submit { token, work } => {
+            Ask::Submit { token, work, .. } => {
                 [line(&["submit"]), corpus.job(*work), line(&["--token", token])].concat()
             }
             Ask::Status(job) => line(&["status", &job.to_string()]),

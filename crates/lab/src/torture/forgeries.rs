@@ -38,7 +38,9 @@ fn catalog(names: &[&str]) -> Answer {
 
 fn honest() -> History {
     let (submit, output) =
-        (Ask::Submit { token: "once".into(), work: Work::Sort }, || String::from("job-1"));
+        (Ask::Submit { token: "once".into(), work: Work::Sort, adopts: None }, || {
+            String::from("job-1")
+        });
     let calls = [
         (submit.clone(), Answer::Job(job(1, Running))),
         (submit, Answer::Job(job(1, Running))),
@@ -97,6 +99,12 @@ fn every_lie_is_caught() {
     });
     caught("P2: nobody asked", |it| it.calls[2].answer = Answer::Job(job(1, Cancelled)));
     caught("P2: job-1 was removed", |it| it.calls[7].answer = catalog(&["job-1"]));
+    caught("P2: adopted-unseen-1 was removed, or never promised", |it| {
+        let (token, adopts) = ("night".into(), Some("adopted-unseen-1".into()));
+        it.calls[1].ask = Ask::Submit { token, work: Work::Sort, adopts };
+        it.calls[1].answer = Answer::Busy("the queue is full".into());
+        it.calls[7].answer = catalog(&["adopted-unseen-1"])
+    });
     caught("P3: job-1 is not in the catalog", |it| it.calls[4].answer = catalog(&[]));
     caught("P3: lost", |it| it.calls[5].answer = Answer::Refused("lost".into()));
     caught("P3: job-1 cannot be read", |it| it.calls[5].answer = Answer::Unknown("killed".into()));

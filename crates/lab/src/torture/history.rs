@@ -85,6 +85,8 @@ pub enum Ask {
     Submit {
         token: String,
         work: Work,
+        /// The data set that it makes in the same step, if any.
+        adopts: Option<String>,
     },
     Status(JobId),
     Cancel(JobId),

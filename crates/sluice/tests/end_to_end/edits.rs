@@ -90,3 +90,47 @@ fn a_folder_that_is_below_two_roots_is_not_adopted_in_part() {
     sandbox.reconfigure_workers(r#"s|"\([^"]*root-\)[12]"|"\11", "\12"|"#);
     sandbox.fails("data adopt text reads", "by its absolute path");
 }
+
+#[test]
+fn an_adoption_leaves_an_equal_uploaded_file_as_it_is() {
+    let sandbox = cluster_with_own_disks();
+    sandbox.write("root-1/reads/old", "old");
+    sandbox.write("root-1/reads/new", "new");
+    sandbox.ok("data put text root-1/reads/old");
+    for how in ["", "old", "old --replace", "old --remove old"] {
+        sandbox.ok(&format!("data add text --adopt reads {how}"));
+    }
+    sandbox.fails("data add text --adopt reads old --replace --trust-copies", "uploaded");
+    sandbox.ok("data drop text new");
+    sandbox.shell("rm root-1/reads/old");
+    assert_eq!(sandbox.ok("data ls")["datasets"][0]["copies"], 2);
+    assert_eq!(words(&sandbox), "old ");
+}
+
+#[test]
+fn an_adopting_edit_is_repeated_whatever_became_of_its_files_unless_they_have_changed() {
+    let sandbox = cluster_with_own_disks();
+    ["a", "b", "c"].iter().for_each(|name| sandbox.write(&format!("root-1/reads/{name}"), name));
+    sandbox.write("c", "C");
+    sandbox.ok("data adopt text reads a");
+    let edit = "data add text --adopt reads b c --token t";
+    sandbox.ok(edit);
+    sandbox.ok("data add text c --replace --remove b");
+    sandbox.ok(edit);
+    sandbox.shell("rm root-1/reads/b");
+    sandbox.ok(edit);
+    assert_eq!(words(&sandbox), "C a ");
+    sandbox.write("root-1/reads/c", "other");
+    sandbox.fails(edit, "with other files");
+}
+
+#[test]
+fn an_edits_token_does_not_edit_a_later_data_set_of_the_same_name() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    ["a", "b"].iter().for_each(|name| sandbox.write(name, name));
+    for line in ["put text a b", "drop text a --token t", "rm text", "put text a b"] {
+        sandbox.ok(&format!("data {line}"));
+    }
+    sandbox.fails("data drop text a --token t", "an earlier data set");
+    assert_eq!(words(&sandbox), "a b ");
+}

@@ -85,6 +85,15 @@ fn a_job_starts_with_the_first_worker_waits_for_the_last_and_leaves_a_data_set()
 }
 
 #[test]
+fn a_job_that_is_refused_for_its_token_leaves_no_data_set() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "a", "a");
+    sandbox.ok("submit wordcount --token nightly root-1/reads/a");
+    sandbox.fails(&format!("{COUNT} --adopt reads --token nightly"), "use a new token");
+    sandbox.ok(&format!("{COUNT} --adopt reads --token tonight"));
+}
+
+#[test]
 fn a_named_file_is_waited_for_and_one_that_is_nowhere_fails_the_job() {
     let sandbox = cluster_without(&[3]);
     lay(&sandbox, &[1], "a", "a");

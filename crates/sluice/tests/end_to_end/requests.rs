@@ -1,5 +1,6 @@
 //! What a client is told, when things go well and when the leader or the quorum is lost.
 
+use crate::integrity::cluster_with_own_disks;
 use crate::sandbox::{Sandbox, until};
 use sluice::local_cluster::Signal;
 use sluice_protocol::JobState;
@@ -39,6 +40,46 @@ fn an_upload_is_a_repeat_only_with_the_same_token_and_the_same_files() {
     sandbox.fails("data put set --token nightly text", "exists");
     sandbox.write("other", "sword");
     sandbox.fails("data put set --token nightly text other", "exists");
+}
+
+#[test]
+fn an_upload_is_not_confirmed_by_the_token_of_an_adoption() {
+    let sandbox = cluster_with_own_disks();
+    sandbox.write("root-1/reads/a", "a");
+    sandbox.ok("data adopt set reads --token t");
+    sandbox.fails("data put set root-1/reads/a --token t", "not stored");
+}
+
+#[test]
+fn a_repeated_upload_is_confirmed_only_while_its_blocks_are_there() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    ["a", "b"].iter().for_each(|name| sandbox.write(name, name));
+    let uploads = ["data put set a --token put", "data add set b --token add"];
+    uploads.iter().chain(&uploads).for_each(|line| _ = sandbox.ok(line));
+    sandbox.signal("worker", Signal::KILL);
+    until("they have left", || sandbox.workers_up() == 0);
+    for line in uploads {
+        sandbox.exits(3, &format!("{line} --timeout 3s"), "lacks copies");
+    }
+    sandbox.shell("find cluster/worker-*/blobs -type f -delete");
+    sandbox.restart();
+    until("they are back", || sandbox.workers_up() == 2);
+    uploads.iter().for_each(|line| _ = sandbox.fails(line, "no worker has all of it"));
+    sandbox.ok("data add set a b");
+    uploads.iter().for_each(|line| _ = sandbox.ok(line));
+}
+
+#[test]
+fn a_removal_with_its_token_spares_a_later_data_set_that_is_the_same_in_all_else() {
+    let sandbox = cluster_with_text();
+    let id = || sandbox.ok("data ls")["datasets"][0]["id"].as_str().map(String::from);
+    sandbox.ok("data put set text --token nightly");
+    let remove = format!("data rm set --token {}", id().unwrap());
+    sandbox.ok(&remove);
+    assert_eq!(id(), None);
+    sandbox.ok("data put set text --token nightly");
+    sandbox.ok(&remove);
+    assert!(id().is_some());
 }
 
 #[test]

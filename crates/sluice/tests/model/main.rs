@@ -62,7 +62,7 @@ fn every_plan_gives_the_models_table() {
     if tally.of("cases") >= 100 {
         assert!(tally.of("rows") > 10 * tally.of("cases"), "the cases show too little");
         assert!(tally.of("early waves") > tally.of("cases") / 20, "too few waves ended early");
-        assert!(tally.of("mixed waves") > tally.of("cases") / 50, "too few plans changed");
+        assert!(tally.of("mixed waves") > tally.of("cases") / 20, "too few plans changed");
         assert!(tally.of("divided partitions") > tally.of("cases") / 4, "too few were divided");
     }
 }

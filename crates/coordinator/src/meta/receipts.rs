@@ -1,0 +1,273 @@
+//! What is remembered of requests, so that a repeat is judged by what was asked and not by how
+//! things are now.
+//!
+//! | a repeat by | is known by | and gets |
+//! |---|---|---|
+//! | the same command | its [`Nonce`] | the answer of the try that took effect |
+//! | a new command | its token | the same, if it asks for the same and its content is the same |
+//!
+//! All that one request does is one entry of the log, together with its receipt. Only such entries
+//! add to what is kept here, so a log from before they existed replays as it always did.
+
+use super::{Change, DatasetEdit, Entry, MetaState, dataset_identity, hash_of};
+use serde::{Deserialize, Serialize};
+use sluice_protocol::*;
+use std::collections::{BTreeMap, VecDeque};
+
+/// The most that one [`Ledger`] holds, for all users together.
+const MAX_LEDGER_WEIGHT: u64 = 100_000;
+/// So many marks of files weigh as much as one record.
+const MARKS_PER_WEIGHT: usize = 16;
+
+/// One command of one user.
+pub type Asker = (String, Nonce);
+
+/// All that one request does. It takes effect whole and once, or not at all.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Requested {
+    /// The command, unless its client is too old to say.
+    pub asker: Option<Asker>,
+    /// One change, or the beginning of an adoption and the submission of its job.
+    pub changes: Vec<Change>,
+}
+
+impl Change {
+    /// The changes that this entry of the log holds: itself, or those of its request.
+    pub fn parts(&self) -> &[Change] {
+        match self {
+            Change::Requested(requested) => &requested.changes,
+            change => std::slice::from_ref(change),
+        }
+    }
+
+    pub(crate) fn asker(&self) -> Option<&Asker> {
+        if let Change::Requested(requested) = self { requested.asker.as_ref() } else { None }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Receipts {
+    /// The commands that have taken effect, each with the job that it was about.
+    commands: Ledger<(Nonce, Option<JobId>)>,
+    /// The hashes of the tokens of jobs. They outlast the jobs' records.
+    jobs: Ledger<(ContentHash, JobId)>,
+    /// These outlast their data sets, and are kept under the data sets' owners.
+    edits: Ledger<MadeEdit>,
+}
+
+/// An edit as it was asked for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct MadeEdit {
+    dataset: ContentHash,
+    token: ContentHash,
+    pub request: ContentHash,
+    /// Whether the data set that it edited is gone, though another may have its name.
+    pub is_outlived: bool,
+    /// The [`mark`] of each file that it adopted, in ascending order.
+    marks: Vec<ContentId>,
+}
+
+impl MadeEdit {
+    /// Whether the edit adopted this file, with this content.
+    pub fn has_adopted(&self, found: &FoundFile, is_hashed: bool) -> bool {
+        let hash = is_hashed.then_some(found.hash);
+        self.marks.binary_search(&mark(&found.name, found.bytes, hash, &found.file)).is_ok()
+    }
+}
+
+/// Stands for a copy's name and content or, if it was not hashed, for its name and its times.
+fn mark(name: &str, bytes: u64, hash: Option<ContentHash>, copy: &PlainFile) -> ContentId {
+    let times = (&copy.path, copy.modified_ns, copy.changed_ns);
+    hash_of(&(name, bytes, hash.ok_or(times))).id()
+}
+
+/// The latest records of each user. Room is made at the cost of the user who has most, so a flood
+/// of requests pushes out only its own kind.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Ledger<T> {
+    users: BTreeMap<String, Account<T>>,
+    weight: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Account<T> {
+    /// Each with its weight, the oldest first.
+    records: VecDeque<(u64, T)>,
+    weight: u64,
+}
+
+impl<T> Default for Ledger<T> {
+    fn default() -> Self {
+        Ledger { users: BTreeMap::new(), weight: 0 }
+    }
+}
+
+impl<T> Ledger<T> {
+    fn add(&mut self, user: &str, record: T, weight: u64) {
+        let empty = || Account { records: VecDeque::new(), weight: 0 };
+        let account = self.users.entry(user.into()).or_insert_with(empty);
+        account.records.push_back((weight, record));
+        account.weight += weight;
+        self.weight += weight;
+        while self.weight > MAX_LEDGER_WEIGHT
+            && let Some(largest) = self.users.values_mut().max_by_key(|it| it.weight)
+            && let Some((weight, _)) = largest.records.pop_front()
+        {
+            largest.weight -= weight;
+            self.weight -= weight;
+            self.users.retain(|_, account| !account.records.is_empty());
+        }
+    }
+
+    fn of(&self, user: &str) -> impl Iterator<Item = &T> {
+        self.users.get(user).into_iter().flat_map(|it| it.records.iter().rev()).map(|it| &it.1)
+    }
+}
+
+impl Receipts {
+    /// Whether any entry of the log has left a receipt.
+    pub fn are_kept(&self) -> bool {
+        self.commands.weight > 0
+    }
+
+    /// If this command has taken effect, the job that it was about, if any.
+    pub fn of_command(&self, (user, nonce): &Asker) -> Option<Option<JobId>> {
+        self.commands.of(user).find(|it| it.0 == *nonce).map(|it| it.1)
+    }
+
+    /// The job that had this token, even if it is forgotten.
+    pub fn job_with_token(&self, user: &str, token: &str) -> Option<JobId> {
+        let token = hash_of(&token);
+        self.jobs.of(user).find(|it| it.0 == token).map(|it| it.1)
+    }
+
+    /// The edit that this token has made to a data set of this name and owner.
+    pub fn edit_with_token(&self, entry: &Entry, token: &str) -> Option<&MadeEdit> {
+        let key = (hash_of(&entry.dataset.name), hash_of(&token));
+        self.edits.of(&entry.owner).find(|it| (it.dataset, it.token) == key)
+    }
+
+    pub fn note_removed(&mut self, entry: &Entry) {
+        let Some(account) = self.edits.users.get_mut(&entry.owner) else { return };
+        let dataset = hash_of(&entry.dataset.name);
+        account.records.iter_mut().for_each(|(_, it)| it.is_outlived |= it.dataset == dataset);
+    }
+
+    fn note_edit(&mut self, DatasetEdit { added, owner, token, request, .. }: &DatasetEdit) {
+        let marks = added.files.iter().flat_map(|file| {
+            file.adopted_copies().map(|(_, copy)| mark(&file.name, file.bytes, file.hash, copy))
+        });
+        let mut marks = Vec::from_iter(marks);
+        marks.sort_unstable();
+        marks.dedup();
+        let weight = 1 + (marks.len() / MARKS_PER_WEIGHT) as u64;
+        let (dataset, token, request) = (hash_of(&added.name), hash_of(token), *request);
+        let made = MadeEdit { dataset, token, request, is_outlived: false, marks };
+        self.edits.add(owner, made, weight);
+    }
+}
+
+/// How a data set came to be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Making {
+    /// The command that made it.
+    nonce: Nonce,
+    /// The identity of the files that it had then.
+    pub files: ContentHash,
+}
+
+impl Entry {
+    /// Tells it from any earlier or later data set of its name. An edit does not change it.
+    pub fn id(&self) -> String {
+        let token = if let super::Origin::Client { token } = &self.origin { token } else { "" };
+        let made = (&self.dataset.name, &self.owner, token, self.making.map(|it| it.nonce));
+        format!("{:016x}", hash_of(&made).id().0)
+    }
+}
+
+impl MetaState {
+    /// Like [`MetaState::check`], for an entry of the log that may have several parts.
+    pub(crate) fn judge(&mut self, change: &Change) -> Result<(), Refusal> {
+        match change {
+            Change::Requested(requested) => self.check_requested(requested),
+            change => self.check(change),
+        }
+    }
+
+    fn check_requested(&mut self, Requested { asker, changes }: &Requested) -> Result<(), Refusal> {
+        if asker.as_ref().is_some_and(|it| self.receipts.of_command(it).is_some()) {
+            return Err(Refusal::conflict("this request has been carried out already"));
+        }
+        match &changes[..] {
+            [Change::Edit(edit)] => self.check_edit(&self.sparing_uploads(edit)?),
+            [change] => self.check(change),
+            [begin, submit] => {
+                let supposed = self.suppose(begin)?;
+                let verdict = self.check(submit);
+                self.stop_supposing(supposed);
+                verdict
+            }
+            _ => Err(Refusal::invalid("a request makes one change, or two")),
+        }
+    }
+
+    pub(super) fn apply_requested(&mut self, requested: &Requested) {
+        if self.check_requested(requested).is_err() {
+            return;
+        }
+        let nonce = requested.asker.as_ref().map_or(0, |it| it.1);
+        for change in &requested.changes {
+            match change {
+                Change::Edit(edit) => self.edit_with_receipt(edit),
+                Change::Submit { spec, .. } if self.job_of(spec).is_none() => {
+                    self.apply(change);
+                    if let Some(job) = self.job_of(spec) {
+                        self.receipts.jobs.add(&spec.user, (hash_of(&spec.token), job), 1);
+                    }
+                }
+                _ if let Some((name, token)) = change.new_dataset()
+                    && let Ok(None) = self.added_by(name, token) =>
+                {
+                    self.apply(change);
+                    if let Some(entry) = self.datasets.get_mut(name) {
+                        let files = dataset_identity(&entry.dataset);
+                        entry.making = Some(Making { nonce, files });
+                    }
+                }
+                _ => self.apply(change),
+            }
+        }
+        if let Some((user, nonce)) = &requested.asker {
+            let job = requested.changes.iter().find_map(|change| self.job_in(change));
+            self.receipts.commands.add(user, (*nonce, job), 1);
+        }
+    }
+
+    fn edit_with_receipt(&mut self, edit: &DatasetEdit) {
+        if let Ok(sparing) = self.sparing_uploads(edit)
+            && let Ok(false) = self.has_had(&edit.added.name, &edit.token, edit.request)
+        {
+            self.edit(&sparing);
+            self.receipts.note_edit(edit);
+        }
+    }
+
+    /// The job that a change submits or ends, once it is made.
+    pub(crate) fn job_in(&self, change: &Change) -> Option<JobId> {
+        match change {
+            Change::Submit { spec, .. } => self.job_of(spec),
+            Change::End { job, .. } => Some(*job),
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn a_flood_pushes_out_only_the_records_of_its_own_user() {
+    let mut ledger = Ledger::default();
+    ledger.add("ada", 0, 1);
+    (1..=2 * MAX_LEDGER_WEIGHT).for_each(|record| ledger.add("eve", record, 1));
+    assert_eq!(Vec::from_iter(ledger.of("ada")), [&0]);
+    assert_eq!(ledger.of("eve").count() as u64, MAX_LEDGER_WEIGHT - 1);
+}
