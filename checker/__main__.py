@@ -31,6 +31,9 @@ def parse(arguments):
     add("--scale", type=int, default=1, help="the input's size, in units of about 1 MB a job")
     add("--nightly", type=int, default=0, help="further analysts, whose jobs reuse earlier work")
     add("--aim-at", choices=aimed.MOMENTS, help="strike `variants` jobs only at such moments")
+    add(
+        "--also", nargs="+", default=[], choices=recorder.EXTRAS, help="further requests and faults"
+    )
     return parser.parse_args(arguments)
 
 

@@ -51,6 +51,17 @@ def download(lab, name):
     lab.insist("data", "get", name, subject=name, read=lambda folder: read_files(folder.iterdir()))
 
 
+def read_back(lab, jobs, name):
+    """Reads a data set, if it is an upload or the output of one of these workloads."""
+    number = name.removeprefix("job-")
+    if name.startswith("upload-"):
+        download(lab, name)
+    elif number.isdigit():
+        for workload in jobs:
+            if workload.name == lab.jobs.get(int(number)):
+                lab.insist("fetch", number, **workload.fetching)
+
+
 def run_job(lab, random, workload, inputs, removal=0.7):
     job = [*workload.job, *inputs, *draw_plan(random, lab.unique("token"))]
     about, fetching = {"subject": workload.name}, workload.fetching

@@ -9,7 +9,9 @@ from contextlib import contextmanager
 from random import Random
 
 from .lab import Lab
-from .record import Outage
+from .record import Lasting, Outage
+
+KEEP_OUTPUTS_H = 24 * 30
 
 
 def hold(lab, random, fault, remedy):
@@ -69,6 +71,40 @@ def flip_bit(lab, random, node):
     lab.fault("corrupt", node, "--under", "blobs", "--seed", str(random.randrange(1000)))
 
 
+def mislead_a_clock(lab, random, leader):
+    """Has an election while one follower's clock is past the time for which outputs are kept."""
+    misled = random.choice([node for node in lab.schedulers if node != leader])
+    lab.fault("clock", misled, f"{2 * KEEP_OUTPUTS_H}h")
+    kill(lab, random, leader)
+    lab.wait_until(lambda: lab.all_up("schedulers"))
+    lab.fault("clock", misled, "0")
+
+
+def stall_a_disk(lab, random):
+    """The first worker's disk all but stops. Whatever is on it has a second copy."""
+    node = lab.workers[0]
+    lab.fault("slow-sync", node, "100s")
+    if random.random() < 0.5:
+        lab.fault("read-rate", node, "1kB/s")
+    return [["slow-sync", node, "0"], ["read-rate", node], ["restart", node]]
+
+
+def partition_for_good(lab, random):
+    """Workers lose each other in pairs. The last two still reach all."""
+    workers = random.sample(lab.workers[:-2], len(lab.workers) - 2)
+    for pair in zip(workers[::2], workers[1::2]):
+        lab.fault("partition", *pair)
+    return [["heal"]]
+
+
+def last(lab, random, cause, until):
+    remedies, start = LASTING[cause](lab, random), lab.now()
+    time.sleep(max(until - start, 0))
+    lab.note(Lasting(cause, start, lab.now()))
+    for remedy in remedies:
+        lab.fault(*remedy)
+
+
 def lose_quorum(lab, random, leader):
     majority = random.sample(lab.schedulers, len(lab.schedulers) // 2 + 1)
     with outage(lab, "no quorum", killed=majority):
@@ -115,3 +151,4 @@ ON_WORKERS = [*ON_ANY_NODE, cut_pair, lose_packets, slow_link, fill_disk, slow_s
 ON_THE_FIRST_WORKER = [wipe, roll_back, flip_bit, kill]
 ON_THE_LEADER = [*ON_ANY_NODE, wipe, roll_back, kill_everything]
 OUTAGES = [forget, lose_quorum]
+LASTING = {"stalling-disk": stall_a_disk, "lasting-partition": partition_for_good}

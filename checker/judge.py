@@ -4,7 +4,8 @@ import math
 from collections import Counter, defaultdict
 
 from . import capture
-from .record import Answer, Call, Disks, Fault, Outage, Panic, Record
+from .record import Answer, Call, Disks, Doubt, Edit, Fault, Intrusion, Lasting, Memory
+from .record import Outage, Panic, Record, Spared, Version
 
 PROMISES = []
 ENDS = ("committed", "failed", "cancelled")
@@ -16,6 +17,8 @@ ERROR_KINDS = {
 }
 # docs/schedulers.md: without a quorum, "within about 2 s nobody leads".
 STEP_DOWN_S = 2.5
+# Several times what the slowest call takes without a fault, queue and all.
+STALL_S = 90
 
 
 def promise(check):
@@ -31,9 +34,56 @@ def violations(record: Record) -> dict[str, list[str]]:
 @promise
 def p1_every_folder_is_whole_and_right(record):
     answers = {answer.subject: answer.digest for answer in record.all(Answer)}
+    # These have rules of their own.
+    others = doubts(record).keys() | {version.subject for version in record.all(Version)}
+    for call in record.all(Call) + record.detour():
+        if call.digest and call.subject not in others:
+            if call.digest != (right := answers[call.subject]):
+                yield f"{call} gave {call.digest} for {call.subject}, and not {right}"
+
+
+@promise
+def p1_a_doubtful_request_fails_or_gives_a_right_answer(record):
+    doubtful = doubts(record)
     for call in record.all(Call):
-        if call.digest and call.digest != (right := answers[call.subject]):
-            yield f"{call} gave {call.digest} for {call.subject}, and not {right}"
+        if doubt := doubtful.get(call.subject):
+            unread = call.status == 0 and "-o" in call.words and not call.digest
+            if unread or (call.digest and call.digest not in doubt.digests):
+                yield f"{call} delivered {call.digest or 'its output'} despite {doubt.reason}"
+
+
+@promise
+def p1_a_reader_sees_one_version_of_a_data_set_and_no_old_one(record):
+    versions, accepted = defaultdict(list), {}
+    for version in record.all(Version):
+        versions[version.subject].append(version)
+    for call in record.calls("submit"):
+        accepted.setdefault(call.get("job"), call.end)
+    for call in record.all(Call):
+        if call.digest and (history := versions.get(call.subject)):
+            start, end = call.start, call.end
+            if call.verb != "get":
+                # The job has the version of its acceptance, which any try may have brought about.
+                start, end = first_try(record, call.get("job")), accepted[call.get("job")]
+            ends = [version.end for version in history[1:]] + [math.inf]
+            possible = [it for it, gone in zip(history, ends) if it.start < end and start < gone]
+            if not any(call.digest in version.digests for version in possible):
+                yield f"{call} gave {call.digest}, which {call.subject} did not hold at the time"
+
+
+@promise
+def p2_an_edit_and_its_repeats_succeed_and_an_invalid_one_is_refused(record):
+    for edit in record.all(Edit):
+        if edit.status != (0 if edit.is_valid else 1):
+            kind = "a valid" if edit.is_valid else "an invalid"
+            yield f"{edit.call}, {kind} edit, exited with {edit.status}: {edit.error}"
+
+
+@promise
+def p3_a_users_own_files_are_never_changed(record):
+    for files in record.all(Spared):
+        if files.after != files.before:
+            yield f"the files of {files.subject} were {files.before}, and are {files.after}"
 
 
 @promise
@@ -75,7 +125,8 @@ def p2_no_job_is_forgotten(record):
 def p2_a_folder_and_status_0_come_only_with_a_commit(record):
     committed = {job["job"] for _, job in sightings(record) if job["state"] == "committed"}
     for call in record.calls("run", "wait", "fetch", "get"):
-        if call.status is not None and (call.status == 0) != bool(call.digest):
+        is_told = call.status is not None and (call.verb != "wait" or "-o" in call.words)
+        if is_told and (call.status == 0) != bool(call.digest):
             yield f"{call} exited with {call.status}, and its folder is {call.digest}"
         if call.status == 0 and call.verb != "get" and call.get("job") not in committed:
             yield f"{call} succeeded, but its job was never seen committed"
@@ -90,11 +141,8 @@ def p2_a_delivery_leaves_nothing_but_its_folder(record):
 
 @promise
 def p2_one_token_is_one_job(record):
-    pairs = {
-        (call.words[call.words.index("--token") + 1], call.get("job"))
-        for call in record.calls("submit", "run")
-        if call.get("job")
-    }
+    calls = record.calls("submit", "run")
+    pairs = {(token(call), call.get("job")) for call in calls if call.get("job")}
     for key, count in Counter(key for pair in pairs for key in pair).items():
         if count > 1:
             yield f"these tokens and jobs go together: {sorted(p for p in pairs if key in p)}"
@@ -102,26 +150,21 @@ def p2_one_token_is_one_job(record):
 
 @promise
 def p3_what_was_saved_is_listed_and_readable_until_it_is_removed(record):
-    saved, removed = {}, {}
-    for call in answered(record.calls("put", "adopt")):
-        saved.setdefault(call.subject, call.end)
-    for call, job in sightings(record):
-        if job["state"] == "committed":
-            saved.setdefault(f"job-{job['job']}", call.end)
-    for call in record.calls("rm"):
-        removed.setdefault(call.words[2], call.start)
+    saved, removed = saved_and_removed(record)
 
     def kept_during(call):
         return {n for n in saved if saved[n] < call.start and call.end < removed.get(n, math.inf)}
 
-    for call in answered(record.calls("ls")):
+    for call in filter(lists_all_data_sets, record.all(Call)):
         for name in kept_during(call) - {dataset["name"] for dataset in call.get("datasets")}:
             yield f"{name}, saved at {saved[name]:.1f} s, was later not listed"
     last_tries = {}
     for call in record.calls("get", "fetch"):
-        last_tries[call.words[2] if call.verb == "get" else f"job-{call.words[1]}"] = call
+        last_tries[data_set_read_by(call)] = call
+    # A download that an edit overtakes may fail, and so may a fetch onto the job's own input.
+    excused = doubts(record).keys() | {version.subject for version in record.all(Version)}
     for name, call in last_tries.items():
-        if call.status != 0 and name in kept_during(call):
+        if call.status != 0 and name in kept_during(call) and call.subject not in excused:
             yield f"{call} could not read {name}: {call.get('error')}"
 
 
@@ -159,14 +202,14 @@ def p4_payload_crosses_only_on_the_data_port(record):
 
 @promise
 def p5_jobs_beyond_the_limits_are_queued_or_refused(record):
-    setup = record.setup
+    limits = record.setup.max_running, record.setup.max_queued
+    if any(call.user for call in record.all(Call)):
+        # An eighth as many places again are kept for analysts who hold few.
+        limits = [limit + math.ceil(limit / 8) for limit in limits]
     for call in answered(record.calls("jobs")):
         states = Counter(job["state"] for job in call.get("jobs"))
         unfinished = states["running"] + states["queued"]
-        if (
-            states["running"] > setup.max_running
-            or unfinished > setup.max_running + setup.max_queued
-        ):
+        if states["running"] > limits[0] or unfinished > sum(limits):
             yield f"{call} saw {states['running']} jobs running and {states['queued']} queued"
 
 
@@ -185,7 +228,8 @@ def p5_nothing_is_answered_without_a_quorum(record):
 
 @promise
 def p5_nothing_fails_without_a_cause(record):
-    bad = bad_inputs(record)
+    doubtful = doubts(record)
+    bad = bad_inputs(record) | doubtful.keys()
     doomed = {call.get("job") for call in record.all(Call) if call.subject in bad}
     cancelled = {int(call.words[1]) for call in record.calls("cancel")}
     for _, job in sightings(record):
@@ -193,7 +237,8 @@ def p5_nothing_fails_without_a_cause(record):
         if excused is not None and job["job"] not in excused:
             yield f"job {job['job']} ended as {job['state']}: {job['message']}"
     for call in record.calls("put", "adopt", "submit", "run", "wait"):
-        if call.status == 1 and call.get("state") not in ("failed", "cancelled"):
+        is_excused = call.get("state") in ("failed", "cancelled") or call.subject in doubtful
+        if call.status == 1 and not is_excused:
             yield f"{call} failed: {call.get('error')}"
 
 
@@ -211,6 +256,46 @@ def p6_a_scheduler_that_has_forgotten_makes_no_quorum(record):
 
 
 @promise
+def p5_work_goes_round_a_lasting_fault(record):
+    for fault in record.all(Lasting):
+        for call in record.all(Call):
+            if (stalled := min(call.end, fault.end) - max(call.start, fault.start)) > STALL_S:
+                yield f"{call} stood for {stalled:.0f} s of a {fault.cause}"
+
+
+@promise
+def p6_schedulers_that_went_back_have_all_that_they_then_knew(record):
+    saved, removed = saved_and_removed(record)
+    for memory in record.all(Memory):
+        known = {name for name in saved if saved[name] < memory.time and name not in removed}
+        listings = list(filter(lists_all_data_sets, record.detour()))
+        if not listings:
+            yield "the schedulers never served again after they went back"
+        for call in listings:
+            for name in known - {dataset["name"] for dataset in call.get("datasets")}:
+                yield f"{name}, saved at {saved[name]:.1f} s, was not listed by {call}"
+    reads = [call for call in record.detour() if call.verb in ("get", "fetch")]
+    for name, call in {data_set_read_by(call): call for call in reads}.items():
+        if call.status != 0:
+            yield f"{call} could not read {name}: {call.get('error')}"
+
+
+@promise
+def p6_schedulers_that_went_back_take_new_work_under_new_ids(record):
+    used = {job["job"] for _, job in sightings(record)}
+    for call in record.detour():
+        if call.verb == "run" and call.get("job") in used:
+            yield f"{call} was given the id of another job, {call.get('job')}"
+        if call.overdue or (call.verb in ("run", "put") and call.status == 1):
+            yield f"{call} failed or did not end: {call.get('error')}"
+
+
+@promise
+def an_analyst_gets_nothing_of_anothers(record):
+    yield from (f"{it.call} was served" for it in record.all(Intrusion) if it.status == 0)
+
+
+@promise
 def removed_data_leaves_no_files_and_holds_no_slots(record):
     for disks in record.all(Disks):
         for worker, blobs in disks.blobs.items():
@@ -222,8 +307,11 @@ def removed_data_leaves_no_files_and_holds_no_slots(record):
 
 @promise
 def exit_statuses_and_replies_are_the_documented_ones(record):
-    for call in record.all(Call):
-        documented = call.get("error_kind") in ERROR_KINDS.get(call.status, [])
+    # Only a doubtful request may have wrong arguments.
+    doubtful = doubts(record)
+    for call in record.all(Call) + record.detour():
+        kinds = ERROR_KINDS | ({2: ["usage"]} if call.subject in doubtful else {})
+        documented = call.get("error_kind") in kinds.get(call.status, [])
         if call.status is not None and (call.reply is None or not documented):
             yield f"{call} exited with {call.status}: {call.reply or call.stderr}"
 
@@ -252,7 +340,32 @@ def summary(record):
         "folders written by workers": sum(map(is_written_by_workers, record.all(Call))),
         "transfers": len(transfers),
         "peak": capture.peak(transfers),
-    }
+    } | {what: count for extra in record.setup.also for what, count in tried(record, extra)}
+
+
+def tried(record, extra):
+    """What shows that a run did what `--also` asked of it."""
+    calls, reasons = record.all(Call), [doubt.reason for doubt in record.all(Doubt)]
+    if extra == "edits":
+        yield "edits", len(record.all(Edit))
+    elif extra == "lazy-adoption":
+        yield "lazy adoptions", sum("--adopt" in it.words for it in record.calls("run", "submit"))
+    elif extra == "links":
+        yield "files given twice", sum("twice" in reason for reason in reasons)
+    elif extra == "overwrite":
+        yield "overwrites of input", sum("--overwrite" in reason for reason in reasons)
+    elif extra == "users":
+        yield "calls of analysts", sum(bool(call.user) for call in calls)
+        yield "intrusions", len(record.all(Intrusion))
+    elif extra in ("rollback", "restore"):
+        yield "calls in a lost history", len(record.detour())
+    elif extra == "wrong-clock":
+        clocks = [it.words for it in record.all(Fault) if it.words[0] == "clock"]
+        yield "wrong clocks", sum(words[2] not in ("0", "1h", "-1h") for words in clocks)
+    else:
+        yield "faults that outlast a stall", sum(
+            it.end - it.start > STALL_S for it in record.all(Lasting)
+        )
 
 
 def is_written_by_workers(call):
@@ -280,6 +393,41 @@ def sightings(record):
 
 def answered(calls):
     return [call for call in calls if call.status == 0]
+
+
+def token(call):
+    return call.words[call.words.index("--token") + 1]
+
+
+def first_try(record, job):
+    calls = record.calls("submit")
+    own = next(token(call) for call in calls if call.get("job") == job)
+    return min(call.start for call in calls if token(call) == own)
+
+
+def saved_and_removed(record):
+    """When each data set was first confirmed, and when its removal was first asked for."""
+    saved, removed = {}, {}
+    for call in answered(record.calls("put", "adopt")):
+        saved.setdefault(call.words[2], call.end)
+    for call, job in sightings(record):
+        if job["state"] == "committed":
+            saved.setdefault(f"job-{job['job']}", call.end)
+    for call in record.calls("rm"):
+        removed.setdefault(call.words[2], call.start)
+    return saved, removed
+
+
+def lists_all_data_sets(call):
+    return call.verb == "ls" and call.status == 0 and "datasets" in call.reply
+
+
+def data_set_read_by(call):
+    return call.words[2] if call.verb == "get" else f"job-{call.words[1]}"
+
+
+def doubts(record):
+    return {doubt.subject: doubt for doubt in record.all(Doubt)}
 
 
 def bad_inputs(record):

@@ -7,9 +7,11 @@ import shutil
 import subprocess
 import threading
 import time
+from contextlib import contextmanager
+from dataclasses import asdict
 from pathlib import Path
 
-from .record import Answer, Call, Fault, encode
+from .record import Answer, Call, Detour, Fault, encode
 
 # No call may take longer than this, whatever faults it meets, and nor may a step of the recovery.
 TIMEOUT_S = 180
@@ -25,6 +27,10 @@ class Lab:
         # The workload of each job that a client has heard of.
         self.jobs = {}
         self.had_total_outage = False
+        self.is_on_detour = False
+        self.credentials = self.node_folder("cluster")
+        self.scheduler_flags = []
+        self._acting = threading.local()
         self._began = time.monotonic()
         self._numbers = itertools.count()
         self._writing = threading.Lock()
@@ -55,7 +61,7 @@ class Lab:
         return event
 
     def expect(self, subject, content: bytes | None):
-        return self.note(Answer(subject, None if content is None else self._keep(content)))
+        return self.note(Answer(subject, None if content is None else self.keep(content)))
 
     def command(self, verb, *words, check=True):
         command = [self.program, verb, "--dir", self.folder / "lab", *map(str, words)]
@@ -68,7 +74,22 @@ class Lab:
         done = self.command("fault", *words, check=False)
         self.note(Fault(list(words), self.now(), hit=done.returncode == 0))
 
-    def call(self, *words, subject=None, read=None, kill_after_s=None, bucket=None) -> Call:
+    @contextmanager
+    def acting_as(self, user):
+        """This thread's calls have an analyst's credential, or with None the operator's."""
+        self._acting.user = user
+        try:
+            yield
+        finally:
+            self._acting.user = None
+
+    def call(self, *words, **options) -> Call:
+        """Does what `run` does, and records it."""
+        call = self.run(*words, **options)
+        self.note(Detour(asdict(call)) if self.is_on_detour else call)
+        return call
+
+    def run(self, *words, subject=None, read=None, kill_after_s=None, bucket=None) -> Call:
         """Runs `sluice` as a client. With `read`, it is given `-o`, and the folder is digested.
 
         With a `bucket`, the output goes there, and is copied to that folder if it is marked whole.
@@ -78,6 +99,8 @@ class Lab:
         if read:
             output.parent.mkdir()
             words += ["-o", bucket.url(output) if bucket else str(output)]
+        if user := getattr(self._acting, "user", None):
+            words += ["--credential", str(self.credentials / f"client-{user}.pem")]
         limit = [
             "timeout",
             "--foreground",
@@ -91,20 +114,20 @@ class Lab:
         status = None if done.returncode in KILLED else done.returncode
         overdue = status is None and not kill_after_s
         call = Call(words, start, end, status, overdue, parse(done.stdout), done.stderr[-2000:])
-        call.subject = subject
+        call.subject, call.user = subject, user
         if subject and call.get("job") and "--regions" not in words:
-            self.jobs[call.get("job")] = subject
+            self.jobs.setdefault(call.get("job"), subject)
         if bucket:
             bucket.take(output)
         if output.exists():
             try:
-                call.digest = self._keep(read(output))
+                call.digest = self.keep(read(output))
             except Exception as error:  # Whatever a wrong output does to its reader is a finding.
                 call.digest = f"unreadable: {error!r}"
         if read:
             call.litter = [path.name for path in output.parent.iterdir() if path != output]
             shutil.rmtree(output.parent, ignore_errors=True)
-        return self.note(call)
+        return call
 
     def insist(self, *words, **options) -> Call:
         """Repeats a call for as long as its exit status says that this may help."""
@@ -123,7 +146,7 @@ class Lab:
         nodes = self.call("nodes").get(role, [])
         return sum(node["up"] for node in nodes) >= len(getattr(self, role))
 
-    def _keep(self, content):
+    def keep(self, content):
         """Stores content under its digest, so that a wrong answer can be compared with `diff`."""
         digest = hashlib.sha256(content).hexdigest()[:16]
         (self.folder / "contents" / digest).write_bytes(content)

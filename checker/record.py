@@ -5,7 +5,7 @@ on the recorder's monotonic clock.
 """
 
 import json
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, is_dataclass
 from pathlib import Path
 
 from . import capture
@@ -18,6 +18,8 @@ class Setup:
     port_bytes_per_s: int
     max_running: int
     max_queued: int
+    # What the run was to try besides, by the names of `--also`.
+    also: list[str] = field(default_factory=list)
 
 
 @dataclass
@@ -46,6 +48,8 @@ class Call:
     digest: str | None = None
     # What else it left beside that folder.
     litter: list[str] = field(default_factory=list)
+    # The analyst whose credential it had. Without one it was the operator's.
+    user: str | None = None
 
     @property
     def verb(self):
@@ -56,6 +60,75 @@ class Call:
 
     def __str__(self):
         return f"`sluice {' '.join(self.words[:3])}` at {self.start:.1f} s"
+
+
+@dataclass
+class Detour:
+    """The fields of a `Call` that was made while the schedulers were back at their `Memory`."""
+
+    call: dict
+
+
+@dataclass
+class Memory:
+    """The schedulers' state was copied, and the copy has all that was confirmed by this time."""
+
+    time: float
+
+
+@dataclass
+class Doubt:
+    """A request that may be refused or fail. If it gives a folder, that has one of these digests."""
+
+    subject: str
+    reason: str
+    digests: list[str]
+
+
+@dataclass
+class Version:
+    """An edit that took effect in this span, and the digests of its files and of their count."""
+
+    subject: str
+    start: float
+    end: float
+    digests: list[str]
+
+
+@dataclass
+class Edit:
+    """How an edit ended, or the repeat of one."""
+
+    call: str
+    is_valid: bool
+    status: int | None
+    error: str | None
+
+
+@dataclass
+class Spared:
+    """The digest of a user's own files, before and after Sluice had a chance to harm them."""
+
+    subject: str
+    before: str
+    after: str
+
+
+@dataclass
+class Intrusion:
+    """An analyst's request for what is another's, and is not shared with her."""
+
+    call: str
+    status: int | None
+
+
+@dataclass
+class Lasting:
+    """A time in which one fault was in force, and the cluster had all that it needed to go round."""
+
+    cause: str
+    start: float
+    end: float
 
 
 @dataclass
@@ -88,7 +161,7 @@ class Panic:
     line: str
 
 
-KINDS = {kind.__name__: kind for kind in (Setup, Answer, Call, Fault, Outage, Disks, Panic)}
+KINDS = {name: kind for name, kind in list(globals().items()) if is_dataclass(kind)}
 
 
 def encode(event) -> str:
@@ -111,6 +184,9 @@ class Record:
 
     def calls(self, *verbs):
         return [call for call in self.all(Call) if call.verb in verbs]
+
+    def detour(self) -> list[Call]:
+        return [Call(**event.call) for event in self.all(Detour)]
 
     @property
     def setup(self) -> Setup:

@@ -1,14 +1,17 @@
 """Runs clients against a lab while its nodes fail, lets it recover, and records it all."""
 
 import itertools
-import shutil
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
-from . import clients, faults, workloads
+from . import clients, faults, history, owners, workloads
 from .lab import Lab
-from .record import Disks, Panic, Setup
+from .record import Disks, Panic, Setup, Spared
+
+EXTRAS = [*owners.STORIES, *history.WAYS, *faults.LASTING, "wrong-clock"]
+USERS = ["ada", "bob"]
 
 
 def record(options):
@@ -25,8 +28,15 @@ def record_load(options, jobs, load, *flags):
         lab.expect(workload.name, workload.answer)
     start(lab, options, flags)
     try:
-        adopt(lab, jobs[0].files)
+        copies = adopt(lab, jobs[0].files)
+        before = lab.keep(workloads.read_files(copies))
+        if "users" in options.also:
+            admit_analysts(lab, options)
+        if "wrong-clock" in options.also:
+            lab.insist("admin", "keep-outputs", f"{faults.KEEP_OUTPUTS_H}h")
         load(lab, jobs, options)
+        after = lab.keep(workloads.read_files(file for file in copies if file.exists()))
+        lab.note(Spared("cohort", before, after))
         audit(lab, jobs)
         lab.command("meter", "--pcap", options.folder / "capture.pcap")
         for node in lab.schedulers + lab.workers:
@@ -41,22 +51,28 @@ def record_load(options, jobs, load, *flags):
 def start(lab, options, flags):
     # There is room for the jobs of only some of the analysts, so others are queued or refused.
     max_running, max_queued = max(options.analysts // 2, 1), max(options.analysts // 4, 1)
-    lab.note(Setup(options.seed, options.slots, options.port_kbit * 125, max_running, max_queued))
+    stories = len(set(options.also) & set(owners.STORIES))
+    max_running += stories // 2
+    rate = options.port_kbit * 125
+    lab.note(Setup(options.seed, options.slots, rate, max_running, max_queued, options.also))
+    own = [f"--max-running={max_running}", f"--max-queued={max_queued}"]
+    # An adoption that names no files must know how many workers to wait for.
+    own += [f"--expect-workers={options.workers}"] * bool(stories)
+    lab.scheduler_flags = [*own, f"--slots={options.slots}", f"--port-rate={rate}B/s"]
     lab.command(
         "up",
         f"--workers={options.workers}",
         f"--threads={options.threads}",
         f"--schedulers={options.schedulers}",
-        f"--clients={options.analysts + options.nightly + 4}",
+        f"--clients={options.analysts + options.nightly + 2 * stories + 4}",
         f"--slots={options.slots}",
         f"--port-rate={options.port_kbit}kbit",
         f"--read-rate={options.read_rate}",
         "--speeds=1,2,4",
         "--keep-files",
         # Only the lab's scheduler has the rival strategies. The other runs test the shipped one.
-        *["--policy=planned"] * (not options.aim_at and not options.nightly),
-        f"--scheduler-flag=--max-running={max_running}",
-        f"--scheduler-flag=--max-queued={max_queued}",
+        *["--policy=planned"] * (not (options.aim_at or options.nightly or options.also)),
+        *(f"--scheduler-flag={flag}" for flag in own),
         "--worker-flag=--allow-stream",
         *flags,
     )
@@ -64,12 +80,22 @@ def start(lab, options, flags):
 
 def adopt(lab, files):
     """Puts each file on two workers' own disks, as the data set `cohort`."""
+    copies = []
     for number, file in enumerate(files):
         for holder in (number, number + 1):
             folder = lab.node_folder(lab.workers[holder % len(lab.workers)]) / "input" / "cohort"
-            folder.mkdir(exist_ok=True)
-            shutil.copy2(file, folder)
+            copies.append(owners.place(file, folder))
     lab.insist("data", "adopt", "cohort", "cohort", subject="cohort")
+    return copies
+
+
+def admit_analysts(lab, options):
+    for user in [*USERS, owners.INTRUDER, "mallory"]:
+        issue = ["--cluster=", "credentials", "issue", lab.credentials, "--user", user]
+        subprocess.run([options.programs / "sluice", *issue], check=True, capture_output=True)
+    folders = [lab.node_folder(worker) / "input" for worker in lab.workers]
+    for common in "data:cohort", lab.folder / "input", *folders:
+        lab.insist("share", common, "group:everyone")
 
 
 def load(lab, jobs, options):
@@ -78,14 +104,32 @@ def load(lab, jobs, options):
     nights, jobs = [it for it in jobs if it.is_night], [it for it in jobs if not it.is_night]
     deck = itertools.cycle(Random(options.seed).sample(jobs, len(jobs)))
 
+    way = next((history.WAYS[name](lab) for name in options.also if name in history.WAYS), None)
+    lasting = [name for name in options.also if name in faults.LASTING]
+
+    def anyone(random):
+        return lab.acting_as(random.choice([None, *USERS]) if "users" in options.also else None)
+
     def analyst(random):
         while lab.now() < deadline:
             workload = next(deck)
-            clients.analyse(lab, random, workload, adopted=workload.files == jobs[0].files)
+            with anyone(random):
+                clients.analyse(lab, random, workload, adopted=workload.files == jobs[0].files)
+
+    def owner(story):
+        def actor(random):
+            while lab.now() < deadline:
+                # The intruder learns from the operator what there is.
+                is_operator = story is owners.intrusion or story is owners.edits
+                with lab.acting_as(None) if is_operator else anyone(random):
+                    story(lab, random, jobs[0])
+
+        return actor
 
     def nightly_analyst(random):
         while lab.now() < deadline:
-            clients.count_nightly(lab, random, nights)
+            with anyone(random):
+                clients.count_nightly(lab, random, nights)
 
     def observer(_):
         while lab.now() < deadline:
@@ -104,21 +148,38 @@ def load(lab, jobs, options):
     def scheduler_faults(random):
         # The outages come first, so that even a short run has them.
         others = random.sample(faults.ON_THE_LEADER, len(faults.ON_THE_LEADER))
+        others = [faults.mislead_a_clock] * 2 * ("wrong-clock" in options.also) + others
+        unremembered = [way] if way else []
         for fault in itertools.cycle(faults.OUTAGES + others):
             time.sleep(random.uniform(5, 10))
+            if unremembered and lab.now() >= deadline - options.seconds * 0.6:
+                unremembered.pop().remember()
+                lab.wait_until(lambda: lab.all_up("schedulers"))
             if lab.now() >= deadline:
                 return
             fault(lab, random, leader(lab))
             lab.wait_until(lambda: lab.all_up("schedulers"))
 
-    actors = [analyst] * options.analysts + [observer, scheduler_faults]
-    actors += [deal(faults.ON_WORKERS, lambda random: random.choice(lab.workers[1:]), 2)] * 2
-    actors += [deal(faults.ON_THE_FIRST_WORKER, lambda _: lab.workers[0], 8)]
+    def lasting_fault(random):
+        # Other faults would mend it, or leave the cluster no way round it.
+        faults.lose_quorum(lab, random, None)
+        faults.last(lab, random, lasting[0], until=deadline)
+
+    actors = [analyst] * options.analysts + [observer]
+    if lasting:
+        actors += [lasting_fault]
+    else:
+        actors += [scheduler_faults]
+        actors += [deal(faults.ON_WORKERS, lambda random: random.choice(lab.workers[1:]), 2)] * 2
+        actors += [deal(faults.ON_THE_FIRST_WORKER, lambda _: lab.workers[0], 8)]
     actors += [nightly_analyst] * options.nightly
+    actors += [owner(owners.STORIES[name]) for name in options.also if name in owners.STORIES]
     with ThreadPoolExecutor(len(actors)) as pool:
         randoms = (Random(f"{options.seed} {number}") for number in itertools.count())
         for running in [pool.submit(actor, next(randoms)) for actor in actors]:
             running.result()
+    if way:
+        history.detour(lab, way, Random(options.seed), jobs)
 
 
 def leader(lab):
@@ -147,17 +208,8 @@ def audit(lab, jobs):
     lab.note(Disks("repaired", lab.blobs()))
 
     lab.fault("destroy", lab.workers[1])
-    by_name = {workload.name: workload for workload in jobs}
-    outputs = {f"job-{job}": by_name[name] for job, name in lab.jobs.items()}
-
-    def read_back(name):
-        if name in outputs:
-            lab.insist("fetch", name.removeprefix("job-"), **outputs[name].fetching)
-        elif name.startswith("upload-"):
-            clients.download(lab, name)
-
     with ThreadPoolExecutor(4) as pool:
-        list(pool.map(read_back, datasets()))
+        list(pool.map(lambda name: clients.read_back(lab, jobs, name), datasets()))
     # Adopted files cannot be downloaded, but a job can read them.
     lab.insist("run", *jobs[0].job, "data:cohort", "--token", "audit", **jobs[0].fetching)
     lab.fault("restart", lab.workers[1])

@@ -1,11 +1,12 @@
 """Shows that the judge can fail: each promise has a forgery of an honest record that breaks it."""
 
 import unittest
-from dataclasses import replace
+from dataclasses import asdict, replace
 
 from . import capture, judge
 from .capture import Packet
-from .record import Answer, Call, Disks, Fault, Outage, Panic, Record, Setup
+from .record import Answer, Call, Detour, Disks, Doubt, Edit, Fault, Intrusion, Lasting, Memory
+from .record import Outage, Panic, Record, Setup, Spared, Version
 
 MS = 10**6
 
@@ -20,6 +21,10 @@ def job(number, state, message=None):
 
 def listing(time, *jobs):
     return call(time, "jobs", {"jobs": list(jobs)})
+
+
+def detour(*words, **rest):
+    return Detour(asdict(call(*words, **rest)))
 
 
 def stream(sender, receiver, start_ms, sizes=(1448, 1448), ports=(50000, 7401), gap_ms=1):
@@ -47,6 +52,23 @@ HONEST = [
     Disks("repaired", {"worker-0": ["7"], "worker-1": ["7"]}),
     call(40, "data rm job-1", {}),
     Disks("emptied", {"worker-0": [], "worker-1": []}),
+    Answer("reads", "reads"),
+    Version("edited", 31, 32, ["files 1", "count 1"]),
+    Version("edited", 34, 36, ["files 2", "count 2"]),
+    call(34.5, "data get edited", {}, subject="edited", digest="files 1"),
+    call(34.5, "data get edited", {}, subject="edited", digest="files 2"),
+    Edit("add", True, 0, None),
+    Edit("drop", False, 1, "there is no such file"),
+    Doubt("twice", "a link", ["once"]),
+    call(33, "run variants --token d -o out", {"error_kind": "usage"}, 2, subject="twice"),
+    Spared("cohort", "files", "files"),
+    Intrusion("fetch 1", 1),
+    Lasting("stalling-disk", 100, 300),
+    replace(call(20, "status 1", COMMITTED), end=150),
+    call(34, "data put kept", {}),
+    Memory(36),
+    detour(41, "data ls", {"datasets": [{"name": "kept"}]}),
+    detour(41, "run wordcount", job(900, "committed"), subject="words", digest="right"),
     call(42, "nodes", {"busy_slots": 0}),
     listing(44, COMMITTED, FAILED),
 ]
@@ -57,7 +79,37 @@ FORGERIES = {
     judge.p1_every_folder_is_whole_and_right: [
         [call(8, "fetch 1", COMMITTED, subject="words", digest="wrong")],
         [call(8, "wait 1", None, None, subject="words", digest="half")],
+        [detour(41, "fetch 1", COMMITTED, subject="words", digest="wrong")],
     ],
+    judge.p1_a_doubtful_request_fails_or_gives_a_right_answer: [
+        [call(8, "wait 1 -o out", COMMITTED, subject="twice", digest="doubled")],
+        [call(8, "wait 1 -o input --overwrite", COMMITTED, subject="twice")],
+    ],
+    judge.p1_a_reader_sees_one_version_of_a_data_set_and_no_old_one: [
+        [call(34.5, "data get edited", {}, subject="edited", digest="a mix")],
+        [call(37, "data get edited", {}, subject="edited", digest="files 1")],
+        [
+            call(32.5, "submit wordcount --token e", {"job": 3}, subject="edited"),
+            call(37, "wait 3 -o out", job(3, "committed"), subject="edited", digest="count 2"),
+        ],
+    ],
+    judge.p2_an_edit_and_its_repeats_succeed_and_an_invalid_one_is_refused: [
+        [Edit("add", True, 1, "use a new token")],
+        [Edit("drop", False, 0, None)],
+    ],
+    judge.p3_a_users_own_files_are_never_changed: [[Spared("precious", "files", "nothing")]],
+    judge.p5_work_goes_round_a_lasting_fault: [
+        [replace(call(150, "status 1", COMMITTED), end=301)]
+    ],
+    judge.p6_schedulers_that_went_back_have_all_that_they_then_knew: [
+        [detour(41, "data ls", {"datasets": []})],
+        [detour(41, "data get kept", FAILURE, 1)],
+    ],
+    judge.p6_schedulers_that_went_back_take_new_work_under_new_ids: [
+        [detour(41, "run wordcount", COMMITTED)],
+        [detour(41, "data put new", FAILURE, 1)],
+    ],
+    judge.an_analyst_gets_nothing_of_anothers: [[Intrusion("fetch 1", 0)]],
     judge.p1_bad_input_fails_its_job_and_is_named: [
         [call(8, "wait 2", job(2, "committed"), subject="cut.bam")],
         [call(8, "wait 2", job(2, "failed", "oops") | FAILURE, 1, subject="cut.bam")],
@@ -68,8 +120,8 @@ FORGERIES = {
     ],
     judge.p2_no_job_is_forgotten: [[listing(8, FAILED)]],
     judge.p2_a_folder_and_status_0_come_only_with_a_commit: [
-        [call(8, "wait 1", COMMITTED)],
-        [call(8, "wait 1", FAILURE, 1, subject="words", digest="right")],
+        [call(8, "wait 1 -o out", COMMITTED)],
+        [call(8, "wait 1 -o out", FAILURE, 1, subject="words", digest="right")],
         [call(8, "fetch 2", {"job": 2}, subject="words", digest="right")],
     ],
     judge.p2_a_delivery_leaves_nothing_but_its_folder: [
@@ -113,6 +165,7 @@ FORGERIES = {
     ],
     judge.exit_statuses_and_replies_are_the_documented_ones: [
         [call(8, "status 1", None)],
+        [call(8, "status 1", {"error_kind": "usage"}, 2)],
         [call(8, "status 1", FAILURE, 101)],
     ],
     judge.no_node_panics: [[Panic("worker-0", "thread 'main' panicked")]],
@@ -131,6 +184,11 @@ class Judge(unittest.TestCase):
                 with self.subTest(promise.__name__, forgery=forgery):
                     found = judge.violations(Record(HONEST + events, PACKETS + packets))
                     self.assertIn(promise.__name__, found)
+
+    def test_a_run_that_did_not_try_what_it_was_to_proves_nothing(self):
+        for extra in "lazy-adoption", "links", "overwrite", "users", "wrong-clock":
+            events = [replace(HONEST[0], also=[extra]), *HONEST[1:]]
+            self.assertIn("the_run_tested_something", judge.violations(Record(events, PACKETS)))
 
     def test_a_run_without_transfers_proves_nothing(self):
         self.assertIn("the_run_tested_something", judge.violations(Record(HONEST)))

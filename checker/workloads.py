@@ -149,4 +149,5 @@ def read_values(folder):
 
 def read_files(files):
     """A data set's content, from the files that were uploaded or those that came back."""
-    return b"".join(file.name.encode() + b"\n" + file.read_bytes() for file in sorted(files))
+    files = sorted(files, key=lambda file: (file.name, file))
+    return b"".join(file.name.encode() + b"\n" + file.read_bytes() for file in files)

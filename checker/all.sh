@@ -1,0 +1,42 @@
+#!/bin/bash
+# Every kind of run, four at a time, in about a quarter of an hour. Give a new seed each time.
+#
+#   checker/all.sh FOLDER SEED [NAME...]     PROGRAMS is the build [default: target/release]
+#
+# Each verdict is left in FOLDER/NAME.json, and the record of a run that fails in FOLDER/NAME.
+set -euo pipefail
+mkdir -p "$1"
+folder=$(realpath "$1") seed=$2 programs=$(realpath "${PROGRAMS:-$(dirname "$0")/../target/release}")
+shift 2
+cd "$(dirname "$0")/.."
+
+owners="edits lazy-adoption links overwrite users"
+runs() {
+    cat <<END
+rollback --seconds 120 --analysts 4 --nightly 1 --also $owners wrong-clock rollback
+restore --seconds 120 --analysts 4 --nightly 1 --schedulers 5 --also $owners restore
+plain --seconds 150
+nightly --seconds 150 --analysts 4 --nightly 3 --also users wrong-clock
+waves --seconds 100 --aim-at waves --analysts 6 --read-rate 200kB/s --port-kbit 2000
+delivery --seconds 100 --aim-at delivery --analysts 4 --read-rate 20MB/s --port-kbit 200000
+disk --seconds 140 --analysts 4 --also stalling-disk
+partition --seconds 140 --analysts 4 --also lasting-partition
+power --cuts 18
+END
+}
+
+run() {
+    local check=(checker "$folder/$2")
+    [[ $2 != power ]] || check=(checker.power)
+    if python3 -m "${check[@]}" --programs "$programs" --seed "$1" "${@:3}" >"$folder/$2.json" 2>&1; then
+        echo "$2, seed $1: held"
+        rm -rf "${folder:?}/$2"
+    else
+        echo "$2, seed $1: BROKEN, see $folder/$2.json"
+        return 1
+    fi
+}
+export folder programs
+export -f run
+runs | awk -v seed="$seed" -v only=" $* " 'only == "  " || index(only, " " $1 " ") {print seed + NR, $0}' |
+    xargs --max-procs=4 --max-lines=1 bash -c 'run "$@"' run
