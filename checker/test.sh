@@ -1,5 +1,5 @@
 #!/bin/bash
-# The checker's part of `make test`: the judge's own tests, and one short run.
+# The checker's part of `make test`: the judge's own tests, the power cuts, and short runs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 python3 -m unittest checker.test_judge
@@ -11,8 +11,20 @@ if ! unshare --user --map-root-user --net true; then
 fi
 
 scratch=$(mktemp --directory)
-if ! python3 -m checker "$scratch/run" --seconds 40; then
-    echo "The record and the nodes' logs are in $scratch/run" >&2
-    exit 1
+
+# Containers often have no loop devices, so not even CI insists on this one.
+truncate --size=8M "$scratch/image"
+if mkfs.ext4 -q "$scratch/image" && unshare --mount mount -o loop "$scratch/image" "$scratch"; then
+    python3 -m checker.power
+else
+    echo "SKIPPED: the power cuts need root and loop devices" >&2
 fi
+
+check() {
+    if ! python3 -m checker "$scratch/$1" "${@:2}"; then
+        echo "The record and the nodes' logs are in $scratch/$1" >&2
+        exit 1
+    fi
+}
+check run --seconds 40
 rm -r "$scratch"
