@@ -69,6 +69,7 @@ pub(crate) fn map_into(
         let mut collector = Collector {
             sorter: Sorter::new(job, workspace),
             accumulators: Accumulators::default(),
+            labels_weight: 0,
             watermark: None,
             note: Vec::new(),
             failure: None,
@@ -238,6 +239,7 @@ pub(crate) fn half_of(workspace: &Workspace) -> Workspace {
 struct Collector<'a> {
     sorter: Sorter<'a>,
     accumulators: Accumulators,
+    labels_weight: usize,
     watermark: Option<Vec<u8>>,
     note: Vec<u8>,
     failure: Option<Failure>,
@@ -256,8 +258,14 @@ impl Emit for Collector<'_> {
     }
 
     fn label(&mut self, label: &str) {
-        if !self.accumulators.labels.contains(label) {
+        if self.accumulators.labels.contains(label) {
+            return;
+        }
+        self.labels_weight += Accumulators::weight(label);
+        if self.labels_weight <= Accumulators::MAX_LABEL_BYTES {
             self.accumulators.labels.insert(label.to_owned());
+        } else if self.failure.is_none() {
+            self.failure = Some(Failure::Fatal(Accumulators::too_many_labels()));
         }
     }
 

@@ -126,6 +126,9 @@ pub enum ToLeader {
     /// Takes the place of [`ToLeader::Request`] for a request that changes something.
     #[serde(with = "crate::encoding::since::Variant::<5>")]
     Try(Box<crate::Try>),
+    /// A report or an order of this job did not fit in a message, so the job cannot go on.
+    #[serde(with = "encoding::since::Variant::<5>")]
+    TooLarge(JobId),
 }
 
 impl ToLeader {
@@ -217,6 +220,70 @@ pub enum FromLeader {
     /// Sample the keys that this worker's map outputs have for a partition. A failure is not
     /// reported.
     Sample(JobId, Partition),
+}
+
+/// Whom a message concerns. Whoever has a say in some messages could test guesses at others by
+/// watching the sizes of the packets, so only those of one job are compressed together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Subject {
+    /// It has only numbers that no user chooses, and may be compressed with any other.
+    Nobody,
+    /// It may have names, options or keys of this job.
+    Job(JobId),
+    /// It is compressed by itself.
+    Private,
+}
+
+impl ToLeader {
+    /// Whom it concerns.
+    pub fn subject(&self) -> Subject {
+        match *self {
+            ToLeader::Transfer(_, TransferEvent::Broken(_) | TransferEvent::Failed(_)) => {
+                Subject::Private
+            }
+            ToLeader::Heartbeat { .. }
+            | ToLeader::Transfer(..)
+            | ToLeader::Kept(_)
+            | ToLeader::Progress(_)
+            | ToLeader::KeptFiles { .. }
+            | ToLeader::BorrowForStorage { .. } => Subject::Nobody,
+            ToLeader::Mapped(job, _)
+            | ToLeader::Flushed(job, _)
+            | ToLeader::Reduced(job, _)
+            | ToLeader::StageDone(job, _) => Subject::Job(job),
+            _ => Subject::Private,
+        }
+    }
+}
+
+impl FromLeader {
+    /// Whom it concerns.
+    pub fn subject(&self) -> Subject {
+        match *self {
+            FromLeader::Transfer(TransferOrder::Prepare(Prepare { ref items, .. })) => {
+                let job_of = |item: &Item| match *item {
+                    Item::Segment { job, .. }
+                    | Item::RemoteRange { job, .. }
+                    | Item::CompressedPart { job, .. } => Subject::Job(job),
+                    _ => Subject::Private,
+                };
+                let common = |a, b| if a == b { a } else { Subject::Private };
+                items.iter().map(job_of).reduce(common).unwrap_or(Subject::Nobody)
+            }
+            FromLeader::Heartbeat
+            | FromLeader::Transfer(_)
+            | FromLeader::Loan(..)
+            | FromLeader::Abandon(..)
+            | FromLeader::Flush(..)
+            | FromLeader::Delivered(_) => Subject::Nobody,
+            FromLeader::Open(job, _)
+            | FromLeader::Plan(job, _)
+            | FromLeader::Map(job, _)
+            | FromLeader::Reduce(job, _)
+            | FromLeader::RunStage(job, _) => Subject::Job(job),
+            _ => Subject::Private,
+        }
+    }
 }
 
 /// How much of some files has been hashed.

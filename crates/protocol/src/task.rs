@@ -8,6 +8,7 @@ use crate::{
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{AddAssign, Range};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// A byte range of one input file. It owns the records that begin inside it.
@@ -103,6 +104,23 @@ impl Labelling {
 }
 
 impl Accumulators {
+    /// The most that the labels of one job may [weigh](Self::weight). Every reduce is sent them.
+    pub const MAX_LABEL_BYTES: usize = 8 << 20;
+
+    /// What a label counts towards that limit.
+    pub fn weight(label: &str) -> usize {
+        label.len() + 16
+    }
+
+    /// Why a job fails that passes the limit.
+    pub fn too_many_labels() -> String {
+        format!(
+            "the names of the job's samples, or its other labels, take more than {} MiB; \
+             shorten them, or make several jobs of this one",
+            Self::MAX_LABEL_BYTES >> 20
+        )
+    }
+
     /// Adds what another mapper learned.
     pub fn absorb(&mut self, other: &Accumulators) {
         for (name, count) in &other.counters {
@@ -261,8 +279,8 @@ pub struct MapOutput {
     pub accumulators: Accumulators,
 }
 
-/// What a map output repeats of a split's [`Mapped`], for a leader that has not heard that, and the
-/// split's own [`Labelling`].
+/// What a map output repeats of a split's [`Mapped`], for a leader that has not heard that, and what
+/// the split adds to the [`Labelling`] that the output's earlier splits give its file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are those of `Mapped`")]
 pub struct FlushedSplit {
@@ -296,7 +314,7 @@ pub struct ReduceTask {
     /// The map outputs that have a segment for it, each flushed on this worker or sent to it.
     pub map_outputs: Vec<MapOutputId>,
     /// The [`Accumulators::labels`] of the whole input.
-    pub labels: BTreeSet<String>,
+    pub labels: Arc<BTreeSet<String>>,
     /// In a plan of several stages, what the stage before broadcast for the partition, if anything.
     pub broadcast: Option<MapOutputId>,
     /// In a plan of several stages, whether the partition's wave has gone direct, so that its

@@ -7,12 +7,12 @@
 
 use crate::Handle;
 use crate::session::{Caller, Connection, NewSession};
-use sluice_protocol::encoding::Versions;
+use sluice_protocol::encoding::{Versions, decode};
 use sluice_protocol::{FromLeader, Hello, SESSION_TIMEOUT};
 use sluice_wire::{
     Identity, MAX_FRAME_BYTES, Opening, Role, Security, compress, framed, move_to_current_runtime,
 };
-use sluice_wire::{PerUser, Unauthenticated, accept_all};
+use sluice_wire::{PerUser, Receiver, Unauthenticated, accept_all};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +41,8 @@ pub const DESCRIPTORS: u64 = (MAX_UNAUTHENTICATED
 const NODE_BUDGET_BYTES: usize = 4 * MAX_FRAME_BYTES;
 const ANALYST_BUDGET_BYTES: usize = MAX_FRAME_BYTES;
 const PEER_BUDGET_BYTES: usize = 1 << 30;
+/// The memory for the pages of workers' hellos. It is enough for a hundred million blobs.
+const PAGES_BUDGET_BYTES: usize = 1 << 30;
 
 /// How long a caller that keeps sending may take over its first message, which can be a large
 /// inventory.
@@ -57,6 +59,7 @@ pub struct Listener {
     node_budget: Arc<Semaphore>,
     budget_per_analyst: PerUser,
     peer_budget: Arc<Semaphore>,
+    pages_budget: Semaphore,
 }
 
 impl Listener {
@@ -73,6 +76,7 @@ impl Listener {
             node_budget: shared(NODE_BUDGET_BYTES),
             budget_per_analyst: PerUser::new(ANALYST_BUDGET_BYTES),
             peer_budget: shared(PEER_BUDGET_BYTES),
+            pages_budget: Semaphore::new(PAGES_BUDGET_BYTES),
         }
     }
 
@@ -102,8 +106,11 @@ impl Listener {
         let greeted = framed::<Opening, FromLeader>(stream, MAX_FRAME_BYTES);
         let (mut receiver, mut sender) = timeout(SESSION_TIMEOUT, greeted).await??;
         receiver.share_budget(budget);
-        let opening =
-            timeout(OPENING_TIMEOUT, receiver.recv_unless_silent(SESSION_TIMEOUT)).await??;
+        let is_worker = identity.as_ref().is_none_or(|caller| caller.role == Role::Worker);
+        let opening = match next_opening(&mut receiver).await? {
+            Opening::Page(first) if is_worker => self.join_pages(first, &mut receiver).await?,
+            opening => opening,
+        };
         if !matches!(opening, Opening::Session(Hello { worker: None, .. })) {
             let theirs = Versions { oldest: receiver.version(), newest: receiver.version() };
             Versions::OF_NODES.negotiate(theirs)?;
@@ -117,6 +124,7 @@ impl Listener {
             {
                 Err(io::Error::other("only a scheduler's credential makes a peer"))
             }
+            Opening::Page(_) => Err(io::Error::other("only a worker's hello comes in pages")),
             Opening::Peer => {
                 let (permit, member) =
                     (permit(&self.peer_connections)?, self.scheduler.member.clone());
@@ -151,6 +159,29 @@ impl Listener {
             }
         }
     }
+
+    async fn join_pages(
+        &self,
+        mut bytes: Vec<u8>,
+        receiver: &mut Receiver<Opening>,
+    ) -> io::Result<Opening> {
+        let mut held = Vec::new();
+        loop {
+            let Opening::Page(page) = next_opening(receiver).await? else {
+                return Err(io::Error::other("its hello lacks a page"));
+            };
+            if page.is_empty() {
+                return decode(receiver.version(), &bytes);
+            }
+            let room = self.pages_budget.try_acquire_many(page.len() as u32);
+            held.push(room.map_err(|_| io::Error::other("too many large hellos are arriving"))?);
+            bytes.extend(page);
+        }
+    }
+}
+
+async fn next_opening(receiver: &mut Receiver<Opening>) -> io::Result<Opening> {
+    timeout(OPENING_TIMEOUT, receiver.recv_unless_silent(SESSION_TIMEOUT)).await?
 }
 
 fn permit(limit: &Arc<Semaphore>) -> io::Result<OwnedSemaphorePermit> {

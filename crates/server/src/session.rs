@@ -86,7 +86,7 @@ impl Link {
         let unanswered = AtomicIsize::new(0);
         tokio::select! {
             biased;
-            end = write(sender, outgoing, &unanswered) => end,
+            end = self.write(sender, outgoing, &unanswered) => end,
             end = self.read(receiver, &unanswered) => end,
         }
     }
@@ -137,24 +137,26 @@ impl Link {
             }
         }
     }
-}
 
-async fn write(
-    mut sender: Sender<FromLeader>,
-    mut outgoing: mpsc::Receiver<FromLeader>,
-    unanswered: &AtomicIsize,
-) -> io::Result<()> {
-    while let Some(first) = outgoing.recv().await {
-        let queued = std::iter::from_fn(|| outgoing.try_recv().ok());
-        for message in [first].into_iter().chain(queued).take(MESSAGES_PER_WRITE) {
-            match message {
-                // These name the secret places to which an analyst's output is being written.
-                FromLeader::Export(_) => sender.feed_secret(&message),
-                _ => sender.feed(&message),
+    async fn write(
+        &self,
+        mut sender: Sender<FromLeader>,
+        mut outgoing: mpsc::Receiver<FromLeader>,
+        unanswered: &AtomicIsize,
+    ) -> io::Result<()> {
+        while let Some(first) = outgoing.recv().await {
+            let queued = std::iter::from_fn(|| outgoing.try_recv().ok());
+            let mut assumed = Vec::new();
+            for message in [first].into_iter().chain(queued).take(MESSAGES_PER_WRITE) {
+                unanswered.fetch_sub(matches!(message, FromLeader::Reply(..)).into(), Relaxed);
+                sender.turn_to(message.subject());
+                assumed.extend(sender.feed_or(message, FromLeader::instead));
             }
-            unanswered.fetch_sub(matches!(message, FromLeader::Reply(..)).into(), Relaxed);
+            for answer in assumed {
+                self.pass_on(Arrival::Message(answer)).await;
+            }
+            sender.flush_unless_stalled(WRITE_TIMEOUT).await?;
         }
-        sender.flush_unless_stalled(WRITE_TIMEOUT).await?;
+        Ok(())
     }
-    Ok(())
 }

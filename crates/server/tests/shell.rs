@@ -351,3 +351,33 @@ async fn a_folder_serves_one_scheduler() {
     let second = Scheduler::open(&cluster.config(1), Default::default());
     assert!(second.is_err_and(|error| error.to_string().contains("another process is using")));
 }
+
+#[tokio::test]
+async fn a_worker_joins_whatever_it_holds() {
+    let cluster = Cluster::started(1).await;
+    // Names of kinds of job take room, and cost the leader nothing.
+    let revisions = BTreeMap::from([("k".repeat(MAX_FRAME_BYTES), 1)]);
+    let worker = Some(Inventory {
+        address: "127.0.0.1:1".into(),
+        threads: 1,
+        speed: 1.0,
+        revisions,
+        ..<_>::default()
+    });
+    let mut dialer = Dialer::new(cluster.addresses.clone(), cluster.credential(Role::Worker, "w"));
+    let keep_trying = async {
+        while dialer.open(|| Hello { worker: worker.clone(), ..hello() }).await.is_err() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(FOR_EVER, keep_trying).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_request_that_is_too_large_is_refused_and_its_session_goes_on() {
+    let cluster = Cluster::started(1).await;
+    let mut session = cluster.operator().await;
+    let refusal = ask(&mut session, Request::Dataset("x".repeat(MAX_FRAME_BYTES))).await;
+    assert!(refusal.unwrap_err().reason.contains("64 MiB"));
+    ask(&mut session, Request::Cluster).await.unwrap();
+}

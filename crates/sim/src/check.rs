@@ -289,7 +289,7 @@ impl World {
             false => checker.map_outputs_used_whole(reduced, plan, &partitions),
         };
         assert!(
-            made.iter().all(|part| part.labels == labels),
+            made.iter().all(|part| *part.labels == labels),
             "P1: a reducer had the wrong labels"
         );
         splits.sort_by_key(|(split, _)| (split.file, split.range.start));

@@ -6,10 +6,10 @@
 //! one is called only once.
 
 use crate::session::Welcomed;
-use crate::{MAX_FRAME_BYTES, Role, Security, Session, at, compress, framed_with, now};
+use crate::{MAX_FRAME_BYTES, Role, Security, Sender, Session, at, compress, framed_with, now};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::encoding::Versions;
-use sluice_protocol::{FromLeader, Hello, MissingSchedulers, NoLeader, Term};
+use sluice_protocol::encoding::{Version, Versions, encode, since};
+use sluice_protocol::{FromLeader, Hello, MissingSchedulers, NoLeader, Term, encoded_size};
 use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -28,6 +28,12 @@ const ASK_AGAIN: Duration = Duration::from_millis(400);
 /// How long one search may take.
 const TIMEOUT: Duration = Duration::from_secs(6);
 
+/// A search may take a second longer for each so many bytes of its hello.
+const HELLO_BYTES_PER_SECOND: u64 = 1 << 20;
+
+/// The length of an [`Opening::Page`].
+const PAGE_BYTES: usize = 8 << 20;
+
 /// The first frame on a scheduler's port.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "a connection has only one")]
@@ -39,6 +45,10 @@ pub enum Opening {
     /// Another scheduler passes on one request of this user, whose role it has checked. One reply
     /// follows.
     Relay(String, Role, Box<sluice_protocol::Request>),
+    /// The next bytes of an encoded opening that is too large for one frame. An empty page ends them.
+    /// Only a worker may send these, so that it can join whatever it holds.
+    #[serde(with = "since::Variant::<5>")]
+    Page(Vec<u8>),
 }
 
 /// Opens sessions with whichever scheduler leads, and never with an earlier leader than the last.
@@ -65,6 +75,7 @@ impl Dialer {
     pub async fn open(&mut self, hello: impl FnOnce() -> Hello) -> io::Result<Session> {
         let hello = hello();
         let free_bytes = hello.worker.as_ref().map_or(0, |inventory| inventory.free_bytes);
+        let time = TIMEOUT + Duration::from_secs(encoded_size(&hello) / HELLO_BYTES_PER_SECOND);
         let mut search = Search::new(self.security.clone(), hello);
         let Some(likeliest) = self.last_leader.as_ref().or(self.schedulers.first()) else {
             return Err(io::Error::new(
@@ -73,7 +84,7 @@ impl Dialer {
             ));
         };
         search.ask(likeliest);
-        let deadline = Instant::now() + TIMEOUT;
+        let deadline = Instant::now() + time;
         let mut next_round = Instant::now() + HEAD_START;
         loop {
             if search.calls.is_empty() {
@@ -234,8 +245,7 @@ impl Caller {
                 .await
                 .map_err(|error| at(address, error))?;
         // If this fails, the read below says why: a refusal may be waiting there.
-        let _ =
-            to_leader.send(&Opening::Session(Hello { clock: now(), ..self.hello.clone() })).await;
+        let _ = send_hello(&mut to_leader, from_leader.version(), &self.hello).await;
         if self.hello.worker.is_some() {
             compress(&mut from_leader, &mut to_leader)?;
         }
@@ -259,4 +269,15 @@ impl Caller {
             )),
         }
     }
+}
+
+async fn send_hello(to: &mut Sender<Opening>, version: Version, hello: &Hello) -> io::Result<()> {
+    let opening = Opening::Session(Hello { clock: now(), ..hello.clone() });
+    if encoded_size(&opening) <= PAGE_BYTES as u64 {
+        return to.send(&opening).await;
+    }
+    for page in encode(version, &opening)?.chunks(PAGE_BYTES).chain([&[][..]]) {
+        to.send(&Opening::Page(page.to_vec())).await?;
+    }
+    Ok(())
 }

@@ -13,6 +13,7 @@ use crate::compression::{Compressor, Decompressor};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sluice_protocol::encoding::{Version, Versions, decode, encode_into};
+use sluice_protocol::{Instead, Subject};
 use std::io::{self, ErrorKind};
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// A limit that suits a session. Its largest messages are a job's program and a worker's inventory.
-pub const MAX_FRAME_BYTES: usize = 64 << 20;
+pub const MAX_FRAME_BYTES: usize = sluice_protocol::MAX_MESSAGE_BYTES;
 
 /// What this build sends first on every connection.
 pub const GREETING: [u8; 5] = greeting(Versions::SUPPORTED);
@@ -71,7 +72,8 @@ pub async fn framed_with<In, Out>(
     };
     inbox.taken = GREETING.len();
     let (buffer, sent, failure, compressor) = Default::default();
-    let outbox = Outbox { write, buffer, sealed: 0, sent, failure, compressor };
+    let outbox =
+        Outbox { write, buffer, sealed: 0, sent, failure, compressor, subject: Subject::Nobody };
     let sender = Sender { outbox, version, kind: PhantomData };
     Ok((
         Receiver { inbox, max_frame_bytes, last_frame_bytes: 0, version, kind: PhantomData },
@@ -306,12 +308,41 @@ impl<Out: Serialize> Sender<Out> {
         }
     }
 
-    /// Like [`feed`](Self::feed), but compresses the message by itself. Whoever has a say in other
-    /// messages could otherwise test guesses at this one by watching the sizes of the packets.
-    pub fn feed_secret(&mut self, message: &Out) {
-        self.outbox.seal(true);
-        self.feed(message);
-        self.outbox.seal(true);
+    /// Like [`feed`](Self::feed), unless the message is over [`MAX_FRAME_BYTES`], for which the other
+    /// end would hang up. It then does as `instead` says, and returns any answer to be assumed.
+    pub fn feed_or<Answer>(
+        &mut self,
+        message: Out,
+        instead: fn(Out) -> Instead<Out, Answer>,
+    ) -> Option<Answer> {
+        let start = self.outbox.buffer.len();
+        self.feed(&message);
+        let bytes = self.outbox.buffer.len() - start - LENGTH_BYTES;
+        if bytes <= MAX_FRAME_BYTES {
+            return None;
+        }
+        tracing::warn!("a message of {bytes} bytes is too large to send");
+        self.outbox.buffer.truncate(start);
+        match instead(message) {
+            Instead::Send(smaller) => {
+                smaller.into_iter().for_each(|message| _ = self.feed_or(message, instead))
+            }
+            Instead::Assume(answer) => return Some(answer),
+            Instead::HangUp => {
+                self.outbox.failure = Some(io::Error::other(format!("it has {bytes} bytes")))
+            }
+        }
+        None
+    }
+
+    /// Says whom the next message concerns, so that it is compressed apart from those of others.
+    pub fn turn_to(&mut self, subject: Subject) {
+        if subject != Subject::Nobody {
+            let earlier = std::mem::replace(&mut self.outbox.subject, subject);
+            if earlier != subject || subject == Subject::Private {
+                self.outbox.seal(true);
+            }
+        }
     }
 
     /// Writes all that was fed. If the call is cancelled, the next one carries on.
@@ -354,6 +385,8 @@ struct Outbox {
     /// Why a message could not be encoded. Nothing may follow the gap.
     failure: Option<io::Error>,
     compressor: Option<Compressor>,
+    /// Whom the messages concern that the compressor remembers.
+    subject: Subject,
 }
 
 impl Outbox {

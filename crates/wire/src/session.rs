@@ -35,6 +35,8 @@ pub struct Session {
     pub leader: String,
     from_leader: Receiver<FromLeader>,
     uplink: Uplink,
+    /// The answers to messages that were too large to send.
+    assumed: mpsc::UnboundedReceiver<FromLeader>,
     free_bytes: Arc<AtomicU64>,
     /// One task, which ends with the session.
     writer: JoinSet<io::Result<()>>,
@@ -55,14 +57,25 @@ impl Session {
         let Welcomed { cluster, term, socket_limits, from_leader, to_leader, .. } = welcomed;
         let (uplink, queue) = Uplink::channel();
         let free_bytes = Arc::new(AtomicU64::new(free_bytes));
-        let mut writer = JoinSet::new();
+        let (mut writer, (assume, assumed)) = (JoinSet::new(), mpsc::unbounded_channel());
         writer.spawn(write_messages(
             to_leader,
             queue,
+            assume,
             uplink.overflowed.clone(),
             free_bytes.clone(),
         ));
-        Session { cluster, term, socket_limits, leader, from_leader, uplink, free_bytes, writer }
+        Session {
+            cluster,
+            term,
+            socket_limits,
+            leader,
+            from_leader,
+            uplink,
+            assumed,
+            free_bytes,
+            writer,
+        }
     }
 
     /// A handle for sending to the leader.
@@ -87,6 +100,7 @@ impl Session {
                     Ok(message) => return Ok(message),
                     Err(error) => break error,
                 },
+                Some(answer) = self.assumed.recv() => return Ok(answer),
                 ended = self.writer.join_next() => match ended {
                     Some(Ok(Err(error))) => break error,
                     _ => break io::Error::new(ErrorKind::NotConnected, "the session is over"),
@@ -114,7 +128,8 @@ impl Uplink {
     }
 
     /// Queues a message, without blocking. Once the session is over, messages are dropped.
-    pub fn send(&self, message: ToLeader) {
+    pub fn send(&self, mut message: ToLeader) {
+        message.shorten_reasons();
         if let Err(TrySendError::Full(_)) = self.queue.try_send(message) {
             self.overflowed.store(true, Ordering::SeqCst);
         }
@@ -125,6 +140,7 @@ impl Uplink {
 async fn write_messages(
     mut to_leader: Sender<ToLeader>,
     mut queue: mpsc::Receiver<ToLeader>,
+    assume: mpsc::UnboundedSender<FromLeader>,
     overflowed: Arc<AtomicBool>,
     free_bytes: Arc<AtomicU64>,
 ) -> io::Result<()> {
@@ -149,7 +165,12 @@ async fn write_messages(
         if overflowed.load(Ordering::SeqCst) {
             return Err(io::Error::other(format!("it is more than {MAX_QUEUED} messages behind")));
         }
-        batch.drain(..).for_each(|message| to_leader.feed(&message));
+        for message in batch.drain(..) {
+            to_leader.turn_to(message.subject());
+            if let Some(answer) = to_leader.feed_or(message, ToLeader::instead) {
+                _ = assume.send(answer);
+            }
+        }
         to_leader.flush().await?;
     }
 }

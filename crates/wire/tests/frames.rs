@@ -56,19 +56,25 @@ fn opening(claimed_bytes: usize, body: &[u8]) -> Vec<u8> {
 #[tokio::test]
 async fn a_right_guess_at_a_secret_is_no_shorter_than_a_wrong_one() {
     let [secret, wrong]: [[u8; 32]; 2] = StdRng::seed_from_u64(1).random();
-    let mut sizes = HashSet::new();
-    for guess in [secret, wrong] {
-        let (mut bare, stream) = connection().await;
-        bare.write_all(&GREETING).await.unwrap();
-        let (mut receiver, mut sender) = framed::<(), _>(stream, 0).await.unwrap();
-        compress(&mut receiver, &mut sender).unwrap();
-        sender.send(&guess).await.unwrap();
-        sender.feed_secret(&secret);
-        sender.send(&guess).await.unwrap();
-        drop((receiver, sender));
-        sizes.insert(bare.read_to_end(&mut Vec::new()).await.unwrap());
+    let [of_eve, of_ada] = [1, 2].map(|job| Subject::Job(JobId(job)));
+    for [of_guess, of_secret] in
+        [[of_eve, of_ada], [of_eve, Subject::Private], [Subject::Private; 2]]
+    {
+        let mut sizes = HashSet::new();
+        for guess in [secret, wrong] {
+            let (mut bare, stream) = connection().await;
+            bare.write_all(&GREETING).await.unwrap();
+            let (mut receiver, mut sender) = framed::<(), _>(stream, 0).await.unwrap();
+            compress(&mut receiver, &mut sender).unwrap();
+            for (subject, bytes) in [(of_guess, guess), (of_secret, secret), (of_guess, guess)] {
+                sender.turn_to(subject);
+                sender.send(&bytes).await.unwrap();
+            }
+            drop((receiver, sender));
+            sizes.insert(bare.read_to_end(&mut Vec::new()).await.unwrap());
+        }
+        assert_eq!(sizes.len(), 1);
     }
-    assert_eq!(sizes.len(), 1);
 }
 
 #[tokio::test]
@@ -93,7 +99,8 @@ async fn compressed_messages_arrive_whole_and_cannot_swell_past_the_limit() {
         compress(&mut unused, &mut sender).unwrap();
         for message in &messages {
             sender.send(message).await.unwrap();
-            sender.feed_secret(message);
+            sender.turn_to(Subject::Private);
+            sender.feed(message);
         }
         sender.send(&vec![0; 32 << 20]).await.unwrap();
     };
@@ -266,7 +273,7 @@ fn mutants_of_an_opening_never_panic_or_balloon() {
         Hello { name: "w".into(), machine: "m".into(), cluster: Some(7), clock: Time(5), worker };
     let spec = JobSpec::new("t", Program::new("sort", ""), vec![Input::Dataset("d".into())]);
     let relay = Opening::Relay("ada".into(), Role::Client, Request::Submit(spec).into());
-    assert_eq!(fuzz(&[Opening::Session(hello), Opening::Peer, relay]), 3);
+    assert_eq!(fuzz(&[Opening::Session(hello), Opening::Peer, relay]), 4);
 }
 
 #[test]

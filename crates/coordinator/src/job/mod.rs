@@ -93,6 +93,8 @@ pub(crate) enum TaskEvent {
     Sampled(PartitionSample),
     Reduced(Part),
     Failed(TaskId, Failure),
+    /// The order or its report did not fit in a message.
+    TooLarge,
 }
 
 impl RunningJob {

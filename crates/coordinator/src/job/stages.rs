@@ -278,6 +278,10 @@ impl Stages {
                 large.into_iter().for_each(|large| self.inquire(cx, large));
                 self.list.last_mut().into_iter().for_each(|last| last.reduced(cx, part))
             }
+            TaskEvent::TooLarge => cx.job.fail(
+                too_large_to_send("the description of one of its tasks")
+                    + "; give the job fewer files, partitions or names",
+            ),
             TaskEvent::Failed(task, failure) => self.task_failed(cx, worker, task, failure),
         }
     }

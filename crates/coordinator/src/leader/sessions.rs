@@ -92,6 +92,9 @@ impl Leader {
                     TaskEvent::Failed(task, failure),
                 );
             }
+            ToLeader::TooLarge(job) if is_worker => {
+                self.jobs.task_ended(cluster, job, node, TaskEvent::TooLarge)
+            }
             ToLeader::Progress(job) if is_worker => {
                 self.jobs.with(cluster, job, |job, cluster| job.note_progress(cluster, node))
             }

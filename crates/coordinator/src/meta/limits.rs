@@ -3,12 +3,12 @@
 //! A job is checked before it enters the log, because from then on every leader has to run it.
 
 use crate::meta::MetaState;
-use serde::Serialize;
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{DEFAULT_COPIES, Legend, MAX_COPIES};
 use sluice_protocol::{
     DataFile, Export, Input, JobSpec, Location, Principal, Program, Refusal, Request, Sharing,
 };
+pub(crate) use sluice_protocol::{encoded_size as size_of, shorten};
 use std::collections::BTreeSet;
 
 /// The longest name of a user, a worker, a machine, a token or a kind of job. These are kept for a
@@ -16,8 +16,6 @@ use std::collections::BTreeSet;
 pub(crate) const MAX_NAME_BYTES: usize = 255;
 /// The longest path or file name, as in Linux.
 const MAX_PATH_BYTES: usize = 4096;
-/// The longest reason for a failure or a refusal. These often quote what a user sent.
-const MAX_MESSAGE_BYTES: usize = 8 << 10;
 /// Ports are never forgotten within a term, so clients may not name machines without end.
 pub(crate) const MAX_MACHINES: usize = 1 << 14;
 /// A client that uploads a block holds a slot until all of it is sent.
@@ -42,21 +40,6 @@ const MAX_FILES: usize = 500_000;
 /// The planner's own splits are no larger than this.
 const PLANNED_SPLIT_BYTES: u64 = 256 << 20;
 const MAX_INPUT_BYTES: u64 = MAX_SPLITS * PLANNED_SPLIT_BYTES;
-
-/// About how many bytes a value takes in a message or in the log.
-pub(crate) fn size_of(value: &impl Serialize) -> u64 {
-    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
-    size.expect("plain data can be written") as u64
-}
-
-/// Cuts the middle out of a message that is too long. Its start says what failed, and its end why.
-pub(crate) fn shorten(message: &mut String) {
-    if message.len() > MAX_MESSAGE_BYTES {
-        let start = message.floor_char_boundary(MAX_MESSAGE_BYTES / 2);
-        let end = message.ceil_char_boundary(message.len() - MAX_MESSAGE_BYTES / 2);
-        *message = format!("{} [...] {}", &message[..start], &message[end..]);
-    }
-}
 
 /// The size of a plan for these files: its splits, and four more for each file, which costs the
 /// leader that much time and memory.

@@ -6,11 +6,12 @@
 mod samples;
 
 use samples::lines;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sluice_consensus::encoded;
 use sluice_coordinator::{Change, MetaState};
-use sluice_protocol::encoding::{Version, Versions, since};
-use sluice_protocol::{FromLeader, ToLeader};
+use sluice_protocol::encoding::{Version, Versions, decode, since};
+use sluice_protocol::{FromLeader, Instead, ToLeader};
 use sluice_wire::Opening;
 use std::path::Path;
 use std::{env, fs};
@@ -74,6 +75,43 @@ fn every_supported_version_is_encoded_as_its_golden_file_says() {
         let changes = difference(&Vec::from_iter(pinned.lines().map(String::from)), &now);
         assert!(changes.is_empty(), "{changes}The encoding of version {version} changed; {advice}");
     }
+}
+
+/// A field that can grow must not be added to a message that would then end its session.
+#[test]
+fn every_message_that_can_grow_has_something_to_do_if_it_is_too_large() {
+    fn check<M: Serialize + DeserializeOwned, A>(
+        instead: fn(M) -> Instead<M, A>,
+        bounded: &[&str],
+    ) {
+        let newest = Versions::SUPPORTED.newest;
+        for line in lines::<M>("", newest) {
+            let (layout, hex) = line.trim_start().split_once('\t').unwrap();
+            let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
+            let message = decode(newest, &Vec::from_iter((0..hex.len()).step_by(2).map(byte)));
+            let words = Vec::from_iter(
+                layout.split_inclusive(|it: char| !it.is_alphanumeric() && it != '_'),
+            );
+            let is_list = |word: &&str| {
+                ["str", "bytes", "map"]
+                    .contains(&word.trim_end_matches([',', ')', '}', '(', '?', ']']))
+            };
+            let can_grow = layout.contains('[') || words.iter().any(is_list);
+            let name = layout.split(['(', '{']).next().unwrap();
+            assert!(
+                !can_grow
+                    || bounded.contains(&name)
+                    || !matches!(instead(message.unwrap()), Instead::HangUp),
+                "{layout} can grow"
+            );
+        }
+    }
+    // These hold one shortened reason, one path, the schedulers' addresses, or one transfer's items.
+    check(ToLeader::instead, &["Transfer", "Borrow", "HashedCopy"]);
+    check(
+        FromLeader::instead,
+        &["Redirect", "Goodbye", "NoLeader", "SlowCommit", "Transfer", "Loan"],
+    );
 }
 
 /// The lines at `version` of a message with these variants.

@@ -15,6 +15,7 @@ mod integrity;
 mod isolation;
 mod job_kinds;
 mod kept;
+mod large_messages;
 mod lost_schedulers;
 mod old_disks;
 mod old_disks_4;

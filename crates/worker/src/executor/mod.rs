@@ -105,7 +105,7 @@ pub enum Call {
     Reduce {
         is_staged: bool,
         input: StageInput,
-        labels: BTreeSet<String>,
+        labels: Arc<BTreeSet<String>>,
         base: BaseFile,
         part: PartPaths,
     },

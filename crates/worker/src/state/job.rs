@@ -206,6 +206,13 @@ impl<D: Disk> OpenJob<D> {
         }
     }
 
+    /// The size of those parts of its entry in an inventory that its input can inflate.
+    pub(super) fn described_bytes(&self) -> u64 {
+        let runs = self.runs.values().map(|run| encoded_size(&run.mapped));
+        let outputs = self.map_outputs().map(encoded_size);
+        runs.chain(outputs).chain(self.stage_outputs().map(encoded_size)).sum()
+    }
+
     /// The job's entry in an inventory that lists `blobs`, which ascend.
     pub(super) fn describe(&self, job: JobId, blobs: &[BlobId]) -> JobHoldings {
         let is_listed = |part: &&Part| blobs.binary_search(&part.blob).is_ok();

@@ -37,6 +37,10 @@ use sluice_protocol::*;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+/// The most that an inventory says about jobs. The leader reads it in one step, and answers nobody
+/// meanwhile.
+const MAX_HOLDINGS_BYTES: u64 = 48 << 20;
+
 /// A driver's handles to what lies on its disk. No method here may wait for that disk.
 pub trait Disk {
     /// What the driver keeps for an open job, such as its program and its folder.
@@ -150,6 +154,7 @@ impl<D: Disk> WorkerState<D> {
     pub fn take_inventory(&mut self, disk: &D) -> Inventory {
         self.session += 1;
         self.withdraw_offers();
+        self.close_largest_jobs();
         self.outbox.hold();
         // The leader would take a part that is stored but not yet reported for garbage.
         let mut blobs = disk.blobs();
@@ -160,6 +165,21 @@ impl<D: Disk> WorkerState<D> {
         }
         let jobs = self.jobs().map(|(id, job)| job.describe(id, &blobs)).collect();
         Inventory { blobs, jobs, kept: self.kept.files(), ..Inventory::default() }
+    }
+
+    /// Closes jobs, the largest first, until the rest are quick to describe. The leader then has that
+    /// work done again, as after a restart.
+    fn close_largest_jobs(&mut self) {
+        let size = |(id, job): (JobId, &OpenJob<D>)| (job.described_bytes(), id);
+        let mut sizes = Vec::from_iter(self.jobs().map(size));
+        sizes.sort_unstable();
+        let mut total = 0;
+        for (bytes, job) in sizes {
+            total += bytes;
+            if total > MAX_HOLDINGS_BYTES {
+                self.close(job);
+            }
+        }
     }
 
     /// The leader has accepted the inventory.

@@ -2,6 +2,7 @@
 
 use super::{Disk, FoundRuns, KeptRun, PremergedRun};
 use sluice_protocol::*;
+use std::collections::BTreeMap;
 
 /// One execution of a task. An order that is stopped and then given again has the same [`TaskId`]
 /// but a new key, so the late result of the first is never taken for that of the second.
@@ -140,12 +141,17 @@ impl<D: Disk> Flush<D> {
     /// Separates the runs from the description of the map output, which has no segments yet.
     pub fn into_parts(self) -> (MapOutput, Vec<D::Run>) {
         let (mut splits, mut runs) = (Vec::new(), Vec::new());
-        let mut all = Accumulators::default();
+        let (mut all, mut of_files) = (Accumulators::default(), BTreeMap::new());
         for MappedRun { mapped, run, accumulators, is_reused, .. } in self.runs {
             let Mapped { attempt, split, content, boundaries, watermark, .. } = mapped;
             all.absorb(&accumulators);
-            let labelling =
-                Labelling { labels: accumulators.labels, premises: accumulators.premises };
+            // Each split of a file may name thousands of samples, so each is told once for the file.
+            let told: &mut Labelling = of_files.entry(split.file).or_default();
+            let labelling = Labelling {
+                labels: &accumulators.labels - &told.labels,
+                premises: &accumulators.premises - &told.premises,
+            };
+            told.absorb(&labelling);
             splits.push(FlushedSplit {
                 attempt,
                 split,

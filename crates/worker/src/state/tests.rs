@@ -541,3 +541,34 @@ fn a_preview_that_fails_is_not_reported() {
         assert_eq!(worker.log.len(), reports);
     }
 }
+
+impl Driver {
+    /// Maps attempts that each give this label, and flushes them as one map output.
+    fn have_labelled_output(&mut self, attempts: &[u64], label: &str) {
+        self.have_runs(attempts);
+        for run in self.state.jobs.get_mut(&JOB).unwrap().runs.values_mut() {
+            run.accumulators.labels.insert(label.to_owned());
+        }
+        self.flush(attempts[0], attempts);
+        self.succeed();
+    }
+}
+
+#[test]
+fn a_map_output_names_each_label_once_for_a_file() {
+    let mut driver = Driver::new();
+    driver.have_labelled_output(&[1, 2, 3], "sample");
+    let splits = &driver.reconnect().1[0].flushed[0].splits;
+    assert_eq!(Vec::from_iter(splits.iter().map(|it| it.labelling.labels.len())), [1, 0, 0]);
+}
+
+#[test]
+fn a_job_that_is_too_large_to_describe_is_dropped_and_the_others_are_kept() {
+    let mut driver = Driver::new();
+    driver.obey(FromLeader::Open(JobId(2), Arc::new(Program::new("", ""))));
+    let jobs = |driver: &mut Driver| Vec::from_iter(driver.reconnect().1.iter().map(|it| it.job));
+    driver.have_labelled_output(&[1], &"x".repeat(16 << 20));
+    assert_eq!(jobs(&mut driver), [JOB, JobId(2)]);
+    driver.have_labelled_output(&[2], &"x".repeat(16 << 20));
+    assert_eq!(jobs(&mut driver), [JobId(2)]);
+}

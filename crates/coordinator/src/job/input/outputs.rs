@@ -16,6 +16,8 @@ pub(in crate::job) struct Labels {
     counts: BTreeMap<String, u32>,
     /// The wrapping sum of their hashes.
     digest: u64,
+    /// The sum of their [weights](Accumulators::weight).
+    weight: usize,
 }
 
 impl Labels {
@@ -36,6 +38,7 @@ impl Labels {
             Some(count) => *count += 1,
             None => {
                 self.counts.insert(label.to_owned(), 1);
+                self.weight += Accumulators::weight(label);
                 self.digest = self.digest.wrapping_add(xxh3_64(label.as_bytes()));
             }
         }
@@ -46,6 +49,7 @@ impl Labels {
             Some(count @ 2..) => *count -= 1,
             _ => {
                 self.counts.remove(label);
+                self.weight = self.weight.saturating_sub(Accumulators::weight(label));
                 self.digest = self.digest.wrapping_sub(xxh3_64(label.as_bytes()));
             }
         }
@@ -166,6 +170,9 @@ impl MapStage {
         let splits = Vec::from_iter(splits.into_iter().map(take));
         let files = Vec::from_iter(splits.iter().map(|split| split.file));
         accumulators.labels.iter().for_each(|label| self.labels.add(label));
+        if self.labels.weight > Accumulators::MAX_LABEL_BYTES {
+            cx.job.fail(Accumulators::too_many_labels());
+        }
         let replaced = replaces.filter(|lost| self.replace(*lost, &splits));
         self.outputs.insert(id, Lineage { splits, accumulators, labellings });
         if replaces == Some(id) {

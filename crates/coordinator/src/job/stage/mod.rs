@@ -53,7 +53,7 @@ pub(super) struct Stage {
     outputs: MapOutputTracker,
     partitions: PartitionTable,
     /// The labels of all map outputs and their digest, as of when a wave was last complete.
-    labels: BTreeSet<String>,
+    labels: Arc<BTreeSet<String>>,
     labels_digest: u64,
     /// The names of all broadcast parts that it has made.
     broadcast_ids: BTreeSet<MapOutputId>,
@@ -99,7 +99,7 @@ impl Stage {
             source_segments: BTreeMap::new(),
             outputs: MapOutputTracker::default(),
             partitions: PartitionTable::new(plan.bounds.partitions()),
-            labels: BTreeSet::new(),
+            labels: Arc::default(),
             labels_digest: 0,
             broadcast_ids: BTreeSet::new(),
             unmatched: BTreeMap::new(),
@@ -265,7 +265,8 @@ impl Stage {
             is_complete &= self.waves[at].is_mapped();
         }
         if is_complete && self.is_last() && self.labels_digest != input.labels().digest() {
-            (self.labels, self.labels_digest) = (input.labels().to_set(), input.labels().digest());
+            (self.labels, self.labels_digest) =
+                (input.labels().to_set().into(), input.labels().digest());
         }
         let state = &mut self.waves[at];
         let was_complete = std::mem::replace(&mut state.is_complete, is_complete);

@@ -1,0 +1,71 @@
+//! Input that makes a message large fails its own job or request at worst. No worker leaves.
+
+use crate::sandbox::{Sandbox, has_tool};
+use std::fs;
+
+const VARIANTS: &str = "run variants --reference ref.fa --min-alt-reads 1";
+
+fn cluster() -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --workers 2 --threads 1");
+    sandbox.write("ref.fa", ">chr1\nACGTACGTAC\n");
+    sandbox
+}
+
+/// A SAM file without reads, whose header names so many samples of this length.
+fn samples(file: char, count: usize, length: usize) -> String {
+    let name = String::from(file).repeat(length);
+    let groups = (0..count).map(|it| format!("@RG\tID:{it}\tSM:{name}{it}\n"));
+    format!("@SQ\tSN:chr1\tLN:10\n{}", String::from_iter(groups))
+}
+
+#[test]
+fn a_job_with_too_many_or_too_long_names_of_samples_fails() {
+    let sandbox = cluster();
+    sandbox.write("long.sam", samples('a', 1, 70 << 20));
+    sandbox.write("many.sam", samples('a', 150_000, 240));
+    sandbox.write("half-1.sam", samples('a', 20_000, 240));
+    sandbox.write("half-2.sam", samples('b', 20_000, 240));
+    for files in ["long.sam", "many.sam", "half-1.sam half-2.sam"] {
+        sandbox.fails(&format!("{VARIANTS} -o out {files}"), "take more than 8 MiB");
+    }
+    sandbox.write("sound.sam", samples('a', 10_000, 240));
+    sandbox.ok(&format!("{VARIANTS} -o out sound.sam"));
+}
+
+#[test]
+fn an_error_that_quotes_a_huge_name_fails_its_job() {
+    let sandbox = cluster();
+    let name = "\0".repeat(20_000_000);
+    let read = "0\tchr1\t1\t60\t5M\t*\t0\t0\tATGT\tIIII";
+    sandbox.write("odd.sam", format!("@SQ\tSN:chr1\tLN:10\n{name}r\t{read}\n"));
+    sandbox.fails(&format!("{VARIANTS} -o out odd.sam"), "odd.sam");
+}
+
+#[test]
+fn a_folder_whose_listing_is_too_large_fails_its_adoption() {
+    let sandbox = cluster();
+    let deep = sandbox.path("deep").join(vec!["d".repeat(250); 14].join("/"));
+    fs::create_dir_all(&deep).unwrap();
+    (0..10_000).for_each(|name| fs::write(deep.join(name.to_string()), "").unwrap());
+    let folder = sandbox.path("deep");
+    sandbox.fails(&format!("data adopt deep {}", folder.display()), "64 MiB");
+}
+
+#[test]
+fn a_part_whose_piece_of_the_index_is_too_large_is_delivered_by_the_client() {
+    if !has_tool("samtools --version") {
+        return;
+    }
+    let sandbox = cluster();
+    let names = Vec::from_iter((0..70_000).map(|it| format!("n{it}_{}", "x".repeat(1000))));
+    let each = |line: fn(&String) -> String| String::from_iter(names.iter().map(line));
+    sandbox.write("ref.fa", each(|name| format!(">{name}\nAAAAAAAAAA\n")));
+    let header = each(|name| format!("@SQ\tSN:{name}\tLN:10\n"));
+    let reads = each(|name| format!("r\t0\t{name}\t1\t60\t4M\t*\t0\t0\tATAA\tIIII\n"));
+    sandbox.write("x.sam", header + &reads);
+    sandbox.shell("samtools view -1 -b -o x.bam x.sam && rm x.sam");
+    sandbox.ok(&format!("{VARIANTS} --reducers 1 -o out x.bam"));
+    let text = sandbox.vcf("out");
+    let rows = text.split(|byte| *byte == b'\n').filter(|line| line.starts_with(b"n"));
+    assert_eq!(rows.count(), names.len());
+}
