@@ -133,8 +133,10 @@ fn runtime(name: &str, threads: usize) -> Result<Runtime> {
 
 fn lock(folder: &Path) -> Result<File> {
     let path = folder.join("lock");
-    let file = fs::create_dir_all(folder)
-        .and_then(|()| File::create(&path))
+    let file = std::os::unix::fs::DirBuilderExt::mode(&mut fs::DirBuilder::new(), 0o700)
+        .recursive(true)
+        .create(folder)
+        .and_then(|()| File::options().append(true).create(true).open(&path))
         .with_context(|| format!("cannot write in {}; check --dir", folder.display()))?;
     match file.try_lock() {
         Ok(()) => Ok(file),

@@ -13,6 +13,10 @@ const CLUSTER_PREFIX: &str = "cluster-";
 const FORMAT: u32 = 1;
 const FORMAT_PREFIX: &str = "format-";
 
+/// The folders in which a worker deletes files, and the files that it replaces.
+const OWN_NAMES: [&str; 8] =
+    ["blobs", "scratch", "kept", "cache", "damaged", "mismatched", "lock", "revoked.new"];
+
 /// A folder that this process alone uses.
 pub(crate) struct Folder {
     path: PathBuf,
@@ -22,11 +26,16 @@ pub(crate) struct Folder {
 }
 
 impl Folder {
-    /// Creates what is missing, and takes the lock.
+    /// Creates what is missing, and takes the lock. A folder that no worker has used is refused if
+    /// that would take over someone's files.
     pub fn claim(path: &Path) -> io::Result<Folder> {
         fs::create_dir_all(path)?;
         let path = path.canonicalize()?;
-        let lock = File::create(path.join("lock"))?;
+        let is_marked = check_format(&path)?;
+        if !is_marked {
+            OWN_NAMES.iter().try_for_each(|name| check_unused(&path.join(name), 0))?;
+        }
+        let lock = File::options().append(true).create(true).open(path.join("lock"))?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => io::Error::new(
                 ErrorKind::ResourceBusy,
@@ -34,7 +43,11 @@ impl Folder {
             ),
             TryLockError::Error(error) => error,
         })?;
-        check_format(&path)?;
+        if !is_marked {
+            // The mark goes first, so that no crash leaves our own files without one.
+            File::create(path.join(format!("{FORMAT_PREFIX}{FORMAT}")))?.sync_all()?;
+            sync_folder(&path)?;
+        }
         let (blobs, scratch) = (path.join("blobs"), path.join("scratch"));
         for folder in [&blobs, &scratch] {
             fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
@@ -50,9 +63,6 @@ impl Folder {
 
     /// Makes the membership durable, and with it the folders that blobs will be put in.
     pub fn join(&self, cluster: u128) -> io::Result<()> {
-        // The format goes first, so that no crash leaves a cluster's folder without one.
-        File::create(self.path.join(format!("{FORMAT_PREFIX}{FORMAT}")))?.sync_all()?;
-        sync_folder(&self.path)?;
         File::create(self.path.join(format!("{CLUSTER_PREFIX}{cluster:032x}")))?.sync_all()?;
         sync_folder(&self.path)?;
         // Any of these may be as new as the folder itself. If we may not open one, then we did
@@ -88,12 +98,12 @@ impl Drop for Folder {
 }
 
 /// Refuses a folder that another release has written, before anything in it is touched. Its blobs
-/// would look damaged, and be deleted.
-fn check_format(path: &Path) -> io::Result<()> {
+/// would look damaged, and be deleted. Returns whether the folder is marked as a worker's.
+fn check_format(path: &Path) -> io::Result<bool> {
     let formats = names_after(FORMAT_PREFIX, path)?;
     let problem = match formats.iter().filter_map(|format| format.parse::<u32>().ok()).max() {
-        Some(FORMAT) => return Ok(()),
-        None if names_after(CLUSTER_PREFIX, path)?.is_empty() => return Ok(()),
+        Some(FORMAT) => return Ok(true),
+        None if names_after(CLUSTER_PREFIX, path)?.is_empty() => return Ok(false),
         Some(format) if format > FORMAT => format!("a newer release of Sluice, in format {format}"),
         _ => "an older release of Sluice".to_owned(),
     };
@@ -104,6 +114,27 @@ fn check_format(path: &Path) -> io::Result<()> {
          run that release, or give this worker an empty folder"
         ),
     ))
+}
+
+/// Refuses all but what an earlier release left if it never reached a scheduler, and so never marked
+/// its folder: empty folders and empty locks.
+fn check_unused(path: &Path, depth: u32) -> io::Result<()> {
+    let found = match path.symlink_metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        found => found?,
+    };
+    let name = path.file_name().unwrap_or_default();
+    if found.is_dir() && (depth == 0 || name == "in-use") {
+        return fs::read_dir(path)?.try_for_each(|entry| check_unused(&entry?.path(), depth + 1));
+    }
+    if found.is_file() && found.len() == 0 && name == "lock" {
+        return Ok(());
+    }
+    let problem = format!(
+        "no worker made {}, and a worker would take it over; give --dir a new folder",
+        path.display()
+    );
+    Err(io::Error::new(ErrorKind::AlreadyExists, problem))
 }
 
 /// What follows `prefix` in the names of a folder's entries that begin with it.
@@ -137,6 +168,33 @@ mod tests {
             assert!(refusal.contains(expected), "{refusal}");
             assert!(path.path().join("scratch/kept").exists());
         }
+    }
+
+    #[test]
+    fn a_folder_with_someones_files_is_refused_untouched() {
+        for file in ["scratch/ada", "kept/notes", "blobs/7", "cache/x", "lock"] {
+            let path = tempfile::tempdir().unwrap();
+            let file = path.path().join(file);
+            fs::create_dir_all(file.with_file_name(""))
+                .and_then(|()| fs::write(&file, "hers"))
+                .unwrap();
+            let refusal = Folder::claim(path.path()).err().unwrap().to_string();
+            assert!(refusal.contains(file.to_str().unwrap()), "{refusal}");
+            assert_eq!(fs::read_dir(&path).unwrap().count(), 1);
+        }
+        let [path, elsewhere] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        std::os::unix::fs::symlink(&elsewhere, path.path().join("scratch")).unwrap();
+        assert!(Folder::claim(path.path()).is_err());
+    }
+
+    #[test]
+    fn a_new_disk_is_taken_and_known_again_before_it_has_joined() {
+        let path = tempfile::tempdir().unwrap();
+        for folder in ["lost+found", "blobs", "kept/in-use"] {
+            fs::create_dir_all(path.path().join(folder)).unwrap();
+        }
+        fs::write(Folder::claim(path.path()).unwrap().scratch.join("left"), "").unwrap();
+        Folder::claim(path.path()).unwrap();
     }
 
     /// If these bytes change after a release, so must [`FORMAT`].

@@ -62,9 +62,24 @@ impl Drop for JobContext {
 /// for that, since a job may have left any number of files.
 pub fn remove_leftovers(store: &Store) -> io::Result<()> {
     let entries = store.scratch().read_dir()?;
-    let paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| path.file_name().and_then(|name| name.to_str()).is_some_and(is_own));
     spawn_blocking(move || paths.iter().for_each(|path| remove_scratch(path)));
     Ok(())
+}
+
+/// Whether a worker gives this name to a job's folder, a rendering or a temporary file. An earlier
+/// release may have taken over a folder that people use too.
+fn is_own(name: &str) -> bool {
+    let is_job = |(job, random): (&str, &str)| {
+        job.parse::<u64>().is_ok() && random.len() == 16 && u64::from_str_radix(random, 16).is_ok()
+    };
+    let is_random =
+        |rest: &str| rest.len() == 6 && rest.chars().all(|it| it.is_ascii_alphanumeric());
+    name.strip_prefix("job-").and_then(|rest| rest.split_once('.')).is_some_and(is_job)
+        || ["rendering-", ".tmp"]
+            .iter()
+            .any(|prefix| name.strip_prefix(prefix).is_some_and(is_random))
 }
 
 fn remove_scratch(path: &Path) {

@@ -72,7 +72,7 @@ impl Trailer {
 pub struct KeptFolder(PathBuf);
 
 impl KeptFolder {
-    /// Returns the runs that are there, and removes all else.
+    /// Returns the runs that are there, and removes all else that a worker has named.
     pub fn open(path: PathBuf) -> io::Result<(KeptFolder, Vec<KeptRun>)> {
         let mut private = fs::DirBuilder::new();
         private.recursive(true).mode(0o700).create(&path)?;
@@ -81,7 +81,8 @@ impl KeptFolder {
             let entry = entry?;
             match entry.file_name().to_str().and_then(parse) {
                 Some(run) => runs.push(run),
-                None => remove_tree(&entry.path())?,
+                None if is_own(&entry) => remove_tree(&entry.path())?,
+                None => {}
             }
         }
         private.create(path.join(IN_USE))?;
@@ -189,6 +190,15 @@ fn name(&KeptRun { file, audience, recipe, start, end, bytes, serial }: &KeptRun
     let (is_in_catalog, file) = (u8::from(file.is_in_catalog), u128::from_be_bytes(file.hash));
     let whose = format!("{is_in_catalog}-{file:x}-{:x}-{recipe:x}", audience.0);
     format!("{FORMAT}-{whose}-{start:x}-{end:x}-{bytes:x}-{serial:x}")
+}
+
+/// Whether this is a run of any format, or the folder of those in use.
+fn is_own(entry: &fs::DirEntry) -> bool {
+    let name = entry.file_name().to_string_lossy().into_owned();
+    let has_numbers = name.split('-').all(|number| u128::from_str_radix(number, 16).is_ok());
+    let is_run =
+        has_numbers && name.contains('-') && entry.file_type().is_ok_and(|it| it.is_file());
+    is_run || name == IN_USE
 }
 
 fn parse(text: &str) -> Option<KeptRun> {
