@@ -10,6 +10,10 @@ fail() {
     exit 1
 }
 
+folder_in() {
+    sed -n 's/^ *dir *= *.\([^"'"'"']*\).*/\1/p' "$1"
+}
+
 install_node() {
     [ "$(id -u)" = 0 ] || fail "run this as root"
     command -v systemctl >/dev/null || fail "this machine has no systemd"
@@ -22,6 +26,13 @@ install_node() {
     cd "$unpacked"
     unpack
 
+    # A node that was given another folder would start empty.
+    for role; do
+        old=/etc/sluice/$role.toml
+        [ ! -e "$old" ] || [ "$(folder_in "$old")" = "$(folder_in "$role.toml")" ] ||
+            fail "$old has another dir than the installer, and nothing was changed; make the two agree"
+    done
+
     # Where the .deb is installed, the program and the units are its to upgrade.
     if [ ! -e /lib/systemd/system/sluice-worker.service ]; then
         chmod 755 sluice
@@ -33,7 +44,8 @@ install_node() {
         user=sluice-$role
         getent passwd "$user" >/dev/null ||
             useradd --system --user-group --home-dir /nonexistent --shell /usr/sbin/nologin "$user"
-        install -m 644 "$role.toml" /etc/sluice/
+        # Settings that were edited on this machine are kept, under a numbered name.
+        cmp -s "$role.toml" "/etc/sluice/$role.toml" || install -m 644 --backup=numbered "$role.toml" /etc/sluice/
         # A running node watches its credential.
         install -m 400 -o "$user" "$role.pem" "/etc/sluice/.$role.pem"
         mv "/etc/sluice/.$role.pem" "/etc/sluice/$role.pem"

@@ -7,6 +7,7 @@ use anyhow::Result;
 use serde_json::json;
 use sluice_protocol::{AuditEntry, Principal, Request, Resource, Sharing};
 use std::convert::Infallible;
+use std::path::Path;
 
 #[derive(clap::Args)]
 pub struct SharingArgs {
@@ -52,11 +53,13 @@ pub async fn unshare(global: &Global, SharingArgs { what, whom }: SharingArgs) -
     let mut client = global.client()?;
     client.change(Request::Unshare(Sharing { resource: what.clone(), with: whom })).await?;
     // Someone may still have it through a group, or a name may have been mistyped.
-    let rest = client.sharings().await?.into_iter().find(|it| it.resource == what);
-    Ok(Outcome::done(match rest {
-        Some(rest) => format!("{what} is still shared with {}", names(&rest.with)),
-        None => format!("{what} is shared with nobody"),
-    }))
+    let covers = |it: &Sharing| {
+        it.resource == what || Path::new(&what.to_string()).starts_with(it.resource.to_string())
+    };
+    let rest = client.sharings().await?.into_iter().filter(covers);
+    let rest = rest.map(|it| format!("{} is still shared with {}", it.resource, names(&it.with)));
+    let rest = Vec::from_iter(rest).join("\n");
+    Ok(Outcome::done(if rest.is_empty() { format!("{what} is shared with nobody") } else { rest }))
 }
 
 pub async fn list(global: &Global) -> Result<Outcome> {

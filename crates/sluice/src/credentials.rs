@@ -148,6 +148,7 @@ async fn revoke(
     credentials.retain(|it| Identity::from(it).label() == holder);
     if credentials.is_empty() && holder.ends_with(".pem") {
         credentials.push(describe_credential(holder.as_ref())?);
+        ensure!(authority.has_issued(holder.as_ref())?, "{holder} is of another authority");
     }
     ensure!(
         !credentials.is_empty(),
@@ -156,6 +157,7 @@ async fn revoke(
     if keep_newest {
         credentials.pop();
     }
+    ensure!(is_own_cluster(global, authority)?, "nothing is revoked: {OTHER_CLUSTER}");
     global.client()?.change(Request::Revoke(credentials.clone())).await?;
     // Otherwise `renew` would give the holder a new one.
     for credential in &credentials {
@@ -169,9 +171,21 @@ async fn revoke(
     Ok(Outcome::new(json!({ "revoked": serials }), text))
 }
 
+const OTHER_CLUSTER: &str =
+    "the cluster that is named does not use this authority; name its own with --cluster";
+
+/// Only a cluster of the same authority can answer the holder of one of its credentials.
+fn is_own_cluster(global: &Global, authority: &Authority) -> Result<bool> {
+    Ok(global.contact()?.credential.map_or(Ok(false), |own| authority.has_issued(&own))?)
+}
+
 async fn list(global: &Global, authority: &Authority) -> Result<Outcome> {
     let revoked = match global.has_cluster() {
-        true => Some(global.client()?.revoked().await?),
+        true if is_own_cluster(global, authority)? => Some(global.client()?.revoked().await?),
+        true => {
+            crate::outcome::say(format_args!("warning: {OTHER_CLUSTER}"));
+            None
+        }
         false => None,
     };
     let (mut objects, mut rows) = (Vec::new(), Vec::new());

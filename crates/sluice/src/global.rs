@@ -59,7 +59,7 @@ impl Global {
         self.cluster.as_ref().is_some_and(|cluster| !cluster.is_empty())
     }
 
-    pub fn client(&self) -> Result<Client> {
+    pub fn contact(&self) -> Result<Contact> {
         let cluster = self.cluster.as_ref().filter(|_| self.has_cluster()).context(
             "this needs a cluster: give --cluster or set SLUICE_CLUSTER. `sluice cluster up` \
              starts one here",
@@ -67,7 +67,11 @@ impl Global {
         let mut contact = Contact::parse(cluster)?;
         contact.credential = self.credential.clone().or(contact.credential);
         contact.plaintext |= self.plaintext;
-        let mut client = Client::new(&contact)?;
+        Ok(contact)
+    }
+
+    pub fn client(&self) -> Result<Client> {
+        let mut client = Client::new(&self.contact()?)?;
         if let Some(warning) = client.expiry_warning() {
             crate::outcome::say(format_args!("warning: {warning}"));
         }

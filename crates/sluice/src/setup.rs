@@ -11,6 +11,8 @@ use sluice_wire::{Authority, Identity, Role};
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{IsTerminal, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use toml::{Table, toml};
 
@@ -138,10 +140,22 @@ pub fn installer(Installer { dir, machine, no_worker }: Installer) -> Result<Out
         let holder = Identity { role: *role, name: machine.clone() };
         let credential = authority.path_of(&holder);
         if !credential.exists() {
+            ensure!(
+                !authority.issued()?.iter().any(|issued| Identity::from(issued) == holder),
+                "{} was revoked or removed; to let the machine in again, run `sluice credentials \
+                 issue {} --{name} {machine}`",
+                credential.display(),
+                dir.display()
+            );
             authority.issue(&holder)?;
         }
         embed(&format!("{name}.pem"), read(&credential)?.as_bytes(), &mut script)?;
         embed(&format!("{name}.toml"), settings.as_bytes(), &mut script)?;
+    }
+    // The script holds keys, and the shell has made any file for it with the usual mode.
+    let stdout = fs::File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+    if stdout.metadata().is_ok_and(|it| it.is_file()) {
+        let _ = stdout.set_permissions(fs::Permissions::from_mode(0o600));
     }
     let roles = Vec::from_iter(nodes.iter().map(|node| node.1));
     script += &format!("}}\n{{ install_node {}; }}", roles.join(" "));

@@ -40,8 +40,8 @@ pub struct Authority {
 }
 
 impl Authority {
-    /// Makes a new authority in `dir`, with `scheduler.pem`, `worker.pem` and `operator.pem`. An
-    /// authority that is already there is never overwritten: the error's kind is `AlreadyExists`.
+    /// Makes a new authority in `dir`, with `scheduler.pem`, `worker.pem` and `operator.pem`. The
+    /// folder must be new or empty, or else the error's kind is `AlreadyExists`.
     pub fn create(dir: impl AsRef<Path>) -> io::Result<Authority> {
         let dir = dir.as_ref();
         DirBuilder::new()
@@ -49,6 +49,13 @@ impl Authority {
             .mode(0o700)
             .create(dir)
             .map_err(|e| at(dir.display(), e))?;
+        for entry in fs::read_dir(dir).map_err(|e| at(dir.display(), e))? {
+            let name = entry?.file_name();
+            if name != "lost+found" {
+                let problem = format!("it holds {}; name a new or empty folder", name.display());
+                return Err(at(dir.display(), io::Error::new(ErrorKind::AlreadyExists, problem)));
+            }
+        }
         let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(io::Error::other)?;
         let certificate = own_params().self_signed(&key).map_err(io::Error::other)?;
         write_new(&dir.join(KEY_FILE), &key.serialize_pem(), SECRET)?;
@@ -68,7 +75,20 @@ impl Authority {
         let key = KeyPair::from_pem(&read(KEY_FILE)?)
             .map_err(|error| at(dir.join(KEY_FILE).display(), io::Error::other(error)))?;
         let certificate_pem = read(CERTIFICATE_FILE)?;
+        let (certificate, public) =
+            (authority_in(certificate_pem.as_bytes()), key.public_key_raw());
+        if !certificate.is_some_and(|it| it.windows(public.len()).any(|bytes| bytes == public)) {
+            let problem =
+                format!("it is not the key of {CERTIFICATE_FILE}; put the right one there");
+            return Err(at(dir.join(KEY_FILE).display(), io::Error::other(problem)));
+        }
         Ok(Authority { dir, issuer: Issuer::new(own_params(), key), certificate_pem })
+    }
+
+    /// Whether the credential in this file is one of this authority, and so trusts only its nodes.
+    pub fn has_issued(&self, credential: &Path) -> io::Result<bool> {
+        let bundle = fs::read(credential).map_err(|error| at(credential.display(), error))?;
+        Ok(authority_in(&bundle) == authority_in(self.certificate_pem.as_bytes()))
     }
 
     /// Issues one credential of the [`DEFAULT_LIFETIME`].
@@ -95,7 +115,7 @@ impl Authority {
             // A node may be reading the file, so it is replaced in one step.
             let unfinished = self.dir.join(format!(".{serial}"));
             let write = || {
-                create(&unfinished, SECRET)?.write_all(bundle.as_bytes())?;
+                write_new(&unfinished, &bundle, SECRET)?;
                 fs::rename(&unfinished, self.path_of(holder))
             };
             write().map_err(|error| at(self.path_of(holder).display(), error))?;
@@ -161,6 +181,11 @@ pub fn describe_credential(path: &Path) -> io::Result<Credential> {
     };
     let credential = CertificateDer::from_pem_slice(&bundle).ok().and_then(describe);
     credential.ok_or_else(|| at(path.display(), io::Error::other("not a credential")))
+}
+
+/// The authority's certificate, which is the last in a credential.
+pub(crate) fn authority_in(pem: &[u8]) -> Option<CertificateDer<'static>> {
+    CertificateDer::pem_slice_iter(pem).map_while(Result::ok).last()
 }
 
 fn own_params() -> CertificateParams {

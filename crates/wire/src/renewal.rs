@@ -1,9 +1,11 @@
 //! A credential is renewed by replacing its file. The process notices that, and uses the new one
 //! for new connections.
 
+use crate::authority::authority_in;
 use crate::tls::Tls;
 use crate::validity::{Revocations, unix_s};
 use crate::{Identity, at};
+use rustls::pki_types::CertificateDer;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
@@ -19,6 +21,7 @@ pub(crate) struct OwnCredential {
     pub identity: Identity,
     pub revocations: Arc<Revocations>,
     path: PathBuf,
+    authority: Option<CertificateDer<'static>>,
     current: Mutex<Arc<Tls>>,
 }
 
@@ -35,6 +38,7 @@ impl OwnCredential {
             identity: tls.identity.clone(),
             revocations,
             path: path.to_owned(),
+            authority: authority_in(&bundle),
             current: Mutex::new(Arc::new(tls)),
         });
         let watched = Arc::downgrade(&own);
@@ -61,6 +65,9 @@ impl OwnCredential {
     fn replace(&self, bundle: &[u8]) {
         let path = self.path.display();
         match Tls::from_bundle(bundle, &self.revocations) {
+            Ok(_) if authority_in(bundle) != self.authority => {
+                tracing::warn!(%path, "the new credential is of another authority; restart to use it")
+            }
             Ok(tls) if tls.identity == self.identity => {
                 tracing::info!(%path, serial = %tls.serial, "the credential is renewed");
                 *self.current.lock().unwrap_or_else(PoisonError::into_inner) = Arc::new(tls);

@@ -63,3 +63,49 @@ fn every_nodes_credential_is_replaced_without_a_restart() {
     assert_eq!(sandbox.parts("counts"), b"word\t1\n");
     until("all schedulers are back", || sandbox.nodes().schedulers.iter().all(|it| it.up));
 }
+
+#[test]
+fn init_overwrites_nothing_and_a_false_key_signs_nothing() {
+    let sandbox = Sandbox::new();
+    sandbox.shell("sluice credentials init real; sluice credentials init other; mkdir mine");
+    sandbox.shell("cp real/operator.pem mine; rm real/authority.pem; cp -a real before");
+    sandbox.fails("cluster init mine --schedulers a", "operator.pem");
+    sandbox.fails("credentials init real", "new or empty folder");
+    sandbox.shell("diff -r real before; cmp {real,mine}/operator.pem; cp other/authority.pem real");
+    sandbox.fails("credentials renew real", "not the key");
+}
+
+#[test]
+fn another_authoritys_credentials_are_neither_revoked_nor_taken_up() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2 --schedulers 1");
+    sandbox.ok("credentials init other");
+    sandbox.ok("credentials issue other --user ada --worker worker-1");
+    sandbox.fails("credentials revoke other client-ada", "nothing is revoked");
+    sandbox
+        .fails("credentials revoke cluster/credentials other/client-ada.pem", "another authority");
+    assert!(sandbox.ok("credentials list other")["credentials"][0]["revoked"].is_null());
+
+    sandbox.shell("mv other/worker-1.pem cluster/credentials");
+    let log = || fs::read_to_string(sandbox.path("cluster/worker-1.log")).unwrap();
+    until("it is read", || log().contains("another authority") || log().contains("is renewed"));
+    assert!(!log().contains("is renewed"));
+}
+
+#[test]
+fn an_installer_is_private_and_lets_no_revoked_machine_back_in() {
+    let sandbox = Sandbox::new();
+    sandbox.ok("cluster init secrets --schedulers a");
+    let mode =
+        sandbox.shell("umask 022; sluice cluster installer secrets b >b.sh; stat -c %a b.sh");
+    assert_eq!(mode, "600\n");
+    // As a revocation does.
+    fs::remove_file(sandbox.path("secrets/worker-b.pem")).unwrap();
+    sandbox.fails("cluster installer secrets b", "revoked");
+}
+
+#[test]
+fn unshare_tells_of_a_share_that_still_covers_the_place() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2 --schedulers 1");
+    let said = sandbox.shell("sluice share s3://b/co ada >&2; sluice unshare s3://b/co/x ada");
+    assert_eq!(said, "s3://b/co is still shared with ada\n");
+}
