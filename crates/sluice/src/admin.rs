@@ -3,16 +3,14 @@
 use crate::global::Global;
 use crate::interrupt::Interrupts;
 use crate::local_cluster::{LocalCluster, Shape};
-use crate::outcome::Outcome;
-use crate::{setup, show};
+use crate::outcome::{Outcome, say};
+use crate::{backup_file, setup, show};
 use anyhow::{Context, Result};
 use clap::{Subcommand, value_parser};
 use serde_json::json;
 use sluice_protocol::units::{parse_duration, show_bytes};
 use sluice_protocol::{Request, Setting};
-use std::fs::File;
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 const CLUSTER_DIR: &str = "sluice-cluster";
@@ -55,7 +53,8 @@ pub enum Command {
     /// If every scheduler's disk is lost, start them all with `--restore FILE`.
     #[command(after_help = "Example:\n  sluice admin backup /backups/sluice-$(date +%F)")]
     Backup {
-        /// The file to write. It appears whole or not at all, and only you can read it
+        /// The file to write. It appears whole or not at all, and only you can read it. An earlier
+        /// backup there that may know more is kept
         file: PathBuf,
     },
     /// Delete the blobs that workers have set aside. This cannot be undone
@@ -77,10 +76,18 @@ pub async fn configure(global: &Global, command: Command) -> Result<Outcome> {
     let (text, setting) = match command {
         Command::Backup { file } => {
             let backup = global.client()?.backup().await?;
-            save(&file, &backup).with_context(|| format!("cannot write {}", file.display()))?;
+            let kept = backup_file::save(&file, &backup)
+                .with_context(|| format!("cannot write {}", file.display()))?;
+            let kept = kept.as_ref().map(|kept| kept.to_string_lossy());
+            if let Some(kept) = &kept {
+                say(format_args!(
+                    "warning: the backup that was there may know what the cluster has forgotten, \
+                     and is kept as {kept}"
+                ));
+            }
             let (file, bytes) = (file.to_string_lossy(), backup.len() as u64);
             let text = format!("{file} holds a backup of {}", show_bytes(bytes));
-            return Ok(Outcome::new(json!({ "file": file, "bytes": bytes }), text));
+            return Ok(Outcome::new(json!({ "file": file, "bytes": bytes, "kept": kept }), text));
         }
         Command::Purge => {
             global.client()?.change(Request::Purge).await?;
@@ -105,17 +112,6 @@ pub async fn configure(global: &Global, command: Command) -> Result<Outcome> {
     Ok(Outcome::done(text))
 }
 
-/// Replaces a file durably, in one step.
-fn save(path: &Path, content: &[u8]) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let folder = path.parent().unwrap_or(&path);
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    file.write_all(content)?;
-    file.as_file().sync_all()?;
-    file.persist(&path)?;
-    File::open(folder)?.sync_all()
-}
-
 pub async fn nodes(global: &Global) -> Result<Outcome> {
     let cluster = global.client()?.cluster().await?;
     Ok(Outcome::new(&cluster, show::nodes(&cluster)))
@@ -126,18 +122,17 @@ pub enum ClusterCommand {
     /// Start schedulers and workers on loopback, with TLS, and wait until they are ready
     ///
     /// The workers read whatever you can. Only someone who can read the cluster's folder can use
-    /// it.
+    /// it. If the folder holds a cluster, that is started again, with its data and its own settings.
     #[command(after_help = "Example:\n  sluice cluster up --workers 4 && export \
                       SLUICE_CLUSTER=$PWD/sluice-cluster")]
     Up {
-        /// A new folder for the cluster's data, credentials and logs
+        /// The folder for the cluster's data, credentials and logs
         #[arg(long, default_value = CLUSTER_DIR)]
         dir: PathBuf,
         #[command(flatten)]
         shape: Shape,
     },
-    /// Stop a cluster that `up` started, and delete its folder, with all of its data sets and
-    /// outputs
+    /// Stop a cluster that `up` started, and delete it, with all of its data sets and outputs
     Down {
         /// The cluster's folder
         #[arg(long, default_value = CLUSTER_DIR)]
@@ -161,10 +156,19 @@ pub enum ClusterCommand {
 pub async fn cluster(command: ClusterCommand, interrupts: &mut Interrupts) -> Result<Outcome> {
     match command {
         ClusterCommand::Up { dir, shape } => {
-            let mut cluster = LocalCluster::create(&dir, &std::env::current_exe()?, &shape)?;
+            let (program, is_new) = (std::env::current_exe()?, !LocalCluster::is_in(&dir));
+            let mut cluster = match is_new {
+                true => LocalCluster::create(&dir, &program, &shape)?,
+                false => LocalCluster::reopen(&dir, &program)?,
+            };
             if let Err(error) = interrupts.or(cluster.start()).await {
-                cluster.remove()?;
+                if is_new {
+                    cluster.remove()?;
+                }
                 return Err(error);
+            }
+            if !is_new {
+                say("the cluster in this folder is started again, with the settings that it had");
             }
             let dir = cluster.dir().to_string_lossy();
             let quoted = format!("'{}'", dir.replace('\'', r"'\''"));
@@ -173,8 +177,8 @@ pub async fn cluster(command: ClusterCommand, interrupts: &mut Interrupts) -> Re
                 "# {} and {} are up. To stop them: sluice cluster down --dir {quoted}
 # To watch them: sluice dashboard. The HTTP API and the metrics are at {}
 export SLUICE_CLUSTER={quoted}",
-                show::count(shape.schedulers, "scheduler"),
-                show::count(shape.workers, "worker"),
+                show::count(cluster.count("scheduler") as u64, "scheduler"),
+                show::count(cluster.count("worker") as u64, "worker"),
                 web[0],
             );
             Ok(Outcome::new(json!({ "dir": dir, "nodes": cluster.nodes(), "http": web }), text))
@@ -183,7 +187,12 @@ export SLUICE_CLUSTER={quoted}",
         ClusterCommand::Installer(options) => setup::installer(options),
         ClusterCommand::Down { dir } => {
             LocalCluster::open(&dir)?.remove()?;
-            Ok(Outcome::done(format!("the cluster is stopped, and {} is deleted", dir.display())))
+            Ok(Outcome::done(match (dir.exists(), dir.display()) {
+                (true, dir) => {
+                    format!("the cluster is stopped and deleted; all else in {dir} stays")
+                }
+                (false, dir) => format!("the cluster is stopped, and {dir} is deleted"),
+            }))
         }
     }
 }

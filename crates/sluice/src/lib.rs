@@ -9,6 +9,7 @@
 mod access;
 mod admin;
 mod args;
+mod backup_file;
 mod config_file;
 mod credentials;
 mod dashboard;
@@ -75,7 +76,7 @@ fn parse_and_run(arguments: Vec<OsString>, registry: &Registry) -> Result<Outcom
                 .worker_threads(2)
                 .enable_all()
                 .build()?;
-            let outcome = runtime.block_on(run(cli, &matches, registry));
+            let outcome = runtime.block_on(interrupt::until_hangup(run(cli, &matches, registry)));
             // After Ctrl-C, threads may still be mapping. Their output is not needed.
             runtime.shutdown_background();
             outcome

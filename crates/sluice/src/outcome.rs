@@ -1,6 +1,6 @@
 //! How a command ends: what it prints, as text or as JSON, and its exit status.
 
-use crate::interrupt::Interrupted;
+use crate::interrupt::{HungUp, Interrupted};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 use sluice_client::Error;
@@ -104,6 +104,7 @@ fn classify(error: &anyhow::Error) -> (&'static str, u8) {
         Some(Error::Unanswered(_)) => ("unknown_outcome", 4),
         _ if error.is::<clap::Error>() => ("usage", 2),
         _ if error.is::<Interrupted>() => ("interrupted", 130),
+        _ if let Some(HungUp(signal)) = error.downcast_ref() => ("interrupted", 128 + signal),
         _ => ("failed", 1),
     }
 }

@@ -5,9 +5,10 @@
 //! change that was confirmed before the request. [`Change::Restore`](crate::Change::Restore) starts
 //! new schedulers from one.
 
-use crate::meta::MetaState;
+use crate::meta::{MetaState, blocks};
 use sluice_protocol::encoding::{Versions, encode_versioned};
 use sluice_protocol::{BackupPiece, ContentHash, Refusal};
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 
 const MAGIC: &[u8] = b"sluice backup\n";
@@ -39,6 +40,23 @@ impl MetaState {
     fn to_backup(&self) -> io::Result<Vec<u8>> {
         let body = encode_versioned(Versions::SUPPORTED.newest, self)?;
         Ok([MAGIC, &ContentHash::of(&body).0, &body].concat())
+    }
+
+    /// Whether this state has come of an `earlier` one by changes that were all meant. That cannot be
+    /// known across a cold start, after which the schedulers' disks may be older ones.
+    pub fn continues(&self, earlier: &MetaState) -> bool {
+        let blobs = |meta: &MetaState| {
+            let blocks = meta.datasets.values().flat_map(|entry| blocks(&entry.dataset.files));
+            BTreeSet::from_iter(blocks.map(|(_, block)| block.blob))
+        };
+        (self.cluster, self.id_offset) == (earlier.cluster, earlier.id_offset)
+            && self.last_job >= earlier.last_job
+            && blobs(earlier).difference(&blobs(self)).all(|blob| self.was_removed(*blob))
+    }
+
+    /// Whether a file that begins so is a backup, or was one before it was damaged.
+    pub fn begins_backup(head: &[u8]) -> bool {
+        head.starts_with(MAGIC)
     }
 
     /// Reads the content of a backup file.

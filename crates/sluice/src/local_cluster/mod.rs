@@ -1,7 +1,8 @@
 //! A whole cluster on this machine, as separate processes: `sluice cluster up` and `down`.
 //!
 //! All of it lies in one folder, which only its owner can enter. A process is recorded there as
-//! soon as it is started, and only recorded processes are ever signalled.
+//! soon as it is started, and only recorded processes are ever signalled. Only what `up` has made
+//! is ever deleted.
 
 mod layout;
 mod process;
@@ -13,6 +14,7 @@ pub use rustix::process::Signal;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use sluice_client::{Client, Contact};
+use std::fs::TryLockError::WouldBlock;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -63,15 +65,8 @@ impl LocalCluster {
     /// Lays out a cluster of `program` in a new or empty folder, and starts nothing.
     pub fn create(dir: &Path, program: &Path, shape: &Shape) -> Result<LocalCluster> {
         let shown = dir.display();
-        ensure!(
-            !dir.join(RECORD).exists(),
-            "{shown} holds a cluster; first run `sluice cluster down --dir {shown}`"
-        );
         fs::create_dir_all(dir).with_context(|| format!("cannot make {shown}"))?;
-        ensure!(
-            dir.read_dir()?.next().is_none(),
-            "{shown} is not empty, and `down` would delete it; name a new folder"
-        );
+        ensure!(dir.read_dir()?.next().is_none(), "{shown} is not empty; name a new folder");
         fs::set_permissions(dir, Permissions::from_mode(0o700))?;
         let dir = dir.canonicalize()?;
         let names = layout::write(&dir, shape).inspect_err(|_| drop(fs::remove_dir_all(&dir)))?;
@@ -86,9 +81,67 @@ impl LocalCluster {
         let record = fs::read(dir.join(RECORD)).with_context(|| {
             format!("`sluice cluster up` made no cluster in {}; check --dir", dir.display())
         })?;
-        let cluster = serde_json::from_slice(&record)
+        let mut cluster: LocalCluster = serde_json::from_slice(&record)
             .with_context(|| dir.join(RECORD).display().to_string())?;
+        // A copy of a cluster's folder has the record of the original's processes.
+        for node in &mut cluster.nodes {
+            node.process.take_if(|process| process.is_node_of_another(dir));
+        }
         Ok(LocalCluster { dir: dir.canonicalize()?, ..cluster })
+    }
+
+    /// Whether `dir` holds a cluster.
+    pub fn is_in(dir: &Path) -> bool {
+        dir.join(RECORD).exists()
+    }
+
+    /// Opens the cluster in `dir`, to start the nodes that are down as `program`.
+    pub fn reopen(dir: &Path, program: &Path) -> Result<LocalCluster> {
+        let cluster = LocalCluster { program: program.into(), ..LocalCluster::open(dir)? };
+        let shown = dir.display();
+        ensure!(
+            !cluster.nodes.iter().all(Node::is_alive),
+            "{shown} holds a cluster that is up already"
+        );
+        for node in &cluster.nodes {
+            let made_in = cluster.setting(node, "credential")?.unwrap_or_default();
+            let made_in = Path::new(&made_in).ancestors().nth(2).unwrap_or(&cluster.dir);
+            ensure!(
+                made_in.canonicalize().is_ok_and(|it| it == cluster.dir),
+                "{shown} holds a cluster that was made in {}, and starts only there",
+                made_in.display()
+            );
+        }
+        cluster.check_none_is_unrecorded()?;
+        Ok(cluster)
+    }
+
+    /// Refuses if a node's folder is in use by a process that `up` did not start.
+    fn check_none_is_unrecorded(&self) -> Result<()> {
+        for Node { name, .. } in self.nodes.iter().filter(|node| !node.is_alive()) {
+            let lock = File::open(self.dir.join(name).join("lock"));
+            // A node's children may outlast it for a moment, and hold its lock.
+            let began = Instant::now();
+            while lock.as_ref().is_ok_and(|it| matches!(it.try_lock_shared(), Err(WouldBlock))) {
+                ensure!(
+                    began.elapsed() < STOP_TIMEOUT,
+                    "{name} was started by hand, and still runs; stop it, and try again"
+                );
+                std::thread::sleep(POLL_INTERVAL);
+            }
+        }
+        Ok(())
+    }
+
+    fn setting(&self, node: &Node, key: &str) -> Result<Option<String>> {
+        let config: toml::Table =
+            fs::read_to_string(self.dir.join(format!("{}.toml", node.name)))?.parse()?;
+        Ok(config.get(key).and_then(toml::Value::as_str).map(String::from))
+    }
+
+    /// How many nodes are a `scheduler`, or a `worker`.
+    pub fn count(&self, command: &str) -> usize {
+        self.nodes.iter().filter(|node| node.command() == command).count()
     }
 
     /// Its folder, which is what `SLUICE_CLUSTER` is set to.
@@ -104,9 +157,7 @@ impl LocalCluster {
     /// Where each scheduler serves the HTTP API.
     pub fn web_addresses(&self) -> Result<Vec<String>> {
         let address = |node: &Node| {
-            let config: toml::Table =
-                fs::read_to_string(self.dir.join(format!("{}.toml", node.name)))?.parse()?;
-            let address = config.get("http").and_then(toml::Value::as_str);
+            let address = self.setting(node, "http")?;
             Ok(format!(
                 "https://{}",
                 address.with_context(|| format!("{} has no web port", node.name))?
@@ -122,7 +173,7 @@ impl LocalCluster {
         }
         let mut client = Client::new(&Contact::read(&self.dir)?)?;
         client.timeout = Duration::from_secs(1);
-        let workers = self.nodes.iter().filter(|node| node.command() == "worker").count();
+        let workers = self.count("worker");
         let started = Instant::now();
         loop {
             let lacking = match client.cluster().await {
@@ -171,7 +222,7 @@ impl LocalCluster {
         self.record()
     }
 
-    /// Stops every node, and deletes the folder.
+    /// Stops every node, and deletes the cluster. The folder stays if anything else is in it.
     pub fn remove(self) -> Result<()> {
         for (signal, timeout) in [(Signal::TERM, STOP_TIMEOUT), (Signal::KILL, KILL_TIMEOUT)] {
             self.nodes.iter().for_each(|node| {
@@ -185,8 +236,23 @@ impl LocalCluster {
         if let Some(node) = self.nodes.iter().find(|node| node.is_alive()) {
             bail!("{} does not stop; is it another user's?", node.name);
         }
-        sluice_mapreduce::remove_tree(&self.dir)
-            .with_context(|| format!("cannot delete {}", self.dir.display()))
+        self.check_none_is_unrecorded()?;
+        let endings = ["", ".toml", ".log"];
+        let of_nodes =
+            self.nodes.iter().flat_map(|node| endings.map(|end| node.name.clone() + end));
+        let next_record = RECORD.replace(".json", ".next");
+        // The record goes last, so that a `down` which was interrupted can be repeated.
+        for name in
+            of_nodes.chain(["credentials", Contact::FILE, &next_record, RECORD].map(String::from))
+        {
+            let path = self.dir.join(name);
+            if path.symlink_metadata().is_ok() {
+                sluice_mapreduce::remove_tree(&path)
+                    .with_context(|| format!("cannot delete {}", path.display()))?;
+            }
+        }
+        let _ = fs::remove_dir(&self.dir);
+        Ok(())
     }
 
     fn record(&self) -> Result<()> {

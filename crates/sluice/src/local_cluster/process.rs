@@ -4,7 +4,9 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 /// One run of a node.
@@ -35,6 +37,13 @@ impl Process {
     /// Whether it still runs, or is paused.
     pub fn is_alive(&self) -> bool {
         start_time(self.pid).is_some_and(|start_time| start_time == self.start_time)
+    }
+
+    /// Whether it runs in another folder than `dir`. Each node is started in its cluster's.
+    pub(super) fn is_node_of_another(&self, dir: &Path) -> bool {
+        let inode = |path: &Path| path.metadata().map(|it| (it.dev(), it.ino())).ok();
+        let own = inode(format!("/proc/{}/cwd", self.pid).as_ref());
+        own.is_some() && own != inode(dir)
     }
 
     /// Signals it and its children, unless it has ended.

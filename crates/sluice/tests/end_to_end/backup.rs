@@ -142,3 +142,37 @@ fn a_backup_has_a_data_set_as_it_was_between_two_edits() {
     assert!(sandbox.parts("out") == kept);
     until("the newer file is set aside", || sandbox.set_aside() >= 2);
 }
+
+#[test]
+fn a_backup_never_replaces_one_that_knows_more() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
+    sandbox.write("text", "word");
+    sandbox.ok("data put removed text");
+    sandbox.ok("admin backup monday");
+    sandbox.ok("admin backup latest");
+    sandbox.ok("data rm removed");
+    sandbox.ok("data put tuesday text");
+    assert!(sandbox.ok("admin backup latest")["kept"].is_null());
+    let tuesday = fs::read(sandbox.path("latest")).unwrap();
+
+    wipe_and_restore(&sandbox, "monday");
+    let answer = sandbox.ok("admin backup latest");
+    assert!(fs::read(answer["kept"].as_str().unwrap()).unwrap() == tuesday);
+
+    let empty = Sandbox::with_cluster("--threads 1 --workers 2 --schedulers 1");
+    empty.write("latest", &tuesday);
+    empty.fails("admin backup latest", "another cluster");
+    assert!(fs::read(empty.path("latest")).unwrap() == tuesday);
+}
+
+#[test]
+fn a_backup_goes_through_a_link_and_replaces_nothing_but_a_backup() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2 --schedulers 1");
+    sandbox.shell("mkfifo pipe; ln -s nowhere broken; echo mine >notes; touch far; ln -s far link");
+    for name in ["pipe", "broken", "-", "cluster"] {
+        sandbox.fails(&format!("admin backup {name}"), "ordinary file");
+    }
+    sandbox.fails("admin backup notes", "not a backup");
+    sandbox.ok("admin backup link");
+    sandbox.shell("test -p pipe -a -L link -a -s far; grep mine notes");
+}

@@ -28,6 +28,61 @@ fn a_folder_with_other_things_in_it_is_never_taken_or_deleted() {
 }
 
 #[test]
+fn up_starts_the_cluster_that_its_folder_holds() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("text", "word");
+    sandbox.ok("data put text text");
+    ["scheduler", "worker"].into_iter().for_each(|node| sandbox.signal(node, Signal::KILL));
+    // A start that fails deletes nothing either.
+    sandbox.shell("cp cluster/worker-1.toml saved; echo 'unknown = 1' >>cluster/worker-1.toml");
+    sandbox.fails("cluster up --dir cluster", "worker-1");
+    sandbox.shell("cp saved cluster/worker-1.toml");
+    sandbox.ok("cluster up --dir cluster");
+    sandbox.ok("data get text -o copy");
+    assert_eq!(sandbox.parts("copy"), b"word");
+}
+
+#[test]
+fn down_ends_and_deletes_only_what_is_its_own() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.shell("mkdir copy; cp -a cluster/{*.json,*.toml,credentials} copy");
+    sandbox.fails("cluster up --dir copy", "starts only there");
+    sandbox.ok("cluster down --dir copy");
+    assert!(sandbox.cluster().nodes().iter().all(|node| node.is_alive()));
+
+    sandbox.signal("worker-1", Signal::KILL);
+    // This is what a worker that was started by hand holds.
+    let by_hand = std::fs::File::open(sandbox.path("cluster/worker-1/lock")).unwrap();
+    by_hand.lock().unwrap();
+    sandbox.fails("cluster down --dir cluster", "worker-1 was started by hand");
+    by_hand.unlock().unwrap();
+    sandbox.write("cluster/results/thesis", "");
+    sandbox.ok("cluster down --dir cluster");
+    assert_eq!(sandbox.names("cluster"), ["results"]);
+}
+
+#[test]
+fn a_worker_removes_only_its_own_files_from_a_folder_that_it_has() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.signal("worker-1", Signal::KILL);
+    let own = "scratch/job-1.0123456789abcdef/run";
+    let path = |name: &str| format!("cluster/worker-1/{name}");
+    let hers = ["scratch/ada/reads", "scratch/job-7", "kept/notes", "kept/2027-01/reads"];
+    hers.iter().chain([&own]).for_each(|name| sandbox.write(&path(name), ""));
+    sandbox.restart();
+    until("its own are gone", || !sandbox.path(&path(own)).exists());
+    assert!(hers.iter().all(|name| sandbox.path(&path(name)).exists()));
+}
+
+#[test]
+fn each_job_has_its_own_description() {
+    let help = Sandbox::new().shell("sluice run --help; sluice submit --help");
+    let about = |job| Vec::from_iter(help.lines().filter_map(|it| it.trim().strip_prefix(job)));
+    let (sort, kmers) = (about("sort  "), about("kmers  "));
+    assert!(sort.len() == 2 && sort[0] == sort[1] && sort[0].trim() != kmers[0].trim(), "{help}");
+}
+
+#[test]
 fn an_analyst_runs_jobs_and_only_an_operator_changes_the_cluster() {
     let sandbox = Sandbox::with_cluster("--threads 1");
     sandbox.write("text", "words");
