@@ -42,7 +42,7 @@ impl Client {
         content: &[u8],
         copies: u8,
     ) -> Result<()> {
-        let folder = tempfile::tempdir().map_err(at(&std::env::temp_dir()))?;
+        let folder = crate::private_folder()?;
         let path = folder.path().join("attachment");
         fs::write(&path, content).map_err(at(&path))?;
         let files = LocalFile::list(&[path])?;
@@ -70,5 +70,16 @@ impl Client {
             program.options = fs::read_to_string(&path).map_err(at(&path))?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    #[test]
+    fn options_wait_in_a_folder_that_no_other_user_can_enter() {
+        let folder = crate::private_folder().unwrap();
+        assert_eq!(folder.path().metadata().unwrap().permissions().mode() & 0o077, 0);
     }
 }

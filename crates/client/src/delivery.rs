@@ -11,15 +11,14 @@ use crate::export::{Output, blocking};
 use crate::{Client, Destination, Notice, StagingFolder};
 use sluice_mapreduce::{Host, Layout, PartFile, Placement, Registry, assemble, disk};
 use sluice_protocol::{
-    Dataset, ExportStep, Exported, Fragment, Program, Rendering, Selection, Target, UploadAs,
-    Written,
+    Dataset, ExportStep, Exported, Fragment, JobId, Program, Rendering, Selection, Target,
+    UploadAs, Written,
 };
 use sluice_storage::{Renderings, UploadPlan, rendered_differently};
 use std::collections::BTreeMap;
-use std::fs::{File, Permissions};
+use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -32,8 +31,10 @@ impl Client {
         registry: &Registry,
     ) -> Result<()> {
         let (dataset, program) = self.dataset(name).await?;
+        self.spare_inputs(job_of(name), destination).await?;
         let Some(program) = program else {
             let staging = destination.stage()?;
+            dataset.files.iter().try_for_each(|file| staging.check_name(&file.name))?;
             let paths = dataset.files.iter().map(|file| below(&staging.folder(), &file.name));
             self.download(&dataset, &paths.collect::<Result<Vec<_>>>()?).await?;
             return staging.publish(|_| Ok(())).await;
@@ -51,6 +52,19 @@ impl Client {
         }
     }
 
+    /// Refuses a destination whose replacement would delete an adopted file, the input of this job,
+    /// or that of a job which has yet to end. An earlier output can be any of those.
+    pub async fn spare_inputs(
+        &mut self,
+        job: Option<JobId>,
+        destination: &Destination,
+    ) -> Result<()> {
+        if !destination.may_replace() {
+            return Ok(());
+        }
+        destination.spare(self.input_paths(job).await?)
+    }
+
     /// Fetches a piece of a job's output, in the same format as the whole. The workers cut it out,
     /// so that nothing else crosses the network.
     pub async fn fetch_piece(
@@ -60,6 +74,7 @@ impl Client {
         destination: &Destination,
         registry: &Registry,
     ) -> Result<()> {
+        self.spare_inputs(job_of(name), destination).await?;
         let staging = destination.stage()?;
         let (output, parts) = self.select(name, selection, registry, staging.host()).await?;
         staging.publish(move |folder| assemble(&*output.format, &parts, folder)).await
@@ -74,8 +89,7 @@ impl Client {
         registry: &Registry,
         mut out: impl Write + Send + 'static,
     ) -> Result<()> {
-        let private = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir();
-        let scratch = private.map_err(at(&std::env::temp_dir()))?;
+        let scratch = crate::private_folder()?;
         let host = Host { folder: scratch.path().into(), ..Host::of_user() };
         let (output, parts) = self.select(name, selection, registry, host).await?;
         blocking(move || {
@@ -317,6 +331,11 @@ impl Delivery {
         }
         Ok((places.to_vec(), targets))
     }
+}
+
+/// The job whose output has this name.
+fn job_of(name: &str) -> Option<JobId> {
+    name.strip_prefix("job-")?.parse().ok().map(JobId)
 }
 
 fn is_rendered_differently(error: &Error) -> bool {

@@ -3,7 +3,8 @@
 //! The files are made in a hidden folder on the same file system, synced, and moved into place by
 //! one `rename`, which the kernel refuses if anything but an empty folder is there by then. To
 //! overwrite, the two folders are exchanged, also in one step. For S3, see
-//! [`s3_output`](crate::s3_output).
+//! [`s3_output`](crate::s3_output). Only a folder in which every file has its
+//! [mark](crate::marks) is overwritten.
 //!
 //! Workers run as another user than the analyst, and yet must fill her files. So the hidden folder
 //! can be entered but not listed, and holds one folder with a random name. The files in that are
@@ -11,6 +12,7 @@
 
 use crate::error::{Error, Result, at};
 use crate::export::blocking;
+use crate::marks::{self, not_ours};
 use crate::s3_output::S3Output;
 use rayon::prelude::*;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -28,6 +30,8 @@ use std::path::{Path, PathBuf};
 #[derive(Clone, Debug)]
 pub struct Destination {
     path: PathBuf,
+    /// The path as the user wrote it.
+    given: PathBuf,
     overwrite: bool,
     /// Whether the output goes through this machine, even if the workers could write it.
     pub through_client: bool,
@@ -37,11 +41,12 @@ impl Destination {
     /// Checks that output could be published at `path`, so that no work is done in vain. Leaves
     /// nothing.
     pub fn new(path: &Path, overwrite: bool) -> Result<Destination> {
+        let given = path.to_owned();
         let path = match is_s3(path) {
             true => Object::parse(crate::input::text(path)?)?.url().into(),
             false => resolve(path).map_err(at(path))?,
         };
-        let destination = Destination { path, overwrite, through_client: false };
+        let destination = Destination { path, given, overwrite, through_client: false };
         destination.stage()?.s3.as_ref().map(S3Output::try_writing).transpose()?;
         Ok(destination)
     }
@@ -51,14 +56,58 @@ impl Destination {
         &self.path
     }
 
-    /// Refuses if publishing would delete `input`.
-    pub fn spare(&self, input: &Path) -> Result<()> {
-        let mut names = input.ancestors().filter_map(|step| step.canonicalize().ok());
-        let holds_file = self.path.exists() && names.any(|name| name.starts_with(&self.path));
-        if holds_file || (is_s3(input) && input.starts_with(&self.path)) {
-            return Err(self.refuse(format!("holds {}; choose another folder", input.display())));
+    /// Whether publishing may delete anything.
+    pub(crate) fn may_replace(&self) -> bool {
+        let is_full = || fs::read_dir(&self.path).is_ok_and(|mut entries| entries.next().is_some());
+        self.overwrite && (is_s3(&self.path) || is_full())
+    }
+
+    /// Refuses if publishing would delete one of these files or folders, under whatever name.
+    pub fn spare(&self, inputs: impl IntoIterator<Item: AsRef<Path>>) -> Result<()> {
+        let inode = |found: fs::Metadata| (found.dev(), found.ino());
+        let mut doomed = BTreeSet::new();
+        if self.may_replace() && !is_s3(&self.path) {
+            let paths = walk(&self.path).unwrap_or_else(|_| vec![self.path.clone()]);
+            let found = paths.iter().filter_map(|path| path.symlink_metadata().ok());
+            // A file with a second name outlasts the folder, unless it is given by the first.
+            doomed.extend(found.filter(|it| it.is_dir() || it.nlink() == 1).map(inode));
         }
-        Ok(())
+        let is_doomed = |path: &Path| path.metadata().is_ok_and(|it| doomed.contains(&inode(it)));
+        let holds = |input: &Path| match is_s3(input) {
+            true => input.starts_with(&self.path),
+            false if doomed.is_empty() => false,
+            false => resolve(input).is_ok_and(|real| real.ancestors().take(2).any(is_doomed)),
+        };
+        match inputs.into_iter().find(|input| holds(input.as_ref())) {
+            Some(input) => Err(self.holds_input(input.as_ref())),
+            None => Ok(()),
+        }
+    }
+
+    /// The same for all files below a folder, which may be relative to a root of the workers.
+    pub fn spare_all_below(&self, folder: &Path) -> Result<()> {
+        self.spare([folder])?;
+        let inode = |path: &Path| path.metadata().map(|it| (it.dev(), it.ino())).ok();
+        let is_it = |above: &Path| match folder.is_absolute() {
+            true => inode(above).is_some() && inode(above) == inode(folder),
+            false => above.ends_with(folder),
+        };
+        match self.may_replace() && !is_s3(&self.path) && self.path.ancestors().any(is_it) {
+            true => Err(self.holds_input(folder)),
+            false => Ok(()),
+        }
+    }
+
+    fn holds_input(&self, input: &Path) -> Error {
+        self.refuse(format!("holds {}, which is input; choose another folder", input.display()))
+    }
+
+    /// Refuses if a search of the folder has found something that is not Sluice's.
+    fn check_marks(&self, unmarked: io::Result<Option<PathBuf>>) -> Result<()> {
+        match unmarked.map_err(at(&self.path))? {
+            Some(name) => Err(self.refuse(not_ours(self.given.join(name).display()))),
+            None => Ok(()),
+        }
     }
 
     /// Creates the staging folder.
@@ -85,6 +134,7 @@ impl Destination {
             {
                 return Err(self.occupied());
             }
+            self.check_marks(marks::first_unmarked_in_use(&self.path))?;
         }
         self.stage_in(beside, None)
     }
@@ -101,6 +151,7 @@ impl Destination {
             opened: BTreeMap::new(),
             lengths: BTreeMap::new(),
             s3,
+            is_kept: false,
         };
         for folder in [staging.folder(), staging.scratch(), staging.host().folder] {
             fs::create_dir_all(&folder).map_err(at(&folder))?;
@@ -130,6 +181,8 @@ pub struct StagingFolder {
     /// How much has been written to each file that was made for the workers.
     lengths: BTreeMap<String, u64>,
     s3: Option<S3Output>,
+    /// Whether it holds a folder of the user's that could not be put back.
+    is_kept: bool,
 }
 
 impl StagingFolder {
@@ -146,6 +199,11 @@ impl StagingFolder {
     /// What a job may do on its user's own machine.
     pub fn host(&self) -> Host {
         Host { folder: self.secret.join("job"), ..Host::of_user() }
+    }
+
+    /// Refuses a file that cannot have this name at the destination.
+    pub(crate) fn check_name(&self, name: &str) -> Result<()> {
+        self.s3.as_ref().map_or(Ok(()), |s3| s3.check_name(name))
     }
 
     /// Makes empty files for the workers to fill, given their names. What a part becomes in an
@@ -216,8 +274,9 @@ impl StagingFolder {
                 }
             }
             fill(&folder)?;
-            let paths = walk(&folder).map_err(at(&folder))?;
+            let mut paths = walk(&folder).map_err(at(&folder))?;
             if is_local {
+                paths.extend(marks::mark(&folder, &paths).map_err(at(&folder))?);
                 sync_all(&paths).map_err(at(&folder))?;
             }
             Ok(paths)
@@ -251,8 +310,8 @@ impl StagingFolder {
         s3.publish(&indexes)
     }
 
-    fn rename(&self) -> Result<()> {
-        let Destination { path, overwrite, .. } = &self.destination;
+    fn rename(&mut self) -> Result<()> {
+        let Destination { path, overwrite, .. } = &self.destination.clone();
         fs::create_dir_all(path.with_file_name("")).map_err(at(path))?;
         match fs::rename(self.folder(), path) {
             Err(error)
@@ -264,11 +323,10 @@ impl StagingFolder {
                 if !overwrite {
                     return Err(self.destination.occupied());
                 }
-                self.replace(path)
+                self.replace(path)?
             }
-            renamed => renamed,
+            renamed => renamed.map_err(at(path))?,
         }
-        .map_err(at(path))?;
         let mut parents = path
             .ancestors()
             .skip(1)
@@ -277,13 +335,27 @@ impl StagingFolder {
     }
 
     /// Puts the output in the place of the folder at `path`, which goes with the staging folder.
-    fn replace(&self, path: &Path) -> io::Result<()> {
+    fn replace(&mut self, path: &Path) -> Result<()> {
+        self.destination.check_marks(marks::first_unmarked_in_use(path))?;
+        self.exchange(path).map_err(at(path))?;
+        // A file may have been added at the last moment. Under this name, no more can be.
+        self.destination.check_marks(marks::first_unmarked(&self.folder())).or_else(|refusal| {
+            let restored = self.exchange(path);
+            self.is_kept = restored.is_err();
+            restored.map_err(at(&self.folder())).and(Err(refusal))
+        })
+    }
+
+    fn exchange(&mut self, path: &Path) -> io::Result<()> {
         match renameat_with(CWD, self.folder(), CWD, path, RenameFlags::EXCHANGE) {
             // NFS cannot exchange. There the name is briefly absent, but still never half filled.
             Err(Errno::INVAL | Errno::NOSYS) => {
-                let old = self.root.join("old");
-                fs::rename(path, &old)?;
-                fs::rename(self.folder(), path).inspect_err(|_| drop(fs::rename(&old, path)))
+                let (aside, folder) = (self.root.join("old"), self.folder());
+                fs::rename(path, &aside)?;
+                let moved = fs::rename(&folder, path);
+                let settled = fs::rename(&aside, if moved.is_ok() { &folder } else { path });
+                self.is_kept = settled.is_err();
+                moved.and(settled)
             }
             exchanged => Ok(exchanged?),
         }
@@ -292,6 +364,9 @@ impl StagingFolder {
 
 impl Drop for StagingFolder {
     fn drop(&mut self) {
+        if self.is_kept {
+            return;
+        }
         // After Ctrl-C, threads may still be making files here. The new name is one that they do
         // not know.
         let hidden = self.root.with_extension("gone");
@@ -313,7 +388,7 @@ fn resolve(path: &Path) -> io::Result<PathBuf> {
 fn walk(root: &Path) -> io::Result<Vec<PathBuf>> {
     let (mut paths, mut listed) = (vec![root.to_owned()], 0);
     while let Some(path) = paths.get(listed) {
-        if path.is_dir() {
+        if path.symlink_metadata()?.is_dir() {
             fs::read_dir(path)?
                 .try_for_each(|entry| entry.map(|entry| paths.push(entry.path())))?;
         }
@@ -367,6 +442,16 @@ mod tests {
             (names(parent.path()), names(&path)),
             (vec!["out".into()], vec!["third".into()])
         );
+    }
+
+    #[tokio::test]
+    async fn a_file_that_is_added_during_the_work_is_not_overwritten() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("out");
+        let staging = Destination::new(&path, true).unwrap().stage().unwrap();
+        fs::create_dir(&path).and_then(|()| fs::write(path.join("notes"), "")).unwrap();
+        assert!(publish(staging, "part").await.unwrap_err().to_string().contains("out/notes"));
+        assert_eq!(names(&path), ["notes"]);
     }
 
     #[tokio::test]

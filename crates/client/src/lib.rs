@@ -31,7 +31,9 @@ mod early_upload;
 mod error;
 mod export;
 mod input;
+mod marks;
 mod requests;
+mod s3_claim;
 mod s3_input;
 mod s3_output;
 mod upload;
@@ -48,4 +50,18 @@ pub use sluice_storage::is_s3;
 /// A token that no other request has.
 pub fn new_token() -> String {
     format!("{:032x}", rand::random::<u128>())
+}
+
+/// Whether [`new_token`] may have made this.
+fn is_token(text: &str) -> bool {
+    text.len() == 32 && text.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
+
+/// A temporary folder that only this user can enter.
+pub fn private_folder() -> Result<tempfile::TempDir> {
+    let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
+    let made = tempfile::Builder::new().permissions(private).tempdir();
+    made.map_err(|error| {
+        Error::Local(format!("cannot make a temporary folder ({error}); set TMPDIR"))
+    })
 }

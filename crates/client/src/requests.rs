@@ -213,6 +213,11 @@ impl Client {
         expect!(self.ask(Request::Audit { last }).await?, Reply::Audit(report) => report)
     }
 
+    /// Paths of files that the cluster reads where they lie: see [`Request::InputPaths`].
+    pub(crate) async fn input_paths(&mut self, job: Option<JobId>) -> Result<Vec<String>> {
+        expect!(self.ask(Request::InputPaths(job)).await?, Reply::Paths(paths) => paths)
+    }
+
     /// The credentials that have been revoked.
     pub async fn revoked(&mut self) -> Result<Vec<Serial>> {
         expect!(self.ask(Request::Revoked).await?, Reply::Revoked(all) => all)

@@ -39,6 +39,13 @@ fn list(urls: &[&Path]) -> Result<Vec<ObjectInfo>> {
             let is_folder = it.bytes == 0 && folders.contains(Path::new(&it.url));
             !is_folder && it.url.strip_prefix(&prefix).is_some_and(is_data)
         });
+        // The listing drops the slash that ends the name of an empty folder, so that is not found.
+        let keep = |it: ObjectInfo| match it.bytes {
+            0 => Ok(Object::parse(&it.url)?.find()?.map(|_| it)),
+            _ => Ok(Some(it)),
+        };
+        let found = found.into_par_iter().map(keep).collect::<Result<Vec<_>>>()?;
+        let found = Vec::from_iter(found.into_iter().flatten());
         match named {
             _ if !found.is_empty() => Ok(found),
             Some(empty) => Ok(vec![empty]),

@@ -1,21 +1,30 @@
 //! Publishes an output under a prefix on S3, which cannot rename a folder.
 //!
 //! Every file is a multipart upload, and so is invisible until all files are written. The client
-//! then claims the prefix with a conditional write, completes the uploads, and writes `_SUCCESS`
-//! last. Each object is whole if it exists, and the output is whole if `_SUCCESS` exists.
+//! then takes the prefix's [`Claim`], completes the uploads, and that of `_SUCCESS` last. Each object
+//! is whole if it exists, and the output is whole if `_SUCCESS` exists.
+//!
+//! A command may be paused at any point, and lose its claim. So each delivery records its uploads in
+//! its scratch folder, and whoever takes the claim discards those of all others: they can then write
+//! nothing. A command deletes only the very objects that it listed while it held the claim, by their
+//! ETags, and no two `_SUCCESS` have the same.
 
 use crate::error::{Error, Result};
+use crate::marks::not_ours;
+use crate::s3_claim::Claim;
 use rayon::prelude::*;
-use sluice_protocol::{MultipartUpload, STAGING_PREFIX, Secret};
-use sluice_storage::Object;
+use sluice_protocol::{ContentHash, MultipartUpload, STAGING_PREFIX, Secret};
+use sluice_storage::{Object, ObjectInfo};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::path::Path;
 
 const SUCCESS: &str = "_SUCCESS";
 /// Exists only while the uploads are being completed, and keeps two clients from doing so at once.
 const CLAIM: &str = "_PUBLISHING";
-/// A command that may overwrite takes a claim that lasts this long for that of a dead one.
-const CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
+/// In a scratch folder, the object that is there for as long as nobody has discarded its uploads.
+const INTACT: &str = "intact";
+/// There too, the objects that list the uploads.
+const RECORD_PREFIX: &str = "uploads-";
 /// A prefix with more objects than this is no earlier output, and is not overwritten.
 const MAX_OBJECTS: usize = 200_000;
 
@@ -35,6 +44,18 @@ struct Upload {
     etags: BTreeMap<u32, String>,
 }
 
+/// What lies under the prefix.
+#[derive(Default)]
+struct Contents {
+    /// What earlier deliveries have published, by name.
+    files: BTreeMap<String, ObjectInfo>,
+    /// The URLs in the scratch folder of each other delivery, by that folder's name.
+    rivals: BTreeMap<String, Vec<String>>,
+}
+
+/// The record of some uploads: the id of each, by the file's name.
+type Record = BTreeMap<String, String>;
+
 impl S3Output {
     /// Checks that the prefix is free, or may be overwritten.
     pub fn new(url: &str, overwrite: bool) -> Result<S3Output> {
@@ -45,21 +66,40 @@ impl S3Output {
         if output.prefix.is_bucket() {
             return Err(output.refuse("is a whole bucket; name a prefix inside it"));
         }
-        output.old_objects()?;
+        output.contents(overwrite)?;
         Ok(output)
     }
 
     /// Checks that the user may write there, and leaves nothing.
     pub fn try_writing(&self) -> Result<()> {
-        Ok(self.scratch.abort_upload(&self.scratch.begin_upload()?)?)
+        Ok(self.scratch.abort_upload(&self.scratch.begin_upload("trial")?)?)
+    }
+
+    /// Refuses a file whose name has a meaning of its own under the prefix.
+    pub fn check_name(&self, name: &str) -> Result<()> {
+        let top = name.split('/').next().unwrap_or(name);
+        if [SUCCESS, CLAIM].contains(&top) || is_scratch(top) {
+            return Err(self.refuse(&format!(
+                "cannot take a file named {name}, since Sluice needs that name there; deliver to a \
+                 folder, or drop the file from the data set"
+            )));
+        }
+        Ok(())
     }
 
     /// Begins the uploads of files that have these names.
     pub fn begin(&mut self, files: Vec<String>) -> Result<Vec<(String, MultipartUpload)>> {
-        self.has_begun = true;
+        files.iter().try_for_each(|name| self.check_name(name))?;
+        self.begin_any(files)
+    }
+
+    fn begin_any(&mut self, files: Vec<String>) -> Result<Vec<(String, MultipartUpload)>> {
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.scratch.join(INTACT)?.write(Vec::new())?;
+        }
         let begin = |name: String| {
             let object = self.prefix.join(&name)?;
-            let id = object.begin_upload()?;
+            let id = object.begin_upload(&mark(&name))?;
             Ok((name, Upload { object, id, etags: BTreeMap::new() }))
         };
         let begun: Vec<Result<_>> = files.into_par_iter().map(begin).collect();
@@ -74,7 +114,15 @@ impl S3Output {
             self.uploads.insert(name.clone(), upload);
             (name, described)
         };
-        Vec::from_iter(begun.into_iter().map(|it| it.map(&mut describe))).into_iter().collect()
+        let begun = Vec::from_iter(begun.into_iter().map(|it| it.map(&mut describe)));
+        let begun = begun.into_iter().collect::<Result<Vec<_>>>()?;
+        let record = Record::from_iter(begun.iter().map(|it| (it.0.clone(), it.1.id.0.clone())));
+        if !record.is_empty() {
+            let text = toml::to_string(&record).map_err(|it| Error::Local(it.to_string()))?;
+            let name = format!("{RECORD_PREFIX}{}", self.uploads.len());
+            self.scratch.join(&name)?.write(text.into())?;
+        }
+        Ok(begun)
     }
 
     /// Whether the output has a file of this name.
@@ -89,65 +137,126 @@ impl S3Output {
 
     /// Makes the output appear. The files in `first`, such as an index, appear before the others.
     pub fn publish(&mut self, first: &BTreeSet<String>) -> Result<()> {
-        let (claim, success) = (self.prefix.join(CLAIM)?, self.prefix.join(SUCCESS)?);
-        let began = Instant::now();
-        while !claim.create()? && began.elapsed() < CLAIM_TIMEOUT {
-            if !self.overwrite {
-                return Err(self.refuse(
-                    "is being written by another command, or was when that died; choose another \
-                     prefix, or pass --overwrite",
-                ));
-            }
-            std::thread::sleep(CLAIM_TIMEOUT / 100);
+        for (name, upload) in self.begin_any(vec![SUCCESS.into()])? {
+            let unique = format!("{}\n", crate::new_token());
+            let written = sluice_storage::upload(unique.as_bytes(), unique.len() as u64, upload)?;
+            self.record(&name, written.chunks);
         }
-        let published = self.replace_objects(first, &success).and_then(|()| {
-            self.uploads.clear();
-            Ok(success.write(Vec::new())?)
-        });
-        let released = self.prefix.delete([claim.url()]);
-        published.and(released.map_err(Error::from))
+        let is_whole = |upload: &Upload| {
+            !upload.etags.is_empty() && upload.etags.keys().zip(0..).all(|(it, due)| *it == due)
+        };
+        if let Some((name, _)) = self.uploads.iter().find(|(_, upload)| !is_whole(upload)) {
+            return Err(Error::InvalidReply(format!("a chunk of {name} was never written")));
+        }
+        let claim = Claim::take(self.prefix.join(CLAIM)?, self.overwrite)?.ok_or_else(|| {
+            self.refuse(
+                "is being written by another command, or was when that died; choose another \
+                 prefix, or pass --overwrite",
+            )
+        })?;
+        claim.hold(|| self.replace_objects(&claim, first))?;
+        self.uploads.clear();
+        Ok(())
     }
 
-    fn replace_objects(&self, first: &BTreeSet<String>, success: &Object) -> Result<()> {
-        let old = self.old_objects()?;
-        if !old.is_empty() {
-            self.prefix.delete([success.url()])?;
-            self.prefix.delete(old)?;
+    fn replace_objects(&self, claim: &Claim, first: &BTreeSet<String>) -> Result<()> {
+        let mut old = self.contents(self.overwrite)?;
+        self.check_turn(claim)?;
+        if !old.rivals.is_empty() {
+            old.rivals.iter().try_for_each(|(folder, urls)| self.discard(folder, urls))?;
+            // One of them may have completed an upload until now.
+            old = self.contents(self.overwrite)?;
         }
-        let complete = |(name, upload): (&String, &Upload)| {
-            if upload.etags.is_empty() || !upload.etags.keys().zip(0..).all(|(it, due)| *it == due)
-            {
-                return Err(Error::InvalidReply(format!("a chunk of {name} was never written")));
-            }
-            Ok(upload
-                .object
-                .complete_upload(&upload.id, upload.etags.values().cloned().collect())?)
+        // The others are replaced by uploads, which a successor can stop more surely than a deletion.
+        old.files.retain(|name, _| name == SUCCESS || !self.has(name));
+        self.remove(claim, old.files)?;
+
+        let round =
+            |name: &String| if name == SUCCESS { 2 } else { (!first.contains(name)).into() };
+        let complete = |(_, Upload { object, id, etags }): (_, &Upload)| {
+            object.complete_upload(id, etags.values().cloned().collect())
         };
-        let completed = [true, false].into_iter().try_for_each(|goes_first| {
-            let uploads = self.uploads.par_iter();
-            uploads.filter(|(name, _)| first.contains(*name) == goes_first).try_for_each(complete)
+        let completed = (0..3).try_for_each(|now: u8| {
+            self.check_turn(claim)?;
+            Ok(self
+                .uploads
+                .par_iter()
+                .filter(|(name, _)| round(name) == now)
+                .try_for_each(complete)?)
         });
-        completed.inspect_err(|_| {
-            let _ = self.prefix.delete(self.uploads.values().map(|upload| upload.object.url()));
+        completed.or_else(|error| {
+            self.check_turn(claim)?;
+            let _ = self.contents(true).and_then(|left| self.remove(claim, left.files));
+            Err(error)
         })
     }
 
-    /// The objects under the prefix that publishing would replace, if it may.
-    fn old_objects(&self) -> Result<Vec<String>> {
+    /// Fails if another command has ever taken the claim from this one, or discarded its uploads.
+    fn check_turn(&self, claim: &Claim) -> Result<()> {
+        if claim.is_held()? && self.scratch.join(INTACT)?.find()?.is_some() {
+            return Ok(());
+        }
+        Err(self
+            .refuse("was taken by another command meanwhile; deliver again, or to another prefix"))
+    }
+
+    /// Deletes objects that were listed under this claim, `_SUCCESS` first.
+    fn remove(&self, claim: &Claim, mut files: BTreeMap<String, ObjectInfo>) -> Result<()> {
+        let delete = |seen: &ObjectInfo| {
+            self.check_turn(claim)?;
+            Ok(Object::delete_unchanged(seen)?)
+        };
+        files.remove(SUCCESS).iter().try_for_each(delete)?;
+        files.par_iter().try_for_each(|(_, seen)| delete(seen))
+    }
+
+    /// Ends the delivery that has this scratch folder, whether its command is dead or not.
+    fn discard(&self, folder: &str, urls: &[String]) -> Result<()> {
+        let scratch = self.prefix.join(folder)?;
+        scratch.delete([scratch.join(INTACT)?.url()])?;
+        let records = format!("{}/{RECORD_PREFIX}", scratch.url());
+        for url in urls.iter().filter(|url| url.starts_with(&records)) {
+            let Some((_, text)) = Object::parse(url)?.read_if_there()? else { continue };
+            let record: Record =
+                toml::from_str(&String::from_utf8_lossy(&text)).unwrap_or_default();
+            let abort =
+                |(name, id): (String, _)| self.prefix.join(&name)?.abort_upload(&Secret(id));
+            record.into_par_iter().try_for_each(abort)?;
+        }
+        Ok(scratch.delete(urls.iter().cloned())?)
+    }
+
+    /// Lists the prefix, and refuses if publishing may not replace what is there.
+    fn contents(&self, overwrite: bool) -> Result<Contents> {
         let (base, listed) = (self.prefix.url() + "/", self.prefix.list(MAX_OBJECTS)?);
         if listed.len() == MAX_OBJECTS {
             return Err(self.refuse("holds very many objects; choose another prefix"));
         }
-        let is_old = |url: &String| {
-            let name = url.strip_prefix(&base);
-            name.is_some_and(|name| !name.starts_with(STAGING_PREFIX) && name != CLAIM)
-        };
-        let old = Vec::from_iter(listed.into_iter().map(|it| it.url).filter(is_old));
-        if !old.is_empty() && !self.overwrite {
+        // Consoles, and some servers, show a folder as an empty object.
+        let folders = listed.iter().flat_map(|it| Path::new(&it.url).ancestors().skip(1));
+        let (folders, mut contents) = (BTreeSet::from_iter(folders), Contents::default());
+        for object in
+            listed.iter().filter(|it| it.bytes > 0 || !folders.contains(Path::new(&it.url)))
+        {
+            let Some(name) = object.url.strip_prefix(&base) else { continue };
+            let top = name.split('/').next().unwrap_or(name);
+            if !is_scratch(top) && name != CLAIM {
+                contents.files.insert(name.into(), object.clone());
+            } else if name != top && !object.url.starts_with(&self.scratch.url()) {
+                contents.rivals.entry(top.into()).or_default().push(object.url.clone());
+            }
+        }
+        if !contents.files.is_empty() && !overwrite {
             return Err(self
                 .refuse("is not empty; choose another prefix, or pass --overwrite to replace it"));
         }
-        Ok(old)
+        contents.files.par_iter().try_for_each(|(name, object)| {
+            match self.prefix.join(name)?.lacks_mark(&mark(name))? {
+                true => Err(self.refuse(&not_ours(&object.url))),
+                false => Ok(()),
+            }
+        })?;
+        Ok(contents)
     }
 
     fn refuse(&self, why: &str) -> Error {
@@ -155,12 +264,22 @@ impl S3Output {
     }
 }
 
+/// What a delivered object has among its metadata. A copy under another name is its user's own.
+fn mark(name: &str) -> String {
+    ContentHash::of(name.as_bytes()).to_string()
+}
+
+fn is_scratch(name: &str) -> bool {
+    name.strip_prefix(STAGING_PREFIX).is_some_and(crate::is_token)
+}
+
 impl Drop for S3Output {
     fn drop(&mut self) {
-        // If S3 cannot be reached, the first failure ends this.
+        // If S3 cannot be reached, the first failure ends this, and the records stay for the next
+        // delivery.
         let abort = |(_, upload): (_, &Upload)| upload.object.abort_upload(&upload.id);
-        let _ = self.uploads.par_iter().try_for_each(abort);
-        if self.has_begun
+        if self.uploads.par_iter().try_for_each(abort).is_ok()
+            && self.has_begun
             && let Ok(fragments) = self.scratch.list(MAX_OBJECTS)
         {
             let _ = self.scratch.delete(fragments.into_iter().map(|fragment| fragment.url));

@@ -1,5 +1,6 @@
 //! What clients ask and are answered. Every request can safely be repeated.
 
+use crate::encoding::since;
 use crate::{
     AuditReport, BlobId, ContentHash, Credential, Dataset, Forecast, JobId, JobSpec, JobStatus,
     JobTrace, Program, Purpose, Serial, Sharing, Term, UploadFile,
@@ -86,6 +87,11 @@ pub enum Request {
     /// finished. They may be exported, but may yet change, and the last part is never among them. The
     /// answer is a [`Reply::Dataset`], with the program if it has the first part.
     FinishedParts { job: JobId, from: u32 },
+    /// List paths of files that the cluster reads where they lie, so that no delivery replaces them:
+    /// the input of this job and of those that have yet to end, and the adopted files. The
+    /// [`Reply::Paths`] has only what the caller may see, and of many files one in each folder.
+    #[serde(with = "since::Variant::<5>")]
+    InputPaths(Option<JobId>),
 }
 
 impl Request {
@@ -117,6 +123,7 @@ impl Request {
             | Probe
             | Backup { .. }
             | Sharings
+            | InputPaths(_)
             | Revoked
             | Audit { .. }
             | Trace(_) => false,
@@ -230,6 +237,9 @@ pub enum Reply {
     Audit(AuditReport),
     /// The credentials that have been revoked.
     Revoked(Vec<Serial>),
+    /// Paths of files, or URLs of objects.
+    #[serde(with = "since::Variant::<5>")]
+    Paths(Vec<String>),
 }
 
 /// A piece of a backup of the schedulers' metadata, which can be larger than one message.

@@ -12,6 +12,7 @@ use sluice_client::{Client, Error, new_token};
 use sluice_protocol::{JobId, Refusal, Reply, Request};
 use sluice_web::{Backend, JobView, SchedulerHealth};
 use sluice_wire::{Identity, Security};
+use std::fs::File;
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -63,6 +64,13 @@ pub async fn report(global: &Global, job: JobId, html: Option<PathBuf>) -> Resul
     text += format!("\n{}{}", show::time(&view.time), show::stages(&view.status)).trim_end();
     if let Some(path) = html {
         let shown = path.display();
+        let is_report = || File::open(&path).is_ok_and(sluice_web::is_report);
+        // The length of a pipe or a device is zero too.
+        let is_free = path.metadata().map_or(true, |found| found.len() == 0);
+        anyhow::ensure!(
+            is_free || is_report(),
+            "{shown} exists and is no report; choose another name"
+        );
         std::fs::write(&path, sluice_web::report(&view))
             .with_context(|| format!("cannot write {shown}"))?;
         text += &match view.trace {

@@ -63,7 +63,8 @@ pub struct JobArgs {
     token: Option<String>,
 }
 
-/// The options of `run` and `submit` for files that the cluster has never seen.
+// The options of `run` and `submit` for files that the cluster has never seen. As a doc comment, this
+// would replace the description of each job.
 #[derive(Args)]
 pub struct FirstNightArgs {
     /// Make the input data:NAME from this folder on the workers, and count it as they come. Their
@@ -85,7 +86,7 @@ pub struct OutputArgs {
     /// The folder to make, or s3://BUCKET/PREFIX. It appears whole or not at all
     #[arg(short, long, value_name = "DIR")]
     output: Option<PathBuf>,
-    /// Replace that folder, and all that is in it, if it exists
+    /// Replace an earlier output there. A folder with any other file, or with input, is refused
     #[arg(long, requires = "output")]
     overwrite: bool,
     /// Move the output through this machine, even if the workers could write it themselves
@@ -186,9 +187,19 @@ impl Submission {
                 .filter_map(|id| self.matches.try_get_many::<PathBuf>(id.as_str()).ok()?)
                 .flatten()
                 .chain(&self.args.inputs);
-            paths
-                .filter(|path| path.exists() || sluice_client::is_s3(path))
-                .try_for_each(|path| destination.spare(path))?;
+            destination.spare(paths.filter(|path| path.exists() || sluice_client::is_s3(path)))?;
+            // A prefix on S3 stands for these.
+            destination.spare(self.inputs.iter().filter_map(|input| match input {
+                Input::File(file) if sluice_client::is_s3(&file.name) => Some(&file.name),
+                _ => None,
+            }))?;
+            if let Some(Adoption { folder, options, .. }) = self.adoption()? {
+                let folder = PathBuf::from(folder);
+                match options.only.is_empty() {
+                    true => destination.spare_all_below(&folder)?,
+                    false => destination.spare(options.only.iter().map(|it| folder.join(it)))?,
+                }
+            }
         }
         Ok((run, destination))
     }
@@ -200,7 +211,7 @@ impl Submission {
         user: &str,
         registry: &Registry,
     ) -> Result<(JobSpec, Box<dyn OutputFormat>)> {
-        let folder = tempfile::tempdir().context("cannot make a temporary folder; set TMPDIR")?;
+        let folder = sluice_client::private_folder()?;
         let host = Host { folder: folder.path().into(), ..Host::of_user() };
         let job = registry.open(&self.program, &host)?;
         let on_demand = |hash| OnDemand { hash, dataset: String::new() };

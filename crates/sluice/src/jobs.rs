@@ -24,6 +24,9 @@ pub async fn run(
 ) -> Result<Outcome> {
     let (_, destination) = submission.run_args()?;
     let (mut client, adoption) = (global.client()?, submission.adoption()?);
+    if let Some(destination) = &destination {
+        interrupts.or(client.spare_inputs(None, destination)).await?;
+    }
     let (spec, format) = submission.spec(&client.user, registry)?;
     let command = Command::new(adoption.clone().map(Proviso::Adopting));
     let by_workers = destination.as_ref().is_some_and(|it| !it.through_client);
@@ -191,7 +194,11 @@ pub async fn wait(
     output: OutputArgs,
     registry: &Registry,
 ) -> Result<Outcome> {
-    follow(&mut global.client()?, job, output.destination()?, None, registry).await
+    let (mut client, destination) = (global.client()?, output.destination()?);
+    if let Some(destination) = &destination {
+        client.spare_inputs(Some(job), destination).await?;
+    }
+    follow(&mut client, job, destination, None, registry).await
 }
 
 pub async fn cancel(global: &Global, job: JobId) -> Result<Outcome> {
@@ -220,6 +227,7 @@ pub async fn fetch(
         client.print_piece(name, &selection, registry, std::io::stdout()).await?;
         return Ok(Outcome::default());
     };
+    destination.spare(selection.regions.iter().filter(|it| std::path::Path::new(it).is_file()))?;
     if selection == Selection::default() {
         return Ok(deliver(&mut client, &status, Some(destination), registry).await);
     }

@@ -46,6 +46,9 @@ pub fn builder() -> AmazonS3Builder {
     if endpoints.iter().flatten().any(|endpoint| endpoint.starts_with("http://")) {
         builder = builder.with_allow_http(true);
     }
+    // Only a request that deletes one object can be given a condition.
+    builder =
+        builder.with_disable_bulk_delete(true).with_http_connector(crate::if_match::Connector);
     builder.with_retry(RetryConfig { max_retries: MAX_RETRIES, ..RetryConfig::default() })
 }
 

@@ -5,6 +5,7 @@
 //! step that no worker could. Every call blocks its thread.
 
 mod aws_settings;
+mod if_match;
 mod renderings;
 mod s3;
 mod sink;

@@ -1,10 +1,14 @@
 //! Objects on S3, through calls that block and errors that hold no secrets.
 
 use crate::aws_settings;
+use crate::if_match::IF_MATCH;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path as Key;
-use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{
+    Attribute, Attributes, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
+    UpdateVersion,
+};
 use sluice_mapreduce::{Failure, Host, Result};
 use sluice_protocol::{ContentHash, NOT_SHARED, Secret, StorageAccess};
 use std::collections::BTreeMap;
@@ -16,6 +20,9 @@ use tokio::runtime::{Builder, Runtime};
 const SCHEME: &str = "s3://";
 /// Each bucket has its own pool of connections, which is kept between requests.
 const MAX_CACHED_BUCKETS: usize = 64;
+
+/// The metadata by which an object is known to have been delivered by Sluice.
+const MARK: Attribute = Attribute::Metadata(std::borrow::Cow::Borrowed("sluice"));
 
 /// S3, or in tests a stand-in.
 trait Bucket: ObjectStore + MultipartStore {}
@@ -157,12 +164,46 @@ impl Object {
         self.call(async |Object { store, key, .. }| store.put(&key, content.into()).await).map(drop)
     }
 
-    /// Makes an empty object, unless there is one of this name. Returns whether it was made.
-    pub fn create(&self) -> Result<bool> {
+    /// Writes the object if it has this ETag or, without one, if it does not exist. Returns whether
+    /// that was so.
+    pub fn write_if(&self, etag: Option<String>, content: Vec<u8>) -> Result<bool> {
+        let update = |etag| PutMode::Update(UpdateVersion { e_tag: Some(etag), version: None });
+        let mode = etag.map_or(PutMode::Create, update);
         self.call(async |Object { store, key, .. }| {
-            match store.put_opts(&key, Vec::new().into(), PutMode::Create.into()).await {
-                Err(Error::AlreadyExists { .. }) => Ok(false),
+            match store.put_opts(&key, content.into(), mode.into()).await {
+                Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(false),
                 made => made.map(|_| true),
+            }
+        })
+    }
+
+    /// Reads the object as it is at one moment, if there is one of this name.
+    pub fn read_if_there(&self) -> Result<Option<(ObjectInfo, Vec<u8>)>> {
+        let found = self.call(async |Object { store, key, .. }| match store.get(&key).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(error),
+            Ok(found) => Ok(Some((found.meta.clone(), found.bytes().await?))),
+        })?;
+        Ok(found.map(|(about, content)| (self.describe(about), content.into())))
+    }
+
+    /// Whether there is an object of this name that was not begun with this mark.
+    pub fn lacks_mark(&self, mark: &str) -> Result<bool> {
+        let (head, mark) = (GetOptions::new().with_head(true), mark.to_owned());
+        self.call(async move |Object { store, key, .. }| match store.get_opts(&key, head).await {
+            Err(Error::NotFound { .. }) => Ok(false),
+            found => Ok(found?.attributes.get(&MARK).is_none_or(|it| it.as_ref() != mark)),
+        })
+    }
+
+    /// Deletes the object, unless it has changed since it was seen. S3 itself decides that, so it
+    /// holds however late the request arrives.
+    pub fn delete_unchanged(seen: &ObjectInfo) -> Result<()> {
+        let etag = seen.etag.clone();
+        Object::parse(&seen.url)?.call(async |Object { store, key, .. }| {
+            match IF_MATCH.scope(etag, store.delete(&key)).await {
+                Err(Error::NotFound { .. } | Error::Precondition { .. }) => Ok(()),
+                deleted => deleted,
             }
         })
     }
@@ -182,9 +223,14 @@ impl Object {
         })
     }
 
-    /// Begins a multipart upload, of which nothing is visible before it is completed.
-    pub fn begin_upload(&self) -> Result<Secret> {
-        self.call(async |Object { store, key, .. }| store.create_multipart(&key).await).map(Secret)
+    /// Begins a multipart upload, of which nothing is visible before it is completed. The object
+    /// will have this `mark` among its metadata.
+    pub fn begin_upload(&self, mark: &str) -> Result<Secret> {
+        let options = Attributes::from_iter([(MARK, mark.to_owned())]).into();
+        self.call(async |Object { store, key, .. }| {
+            store.create_multipart_opts(&key, options).await
+        })
+        .map(Secret)
     }
 
     /// Writes one chunk of an upload, and returns its ETag. Chunks are numbered from 0.
@@ -204,10 +250,15 @@ impl Object {
         })
     }
 
-    /// Discards an upload and its chunks.
+    /// Discards an upload and its chunks, unless it has been completed or discarded.
     pub fn abort_upload(&self, upload: &Secret) -> Result<()> {
         let id = upload.0.clone();
-        self.call(async move |Object { store, key, .. }| store.abort_multipart(&key, &id).await)
+        self.call(async move |Object { store, key, .. }| {
+            match store.abort_multipart(&key, &id).await {
+                Err(Error::NotFound { .. }) => Ok(()),
+                aborted => aborted,
+            }
+        })
     }
 
     fn describe(&self, found: ObjectMeta) -> ObjectInfo {
@@ -237,6 +288,10 @@ fn explain(url: &str, error: &Error) -> Failure {
         Error::Precondition { .. } => {
             Failure::Fatal(format!("{url} has changed since it was listed; submit the job again"))
         }
+        Error::InvalidPath { .. } => Failure::Fatal(format!(
+            "{url} has an object whose key Sluice cannot use ({}); rename that object",
+            cause.escape_debug()
+        )),
         Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => Failure::Fatal(format!(
             "{url}: S3 refused ({cause}); check the AWS credentials and the bucket's policy"
         )),

@@ -349,7 +349,7 @@ mod tests {
         crate::s3::bucket_in_memory(bucket);
         let url = format!("s3://{bucket}/out/file");
         let upload = MultipartUpload {
-            id: Object::parse(&url).unwrap().begin_upload().unwrap(),
+            id: Object::parse(&url).unwrap().begin_upload("").unwrap(),
             url,
             scratch: format!("s3://{bucket}/out/.sluice-x"),
             key: Secret("Ada's".into()),

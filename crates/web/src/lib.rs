@@ -17,7 +17,7 @@ mod server;
 mod verdict;
 
 pub use api::JobView;
-pub use page::report;
+pub use page::{is_report, report};
 pub use server::{serve_by_credential, serve_by_link};
 pub use verdict::TimeRow;
 

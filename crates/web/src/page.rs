@@ -8,8 +8,10 @@ use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Html;
 use axum::routing::get;
+use std::io::Read;
 
 const HTML: &str = include_str!("../page/index.html");
+const SAVED: &str = r#"<script id="saved" type="application/json">"#;
 const STYLE: &str = include_str!("../page/style.css");
 const SCRIPT: &str = concat!(
     "'use strict';\n",
@@ -34,9 +36,14 @@ pub fn report(view: &JobView) -> String {
     // Names and error messages come from users, and must not be able to end the element that holds
     // them.
     let data = serde_json::json!(view).to_string().replace('<', "\\u003c");
-    let scripts = format!(
-        "<script id=\"saved\" type=\"application/json\">{data}</script>\n<script>{SCRIPT}</script>"
-    );
+    let scripts = format!("{SAVED}{data}</script>\n<script>{SCRIPT}</script>");
     HTML.replace(r#"<link rel="stylesheet" href="style.css">"#, &format!("<style>{STYLE}</style>"))
         .replace(r#"<script src="script.js"></script>"#, &scripts)
+}
+
+/// Whether a file begins as a [`report`] does.
+pub fn is_report(file: impl Read) -> bool {
+    let mut head = Vec::new();
+    file.take(1 << 20).read_to_end(&mut head).is_ok()
+        && String::from_utf8_lossy(&head).contains(SAVED)
 }

@@ -201,6 +201,9 @@ impl Leader {
             Request::Unshare(sharing) => return self.change(request_id, Change::Unshare(sharing)),
             Request::Revoke(all) => return self.change(request_id, Change::Revoke(all)),
             Request::Revoked => Reply::Revoked(meta.revoked()),
+            Request::InputPaths(job) => {
+                Reply::Paths(meta.input_paths(job, |it| caller.may(meta, Action::List, it)))
+            }
             Request::Sharings => Reply::Sharings(caller.sharings(meta)),
             Request::Audit { last } => {
                 Reply::Audit(meta.audit.report(last, |entry| caller.may_see(entry)))

@@ -328,6 +328,7 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         Request::Purge => vec![administer("purge".into())],
         // The replies to these hold only what the caller may see.
         Request::Jobs | Request::Datasets | Request::Sharings | Request::Audit { .. } => vec![],
+        Request::InputPaths(_) => vec![],
         Request::Cluster | Request::Revoked => vec![],
     })
 }

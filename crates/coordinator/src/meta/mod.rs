@@ -10,6 +10,7 @@ mod audit;
 pub(crate) mod backup;
 pub(crate) mod bases;
 mod edits;
+mod input_paths;
 mod lazy_adoption;
 pub(crate) mod limits;
 mod profiles;
@@ -76,6 +77,9 @@ pub(crate) struct JobRecord {
     pub fingerprint: Fingerprint,
     pub plan: Option<Arc<JobPlan>>,
     pub end: Option<(JobState, Option<String>, JobReport)>,
+    /// Where some of its input lay, once it is committed.
+    #[serde(with = "since::OptionalField::<5>")]
+    pub input_paths: Vec<String>,
 }
 
 /// What decides a job's output. The rest of what its token stands for stays in its spec.
@@ -604,6 +608,7 @@ impl MetaState {
             submitted_unix_ms,
             plan: None,
             end: None,
+            input_paths: Vec::new(),
         };
         self.jobs.insert(JobId(self.last_job), record);
         if self.jobs.len() > REMEMBERED_JOBS {
@@ -650,6 +655,7 @@ impl MetaState {
         *spec.legend = Legend { names, ..Legend::default() };
         let options = std::mem::take(&mut spec.program.options);
         if let Ending::Committed(parts) = ending {
+            record.input_paths = input_paths::to_remember(&inputs);
             let program = Program { options, ..spec.program.clone() };
             let dataset = Arc::new(Dataset {
                 name: output_name(job),

@@ -1,7 +1,7 @@
 //! `-o DIR` appears whole or not at all, and is never overwritten unasked. Bad input leaves no
 //! output.
 
-use crate::sandbox::{Sandbox, VARIANTS};
+use crate::sandbox::{Sandbox, VARIANTS, has_tool};
 use std::fs;
 
 fn is_never_overwritten_unasked(sandbox: &Sandbox) {
@@ -20,6 +20,8 @@ fn is_never_overwritten_unasked(sandbox: &Sandbox) {
     sandbox.fails("run wordcount -o text/below text", "cannot be made");
     assert_eq!(sandbox.parts("out"), [counts.as_slice(), b"!"].concat());
 
+    sandbox.fails("run wordcount -o out --overwrite text", "holds out/precious");
+    fs::remove_file(sandbox.path("out/precious")).unwrap();
     sandbox.ok("run wordcount -o out --overwrite text");
     assert_eq!(sandbox.parts("out"), counts);
     assert!(!sandbox.names(".").iter().any(|name| name.starts_with('.')));
@@ -36,6 +38,82 @@ fn a_folder_is_never_overwritten_unasked_from_a_cluster() {
     is_never_overwritten_unasked(&sandbox);
     assert_eq!(sandbox.job_count(), 2, "refusals come before the work");
     sandbox.fails("fetch 1 -o out", "--overwrite");
+    sandbox.fails("report 1 --html text", "no report");
+}
+
+#[test]
+fn overwrite_replaces_nothing_but_what_sluice_delivered() {
+    let sandbox = Sandbox::new();
+    sandbox.write("text", "word");
+    let changes = [
+        ("echo mine >out/part-00099.tsv", "part-00099.tsv"),
+        ("echo mine >>out/part-00000.tsv", "part-00000.tsv"),
+        ("cp -a out/part-00000.tsv out/monday.tsv", "monday.tsv"),
+        ("ln -s ../text out/link", "link"),
+        ("sluice run wordcount -o out/monday text", "monday/part-00000.tsv"),
+        ("rm out/*; echo mine >out/variants.vcf.gz", "variants.vcf.gz"),
+    ];
+    for (change, file) in changes {
+        sandbox.shell(&format!("sluice run wordcount -o out text; {change}"));
+        sandbox.fails("run wordcount -o out --overwrite text", &format!("holds out/{file}"));
+        sandbox.shell(&format!("test -e out/{file}; rm -r out"));
+    }
+}
+
+#[test]
+fn overwrite_spares_an_earlier_output_that_is_input_or_adopted() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("text", "word");
+    sandbox.ok("run wordcount -o out text");
+    sandbox.shell("ln -s out/part-00000.tsv link");
+    let out = sandbox.path("out").display().to_string();
+    sandbox.fails("run wordcount -o out --overwrite link", "input");
+    sandbox.fails(&format!("run wordcount --adopt {out} -o out --overwrite data:new"), "input");
+    sandbox.ok("submit wordcount link");
+    sandbox.fails("wait 2 -o out --overwrite", "input");
+    sandbox.ok("wait 2");
+    for command in ["wait 2", "fetch 2", "data get job-2"] {
+        sandbox.fails(&format!("{command} -o out --overwrite"), "input");
+    }
+    sandbox.ok(&format!("data adopt counts {out}"));
+    for command in ["run wordcount data:counts", "run wordcount text", "fetch 1"] {
+        sandbox.fails(&format!("{command} -o out --overwrite"), "part-00000.tsv");
+    }
+    assert_eq!((sandbox.job_count(), sandbox.parts("out")), (2, b"word\t1\n".into()));
+    sandbox.ok("data rm counts");
+    sandbox.ok("fetch 1 -o out --overwrite");
+}
+
+#[test]
+fn overwrite_knows_its_input_under_a_second_mount() {
+    if !has_tool("unshare -rm true") {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.write("text", "word");
+    let run = "sluice run wordcount -o mount/out --overwrite data/out/part-00000.tsv";
+    let said = sandbox.shell(&format!(
+        "mkdir mount; sluice run wordcount -o data/out text
+        unshare -rm sh -c 'mount --bind data mount; ! {run} 2>&1'"
+    ));
+    assert!(said.contains("which is input"), "{said}");
+}
+
+#[test]
+fn a_hangup_leaves_nothing_unless_it_is_ignored() {
+    let sandbox = Sandbox::new();
+    fs::File::create(sandbox.path("endless")).unwrap().set_len(1_000_000_000_000).unwrap();
+    let cases = [("default", "HUP", 129), ("default", "QUIT", 131), ("ignore", "HUP TERM", 130)];
+    for (handling, signals, status) in cases {
+        let ended = sandbox.shell(&format!(
+            "env --{handling}-signal=HUP,QUIT \
+                sluice run sort --threads 1 --memory 64MiB -o out endless 2>said &
+            until grep -qs mapped said; do sleep 0.05; done
+            for signal in {signals}; do kill -$signal $!; done
+            wait $! || echo $?; rm said"
+        ));
+        assert_eq!((ended, sandbox.names(".")), (format!("{status}\n"), vec!["endless".into()]));
+    }
 }
 
 #[test]

@@ -4,8 +4,11 @@ use crate::sandbox::{Running, Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
 use sluice_protocol::Purpose;
 use std::fs::{self, File};
-use std::net::TcpListener;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Command};
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread;
 
 const WEED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/python/bin/weed");
 const SECRET: &str = "a-secret-that-must-never-be-logged";
@@ -237,4 +240,104 @@ fn a_job_reads_and_writes_s3_and_tells_no_secrets() {
     assert_eq!(keys(&sandbox, "detour").len() + keys(&sandbox, "alone").len(), 6);
 
     sandbox.shell(&format!("sluice report 1 --json >cluster/report; ! grep -r {SECRET} cluster"));
+}
+
+#[test]
+fn overwrite_replaces_only_delivered_objects_and_a_winner_clears_up() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    sandbox.shell("seq 100000 >numbers; echo mine | tee _SUCCESS >_PUBLISHING");
+    s3(&sandbox, "s3 /reads/two/part-00000.tsv -T numbers; s3 /reads/empty/ -X PUT");
+    let over = |prefix: &str| format!("-o s3://lab/{prefix} --overwrite");
+    sandbox.fails(&format!("run wordcount numbers {}", over("reads/two")), "two/part-00000.tsv");
+    sandbox.ok("run wordcount s3://lab/reads -o s3://lab/reads/counts");
+    sandbox.fails(&format!("run wordcount s3://lab/reads {}", over("reads/counts")), "is input");
+
+    sandbox.up("--threads 1");
+    let run =
+        uploading_before_its_commit(&sandbox, "wordcount --reducers 4 numbers", "part-00000.tsv");
+    drop(run);
+    sandbox.shell("sluice cancel 1; sluice admin undrain worker-3");
+    sandbox.ok("run wordcount s3://lab/reads/counts -o s3://lab/out");
+    assert!(keys(&sandbox, "out").iter().all(|key| !key.contains(".sluice-")));
+    assert_eq!(keys(&sandbox, "no-such-object"), [""; 0], "no upload is unfinished");
+    sandbox.fails(&format!("fetch 2 {}", over("reads/counts")), "is input");
+
+    for name in ["_SUCCESS", "_PUBLISHING"] {
+        sandbox.ok(&format!("data put table{name} numbers {name}"));
+        sandbox.fails(&format!("data get table{name} -o s3://lab/copy"), name);
+    }
+    assert_eq!(keys(&sandbox, "copy"), [""; 0]);
+}
+
+/// A way to S3 that holds up all requests, from the first whose head has these words until the
+/// sender that is returned is dropped. The receiver hears when that begins.
+fn stalling(port: u16, words: [String; 2]) -> (u16, mpsc::Receiver<()>, mpsc::Sender<()>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let own_port = listener.local_addr().unwrap().port();
+    let ((stalls, stalled), (resume, resumed)) = (mpsc::channel(), mpsc::channel::<()>());
+    let gate = Arc::new(Mutex::new((stalls, resumed, words)));
+    let pump = move |mut from: TcpStream, mut to: TcpStream| {
+        let mut buffer = [0; 1 << 16];
+        while let Ok(count @ 1..) = from.read(&mut buffer) {
+            let (text, gate) = (String::from_utf8_lossy(&buffer[..count]), gate.lock().unwrap());
+            if text.starts_with(&gate.2[0]) && text.contains(&gate.2[1]) {
+                let _ = (gate.0.send(()), gate.1.recv());
+            }
+            drop(gate);
+            let _ = to.write_all(&buffer[..count]);
+        }
+        let _ = to.shutdown(Shutdown::Write);
+    };
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let server = TcpStream::connect(("127.0.0.1", port)).unwrap();
+            let back = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            for ((from, to), pump) in [(client, server), back].map(|ends| (ends, pump.clone())) {
+                thread::spawn(move || pump(from, to));
+            }
+        }
+    });
+    (own_port, stalled, resume)
+}
+
+#[test]
+fn a_delivery_that_has_lost_its_claim_can_neither_write_nor_delete() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.shell("echo winner >winner; echo loser >loser");
+    let requests = [
+        ("DELETE", "_SUCCESS"),
+        ("POST", "part-00000.tsv?uploadId"),
+        ("POST", "_SUCCESS?uploadId"),
+        ("DELETE", "_PUBLISHING"),
+    ];
+    for (round, (method, object)) in requests.into_iter().enumerate() {
+        let run = |input| format!("run wordcount {input} --overwrite -o s3://lab/out{round}");
+        let endpoint = |port| format!("http://127.0.0.1:{port}");
+        sandbox.ok(&run("winner"));
+        let words = [method.into(), format!("/out{round}/{object}")];
+        let (port, stalled, resume) = stalling(server.ports[6], words);
+        sandbox.set("AWS_ENDPOINT_URL", endpoint(port));
+        let mut loser = sandbox.start(&run("loser"));
+        sandbox.set("AWS_ENDPOINT_URL", endpoint(server.ports[6]));
+        stalled.recv_timeout(sandbox.timeout).unwrap();
+        // Only once does the winner have to wait until it takes the other for dead.
+        if round != 1 {
+            s3(&sandbox, &format!("s3 /out{round}/_PUBLISHING -X DELETE"));
+        }
+        sandbox.ok(&run("winner"));
+        s3(&sandbox, &format!("s3 /out{round}/_PUBLISHING -T winner"));
+        drop(resume);
+        assert_eq!(loser.ends()["error"].is_null(), object == "_PUBLISHING", "{method} {object}");
+        let left = format!("for f in part-00000.tsv _PUBLISHING; do s3 /out{round}/$f; done");
+        let left = s3(&sandbox, &format!("s3 /out{round}/_SUCCESS >&2; {left}"));
+        assert_eq!(left, "winner\t1\nwinner\n", "{method} {object}");
+    }
 }

@@ -1,0 +1,15 @@
+# `wait` and `fetch` with `--overwrite` deleted the job's input
+
+**How it showed.** After `submit DIR/reads`, `wait -o DIR --overwrite` deleted the reads. Python's `fetch` does the
+same.
+
+**Cause.** Only `run` had a guard, and the catalog forgot a job's input at its end.
+
+**Fix.** [Only delivered files are replaced](bug-overwrite-deletes-adopted-input.md). For input that is itself an
+earlier output, a committed job keeps up to 4 KiB of its input's paths, one of each folder first, and every delivery
+asks for those and for the input of unfinished jobs.
+
+**Test.** `overwrite_spares_an_earlier_output_that_is_input_or_adopted`.
+
+**Cost.** A new field in the metadata, and one request before a folder is replaced. Files that options name, such as
+`--sites`, are not remembered: an earlier output that was used so is spared only by `run`.

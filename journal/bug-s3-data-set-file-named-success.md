@@ -1,0 +1,11 @@
+# A data set's own `_SUCCESS` was emptied on S3
+
+**How it showed.** `data get -o s3://` exited 0, with that file empty and any `_PUBLISHING` gone.
+
+**Cause.** Publishing uses those names itself.
+
+**Fix.** Such a data set is refused before anything is downloaded.
+
+**Test.** `overwrite_replaces_only_delivered_objects_and_a_winner_clears_up`.
+
+**Cost.** It can be delivered only to a folder.

@@ -1,0 +1,37 @@
+# Every call that unlinks, truncates or renames over a file
+
+Sluice deletes only what it can show that it wrote. This list comes from a search of the engine's crates, the Python
+client and `deploy/` for removals, renames, truncating opens and deletions on S3. It leaves out the tests and the lab.
+Paths are below `crates/`.
+
+| where | what it destroys | why that is Sluice's own |
+|---|---|---|
+| `client/src/destination.rs`, publishing | the folder at `-o` | It is empty, or every file has its mark and none is input. That is checked again after the exchange. |
+| `client/src/destination.rs`, dropping | the hidden folder | It was made under a new name. It is kept if a user's folder could not be moved back out. |
+| `client/src/{delivery,export,download}.rs`, `mapreduce/src/{output,run}.rs`, `mapreduce/src/local/` | parts, runs and indexes | They lie in that hidden folder, or in a job's folder on a worker. |
+| `client/src/attachments.rs`, `jobs/src/stream/shipped.rs` | options and shipped files | They lie in a new private folder. |
+| `client/src/s3_input.rs` | a cached copy of the wrong length | Its folder is named by a hash, below `sluice/s3` in the cache. |
+| `client/src/s3_output.rs` | objects under the prefix | Each has its mark, and is deleted by its ETag. Scratch folders have names of 128 random bits. |
+| `client/src/s3_claim.rs` | `_PUBLISHING` | It is changed only by its ETag: by its holder, or with `--overwrite` after a minute without renewal. |
+| `storage/src/sink.rs` | ranges of a staged file, and fragments | The client made the file under a secret name, or put a ticket for the upload. |
+| `storage/src/renderings.rs` | renderings | This process made them under new names. |
+| `mapreduce/src/cache.rs` | the oldest files of a cache, notes and the empty lock | It removes only names that are hashes or drafts. |
+| `mapreduce/src/temp_folder.rs` | a tree, for its callers here | It follows no link. |
+| `store/src/folder.rs` | nothing | It refuses an unmarked folder with content under a worker's names, and no longer truncates `lock`. |
+| `store/src/store.rs` | blobs and unfinished blobs | They lie in a marked folder's `blobs`. The leader says which go. |
+| `worker/src/context.rs` | what is left in `scratch` | The folder is marked, and the name is one that a worker gives. |
+| `worker/src/kept.rs` | kept runs | Likewise. |
+| `worker/src/{inbox,compressed_part}.rs` | a job's files | They lie in that job's folder, which has a random name. |
+| `wire/src/validity.rs` | `revoked` and `revoked.new` in a node's folder | The node read the first at its start, and the list only grows. |
+| `wire/src/authority.rs` | a holder's latest credential | `issue` and `renew` are asked to, and the key is that of `ca.pem`. `init` needs an empty folder. |
+| `consensus/src/disk.rs` | the draft of a log | It has a name of its own in the scheduler's folder. A damaged log is renamed, and kept. |
+| `server/src/lib.rs` | nothing | It no longer truncates `lock`. |
+| `sluice/src/backup_file.rs` | an earlier backup | The new one continues it, or else it is kept under another name. |
+| `sluice/src/credentials.rs` | a revoked credential's file | Its serial number is the one that this authority's cluster has just revoked. |
+| `sluice/src/setup.rs`, `sluice/src/local_cluster/layout.rs` | nothing | They write settings into a folder that was empty. |
+| `sluice/src/local_cluster/mod.rs` | a local cluster, and its record | `down` removes the names that `up` made. A failed `up` removes only a cluster that it has just made. |
+| `sluice/src/dashboard.rs` | the file of `report --html` | It is empty, or an earlier report. |
+| `deploy/systemd/install.sh` | the program, units, credentials and settings | That is its purpose. Settings that differ are kept. |
+| `deploy/slurm/sluice.sbatch` | the allocation's scratch folders and credentials | It made them under new names. |
+
+The Python client deletes only its own temporary folders.
