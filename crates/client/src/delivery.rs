@@ -11,8 +11,7 @@ use crate::export::{Output, blocking};
 use crate::{Client, Destination, Notice, StagingFolder};
 use sluice_mapreduce::{Host, Layout, PartFile, Placement, Registry, assemble, disk};
 use sluice_protocol::{
-    Dataset, ExportStep, Exported, Fragment, JobId, Program, Rendering, Selection, Target,
-    UploadAs, Written,
+    Dataset, ExportStep, Exported, JobId, Program, Rendering, Selection, Target, Written,
 };
 use sluice_storage::{Renderings, UploadPlan, rendered_differently};
 use std::collections::BTreeMap;
@@ -214,9 +213,8 @@ pub(crate) struct Delivery {
     /// For each part that has been written, its length and its piece of the index.
     lengths: Vec<u64>,
     pieces: Vec<Vec<u8>>,
-    /// On S3, the chunks of the file that is not yet whole, and the fragments that wait for the next.
-    plan: UploadPlan,
-    fragments: Vec<Fragment>,
+    /// On S3, how each file is cut into chunks.
+    plans: BTreeMap<String, UploadPlan>,
 }
 
 impl Delivery {
@@ -231,8 +229,8 @@ impl Delivery {
         let mut output = client.open_output(dataset, program, registry, staging.host()).await?;
         output.through_client |= destination.through_client;
         output.destination = Some(destination.path().to_string_lossy().into_owned());
-        let (files, lengths, pieces, plan, fragments) = Default::default();
-        Ok(Delivery { output, staging, files, lengths, pieces, plan, fragments })
+        let (files, lengths, pieces, plans) = Default::default();
+        Ok(Delivery { output, staging, files, lengths, pieces, plans })
     }
 
     /// Writes the parts that are left, adds the index and publishes.
@@ -265,35 +263,38 @@ impl Delivery {
             renderings.get(part - first).map_or(output.dataset.files[part].bytes, |it| it.bytes)
         }));
         self.pieces.resize(parts.end, Vec::new());
-        let (places, mut targets) = self.place(first, more_parts)?;
+        let (places, targets) = self.place(first, more_parts)?;
 
-        // On S3 the short parts go first, so that the others can gather them.
-        let is_fragment =
-            |at: &usize| matches!(targets[*at], Target::Upload(_, UploadAs::Fragment));
-        let (short, others): (Vec<_>, Vec<_>) = (0..places.len()).partition(is_fragment);
-        let mut fragments = vec![None; places.len()];
-        for (round, gathers) in [(short, false), (others, true)] {
-            for (target, fragment) in targets.iter_mut().zip(&fragments).filter(|_| gathers) {
-                self.fragments.extend(*fragment);
-                if let Target::Upload(_, UploadAs::Chunks { fragments, .. }) = target {
-                    *fragments = std::mem::take(&mut self.fragments);
-                }
+        let steps = places.iter().zip(&targets).enumerate().map(|(at, (place, target))| {
+            let (Placement { offset, ends_file, .. }, target) = (place.clone(), target.clone());
+            let expected = renderings.get(at).copied();
+            ((first + at) as u32, ExportStep::Write { target, offset, ends_file, expected })
+        });
+        let results = client.export(&self.output, header, steps.collect()).await?;
+        // On S3 the chunks that lie across parts are made next, from the fragments of those.
+        let (mut names, mut steps) = (Vec::new(), Vec::new());
+        for (at, result) in results.into_iter().enumerate() {
+            let (part, written) = (first + at, written(result)?);
+            let Placement { ref name, ends_file, .. } = places[at];
+            if written.bytes != self.lengths[part] {
+                return Err(Error::InvalidReply(format!("part {part} changed its length")));
             }
-            let steps = round.iter().map(|&at| {
-                let Placement { offset, ends_file, .. } = places[at];
-                let (target, expected) = (targets[at].clone(), renderings.get(at).copied());
-                ((first + at) as u32, ExportStep::Write { target, offset, ends_file, expected })
-            });
-            let results = client.export(&self.output, header.clone(), steps.collect()).await?;
-            for (at, result) in round.into_iter().zip(results) {
-                let (part, Written { bytes, index, chunks, fragment }) =
-                    (first + at, written(result)?);
-                if bytes != self.lengths[part] {
-                    return Err(Error::InvalidReply(format!("part {part} changed its length")));
-                }
-                (self.pieces[part], fragments[at]) = (index, fragment);
-                self.staging.record(&places[at].name, bytes, chunks);
+            if let (Target::Upload(upload, _), Some(plan)) =
+                (&targets[at], self.plans.get_mut(name))
+                && let Some(role) = plan.gather(&written, ends_file)
+            {
+                let target = Target::Upload(upload.clone(), role);
+                let step =
+                    ExportStep::Write { target, offset: 0, ends_file: false, expected: None };
+                names.push(name);
+                steps.push((part as u32, step));
             }
+            self.pieces[part] = written.index;
+            self.staging.record(name, written.bytes, written.chunks);
+        }
+        let results = client.export(&self.output, Vec::new(), steps).await?;
+        for (name, result) in names.into_iter().zip(results) {
+            self.staging.record(name, 0, written(result)?.chunks);
         }
         Ok(())
     }
@@ -320,11 +321,17 @@ impl Delivery {
             }
             match &self.files[&of_file[0].name] {
                 Target::Upload(upload, _) => {
-                    let roles = match ends_file {
-                        true => std::mem::take(&mut self.plan).extend(lengths, None),
-                        false => self.plan.extend(lengths, more_bytes),
-                    };
-                    targets.extend(roles.into_iter().map(|it| Target::Upload(upload.clone(), it)));
+                    let more_bytes = more_bytes.filter(|_| !ends_file);
+                    let bytes = lengths.iter().chain(&more_bytes);
+                    let bytes = bytes.fold(0, |sum: u64, it| sum.saturating_add(*it));
+                    let plan = self.plans.entry(of_file[0].name.clone());
+                    let plan = plan.or_insert_with(|| UploadPlan::new(bytes, !ends_file));
+                    for (bytes, place) in lengths.iter().zip(of_file) {
+                        targets.push(Target::Upload(
+                            upload.clone(),
+                            plan.cut(*bytes, place.ends_file)?,
+                        ));
+                    }
                 }
                 file => targets.extend(vec![file.clone(); lengths.len()]),
             }

@@ -124,6 +124,7 @@ impl Client {
             let mut state = results.state();
             if matches!((&task.step, &result), (ExportStep::Write { .. }, Ok(_)))
                 && output.is_committed
+                && !task.step.only_gathers()
             {
                 state.written_bytes = state.written_bytes.saturating_add(bytes_of(task));
                 observer(Notice::Moved { bytes: state.written_bytes, total_bytes });
@@ -164,6 +165,7 @@ impl Client {
             let hash = output.dataset.files[task.part as usize].hash.unwrap_or_default();
             let key = RenderingKey::new(BlobId(task.part.into()), hash, &setup);
             let reads_part = match task.step {
+                _ if task.step.only_gathers() => false,
                 ExportStep::Write { .. } => !output.renderings.has(key),
                 _ => true,
             };
@@ -199,7 +201,7 @@ impl Client {
                 key,
             };
             let exported = catching_panics(|| exporter.run(&task.step, &mut out));
-            let lacked_part = path.is_none() && matches!(task.step, ExportStep::Write { .. });
+            let lacked_part = path.is_none() && !task.step.only_gathers();
             path.map(fs::remove_file);
             match exported {
                 Err(Failure::Retryable(_)) if lacked_part => Ok((task, None)),

@@ -5,6 +5,7 @@
 //! each task. Any task may run several times, even on two workers at once, because it always writes
 //! the same bytes to the same place. See `docs/delivery.md`.
 
+use crate::encoding::since;
 use crate::{BlobId, ContentHash};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -104,6 +105,11 @@ impl ExportStep {
         matches!(self, ReadHeader | Render | Write { target: Target::Upload(..), .. })
     }
 
+    /// Whether it only gathers fragments, and so has no use for its part.
+    pub fn only_gathers(&self) -> bool {
+        matches!(self, ExportStep::Write { target: Target::Upload(_, UploadAs::Gathered(_)), .. })
+    }
+
     /// Whether all that it writes is staged for publication at `destination`.
     pub fn keeps_to(&self, destination: Option<&str>) -> bool {
         let is_plain = |path: &Path| path.components().all(|step| step != Component::ParentDir);
@@ -142,7 +148,8 @@ pub enum Target {
     Upload(MultipartUpload, UploadAs),
 }
 
-/// What a part becomes in a multipart upload.
+/// What a part becomes in a multipart upload. Only clients of version 4 ask for the first two, whose
+/// chunks differ in length.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum UploadAs {
     /// A [`Fragment`], since it is too short for a chunk.
@@ -156,6 +163,25 @@ pub enum UploadAs {
         /// The length of each chunk.
         lengths: Vec<u64>,
     },
+    /// The chunks that lie wholly within it, and a fragment for each of its ends.
+    #[serde(with = "since::Variant::<5>")]
+    Cut(Cut),
+    /// Nothing of the part itself: these fragments become the chunk that has this number.
+    #[serde(with = "since::Variant::<5>")]
+    Gathered((u32, Vec<Fragment>)),
+}
+
+/// How the ends of a file's chunks cut one part.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cut {
+    /// What belongs to a chunk that an earlier part began.
+    pub head_bytes: u64,
+    /// The number of the first whole chunk, from 0.
+    pub first: u32,
+    /// The length of each whole chunk.
+    pub lengths: Vec<u64>,
+    /// What belongs to a chunk that a later part will end.
+    pub tail_bytes: u64,
 }
 
 /// An S3 multipart upload, which only the client that began it completes.
@@ -188,7 +214,7 @@ impl MultipartUpload {
     }
 }
 
-/// A short part, which is an object of its own until it is gathered into the chunk of a later one.
+/// Bytes that fill no chunk, and are an object of their own until they are gathered into one.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fragment {
     /// Where they belong in the file.
@@ -255,8 +281,11 @@ pub struct Written {
     pub index: Vec<u8>,
     /// The chunks of an upload that it wrote: their numbers from 0, and their ETags.
     pub chunks: Vec<(u32, String)>,
-    /// The fragment that it wrote instead, unless that was empty.
+    /// The fragment that it wrote, unless that was empty.
     pub fragment: Option<Fragment>,
+    /// The second fragment, if both ends of a [`Cut`] made one.
+    #[serde(with = "since::Field::<5>")]
+    pub second_fragment: Option<Fragment>,
 }
 
 /// The direction of a worker's access to shared storage.

@@ -1,8 +1,8 @@
 //! Writes one range of a file that other workers are filling at the same time.
 //!
-//! On S3 the file is a multipart upload, whose chunks must not be short. A part that is too short
-//! becomes an object of its own, called a fragment. The next part that is long enough reads the
-//! fragments before it, and uploads them with its own bytes. Fragments are encrypted with the
+//! On S3 the file is a multipart upload, whose chunks all have one length, but for the last. A part
+//! uploads the chunks that lie wholly within it. Its ends become objects of their own, called
+//! fragments, which a later step gathers into the chunks between. Fragments are encrypted with the
 //! upload's key, so nothing of the file can be read before the upload is completed.
 //!
 //! A worker has more rights than the user for whom it writes. So it writes only where she has shown
@@ -12,7 +12,8 @@
 use crate::{Object, Writer};
 use sluice_mapreduce::{Failure, Host, Result};
 use sluice_protocol::{
-    ContentHash, Fragment, MultipartUpload, StorageAccess, Target, UploadAs, Written, staged_in,
+    ContentHash, Cut, Fragment, MultipartUpload, StorageAccess, Target, UploadAs, Written,
+    staged_in,
 };
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -34,6 +35,8 @@ static TICKETS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
 pub struct Sink<'a> {
     writer: Writer<'a>,
     place: Place<'a>,
+    /// The places that follow when that is full, the last first.
+    later: Vec<Place<'a>>,
     /// What is yet to be written.
     buffer: Vec<u8>,
     /// Where the part begins in the file.
@@ -44,7 +47,10 @@ pub struct Sink<'a> {
 enum Place<'a> {
     /// With the offset of the buffer.
     File(File, u64),
-    Fragment(&'a MultipartUpload),
+    /// With its greatest length.
+    Fragment(&'a MultipartUpload, u64),
+    /// The buffer is this one chunk.
+    Gathered(Object, &'a MultipartUpload, u32),
     /// With the number of the buffer's chunk, and the lengths from that one on.
     Chunks(Object, &'a MultipartUpload, u32, &'a [u64]),
 }
@@ -54,26 +60,46 @@ impl<'a> Sink<'a> {
         if offset > i64::MAX as u64 {
             return Err(Failure::Fatal(format!("no file has an offset of {offset}")));
         }
+        let mut later = Vec::new();
         let (place, buffer) = match target {
             Target::File(path) => {
                 (Place::File(open_staged(Path::new(&path.0), writer.host)?, offset), Vec::new())
             }
             Target::Upload(upload, UploadAs::Fragment) => {
                 admit(writer, upload)?;
-                (Place::Fragment(upload), Vec::new())
+                (Place::Fragment(upload, MultipartUpload::MAX_CHUNK_BYTES), Vec::new())
             }
             Target::Upload(upload, UploadAs::Chunks { fragments, first, lengths }) => {
                 check_chunks(upload, fragments, *first, lengths)?;
                 let place = Place::Chunks(admit(writer, upload)?, upload, *first, lengths);
                 (place, gather(writer, upload, fragments)?)
             }
+            Target::Upload(
+                upload,
+                UploadAs::Cut(Cut { head_bytes, first, lengths, tail_bytes }),
+            ) => {
+                check_chunks(upload, &[], *first, lengths)?;
+                check_chunks(upload, &[], 0, &[*head_bytes.max(tail_bytes)])?;
+                let end = |bytes| (bytes > 0).then_some(Place::Fragment(upload, bytes));
+                let chunks = Place::Chunks(admit(writer, upload)?, upload, *first, lengths);
+                let chunks = (!lengths.is_empty()).then_some(chunks);
+                later.extend([end(*tail_bytes), chunks, end(*head_bytes)].into_iter().flatten());
+                (later.pop().unwrap_or(Place::Fragment(upload, 0)), Vec::new())
+            }
+            Target::Upload(upload, UploadAs::Gathered((number, fragments))) => {
+                let bytes = fragments.iter().fold(0, |sum: u64, it| sum.saturating_add(it.bytes));
+                check_chunks(upload, fragments, *number, &[bytes])?;
+                let place = Place::Gathered(admit(writer, upload)?, upload, *number);
+                (place, gather(writer, upload, fragments)?)
+            }
         };
-        Ok(Sink { writer, place, buffer, offset, written: Written::default() })
+        Ok(Sink { writer, place, later, buffer, offset, written: Written::default() })
     }
 
     /// Writes what is left.
     pub fn finish(mut self) -> Result<Written> {
         match self.place {
+            _ if !self.later.is_empty() => return Err(misfit()),
             // A part may add nothing to the fragments before it, and a file may be empty.
             Place::Chunks(.., &[last]) if last == self.buffer.len() as u64 => {
                 self.write_buffer()?
@@ -89,13 +115,14 @@ impl<'a> Sink<'a> {
     fn capacity(&self) -> u64 {
         match self.place {
             Place::File(_, offset) => FILE_CHUNK_BYTES - offset % FILE_CHUNK_BYTES,
-            Place::Fragment(_) => MultipartUpload::MAX_CHUNK_BYTES,
+            Place::Fragment(_, bytes) => bytes,
+            Place::Gathered(..) => self.buffer.len() as u64,
             Place::Chunks(.., lengths) => lengths.first().copied().unwrap_or(0),
         }
     }
 
     fn write_buffer(&mut self) -> Result<()> {
-        let Sink { writer, place, buffer, offset, written } = self;
+        let Sink { writer, place, later, buffer, offset, written } = self;
         let bytes = buffer.len() as u64;
         writer.gate.pass(StorageAccess::Write, bytes, &mut || {
             match place {
@@ -103,13 +130,20 @@ impl<'a> Sink<'a> {
                     file.write_all_at(buffer, *offset).map_err(unwritable)?;
                     *offset += bytes;
                 }
-                Place::Fragment(_) if written.fragment.is_some() => return Err(misfit()),
-                Place::Fragment(upload) => {
-                    let fragment =
-                        Fragment { offset: *offset, bytes, hash: ContentHash::of(buffer) };
+                Place::Fragment(upload, room) => {
+                    let (offset, hash) = (*offset + written.bytes - bytes, ContentHash::of(buffer));
+                    let fragment = Fragment { offset, bytes, hash };
                     key_of(upload, &fragment).mask(buffer);
                     object_of(upload, &fragment)?.write(std::mem::take(buffer))?;
-                    written.fragment = Some(fragment);
+                    match written.fragment {
+                        None => written.fragment = Some(fragment),
+                        Some(_) => written.second_fragment = Some(fragment),
+                    }
+                    *room = 0;
+                }
+                Place::Gathered(object, upload, number) => {
+                    let etag = object.write_chunk(&upload.id, *number, std::mem::take(buffer))?;
+                    written.chunks.push((*number, etag));
                 }
                 Place::Chunks(object, upload, number, lengths) => {
                     let etag = object.write_chunk(&upload.id, *number, std::mem::take(buffer))?;
@@ -120,6 +154,11 @@ impl<'a> Sink<'a> {
             Ok(())
         })?;
         buffer.clear();
+        if matches!(place, Place::Fragment(..) | Place::Chunks(.., []))
+            && let Some(next) = later.pop()
+        {
+            *place = next;
+        }
         Ok(())
     }
 }
@@ -148,57 +187,65 @@ fn misfit() -> Failure {
     Failure::Fatal("a part does not fit the chunks that were planned for it".into())
 }
 
-/// Says what each part of a file becomes, given their lengths. The fragments are left for the
-/// caller to fill in, once they have been written.
-#[derive(Default)]
+/// Cuts the parts of one file into chunks of one length, and says how their fragments are gathered.
 pub struct UploadPlan {
-    /// The length from which parts make a chunk. It never falls, so that the fragments which wait
-    /// always fit into one.
-    shortest: u64,
-    waiting_bytes: u64,
-    next_chunk: u32,
+    chunk_bytes: u64,
+    /// Where the next part begins.
+    offset: u64,
+    /// The fragments of the chunk that is not yet whole.
+    waiting: Vec<Fragment>,
 }
 
 impl UploadPlan {
-    /// So many chunks may be used before the file's length is known.
-    const EARLY_CHUNKS: u64 = MultipartUpload::MAX_CHUNKS * 4 / 5;
-
-    /// Plans the next parts. They end the file, unless `more_bytes` estimates what will follow.
-    pub fn extend(&mut self, parts: &[u64], more_bytes: Option<u64>) -> Vec<UploadAs> {
-        let left_bytes = parts.iter().chain(&more_bytes);
-        let left_bytes = left_bytes.fold(self.waiting_bytes, |sum, it| sum.saturating_add(*it));
-        let chunks = more_bytes.map_or(MultipartUpload::MAX_CHUNKS - 1, |_| Self::EARLY_CHUNKS);
-        let left_chunks = chunks.saturating_sub(self.next_chunk.into());
-        let needed = left_bytes.div_ceil(left_chunks.max(1));
-        self.shortest = self.shortest.max(MultipartUpload::MIN_CHUNK_BYTES).max(needed);
-        let UploadPlan { shortest, waiting_bytes, next_chunk } = self;
-        let plan = |(index, bytes): (usize, &u64)| {
-            *waiting_bytes = waiting_bytes.saturating_add(*bytes);
-            let is_last = index + 1 == parts.len() && more_bytes.is_none();
-            if *waiting_bytes < *shortest && !is_last {
-                return UploadAs::Fragment;
-            }
-            let bytes = std::mem::take(waiting_bytes);
-            // The last chunk of a file may be short, but none may be empty unless the file is.
-            let count = (bytes / *shortest).max((bytes > 0 || *next_chunk == 0).into());
-            let length =
-                |chunk| if chunk + 1 < count { *shortest } else { bytes - chunk * *shortest };
-            let (first, lengths) = (*next_chunk, (0..count).map(length).collect());
-            *next_chunk += count as u32;
-            UploadAs::Chunks { fragments: Vec::new(), first, lengths }
-        };
-        parts.iter().enumerate().map(plan).collect()
+    /// For a file of this length. If that is only an estimate, the plan allows for twice as much.
+    pub fn new(bytes: u64, is_estimate: bool) -> UploadPlan {
+        let needed = bytes.div_ceil(MultipartUpload::MAX_CHUNKS / if is_estimate { 2 } else { 1 });
+        let chunk_bytes = needed.max(MultipartUpload::MIN_CHUNK_BYTES);
+        UploadPlan { chunk_bytes, offset: 0, waiting: Vec::new() }
     }
-}
 
-/// What a part becomes that is a whole file.
-fn alone(bytes: u64) -> UploadAs {
-    UploadPlan::default().extend(&[bytes], None).remove(0)
+    /// Plans the next part.
+    pub fn cut(&mut self, bytes: u64, ends_file: bool) -> Result<UploadAs> {
+        let UploadPlan { chunk_bytes, offset: start, .. } = *self;
+        self.offset = start.saturating_add(bytes);
+        if self.offset.div_ceil(chunk_bytes) > MultipartUpload::MAX_CHUNKS {
+            return Err(Failure::Fatal(
+                "the file has grown beyond the chunks planned for it".into(),
+            ));
+        }
+        let head_bytes = bytes.min((chunk_bytes - start % chunk_bytes) % chunk_bytes);
+        let mut lengths = vec![chunk_bytes; ((bytes - head_bytes) / chunk_bytes) as usize];
+        let mut tail_bytes = (bytes - head_bytes) % chunk_bytes;
+        // The last chunk of a file may be short, but none may be empty unless the file is.
+        if ends_file && (tail_bytes > 0 || self.offset == 0) {
+            lengths.push(std::mem::take(&mut tail_bytes));
+        }
+        let first = start.div_ceil(chunk_bytes) as u32;
+        Ok(UploadAs::Cut(Cut { head_bytes, first, lengths, tail_bytes }))
+    }
+
+    /// Takes the fragments that the next part has written, and says how to make the chunk that they
+    /// have completed, if any.
+    pub fn gather(&mut self, written: &Written, ends_file: bool) -> Option<UploadAs> {
+        let chunk_bytes = self.chunk_bytes;
+        let close = |waiting: &mut Vec<Fragment>| {
+            let number = waiting.first()?.offset / chunk_bytes;
+            Some(UploadAs::Gathered((number as u32, std::mem::take(waiting))))
+        };
+        let mut whole = None;
+        for fragment in written.fragment.into_iter().chain(written.second_fragment) {
+            self.waiting.push(fragment);
+            if fragment.offset.saturating_add(fragment.bytes).is_multiple_of(chunk_bytes) {
+                whole = close(&mut self.waiting);
+            }
+        }
+        whole.or_else(|| ends_file.then(|| close(&mut self.waiting))?)
+    }
 }
 
 /// Writes `content`, which has so many `bytes`, as the whole of an upload.
 pub fn upload(mut content: impl Read, bytes: u64, upload: MultipartUpload) -> Result<Written> {
-    let target = Target::Upload(upload, alone(bytes));
+    let target = Target::Upload(upload, UploadPlan::new(bytes, false).cut(bytes, true)?);
     let mut sink = Sink::open(Writer::CLIENT, &target, 0)?;
     io::copy(&mut content, &mut sink).map_err(crate::failure_of)?;
     sink.finish()
@@ -358,6 +405,11 @@ mod tests {
         (upload, Host { roots: vec![format!("s3://{bucket}").into()], ..Host::default() })
     }
 
+    /// What a part becomes that is a whole file.
+    fn alone(bytes: u64) -> UploadAs {
+        UploadPlan::new(bytes, false).cut(bytes, true).unwrap()
+    }
+
     fn on(host: &Host) -> Writer<'_> {
         Writer { host: Some(host), ..Writer::CLIENT }
     }
@@ -422,30 +474,65 @@ mod tests {
     proptest::proptest! {
         #[test]
         fn planned_chunks_tile_any_file_as_s3_wants(
-            parts in proptest::collection::vec((0..4u64, 0..34u32), 1..40),
-            rounds in proptest::collection::vec((0..9usize, 0..1u64 << 38), 0..6),
+            parts in proptest::collection::vec((0..6u64, 0..34u32), 1..40),
         ) {
             let parts = Vec::from_iter(parts.into_iter().map(|(number, shift)| number << shift));
-            let (mut all, mut waiting) = (Vec::new(), 0);
-            // The estimates of what will follow may be as wrong as they like.
-            let (mut plan, mut roles) = (UploadPlan::default(), Vec::new());
-            for (count, more_bytes) in rounds {
-                let next = roles.len()..(roles.len() + count).min(parts.len() - 1);
-                roles.extend(plan.extend(&parts[next], Some(more_bytes)));
+            let total: u64 = parts.iter().sum();
+            let (mut plan, mut all, mut offset) = (UploadPlan::new(total, false), Vec::new(), 0);
+            for (index, &bytes) in parts.iter().enumerate() {
+                let ends_file = index + 1 == parts.len();
+                let Ok(UploadAs::Cut(cut)) = plan.cut(bytes, ends_file) else { panic!() };
+                assert_eq!(cut.head_bytes + cut.lengths.iter().sum::<u64>() + cut.tail_bytes, bytes);
+                all.extend((cut.first..).zip(cut.lengths));
+                let ends = [(offset, cut.head_bytes), (offset + bytes - cut.tail_bytes, cut.tail_bytes)];
+                let [fragment, second_fragment] = ends.map(|(offset, bytes)| {
+                    (bytes > 0).then_some(Fragment { offset, bytes, hash: ContentHash::default() })
+                });
+                let written = Written { fragment, second_fragment, ..Written::default() };
+                if let Some(UploadAs::Gathered((number, parts))) = plan.gather(&written, ends_file) {
+                    all.push((number, parts.iter().map(|it| it.bytes).sum()));
+                }
+                offset += bytes;
             }
-            roles.extend(plan.extend(&parts[roles.len()..], None));
-            for (role, bytes) in roles.into_iter().zip(&parts) {
-                let UploadAs::Chunks { first, lengths, .. } = role else {
-                    waiting += bytes;
-                    continue;
-                };
-                assert_eq!((first as usize, lengths.iter().sum()), (all.len(), waiting + bytes));
-                assert!(std::mem::take(&mut waiting) <= lengths.first().copied().unwrap_or(0));
-                all.extend(lengths);
-            }
-            assert!(waiting == 0 && (all == [0] || all.last() > Some(&0)));
+            all.sort();
+            let (numbers, all): (Vec<u32>, Vec<u64>) = all.into_iter().unzip();
+            assert!(numbers.into_iter().eq(0..all.len() as u32) && all.iter().sum::<u64>() == total);
+            let (last, others) = all.split_last().unwrap();
+            assert!(others.iter().all(|it| *it == all[0]) && *last <= all[0]);
+            assert!(all == [0] || *last > 0);
             check_chunks(&begun("tiled").0, &[], 0, &all).unwrap();
         }
+    }
+
+    #[test]
+    fn parts_of_any_length_become_equal_chunks_with_their_bytes_in_order() {
+        let (upload, host) = begun("cut");
+        let chunk = MultipartUpload::MIN_CHUNK_BYTES as usize;
+        let parts = [3, 0, 2 * chunk + 1, chunk - 4, chunk + 9, 1, 0];
+        let (mut plan, mut file, mut chunks) = (UploadPlan::new(0, true), Vec::new(), Vec::new());
+        for (index, bytes) in parts.into_iter().enumerate() {
+            let write = |role, content: &[u8]| {
+                let target = Target::Upload(upload.clone(), role);
+                let mut sink = Sink::open(on(&host), &target, file.len() as u64).unwrap();
+                sink.write_all(content).map(|()| sink.finish().unwrap()).unwrap()
+            };
+            let content = Vec::from_iter((index..index + bytes).map(|at| (at % 251) as u8));
+            let ends_file = index + 1 == parts.len();
+            let written = write(plan.cut(bytes as u64, ends_file).unwrap(), &content);
+            let gathered = plan.gather(&written, ends_file).map(|role| write(role, b""));
+            chunks.extend(gathered.into_iter().chain([written]).flat_map(|it| it.chunks));
+            file.extend(content);
+        }
+        chunks.sort();
+        assert_eq!(chunks.len(), file.len().div_ceil(chunk));
+        let object = Object::parse(&upload.url).unwrap();
+        object.complete_upload(&upload.id, chunks.into_iter().map(|it| it.1).collect()).unwrap();
+        assert!(object.read(None, None).unwrap() == file);
+    }
+
+    #[test]
+    fn a_file_that_outgrows_its_estimate_is_refused() {
+        assert!(UploadPlan::new(1, true).cut(1 << 40, false).is_err());
     }
 
     #[test]

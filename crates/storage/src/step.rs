@@ -39,6 +39,9 @@ impl Exporter<'_> {
             ExportStep::Render => {
                 self.renderings.make(self.key, |out| self.render(out)).map(Exported::Rendered)
             }
+            ExportStep::Write { target, .. } if step.only_gathers() => {
+                Ok(Exported::Written(Sink::open(self.writer, target, 0)?.finish()?))
+            }
             &ExportStep::Write { ref target, offset, ends_file, expected } => {
                 Ok(Exported::Written(self.write(target, offset, ends_file, expected)?))
             }

@@ -52,6 +52,12 @@ impl Exports {
             ExportStep::Write {
                 target: Target::Upload(_, UploadAs::Fragment), expected, ..
             } => expected.map_or(u64::MAX, |it| it.bytes),
+            ExportStep::Write { target: Target::Upload(_, UploadAs::Cut(cut)), .. } => {
+                cut.lengths.iter().copied().fold(cut.head_bytes.max(cut.tail_bytes), u64::max)
+            }
+            ExportStep::Write {
+                target: Target::Upload(_, UploadAs::Gathered((_, all))), ..
+            } => all.iter().fold(0, |sum, it| sum.saturating_add(it.bytes)),
             _ => 0,
         };
         bytes.div_ceil(self.bytes_per_thread).clamp(1, self.thread_count) as u32

@@ -193,6 +193,12 @@ fn a_job_reads_and_writes_s3_and_tells_no_secrets() {
     sandbox.ok(&format!("{} -o s3://lab/short", run.replace("--reducers 2", "--reducers 9")));
     compare("short");
     assert_eq!(keys(&sandbox, "short").len(), 3);
+    // An ETag is a hash of the chunks' hashes, so it shows that they all have one length.
+    let etag = sandbox.shell(
+        r#"python3 -c 'from hashlib import md5; file = open("got.gz", "rb")
+print(md5(b"".join(md5(it).digest() for it in iter(lambda: file.read(5 << 20), b""))).hexdigest())'"#,
+    );
+    assert!(s3(&sandbox, "s3 /short/variants.vcf.gz -I").contains(etag.trim()));
 
     // For an analyst who may only read a prefix, the workers write nothing there.
     let ada = "sluice --credential cluster/credentials/client-ada.pem";
