@@ -57,7 +57,7 @@ impl Exports {
             }
             ExportStep::Write {
                 target: Target::Upload(_, UploadAs::Gathered((_, all))), ..
-            } => all.iter().fold(0, |sum, it| sum.saturating_add(it.bytes)),
+            } => all.iter().fold(0, |sum: u64, it| sum.saturating_add(it.bytes)),
             _ => 0,
         };
         bytes.div_ceil(self.bytes_per_thread).clamp(1, self.thread_count) as u32
