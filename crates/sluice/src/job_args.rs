@@ -193,7 +193,7 @@ impl Submission {
                 Input::File(file) if sluice_client::is_s3(&file.name) => Some(&file.name),
                 _ => None,
             }))?;
-            if let Some(Adoption { folder, options, .. }) = self.adoption()? {
+            if let Some(NewAdoption { folder, options, .. }) = self.adoption()? {
                 let folder = PathBuf::from(folder);
                 match options.only.is_empty() {
                     true => destination.spare_all_below(&folder)?,
