@@ -9,6 +9,7 @@ import subprocess
 import sysconfig
 import tempfile
 import time
+import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -25,9 +26,11 @@ if TYPE_CHECKING:
 
 Place = str | os.PathLike[str]
 Option = Place | int | float | bool | Sequence[Place] | None
-Names = str | list[str] | tuple[str, ...]
+Names = str | list[str] | tuple[str, ...] | None
 
 _REPORT_EVERY_S = 1.0
+# The variables that say which cluster is meant, and who asks.
+_SETTINGS = ("SLUICE_CLUSTER", "SLUICE_CREDENTIAL", "SLUICE_USER", "SLUICE_PLAINTEXT")
 
 
 class Cluster:
@@ -35,6 +38,7 @@ class Cluster:
 
     `address` is the schedulers' addresses with commas, or a folder with a `client.toml`. What is left out comes
     from `SLUICE_CLUSTER` and `SLUICE_CREDENTIAL`. A request is repeated for `timeout_s` while there is no leader.
+    All of this is settled here: a later change of the environment or the working folder does not affect it.
     """
 
     def __init__(
@@ -52,19 +56,31 @@ class Cluster:
         if found is None:
             raise SluiceError(f"cannot find `{program}`; put it on PATH, or give its path as `program`")
         self._program = os.path.abspath(found)
-        self._options: dict[str, Option] = {"cluster": address, "credential": credential, "timeout": timeout_s}
+        self._settings = {name: value for name, value in os.environ.items() if name in _SETTINGS}
+        address = os.environ.get("SLUICE_CLUSTER", "") if address is None else address
+        address = os.fspath(address)
+        is_folder = os.path.exists(address) or (address != "" and ":" not in address)
+        self._address = os.path.realpath(address) if is_folder else address
+        credential = os.environ.get("SLUICE_CREDENTIAL") if credential is None else credential
+        credential = os.path.abspath(credential) if credential else None
+        self._options: dict[str, Option] = {"cluster": self._address, "credential": credential, "timeout": timeout_s}
 
     def submit(self, kind: str, inputs: Place | Job | Iterable[Place | Job], **options: Option) -> Job:
         """Submits a job, and returns when the cluster has accepted it.
 
-        An input is a file, `"data:NAME"`, or a committed job. The options are those of `sluice run KIND --help`,
+        An input is a file, `"data:NAME"`, or a committed job of this cluster. The options are those of `sluice run KIND --help`,
         with `_` for `-`. Unlike there, `variants` writes Parquet unless given `format="vcf"`.
         """
         if kind == "variants":
             options.setdefault("format", "parquet")
         listed = [inputs] if isinstance(inputs, (str, os.PathLike, Job)) else inputs
-        names = [f"data:job-{one.id}" if isinstance(one, Job) else one for one in listed]
+        names = [self._output_of(one) if isinstance(one, Job) else one for one in listed]
         return Job(self, self._ask(["submit", kind], names, options)["job"])
+
+    def _output_of(self, job: Job) -> str:
+        if job.cluster._address != self._address:
+            raise ValueError(f"job {job.id} is of the cluster {job.cluster._address}; fetch its output, and put it here")
+        return f"data:job-{job.id}"
 
     def job(self, id: int) -> Job:
         """A job that was submitted before."""
@@ -83,7 +99,7 @@ class Cluster:
     def add(
         self,
         name: str,
-        files: Place | Iterable[Place] = (),
+        files: Place | Iterable[Place] | None = None,
         *,
         adopt: str | None = None,
         replace: bool = False,
@@ -92,11 +108,13 @@ class Cluster:
     ) -> None:
         """Adds files to a data set, and takes out those in `remove`, in one step.
 
-        The files are uploaded, or with `adopt` are found below that folder on the workers. Jobs that
-        have already been submitted read the data set as it was.
+        The files are uploaded, or with `adopt` are found below that folder on the workers; without `files`, all
+        that are there. Jobs that have already been submitted read the data set as it was.
         """
-        listed = [files] if isinstance(files, (str, os.PathLike)) else files
-        options: dict[str, Option] = {"adopt": adopt, "replace": replace, "remove": remove, "token": token}
+        listed = [] if files is None else [files] if isinstance(files, (str, os.PathLike)) else list(files)
+        if adopt is not None and files is not None and not listed:
+            raise ValueError("`files` is empty; leave it out to adopt the whole folder")
+        options: dict[str, Option] = {"adopt": adopt, "replace": replace, "remove": remove or None, "token": token}
         self._ask(["data", "add"], [name, *listed], options)
 
     def drop(self, name: str, *files: str, token: str | None = None) -> None:
@@ -129,7 +147,8 @@ class Cluster:
         flags = _flags({**self._options, **(options or {})})
         words: list[Place] = [self._program, *verb, "--json", *flags, "--", *arguments]
         pipe = subprocess.PIPE
-        with subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe) as child:
+        environment = {name: value for name, value in os.environ.items() if name not in _SETTINGS} | self._settings
+        with subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe, env=environment) as child:
             try:
                 while (streams := _streams_if_ended(child)) is None:
                     meanwhile()
@@ -143,6 +162,8 @@ class Cluster:
             raise SluiceError(f"`sluice {verb[0]}` ended with status {child.returncode}: {said}") from None
         if child.returncode != 0:
             raise error_in(answer)
+        for warning in answer["report"].get("warnings", ()) if verb[0] == "wait" else ():
+            warnings.warn(f"job {answer['job']}: {warning}", stacklevel=3)
         return answer
 
 
@@ -183,7 +204,7 @@ class Job:
         return status
 
     def fetch(
-        self, folder: Place, *, overwrite: bool = False, regions: Names = (), samples: Names = ()
+        self, folder: Place, *, overwrite: bool = False, regions: Names = None, samples: Names = None
     ) -> Path | str:
         """Waits for the commit, and copies the output into a new folder, which appears whole or not at all.
 
@@ -193,19 +214,21 @@ class Job:
         made = self._fetch(folder, overwrite, regions, samples)["folder"]
         return str(made) if made.startswith("s3://") else Path(made)
 
-    def to_arrow(self, *, regions: Names = (), samples: Names = ()) -> pyarrow.Table:
+    def to_arrow(self, *, regions: Names = None, samples: Names = None) -> pyarrow.Table:
         """Waits for the commit, and returns the output or a piece as `read_output` does. It passes through `TMPDIR`."""
         with tempfile.TemporaryDirectory(prefix="sluice-") as scratch:
             answer = self._fetch(Path(scratch, "output"), False, regions, samples)
             return read_output(answer["folder"], answer["kind"])
 
-    def to_pandas(self, *, regions: Names = (), samples: Names = ()) -> pandas.DataFrame:
+    def to_pandas(self, *, regions: Names = None, samples: Names = None) -> pandas.DataFrame:
         """The same, as a data frame."""
         return self.to_arrow(regions=regions, samples=samples).to_pandas()
 
     def _fetch(self, folder: Place, overwrite: bool, regions: Names, samples: Names) -> dict[str, Any]:
         options: dict[str, Option] = {"output": folder, "overwrite": overwrite}
-        if not regions and not samples:
+        if isinstance(samples, (list, tuple)) and any("," in str(name) for name in samples):
+            raise ValueError("a comma separates samples; give a name that has one as a string, not in a list")
+        if regions is None and samples is None:
             return self.cluster._ask(["wait"], [str(self.id)], options)
         self.wait(progress=None)
         return self.cluster._ask(["fetch"], [str(self.id)], {**options, "regions": regions, "samples": samples})
@@ -217,6 +240,8 @@ def _flags(options: Mapping[str, Option]) -> Iterator[str]:
         if value is True:
             yield flag
         elif value is not None and value is not False:
+            if isinstance(value, (list, tuple)) and not value:
+                raise ValueError(f"`{name}` is empty, which would select everything; leave it out if that is meant")
             for one in value if isinstance(value, (list, tuple)) else [value]:
                 yield f"{flag}={os.fspath(one) if isinstance(one, os.PathLike) else one}"
 

@@ -11,6 +11,7 @@ import unittest
 from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
+from unittest import mock
 
 import sluice
 
@@ -74,6 +75,27 @@ class Client(unittest.TestCase):
         due = whole[(whole.chrom == chrom) & whole.pos.between(first, last) & whole["sample"].isin(samples)]
         self.assertGreater(len(due), 0)
         self.assertEqual(piece.values.tolist(), due.values.tolist())
+
+    def test_an_empty_selection_is_not_everything(self):
+        bams, reference = list(Path("cohort").glob("*.bam")), "cohort/reference.fa"
+        job = self.cluster.submit("variants", bams, reference=reference)
+        both = ",".join(job.to_pandas()["sample"][:2])
+        for selection in {"samples": []}, {"regions": ()}, {"samples": [both]}:
+            self.assertRaises(ValueError, job.to_arrow, **selection)
+        self.assertRaises(sluice.SluiceError, job.to_arrow, regions="")
+        self.assertRaises(ValueError, self.cluster.submit, "variants", bams, reference=reference, regions=[])
+        self.assertRaises(ValueError, self.cluster.add, "any", iter([]), adopt="cohort")
+
+    def test_a_job_stays_with_its_cluster(self):
+        job = self.cluster.submit("wordcount", "text")
+        self.assertRaises(ValueError, sluice.Cluster("127.0.0.1:1", timeout_s=1).submit, "wordcount", job)
+        clusters = [sluice.Cluster(), sluice.Cluster("sluice-cluster")]
+        self.addCleanup(os.chdir, os.getcwd())
+        os.chdir("cohort")
+        with mock.patch.dict(os.environ, SLUICE_CLUSTER="elsewhere", SLUICE_CREDENTIAL="other.pem"):
+            for cluster in clusters:
+                self.assertEqual(cluster.job(job.id).wait(progress=None).state, "committed")
+                cluster.submit("wordcount", job)
 
     def test_words_of_any_bytes_come_back_as_they_were(self):
         text = b'\xef\xbb\xbfmark "quoted NA \xff\x00 NA 007 ' + b"long" * 1_000_000

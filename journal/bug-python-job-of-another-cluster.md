@@ -1,0 +1,13 @@
+# In Python a job stood for another cluster's
+
+**How it showed.** A `Job` that was given to another `Cluster`, or used after `SLUICE_CLUSTER` or the working folder had
+changed, meant the other cluster's job of that number.
+
+**Cause.** The address was resolved anew at each call, and an input kept only the job's number.
+
+**Fix.** A `Cluster` settles its address, credential and user when it is made. A job of another address is refused as an
+input.
+
+**Test.** `test_a_job_stays_with_its_cluster`.
+
+**Cost.** One cluster under two addresses counts as two; use `cluster.job(job.id)`.
