@@ -77,12 +77,13 @@ pub(crate) fn input_files(urls: &[&Path]) -> Result<Vec<DataFile>> {
 }
 
 /// Copies the objects among these inputs into `folder`, and returns the inputs as ordinary files.
-pub fn copy_objects(inputs: &[PathBuf], folder: &Path) -> Result<Vec<PathBuf>> {
+/// Each copy comes with its object's URL.
+pub fn copy_objects(inputs: &[PathBuf], folder: &Path) -> Result<Vec<(Option<String>, PathBuf)>> {
     let (urls, files): (Vec<_>, Vec<_>) =
         inputs.iter().map(PathBuf::as_path).partition(|it| is_s3(it));
     let objects = list(&urls)?;
-    let copies = objects.iter().map(|object| copy(object, folder));
-    files.into_iter().map(|file| Ok(file.to_owned())).chain(copies).collect()
+    let copies = objects.iter().map(|object| Ok((Some(object.url.clone()), copy(object, folder)?)));
+    files.into_iter().map(|file| Ok((None, file.to_owned()))).chain(copies).collect()
 }
 
 /// A copy of an object in the user's cache, which is downloaded only if it is not there yet.

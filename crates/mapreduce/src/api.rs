@@ -5,8 +5,8 @@
 //! parts of any job, read in order, are sorted.
 
 use crate::{
-    Base, Cache, ContentHash, Failure, KeyRange, Legend, OnDemand, OutputFormat, PlainParts,
-    RecordBoundaries, Selectivity, Staged, Workspace,
+    Base, Cache, Cautions, ContentHash, Failure, KeyRange, Legend, OnDemand, OutputFormat,
+    PlainParts, RecordBoundaries, Selectivity, Staged, Workspace,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
@@ -171,6 +171,12 @@ pub trait Job: Send + Sync {
     /// The job's own names for its stages and its keys, which its progress is shown in.
     fn legend(&self) -> Legend {
         Legend::default()
+    }
+
+    /// What the options ask for that takes all of the job's labels or files to judge. Runs at the
+    /// client. The engine then fails the job, or commits it with warnings.
+    fn cautions(&self) -> Cautions {
+        Cautions::default()
     }
 
     /// Large files that workers usually have already. Runs at the client, and must leave each file

@@ -44,13 +44,14 @@ pub use cache::{Cache, Make};
 pub use division::{divide, sample};
 pub use input::{Lines, Reader};
 pub use kept::Reusable;
-pub use local::{LocalOptions, LocalOutput, run_locally};
+pub use local::{LocalOptions, LocalOutput, run_locally, run_locally_as};
 pub use output::{Layout, OutputFormat, PartBytes, PartFile, Placement, PlainParts, assemble};
 pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
-    Accumulators, ContentHash, Failure, KeyRange, Legend, Names, OnDemand, PartitionBounds,
-    Program, RecordBoundaries, RecordTotals, Selection, Selectivity, Sequence, SkewSample, Staging,
+    Accumulators, Cautions, ContentHash, Failure, KeyRange, Legend, Names, OnDemand,
+    PartitionBounds, Program, RecordBoundaries, RecordTotals, Roster, Selection, Selectivity,
+    Sequence, SkewSample, Staging, tails,
 };
 pub use stages::{
     Append, Base, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,

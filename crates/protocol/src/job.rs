@@ -412,6 +412,9 @@ pub struct JobReport {
     /// The earlier output that it builds on, if any.
     #[serde(default, with = "since::OptionalField::<4>")]
     pub base: Option<BaseReport>,
+    /// What its options asked for and it could not apply, once it is committed.
+    #[serde(default, with = "since::OptionalField::<5>")]
+    pub warnings: Vec<String>,
 }
 
 /// What a job takes from its [base](crate::JobPlan::base).

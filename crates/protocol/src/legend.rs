@@ -1,7 +1,8 @@
 //! A job's own words for its progress. The leader knows nothing of what keys mean, so the client
 //! sends it a legend with the job.
 
-use crate::JobPlan;
+use crate::encoding::since;
+use crate::{Cautions, JobPlan};
 use serde::{Deserialize, Serialize};
 
 /// What a job calls its steps. Any of these may be empty.
@@ -24,6 +25,9 @@ pub struct Legend {
     pub sequences: Vec<Sequence>,
     /// How many positions of a sequence one key stands for.
     pub positions_per_key: u32,
+    /// What is to be judged before the commit.
+    #[serde(default, with = "since::Field::<5>")]
+    pub cautions: Cautions,
 }
 
 /// Numbered positions that consecutive keys stand for, such as a chromosome's. A key is read here

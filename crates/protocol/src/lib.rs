@@ -12,6 +12,7 @@
 
 mod access;
 mod account;
+mod cautions;
 mod data;
 mod division;
 pub mod encoding;
@@ -39,6 +40,7 @@ pub mod units;
 
 pub use access::*;
 pub use account::*;
+pub use cautions::*;
 pub use data::*;
 pub use division::*;
 pub use export::*;

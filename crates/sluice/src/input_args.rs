@@ -30,8 +30,10 @@ pub fn read_list(list: &Path) -> Result<Vec<PathBuf>> {
     let name = list.display();
     let text = fs::read_to_string(list)
         .with_context(|| format!("cannot read {name}; give --input-list a text file of paths"))?;
-    let lines =
-        text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
+    let lines = text
+        .lines()
+        .map(|line| line.trim_start_matches('\u{feff}').trim())
+        .filter(|line| !line.is_empty() && !line.starts_with('#'));
     let inputs = Vec::from_iter(lines.map(PathBuf::from));
     ensure!(!inputs.is_empty(), "{name} names no input; write one path on each line");
     Ok(inputs)

@@ -114,7 +114,7 @@ pub struct PieceArgs {
     #[arg(long, value_name = "REGIONS|BED")]
     pub regions: Vec<String>,
     /// Only the columns of these samples, in this order, with commas
-    #[arg(long, value_delimiter = ',')]
+    #[arg(long)]
     pub samples: Vec<String>,
 }
 
@@ -218,6 +218,11 @@ impl Submission {
         self.program.on_demand = job.on_demand().into_iter().map(on_demand).collect();
         let mut legend = Box::new(job.legend());
         legend.names.preparation = registry.preparation(&self.program.kind)?.into();
+        legend.cautions = job.cautions();
+        // Other inputs keep their whole paths.
+        if !self.inputs.iter().any(|input| matches!(input, Input::Dataset(_))) {
+            legend.cautions.paths.clear();
+        }
         let spec = JobSpec {
             legend,
             bound_hints: job.bound_hints(),

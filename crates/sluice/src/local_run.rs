@@ -7,7 +7,7 @@ use crate::show;
 use anyhow::{Context, Result, bail};
 use serde_json::json;
 use sluice_client::{LocalFile, copy_objects};
-use sluice_mapreduce::{Failure, LocalOptions, Registry, Workspace, run_locally};
+use sluice_mapreduce::{Failure, LocalOptions, Registry, Workspace, run_locally_as};
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{Input, JobReport, JobState};
 use std::num::NonZeroUsize;
@@ -23,7 +23,9 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
         bail!("data sets lie on a cluster: give --cluster or set SLUICE_CLUSTER");
     }
     let staging = destination.stage()?;
-    let files = LocalFile::list(&copy_objects(&submission.args.inputs, &staging.scratch())?)?;
+    let (urls, paths): (Vec<_>, Vec<_>) =
+        copy_objects(&submission.args.inputs, &staging.scratch())?.into_iter().unzip();
+    let files = LocalFile::list(&paths)?;
     let input_bytes = files.iter().map(|file| file.bytes).sum();
 
     let job = registry.open(&submission.program, &staging.host())?;
@@ -35,9 +37,12 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
     let (sender, made) = tokio::sync::oneshot::channel();
     let shown = progress.clone();
     let published = staging.publish(move |folder| {
-        let paths: Vec<_> = files.into_iter().map(|file| file.path).collect();
+        // A job knows each file by the name that it would have on a cluster.
+        let named = urls.into_iter().zip(files).map(|(url, LocalFile { path, .. })| {
+            (url.unwrap_or_else(|| path.display().to_string()), path)
+        });
         let mapped = AtomicU64::new(0);
-        let output = run_locally(&*job, &paths, &options, &|more| {
+        let output = run_locally_as(&*job, &Vec::from_iter(named), &options, &|more| {
             shown.bytes("mapped", mapped.fetch_add(more, Relaxed) + more, input_bytes);
         })?;
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
@@ -57,13 +62,15 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
         mapped_bytes: input_bytes,
         flushed_bytes: made.run_bytes,
         counters: made.accumulators.counters,
+        warnings: made.warnings,
         ..JobReport::default()
     };
     let (kind, folder) = (submission.program.kind, destination.path().to_string_lossy());
     let text = format!(
-        "{kind} read {} in {} on this machine\n{}output is in {folder}",
+        "{kind} read {} in {} on this machine{}\n{}output is in {folder}",
         show_bytes(input_bytes),
         show::seconds(report.elapsed_s),
+        show::warnings(&report),
         show::counters(&report),
     );
     Ok(Outcome::new(

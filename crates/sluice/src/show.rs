@@ -65,7 +65,7 @@ pub fn status(status: &JobStatus) -> String {
     let sick =
         sick.map(|SickWorker { worker, symptom }| format!("\n  {worker} is sick: {symptom}"));
     let differing = report.differing_files.values().map(|what| format!("\n  warning: {what}"));
-    let headline = headline(status) + &String::from_iter(sick.chain(differing));
+    let headline = headline(status) + &String::from_iter(sick.chain(differing)) + &warnings(report);
     match status.state {
         JobState::Committed => {
             format!(
@@ -188,6 +188,11 @@ pub fn time(rows: &[TimeRow]) -> String {
 }
 
 /// The job's own counters.
+/// Each of a job's warnings, after a line break.
+pub fn warnings(report: &JobReport) -> String {
+    report.warnings.iter().map(|what| format!("\n  warning: {what}")).collect()
+}
+
 pub fn counters(report: &JobReport) -> String {
     table(2, report.counters.iter().map(|(name, sum)| [name.clone(), sum.to_string()]).collect())
 }

@@ -123,6 +123,7 @@ impl Job for Counting {
             names: Names { stages, ..Names::default() },
             sequences: windows.iter().map(sequence).collect(),
             positions_per_key: WIDTH,
+            ..Legend::default()
         }
     }
 

@@ -156,6 +156,13 @@ impl RunningJob {
         else {
             return;
         };
+        let (conclusion, warnings) = match conclusion {
+            Conclusion::Commit(_) => match self.stages.map.judge(&self.core.spec.legend.cautions) {
+                Ok(warnings) => (conclusion, warnings),
+                Err(reason) => (Conclusion::Fail(reason), Vec::new()),
+            },
+            Conclusion::Fail(_) => (conclusion, Vec::new()),
+        };
         let (ending, provenance) = match conclusion {
             Conclusion::Fail(reason) => (Ending::Failed(reason), None),
             Conclusion::Commit(output) => {
@@ -163,7 +170,8 @@ impl RunningJob {
                 (Ending::Committed(output.into_files(cluster)), self.provenance().map(Arc::new))
             }
         };
-        let report = Box::new(JobReport { remaining_s: None, ..report::report(self, cluster) });
+        let report =
+            Box::new(JobReport { remaining_s: None, warnings, ..report::report(self, cluster) });
         let is_committed = matches!(ending, Ending::Committed(_));
         let profile = is_committed.then(|| report::profile(self, cluster, &report)).flatten();
         let (job, unix_ms, profile) = (self.core.id, cluster.unix_ms(), profile.map(Arc::new));

@@ -4,10 +4,11 @@
 
 use crate::meta::MetaState;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{DEFAULT_COPIES, Legend, MAX_COPIES};
 use sluice_protocol::{
-    DataFile, Export, Input, JobSpec, Location, Principal, Program, Refusal, Request, Sharing,
+    Cautions, DataFile, Export, Input, JobSpec, Location, Principal, Program, Refusal, Request,
+    Sharing,
 };
+use sluice_protocol::{DEFAULT_COPIES, Legend, MAX_COPIES};
 pub(crate) use sluice_protocol::{encoded_size as size_of, shorten};
 use std::collections::BTreeSet;
 
@@ -59,6 +60,12 @@ pub(crate) fn check_request(request: &Request) -> Result<(), Refusal> {
                 "a job's legend has at most {} names, of {} printable bytes each",
                 Legend::MAX_NAMES,
                 Legend::MAX_NAME_BYTES
+            )))
+        }
+        Request::Submit(spec) | Request::Plan(spec) if !spec.legend.cautions.is_plausible() => {
+            Err(Refusal::too_large(format!(
+                "the samples and paths that a job's options list may take {} MiB; list fewer",
+                Cautions::MAX_BYTES >> 20
             )))
         }
         Request::Submit(spec) | Request::Plan(spec) => spec.inputs.iter().try_for_each(check_input),

@@ -28,11 +28,10 @@ impl Stamp {
     }
 }
 
-pub fn open_all(paths: &[PathBuf]) -> Result<Vec<InputFile>> {
+pub fn open_all(paths: &[(String, PathBuf)]) -> Result<Vec<InputFile>> {
     let mut seen = HashMap::new();
     let mut files = Vec::new();
-    for path in paths {
-        let name = path.display().to_string();
+    for (name, path) in paths.iter().cloned() {
         let metadata = path.metadata().map_err(|error| unreadable(&name, error))?;
         if !metadata.is_file() {
             return Err(Failure::Input(format!(
@@ -45,7 +44,7 @@ pub fn open_all(paths: &[PathBuf]) -> Result<Vec<InputFile>> {
                 "{name} is given twice (also as {earlier}); give each file once"
             )));
         }
-        files.push(InputFile { name, bytes: stamp.bytes, path: path.clone(), stamp });
+        files.push(InputFile { name, bytes: stamp.bytes, path, stamp });
     }
     Ok(files)
 }

@@ -46,12 +46,26 @@ pub struct LocalOutput {
     pub accumulators: Accumulators,
     /// The size of the flushed map output.
     pub run_bytes: u64,
+    /// What came of its [cautions](Job::cautions).
+    pub warnings: Vec<String>,
 }
 
 /// Runs a job over `files`. Each call of `progress` tells of so many more bytes of input mapped.
 pub fn run_locally(
     job: &dyn Job,
     files: &[PathBuf],
+    options: &LocalOptions,
+    progress: &(dyn Fn(u64) + Sync),
+) -> Result<LocalOutput> {
+    let named = Vec::from_iter(files.iter().map(|path| (path.display().to_string(), path.clone())));
+    run_locally_as(job, &named, options, progress)
+}
+
+/// As [`run_locally`], with the name by which the job is to know each file, such as the URL of
+/// which it is a copy.
+pub fn run_locally_as(
+    job: &dyn Job,
+    files: &[(String, PathBuf)],
     options: &LocalOptions,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<LocalOutput> {
@@ -64,6 +78,8 @@ pub fn run_locally(
 
     let mut accumulators = Accumulators::default();
     mapped.iter().for_each(|output| accumulators.absorb(&output.accumulators));
+    let names = files.iter().map(|file| file.name.as_str());
+    let warnings = job.cautions().judge(&accumulators.labels, names).map_err(Failure::Input)?;
     let bounds = catching_panics(|| Ok(executor.choose_bounds(&mapped)))?;
     let flushed = executor.flush_all(mapped, &bounds)?;
     let parts = executor.each(0..bounds.partitions(), |index| {
@@ -74,7 +90,7 @@ pub fn run_locally(
     let run_bytes = flushed.iter().map(Run::bytes).sum();
     // Freeing a large file's pages takes long enough to be worth sharing out.
     executor.each(flushed, |run| Ok(run.bytes()))?;
-    Ok(LocalOutput { parts, accumulators, run_bytes })
+    Ok(LocalOutput { parts, accumulators, run_bytes, warnings })
 }
 
 impl Executor<'_> {

@@ -147,6 +147,12 @@ impl MapStage {
         self.outputs[&id].splits.iter().map(|split| split.file)
     }
 
+    /// Judges what needs all of the job's labels and files. The input must be complete.
+    pub fn judge(&self, cautions: &sluice_protocol::Cautions) -> Result<Vec<String>, String> {
+        let files = (0..self.input.file_count() as u32).map(|file| &*self.locality.file(file).name);
+        cautions.judge(&self.labels.to_set(), files)
+    }
+
     pub fn output_count(&self) -> usize {
         self.outputs.len() + self.lost.len()
     }

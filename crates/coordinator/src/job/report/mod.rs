@@ -129,6 +129,7 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
             false => Default::default(),
         },
         differing_files: Default::default(),
+        warnings: Vec::new(),
     }
 }
 

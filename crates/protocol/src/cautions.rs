@@ -1,0 +1,124 @@
+//! What a job's options ask for that no single task can judge, because it takes all of the job's
+//! labels or all of its files. It is judged just before the commit, on a cluster as on one machine.
+
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+/// All that is to be judged.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cautions {
+    /// What the user is told in any case.
+    pub warnings: Vec<String>,
+    /// Lists of labels that the options have.
+    pub rosters: Vec<Roster>,
+    /// Paths by which the options name input files. Each matches the files that it is a [tail](tails)
+    /// of. A data set drops the folders above its files, so a path may have missed one of those.
+    pub paths: BTreeSet<String>,
+}
+
+/// A list of labels, and what to say if they are not the job's. An empty text says nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Roster {
+    /// The labels.
+    pub labels: BTreeSet<String>,
+    /// Why the job fails if it has none of them.
+    pub if_none: String,
+    /// The warning for labels that only the job has.
+    pub if_unlisted: String,
+    /// The warning for labels that only the list has.
+    pub if_absent: String,
+}
+
+impl Cautions {
+    /// The most that a client may send.
+    pub const MAX_BYTES: usize = 32 << 20;
+    const MAX_TEXTS: usize = 8;
+    const MAX_QUOTED_LETTERS: usize = 400;
+
+    /// Whether it is of a size that the leader takes.
+    pub fn is_plausible(&self) -> bool {
+        let labels = self.rosters.iter().flat_map(|roster| &roster.labels);
+        let texts =
+            self.rosters.iter().flat_map(|it| [&it.if_none, &it.if_unlisted, &it.if_absent]);
+        let all = labels.chain(texts).chain(&self.warnings).chain(&self.paths);
+        self.warnings.len() + self.rosters.len() <= Cautions::MAX_TEXTS
+            && all.map(|text| text.len() + 1).sum::<usize>() <= Cautions::MAX_BYTES
+    }
+
+    /// The warnings for a job that has these labels and files, or why it must fail.
+    pub fn judge<'a>(
+        &self,
+        labels: &BTreeSet<String>,
+        files: impl Iterator<Item = &'a str> + Clone,
+    ) -> Result<Vec<String>, String> {
+        self.check_paths(files)?;
+        let mut warnings = Vec::from_iter(self.warnings.iter().map(|it| quoted(it)));
+        for Roster { labels: listed, if_none, if_unlisted, if_absent } in &self.rosters {
+            if let Some(reason) =
+                about(if_none, labels.iter()).filter(|_| listed.is_disjoint(labels))
+            {
+                return Err(reason);
+            }
+            warnings.extend(about(if_unlisted, labels.difference(listed)));
+            warnings.extend(about(if_absent, listed.difference(labels)));
+        }
+        Ok(warnings)
+    }
+
+    /// Fails if a path ends with a file's whole name, and matches no file.
+    fn check_paths<'a>(&self, files: impl Iterator<Item = &'a str> + Clone) -> Result<(), String> {
+        if self.paths.is_empty() {
+            return Ok(());
+        }
+        let names = HashSet::<_>::from_iter(files.clone());
+        let mut doubtful = BTreeMap::from_iter(self.paths.iter().filter_map(|path| {
+            Some((path.as_str(), tails(path).skip(1).find(|tail| names.contains(tail))?))
+        }));
+        files.flat_map(tails).for_each(|tail| _ = doubtful.remove(tail));
+        doubtful.pop_first().map_or(Ok(()), |(path, name)| {
+            let (path, name) = (quoted(path), quoted(name));
+            Err(format!(
+                "{name}: the options name {path}, which may or may not be this file; \
+                 name it as `sluice data ls` does, or leave that path out"
+            ))
+        })
+    }
+}
+
+/// A path, and what follows each of its slashes.
+pub fn tails(path: &str) -> impl Iterator<Item = &str> {
+    std::iter::once(path).chain(path.match_indices('/').map(|(at, _)| &path[at + 1..]))
+}
+
+/// A text and the first few of some labels, if there are both.
+fn about<'a>(text: &str, mut labels: impl Iterator<Item = &'a String>) -> Option<String> {
+    let first = Vec::from_iter(labels.by_ref().take(20).map(|label| quoted(label)));
+    let more = match labels.count() {
+        0 => String::new(),
+        more => format!(" and {more} more"),
+    };
+    let is_due = !text.is_empty() && !first.is_empty();
+    is_due.then(|| format!("{}: {}{more}", quoted(text), first.join(", ")))
+}
+
+/// A client's text, made short and safe to print.
+fn quoted(text: &str) -> String {
+    let printable = |letter: char| if letter.is_control() { '?' } else { letter };
+    text.chars().take(Cautions::MAX_QUOTED_LETTERS).map(printable).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_that_may_be_a_files_must_match_some_file() {
+        let cautions = Cautions { paths: ["run7/a.bam".into()].into(), ..Cautions::default() };
+        let judge = |files: &[&str]| cautions.judge(&BTreeSet::new(), files.iter().copied());
+        assert!(judge(&["a.bam", "b.bam"]).unwrap_err().contains("run7/a.bam"));
+        for files in [["a.bam", "run7/a.bam"], ["a.bam", "/x/run7/a.bam"], ["run8/a.bam", "b.bam"]]
+        {
+            assert_eq!(judge(&files), Ok(Vec::new()));
+        }
+    }
+}
