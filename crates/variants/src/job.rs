@@ -8,8 +8,9 @@ use crate::window::{KEY_BYTES, Key, WIDTH, Window, undecodable};
 use crate::{Variants, pileup, rows};
 use rustc_hash::FxBuildHasher;
 use sluice_mapreduce::{
-    ContentHash, Emit, Host, InputSplit, Job, Legend, Names, OutputFormat, PartitionContext,
-    RecordBoundaries, Records, Result, Reusable, Selectivity, Sequence, SkewSplitter, Staged,
+    Cautions, ContentHash, Emit, Host, InputSplit, Job, Legend, Names, OutputFormat,
+    PartitionContext, RecordBoundaries, Records, Result, Reusable, Selectivity, Sequence,
+    SkewSplitter, Staged,
 };
 use std::hash::BuildHasher;
 use std::io::Write;
@@ -125,6 +126,10 @@ impl Job for Counting {
             positions_per_key: WIDTH,
             ..Legend::default()
         }
+    }
+
+    fn cautions(&self) -> Cautions {
+        self.options.cautions()
     }
 
     fn reduce(

@@ -8,6 +8,7 @@
 use crate::Variants;
 use crate::input::{Header, ReadGroup, Samples};
 use crate::job::Counting;
+use crate::selection::SampleSheet;
 use crate::window::{KEY_BYTES, WIDTH};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{ContentHash, Reusable};
@@ -18,6 +19,8 @@ pub struct Note<'a> {
     read_groups: Cow<'a, [ReadGroup]>,
     /// Whether a read was counted for the sample of reads without a known group.
     saw_ungrouped: bool,
+    /// Whether any of those has a group that the header does not list.
+    saw_unlisted: bool,
     names: ContentHash,
     has_regions: bool,
     /// What the map skipped by an index. That moves its record boundaries, so its run joins up only
@@ -26,10 +29,17 @@ pub struct Note<'a> {
 }
 
 impl Note<'_> {
-    pub fn write(options: &Variants, file: &str, header: &Header, saw_ungrouped: bool) -> Vec<u8> {
+    pub fn write(
+        options: &Variants,
+        file: &str,
+        header: &Header,
+        saw_ungrouped: bool,
+        saw_unlisted: bool,
+    ) -> Vec<u8> {
         let note = Note {
             read_groups: Cow::Borrowed(&header.read_groups),
             saw_ungrouped,
+            saw_unlisted,
             names: names_in_use(&header.samples, &header.read_groups, saw_ungrouped),
             has_regions: options.prepared.0.regions.is_some(),
             index_chunks: options.prepared.0.index_chunks.checksum(file),
@@ -55,12 +65,16 @@ impl Reusable for Counting {
 
     fn accepts(&self, file: &str, note: &[u8]) -> bool {
         let Ok(note) = postcard::from_bytes::<Note<'_>>(note) else { return false };
-        let Note { read_groups, saw_ungrouped, names, has_regions, index_chunks } = note;
+        let Note { read_groups, saw_ungrouped, saw_unlisted, names, has_regions, index_chunks } =
+            note;
         let Ok(samples) = Samples::name(&self.options, file, &read_groups) else { return false };
         let prepared = &self.options.prepared.0;
         // Such a sample gets a column only if one of its reads lies in the job's regions.
         let has_undeclared = saw_ungrouped && !samples.declares_ungrouped();
+        // Only the reads tell whether a line of the sheet is meant for such a group.
+        let names_others = |sheet: &SampleSheet| sheet.names_other_groups_than(&read_groups);
         names == names_in_use(&samples, &read_groups, saw_ungrouped)
+            && !(saw_unlisted && prepared.sheet.as_ref().is_some_and(names_others))
             && !(has_undeclared && has_regions != prepared.regions.is_some())
             && index_chunks == prepared.index_chunks.checksum(file)
     }

@@ -10,6 +10,7 @@ use super::scanner::{Scanner, ignore};
 use super::{Sink, fasta, fastq, uncertain_if, unknown_format};
 use flate2::bufread::GzDecoder;
 use sluice_mapreduce::{Failure, InputSplit, Reader, RecordBoundaries, Result};
+use sluice_variants::lacks_end_marker;
 use std::io::{self, BufRead, Read};
 
 const HEADER_BYTES: usize = 18;
@@ -161,7 +162,11 @@ impl Blocks<'_> {
 impl BufRead for Blocks<'_> {
     #[inline]
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
-        while self.read == self.text.len() && self.unzip_block().map_err(io::Error::other)? {}
+        while self.read == self.text.len() {
+            if !self.unzip_block().map_err(io::Error::other)? {
+                return if self.text.is_empty() { Ok(&[]) } else { Err(lacks_end_marker()) };
+            }
+        }
         Ok(&self.text[self.read..])
     }
 

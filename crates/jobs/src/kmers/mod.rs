@@ -13,10 +13,10 @@ mod scanner;
 
 use crate::counts;
 use counter::Counter;
-use flate2::bufread::MultiGzDecoder;
 use scanner::Scanner;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::*;
+use sluice_variants::Unzipped;
 use std::io::{BufRead, BufReader, Write};
 
 const MAX_BASES: u16 = 1024;
@@ -56,8 +56,7 @@ impl Job for Kmers {
             [b'>', ..] => fasta::read_split(split, usize::from(self.k) - 1, &mut sink)?,
             [b'@', ..] => fastq::read_split(split, &mut sink)?,
             [0x1f, 0x8b, ..] if split.range == (0..split.file_bytes) => {
-                let text =
-                    BufReader::with_capacity(64 << 10, MultiGzDecoder::new(Reader::new(split, 0)));
+                let text = BufReader::with_capacity(64 << 10, Unzipped::new(Reader::new(split, 0)));
                 read_whole(
                     Scanner::new(text, &format!("{} (unzipped)", split.name), 0),
                     &mut sink,

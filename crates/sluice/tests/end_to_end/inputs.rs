@@ -42,3 +42,49 @@ fn mistakes_in_folders_and_lists_are_refused() {
     std::os::unix::fs::symlink("gone", sandbox.path("texts/two")).unwrap();
     sandbox.fails("run wordcount -o out texts", "texts/two");
 }
+
+/// Writes `ref.fa`, and at this path a file with a read of each of two groups.
+pub fn write_lane(sandbox: &Sandbox, path: &str) {
+    let read = |group| format!("r\t0\tc\t1\t60\t1M\t*\t0\t0\tC\t*\tRG:Z:{group}\n").repeat(3);
+    let header = "@SQ\tSN:c\tLN:4\n@RG\tID:x\tSM:one\n@RG\tID:y\tSM:two\n";
+    sandbox.write(path, [header, &read("x"), &read("y")].concat());
+    sandbox.write("ref.fa", ">c\nACCT\n");
+}
+
+#[test]
+fn a_line_of_a_sheet_is_not_missed_because_a_data_set_has_shorter_names() {
+    let sandbox = Sandbox::new();
+    write_lane(&sandbox, "run7/lane1.sam");
+    sandbox.write("sheet", "sample,file,read_group\nmother,lane1.sam,\nchild,run7/lane1.sam,y\n");
+    sandbox.up("--threads 1");
+    sandbox.ok("data put lanes run7/lane1.sam");
+    let job = "run variants --reference ref.fa --sample-sheet sheet -o out data:lanes";
+    sandbox.fails(job, "run7/lane1.sam");
+}
+
+#[test]
+fn a_job_says_what_it_could_not_apply() {
+    let sandbox = Sandbox::new();
+    write_lane(&sandbox, "lane1.sam");
+    sandbox.write("list", "\u{feff}lane1.sam\n");
+    sandbox.write("some", "one M\nelsewhere M\n");
+    sandbox.write("none", "One M\n");
+    sandbox.write("sheet", "sample,read_group\none,x\nabsent,z\n");
+    sandbox.write("sites", "c\t2\t.\tCC\tC\n");
+    let check = || {
+        let job = "run variants --reference ref.fa --input-list list --overwrite -o out";
+        for (options, words) in [
+            ("--genotypes --sexes some", ["--sexes", ": two"]),
+            ("--sample-sheet sheet", ["--sample-sheet", ": absent"]),
+            ("--sites sites", ["--sites", "left"]),
+        ] {
+            let said = sandbox.ok(&format!("{job} {options}"));
+            let warning = &said["report"]["warnings"][0];
+            assert!(words.iter().all(|it| warning.to_string().contains(it)), "{said}");
+        }
+        sandbox.fails(&format!("{job} --genotypes --sexes none"), "none of");
+    };
+    check();
+    sandbox.up("--threads 1");
+    check();
+}

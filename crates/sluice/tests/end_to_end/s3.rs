@@ -347,3 +347,17 @@ fn a_delivery_that_has_lost_its_claim_can_neither_write_nor_delete() {
         assert_eq!(left, "winner\t1\nwinner\n", "{method} {object}");
     }
 }
+
+#[test]
+fn an_object_has_its_whole_name_on_one_machine_too() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    crate::inputs::write_lane(&sandbox, "lane1.sam");
+    s3(&sandbox, "s3 /run8/lane1.sam -T lane1.sam");
+    sandbox.write("sheet", "sample,file,read_group\nmother,,x\nchild,run8/lane1.sam,y\n");
+    sandbox.ok("run variants --reference ref.fa --sample-sheet sheet -o out s3://lab/run8/");
+    assert!(String::from_utf8_lossy(&sandbox.vcf("out")).contains("\tchild\tmother\n"));
+}

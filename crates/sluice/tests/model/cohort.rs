@@ -299,6 +299,12 @@ impl<'a> Library<'a> {
         for (mate, sign) in mates.iter_mut().zip(["", "-"]) {
             mate.text = mate.text.replace("TLEN", &format!("{sign}{length}"));
         }
+        // Of four fragments, one has no `MC` tag, two have one, and one has both.
+        let cigars =
+            Vec::from_iter(mates.iter().map(|it| it.text.split('\t').nth(5).unwrap().to_owned()));
+        for (index, mate) in mates.iter_mut().enumerate().filter(|it| name >> it.0 & 1 == 1) {
+            mate.text = mate.text.replace('\n', &format!("\tMC:Z:{}\n", cigars[1 - index]));
+        }
         mates
     }
 }
@@ -382,7 +388,16 @@ impl Draft {
             return SamFile::parse(name, text);
         }
         sandbox.write("case/draft", text);
-        let index = if *is_indexed { format!("samtools index -b {path}") } else { String::new() };
+        let index = match (*is_indexed, *extension) {
+            (true, _) => format!("samtools index -b {path}"),
+            // The index of the file's first reads, as if it had been made too early.
+            (false, "bam") => format!(
+                "head -n {} case/draft | samtools sort -o case/early.bam
+                samtools index -b case/early.bam {path}.bai",
+                text.lines().count().div_ceil(2).max(8)
+            ),
+            _ => String::new(),
+        };
         let text = sandbox.shell(&format!(
             "samtools view {convert} -o {path} case/draft
             {index}

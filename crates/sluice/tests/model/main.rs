@@ -150,6 +150,17 @@ impl<'a> Expected<'a> {
         genotypes: &str,
         story: String,
     ) -> Expected<'a> {
+        // Options that must be refused are tried, and then corrected.
+        let (given, options) = (options, &mut options.clone());
+        if rules::remove_refused(&genome.contigs, files, options, !genotypes.is_empty()) {
+            let given = options::command_line(given, genome, sandbox);
+            let paths =
+                String::from_iter(files.iter().map(|it| format!(" case/reads/{}", it.name)));
+            let command = format!("run variants --cluster= {given} {genotypes} -o case/no {paths}");
+            let error = sandbox.start(&command).ends()["error"].to_string();
+            let is_due = error.contains("not shifted left") || error.contains("the header lacks");
+            assert!(is_due, "{story}: sluice {command}: {error}");
+        }
         let (table, counters) = rules::count(&genome.contigs, files, options);
         let is_partial = options.regions.is_some() || options.only_sites;
         let options = options::command_line(options, genome, sandbox);

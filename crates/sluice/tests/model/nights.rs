@@ -289,7 +289,9 @@ impl<'a> Study<'a> {
     fn expect_a_refusal(&mut self, name: &str) {
         let files = self.files();
         options::update_sheet(&mut self.options.sample_sheet, &files, &mut self.rng);
-        let options = options::command_line(&self.options, &self.genome, self.sandbox);
+        let mut options = self.options.clone();
+        crate::rules::remove_refused(&self.genome.contigs, &files, &mut options, false);
+        let options = options::command_line(&options, &self.genome, self.sandbox);
         let command = format!("run variants {options} --overwrite -o case/out {}", self.input());
         let answer = self.sandbox.start(&command).ends();
         let is_refused = answer["error"].as_str().is_some_and(|error| error.contains(name));

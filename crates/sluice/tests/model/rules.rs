@@ -17,7 +17,7 @@ const SECOND_OF_PAIR: u16 = 0x80;
 const SECONDARY_OR_SUPPLEMENTARY: u16 = 0x900;
 
 /// The options that bear on the table, under their names on the command line.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Options {
     pub pooled: bool,
     pub sample_sheet: Vec<SheetLine>,
@@ -35,7 +35,7 @@ pub struct Options {
     pub only_sites: bool,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct SheetLine {
     pub sample: String,
     pub file: Option<String>,
@@ -48,7 +48,7 @@ pub struct Threshold {
     pub percent_of_depth: u64,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Region {
     pub contig: usize,
     pub positions: RangeInclusive<usize>,
@@ -129,6 +129,37 @@ pub fn count(
         .filter(|(allele, cells)| gets_a_row(allele, cells, options))
         .collect();
     (Table { samples: samples.into_keys().collect(), rows }, counters)
+}
+
+/// Takes out of the options what makes the job fail, and says whether there was any.
+pub fn remove_refused(
+    reference: &[Contig],
+    files: &[SamFile],
+    options: &mut Options,
+    has_genotypes: bool,
+) -> bool {
+    let given = options.clone();
+    let is_unshifted = |Allele { site, reference, alternative }: &Allele| {
+        let longer = if reference.len() > alternative.len() { reference } else { alternative };
+        let is_repeat =
+            longer.len() > 1 && longer.ends_with(&longer[..1]) && !longer.ends_with('N');
+        is_repeat && site.position > 1 && is_in_regions(*site, &given)
+    };
+    options.sites.retain(|allele| !(has_genotypes && is_unshifted(allele)));
+
+    let counts = |read: &&Read| {
+        let contig = reference.iter().position(|contig| contig.name == read.contig);
+        is_reported(read, contig, options) && placed_on(contig, read, reference, options).is_ok()
+    };
+    let unlisted = BTreeSet::from_iter(files.iter().flat_map(|file| {
+        let groups = file.reads.iter().filter(counts).filter_map(|read| read.group.clone());
+        groups.filter(|id| file.groups.iter().all(|group| group.id != *id))
+    }));
+    let is_for_unlisted = |line: &SheetLine| {
+        line.file.is_none() && line.read_group.as_ref().is_some_and(|id| unlisted.contains(id))
+    };
+    options.sample_sheet.retain(|line| !is_for_unlisted(line));
+    options.sites.len() < given.sites.len() || options.sample_sheet.len() < given.sample_sheet.len()
 }
 
 // Whose read is it?
@@ -213,7 +244,11 @@ fn is_left_to_mate(read: &Read, position: usize) -> bool {
     if read.template_length <= 600 {
         cut = cut.max(read.position.min(mate) + read.template_length / 2);
     }
-    is_proper && (is_earlier && position >= cut || is_later && position < cut)
+    let is_in_mate = read.mate_cigar.as_ref().is_none_or(|cigar| {
+        let span = cigar.iter().filter(|it| "MDN=X".contains(it.1)).map(|it| it.0).sum::<usize>();
+        position < mate + span
+    });
+    is_proper && is_in_mate && (is_earlier && position >= cut || is_later && position < cut)
 }
 
 // What does a read show?

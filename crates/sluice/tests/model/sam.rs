@@ -25,6 +25,8 @@ pub struct Read {
     pub mate_position_on_same_contig: Option<usize>,
     /// `TLEN`, without its sign.
     pub template_length: usize,
+    /// The mate's CIGAR, from the `MC` tag.
+    pub mate_cigar: Option<Vec<(usize, char)>>,
     /// Empty without `SEQ`.
     pub bases: Vec<char>,
     /// Empty without `QUAL`.
@@ -64,15 +66,14 @@ impl Read {
         else {
             panic!("this is not a read: {line}")
         };
-        let lengths = cigar.split_terminator(|it: char| !it.is_ascii_digit());
-        let operations = cigar.chars().filter(|it| !it.is_ascii_digit());
         let has_mate_nearby = (mate_contig == "=" || mate_contig == contig) && mate != "0";
         Read {
             flags: flags.parse().unwrap(),
             contig: contig.into(),
             position: position.parse().unwrap(),
             mapq: mapq.parse().unwrap(),
-            cigar: lengths.map(|length| length.parse().unwrap()).zip(operations).collect(),
+            cigar: parse_cigar(cigar),
+            mate_cigar: tag(line, "MC:Z:").as_deref().map(parse_cigar),
             mate_position_on_same_contig: has_mate_nearby.then(|| mate.parse().unwrap()),
             template_length: length.trim_start_matches('-').parse().unwrap(),
             bases: bases.chars().collect(),
@@ -80,6 +81,12 @@ impl Read {
             group: tag(line, "RG:Z:"),
         }
     }
+}
+
+fn parse_cigar(cigar: &str) -> Vec<(usize, char)> {
+    let lengths = cigar.split_terminator(|it: char| !it.is_ascii_digit());
+    let operations = cigar.chars().filter(|it| !it.is_ascii_digit());
+    lengths.map(|length| length.parse().unwrap()).zip(operations).collect()
 }
 
 fn tag(line: &str, name: &str) -> Option<String> {

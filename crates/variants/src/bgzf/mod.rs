@@ -2,6 +2,9 @@
 //! size.
 
 mod field_deflater;
+mod unzipped;
+
+pub use unzipped::{Unzipped, lacks_end_marker};
 
 use field_deflater::FieldDeflater;
 use libdeflater::{CompressionLvl, Compressor, Decompressor, crc32};
@@ -38,12 +41,15 @@ pub fn header_bytes(bytes: &[u8]) -> Option<usize> {
 /// The length of the block whose whole header `bytes` begin with.
 pub fn block_bytes(bytes: &[u8]) -> Option<usize> {
     let header = header_bytes(bytes)?;
-    let mut fields = bytes.get(12..header)?;
+    stated_bytes(bytes.get(12..header)?).filter(|length| *length >= header + TRAILER_BYTES)
+}
+
+/// The length that a gzip member states in the extra fields of its header, if it is a block.
+fn stated_bytes(mut fields: &[u8]) -> Option<usize> {
     loop {
         match *fields {
             [b'B', b'C', 2, 0, low, high, ..] => {
-                let length = usize::from(u16::from_le_bytes([low, high])) + 1;
-                return (length >= header + TRAILER_BYTES).then_some(length);
+                return Some(usize::from(u16::from_le_bytes([low, high])) + 1);
             }
             [_, _, low, high, ref rest @ ..] => {
                 fields = rest.get(u16::from_le_bytes([low, high]).into()..)?

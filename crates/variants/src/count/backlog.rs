@@ -6,10 +6,11 @@
 
 use super::compare::{LANES, below, prefetch};
 use super::kernel::Kernel;
-use super::read::{Mate, Read};
+use super::read::Read;
 use crate::reference::Reference;
 use crate::window::{WIDTH, Window};
 use sluice_mapreduce::Result;
+use std::ops::Range;
 
 /// This holds about 15 short reads for each window of the genome. More would only push the backlog
 /// itself out of the cache.
@@ -62,13 +63,13 @@ impl<'a> Backlog<'a> {
         &mut self,
         kernel: &mut Kernel<'_>,
         read: &Read<'_>,
-        contig: u32,
-        position: u32,
+        (contig, position): (u32, u32),
         sample: u32,
+        left_to_mate: Range<u32>,
     ) -> Result<()> {
         // A read that fills a window gains nothing by waiting.
         if read.length + read.cigar.len() > WIDTH as usize {
-            return kernel.add(read, contig, position, sample);
+            return kernel.add(read, (contig, position), sample, left_to_mate);
         }
         if self.reads.capacity() == 0 {
             self.reads.reserve_exact(self.max_bytes + 4 * WIDTH as usize + 2 * LANES);
@@ -76,11 +77,10 @@ impl<'a> Backlog<'a> {
         let window = self.reference.number_of(Window::of(contig, position));
         self.order.push(window << 32 | self.reads.len() as u64);
 
-        let [mate, template] =
-            read.mate.map_or([u32::MAX; 2], |mate| [mate.position, mate.template_length]);
+        let Range { start, end } = left_to_mate;
         let (flags, length, operations) =
             (read.flags.into(), read.length as u32, read.cigar.len() as u32);
-        let numbers = [contig, position, sample, flags, mate, template, length, operations];
+        let numbers = [contig, position, sample, flags, start, end, length, operations];
         self.reads.extend_from_slice(numbers.map(u32::to_ne_bytes).as_flattened());
         self.reads.extend_from_slice(read.cigar.as_flattened());
         let threshold = read.threshold(self.min_baseq);
@@ -107,7 +107,7 @@ impl<'a> Backlog<'a> {
             }
             let bytes = bytes_of(entry);
             let (numbers, rest) = bytes.as_chunks().0.split_first_chunk().expect("it was added");
-            let [contig, position, sample, flags, mate, template, length, operations] =
+            let [contig, position, sample, flags, start, end, length, operations] =
                 numbers.map(u32::from_ne_bytes);
             let (cigar, length) = (&rest[..operations as usize], length as usize);
             let rest = &bytes[size_of_val(numbers) + size_of_val(cigar)..];
@@ -122,15 +122,15 @@ impl<'a> Backlog<'a> {
                 flags: flags as u16,
                 mapq: 0,
                 place: Some((contig, position)),
-                mate: (mate != u32::MAX)
-                    .then_some(Mate { position: mate, template_length: template }),
+                mate: None,
                 cigar,
                 length,
                 packed,
                 qualities: self.qualities.as_flattened(),
                 group: None,
+                mate_cigar: None,
             };
-            kernel.add(&read, contig, position, sample)?;
+            kernel.add(&read, (contig, position), sample, start..end)?;
         }
         self.reads.clear();
         self.order.clear();

@@ -11,6 +11,8 @@ use crate::pileup::{Allele, Change, Column, Pileup, Strands, Track, encode_stran
 use crate::window::{Key, Window};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::{Emit, Result};
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// More would save few emissions.
 const MAX_BYTES: usize = 256 << 20;
@@ -21,6 +23,9 @@ const BITS_AT_ONCE: usize = 6;
 
 /// A longer log is not kept for another builder, whose budget it would use up.
 const MAX_SPARE_LOG: usize = 2048;
+
+/// The ends of long gaps that are held at once, in under a megabyte.
+const MAX_GAP_ENDS: usize = 16 << 10;
 
 /// A window, and a sample by its index in the file's header.
 type PileupId = (Window, u32);
@@ -85,6 +90,8 @@ pub struct PileupBuilders<'a> {
     limit_bytes: usize,
     /// The window that the last of the sorted reads began in.
     front: Window,
+    /// For a sample and a window, how many more long gaps fill it than fill the window before.
+    gap_ends: BTreeMap<(u32, Window), i64>,
     cell_counter: CellCounter,
     /// Buffers that are used again, since sparse reads end a window after every few reads.
     pileup: Pileup,
@@ -108,6 +115,7 @@ impl<'a> PileupBuilders<'a> {
             others_bytes: 0,
             limit_bytes: memory_bytes.clamp(16 << 10, MAX_BYTES),
             front: Window::of(0, 0),
+            gap_ends: BTreeMap::new(),
             cell_counter: CellCounter::default(),
             pileup: Pileup::default(),
             spare_log: Vec::new(),
@@ -143,7 +151,7 @@ impl<'a> PileupBuilders<'a> {
     fn switch_to(&mut self, id: PileupId, usual_length: u16) -> Result<()> {
         self.others_bytes += self.builders.get(self.current).map_or(0, PileupBuilder::bytes);
         if self.others_bytes > self.limit_bytes {
-            self.flush()?;
+            self.emit(|_| true)?;
         }
         self.current = *self.indexes.entry(id).or_insert(self.builders.len());
         match self.builders.get(self.current) {
@@ -161,7 +169,35 @@ impl<'a> PileupBuilders<'a> {
 
     /// Emits every pileup, and drops its builder.
     pub fn flush(&mut self) -> Result<()> {
-        self.emit(|_| true)
+        self.emit(|_| true)?;
+        self.emit_long_gaps()
+    }
+
+    /// Counts a gap that fills these windows. Such gaps are added up before they are emitted, so
+    /// the time grows with the reads plus the windows, and not with their product.
+    pub fn add_long_gap(&mut self, sample: u32, contig: u32, windows: Range<u32>) -> Result<()> {
+        for (index, change) in [(windows.start, 1), (windows.end, -1)] {
+            *self.gap_ends.entry((sample, Window { contig, index })).or_default() += change;
+        }
+        if self.gap_ends.len() > MAX_GAP_ENDS { self.emit_long_gaps() } else { Ok(()) }
+    }
+
+    fn emit_long_gaps(&mut self) -> Result<()> {
+        let (mut gaps, mut from) = (0, 0);
+        for ((sample, end), change) in std::mem::take(&mut self.gap_ends) {
+            if gaps > 0 {
+                let (name, mut pileup) = (&self.samples[sample as usize], Pileup::default());
+                pileup.columns[Track::Blank as usize].push(0, gaps as u64);
+                pileup.encode(&mut self.value);
+                self.out.label(name);
+                for index in from..end.index {
+                    Key::write(Window { index, ..end }, None, name.as_bytes(), &mut self.key);
+                    self.out.emit(&self.key, &self.value)?;
+                }
+            }
+            (gaps, from) = (gaps + change, end.index);
+        }
+        Ok(())
     }
 
     /// Emits the pileups of some windows, and drops their builders.

@@ -21,11 +21,13 @@ static UNKNOWN_BASES: [u8; WIDTH as usize] = [0xff; _];
 /// than as holes.
 const MIN_TRIM_BASES: usize = 4;
 
+/// A gap that fills so many windows is counted in one step.
+const MIN_LONG_GAP_WINDOWS: usize = 16;
+
 pub struct Kernel<'a> {
     pub builders: PileupBuilders<'a>,
     pub pages: PageCache<'a>,
     min_baseq: u8,
-    count_mates_once: bool,
     exclude_spliced: bool,
     /// The leading candidate of a running majority vote on the reads' length, and its lead.
     usual_length: (u16, u32),
@@ -50,12 +52,11 @@ impl<'a> Kernel<'a> {
         pages: PageCache<'a>,
         options: &PileupOptions,
     ) -> Kernel<'a> {
-        let PileupOptions { min_baseq, count_mates_once, exclude_spliced, .. } = *options;
+        let PileupOptions { min_baseq, exclude_spliced, .. } = *options;
         Kernel {
             builders,
             pages,
             min_baseq,
-            count_mates_once,
             exclude_spliced,
             usual_length: (0, 0),
             cigar: Vec::new(),
@@ -64,8 +65,14 @@ impl<'a> Kernel<'a> {
     }
 
     /// Counts a read that has a [`Read::span`] and begins at `position` of the reference's
-    /// `contig`.
-    pub fn add(&mut self, read: &Read<'_>, contig: u32, position: u32, sample: u32) -> Result<()> {
+    /// `contig`, except at the positions that it [leaves to its mate](Read::left_to_mate).
+    pub fn add(
+        &mut self,
+        read: &Read<'_>,
+        (contig, position): (u32, u32),
+        sample: u32,
+        left_to_mate: Range<u32>,
+    ) -> Result<()> {
         if read.length == 0 && self.min_baseq > 0 {
             return Ok(());
         }
@@ -73,14 +80,17 @@ impl<'a> Kernel<'a> {
         let threshold = read.threshold(self.min_baseq);
         let strand = usize::from(read.flags & REVERSE != 0);
         let placed = Placed { read, contig, sample, strand, threshold };
-        read.tidy_cigar(&mut self.cigar);
-        if self.count_mates_once
-            && let Some(share) = read.share_of_pair()
-        {
-            clip_cigar(&mut self.cigar, share.start - position);
-            truncate_cigar(&mut self.cigar, share.end - share.start);
-            return self.follow_cigar::<false>(&placed, share.start, share.end);
+        if !left_to_mate.is_empty() {
+            let shares = [position..left_to_mate.start, left_to_mate.end..u32::MAX];
+            for share in shares.into_iter().filter(|share| !share.is_empty()) {
+                read.tidy_cigar(&mut self.cigar);
+                clip_cigar(&mut self.cigar, share.start - position);
+                truncate_cigar(&mut self.cigar, share.end - share.start);
+                self.follow_cigar::<false>(&placed, share.start, share.end)?;
+            }
+            return Ok(());
         }
+        read.tidy_cigar(&mut self.cigar);
         if threshold == 0 || !Projection::suits(read, &self.cigar) {
             return self.follow_cigar::<false>(&placed, position, u32::MAX);
         }
@@ -101,7 +111,7 @@ impl<'a> Kernel<'a> {
         mut position: u32,
         end: u32,
     ) -> Result<()> {
-        let (Placed { read, contig, sample, .. }, mut index) = (*placed, 0);
+        let (read, mut index) = (placed.read, 0);
         for step in 0..self.cigar.len() {
             let (operation, length) = self.cigar[step];
             match operation {
@@ -124,19 +134,29 @@ impl<'a> Kernel<'a> {
                     }
                     let is_excluded = self.exclude_spliced && operation == Operation::Skip;
                     if !is_excluded && read.quality(index) >= self.min_baseq {
-                        for (window, offsets) in
-                            split_at_windows(contig, position..end.min(position + length))
-                        {
-                            blank(
-                                self.builders.get((window, sample), self.usual_length.0)?,
-                                offsets,
-                            );
-                        }
+                        self.gap(placed, position..end.min(position + length))?;
                     }
                     position += length;
                 }
                 Operation::Insertion | Operation::SoftClip => index += length as usize,
                 Operation::HardClip => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts the entries of a deletion or a skip.
+    fn gap(&mut self, placed: &Placed<'_>, positions: Range<u32>) -> Result<()> {
+        let Placed { contig, sample, .. } = *placed;
+        let windows = positions.start.div_ceil(WIDTH)..positions.end / WIDTH;
+        let mut ends = [positions.clone(), 0..0];
+        if windows.len() >= MIN_LONG_GAP_WINDOWS {
+            ends = [positions.start..windows.start * WIDTH, windows.end * WIDTH..positions.end];
+            self.builders.add_long_gap(sample, contig, windows)?;
+        }
+        for end in ends {
+            for (window, offsets) in split_at_windows(contig, end) {
+                blank(self.builders.get((window, sample), self.usual_length.0)?, offsets);
             }
         }
         Ok(())

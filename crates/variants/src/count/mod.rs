@@ -10,7 +10,9 @@ mod projection;
 mod read;
 
 pub use compare::LANES;
-pub use read::{Mate, OPERATIONS, Read, UNMAPPED, pack};
+pub use read::{
+    MATE_REVERSE, MATE_UNMAPPED, Mate, OPERATIONS, PAIRED, REVERSE, Read, UNMAPPED, pack,
+};
 
 use crate::Variants;
 use crate::input::{Header, Samples};
@@ -54,6 +56,7 @@ pub struct Counter<'a> {
     backlog: Backlog<'a>,
     outcomes: [u64; COUNTERS.len()],
     saw_ungrouped: bool,
+    saw_unlisted: bool,
     order: ReadOrder,
 }
 
@@ -81,6 +84,7 @@ impl<'a> Counter<'a> {
             backlog: Backlog::new(reference, options.pileup.min_baseq, memory_bytes / 3),
             outcomes: [0; _],
             saw_ungrouped: false,
+            saw_unlisted: false,
             order: ReadOrder::default(),
         }
     }
@@ -120,13 +124,20 @@ impl<'a> Counter<'a> {
                             bad("it reaches beyond position 2³²; divide its contig".into()),
                         );
                     }
-                    let sample = self.header.samples.of(read.group);
-                    self.saw_ungrouped |= sample == Samples::UNGROUPED;
+                    let sample = self.sample_of(read).map_err(bad)?;
+                    let once = self.options.pileup.count_mates_once;
+                    let left = once.then(|| read.left_to_mate()).flatten().unwrap_or_default();
                     if self.order.is_ascending() {
                         self.kernel.builders.advance(Window::of(contig, position))?;
-                        self.kernel.add(read, contig, position, sample)?;
+                        self.kernel.add(read, (contig, position), sample, left)?;
                     } else {
-                        self.backlog.add(&mut self.kernel, read, contig, position, sample)?;
+                        self.backlog.add(
+                            &mut self.kernel,
+                            read,
+                            (contig, position),
+                            sample,
+                            left,
+                        )?;
                     }
                     Outcome::Counted
                 } else {
@@ -136,6 +147,18 @@ impl<'a> Counter<'a> {
         };
         self.outcomes[outcome as usize] += 1;
         Ok(())
+    }
+
+    #[inline]
+    fn sample_of(&mut self, read: &Read<'_>) -> std::result::Result<u32, String> {
+        let listed = read.group.and_then(|group| self.header.samples.of(group));
+        if let (Some(group), None) = (read.group, listed) {
+            self.saw_unlisted = true;
+            self.options.prepared.0.sheet.iter().try_for_each(|it| it.check_unlisted(group))?;
+        }
+        let sample = listed.unwrap_or(Samples::UNGROUPED);
+        self.saw_ungrouped |= sample == Samples::UNGROUPED;
+        Ok(sample)
     }
 
     /// Reads outside the regions are left out of the report too, which an index then does not
@@ -167,7 +190,13 @@ impl<'a> Counter<'a> {
             out.label(name);
             out.premise(checksum(name));
         }
-        out.note(Note::write(self.options, self.file, self.header, self.saw_ungrouped));
+        out.note(Note::write(
+            self.options,
+            self.file,
+            self.header,
+            self.saw_ungrouped,
+            self.saw_unlisted,
+        ));
         if let Some(window) = self.order.watermark(self.header, self.reference) {
             out.advance(&window.key());
         }

@@ -4,13 +4,18 @@ use super::compare::LANES;
 use std::cmp::Ordering;
 use std::ops::Range;
 
+/// The flag of a read that has a mate.
+pub const PAIRED: u16 = 0x1;
 /// The flags of a read that has a mate, and whose aligner found the two placed as expected.
 const PROPER_PAIR: u16 = 0x3;
 /// The flag of a read that has no place on the reference.
 pub const UNMAPPED: u16 = 0x4;
-const MATE_UNMAPPED: u16 = 0x8;
+/// The flag of a read whose mate has none.
+pub const MATE_UNMAPPED: u16 = 0x8;
 /// The flag of a read on the reverse strand.
 pub const REVERSE: u16 = 0x10;
+/// The flag of a read whose mate is on it.
+pub const MATE_REVERSE: u16 = 0x20;
 const FIRST_OF_PAIR: u16 = 0x40;
 const SECOND_OF_PAIR: u16 = 0x80;
 const SECONDARY: u16 = 0x100;
@@ -42,6 +47,8 @@ pub struct Read<'a> {
     pub qualities: &'a [u8],
     /// The `RG` tag.
     pub group: Option<&'a [u8]>,
+    /// The `MC` tag, which is the mate's CIGAR as text. It may be left out as `mate` may.
+    pub mate_cigar: Option<&'a [u8]>,
 }
 
 #[derive(Clone, Copy)]
@@ -71,7 +78,16 @@ static KINDS: [Option<Operation>; OPERATIONS.len()] = {
     [m, i, d, n, Some(SoftClip), Some(HardClip), None, m, m]
 };
 
-impl Read<'_> {
+impl<'a> Read<'a> {
+    /// Takes note of a `CG` tag. A CIGAR of over 65,535 operations is stored there, and the read's
+    /// own is then a placeholder that clips every base.
+    pub fn take_long_cigar(&mut self, long: &'a [[u8; 4]]) {
+        let clip = (self.length as u32) << 4 | 4;
+        if self.cigar.first() == Some(&clip.to_le_bytes()) && long.len() >= self.cigar.len() {
+            self.cigar = long;
+        }
+    }
+
     /// How many positions the CIGAR spans, if it agrees with the rest of the read.
     pub fn span(&self) -> Result<u64, String> {
         let (mut bases, mut span) = (0, 0);
@@ -93,13 +109,14 @@ impl Read<'_> {
         Ok(span)
     }
 
-    /// The positions at which the read counts if mates are counted once, from its start or later.
-    /// Of a proper pair, the mate that begins first counts up to the template's middle, and the
-    /// other from there on, so that neither strand is favoured. If they begin together, the second
-    /// of the pair takes the first half.
+    /// The positions that the read leaves to its mate if mates are counted once, none of them
+    /// before its start. Of a proper pair, the mate that begins first counts up to the template's
+    /// middle, and the other from there on, so that neither strand is favoured. If they begin
+    /// together, the second of the pair takes the first half. But a read that knows where its mate
+    /// ends leaves it nothing beyond that.
     ///
     /// Both mates find the same cut from their own records, so they need not be in one split.
-    pub fn share_of_pair(&self) -> Option<Range<u32>> {
+    pub fn left_to_mate(&self) -> Option<Range<u32>> {
         let ((_, position), mate) = self.place.zip(self.mate)?;
         if self.flags & (PROPER_PAIR | MATE_UNMAPPED | SECONDARY | SUPPLEMENTARY) != PROPER_PAIR {
             return None;
@@ -107,9 +124,13 @@ impl Read<'_> {
         let length = Some(mate.template_length).filter(|length| *length <= MAX_HALVED_TEMPLATE);
         let middle = position.min(mate.position) + length.unwrap_or(0) / 2;
         let cut = middle.max(position).max(mate.position);
+        let span = self.mate_cigar.and_then(span_of_text).unwrap_or(u32::MAX);
+        let mate_end = mate.position.saturating_add(span);
         match (position.cmp(&mate.position), self.flags & (FIRST_OF_PAIR | SECOND_OF_PAIR)) {
-            (Ordering::Less, _) | (Ordering::Equal, SECOND_OF_PAIR) => Some(position..cut),
-            (Ordering::Greater, _) | (Ordering::Equal, FIRST_OF_PAIR) => Some(cut..u32::MAX),
+            (Ordering::Less, _) | (Ordering::Equal, SECOND_OF_PAIR) => Some(cut..mate_end),
+            (Ordering::Greater, _) | (Ordering::Equal, FIRST_OF_PAIR) => {
+                Some(position..cut.min(mate_end))
+            }
             (Ordering::Equal, _) => None,
         }
     }
@@ -150,6 +171,16 @@ impl Read<'_> {
             false => 0,
         }
     }
+}
+
+/// How many positions a CIGAR spans that is written as in SAM, if it is one.
+fn span_of_text(cigar: &[u8]) -> Option<u32> {
+    let spans = cigar.split_inclusive(|byte| !byte.is_ascii_digit()).map(|operation| {
+        let (letter, digits) = operation.split_last().filter(|it| OPERATIONS.contains(it.0))?;
+        let length = str::from_utf8(digits).ok()?.parse::<u32>().ok()?;
+        Some(if b"MDN=X".contains(letter) { length } else { 0 })
+    });
+    spans.reduce(|sum, span| sum?.checked_add(span?))?
 }
 
 pub fn code_at(packed: &[u8], index: usize) -> u8 {

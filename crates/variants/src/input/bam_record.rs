@@ -78,6 +78,7 @@ pub fn parse(bytes: &[u8]) -> Result<Read<'_>, &'static str> {
         packed: &bytes[packed..],
         qualities: &bytes[qualities..],
         group: None,
+        mate_cigar: None,
     };
     let mut tags = &bytes[tags..fixed.record_bytes()];
     while !tags.is_empty() {
@@ -88,20 +89,20 @@ pub fn parse(bytes: &[u8]) -> Result<Read<'_>, &'static str> {
             .ok_or(BAD_TAGS)?;
         match (&[first, second, kind], value) {
             (b"RGZ", [group @ .., 0]) if read.group.is_none() => read.group = Some(group),
-            // A CIGAR of over 65,535 operations is stored in this tag. The record's own CIGAR is
-            // then a placeholder that clips every base.
-            (b"CGB", [b'I' | b'i', _, _, _, _, long @ ..]) => {
-                let clip = (read.length as u32) << 4 | 4;
-                if read.cigar.first() == Some(&clip.to_le_bytes())
-                    && long.len() / 4 >= read.cigar.len()
-                {
-                    read.cigar = long.as_chunks().0;
-                }
-            }
+            (b"MCZ", [cigar @ .., 0]) => read.mate_cigar = Some(cigar),
+            (b"CGB", _) => read.take_long_cigar(long_cigar(value)),
             _ => {}
         }
     }
     Ok(read)
+}
+
+/// The operations in the value of a `CG` tag, as BAM and CRAM store it.
+pub fn long_cigar(value: &[u8]) -> &[[u8; 4]] {
+    match value {
+        [b'I' | b'i', _, _, _, _, operations @ ..] => operations.as_chunks().0,
+        _ => &[],
+    }
 }
 
 /// The length of the value of type `kind` that `bytes` begin with.

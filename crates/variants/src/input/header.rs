@@ -42,10 +42,9 @@ impl HeaderContig {
         self.reference_id.get().map_or_else(|| self.compare(reference), |number| Ok(Ok(*number)))
     }
 
-    /// Whether the header gives an `M5`, and it is that of this contig of the reference.
-    pub fn has_md5_of(&self, reference: &Reference, contig: u32) -> bool {
-        let md5 = reference.md5(contig);
-        self.md5.as_ref().is_some_and(|listed| listed.eq_ignore_ascii_case(md5.as_bytes()))
+    /// Whether the header gives an `M5`, which [`HeaderContig::in_reference`] then checks.
+    pub fn has_md5(&self) -> bool {
+        self.md5.is_some()
     }
 
     #[cold]
@@ -64,7 +63,7 @@ impl HeaderContig {
             return differs(format!("whose length is {} here but {length} in {path}", self.length));
         }
         if let Some(listed) = &self.md5
-            && !self.has_md5_of(reference, number)
+            && !listed.eq_ignore_ascii_case(reference.md5(number).as_bytes())
         {
             let (listed, md5) = (listed.escape_ascii(), reference.md5(number));
             return differs(format!("whose M5 is {listed} here but {md5} in {path}"));

@@ -1,29 +1,39 @@
 //! Uses a BAM file's index to find the chunks that can hold reads of the job's regions.
 //!
 //! A mapper sees only its one file, so the client consults the indexes and sends the answer along.
-//! This only saves reading: a file whose index is missing, unreadable or older than the file is
-//! read whole.
+//! This only saves reading. Nothing ties an index to its file, so it is believed only as far as the
+//! file bears it out, and a file whose index is missing, damaged, older or doubtful is read whole.
 
 use super::bam::read_header;
+use super::bam_record::{self, FIXED_BYTES, FixedFields};
 use super::bgzf_reader::BgzfReader;
+use super::index::{Chunk, Index, Place};
+use super::split_guesser::first_record;
 use super::split_reader::SplitReader;
-use crate::bgzf::virtual_offset;
+use crate::bgzf::{Unzipped, virtual_offset};
 use crate::reference::Reference;
 use crate::selection::{Region, Regions};
-use noodles_core::Position;
-use noodles_csi::BinningIndex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, InputSplit, ReadAt, Result, Workspace};
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{File, Metadata};
+use std::io::{BufRead, BufReader, Read};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 /// These limit the client's work for each index, and the size of the job's options.
 const MAX_QUERIES: usize = 4096;
 const MAX_CHUNKS: usize = 200_000;
+const MAX_INDEX_BYTES: u64 = 256 << 20;
+const MAX_RECORD_BYTES: usize = 32 << 20;
+/// How many reads, spread over the file, are compared with what the index says of them.
+const SPOT_CHECKS: usize = 16;
+
+/// The places of the reads that have none, which come last, and of the file's end.
+const UNPLACED: Place = (u32::MAX, 0);
+const END: Place = (u32::MAX, 1);
 
 /// For each file name, the file's length and its chunks: sorted, disjoint ranges of virtual
 /// offsets.
@@ -40,8 +50,7 @@ impl IndexChunks {
         }
         let max_chunks = (MAX_CHUNKS / files.len().max(1)).max(1);
         let planned = files.par_iter().filter_map(|path| {
-            let (bytes, chunks) = query_index(path, &regions, reference)?;
-            Some((path.to_str()?.to_owned(), (bytes, merged(chunks, max_chunks))))
+            Some((path.to_str()?.to_owned(), query_index(path, &regions, reference, max_chunks)?))
         });
         IndexChunks(planned.collect())
     }
@@ -81,49 +90,129 @@ impl FileChunks<'_> {
     }
 }
 
+/// The file's length and its chunks, if it has an index that can be believed.
 fn query_index(
     path: &Path,
     regions: &Regions,
     reference: &Reference,
+    max_chunks: usize,
 ) -> Option<(u64, Vec<Range<u64>>)> {
     let file = LocalFile(File::open(path).ok()?);
     let metadata = file.0.metadata().ok()?;
-    let index = read_index(path, metadata.modified().ok()?)?;
+    let index = read_index(path, &metadata)?;
     let workspace = &Workspace::new(PathBuf::new(), 0);
     let split =
         InputSplit { range: 0..0, ..InputSplit::whole("", &file, metadata.len(), workspace) };
-    let (_, contigs) = read_header(&mut BgzfReader::new(SplitReader::new(&split))).ok()?;
+    let mut reader = BgzfReader::new(SplitReader::new(&split));
+    let (_, contigs) = read_header(&mut reader).ok()?;
+    let index = Index::parse(&index, contigs.len())?;
 
-    let mut chunks = Vec::new();
-    for (number, listed) in contigs.iter().enumerate() {
+    let mut wanted = Vec::new();
+    for (number, listed) in (0..).zip(&contigs) {
         // Reads on a contig that the reference lacks must be found, and refused.
         let whole = [Region { contig: 0, start: 0, end: u32::MAX }];
-        for region in
-            reference.contig_id(&listed.name).map_or(&whole[..], |contig| regions.on_contig(contig))
-        {
-            // An index refuses positions far past a contig's end, where no read begins anyway.
-            let position = |at: u32| Position::new(u64::from(at).min(listed.length) as usize);
-            let found = index
-                .query(number, (position(region.start + 1)?..=position(region.end)?).into())
-                .ok()?;
-            chunks.extend(found.iter().map(|chunk| chunk.start().into()..chunk.end().into()));
-        }
+        let regions = reference.contig_id(&listed.name).map(|contig| regions.on_contig(contig));
+        let places = |it: &Region| (number, it.start.into())..(number, it.end.into());
+        wanted.extend(regions.unwrap_or(&whole).iter().map(places));
     }
-    Some((metadata.len(), chunks))
+    let chunks = merged(wanted.iter().flat_map(|it| index.query(it)).collect(), max_chunks);
+    let mut reads = Reads { first: reader.position(), reader, contigs: contigs.len() };
+    reads.spot_check(&index)?;
+    Some((metadata.len(), reads.check_gaps(&index, &wanted, chunks)?))
 }
 
-fn read_index(path: &Path, written: std::time::SystemTime) -> Option<Box<dyn BinningIndex>> {
-    let fresh = |extension| {
-        let is_fresh = |index: &PathBuf| {
-            index.metadata().and_then(|metadata| metadata.modified()).is_ok_and(|at| at >= written)
-        };
-        [path.with_added_extension(extension), path.with_extension(extension)]
-            .into_iter()
-            .find(is_fresh)
+/// The inflated bytes of a file's index. A file that was moved or copied into place can keep an old
+/// time of writing, so the times of the last change count too.
+fn read_index(path: &Path, file: &Metadata) -> Option<Vec<u8>> {
+    let written = |it: &Metadata| (it.mtime(), it.mtime_nsec());
+    let changed = |it: &Metadata| (it.ctime(), it.ctime_nsec());
+    let is_fresh = |index: Metadata| {
+        index.is_file() && written(&index) >= written(file) && changed(&index) >= changed(file)
     };
-    match fresh("bai") {
-        Some(bai) => Some(Box::new(noodles_bam::bai::fs::read(bai).ok()?)),
-        None => Some(Box::new(noodles_csi::fs::read(fresh("csi")?).ok()?)),
+    let names = ["bai", "csi"].map(|it| [path.with_added_extension(it), path.with_extension(it)]);
+    let name = names.as_flattened().iter().find(|name| name.metadata().is_ok_and(is_fresh))?;
+    let (mut index, mut bytes) = (BufReader::new(File::open(name).ok()?), Vec::new());
+    let read = match index.fill_buf().ok()? {
+        [0x1f, 0x8b, ..] => Unzipped::new(index).take(MAX_INDEX_BYTES).read_to_end(&mut bytes),
+        _ => index.take(MAX_INDEX_BYTES).read_to_end(&mut bytes),
+    };
+    (read.ok()? < MAX_INDEX_BYTES as usize).then_some(bytes)
+}
+
+/// A BAM file's reads, against which its index is checked. Each check returns `None` if it fails.
+struct Reads<'a> {
+    reader: BgzfReader<'a>,
+    /// Where the first one begins.
+    first: u64,
+    contigs: usize,
+}
+
+impl Reads<'_> {
+    /// The place of the read that begins at this offset, if one does.
+    fn place_at(&mut self, offset: u64) -> Option<Place> {
+        let reader = &mut self.reader;
+        (self.first..=virtual_offset(reader.file.split.file_bytes, 0))
+            .contains(&offset)
+            .then_some(())?;
+        reader.seek(offset).ok()?;
+        if !reader.fill(FIXED_BYTES).ok()? {
+            return reader.buffered().is_empty().then_some(END);
+        }
+        let fixed = FixedFields(reader.buffered().first_chunk()?);
+        fixed.check(self.contigs).ok()?;
+        let bytes = Some(fixed.record_bytes()).filter(|bytes| *bytes <= MAX_RECORD_BYTES)?;
+        let read = bam_record::parse(reader.take(bytes).ok()?).ok()?;
+        Some(read.place.map_or(UNPLACED, |(contig, position)| (contig, position.into())))
+    }
+
+    /// Checks that some reads lie where the index says, and that none with a place lies beyond
+    /// those that it knows.
+    fn spot_check(&mut self, index: &Index) -> Option<()> {
+        let step = index.chunks.len().div_ceil(SPOT_CHECKS).max(1);
+        for Chunk { offsets, bin } in index.chunks.iter().step_by(step).chain(index.chunks.last()) {
+            bin.contains(&self.place_at(offsets.start)?).then_some(())?;
+        }
+        let end = index.end.unwrap_or(self.first);
+        match self.place_at(end)? {
+            END => Some(()),
+            UNPLACED if index.unplaced_reads != Some(0) => {
+                let rest = (end >> 16) + 1..self.reader.file.split.file_bytes;
+                let step = rest.end.saturating_sub(rest.start) as usize / SPOT_CHECKS + 1;
+                rest.step_by(step).try_for_each(|offset| {
+                    let record = first_record(&mut self.reader, offset, self.contigs).ok()?;
+                    (self.place_at(record)? >= UNPLACED).then_some(())
+                })
+            }
+            _ => None,
+        }
+    }
+
+    /// Checks, by the reads at both ends of each gap between the chunks, that no read in it begins
+    /// in a wanted place. A chunk whose first read lies in one is widened, to prove it the first.
+    fn check_gaps(
+        &mut self,
+        index: &Index,
+        wanted: &[Range<Place>],
+        mut chunks: Vec<Range<u64>>,
+    ) -> Option<Vec<Range<u64>>> {
+        let can_skip = |first: Place, last: Place| {
+            let next = wanted.get(wanted.partition_point(|places| places.end <= first));
+            first <= last && next.is_none_or(|places| last < places.start)
+        };
+        let mut gap = self.first;
+        for chunk in &mut chunks {
+            if gap < chunk.start {
+                let first = self.place_at(gap)?;
+                if !can_skip(first, self.place_at(chunk.start)?) {
+                    chunk.start = index.chunk_before(chunk.start)?.max(gap);
+                    let last = self.place_at(chunk.start)?;
+                    (chunk.start == gap || can_skip(first, last)).then_some(())?;
+                }
+            }
+            gap = gap.max(chunk.end);
+        }
+        chunks.retain(|chunk| !chunk.is_empty());
+        can_skip(self.place_at(gap)?, END).then_some(chunks)
     }
 }
 

@@ -6,6 +6,7 @@ mod bam_record;
 mod bgzf_reader;
 mod cram;
 mod header;
+mod index;
 mod index_chunks;
 mod read_builder;
 mod sam;

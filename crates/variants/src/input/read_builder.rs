@@ -19,6 +19,8 @@ pub struct ReadBuilder {
     pub codes: Vec<u8>,
     /// One for each base. Empty for a read without `QUAL`.
     pub qualities: Vec<u8>,
+    /// The operations of the `CG` tag, if the read has one.
+    pub long_cigar: Vec<[u8; 4]>,
     cigar: Vec<[u8; 4]>,
     packed: Vec<u8>,
 }
@@ -28,6 +30,7 @@ impl ReadBuilder {
         self.codes.clear();
         self.qualities.clear();
         self.cigar.clear();
+        self.long_cigar.clear();
     }
 
     /// Turns the bases from index `from` on, which were appended in ASCII, into codes.
@@ -50,7 +53,11 @@ impl ReadBuilder {
         self.qualities.resize(self.codes.len(), u8::MAX);
         // The kernel is faster if it can load whole vectors in place.
         self.qualities.extend_from_slice(&[0; LANES]);
-        Read {
+        if !self.long_cigar.is_empty() {
+            // A CRAM record is decoded with an empty `M` on each side of a clip.
+            self.cigar.retain(|operation| *operation != [0; 4]);
+        }
+        let mut read = Read {
             name: b"*",
             flags: 0,
             mapq: 0,
@@ -61,6 +68,9 @@ impl ReadBuilder {
             packed: &self.packed,
             qualities: &self.qualities,
             group: None,
-        }
+            mate_cigar: None,
+        };
+        read.take_long_cigar(&self.long_cigar);
+        read
     }
 }

@@ -44,12 +44,17 @@ impl Samples {
                     ("a sample's name is not UTF-8".into(), "correct it with samtools reheader")
                 })?,
             };
-            let number = numbers.entry(sample).or_insert_with(|| {
+            let number = *numbers.entry(sample).or_insert_with(|| {
                 names.push(sample.to_owned());
                 names.len() as u32 - 1
             });
-            by_group.insert(id.clone(), *number);
+            if let Some(other) = by_group.insert(id.clone(), number).filter(|it| *it != number) {
+                let (id, other) = (id.escape_ascii(), &names[other as usize]);
+                let problem = format!("read group {id} is listed both as {other} and as {sample}");
+                return Err((problem, "correct it with samtools reheader"));
+            }
         }
+        sheet.map_or(Ok(()), |sheet| sheet.check_groups(path, groups))?;
         // A misspelt name in the sheet must not leave reads quietly under their old sample.
         if sheet.is_some()
             && named(None).is_none()
@@ -67,14 +72,16 @@ impl Samples {
         Ok(Samples { names, by_group })
     }
 
+    /// The sample of a group, if the header lists it.
     #[inline]
-    pub fn of(&self, group: Option<&[u8]>) -> u32 {
-        group.and_then(|group| self.by_group.get(group)).copied().unwrap_or(Samples::UNGROUPED)
+    pub fn of(&self, group: &[u8]) -> Option<u32> {
+        self.by_group.get(group).copied()
     }
 
     /// The name that each of these groups has.
     pub fn by_group(&self, groups: &[ReadGroup]) -> Vec<&String> {
-        groups.iter().map(|group| &self.names[self.of(Some(&group.id)) as usize]).collect()
+        let number = |group: &ReadGroup| self.of(&group.id).unwrap_or(Samples::UNGROUPED);
+        groups.iter().map(|group| &self.names[number(group) as usize]).collect()
     }
 
     /// Whether the first sample gets a column even if it has no reads.

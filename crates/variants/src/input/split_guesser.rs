@@ -6,7 +6,7 @@
 
 use super::bam_record::{FIXED_BYTES, FixedFields};
 use super::bgzf_reader::BgzfReader;
-use crate::bgzf::{MAGIC, virtual_offset};
+use crate::bgzf::{BLOCK_BYTES, MAGIC, virtual_offset};
 use sluice_mapreduce::{Failure, Result};
 
 /// How many consecutive records must look valid. Those beyond the buffer are not checked.
@@ -18,22 +18,24 @@ const SEARCH_BYTES: usize = 4096;
 /// Guesses the virtual offset of the first record in the blocks that start at or after `offset`.
 /// Returns the end of the data if there is none.
 pub fn first_record(reader: &mut BgzfReader<'_>, offset: u64, contigs: usize) -> Result<u64> {
-    let mut block = first_block(reader, offset)?;
+    let (mut block, split_end) = (first_block(reader, offset)?, reader.file.split.range.end);
     loop {
         reader.seek(virtual_offset(block, 0))?;
-        if reader.buffered().is_empty() {
-            reader.read_block()?;
+        // Of a run of empty blocks that goes far beyond the split, this is as good a guess as any.
+        let (mut with_data, limit) = (block, block.max(split_end) + BLOCK_BYTES as u64);
+        while reader.buffered().is_empty() {
+            with_data = reader.next_block();
+            if with_data > limit || !reader.read_block()? {
+                return Ok(virtual_offset(block, 0));
+            }
         }
         let (length, next_block) = (reader.buffered().len(), reader.next_block());
-        if !reader.fill(1)? {
-            return Ok(virtual_offset(block, 0));
-        }
-        // The offset of an empty block also stands for the start of the next block's data.
-        for within in 0..length.max(1) {
+        for within in 0..length {
             if reader.fill(within + FIXED_BYTES)?
                 && begins_records(&reader.buffered()[within..], contigs)
             {
-                return Ok(virtual_offset(block, within));
+                // The offset of an empty block also stands for the start of the data after it.
+                return Ok(virtual_offset(if within == 0 { block } else { with_data }, within));
             }
         }
         block = next_block;
@@ -65,8 +67,8 @@ fn begins_records(mut bytes: &[u8], contigs: usize) -> bool {
     for _ in 0..PLAUSIBLE_RECORDS {
         let Some(fixed) = bytes.first_chunk().map(FixedFields) else { break };
         let size = fixed.record_bytes();
-        let name_is_text =
-            |name: &[u8]| matches!(name, [text @ .., 0] if text.iter().all(u8::is_ascii_graphic));
+        let is_text = |byte: &u8| matches!(byte, b' '..=b'~');
+        let name_is_text = |name: &[u8]| matches!(name, [text @ .., 0] if text.iter().all(is_text));
         let plausible = fixed.check(contigs).is_ok()
             && size < 1 << 28
             && bytes[FIXED_BYTES..].get(..fixed.name_bytes()).is_none_or(name_is_text);

@@ -8,11 +8,13 @@ pub use thresholds::Thresholds;
 
 use crate::input::IndexChunks;
 use crate::job::Counting;
-use crate::output::Style;
+use crate::output::{Style, check_contig_names};
 use crate::reference::Reference;
 use crate::selection::{Compressed, Ploidy, PloidyPreset, Regions, SampleSheet, Sites};
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Cache, ContentHash, Failure, Host, Job, JobFactory, OutputFormat, Result};
+use sluice_mapreduce::{
+    Cache, Cautions, ContentHash, Failure, Host, Job, JobFactory, OutputFormat, Result, Roster,
+};
 use std::path::PathBuf;
 
 /// Counts the reads that support each allele in each sample.
@@ -78,6 +80,11 @@ pub struct Variants {
     #[arg(skip)]
     #[serde(default)]
     pub(crate) style: Compressed<Style>,
+
+    /// What the client found doubtful in the files that the options name.
+    #[arg(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    warnings: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum, Serialize, Deserialize)]
@@ -124,6 +131,7 @@ impl Variants {
             terse: _,
             format: _,
             style: _,
+            warnings: _,
         } = self;
         // The sheet and the chunks differ for each file, and so are in each map's note.
         let Prepared { reference, regions, sites: _, sheet: _, index_chunks: _ } = prepared;
@@ -143,13 +151,36 @@ impl Variants {
         thresholds.min_cohort_alt_reads.is_none().then(|| ContentHash::of(&bytes))
     }
 
+    /// What the options ask for that can be judged only when all files and samples are known.
+    pub(crate) fn cautions(&self) -> Cautions {
+        let mut cautions = Cautions { warnings: self.warnings.clone(), ..Cautions::default() };
+        if let Some(ploidy) = self.style.0.genotypes.as_ref().filter(|_| self.sexes.is_some()) {
+            cautions.rosters.push(Roster {
+                labels: ploidy.samples().cloned().collect(),
+                if_none: "--sexes lists none of the job's samples; spell them as it does".into(),
+                if_unlisted: "--sexes does not list these samples, which are taken for F".into(),
+                ..Roster::default()
+            });
+        }
+        if let Some(sheet) = &self.prepared.0.sheet {
+            cautions.paths = sheet.paths().cloned().collect();
+            cautions.rosters.push(Roster {
+                labels: sheet.samples().cloned().collect(),
+                if_absent: "no line of --sample-sheet for these samples matched any reads".into(),
+                ..Roster::default()
+            });
+        }
+        cautions
+    }
+
     fn read_style(&self, reference: &Reference) -> Result<Style> {
         if self.terse && matches!(self.format, Format::Parquet) {
             return Err(Failure::Input("--terse is for VCF; leave it or --format out".into()));
         }
-        let mut ploidy = match &self.ploidy_file {
-            Some(path) => Ploidy::read(path, reference)?,
-            None => self.ploidy.map(Ploidy::of_preset).unwrap_or_default(),
+        let mut ploidy = match (&self.ploidy_file, self.ploidy) {
+            (Some(path), _) => Ploidy::read(path, reference)?,
+            (None, Some(preset)) => Ploidy::of_preset(preset, reference)?,
+            (None, None) => Ploidy::default(),
         };
         self.sexes.iter().try_for_each(|path| ploidy.read_sexes(path))?;
         Ok(Style { genotypes: self.genotypes.then_some(ploidy), terse: self.terse })
@@ -167,6 +198,7 @@ impl JobFactory for Variants {
         self.reference = std::path::absolute(&self.reference)
             .map_err(|error| Failure::Input(format!("--reference: {error}; name a FASTA file")))?;
         let reference = Reference::of_fasta(&self.reference, Cache::of_user().as_ref())?;
+        check_contig_names(&reference)?;
         self.style.0 = self.read_style(&reference)?;
         let prepared = &mut self.prepared.0;
         prepared.reference = reference.hash();
@@ -175,7 +207,19 @@ impl JobFactory for Variants {
             prepared.regions = Some(Regions::from_arguments(&self.regions, &reference)?);
         }
         if let Some(vcf) = &self.sites {
-            prepared.sites = Sites::read(vcf, &reference, prepared.regions.as_ref())?;
+            let advice = "use bcftools norm -f with the reference";
+            prepared.sites = Sites::read(vcf, &reference, prepared.regions.as_ref(), |problem| {
+                if self.genotypes {
+                    return Err(format!(
+                        "{problem}, so its carriers would be called 0/0; {advice}"
+                    ));
+                }
+                if self.warnings.is_empty() {
+                    let effect = "few reads will count for it or for any others like it";
+                    self.warnings.push(format!("--sites: {problem}, so {effect}; {advice}"));
+                }
+                Ok(())
+            })?;
         }
         if self.only_sites {
             prepared.regions = Some(prepared.sites.regions());
@@ -185,6 +229,7 @@ impl JobFactory for Variants {
 
     fn inspect_inputs(&mut self, files: &[PathBuf]) -> Result<()> {
         let prepared = &mut self.prepared.0;
+        prepared.sheet.iter().try_for_each(|sheet| sheet.check_other_paths(files))?;
         if let Some(regions) = &prepared.regions {
             let host = Host { roots: vec!["/".into()], cache: Cache::of_user(), ..Host::default() };
             let reference = Reference::open(&self.reference, prepared.reference, &host)?;

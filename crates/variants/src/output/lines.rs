@@ -131,7 +131,7 @@ pub fn for_each_place(
             (piece, field) = (&piece[tab + 1..], field + 1);
         }
         let Some(began) = ends else { return Ok(()) };
-        if !contig.starts_with(b"#") {
+        if !is_of_header(&contig) {
             let start = position(&digits).filter(|_| letters > 0).ok_or_else(not_a_row)? - 1;
             visit(&contig, start..start + letters, began);
         }
@@ -140,6 +140,11 @@ pub fn for_each_place(
         (field, letters) = (0, 0);
         Ok(())
     })
+}
+
+/// Takes a line or its first field. In an older output, a contig's name may begin with `#`.
+fn is_of_header(line: &[u8]) -> bool {
+    line.starts_with(b"##") || line.starts_with(b"#CHROM")
 }
 
 fn position(digits: &[u8]) -> Option<u64> {
@@ -171,7 +176,7 @@ impl<'l> Row<'l> {
 
     /// `None` for a line of the header.
     pub fn parse(line: &'l [u8]) -> io::Result<Option<Row<'l>>> {
-        if line.starts_with(b"#") {
+        if is_of_header(line) {
             return Ok(None);
         }
         let mut fields = line.splitn(FIXED_COLUMNS + 1, |byte| *byte == b'\t');

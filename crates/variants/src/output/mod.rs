@@ -18,4 +18,4 @@ pub use cells::Style;
 pub use compact::{Part, PartRows};
 pub use grid::Grid;
 pub use part_writer::PartWriter;
-pub use vcf::Counts;
+pub use vcf::{Counts, check_contig_names};

@@ -45,10 +45,22 @@ impl Plan {
                 _ => ranges.push(range),
             }
         }
-        let mut places: HashMap<_, _> = header.samples.iter().zip(0..).collect();
-        let samples = selection.samples.iter().map(|name| {
+        let mut places: HashMap<_, _> =
+            header.samples.iter().map(String::as_str).zip(0..).collect();
+        let mut names = Vec::new();
+        for list in &selection.samples {
+            let is_whole = list.contains(',') && places.contains_key(list.as_str());
+            if is_whole && list.split(',').all(|name| places.contains_key(name)) {
+                return Err(Failure::Input(format!(
+                    "--samples: `{list}` is both a sample and a list of samples; \
+                     repeat the option for each of the list"
+                )));
+            }
+            names.extend(list.split(|letter| letter == ',' && !is_whole));
+        }
+        let samples = names.into_iter().map(|name| {
             places.remove(name).ok_or_else(|| {
-                let is_known = header.samples.contains(name);
+                let is_known = header.samples.iter().any(|sample| sample == name);
                 let why = if is_known { "is named twice" } else { "is not a sample of this job" };
                 Failure::Input(format!("--samples: `{name}` {why}"))
             })

@@ -5,6 +5,7 @@ use crate::pileup::{Site, Strands};
 use crate::reference::{Contig, Reference};
 use crate::selection::{Ploidy, checksum};
 use crate::{Variants, bgzf};
+use sluice_mapreduce::Failure;
 use std::io::{self, Write};
 
 const DEFINITIONS: &str = "\
@@ -67,6 +68,23 @@ impl Counts {
             allele[1],
         ]
     }
+}
+
+/// Fails if a contig's name would break its line of the header, or make its rows look like such lines.
+pub fn check_contig_names(reference: &Reference) -> sluice_mapreduce::Result<()> {
+    let is_unfit = |name: &&String| {
+        name.starts_with(['#', '"', '['])
+            || name.contains([',', '<', '>'])
+            || name.contains(char::is_control)
+    };
+    let mut names = reference.contigs().iter().map(|contig| &contig.name);
+    names.find(is_unfit).map_or(Ok(()), |name| {
+        Err(Failure::Input(format!(
+            "{}: {name:?} cannot be the name of a contig in a VCF file; \
+             rename it there and in the reads' headers",
+            reference.path().display()
+        )))
+    })
 }
 
 pub fn header(

@@ -2,6 +2,7 @@
 
 use super::packed::Packer;
 use crate::bgzf::{self, BLOCK_BYTES, END_MARKER, HEADER_BYTES};
+use crate::selection::BYTE_ORDER_MARK;
 use libdeflater::Decompressor;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
@@ -29,6 +30,9 @@ pub fn read(file: &File, packer: &mut Packer<'_>) -> Result<(), String> {
 /// are a sign of a file that was damaged or edited by hand.
 fn parse(mut text: impl BufRead, packer: &mut Packer<'_>) -> Result<(), String> {
     let (mut first_line, mut after_short_line) = (None, false);
+    if text.fill_buf().map_err(|error| error.to_string())?.starts_with(BYTE_ORDER_MARK.as_bytes()) {
+        text.consume(BYTE_ORDER_MARK.len());
+    }
     for number in 1u64.. {
         let at = |problem: &str| format!("line {number}: {problem}");
         let failed = |error: io::Error| at(&error.to_string());

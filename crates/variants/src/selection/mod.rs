@@ -13,6 +13,7 @@ pub use regions::{Region, Regions, inline_bed_files};
 pub use sample_sheet::SampleSheet;
 pub use sites::Sites;
 
+use crate::bgzf::Unzipped;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::ser::Error as _;
@@ -61,9 +62,19 @@ pub fn checksum(selection: &impl Serialize) -> u64 {
     xxh3_64(&postcard::to_stdvec(selection).expect("a vector can grow"))
 }
 
+/// What spreadsheets put before the text of a file.
+pub const BYTE_ORDER_MARK: &str = "\u{feff}";
+
 /// Calls `visit` with each line of a text file, gzipped or not, that is neither blank nor a `#`
 /// comment.
 fn for_each_line(
+    path: &Path,
+    mut visit: impl FnMut(&str) -> std::result::Result<(), String>,
+) -> Result<()> {
+    for_each_line_or_comment(path, |line| if line.starts_with('#') { Ok(()) } else { visit(line) })
+}
+
+fn for_each_line_or_comment(
     path: &Path,
     mut visit: impl FnMut(&str) -> std::result::Result<(), String>,
 ) -> Result<()> {
@@ -71,14 +82,19 @@ fn for_each_line(
     let unreadable = |error| Failure::Input(format!("{name}: {error}; check the file"));
     let mut file = BufReader::new(File::open(path).map_err(unreadable)?);
     let text: Box<dyn BufRead> = match file.fill_buf().map_err(unreadable)? {
-        [0x1f, 0x8b, ..] => Box::new(BufReader::new(flate2::bufread::MultiGzDecoder::new(file))),
+        [0x1f, 0x8b, ..] => Box::new(BufReader::new(Unzipped::new(file))),
         _ => Box::new(file),
     };
-    for (line, number) in text.lines().zip(1u64..) {
-        let line = line.map_err(unreadable)?;
-        if !line.trim().is_empty() && !line.starts_with('#') {
-            visit(&line)
-                .map_err(|problem| Failure::Input(format!("{name}: line {number}: {problem}")))?;
+    let mut number = 0u64;
+    for lines in text.lines() {
+        // Some spreadsheets end a line with a carriage return alone.
+        for line in lines.map_err(unreadable)?.split('\r') {
+            number += 1;
+            let line = line.trim_start_matches(BYTE_ORDER_MARK);
+            if !line.trim().is_empty() {
+                let at = |problem| Failure::Input(format!("{name}: line {number}: {problem}"));
+                visit(line).map_err(at)?;
+            }
         }
     }
     Ok(())

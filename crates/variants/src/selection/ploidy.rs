@@ -1,6 +1,6 @@
 //! How many copies of each place a sample has, from files in the formats of `bcftools call`.
 
-use super::{for_each_line, unknown_contig};
+use super::{for_each_line, for_each_line_or_comment, unknown_contig};
 use crate::reference::Reference;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result};
@@ -11,6 +11,14 @@ use std::path::Path;
 /// Stands for any contig or any sex.
 const ANY: &str = "*";
 const EVERYWHERE: RangeInclusive<u64> = 0..=u64::MAX;
+
+/// The length of X in some human assemblies, whose pseudoautosomal regions differ.
+const HUMAN_X: [(u64, &str); 4] = [
+    (154_913_754, "NCBI36"),
+    (155_270_560, "GRCh37"),
+    (156_040_895, "GRCh38"),
+    (154_259_566, "T2T-CHM13"),
+];
 
 /// The tables that `bcftools call --ploidy` knows by these names.
 #[derive(Clone, Copy, Debug, clap::ValueEnum, Serialize, Deserialize)]
@@ -49,7 +57,7 @@ struct Rule {
 }
 
 impl Ploidy {
-    pub fn of_preset(preset: PloidyPreset) -> Ploidy {
+    pub fn of_preset(preset: PloidyPreset, reference: &Reference) -> Result<Ploidy> {
         let mut table = Ploidy::default();
         // Males are diploid in X's two pseudoautosomal regions, which lie outside these ranges.
         let mut human = |haploid_x: [RangeInclusive<u64>; 2]| {
@@ -71,7 +79,17 @@ impl Ploidy {
             PloidyPreset::Haploid => table.add(ANY, EVERYWHERE, ANY, 1),
             PloidyPreset::Diploid => {}
         }
-        table
+        let name = format!("{preset:?}");
+        let xs = table.rules.keys().filter(|contig| contig.ends_with('X'));
+        for x in xs.filter_map(|x| reference.contig_id(x.as_bytes())) {
+            let length = reference.contigs()[x as usize].length;
+            if let Some((_, other)) = HUMAN_X.iter().find(|it| it.0 == length && it.1 != name) {
+                return Err(Failure::Input(format!(
+                    "--ploidy {name}: the reference's X is that of {other}; give the table for that"
+                )));
+            }
+        }
+        table.checked(&format!("--ploidy {name}"), reference)
     }
 
     /// Reads lines of `CHROM FROM TO SEX PLOIDY`.
@@ -87,40 +105,72 @@ impl Ploidy {
                 ANY => EVERYWHERE,
                 _ => from.parse().or(Err(malformed))?..=to.parse().or(Err(malformed))?,
             };
+            if positions.is_empty() {
+                return Err(malformed.into());
+            }
             table.add(contig, positions, sex, digit(ploidy).ok_or("a ploidy is 0, 1 or 2")?);
             Ok(())
         })?;
-        // One table often serves for both spellings of the contigs, but some must be known.
-        let mut contigs = table.rules.keys().filter(|name| *name != ANY);
+        table.checked(&path.display().to_string(), reference)
+    }
+
+    /// One table often serves for both spellings of the contigs, but some must be known.
+    fn checked(self, source: &str, reference: &Reference) -> Result<Ploidy> {
+        let mut contigs = self.rules.keys().filter(|name| *name != ANY);
         let is_known = |name: &String| reference.contig_id(name.as_bytes()).is_some();
         match contigs.clone().next() {
             Some(name) if !contigs.any(is_known) => {
-                let problem = format!("{}: {}", path.display(), unknown_contig(name));
-                Err(Failure::Input(problem))
+                Err(Failure::Input(format!("{source}: {}", unknown_contig(name))))
             }
-            _ => Ok(table),
+            _ => Ok(self),
         }
     }
 
     /// Reads lines of a sample and its sex or ploidy, or a pedigree.
     pub fn read_sexes(&mut self, path: &Path) -> Result<()> {
         let named = self.rules.values().flatten().map(|rule| rule.sex.as_str());
-        let known = BTreeSet::from_iter(named.chain(["M", "F", "0", "1", "2"]));
-        for_each_line(path, |line| {
-            let (sample, sex) = match Vec::from_iter(line.split_whitespace())[..] {
-                [sample, sex] if known.contains(sex) => (sample, sex),
-                [_, sample, _, _, "1", ..] => (sample, "M"),
-                [_, sample, _, _, "0" | "2", ..] => (sample, "F"),
-                _ => {
-                    let known = Vec::from_iter(known.iter().copied()).join(" ");
-                    return Err(format!("expected a sample and one of {known}, or a PED line"));
-                }
+        let known = BTreeSet::from_iter(named.clone().chain(["M", "F", "0", "1", "2"]));
+        let mut commented = BTreeMap::new();
+        for_each_line_or_comment(path, |line| {
+            let entry = |fields: Vec<&str>| match fields[..] {
+                [sample, sex] if known.contains(sex) => Some((sample.to_owned(), sex.to_owned())),
+                [_, sample, _, _, "1", ..] => Some((sample.into(), "M".into())),
+                [_, sample, _, _, "0" | "2", ..] => Some((sample.into(), "F".into())),
+                _ => None,
             };
-            match self.sexes.insert(sample.into(), sex.into()) {
+            // Between tabs, a name may have spaces.
+            let by_tabs = entry(line.split('\t').map(str::trim).collect());
+            let entry = by_tabs.or_else(|| entry(line.split_whitespace().collect()));
+            if line.starts_with('#') {
+                // A sample's name may begin so too, and no other sample is affected.
+                commented.extend(entry.filter(|(sample, _)| sample.starts_with('#')));
+                return Ok(());
+            }
+            let (sample, sex) = entry.ok_or_else(|| {
+                let known = Vec::from_iter(known.iter().copied()).join(" ");
+                format!("expected a sample and one of {known}, or a PED line")
+            })?;
+            match self.sexes.insert(sample.clone(), sex.clone()) {
                 Some(earlier) if earlier != sex => Err(format!("{sample} was {earlier} before")),
                 _ => Ok(()),
             }
-        })
+        })?;
+        let has_only_digits = self.sexes.values().all(|sex| digit(sex).is_some());
+        let has_ones = self.sexes.values().any(|sex| sex == "1");
+        if has_only_digits && has_ones && named.into_iter().any(|sex| sex != ANY) {
+            return Err(Failure::Input(format!(
+                "{}: a digit is a sample's ploidy everywhere, so the table by sex would apply to \
+                 none of these; if they are PLINK's codes, write M for 1 and F for 2",
+                path.display()
+            )));
+        }
+        self.sexes.append(&mut commented);
+        Ok(())
+    }
+
+    /// The samples whose sex or ploidy is given.
+    pub fn samples(&self) -> impl Iterator<Item = &String> {
+        self.sexes.keys()
     }
 
     fn add(&mut self, contig: &str, positions: RangeInclusive<u64>, sex: &str, ploidy: u8) {

@@ -10,24 +10,34 @@ pub fn parse_regions(
     text: &str,
     contig_id: impl Fn(&str) -> Option<u32>,
 ) -> Result<Vec<Region>, String> {
-    split_list(text).iter().map(|region| parse_region(region, &contig_id)).collect()
+    split_list(text, &contig_id)?.iter().map(|region| parse_region(region, &contig_id)).collect()
 }
 
 /// Splits at the commas between regions, and drops those that group a position's digits.
-fn split_list(text: &str) -> Vec<String> {
-    let mut regions: Vec<String> = Vec::new();
-    for piece in text.split(',') {
+fn split_list(text: &str, contig_id: &impl Fn(&str) -> Option<u32>) -> Result<Vec<String>, String> {
+    let is_group = |piece: &str| {
         let group = piece.split('-').next().unwrap_or_default();
-        let is_group = group.len() == 3 && position(group).is_some() && !piece.contains(':');
-        let ends_in_position = |region: &str| {
-            region.contains(':') && region.ends_with(|last: char| last.is_ascii_digit())
-        };
+        group.len() == 3 && position(group).is_some() && !piece.contains(':')
+    };
+    let ends_in_position =
+        |region: &str| region.contains(':') && region.ends_with(|last: char| last.is_ascii_digit());
+    let (mut regions, mut pieces) = (Vec::<String>::new(), text.split(',').peekable());
+    while let Some(piece) = pieces.next() {
         match regions.last_mut() {
-            Some(region) if is_group && ends_in_position(region) => region.push_str(piece),
+            Some(region) if is_group(piece) && ends_in_position(region) => {
+                let is_region = |text: &str| parse_region(text, contig_id).is_ok();
+                let goes_on = pieces.peek().is_some_and(|next| is_group(next) && !is_region(next));
+                if is_region(region) && is_region(piece) && !goes_on {
+                    return Err(format!(
+                        "{region},{piece} is ambiguous; write {region}{piece} or {region},{{{piece}}}"
+                    ));
+                }
+                region.push_str(piece);
+            }
             _ => regions.push(piece.into()),
         }
     }
-    regions
+    Ok(regions)
 }
 
 fn parse_region(text: &str, contig_id: impl Fn(&str) -> Option<u32>) -> Result<Region, String> {

@@ -38,12 +38,18 @@ impl Regions {
     pub fn from_arguments(arguments: &[PathBuf], reference: &Reference) -> Result<Regions> {
         let mut regions = Vec::new();
         for argument in arguments {
+            let text = argument.to_string_lossy();
+            let parsed = parse_regions(&text, |name| reference.contig_id(name.as_bytes()));
             if is_bed_file(argument) {
+                if parsed.is_ok() {
+                    return Err(Failure::Input(format!(
+                        "--regions {text}: this is both a file and a region; \
+                         write ./{text} for the file, or the contig's name in braces"
+                    )));
+                }
                 regions.extend(Regions::read_bed(argument, reference)?);
                 continue;
             }
-            let text = argument.to_string_lossy();
-            let parsed = parse_regions(&text, |name| reference.contig_id(name.as_bytes()));
             regions.extend(parsed.map_err(|problem| {
                 Failure::Input(format!("--regions {text}: there is no such file, and {problem}"))
             })?);
@@ -148,11 +154,11 @@ fn for_each_bed_region(
     for_each_line(path, |line| {
         let mut fields = line.split_whitespace();
         let name = fields.next().unwrap_or_default();
-        if name == "track" || name == "browser" {
-            return Ok(());
-        }
         let mut number = || fields.next()?.parse::<u32>().ok();
         let bounds = number().zip(number()).filter(|(start, end)| start <= end);
+        if bounds.is_none() && (name == "track" || name == "browser") {
+            return Ok(());
+        }
         let (start, end) =
             bounds.ok_or("this is not a region; BED has a contig, a start and an end")?;
         visit(name, start, end)

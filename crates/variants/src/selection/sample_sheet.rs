@@ -1,9 +1,20 @@
 //! A sample sheet assigns files and read groups to samples. It overrides the files' headers.
 
+use super::BYTE_ORDER_MARK;
+use crate::input::ReadGroup;
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Failure, Result};
-use std::collections::BTreeMap;
-use std::path::Path;
+use sluice_mapreduce::{Failure, Result, tails};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+/// Our columns, each with other titles that can hardly mean anything else, in lower case and without
+/// punctuation.
+const COLUMNS: [(&str, &[&str]); 3] = [
+    ("sample", &[]),
+    ("file", &["filename", "filepath", "path", "bam", "cram", "bamfile", "cramfile"]),
+    ("read_group", &["rg", "rgid", "readgroupid", "readgroupname", "readgrp", "rgroup"]),
+];
 
 /// Samples by file, and then by read group. An empty file or group stands for any.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +38,7 @@ impl SampleSheet {
             Failure::Input(format!("{}: {problem}; {advice}", path.display()))
         };
         let text = std::fs::read_to_string(path).map_err(|error| bad(error.to_string()))?;
+        let text = text.replace(BYTE_ORDER_MARK, "");
         let delimiter = if text.lines().next().is_some_and(|titles| titles.contains('\t')) {
             b'\t'
         } else {
@@ -36,6 +48,9 @@ impl SampleSheet {
             .delimiter(delimiter)
             .trim(csv::Trim::All)
             .from_reader(text.as_bytes());
+        let titles = table.headers().map_err(|error| bad(error.to_string()))?;
+        let titles = our_titles(titles).map_err(bad)?;
+        table.set_headers(titles);
         let mut sheet = SampleSheet(BTreeMap::new());
         for (line, number) in table.deserialize().zip(2u64..) {
             let Line { sample, file, read_group } = line.map_err(|error| bad(error.to_string()))?;
@@ -44,7 +59,7 @@ impl SampleSheet {
                     "line {number} does not say which reads are which sample"
                 )));
             }
-            let groups = sheet.0.entry(file.trim_start_matches("./").into()).or_default();
+            let groups = sheet.0.entry(tidy_path(&file)).or_default();
             if *groups.entry(read_group.into()).or_insert_with(|| sample.clone()) != sample {
                 return Err(bad(format!("line {number} gives the same reads a second sample")));
             }
@@ -55,13 +70,138 @@ impl SampleSheet {
     /// The sample of a read group, or of reads without one. A line matches a file by its path or by
     /// any suffix of its components. A line that names the group wins, and then the longest suffix.
     pub fn sample(&self, file: &str, group: Option<&[u8]>) -> Option<&str> {
-        let tails = || {
-            [file]
-                .into_iter()
-                .chain(file.match_indices('/').map(|(at, _)| &file[at + 1..]))
-                .chain([""])
-        };
-        let find = |group: &[u8]| tails().find_map(|tail| self.0.get(tail)?.get(group));
+        let find = |group: &[u8]| tails(file).chain([""]).find_map(|it| self.0.get(it)?.get(group));
         group.and_then(find).or_else(|| find(b"")).map(String::as_str)
     }
+
+    pub fn samples(&self) -> impl Iterator<Item = &String> {
+        self.0.values().flat_map(BTreeMap::values)
+    }
+
+    /// The files that it names together with a folder.
+    pub fn paths(&self) -> impl Iterator<Item = &String> {
+        self.0.keys().filter(|file| file.contains('/'))
+    }
+
+    /// The read groups that are named together with this file, or with none.
+    fn groups_of(&self, file: &str) -> impl Iterator<Item = &[u8]> {
+        let groups = self.0.get(file).into_iter().flat_map(BTreeMap::keys);
+        groups.map(Vec::as_slice).filter(|group| !group.is_empty())
+    }
+
+    /// Says what is wrong, and what to do, if a line that is meant for this file misses its groups.
+    pub fn check_groups(
+        &self,
+        file: &str,
+        groups: &[ReadGroup],
+    ) -> std::result::Result<(), (String, &'static str)> {
+        let listed = HashSet::<_>::from_iter(groups.iter().map(|group| &group.id[..]));
+        let mut named = tails(file).flat_map(|tail| self.groups_of(tail));
+        if let Some(group) = named.find(|group| !listed.contains(group)) {
+            let group = group.escape_ascii();
+            let problem =
+                format!("it lacks read group {group}, which the sample sheet gives this file");
+            return Err((problem, "correct the sheet, or the header with samtools reheader"));
+        }
+        let has_line = |group: &[u8]| {
+            tails(file)
+                .chain([""])
+                .any(|it| self.0.get(it).is_some_and(|it| it.contains_key(group)))
+        };
+        let unnamed = groups.iter().map(|group| &group.id[..]).filter(|group| !has_line(group));
+        let unnamed = HashMap::<_, _>::from_iter(unnamed.map(|group| (folded(group), group)));
+        let mut others = self.groups_of("").take_while(|_| !unnamed.is_empty());
+        let Some((theirs, ours)) = others.find_map(|it| Some((it, unnamed.get(&folded(it))?)))
+        else {
+            return Ok(());
+        };
+        let (theirs, ours) = (theirs.escape_ascii(), ours.escape_ascii());
+        let problem = format!("it has read group {ours}, where the sample sheet has {theirs}");
+        Err((problem, "correct the sheet, or give this group a line too"))
+    }
+
+    /// Says what is wrong if a line names this group, which a read has but its header does not.
+    pub fn check_unlisted(&self, group: &[u8]) -> std::result::Result<(), String> {
+        match self.0.get("").is_some_and(|groups| groups.contains_key(group)) {
+            false => Ok(()),
+            true => Err(format!(
+                "the sample sheet names its read group {}, which the header lacks; \
+                 add it with samtools reheader",
+                group.escape_ascii()
+            )),
+        }
+    }
+
+    /// Whether [`SampleSheet::check_unlisted`] could fail in a file whose header has these groups.
+    pub fn names_other_groups_than(&self, groups: &[ReadGroup]) -> bool {
+        let listed = HashSet::<_>::from_iter(groups.iter().map(|group| &group.id[..]));
+        self.groups_of("").any(|group| !listed.contains(group))
+    }
+
+    /// Fails if a line is lost because it names one of these files by another path, such as a link's.
+    pub fn check_other_paths(&self, files: &[PathBuf]) -> Result<()> {
+        let inode = |path: &str| Path::new(path).metadata().ok().map(|it| (it.dev(), it.ino()));
+        let files = files.iter().filter_map(|file| file.to_str());
+        let matched = HashSet::<_>::from_iter(files.clone().flat_map(tails));
+        let by_inode = HashMap::<_, _>::from_iter(files.filter_map(|it| Some((inode(it)?, it))));
+        for (path, groups) in self.0.iter().filter(|(path, _)| !matched.contains(path.as_str())) {
+            if let Some(file) = inode(path).and_then(|inode| by_inode.get(&inode))
+                && groups.iter().any(|(group, it)| self.sample(file, Some(group)) != Some(it))
+            {
+                return Err(Failure::Input(format!(
+                    "{file}: the sample sheet calls this file {path}; use one path in both places"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A path without `.` and doubled slashes.
+fn tidy_path(path: &str) -> String {
+    if path.contains("://") {
+        return path.into();
+    }
+    let steps = Path::new(path).components().filter(|step| step.as_os_str() != ".");
+    PathBuf::from_iter(steps).to_string_lossy().into()
+}
+
+/// A name in lower case, and with one sign for all punctuation.
+fn folded(name: &[u8]) -> Vec<u8> {
+    let is_sign = |byte: &u8| byte.is_ascii_punctuation() || *byte == b' ';
+    name.iter().map(|byte| if is_sign(byte) { b'_' } else { byte.to_ascii_lowercase() }).collect()
+}
+
+/// Spells our columns' titles as [`Line`] does. A column that only looks like one of ours is refused,
+/// since without it each line would take more reads than was meant.
+fn our_titles(given: &csv::StringRecord) -> std::result::Result<csv::StringRecord, String> {
+    let letters = |title: &str| title.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "");
+    let mut titles = Vec::from_iter(given);
+    for (ours, others) in COLUMNS {
+        if titles.contains(&ours) {
+            continue;
+        }
+        let is_like = |title: &&&str| {
+            let title = letters(title);
+            others.contains(&title.as_str()) || is_one_slip_from(&title, &letters(ours))
+        };
+        match titles.iter().position(|title| letters(title) == letters(ours)) {
+            Some(column) => titles[column] = ours,
+            None => {
+                if let Some(title) = titles.iter().find(is_like) {
+                    return Err(format!("the column {title:?} may be meant for {ours:?}"));
+                }
+            }
+        }
+    }
+    Ok(titles.into())
+}
+
+/// Whether one letter is added, missing or wrong, or two neighbours are exchanged.
+fn is_one_slip_from(word: &str, other: &str) -> bool {
+    let same = word.bytes().zip(other.bytes()).take_while(|(a, b)| a == b).count();
+    let (word, other) = (&word.as_bytes()[same..], &other.as_bytes()[same..]);
+    let is_exchanged = matches!((word, other), ([a, b, ..], [c, d, ..]) if (a, b) == (d, c));
+    let skips = [(1, 0), (0, 1), (1, 1)].into_iter().chain(is_exchanged.then_some((2, 2)));
+    skips.into_iter().any(|(a, b)| word.get(a..).is_some_and(|rest| Some(rest) == other.get(b..)))
 }

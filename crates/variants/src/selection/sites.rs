@@ -15,8 +15,14 @@ pub struct Sites(Vec<(Window, Allele)>);
 
 impl Sites {
     /// Reads those alleles of a VCF file that lie in the regions, and checks each `REF` against the
-    /// reference.
-    pub fn read(path: &Path, reference: &Reference, regions: Option<&Regions>) -> Result<Sites> {
+    /// reference. Aligners put an indel as far left as it goes, so no read is likely to show one
+    /// that is written further right. `unshifted` is told of each of those, and may refuse it.
+    pub fn read(
+        path: &Path,
+        reference: &Reference,
+        regions: Option<&Regions>,
+        mut unshifted: impl FnMut(String) -> std::result::Result<(), String>,
+    ) -> Result<Sites> {
         let (mut sites, mut letters) = (Vec::new(), Vec::new());
         let normalized = |text: &str| Vec::from_iter(text.bytes().map(normalize_base));
         for_each_line(path, |line| {
@@ -54,6 +60,10 @@ impl Sites {
                         )
                     })?;
                 if regions.is_none_or(|regions| regions.contains(contig, position.into())) {
+                    if position > 0 && can_shift_left(&change, &normalized(ref_allele)) {
+                        let place = u64::from(position) + 1;
+                        unshifted(format!("the indel at {name}:{place} is not shifted left"))?;
+                    }
                     let allele = Allele { offset: (position % WIDTH) as u16, change };
                     sites.push((Window::of(contig, position), allele));
                 }
@@ -91,6 +101,16 @@ impl Sites {
         let from = &self.0[self.0.partition_point(|site| site.0 < window)..];
         from.iter().take_while(move |site| site.0 == window).map(|site| &site.1)
     }
+}
+
+/// Whether the same indel can be anchored one base earlier. `letters` begin at its anchor.
+fn can_shift_left(change: &Change, letters: &[u8]) -> bool {
+    let last = match change {
+        Change::Snv(_) => None,
+        Change::Insertion(inserted) => inserted.last(),
+        Change::Deletion(length) => letters.get(*length as usize),
+    };
+    last.is_some_and(|last| *last != b'N' && Some(last) == letters.first())
 }
 
 /// Classifies an allele as an SNV, an insertion or a deletion. The alleles of a VCF row share one

@@ -13,9 +13,13 @@ pub fn write_cram(bench: &Bench, release: &str, encoding: &str) -> bool {
     let is_installed =
         available(&format!("command -v java && ls '{RELEASES}/{release}/installed'"));
     if is_installed {
+        // htsjdk adds no `M5` to a header, and a slice of several contigs is refused without it.
         bench.shell(&format!(
-            "samtools faidx ref.fa
-             java -cp '{RELEASES}/{release}/*' '{WRITER}' ref.fa s.bam s.cram {encoding}"
+            r#"samtools faidx ref.fa; samtools dict ref.fa > ref.dict
+               samtools view --no-PG -H s.bam | awk -F '\t' 'NR == FNR {{ m5[$2] = "\t" $4; next }}
+                   {{ print $0 (/^@SQ/ && !/M5:/ ? m5[$2] : "") }}' ref.dict - > header.sam
+               samtools reheader --no-PG header.sam s.bam > m5.bam
+               java -cp '{RELEASES}/{release}/*' '{WRITER}' ref.fa m5.bam s.cram {encoding}"#
         ));
     }
     is_installed

@@ -57,7 +57,9 @@ fn a_sparse_cram_is_checked_by_its_m5_or_else_by_its_slices() {
     let mut bench = bench!();
     let cohort = sparse_cohort(&mut bench);
     bench.shell("samtools view -C -T ref.fa -o s.cram s.bam");
-    bench.shell("samtools reheader -c 'sed \"/^@SQ/s/.M5:.*//\"' s.cram > bare.cram");
+    // A slice of several contigs has no MD5.
+    bench.shell("samtools view -O cram,multi_seq_per_slice=0 -T ref.fa -o apart.cram s.bam");
+    bench.shell("samtools reheader -c 'sed \"/^@SQ/s/.M5:.*//\"' apart.cram > bare.cram");
     for file in ["s.cram", "bare.cram"] {
         bench.run("", &[file]).unwrap();
         cohort.truth.check(&bench.path("out/variants.vcf.gz")).unwrap();

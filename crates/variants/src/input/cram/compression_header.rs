@@ -5,10 +5,15 @@ use super::encoding::Encoding;
 use crate::reference::code;
 use rustc_hash::FxHashMap;
 
+/// The tags that counting needs, the first of them only if mates are counted once.
+static NEEDED_TAGS: [[u8; 3]; 3] = [*b"MCZ", *b"RGZ", *b"CGB"];
+
 pub struct CompressionHeader {
     pub preserves_names: bool,
-    /// Whether read names, and tags other than the read group, share no block with what counting
-    /// needs. If so, they are not decoded.
+    /// The tags that counting needs.
+    pub needed_tags: &'static [[u8; 3]],
+    /// Whether read names and the other tags share no block with what counting needs. If so, they
+    /// are not decoded.
     pub skips_extras: bool,
     pub positions_are_deltas: bool,
     /// The code of the read's base, indexed by that of the reference's and the substitution code.
@@ -43,9 +48,11 @@ impl CompressionHeader {
         self.blocks.contains(&block)
     }
 
-    pub fn parse(bytes: &[u8]) -> Option<CompressionHeader> {
+    pub fn parse(bytes: &[u8], counts_mates_once: bool) -> Option<CompressionHeader> {
+        let needed_tags = &NEEDED_TAGS[usize::from(!counts_mates_once)..];
         let mut compression = CompressionHeader {
             preserves_names: true,
+            needed_tags,
             skips_extras: false,
             positions_are_deltas: true,
             substitution_matrix: [[code(b'N'); 4]; 16],
@@ -74,7 +81,7 @@ impl CompressionHeader {
             entries(&mut cursor, |map| Some(Key::Tag(*map.itf8()?.to_be_bytes().last_chunk()?)))?;
         let is_extra = |key: &Key| {
             matches!(key, Key::Series([b'R', b'N']))
-                || matches!(key, Key::Tag(tag) if tag != b"RGZ")
+                || matches!(key, Key::Tag(tag) if !needed_tags.contains(tag))
         };
         let (extras, needed): (Vec<_>, _) =
             series.into_iter().chain(tags).partition(|entry| is_extra(&entry.0));

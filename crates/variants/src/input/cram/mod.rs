@@ -15,15 +15,19 @@ mod records;
 use super::as_uncertain_boundary;
 use super::header::{Header, HeaderKey};
 use super::split_reader::{RESTORE_ADVICE, SplitReader};
-use crate::count::{Counter, Mate};
+use crate::count::Counter;
 use crate::job::Counting;
 use crate::reference::{Reference, code};
 use codecs::Decompressor;
 use compression_header::CompressionHeader;
 use container::{AlignmentSpan, Block, Container, Cursor, MULTI_REFERENCE, Slice};
 use encoding::Streams;
+use mates::{DERIVED_FLAGS, FromMate};
+use md5::{Digest, Md5};
 use records::RecordDecoder;
+use rustc_hash::FxHashSet;
 use sluice_mapreduce::{Emit, Failure, RecordBoundaries, Result};
+use std::ops::Range;
 
 /// The size of the file definition: the magic number, the version and a file ID.
 const FILE_DEFINITION_BYTES: u64 = 26;
@@ -38,9 +42,6 @@ const MAX_HEADER_BYTES: usize = 64 << 10;
 const MAX_OVERSCAN_BYTES: u64 = 4 << 20;
 /// What a buffer may keep, beyond twice the size of the block that it is next used for.
 const SPARE_BYTES: usize = 64 << 10;
-/// Hashing the bases under a slice costs as much for sparse reads as for dense ones. Beyond this
-/// many, a matching `M5` in the header is taken for the whole contig, as it is for a BAM file.
-const MAX_HASHED_BASES_PER_RECORD: u64 = 16;
 
 pub fn map(
     job: &Counting,
@@ -121,6 +122,20 @@ fn corrupt(file: &SplitReader<'_>, offset: u64) -> Failure {
     )
 }
 
+/// A read stores only how it differs from the reference, so another reference would change it
+/// without a trace.
+fn unproved_bases(file: &SplitReader<'_>, offset: u64, contig: &[u8]) -> Failure {
+    file.bad_input(
+        format_args!("container at byte {offset}"),
+        &format!(
+            "neither its slice nor the header has an M5 of {}, so nothing shows that it was \
+             compressed against this reference",
+            contig.escape_ascii()
+        ),
+        "give the header the @SQ lines of `samtools dict` for the reference that it was written with",
+    )
+}
+
 pub fn check_end(file: &mut SplitReader<'_>) -> Result<()> {
     file.check_end(END_MARKER, "the end marker of a CRAM file")
 }
@@ -141,7 +156,27 @@ pub fn read_header(job: &Counting, file: &mut SplitReader<'_>) -> Result<Header>
     let mut cursor = Cursor(&content);
     let text = cursor.u32_le().and_then(|length| cursor.bytes(length as usize));
     let text = text.ok_or_else(|| corrupt(file, FILE_DEFINITION_BYTES))?;
-    Header::new(&job.options, file, text, None, FILE_DEFINITION_BYTES + container.bytes() as u64)
+    let end = FILE_DEFINITION_BYTES + container.bytes() as u64;
+    let header = Header::new(&job.options, file, text, None, end)?;
+    check_group_numbers(file, &header).map(|()| header)
+}
+
+/// A record gives its read group by number. samtools numbers the groups without their repeats and
+/// htsjdk with them, and a file does not say which it was. So both must lead to the same samples.
+fn check_group_numbers(file: &SplitReader<'_>, header: &Header) -> Result<()> {
+    let (mut seen, all) = (FxHashSet::default(), header.read_groups.iter().map(|it| &it.id[..]));
+    let (distinct, repeats): (Vec<_>, Vec<_>) = all.clone().partition(|id| seen.insert(*id));
+    let differ = |(ours, theirs)| header.samples.of(ours) != header.samples.of(theirs);
+    let Some(id) = repeats.first().filter(|_| all.zip(distinct).any(differ)) else { return Ok(()) };
+    let problem = format!(
+        "read group {} is listed twice, so whose reads are whose is unsure",
+        id.escape_ascii()
+    );
+    Err(file.bad_input(
+        "header",
+        &problem,
+        "convert the file to BAM with the program that wrote it",
+    ))
 }
 
 struct ContainerReader<'a> {
@@ -158,14 +193,17 @@ impl ContainerReader<'_> {
     /// Counts the reads of the container at `offset`, and returns its length.
     fn count_container(&mut self, file: &mut SplitReader<'_>, offset: u64) -> Result<usize> {
         let container = container_at(file, offset)?;
-        if container.slices.is_empty() || !self.is_in_regions(&container.span) {
+        // samtools can give a container of several slices a span that leaves some of them out.
+        let is_skipped = container.slices.len() == 1 && !self.is_in_regions(&container.span);
+        if container.slices.is_empty() || is_skipped {
             return Ok(container.bytes());
         }
         file.read_exact(offset, container.bytes())?;
         let body = &file.last_read(offset)[container.header_bytes..container.bytes()];
         let (corrupt, max_bytes) = (|| corrupt(file, offset), file.max_record_bytes());
+        let options = &self.job.options.pileup;
         let compression = Block::header(&mut Cursor(body), max_bytes)
-            .and_then(|bytes| CompressionHeader::parse(&bytes));
+            .and_then(|bytes| CompressionHeader::parse(&bytes, options.count_mates_once));
         let compression = compression.ok_or_else(corrupt)?;
         let slice =
             |start: &i32| Slice::parse(body.get(usize::try_from(*start).ok()?..)?, max_bytes);
@@ -175,11 +213,15 @@ impl ContainerReader<'_> {
             return Err(corrupt());
         }
         for slice in &slices {
+            if !self.is_in_regions(&slice.span) {
+                continue;
+            }
             let needed = slice.blocks[1..].iter().filter(|block| {
                 compression.needs(block.id) || block.id == slice.embedded_reference
             });
             let blocks = Vec::from_iter(slice.blocks[..1].iter().chain(needed));
-            let needs_mates = self.job.options.pileup.count_mates_once;
+            let needs_mates =
+                options.count_mates_once || options.exclude_flags & DERIVED_FLAGS != 0;
             let mates_bytes =
                 usize::from(needs_mates) * slice.span.records * mates::BYTES_PER_RECORD;
             let bytes = blocks.iter().map(|block| block.raw_bytes).sum::<usize>() + mates_bytes;
@@ -211,15 +253,17 @@ impl ContainerReader<'_> {
         Ok(container.bytes())
     }
 
-    /// A container says where its reads lie, so regions need no index.
+    /// Containers and slices say where their reads lie, so regions need no index.
     fn is_in_regions(&self, span: &AlignmentSpan) -> bool {
         let Some(regions) = &self.job.options.prepared.0.regions else { return true };
         let Some(listed) = self.header.contigs.get(span.contig as usize) else {
             return span.contig == MULTI_REFERENCE;
         };
-        self.reference
-            .contig_id(&listed.name)
-            .is_none_or(|contig| regions.overlaps(contig, span.positions()))
+        // A span stops at its contig's end, though its reads may go on.
+        let Range { start, end } = span.positions();
+        let positions = start.min(listed.length)..if end < listed.length { end } else { u64::MAX };
+        let contig = self.reference.contig_id(&listed.name);
+        contig.is_none_or(|contig| regions.overlaps(contig, positions))
     }
 
     fn count_slice(
@@ -228,11 +272,18 @@ impl ContainerReader<'_> {
         offset: u64,
         slice: &Slice<'_>,
         mut records: RecordDecoder<'_>,
-        mates: &[Option<Mate>],
+        mates: &[FromMate],
         embedded_reference: Option<&[u8]>,
     ) -> Result<()> {
         let place = format_args!("container at byte {offset}");
-        if embedded_reference.is_none() && !self.agrees_with_reference(slice)? {
+        let has_md5 = slice.md5 != [0; 16] && slice.span.contig >= 0;
+        let span = slice.span.positions();
+        if let Some(letters) = embedded_reference.filter(|_| has_md5) {
+            let spanned = &letters[..letters.len().min((span.end - span.start) as usize)];
+            if Md5::digest(spanned.to_ascii_uppercase())[..] != slice.md5 {
+                return Err(corrupt(file, offset));
+            }
+        } else if has_md5 && !self.agrees_with_reference(slice)? {
             // A mismatch of the contig's length or M5 in the header makes a clearer message.
             let listed = &self.header.contigs[slice.span.contig as usize];
             let problem = listed.in_reference(self.reference)?.err().unwrap_or_else(|| {
@@ -242,21 +293,29 @@ impl ContainerReader<'_> {
             });
             return Err(Failure::Input(format!("{}: {place}: {problem}", file.split.name)));
         }
+        let hashed = if has_md5 { span } else { 0..0 };
         // A contig's index in the header, and in the reference.
         let mut known_contig = (u32::MAX, None);
         for index in 0..slice.span.records {
             let mut failure = None;
             let pages = self.counter.pages();
             let mut bases = |contig: u32, position: u64, count: usize, out: &mut Vec<u8>| {
+                let listed = &self.header.contigs[contig as usize];
                 if contig != known_contig.0 {
-                    let name = &self.header.contigs[contig as usize].name;
-                    known_contig = (contig, self.reference.contig_id(name));
+                    known_contig = (contig, self.reference.contig_id(&listed.name));
                 }
                 let length = out.len() + count;
                 if let Some(letters) = embedded_reference {
                     let from = position.checked_sub(slice.span.positions().start)? as usize;
                     out.extend(letters.iter().skip(from).take(count).map(|letter| code(*letter)));
                 } else if let Some(contig) = known_contig.1 {
+                    if !listed.has_md5() {
+                        let end = listed.length.min(position + count as u64);
+                        if position < end && (position < hashed.start || hashed.end < end) {
+                            failure = Some(unproved_bases(file, offset, &listed.name));
+                            return None;
+                        }
+                    }
                     let appended = pages.append(contig, position, count, out);
                     return appended.map_err(|error| failure = Some(error)).ok();
                 }
@@ -268,26 +327,20 @@ impl ContainerReader<'_> {
             let Some(mut read) = records.next(&mut bases) else {
                 return Err(failure.unwrap_or_else(|| corrupt(file, offset)));
             };
-            read.mate = mates.get(index).copied().flatten();
+            if let Some(FromMate { mate, flags }) = mates.get(index) {
+                (read.mate, read.flags) = (*mate, read.flags | flags);
+            }
             self.counter.add(&read, &place)?;
         }
         Ok(())
     }
 
     fn agrees_with_reference(&self, slice: &Slice<'_>) -> Result<bool> {
-        if slice.md5 == [0; 16] {
-            return Ok(true);
-        }
         let listed = self.header.contigs.get(slice.span.contig as usize);
         let Some(contig) = listed.and_then(|listed| self.reference.contig_id(&listed.name)) else {
             return Ok(true);
         };
         let positions = slice.span.positions();
-        let is_sparse = positions.end - positions.start
-            > MAX_HASHED_BASES_PER_RECORD * slice.span.records as u64;
-        if is_sparse && listed.is_some_and(|listed| listed.has_md5_of(self.reference, contig)) {
-            return Ok(true);
-        }
         let length = self.reference.contigs()[contig as usize].length;
         Ok(self.reference.md5_of(contig, positions.start..positions.end.min(length))? == slice.md5)
     }

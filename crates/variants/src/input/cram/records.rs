@@ -3,8 +3,9 @@
 use super::compression_header::CompressionHeader;
 use super::container::{AlignmentSpan, MULTI_REFERENCE};
 use super::encoding::Streams;
-use super::mates::{self, MateLink, Place};
-use crate::count::{Mate, Read, UNMAPPED};
+use super::mates::{self, FromMate, MateLink, Place};
+use crate::count::{Read, UNMAPPED};
+use crate::input::bam_record::long_cigar;
 use crate::input::header::Header;
 use crate::input::read_builder::ReadBuilder;
 use crate::reference::code;
@@ -34,7 +35,9 @@ pub struct RecordDecoder<'a> {
     /// What the previous record says about its mate.
     mate: MateLink,
     builder: ReadBuilder,
+    /// The values of its `RG` and `MC` tags, which are empty if it has none.
     group: Vec<u8>,
+    mate_cigar: Vec<u8>,
     unused: Vec<u8>,
 }
 
@@ -46,7 +49,7 @@ impl<'a> RecordDecoder<'a> {
         span: &AlignmentSpan,
     ) -> RecordDecoder<'a> {
         let (contig, position) = (span.contig, span.start);
-        let (mate, builder, group, unused) = Default::default();
+        let (mate, builder, group, mate_cigar, unused) = Default::default();
         RecordDecoder {
             compression,
             header,
@@ -56,6 +59,7 @@ impl<'a> RecordDecoder<'a> {
             mate,
             builder,
             group,
+            mate_cigar,
             unused,
         }
     }
@@ -87,9 +91,9 @@ impl<'a> RecordDecoder<'a> {
             u32::try_from(contig).ok().zip(u32::try_from(self.position).ok()?.checked_sub(1));
         let listed_group = self.int(b"RG")?;
         flags |= self.name_and_mate(cram_flags)?;
-        let has_group_tag = self.tags()?;
-
         self.builder.clear();
+        self.tags()?;
+
         let mut mapq = 0;
         if flags & UNMAPPED == 0 {
             self.features(place?, length, cram_flags, bases)?;
@@ -114,15 +118,16 @@ impl<'a> RecordDecoder<'a> {
             self.builder.codes.clear();
         }
         let group = match usize::try_from(listed_group) {
-            _ if has_group_tag => self.group.strip_suffix(b"\0"),
+            _ if !self.group.is_empty() => self.group.strip_suffix(b"\0"),
             Ok(number) => Some(&self.header.read_groups.get(number)?.id[..]),
             Err(_) => None,
         };
-        Some(Read { flags, mapq, place, group, ..self.builder.finish() })
+        let mate_cigar = self.mate_cigar.strip_suffix(b"\0");
+        Some(Read { flags, mapq, place, group, mate_cigar, ..self.builder.finish() })
     }
 
-    /// Decodes all `count` records of the slice, only to find where each one's mate lies.
-    pub fn mates(mut self, count: usize) -> Option<Vec<Option<Mate>>> {
+    /// Decodes all `count` records of the slice, only to find what each one takes from its mate.
+    pub fn mates(mut self, count: usize) -> Option<Vec<FromMate>> {
         let mut any_bases = |_, _, count: usize, out: &mut Vec<u8>| {
             out.resize(out.len() + count, code(b'N'));
             Some(())
@@ -137,7 +142,8 @@ impl<'a> RecordDecoder<'a> {
                 start,
                 end: start.saturating_add(span),
             });
-            Some((place, self.mate))
+            let flags = read.flags;
+            Some((place, self.mate, flags))
         };
         mates::find(&(0..count).map(record).collect::<Option<Vec<_>>>()?)
     }
@@ -167,15 +173,26 @@ impl<'a> RecordDecoder<'a> {
         Some(flags)
     }
 
-    /// Reads the record's tags, and returns whether one of them was the read group.
-    fn tags(&mut self) -> Option<bool> {
-        let list = self.compression.tag_dictionary.get(self.size(b"TL")?)?;
-        for tag in list.iter().filter(|tag| *tag == b"RGZ" || !self.compression.skips_extras) {
-            let value = if tag == b"RGZ" { &mut self.group } else { &mut self.unused };
+    /// Reads the record's tags, and keeps those that counting needs.
+    fn tags(&mut self) -> Option<()> {
+        let compression = self.compression;
+        let list = compression.tag_dictionary.get(self.size(b"TL")?)?;
+        self.group.clear();
+        self.mate_cigar.clear();
+        let is_read = |tag: &&_| !compression.skips_extras || compression.needed_tags.contains(tag);
+        for tag in list.iter().filter(is_read) {
+            let value = match tag {
+                b"RGZ" if self.group.is_empty() => &mut self.group,
+                b"MCZ" => &mut self.mate_cigar,
+                _ => &mut self.unused,
+            };
             value.clear();
-            self.compression.tags.get(tag)?.array(&mut self.streams, value)?;
+            compression.tags.get(tag)?.array(&mut self.streams, value)?;
+            if tag == b"CGB" {
+                self.builder.long_cigar = long_cigar(value).to_vec();
+            }
         }
-        Some(list.contains(b"RGZ"))
+        Some(())
     }
 
     /// Makes the CIGAR and the bases from the read's differences from the reference.

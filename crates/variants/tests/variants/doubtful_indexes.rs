@@ -1,0 +1,67 @@
+//! No index changes a row, however stale or damaged it is.
+
+use crate::bench::{Bench, bench, blocks, sam_lines};
+use crate::splitting::Metered;
+use sluice_mapreduce::{InputSplit, Workspace};
+
+const OPTIONS: &str = "--min-alt-reads 1 --regions a:50001-51000,b:17001-18000,b:99001-99100";
+
+/// A sorted BAM that is stored uncompressed, so that its offsets depend only on how many reads it has.
+fn write_bam(bench: &Bench, name: &str, contigs: &[&str], step: usize) {
+    let contig = |name| format!(">{name}\n{}\n", "A".repeat(150_000));
+    bench.write("ref.fa", ["a", "b"].map(contig).concat());
+    let mut sam = "@SQ\tSN:a\tLN:150000\n@SQ\tSN:b\tLN:150000\n".to_owned();
+    for contig in contigs {
+        for number in 0..1000 {
+            let skip = if number % 333 == 5 { 30_000 } else { 50 };
+            let (position, bases) = (1 + number * step, "C".repeat(500));
+            sam += &sam_lines(&[&format!("0 {contig} {position} 1M{skip}N1M498S {bases} *")]);
+        }
+    }
+    bench.write("draft.sam", sam);
+    bench.shell(&format!("samtools view --no-PG -u -o {name} draft.sam"));
+}
+
+#[test]
+fn an_index_of_other_reads_is_ignored_even_if_it_is_newer_than_the_file() {
+    let bench = bench!();
+    write_bam(&bench, "s.bam", &["a", "b"], 110);
+    let expected = bench.run(OPTIONS, &["s.bam"]).unwrap().rows();
+    for (contigs, step) in [(&["a"][..], 110), (&["b"], 110), (&[], 1), (&["a", "b"], 30)] {
+        write_bam(&bench, "other.bam", contigs, step);
+        for kind in ["bai", "csi"] {
+            bench.shell(&format!("samtools index -{} other.bam s.bam.{kind}", &kind[..1]));
+            assert_eq!(bench.run(OPTIONS, &["s.bam"]).unwrap().rows(), expected, "{contigs:?}");
+            bench.shell("rm s.bam.*");
+        }
+    }
+}
+
+#[test]
+fn no_changed_byte_of_an_index_loses_a_read_or_fails_the_job() {
+    let bench = bench!();
+    write_bam(&bench, "s.bam", &["a", "b"], 110);
+    let (bytes, name) = (bench.read("s.bam"), bench.path("s.bam").display().to_string());
+    let (file, workspace) = (Metered::new(bytes), &Workspace::new(bench.path(""), 16 << 20));
+    let counters = || {
+        let job = bench.job_after(OPTIONS, &["s.bam"], || ()).unwrap();
+        let split = InputSplit::whole(&name, &file, file.bytes(), workspace);
+        sluice_mapreduce::map(&*job, &split, None).unwrap().accumulators.counters
+    };
+    let expected = counters();
+    let whole_bytes = file.bytes_read();
+    for kind in ["bai", "csi"] {
+        let index = format!("s.bam.{kind}");
+        bench.shell(&format!("rm -f s.bam.*; samtools index -{} s.bam", &kind[..1]));
+        file.bytes_read();
+        assert_eq!(counters(), expected);
+        assert!(file.bytes_read() < whole_bytes, "the sound {kind} was not used");
+        let sound = if kind == "bai" { bench.read(&index) } else { bench.inflate(&index) };
+        for (at, mask) in (0..sound.len()).flat_map(|at| [(at, 1), (at, 0x7c)]) {
+            let mut damaged = sound.clone();
+            damaged[at] ^= mask;
+            bench.write(&index, if kind == "bai" { damaged } else { blocks(&damaged, 1, || 9999) });
+            assert_eq!(counters(), expected, "byte {at} of the {kind}, by {mask}");
+        }
+    }
+}
