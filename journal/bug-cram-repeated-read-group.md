@@ -1,0 +1,14 @@
+# A repeated read group gave reads to another sample
+
+**How it showed.** With the groups lane1, lane1, lane2 and lane3 in a CRAM from samtools, the father's reads counted as the
+mother's. In any format, one ID with two samples went to the last.
+
+**Cause.** A record stores its group's number. samtools numbers the groups without repeats and htsjdk with them, and the file
+does not say which wrote it.
+
+**Fix.** A CRAM is refused unless both numberings lead to the same samples. One ID with two samples is refused in every
+format, unless a sheet or `--pooled` settles it.
+
+**Test.** `a_repeated_read_group_never_gives_reads_to_another_sample`.
+
+**Cost.** Such a file from htsjdk, which was read rightly, is refused too.
