@@ -11,22 +11,29 @@
 //! members one may stay silent, if it cannot be the only one that knows: see
 //! [`enough_without_all`].
 //!
+//! All of this holds within one [history](crate::history), which is therefore chosen first.
+//!
 //! Replacing one's own log with a more advanced one is safe for the same reason as voting for its
-//! holder: it has every entry of ours that is committed, or that ever can be.
+//! holder: it has every entry of ours that is committed, or that ever can be. The old one is
+//! kept as a file all the same.
 
 use crate::continuity::{Continuity, could_miss_a_commit};
+use crate::history::{self, Choice, Claim, Standing};
 use crate::peers::{Call, Peers, Reply};
 use crate::raft::{self, LogId, Vote};
+use crate::state_machine::StateMachine;
 use crate::store::{LogStore, RaftState, Write};
-use crate::{Config, MemberId, disk};
+use crate::{Config, MemberId, State, disk};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
+use tokio::task::spawn_blocking;
 
-/// How long after the start of its campaign a candidate may count a vote. An older vote has either
+/// How long after it was asked for, or was last confirmed, a candidate may count a vote. An older vote has either
 /// been counted or has expired, so it no longer matters whether the voter remembers it.
 pub const VOTE_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -34,22 +41,35 @@ const ASK_INTERVAL: Duration = Duration::from_millis(50);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A member's latest vote and the last entry of its log.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LogPosition {
     vote: Option<Vote>,
     last: Option<LogId>,
     /// See [`Peers::running_since`].
     running_since: u64,
-    #[serde(with = "sluice_protocol::encoding::since::OptionalField::<5>")]
+    #[serde(with = "since::OptionalField::<5>")]
+    claim: Claim,
+    #[serde(with = "since::OptionalField::<5>")]
     continuity: Continuity,
 }
 
 impl LogPosition {
-    pub fn of(store: &LogStore, peers: &Peers) -> LogPosition {
+    /// The member's position, unless it has yet to find the history of its log.
+    pub fn of(store: &LogStore, peers: &Peers) -> Option<LogPosition> {
         let running_since = peers.running_since.load(Relaxed);
         let continuity = *peers.continuity.borrow();
-        let (vote, last) = store.read(|state| (state.vote, state.last()));
-        LogPosition { vote, last, running_since, continuity }
+        store.read_claimed(|state, claim| LogPosition {
+            vote: state.vote,
+            last: state.last(),
+            running_since,
+            claim: claim.clone(),
+            continuity,
+        })
+    }
+
+    /// Whether the member still has a vote for this candidate.
+    pub fn has_voted_for(&self, candidate: &Vote) -> bool {
+        self.vote.is_some_and(|vote| vote.leader_id == candidate.leader_id)
     }
 }
 
@@ -57,51 +77,81 @@ impl LogPosition {
 type Positions = BTreeMap<MemberId, LogPosition>;
 
 /// Returns once the store holds all that this member may ever have promised.
-pub async fn catch_up(config: &Config, store: &LogStore, peers: &Peers) -> io::Result<()> {
+pub async fn catch_up<S: State>(
+    config: &Config,
+    store: &LogStore,
+    peers: &Peers,
+    machine: &StateMachine<S>,
+) -> io::Result<()> {
+    let own = machine.claim_of(store.read(Clone::clone)).await?;
+    store.set_claim(own.clone());
     let started = Instant::now();
-    let (mut warned, mut has_seen_a_term) = (started, false);
+    let (mut warned, mut has_seen_a_term) = (None::<Instant>, false);
     loop {
-        let old_votes_have_expired = started.elapsed() > VOTE_LIFETIME;
-        let (mut positions, silent) = ask_peers(config, store, peers).await;
-        // If no peer has heard a leader, all are starting, and the next leader knows that anyway.
-        let is_in_doubt = positions.values().any(|it| it.running_since != u64::MAX)
-            && could_miss_a_commit(
-                config.members.len(),
-                positions.values().map(|it| it.continuity),
-            );
-        // Some of the answers may date from before a first election, and the next ones cannot.
-        if is_in_doubt && !std::mem::replace(&mut has_seen_a_term, true) {
-            continue;
-        }
-        let enough = silent.keys().all(|id| config.presume_lost.contains(id))
-            || old_votes_have_expired && enough_without_all(config.members.len(), &positions);
-        let reason = if !enough {
-            peers.missing().explain(&format!(
-                "this disk may be old, and these schedulers may know what it has forgotten: \
-                 {silent:?}"
-            ))
-        } else if is_in_doubt && let Err(error) = doubt(config.id, &mut positions, peers).await {
-            error.to_string()
-        } else {
-            match fetch_best(config.id, &positions, store, peers).await {
-                Ok(copy) => {
-                    for peer in positions.values() {
-                        peers.running_since.fetch_min(peer.running_since, Relaxed);
-                        let since = peer.continuity.sound_since;
-                        peers
-                            .continuity
-                            .send_modify(|it| it.sound_since = it.sound_since.max(since));
-                    }
-                    adopt(config, &positions, copy, store).await?;
-                    peers.continuity.send_modify(|it| it.is_caught_up = true);
-                    return Ok(());
-                }
-                Err(error) => error.to_string(),
+        let (old_votes_have_expired, number) = (started.elapsed() > VOTE_LIFETIME, peers.number());
+        let (mut positions, mut silent) = ask_peers(config, store, peers).await;
+        let reason = 'attempt: {
+            let claims = Vec::from_iter(positions.values().map(|position| &position.claim));
+            let Some(choice) = Choice::among(&own, &claims, config.members.len()) else {
+                break 'attempt history::advice(&Vec::from_iter(positions.into_keys()));
+            };
+            let foreign = keep_to(&choice, &mut positions);
+            silent.extend(foreign.iter().map(|id| (*id, "its log is of another history".into())));
+            // If no peer has heard a leader, all are starting, and the next leader knows that anyway.
+            let is_in_doubt = positions.values().any(|it| it.running_since != u64::MAX)
+                && could_miss_a_commit(
+                    config.members.len(),
+                    positions.values().map(|it| it.continuity),
+                );
+            // Some of the answers may date from before a first election, and the next ones cannot.
+            if is_in_doubt && !std::mem::replace(&mut has_seen_a_term, true) {
+                break 'attempt "most schedulers have just started".into();
             }
+            let enough = silent.keys().all(|id| config.presume_lost.contains(id))
+                || old_votes_have_expired && enough_without_all(config.members.len(), &positions);
+            if !enough && !foreign.is_empty() {
+                break 'attempt history::advice(&[&[config.id], &foreign[..]].concat());
+            } else if !enough {
+                break 'attempt peers.missing().explain(&format!(
+                    "this disk may be old, and these schedulers may know what it has forgotten: \
+                     {silent:?}"
+                ));
+            }
+            if is_in_doubt && let Err(error) = doubt(config.id, &mut positions, peers).await {
+                break 'attempt error.to_string();
+            }
+            let copy = match fetch_best(config.id, &positions, peers).await {
+                Ok(copy) => copy,
+                Err(error) => break 'attempt error.to_string(),
+            };
+            let claim = match &copy {
+                Some(copy) => machine.claim_of(copy.clone()).await?,
+                None => own.clone(),
+            };
+            if !claim.latest.continues(&choice.history) {
+                break 'attempt "the most advanced log has changed its history meanwhile".into();
+            }
+            // The peers refuse this member's earlier processes only since they heard this number.
+            if !peers.fix_number(number) {
+                break 'attempt "a peer knows of an earlier process with a higher number".into();
+            }
+            for peer in positions.values() {
+                peers.running_since.fetch_min(peer.running_since, Relaxed);
+                let since = peer.continuity.sound_since;
+                peers.continuity.send_modify(|it| it.sound_since = it.sound_since.max(since));
+            }
+            if copy.is_some() {
+                keep_own_log(config, store, choice.standing(&own)).await?;
+            }
+            adopt(config, &positions, copy, store).await?;
+            store.set_claim(Claim { is_running: true, ..claim });
+            peers.continuity.send_modify(|it| it.is_caught_up = true);
+            peers.keep_roster();
+            return Ok(());
         };
-        if warned.elapsed() > WARNING_INTERVAL {
+        if warned.map_or(started.elapsed() > VOTE_LIFETIME, |at| at.elapsed() > WARNING_INTERVAL) {
             tracing::warn!("not voting yet: {reason}");
-            warned = Instant::now();
+            warned = Some(Instant::now());
         }
         tokio::time::sleep(ASK_INTERVAL).await;
     }
@@ -131,7 +181,8 @@ async fn ask_peers(
 ) -> (Positions, BTreeMap<MemberId, String>) {
     let others = config.members.keys().filter(|id| **id != config.id);
     let asked = others.map(|&id| async move { (id, peers.client(id).call(Call::Position).await) });
-    let mut positions = Positions::from([(config.id, LogPosition::of(store, peers))]);
+    let mut positions =
+        Positions::from_iter(LogPosition::of(store, peers).map(|it| (config.id, it)));
     let mut silent = BTreeMap::new();
     for (id, reply) in join_all(asked).await {
         match reply {
@@ -141,6 +192,27 @@ async fn ask_peers(
         }
     }
     (positions, silent)
+}
+
+/// Strikes from the positions all that does not count in the chosen history. Returns the members
+/// that are left out altogether.
+fn keep_to(choice: &Choice, positions: &mut Positions) -> Vec<MemberId> {
+    let mut foreign = Vec::new();
+    positions.retain(|&id, position| {
+        let vote = match choice.standing(&position.claim) {
+            Standing::Current => return true,
+            // Its term must not recur, but whoever won it may have done so in another history.
+            Standing::Behind => position.vote.map(|vote| Vote { committed: false, ..vote }),
+            Standing::Superseded => None,
+            Standing::Foreign => {
+                foreign.push(id);
+                return false;
+            }
+        };
+        (position.vote, position.last) = (vote, None);
+        true
+    });
+    foreign
 }
 
 /// Whether it is safe to go on without hearing from the silent members.
@@ -168,10 +240,9 @@ fn latest_vote(votes: impl Iterator<Item = Option<Vote>>) -> Option<Vote> {
 async fn fetch_best(
     me: MemberId,
     positions: &Positions,
-    store: &LogStore,
     peers: &Peers,
 ) -> io::Result<Option<RaftState>> {
-    let own = store.read(RaftState::last);
+    let own = positions.get(&me).and_then(|position| position.last);
     let ahead = positions.iter().filter(|(id, position)| **id != me && position.last > own);
     let Some((&id, best)) = ahead.max_by_key(|(_, position)| position.last) else {
         return Ok(None);
@@ -186,6 +257,23 @@ async fn fetch_best(
     }
 }
 
+/// Keeps this member's log as a file before it is replaced, unless it has no changes. One that may
+/// hold what no other log does is kept for good.
+async fn keep_own_log(config: &Config, store: &LogStore, standing: Standing) -> io::Result<()> {
+    if store.read(RaftState::last).is_none_or(|last| last.index == 0) {
+        return Ok(());
+    }
+    let (folder, for_good) = (config.folder.clone(), standing != Standing::Current);
+    let kept = spawn_blocking(move || disk::keep_copy(&folder, for_good)).await??;
+    if for_good {
+        tracing::warn!(
+            "this log is from before the cluster was last restored or started; it is kept as {}",
+            kept.display()
+        );
+    }
+    Ok(())
+}
+
 async fn adopt(
     config: &Config,
     positions: &Positions,
@@ -198,7 +286,7 @@ async fn adopt(
     let vote = latest_vote(votes.chain(copy.as_ref().map(|state| state.vote)))
         .map(|vote| if vote.committed { vote } else { Vote::new(vote.leader_id.term, config.id) });
     if let Some(state) = copy {
-        return store.write(Write::Replace(RaftState { vote, ..state })).await;
+        return store.write(Write::Replace(Box::new(RaftState { vote, ..state }))).await;
     }
     if let Some(vote) = vote {
         store.write(Write::Vote(vote)).await?;
@@ -223,9 +311,10 @@ mod tests {
     use super::*;
 
     fn positions(votes: &[(MemberId, Vote)]) -> Positions {
-        let (last, continuity) = (None, Continuity::default());
-        let position = |vote| LogPosition { vote: Some(vote), last, running_since: 0, continuity };
-        votes.iter().map(|&(id, vote)| (id, position(vote))).collect()
+        votes
+            .iter()
+            .map(|&(id, vote)| (id, LogPosition { vote: Some(vote), ..Default::default() }))
+            .collect()
     }
 
     #[test]

@@ -3,10 +3,15 @@
 //! Each batch of writes is atomic and synced. The file is read once, at the start, when every page
 //! is checked against its checksum.
 //!
+//! `redb` takes a damaged last commit for one that a crash interrupted, and silently goes back to the
+//! one before. So an empty commit follows each batch: going back by one then loses nothing, and
+//! damage to the batch itself is found in both.
+//!
 //! The file names its [`FORMAT`]. One of another format is refused and left as it is, never taken
 //! for a damaged one. The changes inside entries and snapshots carry their own versions.
 
 use crate::MemberId;
+use crate::duplicate_id::Roster;
 use crate::store::{RaftState, Write};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::Serialize;
@@ -20,6 +25,8 @@ use std::path::{Path, PathBuf};
 
 const FILE: &str = "raft.redb";
 const DAMAGED_FILE: &str = "raft.redb.damaged";
+/// The log as it was before it was last brought up to date from a peer's.
+const PREVIOUS_FILE: &str = "raft.redb.previous";
 const CACHE_BYTES: usize = 16 << 20;
 
 /// The version in which the file's values are encoded. It also stands for the layout of its tables.
@@ -90,17 +97,43 @@ impl Disk {
         }
     }
 
+    /// The roster that was last stored. Earlier releases stored none.
+    pub fn roster(&self) -> Roster {
+        let read = || get(&self.database.begin_read()?.open_table(VALUES)?, "roster");
+        read().unwrap_or_default()
+    }
+
     /// Makes all of these writes durable, or none.
     pub fn sync<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) -> io::Result<()> {
         let commit = || -> Result<(), redb::Error> {
             let transaction = self.database.begin_write()?;
             writes.into_iter().try_for_each(|write| record(&transaction, write))?;
-            Ok(transaction.commit()?)
+            transaction.commit()?;
+            Ok(self.database.begin_write()?.commit()?)
         };
         commit().map_err(|error| {
             io::Error::other(format!("cannot write {}: {error}", self.path.display()))
         })
     }
+}
+
+/// Copies the file in `folder`, to which nothing is being written, and returns where the copy is.
+/// One that is kept for good is never overwritten.
+pub fn keep_copy(folder: &Path, for_good: bool) -> io::Result<PathBuf> {
+    let mut kept = folder.join(PREVIOUS_FILE);
+    for number in (1..).take_while(|_| for_good) {
+        kept = folder.join(format!("{FILE}.replaced-{number}"));
+        if !kept.try_exists()? {
+            break;
+        }
+    }
+    let draft = folder.join(FILE).with_extension("copy");
+    fs::copy(folder.join(FILE), &draft)
+        .and_then(|_| File::open(&draft)?.sync_all())
+        .and_then(|()| fs::rename(&draft, &kept))
+        .and_then(|()| File::open(folder)?.sync_all())
+        .map_err(|error| io::Error::other(format!("cannot write {}: {error}", kept.display())))?;
+    Ok(kept)
 }
 
 fn is_damage(error: &redb::Error) -> bool {
@@ -122,7 +155,7 @@ fn create(folder: &Path, members: &BTreeSet<MemberId>) -> Result<(), redb::Error
     let transaction = database.begin_write()?;
     set(&transaction, "format", &FORMAT)?;
     set(&transaction, "members", members)?;
-    record(&transaction, &Write::Replace(RaftState::default()))?;
+    record(&transaction, &Write::Replace(Box::default()))?;
     transaction.commit()?;
     drop(database);
     fs::rename(&draft, folder.join(FILE))?;
@@ -162,6 +195,7 @@ fn read(path: &Path) -> Result<Contents, redb::Error> {
 fn record(transaction: &WriteTransaction, write: &Write) -> Result<(), redb::Error> {
     match write {
         Write::Vote(vote) => set(transaction, "vote", &Some(vote)),
+        Write::Roster(roster) => set(transaction, "roster", roster),
         Write::Snapshot(snapshot) => set(transaction, "snapshot", &Some(snapshot)),
         Write::Append(entries) => {
             let mut log = transaction.open_table(LOG)?;
@@ -177,7 +211,8 @@ fn record(transaction: &WriteTransaction, write: &Write) -> Result<(), redb::Err
             transaction.open_table(LOG)?.retain_in(..=last.index, |_, _| false)?;
             set(transaction, "purged", &Some(last))
         }
-        Write::Replace(RaftState { vote, purged, snapshot, log }) => {
+        Write::Replace(state) => {
+            let RaftState { vote, purged, snapshot, log } = &**state;
             record(transaction, &Write::TruncateFrom(0))?;
             record(transaction, &Write::Append(log.values().cloned().collect()))?;
             set(transaction, "vote", vote)?;
@@ -219,6 +254,27 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_flipped_bit_silently_undoes_the_last_write() {
+        let (folder, members) = (tempfile::tempdir().unwrap(), BTreeSet::from([1]));
+        let (disk, _) = Disk::open(folder.path(), &members).unwrap();
+        let snapshot = |text| Write::Snapshot((Default::default(), bytes::Bytes::from(text)));
+        disk.sync([&snapshot("earlier")]).unwrap();
+        disk.sync([&snapshot("precious")]).unwrap();
+        // This is the file as a crash leaves it.
+        let sound = fs::read(&disk.path).unwrap();
+        let text = sound.windows(8).position(|bytes| bytes == b"precious").unwrap();
+        // The header says which of two commits is the later, and where each begins.
+        for at in [text, 9].into_iter().chain((64..320).step_by(16)) {
+            let (folder, mut damaged) = (tempfile::tempdir().unwrap(), sound.clone());
+            damaged[at] ^= 1;
+            fs::write(folder.path().join(FILE), damaged).unwrap();
+            let (_, state) = Disk::open(folder.path(), &members).unwrap();
+            let is_whole = state.snapshot.is_some_and(|(_, bytes)| bytes == "precious");
+            assert!(is_whole || damaged_file(folder.path()).exists(), "byte {at}");
+        }
+    }
 
     #[test]
     fn a_file_of_another_format_is_refused_and_not_set_aside() {

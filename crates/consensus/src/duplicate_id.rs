@@ -6,24 +6,66 @@
 //! newcomer replaces it for good, and the old process is the duplicate if it is ever heard again. A
 //! process that is told that it is a duplicate stops.
 //!
-//! None of this is stored on disk, and a process is only called a duplicate if another with its id
-//! was alive at the same time. So a restart is never refused, whatever the process has forgotten
-//! and however late its predecessor's last messages arrive.
+//! A member that has restarted meanwhile would not know which of the two came first. So each process
+//! also has a number, which it raises above all that its peers know while it catches up, and never
+//! afterwards. Every message carries the latest process of each member, and members store that
+//! [`Roster`]. Once a process has caught up, every quorum thus has a member that refuses all of its
+//! predecessors.
+//!
+//! A restart is never refused, whatever the process has forgotten and however late its
+//! predecessor's last messages arrive.
 
+use crate::MemberId;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
-use std::time::Instant;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Instant, SystemTime};
 
 /// How many earlier processes of a member are remembered, in case one of them was only paused.
 const MAX_REPLACED: usize = 256;
 
 /// One run of a member's program.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ProcessId(u128);
 
 impl ProcessId {
     pub fn random() -> ProcessId {
         ProcessId(rand::random())
+    }
+}
+
+/// The latest process of each member that is known, with its number.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Roster(BTreeMap<MemberId, (u64, ProcessId)>);
+
+impl Roster {
+    /// Enters a process that has just started. The clock only makes it likelier that its first
+    /// number is high enough.
+    pub fn begin(&mut self, id: MemberId, process: ProcessId) {
+        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        self.0.insert(id, (unix_ms.max(self.number(id).saturating_add(1)), process));
+    }
+
+    pub fn number(&self, id: MemberId) -> u64 {
+        self.0.get(&id).map_or(0, |(number, _)| *number)
+    }
+
+    /// Whether this roster has a later process for a member than `other` has.
+    pub fn outranks(&self, other: &Roster, id: MemberId) -> bool {
+        let (ours, theirs) = (self.0.get(&id), other.0.get(&id));
+        ours > theirs && ours.map(|it| it.1) != theirs.map(|it| it.1)
+    }
+
+    /// Raises the number of a member's process above that of the one in `other`.
+    pub fn overtake(&mut self, other: &Roster, id: MemberId) {
+        if other.outranks(self, id) {
+            self.0.entry(id).and_modify(|own| own.0 = other.number(id).saturating_add(1));
+        }
+    }
+
+    /// Takes a member's process from `other` if it is later. Returns whether it was.
+    pub fn learn(&mut self, other: &Roster, id: MemberId) -> bool {
+        let later = other.0.get(&id).filter(|theirs| Some(*theirs) > self.0.get(&id));
+        later.map(|later| self.0.insert(id, *later)).is_some()
     }
 }
 

@@ -17,21 +17,24 @@ mod catch_up;
 mod continuity;
 mod disk;
 mod duplicate_id;
+mod history;
 mod leader_term;
 mod member;
 mod network;
+mod pace;
 mod peers;
 mod raft;
 mod state_machine;
 mod store;
 
+pub use history::History;
 pub use leader_term::{LeaderEvent, LeaderTerm, Proposer};
 pub use member::{Config, Member, Status};
 
 /// The types that members send and store, for the test that pins their bytes.
 #[doc(hidden)]
 pub mod encoded {
-    pub use crate::peers::{Call, Greeting};
+    pub use crate::peers::{Call, Card, Greeting};
     pub use crate::state_machine::{Batch, SnapshotContent as Snapshot};
 
     pub type Reply = (crate::duplicate_id::ProcessId, crate::peers::Reply);
@@ -51,4 +54,7 @@ pub trait State: Default + Clone + Serialize + DeserializeOwned + Send + Sync + 
 
     /// Takes the step. The outcome must depend on nothing but the state and the change.
     fn apply(&mut self, change: &Self::Change);
+
+    /// The history that has led to this state. Logs of different histories are never compared.
+    fn history(&self) -> History;
 }

@@ -2,8 +2,9 @@
 
 use crate::catch_up::{LogPosition, catch_up};
 use crate::duplicate_id::Verdict;
+use crate::history;
 use crate::leader_term::{self, LeaderTerm, Raft};
-use crate::peers::{Call, Greeting, MAX_CALL_BYTES, Peers, Progress, Reply};
+use crate::peers::{Call, Card, Greeting, MAX_CALL_BYTES, Peers, Progress, Reply};
 use crate::raft::{self, Snapshot};
 use crate::state_machine::StateMachine;
 use crate::store::LogStore;
@@ -32,6 +33,9 @@ const LEADER_SILENCE: Duration = Duration::from_secs(1);
 
 /// How often a caller is told that its entries are still being stored.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How long a candidate is asked to wait for a vote to be stored. A disk may hang for ever.
+const MAX_VOTE_TIME: Duration = Duration::from_secs(300);
 
 /// How long an idle connection is kept. Its caller may have vanished without closing it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -101,9 +105,9 @@ impl<S: State> Member<S> {
                 "scheduler {unknown} is not among the peers, {ids:?}"
             )));
         }
-        let (store, config) = (LogStore::open(&config.folder, &ids)?, Arc::new(config));
+        let ((store, roster), config) = (LogStore::open(&config.folder, &ids)?, Arc::new(config));
         let (peers, machine) = (
-            Peers::new(config.clone(), store.clone()),
+            Peers::new(config.clone(), store.clone(), roster),
             StateMachine::new(store.clone(), config.versions),
         );
         Ok(Member {
@@ -156,7 +160,7 @@ impl<S: State> Member<S> {
     }
 
     async fn start(&self) -> io::Result<Raft<S>> {
-        catch_up(&self.config, &self.store, &self.peers).await?;
+        catch_up(&self.config, &self.store, &self.peers, &self.machine).await?;
         tracing::info!("scheduler {} has caught up with its peers", self.config.id);
         let (peers, store, machine) =
             (self.peers.clone(), self.store.clone(), self.machine.clone());
@@ -171,6 +175,24 @@ impl<S: State> Member<S> {
     pub fn running_since(&self) -> Term {
         let sound_since = self.peers.continuity.borrow().sound_since;
         self.peers.running_since.load(Ordering::Relaxed).max(sound_since)
+    }
+
+    /// Tells the leader how many nodes reach this member but not the leader.
+    pub fn report_stranded(&self, nodes: u32) {
+        self.peers.stranded.store(nodes, Ordering::Relaxed);
+    }
+
+    /// The follower that has reported the most such nodes, and how many.
+    pub fn most_sought(&self) -> Option<(MemberId, u32)> {
+        self.peers.most_sought()
+    }
+
+    /// Asks a follower to take over, if this member leads. That ends its term in any case.
+    pub async fn hand_over(&self, successor: MemberId) {
+        if let Some(raft) = self.raft.get() {
+            // If Raft has stopped, `next_term` says why.
+            _ = raft.trigger().transfer_leader(successor).await;
+        }
     }
 
     /// Looks at the state as far as this member has applied it, which may be out of date. This
@@ -214,36 +236,44 @@ impl<S: State> Member<S> {
         let (caller, me): (Greeting, _) =
             (timeout(GREETING_TIMEOUT, receiver.recv()).await??, self.peers.process);
         if let Err(why) = self.peers.admit(&caller) {
-            return sender.send(&(me, Reply::Refused(why))).await;
+            return sender.send(&(self.peers.card(), me, Reply::Refused(why))).await;
         }
         // A call can only follow the reply to the one before, so the caller was alive after that.
-        let (mut receiver, mut replied) = (receiver.retype(MAX_CALL_BYTES), None);
+        let (mut receiver, mut replied) = (receiver.retype::<(Card, Call)>(MAX_CALL_BYTES), None);
         let mut send = async |reply| {
-            sender.feed(&(me, reply));
+            sender.feed(&(self.peers.card(), me, reply));
             sender.flush_unless_stalled(IDLE_TIMEOUT).await
         };
         loop {
             let arrival = async { timeout(IDLE_TIMEOUT, receiver.recv_or_progress()).await? };
-            let Some(call) = self.peers.unless_duplicate(arrival).await? else {
+            let Some((card, call)) = self.peers.unless_duplicate(arrival).await? else {
                 let bytes = receiver.unfinished_bytes() as u64;
                 send(Reply::Progress(Progress::Receiving(bytes))).await?;
                 continue;
             };
             let verdict = match call {
                 Call::Identify => Verdict::Member,
-                _ => self.peers.judge_caller(&caller, receiver.version(), replied).await,
+                _ => self.peers.judge_caller(&caller, &card, receiver.version(), replied).await,
             };
             let reply = match verdict {
                 Verdict::Member => {
-                    // A vote is of no use if it is late, so nobody is asked to wait for one.
-                    let stores = matches!(call, Call::Append(_) | Call::Snapshot(..));
-                    let mut reply = pin!(self.reply(caller.from, call));
+                    let patience = match call {
+                        Call::Append(_) | Call::Snapshot(..) => Duration::MAX,
+                        Call::Vote(_) => MAX_VOTE_TIME,
+                        // The others wait for the disk only if Raft is busy storing a vote.
+                        _ => PROGRESS_INTERVAL,
+                    };
+                    let reply = async {
+                        self.reply(caller.from, &card, call).await.map_err(io::Error::other)
+                    };
+                    let (mut reply, began) =
+                        (pin!(self.peers.unless_duplicate(reply)), std::time::Instant::now());
                     loop {
                         match timeout(PROGRESS_INTERVAL, &mut reply).await {
                             Ok(Ok(reply)) => break reply,
                             Ok(Err(error)) => break Reply::Refused(error.to_string()),
-                            Err(_) if stores => send(Reply::Progress(Progress::Storing)).await?,
-                            Err(_) => {}
+                            Err(_) if began.elapsed() >= patience => break Reply::CatchingUp,
+                            Err(_) => send(Reply::Progress(Progress::Storing)).await?,
                         }
                     }
                 }
@@ -258,15 +288,16 @@ impl<S: State> Member<S> {
     async fn reply(
         &self,
         from: MemberId,
+        card: &Card,
         call: Call,
     ) -> Result<Reply, Box<dyn std::error::Error + Send + Sync>> {
         Ok(match (call, self.raft.get()) {
             (Call::Identify | Call::Position, _) => {
-                Reply::Position(LogPosition::of(&self.store, &self.peers))
+                LogPosition::of(&self.store, &self.peers).map_or(Reply::CatchingUp, Reply::Position)
             }
             (Call::Doubt(term), _) => {
                 self.peers.continuity.send_modify(|it| it.doubt(term));
-                Reply::Position(LogPosition::of(&self.store, &self.peers))
+                LogPosition::of(&self.store, &self.peers).map_or(Reply::CatchingUp, Reply::Position)
             }
             (Call::Duplicate, _) => {
                 self.peers.note_reported_duplicate(from);
@@ -274,6 +305,13 @@ impl<S: State> Member<S> {
             }
             (Call::State, _) => Reply::State(Box::new(self.store.read(Clone::clone))),
             (_, None) => Reply::CatchingUp,
+            _ if self.peers.is_foreign(card) => {
+                Reply::Refused(history::advice(&[from, self.config.id]))
+            }
+            (Call::HandOver(request), Some(raft)) => {
+                raft.handle_transfer_leader(request).await??;
+                Reply::Noted(())
+            }
             (Call::PreVote(request), Some(raft)) => Reply::Vote(raft.pre_vote(request).await?),
             (Call::Vote(request), Some(raft)) => Reply::Vote(raft.vote(request).await?),
             (Call::Append(request), Some(raft)) => {

@@ -5,6 +5,7 @@ use crate::catch_up::VOTE_LIFETIME;
 use crate::peers::{Call, PeerClient, Peers, Reply};
 use crate::raft::{Snapshot, Types, Vote};
 use bytes::Bytes;
+use futures_util::future::join_all;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -13,6 +14,7 @@ use openraft::raft::{
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use std::io;
+use std::time::Instant;
 
 impl PeerClient {
     async fn ask_for_vote(&mut self, call: Call) -> Result<VoteResponse<Types>, RPCError<Types>> {
@@ -20,6 +22,18 @@ impl PeerClient {
             Reply::Vote(response) => Ok(response),
             other => Err(unreachable(other.unexpected()).into()),
         }
+    }
+
+    /// Whether all of these voters have shown, within [`VOTE_LIFETIME`], that they remember their
+    /// vote. It is then as good as one that they have just given.
+    async fn still_vote_for(&self, candidate: &Vote, voters: Vec<MemberId>) -> bool {
+        let asked = Instant::now();
+        let remembers = async |voter| match self.peers.client(voter).call(Call::Position).await {
+            Ok(Reply::Position(position)) => position.has_voted_for(candidate),
+            _ => false,
+        };
+        let answers = join_all(voters.into_iter().map(remembers)).await;
+        answers.into_iter().all(|remembers| remembers) && asked.elapsed() <= VOTE_LIFETIME
     }
 }
 
@@ -59,7 +73,13 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.ask_for_vote(Call::PreVote(request)).await
+        // Every campaign begins with this, so refusing it here puts the campaign off.
+        let too_soon = || unreachable(io::Error::other("an election is waiting for slow disks"));
+        if self.peers.awaits_election() {
+            return Err(too_soon().into());
+        }
+        let response = self.ask_for_vote(Call::PreVote(request)).await?;
+        if self.peers.awaits_election() { Err(too_soon().into()) } else { Ok(response) }
     }
 
     async fn vote(
@@ -67,8 +87,14 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let candidate = request.vote;
         let response = self.ask_for_vote(Call::Vote(request)).await?;
-        if self.vote_age() > VOTE_LIFETIME {
+        if !response.vote_granted {
+            return Ok(response);
+        }
+        // This vote may complete a quorum with those that were counted before it.
+        let voters = self.peers.note_vote(self.to, candidate.leader_id.term);
+        if self.vote_age() > VOTE_LIFETIME && !self.still_vote_for(&candidate, voters).await {
             return Err(unreachable(io::Error::other(
                 "a vote came so late that it may be forgotten",
             ))
@@ -77,13 +103,19 @@ impl RaftNetworkV2<Types> for PeerClient {
         Ok(response)
     }
 
-    /// A leader only ever transfers leadership to itself, so the others need not be told.
     async fn transfer_leader(
         &mut self,
-        _: TransferLeaderRequest<Types>,
+        request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        Ok(Ok(()))
+        // Only the successor need be told. The others learn it from its request for their votes.
+        if *request.to_node_id() != self.to {
+            return Ok(Ok(()));
+        }
+        match self.call(Call::HandOver(request)).await.map_err(unreachable)? {
+            Reply::Noted(()) => Ok(Ok(())),
+            other => Err(unreachable(other.unexpected()).into()),
+        }
     }
 
     async fn full_snapshot(

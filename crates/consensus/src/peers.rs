@@ -7,21 +7,22 @@
 //! reports its [`Progress`] instead, and a call fails only when those reports stop.
 
 use crate::catch_up::LogPosition;
-use crate::duplicate_id::{ProcessHistory, ProcessId, Verdict};
+use crate::duplicate_id::{ProcessHistory, ProcessId, Roster, Verdict};
+use crate::history::origins_differ;
 use crate::raft::{LogId, SnapshotMeta, Types, Vote};
 use crate::store::{LogStore, RaftState};
-use crate::{Config, MemberId};
+use crate::{Config, MemberId, pace};
 use bytes::Bytes;
 use futures_util::future::join_all;
-use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::MissingSchedulers;
-use sluice_protocol::encoding::Version;
+use sluice_protocol::encoding::{Version, since};
 use sluice_protocol::units::show_bytes;
 use sluice_wire::{Opening, Receiver, Role, Sender, framed_with};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use tokio::sync::SetOnce;
@@ -51,8 +52,23 @@ pub struct Greeting {
     members: BTreeSet<MemberId>,
 }
 
-/// What one member asks of another.
+/// What a member says of itself with every call and reply.
 #[derive(Serialize, Deserialize)]
+pub struct Card {
+    /// The [origin](crate::History::origin) of its log, as far as it is known to be committed.
+    origin: Vec<u128>,
+    /// It is itself the latest process of its member here.
+    roster: Roster,
+    /// Whether its number in the roster can no longer be raised.
+    is_fixed: bool,
+    /// How long its disk took over its latest write.
+    sync_time: Duration,
+    /// See [`Peers::stranded`].
+    stranded: u32,
+}
+
+/// What one member asks of another.
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Call {
     /// Asks only which process answers. Even a duplicate may ask this.
     Identify,
@@ -71,11 +87,15 @@ pub enum Call {
     /// Raft's InstallSnapshot.
     Snapshot(Vote, SnapshotMeta, Bytes),
     /// Commits up to this term [may be lost](crate::continuity).
-    #[serde(with = "sluice_protocol::encoding::since::Variant::<5>")]
+    #[serde(with = "since::Variant::<5>")]
     Doubt(u64),
+    /// Raft's TimeoutNow: the leader names its successor.
+    #[serde(with = "since::Variant::<5>")]
+    HandOver(TransferLeaderRequest<Types>),
 }
 
-/// The answer to a [`Call`]. It is sent with the [`ProcessId`] of the process that answers.
+/// The answer to a [`Call`]. It is sent with the [`Card`] and the [`ProcessId`] of the process that
+/// answers.
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
     /// The caller must repeat the call, to prove that it is alive.
@@ -90,10 +110,13 @@ pub enum Reply {
     HigherVote(Vote),
     Installed(Vote),
     Refused(String),
-    /// It is alive, but may not take part in Raft yet.
+    /// It is alive, but cannot take part in Raft yet.
     CatchingUp,
     /// The answer is still to come.
     Progress(Progress),
+    /// The call has been passed on to Raft, and has no answer.
+    #[serde(with = "since::Variant::<5>")]
+    Noted(()),
 }
 
 /// How far the one called has come with a long call.
@@ -130,6 +153,10 @@ pub struct Peers {
     /// calls nor answers.
     reported_by: Arc<SetOnce<MemberId>>,
     peers: Arc<Mutex<BTreeMap<MemberId, Peer>>>,
+    /// The roster, and whether this process's number in it is fixed.
+    roster: Arc<Mutex<(Roster, bool)>>,
+    /// How many nodes reach this member but not the leader.
+    pub stranded: Arc<AtomicU32>,
 }
 
 struct Peer {
@@ -145,16 +172,27 @@ struct Peer {
     /// The version last agreed with it, once it has been heard.
     version: Option<Version>,
     processes: ProcessHistory,
+    /// These two are from its latest [`Card`].
+    sync_time: Duration,
+    stranded: u32,
+    /// The latest term in which it has voted for this member.
+    voted_in: Option<u64>,
 }
 
 impl Peer {
     fn is_missing(&self) -> bool {
         self.unanswered_since.is_some_and(|since| since.elapsed() > MISSING_AFTER)
     }
+
+    fn follows(&self) -> bool {
+        self.accepted_entries.is_some_and(|at| at.elapsed() < CALL_TIMEOUT)
+    }
 }
 
 impl Peers {
-    pub fn new(config: Arc<Config>, store: LogStore) -> Peers {
+    pub fn new(config: Arc<Config>, store: LogStore, mut roster: Roster) -> Peers {
+        let process = ProcessId::random();
+        roster.begin(config.id, process);
         let peer = |at: &String| Peer {
             address: at.clone(),
             announced: at.clone(),
@@ -163,17 +201,103 @@ impl Peers {
             progress: None,
             version: None,
             processes: ProcessHistory::default(),
+            sync_time: Duration::ZERO,
+            stranded: 0,
+            voted_in: None,
         };
         let peers = config.members.iter().map(|(id, address)| (*id, peer(address))).collect();
         Peers {
             config,
             store,
-            process: ProcessId::random(),
+            process,
             running_since: Arc::new(AtomicU64::new(u64::MAX)),
             continuity: Arc::default(),
             reported_by: Arc::default(),
             peers: Arc::new(Mutex::new(peers)),
+            roster: Arc::new(Mutex::new((roster, false))),
+            stranded: Arc::default(),
         }
+    }
+
+    pub fn card(&self) -> Card {
+        let (roster, is_fixed) = self.roster().clone();
+        let (sync_time, stranded) = (self.store.sync_time(), self.stranded.load(Relaxed));
+        Card { origin: self.origin(), roster, is_fixed, sync_time, stranded }
+    }
+
+    fn origin(&self) -> Vec<u128> {
+        self.store.read_claimed(|_, claim| claim.committed.origin.clone()).unwrap_or_default()
+    }
+
+    /// Whether the terms of this card's sender have nothing to do with ours.
+    pub fn is_foreign(&self, card: &Card) -> bool {
+        origins_differ(&self.origin(), &card.origin)
+    }
+
+    /// This process's number in the roster.
+    pub fn number(&self) -> u64 {
+        self.roster().0.number(self.config.id)
+    }
+
+    /// Makes `number` final, unless it has been raised since.
+    pub fn fix_number(&self, number: u64) -> bool {
+        let (roster, is_fixed) = &mut *self.roster();
+        *is_fixed = roster.number(self.config.id) == number;
+        *is_fixed
+    }
+
+    pub fn keep_roster(&self) {
+        self.store.keep_roster(self.roster().0.clone());
+    }
+
+    /// Raises this process's number above any that a peer knows, if it still may.
+    fn overtake(&self, card: &Card) {
+        if let (roster, false) = &mut *self.roster() {
+            roster.overtake(&card.roster, self.config.id);
+        }
+    }
+
+    /// Takes in the card of a process that has been judged to be the member.
+    fn hear(&self, from: MemberId, card: &Card, version: Version) {
+        self.with_peer(from, |peer| {
+            (peer.sync_time, peer.stranded) = (card.sync_time, card.stranded);
+            (peer.version, peer.unanswered_since) = (Some(version), None);
+        });
+        self.overtake(card);
+        let (me, is_foreign) = (self.config.id, self.is_foreign(card));
+        let is_running = self.store.read_claimed(|_, claim| claim.is_running) == Some(true);
+        let (roster, _) = &mut *self.roster();
+        if !is_foreign && card.roster.outranks(roster, me) {
+            self.note_reported_duplicate(from);
+        }
+        let told_of = |id: &&MemberId| **id != me && (**id == from || !is_foreign);
+        let told_of = self.config.members.keys().filter(told_of);
+        if told_of.filter(|id| roster.learn(&card.roster, **id)).count() > 0 && is_running {
+            self.store.keep_roster(roster.clone());
+        }
+    }
+
+    /// Whether this member has voted so lately that, with these disks, that election may still be
+    /// under way.
+    pub fn awaits_election(&self) -> bool {
+        let (peers, me) = (self.peers(), self.config.id);
+        let answering = peers.iter().filter(|(id, peer)| **id != me && !peer.is_missing());
+        let (times, members) = (answering.map(|(_, peer)| peer.sync_time).collect(), peers.len());
+        drop(peers);
+        self.store.vote_age() < pace::patience(self.store.sync_time(), times, members)
+    }
+
+    /// Notes a peer's vote for this member, and returns all that have given theirs in this term.
+    pub fn note_vote(&self, voter: MemberId, term: u64) -> Vec<MemberId> {
+        self.with_peer(voter, |peer| peer.voted_in = peer.voted_in.max(Some(term)));
+        self.peers().iter().filter(|(_, it)| it.voted_in >= Some(term)).map(|(id, _)| *id).collect()
+    }
+
+    /// The follower that the most stranded nodes reach, and how many do.
+    pub fn most_sought(&self) -> Option<(MemberId, u32)> {
+        let peers = self.peers();
+        let followers = peers.iter().filter(|(_, peer)| peer.follows());
+        followers.map(|(id, peer)| (*id, peer.stranded)).max_by_key(|(_, stranded)| *stranded)
     }
 
     /// A client for one member, which connects when it is first used and again after any failure.
@@ -185,11 +309,9 @@ impl Peers {
     /// address is the one that the member announced, because a follower calls nobody and so would
     /// never find out that its leader has moved.
     pub fn addresses(&self) -> Vec<(MemberId, String, bool)> {
-        let recently =
-            |peer: &Peer| peer.accepted_entries.is_some_and(|at| at.elapsed() < CALL_TIMEOUT);
         self.peers()
             .iter()
-            .map(|(id, peer)| (*id, peer.announced.clone(), recently(peer)))
+            .map(|(id, peer)| (*id, peer.announced.clone(), peer.follows()))
             .collect()
     }
 
@@ -237,16 +359,14 @@ impl Peers {
     pub async fn judge_caller(
         &self,
         caller: &Greeting,
+        card: &Card,
         version: Version,
         alive_after: Option<Instant>,
     ) -> Verdict {
-        let verdict = self.judge(caller.from, caller.process, alive_after).await;
+        let verdict = self.judge(caller.from, caller.process, card, alive_after).await;
         if verdict == Verdict::Member {
-            self.with_peer(caller.from, |peer| {
-                peer.announced.clone_from(&caller.address);
-                peer.version = Some(version);
-                peer.unanswered_since = None;
-            });
+            self.with_peer(caller.from, |peer| peer.announced.clone_from(&caller.address));
+            self.hear(caller.from, card, version);
         }
         verdict
     }
@@ -255,9 +375,14 @@ impl Peers {
         &self,
         id: MemberId,
         process: ProcessId,
+        card: &Card,
         alive_after: Option<Instant>,
     ) -> Verdict {
         loop {
+            if self.roster().0.outranks(&card.roster, id) {
+                // One that is still starting raises its number when it sees our card.
+                return if card.is_fixed { Verdict::Duplicate } else { Verdict::Unproven };
+            }
             match self.with_peer(id, |peer| peer.processes.judge(process, alive_after)) {
                 Ok(verdict) => return verdict,
                 Err(current) if self.answers(id, current).await => return Verdict::Duplicate,
@@ -279,7 +404,7 @@ impl Peers {
             .into_iter()
             .flatten()
             .flatten()
-            .any(|(answerer, _)| answerer == process)
+            .any(|(_, answerer, _)| answerer == process)
     }
 
     pub fn note_reported_duplicate(&self, peer: MemberId) {
@@ -330,22 +455,26 @@ impl Peers {
         to: MemberId,
         (receiver, sender): &mut Connection,
         call: &Call,
-    ) -> io::Result<(ProcessId, Reply)> {
+    ) -> io::Result<(Card, ProcessId, Reply)> {
         let long_call = LongCall { peers: self, to, began: Instant::now() };
         let answer = async {
             receiver.forget_silence();
             let mut silence = CALL_TIMEOUT;
             loop {
                 match receiver.recv_unless_silent(silence).await? {
-                    (_, Reply::Progress(progress)) => {
-                        self.with_peer(to, |it| it.progress = Some((long_call.began, progress)));
+                    (_, _, Reply::Progress(progress)) => {
+                        self.with_peer(to, |peer| {
+                            peer.progress = Some((long_call.began, progress));
+                            peer.unanswered_since = None;
+                        });
                         silence = STALL_TIMEOUT;
                     }
                     answer => return Ok(answer),
                 }
             }
         };
-        tokio::try_join!(sender.send(call), answer).map(|((), answer)| answer)
+        let call = (self.card(), call.clone());
+        tokio::try_join!(sender.send(&call), answer).map(|((), answer)| answer)
     }
 
     fn try_other_address(&self, to: MemberId, failed: &str) {
@@ -360,12 +489,16 @@ impl Peers {
         visit(self.peers().get_mut(&id).expect("every log and greeting has the configured members"))
     }
 
+    fn roster(&self) -> MutexGuard<'_, (Roster, bool)> {
+        self.roster.lock().expect("nothing panics while holding the roster")
+    }
+
     fn peers(&self) -> MutexGuard<'_, BTreeMap<MemberId, Peer>> {
         self.peers.lock().expect("nothing panics while holding the peers")
     }
 }
 
-type Connection = (Receiver<(ProcessId, Reply)>, Sender<Call>);
+type Connection = (Receiver<(Card, ProcessId, Reply)>, Sender<(Card, Call)>);
 
 /// Ends what a peer has reported of one call when that call ends, or is dropped.
 struct LongCall<'a> {
@@ -381,8 +514,8 @@ impl Drop for LongCall<'_> {
 }
 
 pub struct PeerClient {
-    peers: Peers,
-    to: MemberId,
+    pub peers: Peers,
+    pub to: MemberId,
     connection: Option<Connection>,
 }
 
@@ -406,8 +539,11 @@ impl PeerClient {
             Some(connection) => connection,
             None => peers.connect(to, &peers.with_peer(to, |peer| peer.address.clone())).await?,
         };
-        let (process, reply) = match peers.ask(to, &mut connection, &call).await? {
-            (_, Reply::Repeat) => peers.ask(to, &mut connection, &call).await?,
+        let (card, process, reply) = match peers.ask(to, &mut connection, &call).await? {
+            (card, _, Reply::Repeat) => {
+                peers.overtake(&card);
+                peers.ask(to, &mut connection, &call).await?
+            }
             answer => answer,
         };
         if !matches!(reply, Reply::Refused(_)) {
@@ -418,7 +554,7 @@ impl PeerClient {
             // It may come from another member altogether, and counts for nothing.
             Reply::Refused(_) => {}
             _ => {
-                let verdict = peers.judge(to, process, Some(asked)).await;
+                let verdict = peers.judge(to, process, &card, Some(asked)).await;
                 if verdict == Verdict::Duplicate {
                     // A follower calls nobody for as long as it is called, and so would never
                     // learn.
@@ -429,7 +565,7 @@ impl PeerClient {
                         "two processes have answered as scheduler {to}"
                     )));
                 }
-                peers.with_peer(to, |peer| peer.version = Some(connection.0.version()));
+                peers.hear(to, &card, connection.0.version());
             }
         }
         self.connection = Some(connection);

@@ -7,8 +7,9 @@
 //! Snapshots are written in it, so a member that can read the log can also read any other
 //! member's snapshot.
 
+use crate::history::Claim;
 use crate::raft::{Entry, LogId, Snapshot, SnapshotMeta, Types};
-use crate::store::{LogStore, Write};
+use crate::store::{LogStore, RaftState, Write};
 use crate::{LeaderEvent, State};
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
@@ -48,14 +49,29 @@ struct Applied<S: State> {
 
 impl<S: State> StateMachine<S> {
     pub fn new(store: LogStore, versions: Versions) -> StateMachine<S> {
-        let applied = Applied {
-            meta: Default::default(),
-            state: S::default(),
-            log_version: versions.oldest,
-            unfinished: Vec::new(),
-            listener: None,
-        };
-        StateMachine { applied: Arc::new(Mutex::new(applied)), store, versions }
+        StateMachine { applied: Arc::new(Mutex::new(Applied::new(versions))), store, versions }
+    }
+
+    /// Finds the history of a stored log, by applying it to a state of its own.
+    pub async fn claim_of(&self, stored: RaftState) -> io::Result<Claim> {
+        self.run_blocking(move |StateMachine { versions, .. }| {
+            let mut applied = match stored.snapshot {
+                Some((meta, bytes)) => Applied::<S>::from_snapshot(meta, &bytes, versions)?,
+                None => Applied::new(versions),
+            };
+            let covered = applied.meta.last_log_id.map(|last| last.index);
+            let mut chunks = Vec::from_iter(stored.log.into_values().filter(|entry| {
+                Some(entry.log_id.index) > covered
+                    && matches!(entry.payload, EntryPayload::Normal(_))
+            }));
+            // A leader proposes a chunk only once all before it are committed.
+            let last = chunks.pop();
+            chunks.into_iter().try_for_each(|entry| applied.apply(entry, versions))?;
+            let committed = applied.state.history();
+            last.into_iter().try_for_each(|entry| applied.apply(entry, versions))?;
+            Ok(Claim { committed, latest: applied.state.history(), is_running: false })
+        })
+        .await
     }
 
     pub fn log_version(&self) -> Version {
@@ -88,6 +104,18 @@ impl<S: State> StateMachine<S> {
 }
 
 impl<S: State> Applied<S> {
+    fn new(versions: Versions) -> Applied<S> {
+        let (meta, state, unfinished) = Default::default();
+        Applied { meta, state, log_version: versions.oldest, unfinished, listener: None }
+    }
+
+    fn from_snapshot(meta: SnapshotMeta, bytes: &[u8], versions: Versions) -> io::Result<Self> {
+        let (log_version, (state, unfinished)): (Version, SnapshotContent<S>) =
+            decode(versions, bytes)?;
+        let log_version = log_version.max(versions.oldest);
+        Ok(Applied { meta, state, log_version, unfinished, listener: None })
+    }
+
     fn apply(&mut self, Entry { log_id, payload }: Entry, versions: Versions) -> io::Result<()> {
         self.meta.last_log_id = Some(log_id);
         match payload {
@@ -139,7 +167,13 @@ impl<S: State> RaftStateMachine<Types> for StateMachine<S> {
         E: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            self.run_blocking(|machine| machine.lock().apply(entry, machine.versions)).await?;
+            self.run_blocking(|machine| {
+                let mut applied = machine.lock();
+                applied.apply(entry, machine.versions)?;
+                machine.store.note_committed(applied.state.history());
+                Ok(())
+            })
+            .await?;
             if let Some(responder) = responder {
                 responder.send(());
             }
@@ -154,10 +188,9 @@ impl<S: State> RaftStateMachine<Types> for StateMachine<S> {
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, bytes: Bytes) -> io::Result<()> {
         let (meta, snapshot) = (meta.clone(), (meta.clone(), bytes.clone()));
         self.run_blocking(move |machine| {
-            let (log_version, (state, unfinished)): (Version, SnapshotContent<S>) =
-                decode(machine.versions, &bytes)?;
-            let log_version = log_version.max(machine.versions.oldest);
-            *machine.lock() = Applied { meta, state, log_version, unfinished, listener: None };
+            let applied = Applied::<S>::from_snapshot(meta, &bytes, machine.versions)?;
+            machine.store.note_committed(applied.state.history());
+            *machine.lock() = applied;
             Ok(())
         })
         .await?;

@@ -6,6 +6,8 @@
 
 use crate::MemberId;
 use crate::disk::Disk;
+use crate::duplicate_id::Roster;
+use crate::history::{Claim, History};
 use crate::raft::{CHUNK_BYTES, Entry, LogId, SnapshotMeta, Types, Vote};
 use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -15,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::ops::RangeBounds;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, iter, thread};
@@ -36,7 +39,8 @@ pub enum Write {
     TruncateFrom(u64),
     Purge(LogId),
     Snapshot((SnapshotMeta, Bytes)),
-    Replace(RaftState),
+    Replace(Box<RaftState>),
+    Roster(Roster),
 }
 
 impl RaftState {
@@ -65,7 +69,8 @@ impl RaftState {
                 self.purged = Some(*last);
             }
             Write::Snapshot(snapshot) => self.snapshot = Some(snapshot.clone()),
-            Write::Replace(state) => *self = state.clone(),
+            Write::Replace(state) => *self = RaftState::clone(state),
+            Write::Roster(_) => {}
         }
     }
 }
@@ -77,7 +82,11 @@ pub struct LogStore(Arc<Mutex<Inner>>);
 
 struct Inner {
     state: RaftState,
+    /// The history of `state`, except while that is being worked out or the state is replaced.
+    claim: Option<Claim>,
     voted_at: Instant,
+    /// How long the latest batch of writes took.
+    sync_micros: Arc<AtomicU64>,
     /// Bounded by Raft, which waits for each vote and snapshot, and compacts the log only after a
     /// snapshot.
     queue: mpsc::Sender<(Write, OnSynced)>,
@@ -94,14 +103,47 @@ impl Drop for JoinOnDrop {
 }
 
 impl LogStore {
-    pub fn open(folder: &Path, members: &BTreeSet<MemberId>) -> io::Result<LogStore> {
+    pub fn open(folder: &Path, members: &BTreeSet<MemberId>) -> io::Result<(LogStore, Roster)> {
         let (disk, state) = Disk::open(folder, members)?;
         let (queue, writes) = mpsc::channel();
-        let writer =
-            thread::Builder::new().name("raft-disk".into()).spawn(|| write_behind(disk, writes))?;
+        let (roster, sync_micros) = (disk.roster(), Arc::<AtomicU64>::default());
+        let measured = sync_micros.clone();
+        let write = move || write_behind(disk, writes, &measured);
+        let _writer =
+            JoinOnDrop(Some(thread::Builder::new().name("raft-disk".into()).spawn(write)?));
         let inner =
-            Inner { state, voted_at: Instant::now(), queue, _writer: JoinOnDrop(Some(writer)) };
-        Ok(LogStore(Arc::new(Mutex::new(inner))))
+            Inner { state, claim: None, voted_at: Instant::now(), sync_micros, queue, _writer };
+        Ok((LogStore(Arc::new(Mutex::new(inner))), roster))
+    }
+
+    /// Reads the state together with its history, if that is known.
+    pub fn read_claimed<T>(&self, look: impl FnOnce(&RaftState, &Claim) -> T) -> Option<T> {
+        let inner = self.lock();
+        inner.claim.as_ref().map(|claim| look(&inner.state, claim))
+    }
+
+    pub fn set_claim(&self, claim: Claim) {
+        self.lock().claim = Some(claim);
+    }
+
+    /// Notes a history that is known to be committed. A member that applies its log again after a
+    /// start passes through earlier ones.
+    pub fn note_committed(&self, history: History) {
+        if let Some(claim) = &mut self.lock().claim
+            && history.continues(&claim.committed)
+        {
+            claim.committed = history;
+        }
+    }
+
+    /// Stores the roster, without waiting for the disk. A failure shows at the next write.
+    pub fn keep_roster(&self, roster: Roster) {
+        _ = self.submit(Write::Roster(roster), Box::new(drop));
+    }
+
+    /// How long the disk took over its latest write.
+    pub fn sync_time(&self) -> Duration {
+        Duration::from_micros(self.lock().sync_micros.load(Relaxed))
     }
 
     /// Reads the state, which includes writes that are not yet synced.
@@ -130,6 +172,7 @@ impl LogStore {
             on_synced(Ok(()));
             return Ok(());
         }
+        inner.claim.take_if(|_| matches!(write, Write::Replace(_)));
         inner.state.apply(&write);
         inner
             .queue
@@ -144,11 +187,13 @@ impl LogStore {
 
 /// Syncs whatever has queued up, in one transaction. Stops at the first failure, so as to leave no
 /// gap.
-fn write_behind(disk: Disk, writes: mpsc::Receiver<(Write, OnSynced)>) {
+fn write_behind(disk: Disk, writes: mpsc::Receiver<(Write, OnSynced)>, sync_micros: &AtomicU64) {
     while let Ok(first) = writes.recv() {
         let batch: Vec<_> = iter::once(first).chain(writes.try_iter()).collect();
+        let began = Instant::now();
         let outcome =
             disk.sync(batch.iter().map(|(write, _)| write)).map_err(|error| error.to_string());
+        sync_micros.store(began.elapsed().as_micros() as u64, Relaxed);
         for (_, on_synced) in batch {
             on_synced(outcome.clone().map_err(io::Error::other));
         }

@@ -6,7 +6,7 @@ use crate::driver::Driver;
 use crate::session::{Link, NewSession};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use sluice_consensus::{LeaderEvent, LeaderTerm, Member, State};
+use sluice_consensus::{History, LeaderEvent, LeaderTerm, Member, State};
 use sluice_coordinator::{Change, Leader, MetaState, Policies, Settings};
 use sluice_wire::{Role, Security};
 use std::convert::Infallible;
@@ -34,6 +34,11 @@ impl State for ReplicatedMeta {
 
     fn apply(&mut self, change: &Change) {
         self.0.apply(change);
+    }
+
+    fn history(&self) -> History {
+        let (origin, starts) = self.0.history();
+        History { origin, starts }
     }
 }
 

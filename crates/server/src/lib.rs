@@ -18,6 +18,7 @@ mod leadership;
 mod listener;
 mod pacing;
 mod session;
+mod stranded;
 mod web;
 
 pub use config::Config;
@@ -29,6 +30,7 @@ use leadership::Leadership;
 use sluice_consensus::Member;
 use sluice_coordinator::Policies;
 use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use tokio::runtime::{Builder, Runtime};
@@ -92,9 +94,16 @@ impl Scheduler {
             let web = web::Web { scheduler: handle.clone(), security: security.clone() };
             network.spawn(sluice_web::serve_by_credential(listener, security.clone(), web));
         }
+        let callers = Arc::<stranded::Callers>::default();
+        network.spawn(stranded::watch(handle.clone(), callers.clone()));
         network.spawn(
-            listener::Listener::new(security.clone(), handle.clone(), raft.handle().clone())
-                .serve(listener),
+            listener::Listener::new(
+                security.clone(),
+                handle.clone(),
+                callers,
+                raft.handle().clone(),
+            )
+            .serve(listener),
         );
         tracing::info!("scheduler {} listens on {address}", config.id);
         let (settings, raft, _raft) = (config.settings(), raft.handle().clone(), raft);
@@ -139,7 +148,13 @@ fn lock(folder: &Path) -> Result<File> {
         .and_then(|()| File::options().append(true).create(true).open(&path))
         .with_context(|| format!("cannot write in {}; check --dir", folder.display()))?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => {
+            // The log names every user, file and job.
+            if let Err(error) = fs::set_permissions(folder, fs::Permissions::from_mode(0o700)) {
+                tracing::warn!("cannot make {} private: {error}", folder.display());
+            }
+            Ok(file)
+        }
         Err(TryLockError::WouldBlock) => {
             bail!(
                 "another process is using {}; give each scheduler its own --dir",

@@ -7,6 +7,7 @@
 
 use crate::Handle;
 use crate::session::{Caller, Connection, NewSession};
+use crate::stranded::Callers;
 use sluice_protocol::encoding::{Versions, decode};
 use sluice_protocol::{FromLeader, Hello, SESSION_TIMEOUT};
 use sluice_wire::{
@@ -15,7 +16,7 @@ use sluice_wire::{
 use sluice_wire::{PerUser, Receiver, Unauthenticated, accept_all};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -51,6 +52,7 @@ const OPENING_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Listener {
     security: Security,
     scheduler: Handle,
+    callers: Arc<Callers>,
     raft: tokio::runtime::Handle,
     node_sessions: Arc<Semaphore>,
     analyst_connections: Arc<Semaphore>,
@@ -63,11 +65,17 @@ pub struct Listener {
 }
 
 impl Listener {
-    pub fn new(security: Security, scheduler: Handle, raft: tokio::runtime::Handle) -> Listener {
+    pub fn new(
+        security: Security,
+        scheduler: Handle,
+        callers: Arc<Callers>,
+        raft: tokio::runtime::Handle,
+    ) -> Listener {
         let shared = |permits| Arc::new(Semaphore::new(permits));
         Listener {
             security,
             scheduler,
+            callers,
             raft,
             node_sessions: shared(MAX_NODE_SESSIONS),
             analyst_connections: shared(MAX_ANALYST_CONNECTIONS),
@@ -118,6 +126,14 @@ impl Listener {
         if let Opening::Session(Hello { worker: Some(_), .. }) = opening {
             compress(&mut receiver, &mut sender)?;
         }
+        let mut worker = None;
+        if let Opening::Session(Hello { name, worker: Some(_), .. }) = &opening
+            && identity.as_ref().is_none_or(|caller| caller.role == Role::Worker)
+        {
+            let proved = identity.as_ref().filter(|caller| !caller.is_shared());
+            self.callers.note(proved.map_or(name, |caller| &caller.name), Instant::now());
+            worker = Some(self.callers.session.clone());
+        }
         match opening {
             Opening::Peer | Opening::Relay(..)
                 if identity.as_ref().is_some_and(|caller| caller.role != Role::Scheduler) =>
@@ -150,7 +166,8 @@ impl Listener {
                     permits.push(permit(&self.node_sessions)?);
                 }
                 let receiver = receiver.retype(MAX_FRAME_BYTES);
-                let caller = Caller::Remote(Box::new(Connection { receiver, sender, permits }));
+                let caller =
+                    Caller::Remote(Box::new(Connection { receiver, sender, permits, worker }));
                 self.scheduler
                     .new_sessions
                     .send(NewSession { hello, role, caller })

@@ -43,6 +43,8 @@ pub struct Connection {
     pub sender: Sender<FromLeader>,
     /// What the connection counts against, for as long as it is open.
     pub permits: Vec<OwnedSemaphorePermit>,
+    /// Counts it among the [sessions of workers](crate::stranded::Callers::session), if it is one.
+    pub worker: Option<Arc<()>>,
 }
 
 /// An open session's way to the driver.
@@ -80,7 +82,7 @@ impl Link {
     async fn exchange_messages(
         &self,
         outgoing: mpsc::Receiver<FromLeader>,
-        Connection { receiver, sender, permits: _permits }: Connection,
+        Connection { receiver, sender, permits: _permits, worker: _worker }: Connection,
     ) -> io::Result<()> {
         let (receiver, sender) = move_to_current_runtime(receiver, sender)?;
         let unanswered = AtomicIsize::new(0);

@@ -1,6 +1,7 @@
 //! Whole schedulers over TLS: who is let in as what, and what survives a change of leader.
 
 use clap::Parser;
+use sluice_consensus::encoded::Card;
 use sluice_protocol::*;
 use sluice_server::{Config, Handle, Scheduler};
 use sluice_wire::{
@@ -202,7 +203,7 @@ async fn a_client_is_who_its_credential_says_and_no_more() {
     for (security, is_heard) in [(scheduler, true), (ada, false)] {
         let stream = security.connect(&cluster.addresses[0], Role::Scheduler).await.unwrap();
         let (mut replies, mut sender) =
-            framed::<(u128, u32, String), _>(stream, MAX_FRAME_BYTES).await.unwrap();
+            framed::<(Card, u128, u32, String), _>(stream, MAX_FRAME_BYTES).await.unwrap();
         sender.feed(&Opening::Peer);
         sender.retype().send(&(9u64, 0u128, "nowhere:1", 1u64, vec![1u64, 9])).await.unwrap();
         assert_eq!(replies.recv().await.is_ok(), is_heard);
@@ -380,4 +381,11 @@ async fn a_request_that_is_too_large_is_refused_and_its_session_goes_on() {
     let refusal = ask(&mut session, Request::Dataset("x".repeat(MAX_FRAME_BYTES))).await;
     assert!(refusal.unwrap_err().reason.contains("64 MiB"));
     ask(&mut session, Request::Cluster).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_schedulers_folder_is_private() {
+    let cluster = Cluster::started(1).await;
+    let permissions = std::fs::metadata(cluster.config(1).dir).unwrap().permissions();
+    assert_eq!(std::os::unix::fs::PermissionsExt::mode(&permissions) & 0o077, 0);
 }

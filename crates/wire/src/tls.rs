@@ -117,6 +117,13 @@ fn check_valid(
     Ok(revocations.check(serial_of(certificate).ok_or(CertificateError::BadEncoding)?)?)
 }
 
+/// A credential is good from the moment that it is issued, but a certificate must name a start, and
+/// ours name 1975. A clock that has fallen back to before that must not refuse them all.
+fn not_too_early(now: UnixTime) -> UnixTime {
+    const YEAR_2000: std::time::Duration = std::time::Duration::from_secs(946_684_800);
+    now.max(UnixTime::since_unix_epoch(YEAR_2000))
+}
+
 /// Refuses a revoked caller within the handshake, so that it is told why.
 #[derive(Debug)]
 struct Unrevoked {
@@ -132,7 +139,7 @@ impl ClientCertVerifier for Unrevoked {
         now: UnixTime,
     ) -> Result<ClientCertVerified, rustls::Error> {
         check_valid(&self.revocations, certificate)?;
-        self.usual.verify_client_cert(certificate, intermediates, now)
+        self.usual.verify_client_cert(certificate, intermediates, not_too_early(now))
     }
 
     fn client_auth_mandatory(&self) -> bool {
@@ -191,7 +198,7 @@ impl ServerCertVerifier for AnyHost {
             &certificate,
             &self.roots,
             &[],
-            now,
+            not_too_early(now),
             self.algorithms.all,
         )?;
         Ok(ServerCertVerified::assertion())

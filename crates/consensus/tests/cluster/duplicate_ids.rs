@@ -43,3 +43,22 @@ fn a_member_that_was_replaced_while_out_of_reach_stops_when_it_is_back() {
         cluster.commit("after");
     }
 }
+
+#[test]
+fn a_member_that_was_replaced_is_refused_by_peers_that_have_restarted_since() {
+    let mut cluster = Cluster::started(3);
+    let [lagging, informed, old] = cluster.roles();
+    cluster.cut_off(&[old]);
+    let new = duplicate_of(&cluster, old);
+    eventually("the replacement catches up", || new.member.status().caught_up.then_some(()));
+    // Whatever they have heard by now is synced with this.
+    cluster.commit("replaced");
+    drop(new);
+    for id in [lagging, informed] {
+        cluster.kill(id);
+        cluster.start_with(id, |config, _| config.presume_lost = [old].into());
+    }
+    cluster.await_caught_up();
+    cluster.cut_off(&[informed]);
+    assert!(eventually("the old one stops", || cluster.failure(old)).contains("another process"));
+}

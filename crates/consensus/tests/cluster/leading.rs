@@ -98,3 +98,19 @@ fn a_huge_change_costs_no_election_and_reaches_a_laggard_in_a_snapshot() {
     cluster.kill(laggard);
     assert!(cluster.diary() == lines);
 }
+
+#[test]
+fn a_leader_hands_over_to_the_follower_that_stranded_nodes_reach() {
+    let cluster = Cluster::started(3);
+    cluster.commit("before");
+    eventually("the sought follower leads", || {
+        let [leader, sought, _] = cluster.roles();
+        (1..=3).for_each(|id| cluster.member(id).report_stranded(u32::from(id == sought)));
+        (cluster.member(leader).most_sought()? == (sought, 1)).then_some(())?;
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        runtime.block_on(cluster.member(leader).hand_over(sought));
+        sleep(A_WHILE);
+        cluster.leaders().contains_key(&sought).then_some(())
+    });
+    assert_eq!(cluster.diary(), ["before"]);
+}

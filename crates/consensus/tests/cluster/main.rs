@@ -1,6 +1,7 @@
 //! Whole clusters, under crashes, network partitions and disks that forget.
 
 mod duplicate_ids;
+mod histories;
 mod leading;
 mod old_disks;
 mod randomized;

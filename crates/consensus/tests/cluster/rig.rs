@@ -2,7 +2,7 @@
 //! and every pair talks through a relay that can swallow their traffic.
 
 use serde::{Deserialize, Serialize};
-use sluice_consensus::{Config, LeaderEvent, Member, MemberId, Proposer, State};
+use sluice_consensus::{Config, History, LeaderEvent, Member, MemberId, Proposer, State};
 use sluice_protocol::encoding::Versions;
 use sluice_wire::{Opening, Security, framed_with};
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +27,15 @@ impl State for Diary {
 
     fn apply(&mut self, line: &String) {
         self.0.push(line.clone());
+    }
+
+    /// The lines "origin N" and "start N" make it.
+    fn history(&self) -> History {
+        let marks = |kind| self.0.iter().filter_map(move |it| it.strip_prefix(kind)?.parse().ok());
+        History {
+            origin: marks("origin ").map(u128::from).collect(),
+            starts: marks("start ").collect::<Vec<u64>>(),
+        }
     }
 }
 
@@ -197,6 +206,27 @@ impl Cluster {
         self.start(id);
         self.await_caught_up();
         backup
+    }
+
+    /// Stops all members, and takes their disks away.
+    pub fn take_disks(&mut self) -> BTreeMap<MemberId, Vec<u8>> {
+        self.ids.clone().into_iter().for_each(|id| self.kill(id));
+        let take = |&id: &MemberId| {
+            let disk = fs::read(self.disk(id)).unwrap();
+            fs::remove_file(self.disk(id)).unwrap();
+            (id, disk)
+        };
+        self.ids.iter().map(take).collect()
+    }
+
+    pub fn restart_with_disk(&mut self, id: MemberId, disk: &[u8]) {
+        self.kill(id);
+        fs::write(self.disk(id), disk).unwrap();
+        self.start(id);
+    }
+
+    pub fn member(&self, id: MemberId) -> &Member<Diary> {
+        &self.running[&id].member
     }
 
     pub fn caught_up(&self, id: MemberId) -> bool {

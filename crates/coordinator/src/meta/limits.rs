@@ -6,7 +6,7 @@ use crate::meta::MetaState;
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{
     Cautions, DataFile, Export, Input, JobSpec, Location, Principal, Program, Refusal, Request,
-    Sharing,
+    Sharing, Unproved,
 };
 use sluice_protocol::{DEFAULT_COPIES, Legend, MAX_COPIES};
 pub(crate) use sluice_protocol::{encoded_size as size_of, shorten};
@@ -126,12 +126,21 @@ fn check_export(Export { destination, setup, tasks, .. }: &Export) -> Result<(),
     Ok(())
 }
 
+/// A client names a shared file by its path, length and times. All else that a [`DataFile`] can say
+/// is for the leader to find out. The pattern names every field, so that none can be added unchecked.
 fn check_input(input: &Input) -> Result<(), Refusal> {
-    let Input::File(file) = input else { return Ok(()) };
-    if let Location::Shared(plain) = &file.location {
-        check_path(&plain.path)?;
+    let Input::File(DataFile { name, bytes: _, hash, location, unproved }) = input else {
+        return Ok(());
+    };
+    check_path(name)?;
+    match location {
+        Location::Shared(plain) if hash.is_none() && *unproved == Unproved::default() => {
+            check_path(&plain.path)
+        }
+        _ => Err(Refusal::invalid(format!(
+            "{name} is not a shared file: those have neither a hash nor copies on workers"
+        ))),
     }
-    check_path(&file.name)
 }
 
 fn check_path(path: &str) -> Result<(), Refusal> {
@@ -169,9 +178,36 @@ fn check_program(
 
 /// Checks a job, and returns its [`plan_size`].
 pub(crate) fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal> {
-    check_name("a token", &spec.token)?;
-    check_name("a user's name", &spec.user)?;
-    check_program(&spec.program)?;
+    // Every field is named, so that none can be added without a decision about its check.
+    let JobSpec {
+        token,
+        user,
+        program,
+        staged,
+        stages,
+        partition_bytes,
+        // These are checked below,
+        waves: _,
+        reducers: _,
+        copies: _,
+        split_bytes: _,
+        // and these in `check_request`.
+        inputs: _,
+        legend: _,
+        // These may have any value. The quota bounds the hints, and the leader clamps the selectivity.
+        priority: _,
+        bound_hints: _,
+        selectivity: _,
+        strategy: _,
+        series: _,
+        reuse: _,
+    } = spec;
+    check_name("a token", token)?;
+    check_name("a user's name", user)?;
+    check_program(program)?;
+    if *partition_bytes == Some(0) {
+        return Err(Refusal::invalid("a partition needs room for at least one byte"));
+    }
     if spec.waves.is_some_and(|waves| {
         !(1..=MAX_WAVES).contains(&waves)
             || waves.saturating_mul(spec.reducers.unwrap_or(1)) > MAX_REDUCERS
@@ -180,7 +216,7 @@ pub(crate) fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal
             "a job has 1 to {MAX_WAVES} waves, and {MAX_REDUCERS} partitions at most"
         )));
     }
-    if spec.staged.is_some_and(|it| it.stages > MAX_STAGES) {
+    if staged.map(|it| it.stages).max(*stages) > Some(MAX_STAGES) {
         return Err(Refusal::invalid(format!("a job has {MAX_STAGES} stages at most")));
     }
     check_copies(spec.copies)?;

@@ -29,9 +29,10 @@ use crate::meta::audit::AuditLog;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::encoding::{at_version, since};
+use sluice_protocol::encoding::{Versions, at_version, since};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -67,6 +68,12 @@ pub struct MetaState {
     pub profiles: Profiles,
     #[serde(with = "since::OptionalField::<5>")]
     pub(crate) receipts: receipts::Receipts,
+    /// A random mark for each restore that has led to this state.
+    #[serde(with = "since::Field::<5>")]
+    restores: Vec<u128>,
+    /// The mark of each [`Change::ColdStart`] since the last of those.
+    #[serde(with = "since::Field::<5>")]
+    cold_starts: Vec<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -189,8 +196,15 @@ pub enum Change {
     /// Their disks may have been rolled back meanwhile, and nothing on those disks could say so.
     /// Workers and clients may then remember ids from a history that the log has lost. The leader
     /// therefore skips `job_gap` job numbers and adds `id_offset` to all other ids, and chooses
-    /// both at random, so that no id recurs.
-    ColdStart { term: Term, job_gap: u64, id_offset: u64 },
+    /// both at random, so that no id recurs. The random `mark` tells this history from the one that
+    /// may have been lost. Earlier releases left it zero.
+    ColdStart {
+        term: Term,
+        job_gap: u64,
+        id_offset: u64,
+        #[serde(with = "since::Field::<5>")]
+        mark: u64,
+    },
     /// Takes the place of [`Change::Found`]: the cluster carries on from this backup, unless it has
     /// a name. A [`Change::ColdStart`] must follow.
     Restore(Box<MetaState>),
@@ -245,7 +259,9 @@ pub(crate) fn output_name(job: JobId) -> String {
 }
 
 pub(crate) fn hash_of(value: &impl Serialize) -> ContentHash {
-    ContentHash::of(&postcard::to_stdvec(value).expect("plain data can be written"))
+    // A hash that is stored is taken at an old version, which cannot express every value.
+    let newest = |_| at_version(Versions::SUPPORTED.newest, || postcard::to_stdvec(value));
+    ContentHash::of(&postcard::to_stdvec(value).or_else(newest).unwrap_or_default())
 }
 
 /// A hash of the names and the contents of some files, in whatever order they come.
@@ -293,6 +309,12 @@ impl MetaState {
         self.cluster
     }
 
+    /// What tells this state's log from others: the cluster's identity followed by the mark of each
+    /// restore, and the marks of the cold starts since.
+    pub fn history(&self) -> (Vec<u128>, Vec<u64>) {
+        (self.cluster.iter().chain(&self.restores).copied().collect(), self.cold_starts.clone())
+    }
+
     /// The credentials that have been revoked.
     pub fn revoked(&self) -> Vec<Serial> {
         self.revoked.keys().copied().collect()
@@ -317,15 +339,22 @@ impl MetaState {
     ) -> Option<Change> {
         let is_cold = self.cold_start_term.is_none_or(|latest| latest < running_since.min(term));
         match (self.cluster, backup) {
-            (None, Some(backup)) => Some(Change::Restore(Box::new(backup.clone()))),
+            (None, Some(backup)) => {
+                let mut restored = MetaState { cold_starts: Vec::new(), ..backup.clone() };
+                restored.restores.push(rng.random());
+                Some(Change::Restore(Box::new(restored)))
+            }
             // A new cluster has a new identity, so no earlier id can be taken for one of its own.
-            (None, None) if is_cold => Some(Change::ColdStart { term, job_gap: 0, id_offset: 0 }),
+            (None, None) if is_cold => {
+                Some(Change::ColdStart { term, job_gap: 0, id_offset: 0, mark: 0 })
+            }
             (None, None) => Some(Change::Found(rng.random())),
             (Some(_), _) => is_cold.then(|| Change::ColdStart {
                 term,
                 // Job numbers stay below 2^53, where JSON is exact, for thousands of cold starts.
                 job_gap: 10_000 * rng.random_range(1..100_000_000),
                 id_offset: rng.random_range(1 << 60..1 << 63),
+                mark: rng.random_range(1..=u64::MAX),
             }),
         }
     }
@@ -343,7 +372,16 @@ impl MetaState {
     }
 
     /// Makes a change, if it is allowed.
+    ///
+    /// A committed change is applied again at every start, so a panic here would stop every scheduler
+    /// for good. If a bug causes one, the change ends at that point, which is the same on all of them.
     pub fn apply(&mut self, change: &Change) {
+        if catch_unwind(AssertUnwindSafe(|| self.apply_if_allowed(change))).is_err() {
+            tracing::error!("a change in the log could not be completed; please report this bug");
+        }
+    }
+
+    fn apply_if_allowed(&mut self, change: &Change) {
         if self.check(change).is_err() {
             return;
         }
@@ -383,7 +421,8 @@ impl MetaState {
             Change::Share(sharing) => self.access.share(sharing),
             Change::Unshare(sharing) => self.access.unshare(sharing),
             Change::Audit(entries) => entries.iter().for_each(|it| self.audit.append(it.clone())),
-            Change::ColdStart { term, job_gap, id_offset } => {
+            Change::ColdStart { term, job_gap, id_offset, mark } => {
+                self.cold_starts.extend(Some(*mark).filter(|mark| *mark != 0));
                 (self.cold_start_term, self.id_offset) = (Some(*term), *id_offset);
                 self.last_job += job_gap;
             }
@@ -560,7 +599,9 @@ impl MetaState {
         let (mut files, mut seen) = (Vec::new(), BTreeSet::new());
         for input in &spec.inputs {
             let (name, more) = match input {
-                Input::File(file @ DataFile { location: Location::Shared(_), .. }) => {
+                Input::File(file @ DataFile { location: Location::Shared(_), .. })
+                    if file.unproved == Unproved::default() =>
+                {
                     (file.name.clone(), vec![file])
                 }
                 Input::File(file) => {

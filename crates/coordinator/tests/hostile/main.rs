@@ -117,6 +117,41 @@ fn a_job_of_exabytes_is_refused_and_the_largest_night_is_not() {
     assert_eq!(Scenario::new().refusal(Request::Submit(spec(150_000_000_000_000))), None);
 }
 
+/// Jobs whose shared file says what only the leader can know.
+fn specs_with_invented_copies() -> [JobSpec; 3] {
+    let none = Unproved::default;
+    [
+        Unproved { copies: vec![("made-up".into(), PlainFile::default())], ..none() },
+        Unproved { differing: vec!["made-up".into()], ..none() },
+        Unproved { readers: vec![(JobId(1), "made-up".into())], ..none() },
+    ]
+    .map(|unproved| {
+        let Input::File(file) = spec(1).inputs.remove(0) else { unreachable!() };
+        JobSpec { inputs: vec![Input::File(DataFile { unproved, ..file })], ..spec(1) }
+    })
+}
+
+#[test]
+fn a_shared_file_has_no_copies_on_workers() {
+    for spec in specs_with_invented_copies() {
+        is_neither_run_nor_planned(spec, "not a shared file");
+    }
+}
+
+#[test]
+fn a_log_that_holds_a_job_with_invented_copies_is_replayed_without_it() {
+    use sluice_coordinator::{Change, MetaState};
+    let submit = |spec: JobSpec| Change::Submit { spec: spec.into(), unix_ms: 0 };
+    let mut meta = MetaState::default();
+    // The second time, its token is that of an earlier job.
+    for _ in 0..2 {
+        let before = meta.clone();
+        specs_with_invented_copies().into_iter().for_each(|spec| meta.apply(&submit(spec)));
+        assert_eq!(meta, before);
+        meta.apply(&submit(spec(1)));
+    }
+}
+
 #[test]
 fn a_job_of_countless_splits_is_refused() {
     for split_bytes in [Some(0), Some(1)] {

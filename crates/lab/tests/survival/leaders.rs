@@ -3,6 +3,7 @@
 use crate::scenario::{PAST_THE_SESSION, PORT_RATE, Scenario, until};
 use sluice_lab::{Fault, Node, Shape};
 use sluice_protocol::JobState;
+use std::time::{Duration, SystemTime};
 
 fn cut_off(leader: Node, other: Vec<Node>) -> [Fault; 2] {
     [Fault::Partition { side: vec![leader], other, one_way: false }, Fault::Heal]
@@ -71,6 +72,37 @@ fn a_leader_is_cut_off() {
 fn a_leader_keeps_its_workers_and_loses_its_peers() {
     let peers = |leader| (0..3).map(Node::Scheduler).filter(|peer| *peer != leader).collect();
     nothing_is_redone(16, 3, |leader| cut_off(leader, peers(leader)));
+}
+
+#[test]
+fn a_leader_that_keeps_its_peers_and_loses_its_workers_gives_way() {
+    let scenario = Scenario::begin(3, 1);
+    let (records, leader) = (scenario.records(1_000_000), scenario.lab.leader().unwrap());
+    let other = scenario.lab.shape().worker_nodes().collect();
+    scenario.inflict([Fault::Partition { side: vec![leader], other, one_way: false }]);
+    scenario.ok("submit sort --reducers 3 records/*");
+    until("another leads", || scenario.lab.leader().is_ok_and(|now| now != leader));
+    scenario.ends_well(&records);
+}
+
+#[test]
+fn a_leader_whose_clock_falls_back_to_1970_refuses_nobody() {
+    let scenario = Scenario::begin(2, 1);
+    let second_day = SystemTime::UNIX_EPOCH + Duration::from_secs(86_400);
+    let offset_ms = -(second_day.elapsed().unwrap().as_millis() as i64);
+    scenario.inflict([Fault::Clock(scenario.lab.leader().unwrap(), offset_ms)]);
+    let records = scenario.records(1_000_000);
+    scenario.ok("submit sort --reducers 2 records/*");
+    scenario.ends_well(&records);
+}
+
+#[test]
+fn a_leader_is_elected_although_each_sync_outlasts_every_timeout() {
+    let scenario = Scenario::begin(2, 1);
+    let (leader, slow) = (scenario.lab.leader().unwrap(), Duration::from_millis(2100));
+    scenario.inflict((0..3).map(|nth| Fault::SlowSync(Node::Scheduler(nth), slow)));
+    scenario.inflict([Fault::Kill(leader)]);
+    scenario.ok("admin slots 2 --timeout 100s");
 }
 
 #[test]

@@ -24,6 +24,7 @@ fn all_lines(version: Version) -> Vec<String> {
         lines::<encoded::Greeting>("PeerGreeting", version),
         lines::<encoded::Call>("PeerCall", version),
         lines::<encoded::Reply>("PeerReply", version),
+        if version >= 5 { lines::<encoded::Card>("PeerCard", version) } else { Vec::new() },
         stored_lines(version),
     ]
     .concat()

@@ -1,0 +1,163 @@
+//! Which logs may be compared with each other.
+//!
+//! Terms and indexes order the logs of one history only. They begin again in a cluster that was
+//! founded anew or restored, and they recur after every disk was rolled back. So each of those
+//! events leaves a random mark in the state, and a starting member first decides which [`History`]
+//! to follow. Only then does it look for the most advanced log, among those of that history.
+
+use crate::MemberId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The marks of the events at which a log may have parted from others. It is empty at first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct History {
+    /// The founding, and then each restore. A restored history thus names the one that it replaced.
+    pub origin: Vec<u128>,
+    /// Each start since then that followed a time when no member was running.
+    pub starts: Vec<u64>,
+}
+
+impl History {
+    /// Whether this is `earlier`, or came from it.
+    pub(crate) fn continues(&self, earlier: &History) -> bool {
+        match self.origin == earlier.origin {
+            true => self.starts.starts_with(&earlier.starts),
+            false => self.origin.starts_with(&earlier.origin),
+        }
+    }
+}
+
+/// Whether the terms of two logs are known to have nothing to do with each other.
+pub fn origins_differ(ours: &[u128], theirs: &[u128]) -> bool {
+    !ours.is_empty() && !theirs.is_empty() && ours != theirs
+}
+
+/// What a member knows of the history of its log.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Claim {
+    /// As far as the entries go that it knows to be committed.
+    pub committed: History,
+    /// As far as all of its entries go. This is not kept up to date while it runs.
+    pub latest: History,
+    /// Whether it has caught up, and takes part in Raft.
+    pub is_running: bool,
+}
+
+/// The history that a starting member follows.
+pub struct Choice {
+    pub history: History,
+    /// Whether most members are running in it, so that it overrules its cluster's other histories.
+    has_quorum: bool,
+}
+
+/// What a member's disk is worth in the chosen history.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Standing {
+    /// Its log can be compared with the others by terms and indexes.
+    Current,
+    /// It lacks a committed entry, so its log is not the best, whatever its terms say.
+    Behind,
+    /// The chosen history has taken the place of its own, so it counts as an empty disk.
+    Superseded,
+    /// Only an operator can say which of the two is wanted. It counts as not having answered.
+    Foreign,
+}
+
+impl Choice {
+    /// Chooses among the claims of the members that answered, unless nothing decides between them.
+    pub fn among(own: &Claim, claims: &[&Claim], members: usize) -> Option<Choice> {
+        let all = BTreeSet::from_iter(claims.iter().map(|claim| &claim.committed));
+        let is_last = |it: &&History| !all.iter().any(|other| other != it && other.continues(it));
+        let last = Vec::from_iter(all.iter().copied().filter(is_last));
+        let running = |history: &History| {
+            claims.iter().filter(|it| it.is_running && it.committed == *history).count()
+        };
+        let is_ours = |it: &History| it.origin.starts_with(cluster_of(&own.committed));
+        if let Some(&history) = last.iter().find(|it| running(it) > members / 2 && is_ours(it)) {
+            return Some(Choice { history: history.clone(), has_quorum: true });
+        }
+        match Vec::from_iter(last.into_iter().filter(|it| it.continues(&own.committed)))[..] {
+            [history] => Some(Choice { history: history.clone(), has_quorum: false }),
+            _ => None,
+        }
+    }
+
+    pub fn standing(&self, Claim { committed, latest, is_running }: &Claim) -> Standing {
+        let is_earlier = self.history.continues(committed);
+        let shares_terms = is_earlier && !origins_differ(&self.history.origin, &committed.origin);
+        let is_overruled = self.has_quorum && cluster_of(committed) == cluster_of(&self.history);
+        match is_running {
+            true if shares_terms => Standing::Current,
+            true => Standing::Foreign,
+            false if latest.continues(&self.history) => Standing::Current,
+            false if shares_terms => Standing::Behind,
+            false if is_earlier || is_overruled => Standing::Superseded,
+            false => Standing::Foreign,
+        }
+    }
+}
+
+fn cluster_of(history: &History) -> &[u128] {
+    history.origin.get(..1).unwrap_or_default()
+}
+
+/// Says what to do about these members, whose logs cannot be reconciled.
+pub fn advice(members: &[MemberId]) -> String {
+    format!(
+        "the logs of schedulers {members:?} are not all of one history: some belong to another \
+         cluster, or went on separately after a restore or a rollback. Nothing has been changed. \
+         Check that each --dir is right and that its disk is mounted. Then stop those whose logs \
+         you do not want, move their folders away, and start them again"
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Standing::*;
+    use super::*;
+
+    fn stopped(origin: &[u128], starts: &[u64]) -> Claim {
+        let history = History { origin: origin.to_vec(), starts: starts.to_vec() };
+        Claim { committed: history.clone(), latest: history, is_running: false }
+    }
+
+    fn running(origin: &[u128], starts: &[u64]) -> Claim {
+        Claim { is_running: true, ..stopped(origin, starts) }
+    }
+
+    /// As the first of three sees them.
+    fn standings(claims: [Claim; 3]) -> Option<[Standing; 3]> {
+        let choice = Choice::among(&claims[0], &claims.each_ref(), 3)?;
+        Some(claims.map(|claim| choice.standing(&claim)))
+    }
+
+    #[test]
+    fn a_restore_supersedes_only_members_that_are_not_running() {
+        let claims = [stopped(&[1], &[7]), stopped(&[1], &[7]), stopped(&[1, 2], &[])];
+        assert_eq!(standings(claims), Some([Superseded, Superseded, Current]));
+        let claims = [stopped(&[1, 2], &[]), running(&[1], &[7]), running(&[1], &[7])];
+        assert_eq!(standings(claims), Some([Current, Foreign, Foreign]));
+    }
+
+    #[test]
+    fn of_two_branches_one_gives_way_only_to_a_running_quorum() {
+        let claims = [stopped(&[1], &[7]), running(&[1], &[8]), running(&[1], &[8])];
+        assert_eq!(standings(claims), Some([Superseded, Current, Current]));
+        let claims = [stopped(&[1], &[7]), stopped(&[1], &[8]), stopped(&[1], &[8])];
+        assert_eq!(standings(claims), Some([Current, Foreign, Foreign]));
+    }
+
+    #[test]
+    fn an_empty_disk_does_not_choose_between_two_clusters() {
+        assert_eq!(standings([stopped(&[], &[]), stopped(&[1], &[]), running(&[2], &[])]), None);
+    }
+
+    #[test]
+    fn a_mark_that_was_never_committed_makes_no_branch() {
+        let unfinished =
+            |mark| Claim { latest: stopped(&[1], &[mark]).latest, ..stopped(&[1], &[]) };
+        let claims = [unfinished(7), unfinished(8), stopped(&[1], &[8])];
+        assert_eq!(standings(claims), Some([Behind, Current, Current]));
+    }
+}

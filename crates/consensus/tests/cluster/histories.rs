@@ -1,0 +1,63 @@
+//! Disks of another cluster, or from the other side of a restore or a rollback.
+
+use crate::rig::{A_WHILE, Cluster};
+use std::fs;
+use std::thread::sleep;
+
+/// Commits these lines, each in a term of its own.
+fn commit_in_new_terms(cluster: &mut Cluster, lines: &[&str]) {
+    for line in lines {
+        cluster.await_caught_up();
+        let leader = cluster.leader();
+        cluster.kill(leader);
+        cluster.commit(line);
+        cluster.start(leader);
+    }
+    cluster.await_caught_up();
+}
+
+#[test]
+fn a_cluster_that_was_founded_by_mistake_overwrites_no_real_log() {
+    let mut cluster = Cluster::started(3);
+    ["origin 1", "precious"].into_iter().for_each(|line| cluster.commit(line));
+    cluster.back_up(1);
+    let real = cluster.take_disks();
+    (1..=3).for_each(|id| cluster.start(id));
+    commit_in_new_terms(&mut cluster, &["origin 2", "a", "b"]);
+
+    cluster.restart_with_disk(1, &real[&1]);
+    sleep(A_WHILE);
+    assert!(!cluster.caught_up(1));
+    [2, 3].into_iter().for_each(|id| cluster.restart_with_disk(id, &real[&id]));
+    assert_eq!(cluster.diary(), ["origin 1", "precious"]);
+}
+
+/// Returns one disk of a history that has high terms to a cluster that has gone on without it.
+fn a_stray_disk_catches_up(lost: &[&str], current: &[&str]) {
+    let mut cluster = Cluster::started(3);
+    commit_in_new_terms(&mut cluster, lost);
+    let stray = cluster.take_disks();
+    (1..=3).for_each(|id| cluster.start(id));
+    current.iter().for_each(|line| cluster.commit(line));
+    let [leader, returning, _] = cluster.roles();
+
+    cluster.restart_with_disk(returning, &stray[&returning]);
+    cluster.await_caught_up();
+    cluster.kill(leader);
+    assert_eq!(cluster.diary(), current);
+    // It may have kept others on the way, each time that it had missed a mark.
+    let kept = |number| cluster.disk(returning).with_extension(format!("redb.replaced-{number}"));
+    let latest = (1..).map_while(|number| fs::read(kept(number)).ok()).last().unwrap();
+    assert!(latest.windows(9).any(|bytes| bytes == b"abandoned"));
+}
+
+#[test]
+fn a_disk_from_before_a_restore_catches_up_and_its_log_is_kept() {
+    a_stray_disk_catches_up(&["origin 1", "abandoned", "a"], &["origin 1", "origin 2", "precious"]);
+}
+
+#[test]
+fn a_disk_from_before_a_rollback_catches_up_and_its_log_is_kept() {
+    let lost = ["origin 1", "start 1", "abandoned", "a"];
+    a_stray_disk_catches_up(&lost, &["origin 1", "start 2", "precious"]);
+}

@@ -1,0 +1,94 @@
+//! Makes a leader give way if its workers cannot reach it, but can reach a follower.
+//!
+//! A follower sends a worker to the leader. One that keeps coming back is *stranded*. Followers
+//! count those and tell the leader, which hands over if one of them has more than it is reached by.
+//! A worker that the leader turns away has reached it, so refusals cause no elections.
+
+use crate::Handle;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+/// A worker is stranded once it has been calling for this long under one leader.
+const STRANDED_AFTER: Duration = Duration::from_secs(5);
+/// A worker that has no session calls again sooner than this.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// In how many reviews in a row a follower must be the better leader.
+const REVIEWS: u32 = 4;
+const MAX_CALLERS: usize = 8192;
+
+/// The workers that reach this scheduler.
+#[derive(Default)]
+pub struct Callers {
+    /// When each first and last asked for a session, by the hash of its name.
+    calls: Mutex<HashMap<u64, (Instant, Instant)>>,
+    /// Each worker's session holds a clone of this.
+    pub session: Arc<()>,
+}
+
+impl Callers {
+    pub fn note(&self, worker: &str, now: Instant) {
+        let mut calls = self.calls();
+        if calls.len() < MAX_CALLERS {
+            let name = std::hash::BuildHasher::hash_one(calls.hasher(), worker);
+            calls.entry(name).or_insert((now, now)).1 = now;
+        }
+    }
+
+    /// Returns how many workers are stranded here, and how many reach this scheduler at all.
+    fn count(&self, now: Instant, has_same_leader: bool) -> (u32, u32) {
+        let mut calls = self.calls();
+        calls.retain(|_, (_, last)| now - *last < FORGOTTEN_AFTER);
+        if !has_same_leader {
+            calls.values_mut().for_each(|(first, _)| *first = now);
+        }
+        let stranded = calls.values().filter(|(first, last)| *last - *first >= STRANDED_AFTER);
+        let sessions = Arc::strong_count(&self.session) - 1;
+        (stranded.count() as u32, calls.len().max(sessions) as u32)
+    }
+
+    fn calls(&self) -> MutexGuard<'_, HashMap<u64, (Instant, Instant)>> {
+        self.calls.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Reports the stranded workers while this scheduler follows, and acts on them while it leads.
+pub async fn watch(scheduler: Handle, callers: Arc<Callers>) {
+    let (mut last_leader, mut reviews) = (None, 0);
+    loop {
+        tokio::time::sleep(REVIEW_INTERVAL).await;
+        let leader = scheduler.other_leader();
+        let has_same_leader = leader.is_some() && leader == last_leader;
+        let (stranded, reached) = callers.count(Instant::now(), has_same_leader);
+        last_leader = leader;
+        scheduler.member.report_stranded(stranded);
+        let better =
+            scheduler.member.most_sought().filter(|it| scheduler.leads() && it.1 > reached);
+        reviews = if better.is_some() { reviews + 1 } else { 0 };
+        if let Some((successor, stranded)) = better.filter(|_| reviews >= REVIEWS) {
+            tracing::warn!(
+                "handing over to scheduler {successor}: {stranded} workers reach it but not this \
+                 one, which only {reached} reach; check this machine's network and clock"
+            );
+            scheduler.member.hand_over(successor).await;
+            reviews = 0;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_worker_that_keeps_calling_under_one_leader_is_stranded() {
+        let (callers, start) = (Callers::default(), Instant::now());
+        let later = start + STRANDED_AFTER;
+        callers.note("once", start);
+        [start, later].into_iter().for_each(|at| callers.note("again", at));
+        assert_eq!(callers.count(later, true), (1, 2));
+        assert_eq!(callers.count(later, false), (0, 2));
+        assert_eq!(callers.count(later + FORGOTTEN_AFTER, true), (0, 0));
+    }
+}

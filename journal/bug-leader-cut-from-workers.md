@@ -1,0 +1,14 @@
+# A leader that no worker could reach led for ever
+
+**How it showed.** The leader kept its peers and lost all workers. No job moved, although the workers reached every
+follower.
+
+**Cause.** A term ended only with its quorum, and followers only redirected.
+
+**Fix.** Followers count the workers that keep coming back to them, and tell the leader. It hands over to one that has
+more of those than it is reached by (`server/src/stranded.rs`). Clients are not counted, since an analyst could then
+force elections. So a client that alone is cut off from the leader still finds none.
+
+**Test.** `a_leader_that_keeps_its_peers_and_loses_its_workers_gives_way` in `survival`.
+
+**Cost.** The handover takes about 10 s.
