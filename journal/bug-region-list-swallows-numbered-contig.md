@@ -8,6 +8,6 @@
 and a region, and a `--samples` that is both a sample and a list of them. A BED line on a contig named `track` is no longer
 passed over.
 
-**Test.** `a_region_that_can_be_read_in_two_ways_is_refused`.
+**Test.** `a_region_that_can_be_read_in_two_ways_is_refused` and `a_name_that_can_be_read_in_two_ways_is_refused`.
 
 **Cost.** Such lists need braces.

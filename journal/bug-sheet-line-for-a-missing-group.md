@@ -14,4 +14,6 @@ then has no reads.
 **Test.** `a_line_of_a_sheet_that_is_meant_for_a_file_is_applied_or_refused`. The plain model expects the refusal for an
 unlisted group, and then goes on without that line.
 
+`kept_pileups_do_not_hide_a_group_that_only_the_reads_have` covers reuse.
+
 **Cost.** A line's path must be long enough to match only files that have its group.

@@ -88,3 +88,30 @@ fn a_job_says_what_it_could_not_apply() {
     sandbox.up("--threads 1");
     check();
 }
+
+#[test]
+fn kept_pileups_do_not_hide_a_group_that_only_the_reads_have() {
+    let sandbox = Sandbox::new();
+    write_lane(&sandbox, "lane1.sam");
+    sandbox.shell("sed -i /ID:y/d lane1.sam");
+    sandbox.write("sheet", "sample,read_group\none,x\nchild,y\n");
+    sandbox.up("--threads 1");
+    let job = "run variants --reference ref.fa lane1.sam";
+    sandbox.ok(job);
+    sandbox.fails(&format!("{job} --sample-sheet sheet"), "the header lacks");
+}
+
+#[test]
+fn a_name_that_can_be_read_in_two_ways_is_refused() {
+    let sandbox = Sandbox::new();
+    write_lane(&sandbox, "lane1.sam");
+    sandbox.shell("grep -v RG:Z:x lane1.sam | grep -v ^@RG | tee one,two.sam > two,three.sam");
+    sandbox.write("c", "c 0 1\n");
+    let job = "run variants --reference ref.fa lane1.sam one,two.sam two,three.sam";
+    sandbox.fails(&format!("{job} --regions c -o out"), "both a file and a region");
+    sandbox.up("--threads 1");
+    sandbox.ok(&format!("{job} --regions ./c"));
+    sandbox.fails("fetch 1 --samples one,two -o out", "both a sample and a list");
+    sandbox.ok("fetch 1 --samples two,three --samples two,one -o out");
+    assert!(String::from_utf8_lossy(&sandbox.vcf("out")).contains("T\ttwo,three\ttwo\tone\n"));
+}
