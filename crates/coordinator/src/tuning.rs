@@ -81,6 +81,9 @@ pub const MIN_OFFER_TIMEOUT_S: f64 = 5.0;
 
 /// Smaller splits spend too much on finding their first record.
 pub const MIN_SPLIT_BYTES: u64 = 96 << 10;
+/// If a user asks for smaller splits, and for more than so many in a file, their runs are not kept.
+/// They would push others' runs out, and be slower to use than the file is to map.
+pub const MAX_TINY_KEPT_RUNS: u64 = 1024;
 /// Larger splits lose too much when their worker dies.
 pub const MAX_SPLIT_BYTES: u64 = 256 << 20;
 /// A worker's first split measures its speed, and is this fraction of an equal share.

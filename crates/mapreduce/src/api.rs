@@ -241,6 +241,12 @@ pub trait ReadAt: Sync {
     /// Reads at `offset`. Returns 0 only at the end of the file, and may fill less than the buffer.
     /// Pass its failures on unchanged: they tell the engine what to fetch or retry.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize>;
+
+    /// Within one job, files with the same identity have the same name and content. It is the only
+    /// sound key for what a job caches of a file, since names need not be unique.
+    fn identity(&self) -> Option<u128> {
+        None
+    }
 }
 
 /// What a mapper is to read.
@@ -269,7 +275,7 @@ pub trait Emit {
     /// Adds a name to the set that every reducer is given, in [`PartitionContext::labels`].
     fn label(&mut self, label: &str);
     /// Adds a hash of something that has decided this split's records, and that is not in the job's
-    /// [`Staged::series`]. Only a file whose premises an earlier job had too is taken to be unchanged.
+    /// [`Staged::series`]. A file is taken to be unchanged only if it gave an earlier job the same.
     fn premise(&mut self, hash: u64);
     /// Claims that the input is ordered: no record that comes from a later place in this file will
     /// have a group below `group`. The engine may then finish early partitions while later ones are

@@ -11,6 +11,7 @@
 //! Nothing is synced, since all can be made again. A reader must therefore have checksums of its
 //! own, and [remove](Cache::remove) a file that fails them.
 
+use crate::writers::shows_next_write_once_synced;
 use crate::{Failure, Result, disk};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{ContentHash, ContentHasher};
@@ -29,6 +30,8 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 /// A file's time tells when it was last used. It is set seldom, since an upload of the file would
 /// take that for a change.
 const TOUCH_INTERVAL: Duration = Duration::from_secs(3600);
+/// Notes of format 1 may be of a source that was written through a mapping afterwards.
+const NOTE_FORMAT: u32 = 2;
 const LOCK: &str = "lock";
 /// How the name of a file begins while it is being written.
 const DRAFT: &str = ".sluice-draft-";
@@ -116,7 +119,7 @@ impl Cache {
             Ok((it.dev(), it.ino(), it.len(), times))
         };
         let before @ (.., [.., changed_ns]) = stamp()?;
-        let key = format!("{:?}", (recipe, path, before));
+        let key = format!("{:?}", (NOTE_FORMAT, recipe, path, before));
         if let Some(found) = self.recall(&key) {
             return Ok(found);
         }
@@ -124,6 +127,7 @@ impl Cache {
         if let Some(found) = self.recall(&key) {
             return Ok(found);
         }
+        let can_remember = shows_next_write_once_synced(source);
         // A write within the same tick of the file system's clock would leave the stamp as it is.
         // Some file systems count in whole seconds, or in twos.
         std::thread::sleep(Duration::from_millis(if changed_ns == 0 { 2000 } else { 20 }));
@@ -132,7 +136,9 @@ impl Cache {
             let path = path.display();
             return Err(Failure::Fatal(format!("{path} changed while it was read; try again")));
         }
-        self.remember(&key, hash)?;
+        if can_remember {
+            self.remember(&key, hash)?;
+        }
         Ok((hash, file))
     }
 
@@ -241,6 +247,7 @@ mod tests {
         let modified = file.metadata().unwrap().modified().unwrap();
         file.write_all_at(b"new", 0).unwrap();
         file.set_modified(modified).unwrap();
+        drop(file);
         assert_eq!([derive(), derive()], [(ContentHash::of(b"new"), 2); 2]);
 
         cache.remove(ContentHash::of(b"new"));

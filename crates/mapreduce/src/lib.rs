@@ -38,6 +38,7 @@ mod temp_folder;
 mod trial;
 pub mod typed;
 mod workspace;
+mod writers;
 
 pub use api::*;
 pub use cache::{Cache, Make};
@@ -63,3 +64,4 @@ pub use tasks::{
 pub use temp_folder::{TempFolder, remove_tree};
 pub use trial::trial;
 pub use workspace::{LocalPool, MemoryLoan, MemoryPool, Workspace};
+pub use writers::shows_next_write;

@@ -403,7 +403,7 @@ pub struct JobReport {
     pub transfers: BTreeMap<Purpose, u64>,
     /// Their bytes.
     pub bytes: BTreeMap<Purpose, u64>,
-    /// The job's own counters, once it is committed.
+    /// The job's own counters, once it is committed. There are none unless they are exact.
     pub counters: BTreeMap<String, u64>,
     /// The first few of its input files whose copies were found to differ after it had read one.
     /// Each is described with the copy that it read.

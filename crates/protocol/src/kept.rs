@@ -10,7 +10,8 @@
 //!   │── Reuse ───────────────────────────────►│  the runs now wait to be flushed, like any other
 //! ```
 
-use crate::{ContentHash, DataFile, InputCheck, Location, Mapped};
+use crate::encoding::since;
+use crate::{ContentHash, DataFile, InputCheck, JobId, Location, Mapped};
 use serde::{Deserialize, Serialize};
 
 /// What a file's runs are kept under. Only the leader makes one.
@@ -82,6 +83,26 @@ pub struct KeptQuery {
     pub file: InputCheck,
     /// All that its runs may be kept under.
     pub keys: Vec<FileKey>,
+    /// Which jobs' runs may be offered.
+    #[serde(with = "since::Field::<5>")]
+    pub reread: Reread,
+}
+
+/// The last time that a file was read afresh, which retired what other jobs had made of it. The
+/// default retires nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reread {
+    /// The newest job that had been submitted when the reading was done.
+    pub newest: JobId,
+    /// The job that did it.
+    pub by: JobId,
+}
+
+impl Reread {
+    /// Whether what this job has made of the file may still be used.
+    pub fn allows(&self, job: JobId) -> bool {
+        job == self.by || job > self.newest
+    }
 }
 
 /// The kept runs that could stand in for a job's maps. Their attempts mean nothing yet.

@@ -1,5 +1,6 @@
 //! The session between a node and the leader.
 
+use crate::encoding::since;
 use crate::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -163,8 +164,9 @@ pub enum FromLeader {
     Transfer(TransferOrder),
     /// What became of the [`Borrow`] with this number.
     Loan(u64, Loan),
-    /// Comes before the job's first task or transfer in each session.
-    Open(JobId, Arc<Program>),
+    /// Comes before the job's first task or transfer in each session. The last field says how long
+    /// ago any worker may first have read its input.
+    Open(JobId, Arc<Program>, #[serde(with = "since::OptionalField::<5>")] Duration),
     /// Comes before the job's first flush or reduce in each session, and again whenever the plan
     /// gains a division.
     Plan(JobId, Arc<JobPlan>),
@@ -220,6 +222,9 @@ pub enum FromLeader {
     /// Sample the keys that this worker's map outputs have for a partition. A failure is not
     /// reported.
     Sample(JobId, Partition),
+    /// As many [`FromLeader::Abandon`] in a row.
+    #[serde(with = "since::Variant::<5>")]
+    AbandonAll(Vec<(JobId, AttemptId)>),
 }
 
 /// Whom a message concerns. Whoever has a say in some messages could test guesses at others by
@@ -276,7 +281,7 @@ impl FromLeader {
             | FromLeader::Abandon(..)
             | FromLeader::Flush(..)
             | FromLeader::Delivered(_) => Subject::Nobody,
-            FromLeader::Open(job, _)
+            FromLeader::Open(job, ..)
             | FromLeader::Plan(job, _)
             | FromLeader::Map(job, _)
             | FromLeader::Reduce(job, _)

@@ -142,7 +142,7 @@ impl FromLeader {
     pub fn instead(self) -> Instead<FromLeader, ToLeader> {
         let send = |message| Instead::Send(vec![message]);
         match self {
-            FromLeader::Open(job, _)
+            FromLeader::Open(job, ..)
             | FromLeader::Plan(job, _)
             | FromLeader::Map(job, _)
             | FromLeader::Flush(job, ..)
@@ -164,6 +164,7 @@ impl FromLeader {
                 send(FromLeader::Reply(number, Err(Refusal::too_large(why))))
             }
             FromLeader::Delete(blobs) => halves(blobs, FromLeader::Delete),
+            FromLeader::AbandonAll(all) => halves(all, FromLeader::AbandonAll),
             FromLeader::Revoked(serials) => halves(serials, FromLeader::Revoked),
             FromLeader::Hash(copies) => halves(copies, FromLeader::Hash),
             FromLeader::DropKept(files, user) => {

@@ -79,10 +79,14 @@ pub struct Accumulators {
     /// job's [series](crate::JobSpec::series).
     #[serde(default, with = "since::Field::<4>")]
     pub premises: BTreeSet<u64>,
+    /// Whether some run was kept by a job that selected more records, so that the counters are not
+    /// this job's.
+    #[serde(default, with = "since::Field::<5>")]
+    pub has_foreign_counters: bool,
 }
 
-/// The [`Accumulators`] that are recorded for each file of an output. A file that gives a later job a
-/// label or a premise that is not among these has changed.
+/// The [`Accumulators`] that are recorded for each file of an output. A file that gives a later job
+/// any other labels or premises has changed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are those of `Accumulators`")]
 pub struct Labelling {
@@ -129,6 +133,7 @@ impl Accumulators {
         }
         self.labels.extend(other.labels.iter().cloned());
         self.premises.extend(&other.premises);
+        self.has_foreign_counters |= other.has_foreign_counters;
     }
 }
 

@@ -136,6 +136,7 @@ impl Driver {
                 Command::Send(id, _) | Command::Close(id) => Some(*id),
                 Command::Propose(_) => None,
             });
+            commands.dedup_by(merge_abandons);
             for command in commands {
                 match command {
                     Command::Send(id, message) => self.send(id, message),
@@ -161,5 +162,40 @@ impl Driver {
         if self.sessions.remove(&id).is_some_and(|session| session.known) {
             self.handle(Event::Closed(id));
         }
+    }
+}
+
+/// Adds a command to the one before it, if both abandon attempts of one worker. A job may give up
+/// more attempts at once than an outbox holds messages.
+fn merge_abandons(next: &mut Command, last: &mut Command) -> bool {
+    let (&mut Command::Send(to, FromLeader::Abandon(job, attempt)), Command::Send(id, message)) =
+        (next, last)
+    else {
+        return false;
+    };
+    match message {
+        _ if *id != to => return false,
+        FromLeader::AbandonAll(all) => all.push((job, attempt)),
+        &mut FromLeader::Abandon(first_job, first) => {
+            *message = FromLeader::AbandonAll(vec![(first_job, first), (job, attempt)])
+        }
+        _ => return false,
+    }
+    true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use sluice_protocol::{AttemptId, JobId};
+
+    #[test]
+    fn any_number_of_abandoned_attempts_take_one_place_in_each_outbox() {
+        let abandon = |(to, id)| Command::Send(to, FromLeader::Abandon(JobId(1), AttemptId(id)));
+        let of = |to| (0..2 * OUTBOX_MESSAGES as u64).map(move |id| (SessionId(to), id));
+        let mut commands = Vec::from_iter(of(1).chain(of(2)).map(abandon));
+        commands.dedup_by(merge_abandons);
+        let is_whole = |it: &Command| matches!(it, Command::Send(_, FromLeader::AbandonAll(all)) if all.len() == 2 * OUTBOX_MESSAGES);
+        assert!(commands.len() == 2 && commands.iter().all(is_whole));
     }
 }

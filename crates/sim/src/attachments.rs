@@ -26,7 +26,7 @@ impl World {
     /// A worker must have been sent a job's attachments before it is given a task.
     pub fn check_attachments_came_first(&mut self, node: usize, order: &FromLeader) {
         match order {
-            FromLeader::Open(job, program) if !program.attachments.is_empty() => {
+            FromLeader::Open(job, program, _) if !program.attachments.is_empty() => {
                 self.checker.attachments.insert(*job, program.attachments.clone());
             }
             FromLeader::Check(job, _) | FromLeader::Map(job, _) | FromLeader::Reduce(job, _) => {

@@ -142,7 +142,7 @@ impl Disk for ModelDisk {
     type Output = Vec<Segment>;
     type Segment = Segment;
 
-    fn new_context(&self, _: JobId, _: Arc<Program>) -> Self::Context {
+    fn new_context(&self, _: JobId, _: Arc<Program>, _: Duration) -> Self::Context {
         RefCell::default()
     }
 
@@ -557,7 +557,7 @@ impl World {
         self.checker.versions_read.insert(attempt, version);
         // Any one split may be the only one to show a change.
         let premises = (end == file_bytes).then_some(version).into_iter().collect();
-        let accumulators = Accumulators { labels, premises, counters };
+        let accumulators = Accumulators { labels, premises, counters, ..Accumulators::default() };
         let mut run = MappedRun { mapped, run: keys, accumulators, kept: vec![], is_reused: false };
         self.keep_run(node, job, keep, &mut run);
         Ok(Product::Run(Box::new(run)))

@@ -6,26 +6,30 @@
 
 use crate::inbox::Inbox;
 use crate::remote_ranges::RemoteRanges;
+use crate::sightings::Sightings;
 use sluice_mapreduce::{Host, Result, disk, remove_tree};
 use sluice_protocol::{BlobId, Program};
 use sluice_store::Store;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io};
 use tokio::task::spawn_blocking;
 
 pub struct JobContext {
     pub inbox: Inbox,
     pub remote_ranges: RemoteRanges,
+    pub sightings: Sightings,
     pub user: Arc<str>,
     program: Arc<Program>,
     folder: PathBuf,
 }
 
 impl JobContext {
-    pub fn new(program: Arc<Program>, folder: PathBuf) -> JobContext {
+    pub fn new(program: Arc<Program>, age: Duration, folder: PathBuf) -> JobContext {
         let (inbox, remote_ranges) = (Inbox::new(folder.join("inbox")), RemoteRanges::default());
-        JobContext { inbox, remote_ranges, user: program.user.as_str().into(), program, folder }
+        let (sightings, user) = (Sightings::new(age), program.user.as_str().into());
+        JobContext { inbox, remote_ranges, sightings, user, program, folder }
     }
 
     /// The job's folder, which this creates if need be.

@@ -58,6 +58,16 @@ impl Stamp {
         }
     }
 
+    /// The number of its inode. That of its device may change whenever it is mounted.
+    pub fn inode(&self) -> u64 {
+        self.inode.1
+    }
+
+    /// Its `ctime`.
+    pub fn changed(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_nanos(self.changed_ns.max(0) as u64)
+    }
+
     /// How a file with this stamp is listed.
     pub fn listed(&self, path: String) -> PlainFile {
         PlainFile { path, modified_ns: self.modified_ns, changed_ns: self.changed_ns }

@@ -2,7 +2,7 @@
 //! remote ranges.
 
 use crate::lock;
-use crate::plain::{FileIdentity, Plain};
+use crate::plain::{FileIdentity, Plain, Seen};
 use crate::remote_ranges::{FileContent, RemoteRange, RemoteRanges};
 use crate::shared_input::SharedInput;
 use crate::unproved;
@@ -61,12 +61,28 @@ impl Input {
                     || worker.storage_slots.is_behind_switch() =>
             {
                 let slots = worker.storage_slots.clone();
-                Backing::Shared(SharedInput::open(&host()?, slots, listed, bytes)?)
+                Backing::Shared(SharedInput::open(
+                    &host()?,
+                    &worker.context(job)?.sightings,
+                    slots,
+                    listed,
+                    bytes,
+                )?)
             }
-            Source::Plain(listed) => Backing::Plain(Plain::open(&host()?, listed, bytes)?),
+            Source::Plain(listed) => Backing::Plain(Plain::open(
+                &host()?,
+                &worker.context(job)?.sightings,
+                listed,
+                bytes,
+            )?),
             Source::Adopted(listed, hash) => Backing::Plain(match hash {
                 Some(hash) => Plain::open_adopted(&host_with(listed)?, listed, bytes, *hash)?,
-                None => Plain::open(&host_with(listed)?, listed, bytes)?,
+                None => Plain::open(
+                    &host_with(listed)?,
+                    &worker.context(job)?.sightings,
+                    listed,
+                    bytes,
+                )?,
             }),
             Source::Unproved(listed) => {
                 let opened = Plain::open_unproved(&host_with(listed)?, listed, bytes);
@@ -139,7 +155,7 @@ impl Input {
         self.bytes
     }
 
-    fn times(&self) -> Option<PlainFile> {
+    fn seen(&self) -> Option<Seen> {
         match &self.backing {
             Backing::Plain(plain) => Some(plain.stamp()),
             Backing::Shared(shared) => Some(shared.stamp()),
@@ -147,19 +163,23 @@ impl Input {
         }
     }
 
-    /// The file as it was when it was opened, unless a hash says what its content is.
-    pub fn stamp(&self) -> Option<PlainFile> {
-        self.times().filter(|_| !matches!(&self.backing, Backing::Plain(it) if it.is_hashed()))
+    /// The file as it was when it was opened, unless every read of it is checked against a hash.
+    pub fn stamp(&self) -> Option<Seen> {
+        self.seen().filter(|_| !matches!(&self.backing, Backing::Plain(it) if it.is_hashed()))
     }
 
     /// Whether the content is still that from which a run with this [`Input::stamp`] was made.
-    pub fn is_as_stamped(&self, stamp: Option<&PlainFile>) -> bool {
-        stamp.cloned() == if stamp.is_some() { self.times() } else { self.stamp() }
+    pub fn is_as_stamped(&self, stamp: Option<&Seen>) -> bool {
+        stamp.cloned() == if stamp.is_some() { self.seen() } else { self.stamp() }
     }
 
-    /// Whether any write from now on is sure to change the [`Input::stamp`].
+    /// Whether any write from now on is sure to change the [`Input::stamp`], or to fail a check.
     pub fn would_show_changes(&self) -> bool {
-        self.stamp().is_none_or(|stamp| !crate::file_hashes::is_recent(stamp.changed_ns))
+        match &self.backing {
+            Backing::Plain(plain) => plain.is_hashed() || plain.would_show_changes(),
+            Backing::Shared(shared) => shared.plain().is_none_or(Plain::would_show_changes),
+            Backing::Blobs { .. } => true,
+        }
     }
 
     /// Nothing that was read counts until this has passed.

@@ -5,7 +5,7 @@
 //! makes a link of its own, which outlasts any deletion.
 
 use crate::file_hashes::Stamp;
-use crate::plain::open_regular;
+use crate::plain::{Seen, open_regular};
 use crate::state::{Audience, KeptRun};
 use crate::worker::Worker;
 use rand::seq::SliceRandom;
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use sluice_mapreduce::kept::{Contents, ReusedRun, read_trailer, write_trailer};
 use sluice_mapreduce::{Host, remove_tree};
 use sluice_protocol::{
-    Accumulators, FileKey, Mapped, PlainFile, RecordBoundaries, Split, StorageAccess,
+    Accumulators, FileKey, JobId, Mapped, PlainFile, RecordBoundaries, Split, StorageAccess,
 };
 use sluice_storage::{Object, is_s3};
 use std::os::unix::fs::DirBuilderExt;
@@ -24,7 +24,7 @@ use std::{fs, io};
 
 /// Raise this if a run's name changes after a release, or its [`Trailer`] does in a way that the
 /// [versioned encoding](sluice_protocol::encoding) does not cover. Runs of another format are deleted.
-const FORMAT: &str = "1";
+const FORMAT: &str = "2";
 const IN_USE: &str = "in-use";
 /// Pileups are a twenty-fifth of their input, which is on the same disk.
 const DEFAULT_DISK_PART: u64 = 10;
@@ -38,8 +38,8 @@ pub struct Trailer {
     took: Duration,
     reading: Duration,
     pub accumulators: Accumulators,
-    /// The file as this worker found it, unless a content hash vouches for it.
-    pub stamp: Option<PlainFile>,
+    /// The file as this worker found it, unless every read of it was checked against a hash.
+    pub stamp: Option<Seen>,
 }
 
 impl Trailer {
@@ -47,7 +47,7 @@ impl Trailer {
         contents: Contents,
         mapped: &Mapped,
         accumulators: &Accumulators,
-        stamp: Option<PlainFile>,
+        stamp: Option<Seen>,
     ) -> Trailer {
         let Mapped { boundaries, took, reading, .. } = *mapped;
         let (watermark, accumulators) = (mapped.watermark.clone(), accumulators.clone());
@@ -76,9 +76,13 @@ impl KeptFolder {
     pub fn open(path: PathBuf) -> io::Result<(KeptFolder, Vec<KeptRun>)> {
         let mut private = fs::DirBuilder::new();
         private.recursive(true).mode(0o700).create(&path)?;
-        let mut runs = Vec::new();
+        let (mut runs, mut obsolete) = (Vec::new(), Vec::new());
         for entry in fs::read_dir(&path)? {
             let entry = entry?;
+            if entry.file_name().to_str().is_some_and(is_of_format_1) {
+                obsolete.push(entry.path());
+                continue;
+            }
             match entry.file_name().to_str().and_then(parse) {
                 Some(run) => runs.push(run),
                 None if is_own(&entry) => remove_tree(&entry.path())?,
@@ -86,6 +90,9 @@ impl KeptFolder {
             }
         }
         private.create(path.join(IN_USE))?;
+        // There may be millions, and the worker does not wait for them. Nor need it fail for them.
+        let remove = move || obsolete.into_iter().for_each(|path| _ = fs::remove_file(path));
+        _ = std::thread::Builder::new().spawn(remove);
         Ok((KeptFolder(path), runs))
     }
 
@@ -93,9 +100,7 @@ impl KeptFolder {
     pub fn add(&self, path: &Path, mut run: KeptRun, trailer: &Trailer) -> io::Result<KeptRun> {
         write_trailer(path, &name(&KeptRun { bytes: 0, ..run }), trailer)?;
         run.bytes = fs::metadata(path)?.len();
-        let link = || fs::hard_link(path, self.path(&run));
-        // An operator may have removed the folder, to make room.
-        link().or_else(|_| self.mend().and_then(|()| link())).map(|()| run)
+        self.link(path, &self.path(&run)).map(|()| run)
     }
 
     pub fn trailer(&self, run: &KeptRun) -> io::Result<Trailer> {
@@ -105,7 +110,7 @@ impl KeptFolder {
     /// Takes a run up for a job.
     pub fn attach(&self, run: &KeptRun, contents: Contents) -> io::Result<ReusedRun> {
         let link = self.0.join(IN_USE).join(format!("{:032x}", rand::random::<u128>()));
-        fs::hard_link(self.path(run), &link)?;
+        self.link(&self.path(run), &link)?;
         contents.attach(link)
     }
 
@@ -124,8 +129,12 @@ impl KeptFolder {
         }
     }
 
-    fn mend(&self) -> io::Result<()> {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(self.0.join(IN_USE))
+    /// Makes the folders again if need be, since an operator may remove them to make room.
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::hard_link(from, to).or_else(|_| {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(self.0.join(IN_USE))?;
+            fs::hard_link(from, to)
+        })
     }
 
     fn path(&self, run: &KeptRun) -> PathBuf {
@@ -166,7 +175,7 @@ pub fn drop_orphans(worker: &Arc<Worker>) {
     for runs in files.into_iter().take_while(|_| worker.pool.is_idle()) {
         let newest = runs.iter().max_by_key(|run| run.serial).expect("a chunk is not empty");
         let Ok(Trailer { stamp: Some(stamp), .. }) = worker.kept.trailer(newest) else { continue };
-        if is_gone_or_changed(&worker.host, &stamp) {
+        if is_gone_or_changed(&worker.host, &stamp.file) {
             worker.update(|state| state.drop_kept(runs));
         }
     }
@@ -186,10 +195,10 @@ fn is_gone_or_changed(host: &Host, listed: &PlainFile) -> bool {
     changed_ns.is_ok_and(|now| now != Some(listed.changed_ns))
 }
 
-fn name(&KeptRun { file, audience, recipe, start, end, bytes, serial }: &KeptRun) -> String {
+fn name(&KeptRun { file, audience, recipe, start, end, bytes, job, serial }: &KeptRun) -> String {
     let (is_in_catalog, file) = (u8::from(file.is_in_catalog), u128::from_be_bytes(file.hash));
     let whose = format!("{is_in_catalog}-{file:x}-{:x}-{recipe:x}", audience.0);
-    format!("{FORMAT}-{whose}-{start:x}-{end:x}-{bytes:x}-{serial:x}")
+    format!("{FORMAT}-{whose}-{start:x}-{end:x}-{bytes:x}-{:x}-{serial:x}", job.0)
 }
 
 /// Whether this is a run of any format, or the folder of those in use.
@@ -203,12 +212,18 @@ fn is_own(entry: &fs::DirEntry) -> bool {
 
 fn parse(text: &str) -> Option<KeptRun> {
     let numbers = text.split('-').skip(1).map(|number| u128::from_str_radix(number, 16).ok());
-    let [is_in_catalog, file, audience, recipe, rest @ ..]: [u128; 8] =
+    let [is_in_catalog, file, audience, recipe, rest @ ..]: [u128; 9] =
         numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
-    let [start, end, bytes, serial] = rest.map(|number| number as u64);
+    let [start, end, bytes, job, serial] = rest.map(|number| number as u64);
     let file = FileKey { hash: file.to_be_bytes(), is_in_catalog: is_in_catalog == 1 };
-    let run = KeptRun { file, audience: Audience(audience), recipe, start, end, bytes, serial };
+    let (audience, job) = (Audience(audience), JobId(job));
+    let run = KeptRun { file, audience, recipe, start, end, bytes, job, serial };
     (name(&run) == text && start < end).then_some(run)
+}
+
+/// Such runs may have wrong counts, and nothing bounded their number.
+fn is_of_format_1(name: &str) -> bool {
+    name.strip_prefix("1-").is_some_and(|rest| parse(&format!("{FORMAT}-{rest}-0")).is_some())
 }
 
 #[cfg(test)]
@@ -220,7 +235,16 @@ mod tests {
         let (folder, file) =
             (tempfile::tempdir().unwrap(), FileKey::in_catalog("", <_>::default()));
         let (audience, recipe) = (Audience::of("ada"), u128::MAX);
-        let run = KeptRun { file, audience, recipe, start: 0, end: 1 << 40, bytes: 9, serial: 7 };
+        let run = KeptRun {
+            file,
+            audience,
+            recipe,
+            start: 0,
+            end: 1 << 40,
+            bytes: 9,
+            job: JobId(3),
+            serial: 7,
+        };
         let open = || KeptFolder::open(folder.path().into()).unwrap().1;
         assert_eq!(open(), []);
         let others = [name(&run).replacen(FORMAT, "0", 1), format!("{IN_USE}/link"), "1-2".into()];

@@ -35,6 +35,7 @@ mod remote_ranges;
 mod run_queues;
 mod serve;
 mod shared_input;
+mod sightings;
 mod speed;
 pub mod state;
 mod storage_slots;

@@ -3,10 +3,11 @@
 
 use crate::file_hashes::{self, ReadHasher, Stamp};
 use crate::lock;
+use crate::sightings::Sightings;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Host, Result};
-use sluice_protocol::{ContentHash, Failure, PlainFile};
+use sluice_mapreduce::{Host, Result, shows_next_write};
+use sluice_protocol::{ContentHash, Failure, PlainFile, short_hash};
 use std::fs::{File, Metadata};
 use std::io;
 use std::ops::Range;
@@ -28,21 +29,38 @@ pub struct Plain {
 
 /// What tells that a file of the right length has not changed.
 enum Expected {
-    /// Its time of writing. Other times of a shared file may differ between machines.
-    Modified(i64),
+    /// Its stamp when it was opened. There is no hash to tell a `chmod` from a write.
+    Untouched,
     /// All that the file system says about it, when it was last known to be right.
     Stamp(Stamp),
 }
 
+/// Which file a worker found at a path, and in what state.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Seen {
+    pub file: PlainFile,
+    /// It is zero for an object on S3.
+    pub inode: u64,
+}
+
+impl Seen {
+    /// A hash that is the same on all machines which mount the file.
+    pub fn hash(&self) -> u64 {
+        short_hash(format!("{} {}", self.inode, self.file.changed_ns).as_bytes()) as u64
+    }
+}
+
 impl Plain {
     /// Opens a file whose content has no known hash.
-    pub fn open(host: &Host, listed: &PlainFile, bytes: u64) -> Result<Plain> {
+    pub fn open(host: &Host, seen: &Sightings, listed: &PlainFile, bytes: u64) -> Result<Plain> {
         let path = PathBuf::from(&listed.path);
         let (file, metadata) = open_regular(host, &path)?;
-        let (opened, expected) = (Stamp::of(&metadata), Expected::Modified(listed.modified_ns));
-        let plain = Plain { host: host.clone(), file, path, bytes, opened, expected, hasher: None };
-        plain.check_unchanged()?;
-        Ok(plain)
+        let (opened, expected) = (Stamp::of(&metadata), Expected::Untouched);
+        if (opened.bytes, opened.modified_ns) != (bytes, listed.modified_ns) {
+            return Err(changed(&path));
+        }
+        seen.check(listed, opened)?;
+        Ok(Plain { host: host.clone(), file, path, bytes, opened, expected, hasher: None })
     }
 
     /// Opens this worker's copy of an adopted file. If anything has touched the copy since it was
@@ -98,9 +116,15 @@ impl Plain {
         matches!(self.expected, Expected::Stamp(_)) && self.hasher.is_none()
     }
 
-    /// Its times when it was opened.
-    pub fn stamp(&self) -> PlainFile {
-        self.opened.listed(self.path.to_string_lossy().into())
+    /// The file as it was when it was opened.
+    pub fn stamp(&self) -> Seen {
+        let file = self.opened.listed(self.path.to_string_lossy().into());
+        Seen { file, inode: self.opened.inode() }
+    }
+
+    /// Whether any write from now on is sure to change the [`Plain::stamp`].
+    pub fn would_show_changes(&self) -> bool {
+        !file_hashes::is_recent(self.opened.changed_ns) && shows_next_write(&self.file)
     }
 
     /// A file that has yet to be hashed has none, so that all reads of it pass through here.
@@ -125,7 +149,7 @@ impl Plain {
         for now in [opened, open_regular(&self.host, &self.path)?.1] {
             let now = Stamp::of(&now);
             let is_same = match self.expected {
-                Expected::Modified(modified_ns) => now.modified_ns == modified_ns,
+                Expected::Untouched => now == self.opened,
                 Expected::Stamp(stamp) if now != stamp && now.modified_ns == stamp.modified_ns => {
                     // It may have been a mere `chmod`. The next attempt hashes it to find out.
                     let shown = self.path.display();
@@ -143,9 +167,13 @@ impl Plain {
     }
 
     fn changed(&self) -> Failure {
-        let shown = self.path.display();
-        Failure::Fatal(format!("{shown} has changed since it was listed; submit or adopt it again"))
+        changed(&self.path)
     }
+}
+
+pub fn changed(path: &Path) -> Failure {
+    let shown = path.display();
+    Failure::Fatal(format!("{shown} has changed since it was listed; submit or adopt it again"))
 }
 
 /// Lets another process open the very file that a [`Plain`] has open.

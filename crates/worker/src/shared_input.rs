@@ -2,7 +2,8 @@
 //! behind the switch. It is read ahead, in steps that grow while the reads are in order.
 
 use crate::lock;
-use crate::plain::Plain;
+use crate::plain::{Plain, Seen};
+use crate::sightings::Sightings;
 use crate::storage_slots::StorageSlots;
 use sluice_mapreduce::{Host, Result};
 use sluice_protocol::{Failure, PlainFile, StorageAccess};
@@ -30,6 +31,7 @@ enum Origin {
 impl SharedInput {
     pub fn open(
         host: &Host,
+        seen: &Sightings,
         slots: Arc<StorageSlots>,
         listed: &PlainFile,
         bytes: u64,
@@ -42,7 +44,7 @@ impl SharedInput {
             }
             Origin::Object(object, found.etag)
         } else {
-            Origin::File(Plain::open(host, listed, bytes)?)
+            Origin::File(Plain::open(host, seen, listed, bytes)?)
         };
         Ok(SharedInput { origin, listed: listed.clone(), bytes, slots, window: Mutex::default() })
     }
@@ -66,12 +68,16 @@ impl SharedInput {
     }
 
     /// Its times when it was opened. An object's were found to be as they were listed.
-    pub fn stamp(&self) -> PlainFile {
-        if let Origin::File(plain) = &self.origin { plain.stamp() } else { self.listed.clone() }
+    pub fn stamp(&self) -> Seen {
+        self.plain().map_or_else(|| Seen { file: self.listed.clone(), inode: 0 }, Plain::stamp)
+    }
+
+    pub fn plain(&self) -> Option<&Plain> {
+        if let Origin::File(plain) = &self.origin { Some(plain) } else { None }
     }
 
     pub fn check_unchanged(&self) -> Result<()> {
-        if let Origin::File(plain) = &self.origin { plain.check_unchanged() } else { Ok(()) }
+        self.plain().map_or(Ok(()), Plain::check_unchanged)
     }
 }
 

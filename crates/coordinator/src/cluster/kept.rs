@@ -4,7 +4,7 @@
 //! that have left the catalog. So a removal also reaches a worker that was down at the time.
 
 use super::Cluster;
-use crate::meta::{Entry, Origin};
+use crate::meta::{Entry, Origin, hash_of};
 use crate::network::NodeId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_protocol::*;
@@ -26,10 +26,24 @@ pub(crate) struct KeptFiles {
 pub(crate) struct Keeping {
     /// The data set's owner, unless the file is on shared storage.
     owner: Option<String>,
+    /// For an upload, what stands for its content. Workers have verified the hashes of its blocks, but
+    /// that of the whole file is only its client's claim.
+    uploaded: Option<ContentHash>,
     pub is_for_all: bool,
 }
 
 impl Keeping {
+    fn in_catalog(owner: &str, file: &DataFile, is_for_all: bool) -> Keeping {
+        let uploaded = match &file.location {
+            Location::Blocks(blocks) => {
+                let blocks = Vec::from_iter(blocks.iter().map(|it| (it.range.end, it.hash)));
+                Some(hash_of(&(file.hash, blocks)))
+            }
+            _ => None,
+        };
+        Keeping { owner: Some(owner.into()), uploaded, is_for_all }
+    }
+
     /// All that a file's runs may be kept under.
     pub fn keys(&self, file: &DataFile) -> Vec<FileKey> {
         let identities = file.identities().chain(file.unproved_identities());
@@ -45,7 +59,7 @@ impl Keeping {
 
     pub fn keep_as(&self, file: &DataFile, identity: ContentHash) -> KeepAs {
         let file = match &self.owner {
-            Some(owner) => FileKey::in_catalog(owner, identity),
+            Some(owner) => FileKey::in_catalog(owner, self.uploaded.unwrap_or(identity)),
             None => FileKey::of_shared(file),
         };
         KeepAs { file, is_for_all: self.is_for_all }
@@ -61,15 +75,22 @@ impl Cluster {
         let accepted = self.meta.jobs.contains_key(&job).then_some(job);
         for input in &spec.inputs {
             let Input::Dataset(name) = input else {
-                all.push(Some(Keeping { owner: None, is_for_all: is_operators }));
+                all.push(Some(Keeping { is_for_all: is_operators, ..Keeping::default() }));
                 continue;
             };
             let Ok(entry) = self.meta.entry(name) else { continue };
             let is_for_all = is_operators || entry.owner == spec.user;
-            let keeping = keeping_in(entry).map(|it| Keeping { is_for_all, ..it });
-            all.extend(std::iter::repeat_n(keeping, entry.files_for(accepted).len()));
+            let keeping = |file| {
+                keeps_runs(entry).then(|| Keeping::in_catalog(&entry.owner, file, is_for_all))
+            };
+            all.extend(entry.files_for(accepted).into_iter().map(keeping));
         }
         all
+    }
+
+    /// The latest reread of a file that counts for a job.
+    pub fn reread_of(&self, spec: &JobSpec, file: &DataFile, keeping: &Keeping) -> Reread {
+        self.meta.rereads.latest(&spec.user, keeping.owner.as_deref(), &keeping.keys(file))
     }
 
     /// Whether some worker has runs of a file that it would offer to this job. The answer goes to the
@@ -88,18 +109,17 @@ impl Cluster {
     }
 }
 
-fn keeping_in(entry: &Entry) -> Option<Keeping> {
-    let keeping = || Keeping { owner: Some(entry.owner.clone()), is_for_all: false };
-    matches!(entry.origin, Origin::Client { .. }).then(keeping)
+fn keeps_runs(entry: &Entry) -> bool {
+    matches!(entry.origin, Origin::Client { .. })
 }
 
 /// The keys of a data set's files, without those that another version has at the same place.
 fn keys_in(entry: Option<&Entry>, other: Option<&Entry>) -> Vec<FileKey> {
-    let Some((entry, keeping)) = entry.zip(entry.and_then(keeping_in)) else { return Vec::new() };
-    let is_alike = |other: &&Entry| other.owner == entry.owner && keeping_in(other).is_some();
+    let Some(entry) = entry.filter(|it| keeps_runs(it)) else { return Vec::new() };
+    let is_alike = |other: &&Entry| other.owner == entry.owner && keeps_runs(other);
     let mut others = other.filter(is_alike).into_iter().flat_map(Entry::kept_files);
     let changed = entry.kept_files().filter(|file| others.next() != Some(file));
-    changed.flat_map(|file| keeping.keys(file)).collect()
+    changed.flat_map(|file| Keeping::in_catalog(&entry.owner, file, false).keys(file)).collect()
 }
 
 impl KeptFiles {
@@ -177,5 +197,23 @@ impl Cluster {
         for (worker, files) in by_worker {
             self.send(worker, FromLeader::DropKept(files, None));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_hash_that_an_upload_claims_leads_to_no_other_files_key() {
+        let (sound, forged) = (ContentHash::of(b"sound"), ContentHash::of(b"forged"));
+        let block = |hash| Block { blob: BlobId(1), hash, range: 0..5, holders: Vec::new() };
+        let keys = |location| {
+            let file = DataFile::new("reads".into(), 5, Some(sound), location);
+            Keeping::in_catalog("ada", &file, true).keys(&file)
+        };
+        let upload = |hash| keys(Location::Blocks(vec![block(hash)]));
+        assert_ne!(upload(forged), upload(sound));
+        assert_ne!(upload(forged), keys(Location::Adopted(Vec::new())));
     }
 }

@@ -33,7 +33,7 @@ impl Base {
     /// A job's output as the base for these files, unless it has been removed.
     pub fn new(meta: &MetaState, job: JobId, files: &FileKeys) -> Option<Base> {
         let (output, provenance) = meta.base(job)?;
-        let Comparison { labellings, intact, .. } = provenance.compare(files);
+        let Comparison { labellings, intact, .. } = provenance.compare(job, files);
         let part = |file: &DataFile| match &file.location {
             Location::Blocks(blocks) if let [Block { blob, hash, .. }] = blocks[..] => {
                 Some(BasePart { blob, bytes: file.bytes, hash })
@@ -82,12 +82,27 @@ impl Base {
 
 impl Context<'_> {
     /// Takes in what a split has given. If its file did not give the base all of that, the file is new
-    /// or has changed, and none of its labels is settled.
+    /// or has changed.
     pub fn compare_with_base(&mut self, file: u32, given: &Labelling) {
+        self.unsettle(file, given, Labelling::includes);
+    }
+
+    /// Takes in what each whole file has given. One that gave the base more has changed too.
+    pub fn compare_all_with_base(&mut self, given: &[Labelling]) {
+        (0..).zip(given).for_each(|(file, given)| self.unsettle(file, given, Labelling::eq));
+    }
+
+    /// Strikes out all labels of a file, unless what it gave the base `agrees` with what it gives now.
+    fn unsettle(
+        &mut self,
+        file: u32,
+        given: &Labelling,
+        agrees: fn(&Labelling, &Labelling) -> bool,
+    ) {
         let Some(base) = &mut self.job.base else { return };
         let earlier = &base.files[file as usize];
         let touched = earlier.labels.union(&given.labels).filter(|it| base.settled.contains(*it));
-        let touched = if earlier.includes(given) { Vec::new() } else { touched.cloned().collect() };
+        let touched = if agrees(earlier, given) { Vec::new() } else { touched.cloned().collect() };
         for label in touched {
             let base = Arc::make_mut(base);
             base.settled.remove(&label);

@@ -32,6 +32,8 @@ pub(super) struct JobCore {
     pub expected: Option<StagedLoad>,
     /// The workers that have been told of the job in their present sessions.
     pub workers: BTreeMap<NodeId, JobWorker>,
+    /// When this leader first told a worker of the job.
+    pub first_enlisted: Option<Time>,
     pub rank: Rank,
     /// When to go over every task, because something out of the ordinary has happened.
     pub reconcile_at: Option<Time>,
@@ -196,7 +198,11 @@ impl Context<'_> {
     pub fn enlist(&mut self, worker: NodeId) {
         let (job, cluster) = (&mut *self.job, &mut *self.cluster);
         job.workers.entry(worker).or_insert_with(|| {
-            cluster.send(worker, FromLeader::Open(job.id, job.program.clone()));
+            let age = match job.is_inherited {
+                true => job.queued_for.saturating_add(cluster.now() - job.started),
+                false => cluster.now() - *job.first_enlisted.get_or_insert(cluster.now()),
+            };
+            cluster.send(worker, FromLeader::Open(job.id, job.program.clone(), age));
             if let Some(plan) = &job.plan {
                 cluster.send(worker, FromLeader::Plan(job.id, plan.clone()));
             }

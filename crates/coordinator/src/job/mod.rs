@@ -118,6 +118,7 @@ impl RunningJob {
             base: None,
             expected: None,
             workers: BTreeMap::new(),
+            first_enlisted: None,
             rank: Default::default(),
             reconcile_at: None,
             stall: None,
@@ -163,11 +164,15 @@ impl RunningJob {
             },
             Conclusion::Fail(_) => (conclusion, Vec::new()),
         };
+        self.stages.map.record_reread(&self.core, cluster);
         let (ending, provenance) = match conclusion {
             Conclusion::Fail(reason) => (Ending::Failed(reason), None),
             Conclusion::Commit(output) => {
                 self.stages.map.record_copies(&self.core, cluster);
-                (Ending::Committed(output.into_files(cluster)), self.provenance().map(Arc::new))
+                (
+                    Ending::Committed(output.into_files(cluster)),
+                    self.provenance(cluster).map(Arc::new),
+                )
             }
         };
         let report =
@@ -179,9 +184,10 @@ impl RunningJob {
     }
 
     /// What a later job needs to know in order to build on this one's output.
-    fn provenance(&self) -> Option<Provenance> {
+    fn provenance(&self, cluster: &Cluster) -> Option<Provenance> {
         let (JobCore { spec, plan, base, .. }, map) = (&self.core, &self.stages.map);
-        let (plan, files) = (plan.as_ref().filter(|_| spec.series.is_some())?, map.file_keys());
+        let (plan, files) =
+            (plan.as_ref().filter(|_| spec.series.is_some())?, map.file_keys(cluster, spec));
         let own = Layout {
             bounds: plan.part_bounds().into(),
             input_bytes: files.bytes(),
@@ -228,7 +234,9 @@ impl RunningJob {
     fn take_plan(&mut self, cluster: &mut Cluster) {
         let committed = cluster.meta().jobs[&self.core.id].plan.clone();
         let Some(plan) = committed.filter(|it| self.core.plan.as_ref() != Some(it)) else { return };
-        let open = |job| Base::new(cluster.meta(), job, &self.stages.map.file_keys());
+        let open = |job| {
+            Base::new(cluster.meta(), job, &self.stages.map.file_keys(cluster, &self.core.spec))
+        };
         self.core.base = plan.base.and_then(open).map(Arc::new);
         for &worker in self.core.workers.keys() {
             cluster.send(worker, FromLeader::Plan(self.core.id, plan.clone()));

@@ -25,7 +25,7 @@ const MAX_GROWTH: u64 = 2;
 pub struct Provenance {
     series: ContentHash,
     files: Vec<LabelledFile>,
-    /// Whether its job read every file afresh. Older outputs may rest on a change that went unnoticed.
+    /// Whether its job read every file afresh. Only version 4 went by this, and not by rereads.
     supersedes: bool,
     pub(crate) layout: Layout,
 }
@@ -56,18 +56,18 @@ struct KeyedFile {
     /// All that an earlier job may have called that content.
     known_as: Vec<ContentHash>,
     bytes: u64,
+    reread: Reread,
 }
 
 impl FileKeys {
-    /// Those of some files, each with the identity of the content that is read of it.
-    pub fn of<'a>(files: impl IntoIterator<Item = (&'a DataFile, ContentHash)>) -> FileKeys {
-        let keyed = |(file, read): (&DataFile, ContentHash)| {
-            let key = |identity| hash_of(&(&file.name, identity));
-            let known_as = match file.identities().any(|identity| identity == read) {
-                true => file.identities().map(key).collect(),
-                false => vec![key(read)],
-            };
-            KeyedFile { key: key(read), known_as, bytes: file.bytes }
+    /// Those of some files. Each comes with the keys under which runs of the content that is read
+    /// would be kept, the present one first, so a base tells apart all that kept runs do.
+    pub fn of<'a>(
+        files: impl IntoIterator<Item = (&'a DataFile, Vec<FileKey>, Reread)>,
+    ) -> FileKeys {
+        let keyed = |(file, keys, reread): (&DataFile, Vec<FileKey>, Reread)| {
+            let known_as = Vec::from_iter(keys.iter().map(|key| hash_of(&(&file.name, key))));
+            KeyedFile { key: known_as[0], known_as, bytes: file.bytes, reread }
         };
         FileKeys(files.into_iter().map(keyed).collect())
     }
@@ -111,12 +111,15 @@ impl Provenance {
         (size_of(&provenance) <= MAX_PROVENANCE_BYTES / 2).then_some(provenance)
     }
 
-    pub(crate) fn compare(&self, files: &FileKeys) -> Comparison<'_> {
+    /// Compares some files with those of `job`, whose provenance this is.
+    pub(crate) fn compare(&self, job: JobId, files: &FileKeys) -> Comparison<'_> {
         // Two data sets may have the same file, which then counts twice.
         let mut unmatched = FxHashMap::<_, Vec<_>>::default();
         self.files.iter().for_each(|file| unmatched.entry(file.key).or_default().push(file));
-        let find =
-            |it: &KeyedFile| it.known_as.iter().find_map(|key| unmatched.get_mut(key)?.pop());
+        let find = |it: &KeyedFile| {
+            let mut keys = it.known_as.iter().filter(|_| it.reread.allows(job));
+            keys.find_map(|key| unmatched.get_mut(key)?.pop())
+        };
         let matched = Vec::from_iter(files.0.iter().map(find));
         let lost =
             BTreeSet::from_iter(unmatched.values().flatten().flat_map(|it| &it.labelling.labels));
@@ -161,18 +164,11 @@ impl MetaState {
                 && bytes <= it.layout.input_bytes.saturating_mul(MAX_GROWTH)
         };
         let weigh = |(job, it): (JobId, &Provenance)| {
-            let settled = it.compare(files).intact_bytes;
+            let settled = it.compare(job, files).intact_bytes;
             (settled > 0 && settled >= bytes.max(it.bytes()).div_ceil(2)).then_some((job, settled))
         };
         let candidates = self.bases_of(&spec.user).filter(fits).take(MAX_CANDIDATES);
-        let mut bases = Vec::new();
-        for (job, provenance) in candidates {
-            let Some(base) = weigh((job, provenance)) else { continue };
-            bases.push(base);
-            if provenance.supersedes {
-                break;
-            }
-        }
+        let mut bases = Vec::from_iter(candidates.filter_map(weigh));
         bases.sort_by_key(|(_, settled)| std::cmp::Reverse(*settled));
         bases
     }
@@ -202,9 +198,13 @@ mod tests {
         DataFile::new(name.into(), 100, None, location)
     }
 
+    fn keyed(file: &DataFile) -> (&DataFile, Vec<FileKey>, Reread) {
+        (file, vec![FileKey::of_shared(file)], Reread::default())
+    }
+
     fn keys(names: &str) -> FileKeys {
         let files = Vec::from_iter(names.split(' ').map(file));
-        FileKeys::of(files.iter().map(|file| (file, file.identity())))
+        FileKeys::of(files.iter().map(keyed))
     }
 
     fn spec(user: &str, token: usize) -> JobSpec {
@@ -235,7 +235,8 @@ mod tests {
     #[test]
     fn a_label_that_loses_a_file_is_not_intact_but_its_neighbours_in_other_files_are() {
         let base = provenance("a1 a2 ab c d d", 0);
-        let Comparison { labellings, intact, intact_bytes } = base.compare(&keys("a1 ab c d e c"));
+        let Comparison { labellings, intact, intact_bytes } =
+            base.compare(JobId(1), &keys("a1 ab c d e c"));
         assert_eq!(Vec::from_iter(intact), ["b", "c"]);
         assert_eq!(intact_bytes, 100);
         let is_old = Vec::from_iter(labellings.iter().map(Option::is_some));
@@ -244,7 +245,7 @@ mod tests {
         let mut touched = file("c");
         let Location::Shared(plain) = &mut touched.location else { unreachable!() };
         plain.changed_ns += 1;
-        assert!(base.compare(&FileKeys::of([(&touched, touched.identity())])).intact.is_empty());
+        assert!(base.compare(JobId(1), &FileKeys::of([keyed(&touched)])).intact.is_empty());
     }
 
     #[test]
@@ -259,9 +260,10 @@ mod tests {
         let (spec, files) = (spec("ada", 99), &keys("a b c e"));
         assert_eq!(meta.possible_bases(&spec, files), [(near, 300), (far, 200)]);
 
-        let checked = Provenance { supersedes: true, ..provenance("a b x y", 400) };
-        let checked = commit(&mut meta, "ada", checked);
-        assert_eq!(meta.possible_bases(&spec, files), [(checked, 200)]);
+        let (checked, mut reread) =
+            (commit(&mut meta, "ada", provenance("a b x y", 400)), keys("a b c e"));
+        reread.0[..2].iter_mut().for_each(|it| it.reread = Reread { newest: checked, by: checked });
+        assert_eq!(meta.possible_bases(&spec, &reread), [(checked, 200)]);
 
         let program = Program { revision: 2, ..spec.program.clone() };
         for other in [JobSpec { series: None, ..spec.clone() }, JobSpec { program, ..spec }] {

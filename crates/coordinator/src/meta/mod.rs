@@ -15,6 +15,7 @@ mod lazy_adoption;
 pub(crate) mod limits;
 mod profiles;
 mod receipts;
+mod rereads;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
@@ -23,6 +24,7 @@ pub use lazy_adoption::{AdoptionStep, LazyAdoption};
 pub use profiles::Profiles;
 pub(crate) use receipts::MadeEdit;
 pub use receipts::{Asker, Requested};
+pub use rereads::FilesReread;
 
 use crate::meta::access::{AccessLists, output_entry};
 use crate::meta::audit::AuditLog;
@@ -74,6 +76,8 @@ pub struct MetaState {
     /// The mark of each [`Change::ColdStart`] since the last of those.
     #[serde(with = "since::Field::<5>")]
     cold_starts: Vec<u64>,
+    #[serde(with = "since::Field::<5>")]
+    pub(crate) rereads: rereads::Rereads,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -228,6 +232,9 @@ pub enum Change {
     /// Does all that a client's request asks, unless an earlier try has.
     #[serde(with = "since::Variant::<5>")]
     Requested(Arc<Requested>),
+    /// Retires what other jobs have made of some files so far.
+    #[serde(with = "since::Variant::<5>")]
+    Reread(Arc<FilesReread>),
 }
 
 impl Change {
@@ -414,6 +421,7 @@ impl MetaState {
                 self.add(Entry::new(dataset.clone(), owner, origin));
             }
             Change::Requested(requested) => self.apply_requested(requested),
+            Change::Reread(files) => self.note_reread(files),
             Change::Edit(edit) => self.edit(edit),
             Change::Adoption(step) => self.take_step(step),
             Change::Remove(name) => self.remove(name),

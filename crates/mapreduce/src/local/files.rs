@@ -18,13 +18,15 @@ pub struct InputFile {
 struct Stamp {
     identity: (u64, u64),
     bytes: u64,
-    modified: (i64, i64),
+    /// Its time of writing, and its `ctime`, which no writer can set back.
+    times: [i64; 4],
 }
 
 impl Stamp {
     fn of(metadata: &Metadata) -> Self {
-        let modified = (metadata.mtime(), metadata.mtime_nsec());
-        Stamp { identity: (metadata.dev(), metadata.ino()), bytes: metadata.len(), modified }
+        let times =
+            [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()];
+        Stamp { identity: (metadata.dev(), metadata.ino()), bytes: metadata.len(), times }
     }
 }
 
@@ -53,7 +55,7 @@ impl InputFile {
     /// Each task opens the file for itself, so there may be more files than descriptors.
     pub fn open(&self) -> Result<OpenFile<'_>> {
         let file = File::open(&self.path).map_err(|error| unreadable(&self.name, error))?;
-        Ok(OpenFile { name: &self.name, file })
+        Ok(OpenFile { name: &self.name, inode: self.stamp.identity, file })
     }
 
     pub fn check_unchanged(&self) -> Result<()> {
@@ -69,6 +71,7 @@ impl InputFile {
 
 pub struct OpenFile<'a> {
     name: &'a str,
+    inode: (u64, u64),
     file: File,
 }
 
@@ -76,8 +79,29 @@ impl ReadAt for OpenFile<'_> {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
         self.file.read_at(buffer, offset).map_err(|error| unreadable(self.name, error))
     }
+
+    fn identity(&self) -> Option<u128> {
+        Some(u128::from(self.inode.0) << 64 | u128::from(self.inode.1))
+    }
 }
 
 fn unreadable(name: &str, error: io::Error) -> Failure {
     Failure::Input(format!("cannot read {name}: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_that_keeps_the_length_and_the_time_is_a_change() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().write_all_at(b"old", 0).unwrap();
+        let (listed, before) =
+            (open_all(&[("reads".into(), file.path().into())]).unwrap(), file.path().metadata());
+        std::thread::sleep(std::time::Duration::from_millis(30));
+        file.as_file().write_all_at(b"new", 0).unwrap();
+        file.as_file().set_modified(before.unwrap().modified().unwrap()).unwrap();
+        assert!(listed[0].check_unchanged().is_err());
+    }
 }

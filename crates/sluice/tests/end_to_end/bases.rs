@@ -3,7 +3,7 @@
 
 use crate::integrity::{cluster_with_own_disks, tamper};
 use crate::kept::write_reads;
-use crate::sandbox::{Sandbox, VARIANTS, until};
+use crate::sandbox::{Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
 use sluice_cohort::{Cohort, Shape};
 use sluice_protocol::{JobReport, Purpose};
@@ -113,4 +113,67 @@ fn a_sample_is_counted_afresh_if_anything_about_its_files_has_changed() {
     write_reads(&sandbox, "cohort/lane.sam", "@RG\tID:g\tSM:c\n", &[(30, "C", "\tRG:Z:g")]);
     let both = ["data:reads cohort/lane.sam", "root-1/reads cohort/lane.sam"];
     assert_eq!(built_on(count_as(&sandbox, "", both[0], both[1])), Some((6, 11)));
+}
+
+#[test]
+fn what_a_changed_copy_gave_the_base_goes_when_the_original_is_back() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    write_reads(&sandbox, "reads/s.sam", "", &[(7, "C", "")]);
+    write_reads(&sandbox, "trial/s.sam", "", &[(7, "G", "")]);
+    sandbox.shell("touch -r reads/s.sam trial/s.sam; sleep 0.1");
+    sandbox.ok(&format!("data adopt reads {} --trust-copies", sandbox.path("reads").display()));
+    for swap in ["mv reads original; mv trial reads", "mv reads trial; mv original reads"] {
+        sandbox.shell(swap);
+        count_as(&sandbox, "", "data:reads", "reads");
+    }
+}
+
+#[test]
+fn a_sample_is_counted_afresh_if_its_index_skips_other_reads() {
+    if !has_tool("samtools --version") {
+        return;
+    }
+    let (sandbox, files) = cluster_and_cohort();
+    let (files, first) = (&files[..6], &files[0]);
+    let settled = || {
+        count(&sandbox, "--regions chr2:1-9000", files).base.map(|it| it.labels - it.settled_labels)
+    };
+    sandbox.shell(&format!("samtools index {first}"));
+    assert_eq!([settled(), settled()], [None, Some(0)]);
+    fs::remove_file(sandbox.path(&format!("{first}.bai"))).unwrap();
+    assert_eq!([settled(), settled()], [Some(1), Some(0)]);
+}
+
+#[test]
+fn a_base_of_anothers_files_does_not_serve_ones_own_that_claim_the_same_hashes() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    write_reads(&sandbox, "cohort/s.sam", "", &[(7, "C", "")]);
+    sandbox.ok("credentials issue cluster/credentials --user eve");
+    sandbox.ok("--credential cluster/credentials/client-eve.pem data put hers cohort/s.sam");
+    sandbox.ok("data put own cohort/s.sam");
+    let night = |input| built_on(count_as(&sandbox, "", input, "cohort"));
+    assert_eq!(["data:hers", "data:own", "data:own"].map(night), [None, None, Some((2, 1))]);
+}
+
+#[test]
+fn reading_a_file_afresh_retires_every_older_base_and_the_pileups_of_a_worker_that_is_down() {
+    let sandbox = Sandbox::with_cluster("--workers 3 --threads 1 --schedulers 1");
+    write_reads(&sandbox, "cohort/s.sam", "", &[(7, "C", "")]);
+    let night = |options| count_as(&sandbox, options, "cohort", "cohort");
+    let other = "--min-alt-reads 2";
+    assert_eq!(["", other, ""].map(|it| night(it).base.is_some()), [false, false, true]);
+    night("--reuse none");
+    sandbox.ok("data rm job-4");
+    assert_eq!(["", other].map(|it| night(it).base), [None, None]);
+
+    let has_runs = |it: &String| sandbox.names(&format!("cluster/{it}/kept")).len() > 1;
+    let holder = (1..=3).map(|it| format!("worker-{it}")).find(has_runs).unwrap();
+    sandbox.signal(&holder, Signal::KILL);
+    until("it is missed", || sandbox.workers_up() == 2);
+    // This job has no series, and its pileups serve none of the others.
+    night("--reuse none --min-cohort-alt-reads 9 --min-baseq 1");
+    sandbox.restart();
+    let after = night("");
+    assert_eq!((after.base, after.reused_bytes, night(other).base), (None, 0, None));
+    assert!(night("").base.is_some());
 }

@@ -5,7 +5,9 @@ use crate::integrity::{cluster_with_own_disks, tamper};
 use crate::sandbox::{Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 /// Runs `variants` on the cluster and on this machine, and returns the part that was reused.
 #[track_caller]
@@ -302,4 +304,92 @@ fn an_analyst_gets_only_her_own_and_those_of_a_files_owner() {
     assert!(!kept("sam"));
     sandbox.ok(&format!("share {folder} sam"));
     assert!(kept("sam"));
+}
+
+#[test]
+fn files_of_one_name_and_length_are_each_read_with_their_own_header() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    let names = ["a", "b", "c", "d", "e", "f"];
+    for (at, name) in (1..).zip(names) {
+        let groups = format!("@CO\t{}\n@RG\tID:g\tSM:{name}\n", "x".repeat(300));
+        write_reads(&sandbox, &format!("{name}/reads.sam"), &groups, &[(at, "C", "\tRG:Z:g")]);
+        sandbox.ok(&format!("data put {name} {name}/reads.sam"));
+    }
+    reused_as(&sandbox, "", &names.map(|it| format!("data:{it}")).join(" "), &names.join(" "));
+}
+
+#[test]
+fn a_report_has_the_read_counters_of_one_machine_or_none() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    write_reads(&sandbox, "cohort/s.sam", "", &[(7, "C", ""), (9000, "G", "")]);
+    let counted = |options: &str| {
+        sandbox.ok(&format!("run {VARIANTS} {options} cohort"))["report"]["counters"]["reads_counted"].as_u64()
+    };
+    let options = ["--regions c:1-10", "--regions c:1-10", "", "", "--regions c:1-20"];
+    assert_eq!(options.map(counted), [Some(5), Some(5), Some(10), Some(10), None]);
+}
+
+#[test]
+fn they_are_used_again_after_their_folder_was_emptied() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    write_reads(&sandbox, "cohort/s.sam", "", &[(7, "C", "")]);
+    sandbox.shell("rm -r cluster/worker-*/kept/*");
+    assert_eq!([0; 2].map(|_| reused(&sandbox, "", "cohort")), [0.0, 1.0]);
+}
+
+#[test]
+fn those_of_tiny_splits_are_not_kept() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    write_reads(&sandbox, "cohort/s.sam", "", &[(7, "C", ""); 20]);
+    reused(&sandbox, "--split-size 1", "cohort");
+    assert_eq!(kept_files(&sandbox).len(), 0);
+}
+
+#[test]
+fn a_path_that_leads_to_another_file_with_the_same_times_gives_that_files_counts() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    let paths = ["one/s.sam", "two/s.sam"];
+    write_reads(&sandbox, paths[0], "", &[(7, "C", "")]);
+    write_reads(&sandbox, paths[1], "", &[(7, "G", "")]);
+    // Most kernels give files that change within one tick the same `ctime`.
+    let touch = |path| fs::File::open(sandbox.path(path))?.set_modified(SystemTime::UNIX_EPOCH);
+    let changed = |path| fs::metadata(sandbox.path(path)).unwrap().ctime_nsec();
+    (0..1000).find(|_| {
+        paths.repeat(2).into_iter().try_for_each(touch).unwrap();
+        changed(paths[0]) == changed(paths[1])
+    });
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    reused_as(&sandbox, "", "one", "one");
+    sandbox.shell("mv one old; mv two one");
+    assert_eq!(reused_as(&sandbox, "", "one", "one"), 0.0);
+}
+
+#[test]
+fn nothing_that_is_cached_hides_a_second_write_through_a_mapping() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    write_reads(&sandbox, "cohort/s.sam", "", &[(7, "C", "")]);
+    // Only a reference of this size is kept packed.
+    let contigs = format!(">c\n{}\n>d\n{}\n", "A".repeat(10_000), "A".repeat(5 << 20));
+    sandbox.write("cohort/reference.fa", contigs);
+    let count = format!("sluice run {VARIANTS} --overwrite -o counts cohort/s.sam");
+    sandbox.write(
+        "edit.py",
+        format!(
+            "
+import mmap, os, time
+for name, old, new in ('s.sam', b'C\\tI', b'G\\tI'), ('reference.fa', b'\\nAAAAAAA', b'\\nAAAAAAT'):
+    with open('cohort/' + name, 'r+b') as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[0] = mapping[0]
+        time.sleep(0.1)
+        assert os.system('{count}') == 0
+        mapping[:999] = mapping[:999].replace(old, new, 5 if name == 's.sam' else 1)
+    assert os.system('{count} && cp -r counts after-' + name) == 0
+"
+        ),
+    );
+    sandbox.shell("python3 edit.py");
+    for (name, row) in [("s.sam", "\t7\t.\tA\tG\t"), ("reference.fa", "\t7\t.\tT\tG\t")] {
+        let vcf = String::from_utf8(sandbox.vcf(&format!("after-{name}"))).unwrap();
+        assert!(vcf.contains(row), "{vcf}");
+    }
 }

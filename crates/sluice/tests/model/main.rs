@@ -182,8 +182,8 @@ impl<'a> Expected<'a> {
             assert_eq!(output.table.samples, self.table.samples, "{what}");
         }
         assert_same_rows(&output.table, &self.table, &what);
-        // Pileups of whole files come with the counters of whole files.
-        if !(self.is_partial && report.reused_bytes > 0) {
+        // Pileups of whole files cannot give the counters of regions.
+        if !(self.is_partial && report.reused_bytes > 0 && report.counters.is_empty()) {
             report.counters.retain(|_, reads| *reads > 0);
             assert_eq!(report.counters, self.counters, "{what}");
         }

@@ -185,6 +185,8 @@ impl<'a> Counter<'a> {
         // A sample sheet grows every night, so each file says what the sheet has made of it.
         let Header { samples, read_groups, .. } = self.header;
         out.premise(checksum(&(samples.by_group(read_groups), samples.declared())));
+        // A wrong index loses reads. Having none is a premise too, since it may have been deleted.
+        out.premise(checksum(&self.options.prepared.0.index_chunks.checksum(self.file)));
         if self.saw_ungrouped {
             let name = &samples.names[Samples::UNGROUPED as usize];
             out.label(name);

@@ -3,7 +3,7 @@
 
 use super::bam_record::{self, FIXED_BYTES, FixedFields};
 use super::bgzf_reader::{BgzfReader, VirtualOffset};
-use super::header::{Header, HeaderContig, HeaderKey};
+use super::header::{Header, HeaderContig};
 use super::index_chunks::FileChunks;
 use super::split_reader::{RESTORE_ADVICE, SplitReader};
 use super::{as_uncertain_boundary, split_guesser, unknown_format};
@@ -12,13 +12,9 @@ use crate::count::Counter;
 use crate::job::Counting;
 use sluice_mapreduce::{Emit, RecordBoundaries, Result};
 
-pub fn map(
-    job: &Counting,
-    mut file: SplitReader<'_>,
-    out: &mut dyn Emit,
-) -> Result<RecordBoundaries> {
+pub fn map(job: &Counting, file: SplitReader<'_>, out: &mut dyn Emit) -> Result<RecordBoundaries> {
     let split = file.split;
-    let key = HeaderKey::of(&mut file)?;
+    let key = file.split.file.identity();
     let mut reader = BgzfReader::new(file);
     let header = job.headers.get(key, || parse_header(job, &mut reader))?;
     check_end(&mut SplitReader::new(split))?;

@@ -8,7 +8,6 @@ use crate::reference::Reference;
 use sluice_mapreduce::Result;
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
-use xxhash_rust::xxh3::xxh3_64;
 
 /// A contig as a header lists it.
 pub struct HeaderContig {
@@ -153,34 +152,21 @@ fn tag<'t>(line: &'t [u8], name: &[u8]) -> Option<&'t [u8]> {
     line.split(|byte| *byte == b'\t').find_map(|field| field.strip_prefix(name))
 }
 
-/// Identifies a file in the cache by its name, its length and a hash of its first bytes.
-#[derive(PartialEq)]
-pub struct HeaderKey(String, u64, u64);
-
-impl HeaderKey {
-    /// How many of the first bytes are hashed.
-    pub const BYTES: usize = 256;
-
-    pub fn of(file: &mut SplitReader<'_>) -> Result<HeaderKey> {
-        let start = file.read_at_least(0, HeaderKey::BYTES)?;
-        let hash = xxh3_64(&start[..start.len().min(HeaderKey::BYTES)]);
-        Ok(HeaderKey(file.split.name.to_owned(), file.split.file_bytes, hash))
-    }
-}
-
 /// A cache of recently read headers, since every split of a file needs its header.
 #[derive(Default)]
-pub struct HeaderCache(Mutex<VecDeque<(HeaderKey, Arc<Header>)>>);
+pub struct HeaderCache(Mutex<VecDeque<(u128, Arc<Header>)>>);
 
 impl HeaderCache {
     /// Bounds the cache to a few megabytes.
     const MAX_ENTRIES: usize = 16 << 10;
 
+    /// The header of the file with this [identity](sluice_mapreduce::ReadAt::identity).
     pub fn get(
         &self,
-        file: HeaderKey,
+        file: Option<u128>,
         read: impl FnOnce() -> Result<Header>,
     ) -> Result<Arc<Header>> {
+        let Some(file) = file else { return read().map(Arc::new) };
         let cache = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some((_, header)) = cache().iter().find(|entry| entry.0 == file) {
             return Ok(header.clone());

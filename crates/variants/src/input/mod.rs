@@ -21,9 +21,11 @@ pub use samples::{ReadGroup, Samples};
 use crate::bgzf;
 use crate::job::Counting;
 use bgzf_reader::BgzfReader;
-use header::HeaderKey;
 use sluice_mapreduce::{Emit, Failure, InputSplit, RecordBoundaries, Result};
 use split_reader::{RESTORE_ADVICE, SplitReader};
+
+/// So many of a file's first bytes tell its format.
+const FORMAT_BYTES: usize = 256;
 
 enum Format {
     Bam,
@@ -34,7 +36,7 @@ enum Format {
 impl Format {
     /// The format that a file's first bytes show.
     fn of(file: &mut SplitReader<'_>) -> Result<Format> {
-        match file.read_at_least(0, HeaderKey::BYTES)? {
+        match file.read_at_least(0, FORMAT_BYTES)? {
             [] => Err(file.bad_input("byte 0", "the file is empty", RESTORE_ADVICE)),
             start if start.starts_with(bgzf::MAGIC) => Ok(Format::Bam),
             [b'C', b'R', b'A', b'M', ..] => Ok(Format::Cram),

@@ -1,7 +1,7 @@
 //! Reads a split of a SAM file. A line belongs to the split that holds the newline before it, so
 //! nothing is guessed.
 
-use super::header::{Header, HeaderKey};
+use super::header::Header;
 use super::read_builder::ReadBuilder;
 use super::split_reader::{RESTORE_ADVICE, SplitReader};
 use crate::count::{Counter, Mate, Read};
@@ -23,7 +23,7 @@ pub fn map(
     out: &mut dyn Emit,
 ) -> Result<RecordBoundaries> {
     let split = file.split;
-    let header = job.headers.get(HeaderKey::of(&mut file)?, || read_header(job, &mut file))?;
+    let header = job.headers.get(file.split.file.identity(), || read_header(job, &mut file))?;
     check_end(&mut file)?;
     file.reads_ahead = true;
 

@@ -140,7 +140,8 @@ impl Variants {
         selections.map(|regions| crate::reuse::hash(&(pileup, reference, regions))).collect()
     }
 
-    /// A hash of all that decides the rows and their counts, except how each file's samples are named.
+    /// A hash of all that decides the rows and their counts, except how each file's samples are named
+    /// and what its index skips, which are its premises.
     /// There is none if samples can earn a row together, because an earlier output lacks the few reads
     /// that each has for a new allele.
     pub(crate) fn series(&self) -> Option<ContentHash> {
@@ -190,7 +191,7 @@ impl Variants {
 impl JobFactory for Variants {
     const NAME: &'static str = "variants";
     const ABOUT: &'static str = "Count the reads that support each allele in each sample";
-    const REVISION: u32 = 2;
+    const REVISION: u32 = 3;
     const EXTENSIONS: &'static [&'static str] = &["bam", "cram", "sam"];
     const PREPARATION: &'static str = "the reference";
 

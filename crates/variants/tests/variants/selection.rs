@@ -148,7 +148,9 @@ fn an_index_saves_reading_and_changes_nothing() {
         bench.shell(make_index);
         for split_bytes in [None, Some(30_000)] {
             bench.split_bytes = split_bytes;
-            reports.push(bench.run(options, &["s.bam"]).unwrap().accumulators);
+            // What an index skips is a premise, so only the premises may differ.
+            let found = bench.run(options, &["s.bam"]).unwrap().accumulators;
+            reports.push((found.counters, found.labels));
             assert_same_lines(
                 bench.shell("bcftools view -H out/variants.vcf.gz").lines(),
                 expected.lines(),

@@ -254,6 +254,7 @@ impl<'a> OpenBase<'a> {
 struct SplitFile<'a> {
     name: String,
     bytes: u64,
+    identity: Option<u128>,
     shortcut: Mutex<Option<ShortcutReader>>,
     worker: &'a Worker,
     /// How long the mapper has waited for it.
@@ -261,9 +262,9 @@ struct SplitFile<'a> {
 }
 
 impl<'a> SplitFile<'a> {
-    fn new(InputFile { name, bytes, shortcut }: InputFile, worker: &'a Worker) -> Self {
+    fn new(InputFile { name, bytes, identity, shortcut }: InputFile, worker: &'a Worker) -> Self {
         let shortcut = Mutex::new(shortcut.and_then(ShortcutReader::open));
-        SplitFile { name, bytes, shortcut, worker, reading: Mutex::default() }
+        SplitFile { name, bytes, identity, shortcut, worker, reading: Mutex::default() }
     }
 
     fn split(
@@ -285,6 +286,10 @@ impl<'a> SplitFile<'a> {
 }
 
 impl ReadAt for SplitFile<'_> {
+    fn identity(&self) -> Option<u128> {
+        self.identity
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
         let (began, buffer) = (Instant::now(), crate::input::clip(buffer, offset, self.bytes));
         if buffer.is_empty() {

@@ -124,6 +124,8 @@ pub struct PartPaths {
 pub struct InputFile {
     pub name: String,
     pub bytes: u64,
+    /// See [`sluice_mapreduce::ReadAt::identity`].
+    pub identity: Option<u128>,
     pub shortcut: Option<Shortcut>,
 }
 

@@ -11,6 +11,11 @@ use std::collections::BTreeMap;
 
 /// When runs have to go, this part of the limit is freed besides, so that it is not done each time.
 const SPARE_PART: u64 = 32;
+/// However small they are, no more runs are kept. The keys of their files are in the inventory, which
+/// this bounds to 3.4 MB.
+pub(super) const MAX_RUNS: u64 = 100_000;
+/// Of more runs, only the largest are offered to a job. Each costs the leader an attempt.
+pub(super) const MAX_OFFERED: usize = 1 << 14;
 
 /// A kept run's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +32,8 @@ pub struct KeptRun {
     pub end: u64,
     /// The room that it takes.
     pub bytes: u64,
+    /// The job that mapped it.
+    pub job: JobId,
     /// Tells it from any other run of that split. Later runs tend to have higher ones.
     pub serial: u64,
 }
@@ -49,6 +56,7 @@ pub struct FoundRuns<D: Disk> {
 pub(super) struct KeptRuns {
     /// The runs of each file, and when each was last used, by `clock`.
     files: BTreeMap<FileKey, BTreeMap<KeptRun, u64>>,
+    count: u64,
     bytes: u64,
     limit_bytes: u64,
     clock: u64,
@@ -76,15 +84,16 @@ impl KeptRuns {
 
     /// The runs that were used longest ago, as many as must go for the rest to fit.
     fn surplus(&self) -> Vec<KeptRun> {
-        if self.bytes <= self.limit_bytes {
+        if self.bytes <= self.limit_bytes && self.count <= MAX_RUNS {
             return Vec::new();
         }
         let mut runs = Vec::from_iter(self.files.values().flatten());
         runs.sort_unstable_by_key(|(_, used)| **used);
         let (mut left, target) = (self.bytes, self.limit_bytes - self.limit_bytes / SPARE_PART);
+        let mut count = self.count;
         let must_go = |run: &KeptRun| {
-            left -= run.bytes;
-            left + run.bytes > target
+            (left, count) = (left - run.bytes, count - 1);
+            left + run.bytes > target || count >= MAX_RUNS - MAX_RUNS / SPARE_PART
         };
         runs.into_iter().map(|(run, _)| *run).take_while(must_go).collect()
     }
@@ -125,6 +134,8 @@ impl<D: Disk> WorkerState<D> {
     /// Takes in the runs that an earlier process left on the disk.
     pub fn restore_kept(&mut self, mut runs: Vec<KeptRun>) {
         runs.sort_unstable_by_key(|run| run.serial);
+        let surplus = Vec::from_iter(runs.drain(..runs.len().saturating_sub(MAX_RUNS as usize)));
+        self.effects.extend((!surplus.is_empty()).then_some(Effect::DeleteKept(surplus)));
         runs.into_iter().for_each(|run| self.enter_kept(run));
     }
 
@@ -134,6 +145,7 @@ impl<D: Disk> WorkerState<D> {
         for run in runs {
             let Some(others) = self.kept.files.get_mut(&run.file) else { continue };
             if others.remove(run).is_some() {
+                self.kept.count -= 1;
                 self.kept.bytes -= run.bytes;
                 dropped.push(*run);
                 let is_last = others.keys().all(|it| it.audience != run.audience);
@@ -174,6 +186,7 @@ impl<D: Disk> WorkerState<D> {
         let replaced = Vec::from_iter(earlier.map(|(it, _)| *it).take_while(is_in_the_way));
         runs.insert(run, 0);
         self.kept.touch(&run);
+        self.kept.count += 1;
         self.kept.bytes += run.bytes;
         self.drop_kept(&replaced);
         if !gained.is_empty() {
@@ -191,9 +204,10 @@ impl<D: Disk> WorkerState<D> {
     /// Starts to look at those runs of some files that the job's user may use.
     pub(super) fn find_kept(&mut self, job: JobId, queries: Vec<KeptQuery>) {
         let Some(user) = self.jobs.get(&job).map(|job| job.user) else { return };
-        let candidates = |KeptQuery { file, keys }| {
+        let candidates = |KeptQuery { file, keys, reread }| {
             let runs = keys.iter().flat_map(|key| self.kept.of(key));
             let allowed = runs.filter(|run| [user, Audience::ALL].contains(&run.audience));
+            let allowed = allowed.filter(|run| reread.allows(run.job));
             Some((file, Vec::from_iter(allowed.copied()))).filter(|(_, runs)| !runs.is_empty())
         };
         let files = Vec::from_iter(queries.into_iter().filter_map(candidates));
@@ -205,19 +219,26 @@ impl<D: Disk> WorkerState<D> {
 
     /// Holds the runs that were found until the leader has chosen, and offers them.
     pub(super) fn offer(&mut self, id: JobId, FoundRuns { runs, samples }: FoundRuns<D>) {
-        let (mut offered, mut overlapping) = (BTreeMap::<_, MappedRun<D>>::new(), Vec::new());
+        let (mut offered, mut unused) = (BTreeMap::<_, MappedRun<D>>::new(), Vec::new());
         for run in runs {
             let Split { file, range } = run.mapped.split.clone();
             let mut before_end = offered.range((file, 0)..(file, range.end));
             match before_end.next_back().is_some_and(|it| it.1.mapped.split.range.end > range.start)
             {
-                true => overlapping.push(run),
+                true => unused.push(run),
                 false => _ = offered.insert((file, range.start), run),
             }
         }
+        if offered.len() > MAX_OFFERED {
+            let mut sizes =
+                Vec::from_iter(offered.iter().map(|it| (it.1.mapped.split.bytes(), *it.0)));
+            sizes.sort_unstable();
+            let smallest = &sizes[..sizes.len() - MAX_OFFERED];
+            unused.extend(smallest.iter().filter_map(|(_, key)| offered.remove(key)));
+        }
         let runs = offered.values().map(|run| run.mapped.clone()).collect();
         self.jobs.entry(id).and_modify(|job| job.offers.push_back(offered));
-        self.effects.extend(dropping(overlapping));
+        self.effects.extend(dropping(unused));
         self.report(ToLeader::Offered(id, Offer { runs, samples }));
     }
 

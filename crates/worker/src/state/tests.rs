@@ -16,7 +16,7 @@ impl Disk for TestDisk {
     type Output = &'static str;
     type Segment = &'static str;
 
-    fn new_context(&self, _: JobId, _: Arc<Program>) {}
+    fn new_context(&self, _: JobId, _: Arc<Program>, _: Duration) {}
 
     fn segment(output: &&'static str, _: Partition) -> Option<&'static str> {
         Some(output)
@@ -53,7 +53,7 @@ impl Driver {
 
     fn open(&mut self) {
         let program = Program::new("", "");
-        self.obey(FromLeader::Open(JOB, Arc::new(program)));
+        self.obey(FromLeader::Open(JOB, Arc::new(program), Duration::ZERO));
     }
 
     fn inventory(&mut self) -> (Vec<BlobId>, Vec<JobHoldings>) {
@@ -438,7 +438,7 @@ const FILE: FileKey = FileKey { hash: [1; 16], is_in_catalog: true };
 /// A kept run of one byte for each byte of its split.
 fn kept(start: u64, end: u64) -> KeptRun {
     let (audience, bytes) = (Audience::ALL, end - start);
-    KeptRun { file: FILE, audience, recipe: 0, start, end, bytes, serial: start }
+    KeptRun { file: FILE, audience, recipe: 0, start, end, bytes, job: JOB, serial: start }
 }
 
 fn run_of(name: KeptRun, is_reused: bool) -> MappedRun<TestDisk> {
@@ -469,7 +469,10 @@ impl Driver {
     fn offer(&mut self) {
         let (name, source) = (String::new(), Source::Blobs(Vec::new()));
         let file = InputCheck { file: 0, name, file_bytes: 100, content: ContentId(0), source };
-        self.obey(FromLeader::FindKept(JOB, vec![KeptQuery { file, keys: vec![FILE] }]));
+        self.obey(FromLeader::FindKept(
+            JOB,
+            vec![KeptQuery { file, keys: vec![FILE], reread: Reread::default() }],
+        ));
         self.succeed();
     }
 
@@ -565,10 +568,29 @@ fn a_map_output_names_each_label_once_for_a_file() {
 #[test]
 fn a_job_that_is_too_large_to_describe_is_dropped_and_the_others_are_kept() {
     let mut driver = Driver::new();
-    driver.obey(FromLeader::Open(JobId(2), Arc::new(Program::new("", ""))));
+    driver.obey(FromLeader::Open(JobId(2), Arc::new(Program::new("", "")), Duration::ZERO));
     let jobs = |driver: &mut Driver| Vec::from_iter(driver.reconnect().1.iter().map(|it| it.job));
     driver.have_labelled_output(&[1], &"x".repeat(16 << 20));
     assert_eq!(jobs(&mut driver), [JOB, JobId(2)]);
     driver.have_labelled_output(&[2], &"x".repeat(16 << 20));
     assert_eq!(jobs(&mut driver), [JobId(2)]);
+}
+
+#[test]
+fn neither_the_inventory_nor_an_offer_grows_with_the_kept_runs() {
+    use super::kept::{MAX_OFFERED, MAX_RUNS};
+    let of_file = |at: u64| KeptRun {
+        file: FileKey { hash: u128::from(at).to_be_bytes(), is_in_catalog: false },
+        ..kept(at, at + 1)
+    };
+    let mut state = Driver::new().state;
+    state.restore_kept((0..2 * MAX_RUNS).map(of_file).collect());
+    state.limit_kept(u64::MAX);
+    assert_eq!(state.kept_runs().next(), Some(&of_file(MAX_RUNS)));
+    state.add_kept(of_file(0));
+    assert!(state.kept.files().len() as u64 <= 2 * MAX_RUNS);
+
+    let runs = (0..2 * MAX_OFFERED as u64).map(|at| run_of(kept(at, at + 1), true)).collect();
+    state.offer(JOB, FoundRuns { runs, samples: Vec::new() });
+    assert_eq!(state.jobs[&JOB].offers[0].len(), MAX_OFFERED);
 }

@@ -107,8 +107,10 @@ impl Runner<'_> {
                     std::thread::sleep(TOUCHED_PAUSE);
                 }
             })?;
+        // This is asked before the reading, since a write during it must show too.
+        let shows_changes = input.would_show_changes();
         let can_keep = !split.range.is_empty()
-            && input.would_show_changes()
+            && shows_changes
             && self.worker.update(|state| state.keeps_runs());
         let keep = task.keep.filter(|_| can_keep);
         let call =
@@ -127,7 +129,7 @@ impl Runner<'_> {
         }
         let MapResult { run, boundaries, mut accumulators, sample, skew_sample, watermark } =
             result;
-        accumulators.premises.extend(premise_of(task, &input));
+        accumulators.premises.extend(premise_of(task, &input, shows_changes));
         let (run, elapsed) = (self.keep(run)?, began.elapsed());
         let took = elapsed.saturating_sub(self.thread.paused_for().saturating_sub(paused_before));
         let mapped = Mapped {
@@ -177,7 +179,10 @@ impl Runner<'_> {
         let read = |offset, buffer: &mut [u8]| {
             input.read_at(offset, buffer, Some((&context.remote_ranges, file)))
         };
-        let call = call(InputFile { name: name.into(), bytes, shortcut: input.shortcut() });
+        let copy = (file, input.stamp().map(|it| it.hash()));
+        let identity = Some(short_hash(format!("{copy:?}").as_bytes()));
+        let call =
+            call(InputFile { name: name.into(), bytes, identity, shortcut: input.shortcut() });
         let result = self.call(call, Services { read: Some(&read), ..Services::default() });
         // This failure comes first, because a file that is being rewritten also looks damaged.
         input.check_unchanged().and(result)
@@ -262,7 +267,12 @@ impl Runner<'_> {
         let source = Source::Blobs(vec![(blob, hash, std::iter::once(0..bytes).collect())]);
         let input = Input::open(self.worker, self.job, &source, bytes)?;
         let read = |offset, buffer: &mut [u8]| input.read_at(offset, buffer, None);
-        let part = Some(InputFile { name: blob.to_string(), bytes, shortcut: input.shortcut() });
+        let part = Some(InputFile {
+            name: blob.to_string(),
+            bytes,
+            identity: None,
+            shortcut: input.shortcut(),
+        });
         self.call(call(BaseFile { settled, part }), Services { read: Some(&read), ..services })
     }
 
@@ -482,13 +492,18 @@ impl Runner<'_> {
     }
 }
 
-/// What keeps a file that may differ from its listing from being taken for the same in another job.
-fn premise_of(task: &MapTask, input: &Input) -> Option<u64> {
-    if task.is_unchecked || !input.would_show_changes() {
+/// Stands for the copy that was really read, unless a hash vouches for what was read. A later
+/// job that reads any other then takes nothing of the file from this one's output.
+fn premise_of(task: &MapTask, input: &Input, shows_changes: bool) -> Option<u64> {
+    if task.is_unchecked || !shows_changes {
         return Some(rand::random());
     }
-    let (Source::Plain(listed) | Source::Adopted(listed, _)) = &task.source else { return None };
-    input.stamp().map(|it| it.changed_ns).filter(|it| *it != listed.changed_ns).map(|it| it as u64)
+    let seen = input.stamp()?;
+    match &task.source {
+        // These reads give the copy its hash.
+        Source::Unproved(_) => None,
+        _ => Some(seen.hash()),
+    }
 }
 
 /// What the runs have for each partition between them.

@@ -41,6 +41,7 @@ impl Runner<'_> {
             start: range.start,
             end: range.end,
             bytes: 0,
+            job: self.job,
             serial: now.unwrap_or_default().as_nanos() as u64,
         };
         let kept = self.worker.kept.add(run.path(), name, trailer);
@@ -63,16 +64,25 @@ impl Runner<'_> {
             let mut suited = Vec::from_iter(candidates.iter().filter(|run| rank(run).is_some()));
             suited.sort_by_key(|run| rank(run));
             if !suited.is_empty() {
-                runs.extend(self.take_up(file, &suited).unwrap_or_default());
+                runs.extend(self.take_up(file, &suited, recipes[0]).unwrap_or_default());
             }
         }
         let samples = self.sample(&runs);
         FoundRuns { runs, samples }
     }
 
-    fn take_up(&mut self, file: &InputCheck, runs: &[&KeptRun]) -> Result<Vec<MappedRun<Store>>> {
+    /// The job's own maps would have the recipe `own`.
+    fn take_up(
+        &mut self,
+        file: &InputCheck,
+        runs: &[&KeptRun],
+        own: u128,
+    ) -> Result<Vec<MappedRun<Store>>> {
         // This also refuses a user who may not read the file.
         let input = Input::open(self.worker, self.job, &file.source, file.file_bytes)?;
+        if !input.would_show_changes() {
+            return Ok(Vec::new());
+        }
         let (mut found, mut contents) = (Vec::new(), Vec::new());
         for &run in runs {
             match self.worker.kept.trailer(run) {
@@ -80,7 +90,10 @@ impl Runner<'_> {
                 Ok(trailer) => {
                     let split = Split { file: file.file, range: run.start..run.end };
                     let mapped = Mapped { content: file.content, ..trailer.mapped(split) };
-                    found.push((run, mapped, trailer.accumulators));
+                    let has_foreign_counters = run.recipe != own;
+                    let accumulators =
+                        Accumulators { has_foreign_counters, ..trailer.accumulators };
+                    found.push((run, mapped, accumulators));
                     contents.push(trailer.contents);
                 }
                 Err(error) => self.drop_if_damaged(run, &error),

@@ -59,6 +59,19 @@ async fn input_that_changes_before_or_during_a_map_is_fatal() {
 }
 
 #[tokio::test]
+async fn input_that_is_rewritten_between_two_maps_is_fatal_though_it_keeps_its_length_and_time() {
+    let rig = Rig::start().await;
+    let (mut leader, task) = (rig.session().await, rig.task(1, "fig\n"));
+    std::thread::sleep(std::time::Duration::from_millis(30));
+    leader.map(task.clone()).await.unwrap();
+    let file = fs::File::options().write(true).open(rig.path("input-1")).unwrap();
+    let modified = file.metadata().unwrap().modified().unwrap();
+    file.write_all_at(b"p", 0).and_then(|()| file.set_modified(modified)).unwrap();
+    let again = leader.map(MapTask { attempt: AttemptId(2), ..task }).await;
+    assert!(matches!(&again, Err(Failure::Fatal(why)) if why.contains("has changed")), "{again:?}");
+}
+
+#[tokio::test]
 async fn a_listing_has_the_data_files_and_nothing_from_beyond_the_roots() {
     let rig = Rig::start().await;
     let mut leader = rig.session().await;

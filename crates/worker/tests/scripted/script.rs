@@ -115,7 +115,7 @@ impl Rig {
     /// A session in which the job is open and cut at `m`.
     pub async fn session(&self) -> Leader {
         let leader = self.called().await.welcome(CLUSTER).await;
-        leader.send(FromLeader::Open(JOB, Arc::new(Program::new("probe", "{}"))));
+        leader.send(FromLeader::Open(JOB, Arc::new(Program::new("probe", "{}")), Duration::ZERO));
         leader.send(FromLeader::Plan(
             JOB,
             Arc::new(JobPlan::simple(PartitionBounds(vec![b"m".to_vec()]), 1)),
@@ -162,7 +162,7 @@ pub fn task_over(attempt: u64, path: &Path) -> MapTask {
         source: Source::Plain(PlainFile {
             path: path.display().to_string(),
             modified_ns,
-            changed_ns: 0,
+            changed_ns: metadata.ctime() * 1_000_000_000 + metadata.ctime_nsec(),
         }),
         content: ContentId(0),
         first: None,

@@ -92,8 +92,14 @@ impl MapStage {
         }
     }
 
-    /// Undoes all that was done with a file.
+    /// Begins a file again, so that another copy of it can be read.
     fn restart(&mut self, cx: &mut Context, file: u32) {
+        self.undo(cx, file);
+        cx.note_other_copy(file);
+    }
+
+    /// Undoes all that was done with a file.
+    pub(super) fn undo(&mut self, cx: &mut Context, file: u32) {
         for split in self.input.begin_again(file) {
             if let Some(lost) = self.input.lost(&split) {
                 self.stop_recomputing(cx, lost.of);
@@ -101,7 +107,6 @@ impl MapStage {
             self.revoke(cx, &split);
         }
         self.input.forget_content(file);
-        cx.note_other_copy(file);
         cx.reconcile_in(std::time::Duration::ZERO);
     }
 

@@ -64,6 +64,9 @@ impl MapStage {
     pub(super) fn verify(&mut self, cx: &mut Context, file: u32) {
         let wrong = self.input.verify(file);
         let Some(split) = wrong.first() else { return };
+        if self.distrust_kept(cx, file) {
+            return;
+        }
         let (name, at) = (&self.locality.file(file).name, split.range.start);
         tracing::info!(
             name,

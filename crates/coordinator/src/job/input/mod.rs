@@ -128,11 +128,6 @@ impl MapStage {
         &self.labels
     }
 
-    pub fn file_keys(&self) -> FileKeys {
-        let files = 0..self.input.file_count() as u32;
-        FileKeys::of(files.map(|file| (self.locality.file(file), self.locality.identity(file))))
-    }
-
     /// What each file has given to the map outputs in use.
     pub fn labellings(&self) -> Vec<Labelling> {
         let mut all = vec![Labelling::default(); self.input.file_count()];
@@ -157,11 +152,11 @@ impl MapStage {
         self.outputs.len() + self.lost.len()
     }
 
-    /// The counters and labels of all map outputs.
-    pub fn accumulators(&self) -> Accumulators {
+    /// The counters of all map outputs, unless they are not exact.
+    pub fn counters(&self) -> BTreeMap<String, u64> {
         let mut all = Accumulators::default();
         self.outputs.values().for_each(|output| all.absorb(&output.accumulators));
-        all
+        if all.has_foreign_counters { BTreeMap::new() } else { all.counters }
     }
 
     // Faults.

@@ -183,6 +183,9 @@ impl MapStage {
             self.events.extend(replaced.map(MapEvent::Replaced));
         }
         files.into_iter().for_each(|file| self.verify(cx, file));
+        if cx.job.base.is_some() && self.is_complete() {
+            cx.compare_all_with_base(&self.labellings());
+        }
     }
 
     pub fn flush_failed(&mut self, cx: &mut Context, output: MapOutputId, failure: &Failure) {

@@ -81,7 +81,11 @@ impl MapStage {
     pub fn propose_base(&mut self, cx: &mut Context) {
         if self.sample.is_some()
             && cx.job.spec.series.is_some()
-            && let Some(plan) = policy::base::plan(cx.cluster, &cx.job.spec, &self.file_keys())
+            && let Some(plan) = policy::base::plan(
+                cx.cluster,
+                &cx.job.spec,
+                &self.file_keys(cx.cluster, &cx.job.spec),
+            )
         {
             self.sample = None;
             cx.cluster.propose(Change::Plan { job: cx.job.id, plan: plan.into() }, None);

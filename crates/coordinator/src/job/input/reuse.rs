@@ -11,6 +11,7 @@
 
 use super::*;
 use crate::cluster::kept::Keeping;
+use crate::meta::FilesReread;
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
@@ -31,6 +32,8 @@ pub(in crate::job) struct KeptInput {
     whole_files: u32,
     /// The input that the questions which have been answered were expected to save.
     promised_bytes: u64,
+    /// The files whose kept runs did not join up, and that are therefore mapped afresh.
+    distrusted: BTreeSet<u32>,
     /// The workers that have taken runs up, and have not been told to flush them.
     unflushed: BTreeSet<NodeId>,
 }
@@ -122,6 +125,30 @@ impl KeptInput {
 impl MapStage {
     pub fn kept(&self) -> &KeptInput {
         &self.kept
+    }
+
+    /// The keys by which a base knows the job's files.
+    pub fn file_keys(&self, cluster: &Cluster, spec: &JobSpec) -> FileKeys {
+        FileKeys::of((0..).zip(&self.kept.keeping).map(|(file, keeping)| {
+            let (data, read) = (self.locality.file(file), self.locality.identity(file));
+            match keeping {
+                Some(it) => (data, it.keys_of(data, read), cluster.reread_of(spec, data, it)),
+                // This is a part of an output, whose hash a worker has computed.
+                None => (data, vec![FileKey::in_catalog("", read)], Reread::default()),
+            }
+        }))
+    }
+
+    /// If the job was to read every file afresh, retires what other jobs have made of them.
+    pub fn record_reread(&self, job: &JobCore, cluster: &mut Cluster) {
+        if job.spec.reuse == Reuse::None {
+            let files = (0..).zip(&self.kept.keeping);
+            let keys =
+                files.filter_map(|(file, it)| Some(it.as_ref()?.keys(self.locality.file(file))));
+            let analyst = job.program.folders.is_some().then(|| job.spec.user.clone());
+            let reread = FilesReread::new(job.id, analyst, keys.flatten().collect());
+            cluster.propose(Change::Reread(reread.into()), None);
+        }
     }
 
     /// Notes how the runs of the job's next files are kept, and which workers have any.
@@ -228,10 +255,12 @@ impl MapStage {
             let source = self.locality.source(cx.cluster.replicas(), file, &[], worker);
             let is_due = !keys.is_empty() && !self.input.is_claimed(file);
             self.keep_as(file, &source).filter(|_| is_due)?;
-            let DataFile { name, bytes, .. } = self.locality.file(file);
+            let data @ DataFile { name, bytes, .. } = self.locality.file(file);
+            let keeping = self.kept.keeping[file as usize].as_ref()?;
+            let reread = cx.cluster.reread_of(&cx.job.spec, data, keeping);
             let content = self.locality.identity(file).id();
             let file = InputCheck { content, file, name: name.clone(), file_bytes: *bytes, source };
-            Some(KeptQuery { file, keys })
+            Some(KeptQuery { file, keys, reread })
         };
         let files = self.files_asked(cx.cluster, worker);
         let queries = Vec::from_iter(files.into_iter().filter_map(query));
@@ -313,12 +342,31 @@ impl MapStage {
 
     fn can_reuse(&self, Mapped { split, content, boundaries, .. }: &Mapped) -> bool {
         !split.range.is_empty()
+            && !self.kept.distrusted.contains(&split.file)
             && self.input.is_free(split)
             && self.locality.reads(split.file, *content)
             && self.input.known_start(split).is_none_or(|first| first == boundaries.first)
             // Neighbours may be joined, and a lost split has to be made exactly as it was.
             && self.input.lost(split).is_none()
             && self.input.cuts_lost(split).is_none()
+    }
+
+    /// A file's splits do not join up. If any is a kept run, the fault may lie with that, and nothing
+    /// can be built on its word. So the file is mapped afresh, and this returns true.
+    pub(super) fn distrust_kept(&mut self, cx: &mut Context, file: u32) -> bool {
+        if self.kept.reused_in(file) == 0 || !self.kept.distrusted.insert(file) {
+            return false;
+        }
+        let holders = self.kept.reused.iter().filter(|it| it.0.0 == file).map(|it| *it.1);
+        if let Some(keeping) = &self.kept.keeping[file as usize] {
+            let user = (!keeping.is_for_all).then(|| cx.job.program.user.clone());
+            let keys = keeping.keys(self.locality.file(file));
+            for worker in BTreeSet::from_iter(holders) {
+                cx.cluster.send(worker, FromLeader::DropKept(keys.clone(), user.clone()));
+            }
+        }
+        self.undo(cx, file);
+        true
     }
 
     /// Has the runs that workers have taken up flushed, once the job has its plan.

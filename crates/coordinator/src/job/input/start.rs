@@ -102,12 +102,14 @@ impl MapStage {
         let Attempt { worker, split, needs, .. } = &self.attempts[id];
         let file = self.locality.file(split.file);
         let source = self.locality.source(cx.cluster.replicas(), split.file, needs, *worker);
+        let least_bytes = (file.bytes / MAX_TINY_KEPT_RUNS).min(MIN_SPLIT_BYTES);
+        let is_worth_keeping = cx.job.spec.split_bytes.is_none_or(|bytes| bytes >= least_bytes);
         let task = MapTask {
             attempt: id,
             split: split.clone(),
             name: file.name.clone(),
             file_bytes: file.bytes,
-            keep: self.keep_as(split.file, &source),
+            keep: self.keep_as(split.file, &source).filter(|_| is_worth_keeping),
             is_unchecked: file.hash.is_none()
                 && matches!((&file.location, &source), (Location::Adopted(_), Source::Blobs(_))),
             source,

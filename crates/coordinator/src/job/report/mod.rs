@@ -125,7 +125,7 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
             computed_copies: last.map_or(0, |stage| stage.copies_computed),
         }),
         counters: match job.core.is_over() && stages.map.is_complete() {
-            true => stages.map.accumulators().counters,
+            true => stages.map.counters(),
             false => Default::default(),
         },
         differing_files: Default::default(),

@@ -13,7 +13,7 @@ mod mates;
 mod records;
 
 use super::as_uncertain_boundary;
-use super::header::{Header, HeaderKey};
+use super::header::Header;
 use super::split_reader::{RESTORE_ADVICE, SplitReader};
 use crate::count::Counter;
 use crate::job::Counting;
@@ -49,7 +49,7 @@ pub fn map(
     out: &mut dyn Emit,
 ) -> Result<RecordBoundaries> {
     let split = file.split;
-    let header = job.headers.get(HeaderKey::of(&mut file)?, || read_header(job, &mut file))?;
+    let header = job.headers.get(file.split.file.identity(), || read_header(job, &mut file))?;
     check_end(&mut file)?;
 
     let reference = job.reference()?;

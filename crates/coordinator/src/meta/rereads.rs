@@ -1,0 +1,95 @@
+//! Which files have been read afresh by a job with [`Reuse::None`](sluice_protocol::Reuse::None).
+//!
+//! Such a job is run when a file may have changed unnoticed. So all that other jobs had made of its
+//! files by its end is retired: kept runs, even on workers that were down, and the files' places in
+//! every base. A user retires only what she could have kept: an operator's reread counts for all, an
+//! owner's for all who read her files, and any other for her own jobs.
+
+use super::MetaState;
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{FileKey, JobId, Reread};
+use std::collections::BTreeMap;
+
+/// Beyond so many files of one user, her latest reread counts for every file.
+const MAX_FILES: usize = 50_000;
+/// What all operators' rereads are filed under. No user has this name.
+const OPERATORS: &str = "";
+
+/// The rereads of each user.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Rereads(BTreeMap<String, OfUser>);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct OfUser {
+    files: BTreeMap<FileKey, Reread>,
+    /// The one that counts for the files that are not listed.
+    others: Reread,
+}
+
+/// A job has read some files afresh.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FilesReread {
+    pub(crate) job: JobId,
+    /// Its user, unless that is an operator.
+    pub(crate) analyst: Option<String>,
+    /// The files' keys, unless they are too many.
+    files: Option<Vec<FileKey>>,
+}
+
+impl FilesReread {
+    pub(crate) fn new(job: JobId, analyst: Option<String>, files: Vec<FileKey>) -> FilesReread {
+        FilesReread { job, analyst, files: Some(files).filter(|it| it.len() <= MAX_FILES) }
+    }
+}
+
+impl Rereads {
+    /// The latest that counts for a job of this user, over a file with these keys.
+    pub fn latest(&self, user: &str, owner: Option<&str>, keys: &[FileKey]) -> Reread {
+        let users = [OPERATORS, user].into_iter().chain(owner).filter_map(|it| self.0.get(it));
+        let of_user = |OfUser { files, others }: &OfUser| {
+            keys.iter().filter_map(|key| files.get(key)).fold(*others, |a, b| a.max(*b))
+        };
+        users.map(of_user).max().unwrap_or_default()
+    }
+}
+
+impl MetaState {
+    pub(super) fn note_reread(&mut self, FilesReread { job, analyst, files }: &FilesReread) {
+        let reread = Reread { newest: JobId(self.last_job), by: *job };
+        let user =
+            self.rereads.0.entry(analyst.as_deref().unwrap_or(OPERATORS).into()).or_default();
+        user.files.extend(files.iter().flatten().map(|key| (*key, reread)));
+        if files.is_none() || user.files.len() > MAX_FILES {
+            *user = OfUser { files: BTreeMap::new(), others: reread };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use sluice_protocol::ContentHash;
+
+    #[test]
+    fn a_reread_retires_other_jobs_work_only_for_those_whom_its_user_could_have_served() {
+        let key = |at: usize| FileKey::in_catalog("ada", ContentHash::of(&at.to_le_bytes()));
+        let mut meta = MetaState { last_job: 6, ..MetaState::default() };
+        for (file, analyst) in [None, Some("ada"), Some("bob")].into_iter().enumerate() {
+            meta.note_reread(&FilesReread::new(JobId(5), analyst.map(From::from), vec![key(file)]));
+        }
+        let allows = |meta: &MetaState, user, file, job| {
+            meta.rereads.latest(user, Some("ada"), &[key(file)]).allows(JobId(job))
+        };
+        assert_eq!(
+            [4, 5, 6, 7].map(|job| allows(&meta, "eve", 0, job)),
+            [false, true, false, true]
+        );
+        assert_eq!([0, 1, 2].map(|file| allows(&meta, "eve", file, 4)), [false, false, true]);
+        assert_eq!([2, 3].map(|file| allows(&meta, "bob", file, 4)), [false, true]);
+
+        let many = Vec::from_iter((10..10 + MAX_FILES).map(key));
+        meta.note_reread(&FilesReread::new(JobId(6), Some("bob".into()), many));
+        assert!(meta.rereads.0["bob"].files.is_empty());
+        assert!(!allows(&meta, "bob", 2, 4) && allows(&meta, "eve", 2, 4));
+    }
+}

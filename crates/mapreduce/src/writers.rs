@@ -1,0 +1,56 @@
+//! Whether a file's `ctime` can be trusted to show the next write.
+//!
+//! A write through a memory mapping moves the `ctime` only if it is the first to its page since that
+//! page was written to the disk. So nothing that is made from a file may be cached while a writer may
+//! hold such a page.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+
+/// The `fcntl` command that chooses the signal by which a lease's holder hears of a writer.
+const F_SETSIG: libc::c_int = 10;
+/// Its pages are never written to a disk, so a sync does not help there.
+const TMPFS: u32 = 0x0102_1994;
+/// The magic numbers of ext4, XFS, Btrfs, ZFS and tmpfs. A lease on a network file system tells
+/// nothing of writers.
+const LOCAL_FILE_SYSTEMS: [u32; 5] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, TMPFS];
+
+/// Makes sure that the next write to a file moves its `ctime`, or returns false. Call it before the
+/// file, which must be open for reading only, is read.
+pub fn shows_next_write(file: &File) -> bool {
+    has_writer(file).map_or_else(|| sync(file), |has_writer| !has_writer)
+}
+
+/// The same for a file that is so costly to read that it is better synced than not cached.
+pub(crate) fn shows_next_write_once_synced(file: &File) -> bool {
+    if file_system(file) == Some(TMPFS) { shows_next_write(file) } else { sync(file) }
+}
+
+/// A file system that is read-only has nothing to sync, and may refuse to.
+fn sync(file: &File) -> bool {
+    let is_read_only =
+        |error: io::Error| matches!(error.raw_os_error(), Some(libc::EINVAL | libc::EROFS));
+    file.sync_data().err().is_none_or(is_read_only)
+}
+
+fn file_system(file: &File) -> Option<u32> {
+    rustix::fs::fstatfs(file).ok().map(|it| it.f_type as u32)
+}
+
+/// The kernel refuses a read lease on a file that is open or mapped for writing. It answers only the
+/// file's owner.
+fn has_writer(file: &File) -> Option<bool> {
+    file_system(file).filter(|it| LOCAL_FILE_SYSTEMS.contains(it))?;
+    let control = |command, argument: libc::c_int| {
+        // SAFETY: The descriptor is open, and both commands take an integer and touch no memory.
+        let status = unsafe { libc::fcntl(file.as_raw_fd(), command, argument) };
+        if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    };
+    // The default signal would end the process if a writer came just now. This one is ignored.
+    control(F_SETSIG, libc::SIGURG).ok()?;
+    match control(libc::F_SETLEASE, libc::F_RDLCK) {
+        Ok(()) => control(libc::F_SETLEASE, libc::F_UNLCK).ok().map(|()| false),
+        Err(error) => (error.kind() == io::ErrorKind::WouldBlock).then_some(true),
+    }
+}

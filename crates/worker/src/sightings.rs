@@ -1,0 +1,64 @@
+//! What a worker has seen of a job's files that have no hash, so that the job never mixes two
+//! versions of one.
+//!
+//! A file's length and time of writing are compared with the client's listing, but a writer can keep
+//! both. Its inode and `ctime` cannot be compared between machines, since each may have a copy of its
+//! own at the same path. So a worker compares those with what it saw itself before. At first sight it
+//! can only ask whether the `ctime` is later than the job's first read, on any worker.
+
+use crate::file_hashes::Stamp;
+use crate::lock;
+use crate::plain::changed;
+use sluice_mapreduce::Result;
+use sluice_protocol::{Failure, PlainFile};
+use std::collections::HashMap;
+use std::sync::Mutex;
+use std::time::{Duration, SystemTime};
+
+/// A `ctime` that lies further ahead than this is of a clock that cannot be compared with ours.
+const MAX_SKEW: Duration = Duration::from_secs(60);
+
+pub struct Sightings {
+    /// When the job's first worker was told of it, by this machine's clock.
+    began: SystemTime,
+    /// The inode and the `ctime` at each path.
+    files: Mutex<HashMap<String, (u64, i64)>>,
+}
+
+impl Sightings {
+    pub fn new(age: Duration) -> Sightings {
+        let began = SystemTime::now().checked_sub(age).unwrap_or(SystemTime::UNIX_EPOCH);
+        Sightings { began, files: Mutex::default() }
+    }
+
+    /// Fails if the job may have read another version of this file.
+    pub fn check(&self, listed: &PlainFile, found: Stamp) -> Result<()> {
+        let (mut files, now) = (lock(&self.files), (found.inode(), found.changed_ns));
+        if let Some(before) = files.get(&listed.path) {
+            return if *before == now { Ok(()) } else { Err(changed(listed.path.as_ref())) };
+        }
+        let during_job = self.began..SystemTime::now() + MAX_SKEW;
+        if found.changed_ns != listed.changed_ns && during_job.contains(&found.changed()) {
+            // This may be a copy of the worker's own that was made late, so another worker is tried.
+            return Err(Failure::Input(changed(listed.path.as_ref()).to_string()));
+        }
+        files.insert(listed.path.clone(), now);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_that_comes_late_refuses_a_file_that_was_touched_since_the_job_began() {
+        let found = Stamp::of(&tempfile::tempfile().unwrap().metadata().unwrap());
+        let same = found.listed("reads".into());
+        let elsewhere = PlainFile { changed_ns: 1, ..same.clone() };
+        let at_age = |age_s| Sightings::new(Duration::from_secs(age_s));
+        assert!(matches!(at_age(3600).check(&elsewhere, found), Err(Failure::Input(_))));
+        assert_eq!(at_age(3600).check(&same, found), Ok(()));
+        assert_eq!(at_age(0).check(&elsewhere, found), Ok(()), "a copy of its own is as good");
+    }
+}

@@ -1,0 +1,13 @@
+# Counts of a damaged copy were kept under the sound file's hash
+
+**How it showed.** One job read a silently damaged adopted copy. Restoring the copy, or uploading the sound file, still gave its
+counts.
+
+**Cause.** Reads of an adopted copy were filed under the catalog's hash, though nothing had checked them.
+
+**Fix.** Every read of a hashed copy is now checked against that hash, so no such run is made. Besides, an upload's keys are never
+those of an adopted file.
+
+**Test.** `the_hash_that_an_upload_claims_leads_to_no_other_files_key`, and the tests of copies that rot.
+
+**Cost.** See the checking of reads. Older pileups and bases are not used.
