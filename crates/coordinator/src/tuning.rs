@@ -388,6 +388,21 @@ pub const REPAIR_GRACE: Duration = Duration::from_secs(5);
 /// A holder that returns after a repair leaves one replica too many, which is kept as a spare.
 /// Any further ones are deleted.
 pub const SPARE_COPIES: usize = 1;
+/// For each slot, how many copies repair has under way from or to one worker. In all it has four
+/// times as many, so that a worker whose copies are stuck holds up no others.
+pub const REPAIRS_PER_SLOT: usize = 4;
+/// A copy that has failed is tried again after this long.
+pub const REPAIR_BACKOFF: Duration = Duration::from_millis(500);
+/// A worker that was away for less than this has only restarted, and heralds no others.
+pub const SHORT_ABSENCE: Duration = Duration::from_secs(30);
+/// How often a worker looks at its adopted copies, and how often at those that are in doubt or that
+/// a drain relies on.
+pub const LOOK_EVERY: Duration = Duration::from_secs(300);
+pub const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(3);
+/// About the largest order to do so.
+pub const MAX_LOOK_BYTES: usize = 256 << 10;
+/// How often the outputs' ages are written to the log. A change of leader loses up to twice this.
+pub const LOG_AGES_EVERY: Duration = Duration::from_secs(300);
 /// How often changes of holders are written to the log.
 pub const RECORD_HOLDERS_EVERY: Duration = Duration::from_secs(1);
 /// How long an attachment that nothing refers to is kept. Its client is probably about to submit.

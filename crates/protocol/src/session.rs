@@ -54,6 +54,9 @@ pub struct Inventory {
     pub revisions: BTreeMap<String, u32>,
     /// The files of which it has kept runs, and [whom those serve](FileKey::serving).
     pub kept: Vec<FileKey>,
+    /// The blobs of which it keeps a copy that has failed a read.
+    #[serde(with = "since::OptionalField::<5>")]
+    pub damaged: Vec<BlobId>,
 }
 
 /// From a node to the leader.
@@ -78,7 +81,7 @@ pub enum ToLeader {
     Reduced(JobId, Part),
     /// A task failed.
     Failed(JobId, TaskId, Failure),
-    /// A check of the disk found this blob damaged, and the worker has dropped it.
+    /// A read found this blob missing, damaged or unreadable, and the worker no longer lists it.
     LostBlob(BlobId),
     /// The answer to [`FromLeader::List`], with its number.
     Listed(u64, Result<Vec<FoundFile>, String>),
@@ -130,6 +133,15 @@ pub enum ToLeader {
     /// A report or an order of this job did not fit in a message, so the job cannot go on.
     #[serde(with = "encoding::since::Variant::<5>")]
     TooLarge(JobId),
+    /// The worker holds this blob, whatever it has said before.
+    #[serde(with = "since::Variant::<5>")]
+    FoundBlob(BlobId),
+    /// A blob that a transfer has brought is slow to sync, and has got through one of its syncs.
+    #[serde(with = "since::Variant::<5>")]
+    Syncing(BlobId),
+    /// The answer to [`FromLeader::LookAt`]: its number, and whether each copy is sound.
+    #[serde(with = "since::Variant::<5>")]
+    Looked((u64, Vec<bool>)),
 }
 
 impl ToLeader {
@@ -225,6 +237,27 @@ pub enum FromLeader {
     /// As many [`FromLeader::Abandon`] in a row.
     #[serde(with = "since::Variant::<5>")]
     AbandonAll(Vec<(JobId, AttemptId)>),
+    /// Answer with [`ToLeader::FoundBlob`] if this blob is here. The report of a loss may be older
+    /// than the news of a good copy.
+    #[serde(with = "since::Variant::<5>")]
+    AskAbout(BlobId),
+    /// These blobs have enough good copies, so delete any that has failed a read.
+    #[serde(with = "since::Variant::<5>")]
+    DropDamaged(Vec<BlobId>),
+    /// Say whether these copies are still what was adopted. The number is for the answer.
+    #[serde(with = "since::Variant::<5>")]
+    LookAt((u64, Vec<AdoptedCopy>)),
+}
+
+/// What the catalog says of one worker's copy of an adopted file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AdoptedCopy {
+    /// The copy as it was listed.
+    pub listed: PlainFile,
+    /// Its length.
+    pub bytes: u64,
+    /// The hash of its content, if that is known.
+    pub hash: Option<ContentHash>,
 }
 
 /// Whom a message concerns. Whoever has a say in some messages could test guesses at others by

@@ -119,6 +119,8 @@ impl ToLeader {
                 ToLeader::KeptFiles { gained, lost: Vec::new() },
                 ToLeader::KeptFiles { gained: Vec::new(), lost },
             ]),
+            // Copies for which no answer comes cease to count.
+            ToLeader::Looked(_) => Instead::Send(Vec::new()),
             ToLeader::Request(number, _) => refuse(number),
             ToLeader::Try(tried) => refuse(tried.number),
             ToLeader::Heartbeat { .. }
@@ -126,6 +128,8 @@ impl ToLeader {
             | ToLeader::Borrow(_)
             | ToLeader::Reduced(..)
             | ToLeader::LostBlob(_)
+            | ToLeader::FoundBlob(_)
+            | ToLeader::Syncing(_)
             | ToLeader::Kept(_)
             | ToLeader::Progress(_)
             | ToLeader::Hashed(..)
@@ -165,6 +169,10 @@ impl FromLeader {
             }
             FromLeader::Delete(blobs) => halves(blobs, FromLeader::Delete),
             FromLeader::AbandonAll(all) => halves(all, FromLeader::AbandonAll),
+            FromLeader::DropDamaged(blobs) => halves(blobs, FromLeader::DropDamaged),
+            FromLeader::LookAt((number, copies)) => {
+                Instead::Assume(ToLeader::Looked((number, vec![false; copies.len()])))
+            }
             FromLeader::Revoked(serials) => halves(serials, FromLeader::Revoked),
             FromLeader::Hash(copies) => halves(copies, FromLeader::Hash),
             FromLeader::DropKept(files, user) => {
@@ -184,6 +192,7 @@ impl FromLeader {
             | FromLeader::NoLeader(_)
             | FromLeader::StopExport(_)
             | FromLeader::Delivered(_)
+            | FromLeader::AskAbout(_)
             | FromLeader::SlowCommit(_)
             | FromLeader::Sample(..) => Instead::HangUp,
         }

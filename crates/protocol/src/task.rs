@@ -404,7 +404,7 @@ pub enum Failure {
     /// The mapper needs the file's bytes from this offset on, and they are not on this worker.
     #[error("byte {0} of the file is on another worker")]
     NotLocal(u64),
-    /// This worker's copy of a blob is missing or damaged, and it has dropped it.
+    /// This worker's copy of a blob is missing, damaged or unreadable, and it no longer lists it.
     #[error("blob {0} is missing or damaged")]
     LostBlob(BlobId),
     /// This worker's copy of a segment is missing or damaged.

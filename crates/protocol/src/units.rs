@@ -65,6 +65,15 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
     scaled(text, &units, "100ms, 2s or 7d").map(Duration::from_secs_f64)
 }
 
+/// Reads a span after which something is deleted. `14` and `6M` are refused, because their writer
+/// probably means days and months, and not seconds and minutes.
+pub fn parse_lifetime(text: &str) -> Result<Duration, String> {
+    if text.trim().ends_with(|last: char| last == 'M' || !last.is_alphabetic()) {
+        return Err(format!("`{text}` needs a unit: write it like 30min, 12h or 14d"));
+    }
+    parse_duration(text)
+}
+
 /// Writes a size with three significant digits, such as `1.50 GB`.
 pub fn show_bytes(bytes: u64) -> String {
     let mut value = bytes as f64;

@@ -54,7 +54,7 @@ pub struct Config {
     #[arg(long, alias = "input-patience", value_name = "TIME", value_parser = parse_duration)]
     pub input_timeout: Option<Duration>,
     /// How long a job's output is kept, such as 7d
-    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = sluice_protocol::units::parse_lifetime)]
     pub keep_outputs: Option<Duration>,
     /// Start without hearing from these schedulers. If this disk was emptied or rolled back,
     /// commits can be lost

@@ -25,7 +25,10 @@ impl World {
 
     /// A worker must have been sent a job's attachments before it is given a task.
     pub fn check_attachments_came_first(&mut self, node: usize, order: &FromLeader) {
+        let term = self.nodes[node].session.map(|session| self.sessions[session].term);
         match order {
+            // An order that was on its way when the history was lost says nothing of this one.
+            _ if term.is_some_and(|term| term <= self.checker.lost_term) => {}
             FromLeader::Open(job, program, _) if !program.attachments.is_empty() => {
                 self.checker.attachments.insert(*job, program.attachments.clone());
             }

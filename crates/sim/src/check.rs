@@ -56,10 +56,15 @@ pub(crate) struct Checker {
     pub synced: FxHashMap<BlobId, BTreeSet<String>>,
     /// Blobs that clients were promised, by data set.
     pub promised: BTreeMap<String, Vec<BlobId>>,
+    pub promised_at: BTreeMap<String, Time>,
+    /// The holders of each adopted file, by data set.
+    pub adopted: BTreeMap<String, Vec<Vec<String>>>,
     /// How many copies beyond two every upload and job asks for.
     pub extra_copies: usize,
     /// Blobs that were promised in a history which the schedulers have lost, once they have.
     pub forgotten: Option<BTreeSet<BlobId>>,
+    /// The last term of that history.
+    pub lost_term: Term,
     /// The lengths of the files that a job reads, unless it is among the others.
     pub input: Vec<u64>,
     pub other_inputs: BTreeMap<JobId, Vec<u64>>,
@@ -162,7 +167,8 @@ pub(crate) fn blobs(files: &[DataFile]) -> impl Iterator<Item = BlobId> {
 
 impl World {
     pub fn store(&mut self, node: usize, blob: BlobId) {
-        self.worker(node).disk.blobs.insert(blob);
+        let disk = &mut self.worker(node).disk;
+        _ = (disk.blobs.insert(blob), disk.damaged.remove(&blob), disk.unreadable.remove(&blob));
         self.checker.synced.entry(blob).or_default().insert(self.nodes[node].machine.clone());
     }
 
@@ -176,12 +182,17 @@ impl World {
 
     /// P3: the leader never deletes the last copy of what was promised.
     pub fn delete(&mut self, node: usize, blob: BlobId) {
-        self.worker(node).disk.blobs.remove(&blob);
+        let disk = &mut self.worker(node).disk;
+        _ = (disk.blobs.remove(&blob), disk.damaged.remove(&blob), disk.unreadable.remove(&blob));
         let is_forgotten = self.checker.forgotten.as_ref().is_some_and(|it| it.contains(&blob));
         assert!(!is_forgotten, "blob {blob} is newer than the backup, and was deleted");
+        self.check_survives(blob);
+    }
+
+    pub fn check_survives(&self, blob: BlobId) {
         let is_promised = self.checker.promised.values().any(|blobs| blobs.contains(&blob));
         assert!(
-            !is_promised || !self.machines_with(blob).is_empty(),
+            !is_promised || self.has_bytes_of(blob),
             "P3: the last copy of blob {blob} was deleted"
         );
     }
@@ -240,8 +251,13 @@ impl World {
                 plan.divided(division).into_iter().for_each(|divided| *plan = divided.into());
                 return;
             }
-            Change::Remove(name) if self.checker.promised.remove(name).is_some() => {
+            Change::Remove(name) | Change::SetAside(name)
+                if let Some(blobs) = self.checker.promised.remove(name) =>
+            {
                 let is_attachment = Attachment::is_dataset(name);
+                if is_attachment || self.settings.keep_outputs.is_some() {
+                    self.check_expiry(name, blobs);
+                }
                 return self.marks.note(if is_attachment {
                     "attachment removed"
                 } else {
@@ -260,6 +276,10 @@ impl World {
         if let Some(forgotten) = &mut self.checker.forgotten {
             blobs(files).for_each(|blob| _ = forgotten.remove(&blob));
         }
+        let holders = |it: &DataFile| Vec::from_iter(it.adopted_copies().map(|it| it.0.clone()));
+        let adopted = files.iter().map(holders).filter(|it| !it.is_empty());
+        self.checker.adopted.insert(name.clone(), adopted.collect());
+        self.checker.promised_at.insert(name.clone(), self.now);
         self.checker.promised.insert(name, blobs(files).collect());
     }
 

@@ -28,6 +28,7 @@ pub(crate) struct Client {
     pub forecast: Option<Forecast>,
     pub datasets: Vec<DatasetSummary>,
     pub jobs: Vec<JobStatus>,
+    pub cluster: Option<ClusterStatus>,
     /// Whether it stops at the first refusal, and what that was.
     pub gives_up: bool,
     pub refusal: Option<Refusal>,
@@ -207,6 +208,7 @@ impl World {
             }
             (_, Reply::Forecast(forecast)) => client.forecast = Some(forecast),
             (_, Reply::Datasets(datasets)) => client.datasets = datasets,
+            (_, Reply::Cluster(status)) => client.cluster = Some(status),
             (_, Reply::Jobs(jobs)) => client.jobs = jobs,
             (_, Reply::Trace(_, trace)) => client.trace = trace,
             (Some(Request::Fetch(_)), _) => {

@@ -90,7 +90,10 @@ impl World {
         if self.quorum.intact {
             return;
         }
-        let (seed, unix_ms) = (self.rng.random(), self.now.0 / 1000);
+        let (seed, mut unix_ms) = (self.rng.random(), self.now.0 / 1000);
+        if self.settings.keep_outputs.is_some() {
+            unix_ms = self.rng.random_range(0..1 << 40);
+        }
         let quorum = &mut self.quorum;
         (quorum.term, quorum.intact) = (quorum.term + 1, true);
         let (term, meta, settings) = (quorum.term, quorum.meta.clone(), self.settings.clone());
@@ -153,6 +156,7 @@ impl World {
     ) {
         let quorum = &mut self.quorum;
         (quorum.meta, quorum.intact, quorum.leaders) = (disks, false, BTreeMap::new());
+        self.checker.lost_term = quorum.term;
         let term = quorum.term + 1;
         while let Some(change) = quorum.meta.next_step_to_serve(term, term, backup, &mut self.rng) {
             quorum.meta.apply(&change);
@@ -233,7 +237,7 @@ impl World {
     }
 
     pub fn commit(&mut self, change: &Change) {
-        if let Change::Remove(name) = change
+        if let Change::Remove(name) | Change::SetAside(name) = change
             && Attachment::is_dataset(name)
         {
             // A submission may have overtaken the removal, which then changes nothing.

@@ -145,6 +145,7 @@ impl World {
             let delay = self.between(0, 10_000);
             self.on(node, delay, move |world| {
                 if !world.worker(node).disk.blobs.contains(&blob) {
+                    world.worker(node).disk.damaged.insert(blob);
                     world.report(node, ToLeader::LostBlob(blob));
                 }
             });

@@ -17,6 +17,7 @@ pub mod bound;
 mod check;
 mod client;
 mod consensus;
+mod copies;
 mod division;
 mod edits;
 mod export;

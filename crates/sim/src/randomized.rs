@@ -65,6 +65,12 @@ pub enum Variation {
     /// All workers except the last two may be replaced by a release whose job code counts
     /// differently, and must then get no task. Uploads and jobs ask for three copies.
     Upgrade,
+    /// Jobs have attachments, outputs expire, and every leader's wall clock is wrong. In most runs the
+    /// schedulers lose their history, and may then delete no older blob.
+    Expiry,
+    /// Copies fail their reads for a while, even the last of a blob. In the end one worker loses its
+    /// adopted files and one is drained, and the leader must say truly what is left.
+    FailingReads,
 }
 
 /// Runs the cluster, the jobs and the faults that this seed determines.
@@ -154,11 +160,25 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
         Variation::Corruption => corrupt_segments(&mut world, workers),
         Variation::LostHistory => world.lose_history_once(),
         Variation::Upgrade => upgrade_workers(&mut world, workers),
+        Variation::Expiry => {
+            world.settings.keep_outputs = Some(ms(40_000));
+            world.depose(crate::consensus::LeaderFault::Killed, ms(0));
+            world.attach_to_every_job();
+            if world.rng.random_bool(0.7) {
+                world.lose_history_once();
+            }
+        }
+        Variation::FailingReads => world.fail_some_reads(workers),
     }
     if matches!(variation, Variation::Attachments | Variation::Exports) && world.rng.random() {
         add_edge_cases(&mut world);
     }
-    inject_faults_and_check(world, workers)
+    inject_faults_and_check(&mut world, workers);
+    if let Variation::FailingReads = variation {
+        world.run(ms(55_000), |_| false);
+        world.check_counts(workers);
+    }
+    world.marks
 }
 
 fn add_recomputation(world: &mut World, workers: usize) {
@@ -257,7 +277,7 @@ fn upgrade_workers(world: &mut World, workers: usize) {
 
 /// Injects faults for a while, and then demands that every client ends and that nothing is left
 /// over.
-fn inject_faults_and_check(mut world: World, workers: usize) -> Marks {
+fn inject_faults_and_check(world: &mut World, workers: usize) {
     let clients = world.nodes.iter().flat_map(|node| &node.client);
     let jobs: usize = clients.map(|client| client.jobs_to_submit()).sum();
     world.faults_enabled = true;
@@ -282,11 +302,11 @@ fn inject_faults_and_check(mut world: World, workers: usize) -> Marks {
         let own = busy.filter(|it| !it.awaits_turn).map(|it| it.began.max(calm) + limit);
         own.fold(end, Time::min)
     };
-    while let left = deadline(&world) - world.now
+    while let left = deadline(world) - world.now
         && !left.is_zero()
         && !world.run(left, clients_are_done)
     {}
-    if !clients_are_done(&world) {
+    if !clients_are_done(world) {
         let stuck =
             world.nodes.iter().flat_map(|node| &node.client).filter(|client| !client.is_done());
         panic!(
@@ -297,8 +317,7 @@ fn inject_faults_and_check(mut world: World, workers: usize) -> Marks {
     for _ in 0..300 {
         world.run(ms(1000), |_| false);
         if world.leftover(workers).is_none() {
-            world.check_differences_are_reported();
-            return world.marks;
+            return world.check_differences_are_reported();
         }
     }
     panic!("long after the last job, {}", world.leftover(workers).unwrap_or_default());
@@ -397,6 +416,10 @@ impl World {
         {
             return Some(format!("P3: blob {blob} is on {:?} only", self.machines_with(*blob)));
         }
+        let mut names = self.checker.promised.keys();
+        if self.settings.keep_outputs.is_some() && names.any(|it| it.starts_with("job-")) {
+            return Some("an output has not expired".into());
+        }
         if let Some(leftover) = self.leftover_attachment() {
             return Some(leftover);
         }
@@ -411,6 +434,7 @@ impl World {
                 .disk
                 .blobs
                 .difference(&promised)
+                .chain(&worker.disk.damaged)
                 .find(|blob| !self.may_be_set_aside(**blob))
                 .map(|blob| format!("{} still holds blob {blob}", node.name)))
         })

@@ -3,12 +3,12 @@
 use crate::client::Client;
 use crate::world::World;
 use rand::Rng;
-use sluice_coordinator::MetaState;
-use sluice_protocol::{BlobId, JobId};
+use sluice_coordinator::{Change, MetaState};
+use sluice_protocol::{BlobId, JobId, Setting};
 use std::collections::BTreeSet;
 
 /// Ids that are issued after a cold start are at least this.
-const FIRST_NEW_ID: u64 = 1 << 60;
+pub(crate) const FIRST_NEW_ID: u64 = 1 << 60;
 
 impl World {
     /// Copies the metadata at one random moment, and takes the schedulers back to it at a later
@@ -33,13 +33,11 @@ impl World {
     fn go_back(&mut self, meta: MetaState, ended: BTreeSet<JobId>, known: &BTreeSet<String>) {
         let (is_rollback, outage) = (self.rng.random::<bool>(), self.between(0, 5000));
         let newer = self.checker.promised.extract_if(.., |name, _| !known.contains(name));
-        // A rolled-back leader runs its unfinished jobs again, and may take their parts for its
-        // own.
-        let kept = newer.filter(|(name, _)| !(is_rollback && name.starts_with("job-")));
-        let forgotten = BTreeSet::from_iter(Vec::from_iter(kept).into_iter().flat_map(|it| it.1));
+        let forgotten = BTreeSet::from_iter(newer.flat_map(|(_, blobs)| blobs));
         if !forgotten.is_empty() {
             self.marks.note("data set forgotten");
         }
+        self.checker.attachments.retain(|job, _| known.contains(&format!("job-{job}")));
         (self.checker.forgotten, self.checker.ended) = (Some(forgotten), ended);
         if is_rollback {
             self.marks.note("schedulers rolled back");
@@ -47,6 +45,9 @@ impl World {
         } else {
             self.marks.note("schedulers restored");
             self.replace_schedulers(MetaState::default(), Some(&meta), outage);
+            // A restore turns expiry off, and the operator turns it on again.
+            let keep = Setting::KeepOutputs(self.settings.keep_outputs);
+            self.quorum.meta.apply(&Change::Configure(keep));
         }
     }
 

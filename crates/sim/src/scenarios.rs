@@ -578,3 +578,49 @@ fn a_job_whose_attachment_is_out_of_reach_says_what_it_waits_for() {
     };
     assert!(world.run(ms(30_000), says_so), "{:?}", world.client(client).status);
 }
+
+/// Uploads many blocks, and destroys the first worker. Returns the blocks that can be repaired
+/// without the second.
+fn lose_a_worker(world: &mut World) -> Vec<BlobId> {
+    let upload = crate::client::put("reads", vec![("reads".into(), 8_000_000)], 10_000);
+    let uploader = world.add_client("ada", upload);
+    assert_eq!(world.refusal(uploader), None);
+    world.run(ms(60_000), |_| false);
+    world.kill(0);
+    let lost = std::mem::take(&mut world.worker(0).disk.blobs);
+    lost.difference(&world.worker(1).disk.blobs).copied().collect()
+}
+
+fn are_repaired_within(world: &mut World, limit: Duration, blobs: &[BlobId]) -> bool {
+    world.run(limit, |_| false);
+    !blobs.is_empty() && blobs.iter().all(|blob| world.machines_with(*blob).len() >= 2)
+}
+
+#[test]
+fn repair_is_put_off_neither_by_small_jobs_nor_by_a_worker_that_keeps_restarting() {
+    for has_jobs in [true, false] {
+        let mut world = cluster(0);
+        (world.settings.expect_workers, world.settings.stagger) = (WORKERS as u32, ms(2000));
+        world.depose(LeaderFault::Killed, ms(0));
+        let blobs = lose_a_worker(&mut world);
+        world.checker.input = vec![1000];
+        for turn in 0..30 {
+            world.after(ms(2000) * turn, move |world| match has_jobs {
+                true => _ = world.submit("ada", 0),
+                false => world.restart(1, ms(100)),
+            });
+        }
+        assert!(are_repaired_within(&mut world, ms(50_000), &blobs), "with jobs: {has_jobs}");
+    }
+}
+
+#[test]
+fn a_holder_that_no_worker_can_reach_holds_up_no_other_repairs() {
+    for seed in 0..5 {
+        let mut world = cluster(seed);
+        let blobs = lose_a_worker(&mut world);
+        let pairs = (2..WORKERS).map(|other| ((1, other), Time(u64::MAX)));
+        world.transfers.blocked_pairs.extend(pairs);
+        assert!(are_repaired_within(&mut world, ms(60_000), &blobs), "seed {seed}");
+    }
+}

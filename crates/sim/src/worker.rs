@@ -88,6 +88,7 @@ impl Workload {
 pub(crate) struct Worker {
     /// Whether its code is of a later revision than every job's.
     pub is_upgraded: bool,
+    pub has_lost_adopted_files: bool,
     /// The input that it maps in a second, on all threads. It has a core for each.
     pub speed: f64,
     pub threads: u32,
@@ -130,6 +131,9 @@ pub(crate) enum Lanes {
 #[derive(Default)]
 pub(crate) struct ModelDisk {
     pub blobs: BTreeSet<BlobId>,
+    /// The copies that have failed a read: for good, and for a while.
+    pub damaged: BTreeSet<BlobId>,
+    pub unreadable: BTreeSet<BlobId>,
     pub kept: BTreeMap<KeptRun, KeptContent>,
 }
 
@@ -228,6 +232,7 @@ impl Worker {
             // The real calibration times only the processor, and so can be far off.
             speed: 200e6,
             free_bytes: FREE_BYTES,
+            damaged: self.disk.damaged.union(&self.disk.unreadable).copied().collect(),
             ..self.state.take_inventory(&self.disk)
         }
     }
@@ -344,6 +349,13 @@ impl World {
             }
             FromLeader::Hash(files) => {
                 return files.iter().for_each(|file| self.hash_when_idle(node, file.clone()));
+            }
+            FromLeader::DropDamaged(blobs) => {
+                return blobs.iter().for_each(|blob| self.drop_damaged(node, *blob));
+            }
+            FromLeader::LookAt((number, copies)) => {
+                let verdicts = vec![!self.worker(node).has_lost_adopted_files; copies.len()];
+                return self.report(node, ToLeader::Looked((*number, verdicts)));
             }
             FromLeader::Redirect(_)
             | FromLeader::NoLeader(_)

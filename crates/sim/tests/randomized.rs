@@ -178,6 +178,22 @@ fn every_promise_holds_when_the_schedulers_lose_their_history() {
 }
 
 #[test]
+fn nothing_expires_early_or_is_deleted_on_a_guess() {
+    check_all_seeds(Variation::Expiry, &["output removed", "an older blob expired"]);
+}
+
+#[test]
+fn a_copy_that_fails_a_read_is_kept_until_it_is_replaced_and_the_counts_are_true() {
+    let rare = [
+        "a last copy could be read again",
+        "a damaged copy was dropped",
+        "a worker was drained",
+        "a worker was not drained",
+    ];
+    check_all_seeds(Variation::FailingReads, &rare);
+}
+
+#[test]
 fn every_promise_holds_with_two_revisions_of_the_code_and_three_copies() {
     check_all_seeds(Variation::Upgrade, &["remote read"]);
 }

@@ -8,7 +8,7 @@ use crate::{backup_file, setup, show};
 use anyhow::{Context, Result};
 use clap::{Subcommand, value_parser};
 use serde_json::json;
-use sluice_protocol::units::{parse_duration, show_bytes};
+use sluice_protocol::units::{parse_lifetime, show_bytes};
 use sluice_protocol::{Request, Setting};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -59,7 +59,7 @@ pub enum Command {
     },
     /// Delete the blobs that workers have set aside. This cannot be undone
     ///
-    /// After all schedulers have been down at once, workers keep the blobs that the catalog does
+    /// After most schedulers have been down at once, workers keep the blobs that the catalog does
     /// not know, and `sluice nodes` counts them. If the schedulers were restored from a backup,
     /// those are the only copies of newer data sets. Otherwise they are left from interrupted work.
     Purge,
@@ -69,7 +69,7 @@ pub enum Command {
 pub struct Keep(Option<Duration>);
 
 fn span_or_forever(text: &str) -> Result<Keep, String> {
-    (text != "forever").then(|| parse_duration(text)).transpose().map(Keep)
+    (text != "forever").then(|| parse_lifetime(text)).transpose().map(Keep)
 }
 
 pub async fn configure(global: &Global, command: Command) -> Result<Outcome> {

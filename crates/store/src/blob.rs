@@ -2,6 +2,7 @@
 
 use crate::store::TEMPORARY_PREFIX;
 use crate::{Store, checked};
+use rustix::io::Errno;
 use sluice_protocol::{BlobId, ContentHash, Failure};
 use std::fs::File;
 use std::io;
@@ -35,9 +36,15 @@ impl Draft {
 
     /// Makes the blob durable, then visible.
     pub fn commit(self) -> Result<(), Failure> {
+        self.commit_in_steps(|| {})
+    }
+
+    fn commit_in_steps(self, halfway: impl FnOnce()) -> Result<(), Failure> {
         let Draft { store, id, file } = self;
         let (file, path) = file.into_parts();
-        file.sync_data().and_then(|()| store.publish(id, path)).map_err(|it| store.failing(it))
+        file.sync_data().map_err(|error| store.failing(error))?;
+        halfway();
+        store.publish(id, path).map_err(|error| store.failing(error))
     }
 }
 
@@ -74,17 +81,22 @@ impl BlobWriter {
 
     /// Makes the blob durable, then visible. Returns its length and its hash.
     pub fn commit(self) -> Result<(u64, ContentHash), Failure> {
+        self.commit_in_steps(|| {})
+    }
+
+    /// The same, with a call between its two syncs.
+    pub fn commit_in_steps(self, halfway: impl FnOnce()) -> Result<(u64, ContentHash), Failure> {
         let (writer, draft) = (self.writer?, self.draft);
         let bytes = writer.bytes();
         let (_, hash) = writer.finish().map_err(|error| draft.store.failing(error))?;
         if self.expected.is_some_and(|expected| expected != hash) {
             return Err(Failure::Retryable(format!("blob {} does not match its hash", draft.id)));
         }
-        draft.commit().map(|()| (bytes, hash))
+        draft.commit_in_steps(halfway).map(|()| (bytes, hash))
     }
 }
 
-/// A blob that is open for reading. On [`Failure::LostBlob`] the store no longer has it.
+/// A blob that is open for reading. On [`Failure::LostBlob`] the store no longer lists it.
 pub struct Blob {
     store: Store,
     id: BlobId,
@@ -140,10 +152,17 @@ impl Blob {
     }
 }
 
-/// Only proof of damage drops a blob: running out of memory or file handles must not cost a copy.
+/// Any error counts against the copy, unless the fault is with this process or its request.
 fn classify(store: &Store, id: BlobId, inode: Option<u64>, error: io::Error) -> Failure {
-    if checked::is_loss(&error) && store.drop_damaged(id, inode) {
-        tracing::warn!(blob = %id, %error, "dropped a damaged or missing blob");
+    let is_own_fault = match Errno::from_io_error(&error) {
+        Some(code) => [Errno::MFILE, Errno::NFILE, Errno::NOMEM].contains(&code),
+        None => !checked::is_loss(&error),
+    };
+    if !is_own_fault && store.note_damaged(id, inode) {
+        tracing::warn!(
+            blob = %id, %error,
+            "dropped a damaged or unreadable blob from the list; its file stays until it is replaced"
+        );
         Failure::LostBlob(id)
     } else {
         store.failing(format_args!("blob {id}: {error}"))

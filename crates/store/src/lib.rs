@@ -6,15 +6,18 @@
 //! DIR/cluster-<id>      empty; its name says whose blobs these are
 //! DIR/blobs/<id>        a blob, in the format of [`checked`]
 //! DIR/blobs/tmp-*       a blob being written; removed at the next start
+//! DIR/damaged/<id>      a blob that has failed a read, until it reads well or is replaced
 //! DIR/mismatched/       intact blobs whose hash is not the catalog's, kept for an operator
 //! DIR/scratch/          never synced; the worker empties it after every start
 //! ```
 //!
 //! A blob is listed only once it would survive a loss of power. Every read is verified, and a blob
-//! that fails is dropped on the spot, so that the leader replaces it from its other copy.
+//! that fails is no longer listed, so that the leader replaces it from its other copy. It is not
+//! deleted until then, because the fault may pass, and there may be no other copy.
 
 mod blob;
 pub mod checked;
+mod damaged;
 mod folder;
 mod scrub;
 mod store;

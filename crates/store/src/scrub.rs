@@ -15,7 +15,12 @@ pub struct Scrub {
 impl Scrub {
     /// Starts a pass.
     pub fn new(store: &Store) -> Scrub {
-        Scrub { store: store.clone(), next: Some((BlobId(0), 0)) }
+        Scrub::starting_at(store, BlobId(0))
+    }
+
+    /// Starts a pass that leaves out the blobs before this one.
+    pub fn starting_at(store: &Store, first: BlobId) -> Scrub {
+        Scrub { store: store.clone(), next: Some((first, 0)) }
     }
 
     /// Whether every blob has been read.
@@ -23,7 +28,7 @@ impl Scrub {
         self.next.is_none()
     }
 
-    /// Verifies about `budget_bytes` more, and returns the blobs that it had to drop.
+    /// Verifies about `budget_bytes` more, and returns the blobs that have failed.
     pub fn step(&mut self, mut budget_bytes: u64) -> Vec<BlobId> {
         let mut lost = Vec::new();
         while let Some((from, offset)) = self.next.take_if(|_| budget_bytes > 0) {

@@ -14,20 +14,23 @@ pub(crate) const TEMPORARY_PREFIX: &str = "tmp-";
 
 /// The blobs in one folder. Clones share it.
 #[derive(Clone)]
-pub struct Store(Arc<Shared>);
+pub struct Store(pub(crate) Arc<Shared>);
 
-struct Shared {
+pub(crate) struct Shared {
     folder: Folder,
     cluster: OnceLock<u128>,
     /// The durable blobs. Never held while the disk is touched.
-    index: Mutex<BTreeSet<BlobId>>,
+    pub index: Mutex<BTreeSet<BlobId>>,
+    /// The blobs that have [failed a read](crate::damaged). The same holds for this lock.
+    pub damaged: Mutex<BTreeSet<BlobId>>,
+    pub on_change: OnceLock<Box<dyn Fn(BlobId) + Send + Sync>>,
     /// Blobs that have their name but are not yet durable. Held for every rename and unlink, so
     /// that deleting an old copy cannot take a new one with it.
-    publishing: Mutex<Vec<BlobId>>,
+    pub publishing: Mutex<Vec<BlobId>>,
     make_room: OnceLock<Box<dyn Fn(u64) + Send + Sync>>,
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
@@ -51,13 +54,17 @@ impl Store {
             sync_folder(&folder.blobs)?;
         }
         let cluster = folder.cluster()?.map_or_else(OnceLock::new, OnceLock::from);
-        Ok(Store(Arc::new(Shared {
+        let store = Store(Arc::new(Shared {
+            damaged: Mutex::default(),
+            on_change: OnceLock::new(),
             folder,
             cluster,
             index: Mutex::new(index),
             publishing: Mutex::default(),
             make_room: OnceLock::new(),
-        })))
+        }));
+        store.list_damaged()?;
+        Ok(store)
     }
 
     /// The cluster that these blobs belong to. Their ids mean nothing in any other.
@@ -136,7 +143,8 @@ impl Store {
             for id in ids {
                 let publishing = lock(&store.0.publishing);
                 if !publishing.contains(&id) && !store.contains(id) {
-                    store.unlink(id);
+                    unlink(&store.path(id));
+                    store.forget_damaged(id);
                 }
             }
         }
@@ -157,23 +165,11 @@ impl Store {
         }
         if synced.is_ok() {
             lock(&self.0.index).insert(id);
+            self.forget_damaged(id);
         } else if !publishing.contains(&id) && !self.contains(id) {
-            self.unlink(id);
+            unlink(&self.path(id));
         }
         synced
-    }
-
-    /// Drops the copy in the file `inode`, which is damaged, or a copy whose file could not be
-    /// found. Says whether the blob is now absent: it is not if a new copy has taken the old one's
-    /// place.
-    pub(crate) fn drop_damaged(&self, id: BlobId, inode: Option<u64>) -> bool {
-        let _publishing = lock(&self.0.publishing);
-        if fs::metadata(self.path(id)).is_ok_and(|now| Some(now.ino()) != inode) {
-            return false;
-        }
-        lock(&self.0.index).remove(&id);
-        self.unlink(id);
-        true
     }
 
     /// Moves the copy in the file `inode`, whose content has this `hash`, out of the store. It is
@@ -184,7 +180,7 @@ impl Store {
         inode: u64,
         hash: ContentHash,
     ) -> io::Result<()> {
-        let _publishing = lock(&self.0.publishing);
+        let publishing = lock(&self.0.publishing);
         match fs::metadata(self.path(id)) {
             Ok(now) if now.ino() != inode => return Err(io::Error::other("it was just replaced")),
             Ok(_) => {
@@ -197,6 +193,8 @@ impl Store {
             Err(error) => return Err(error),
         }
         lock(&self.0.index).remove(&id);
+        drop(publishing);
+        self.announce(id);
         Ok(())
     }
 
@@ -216,13 +214,13 @@ impl Store {
     pub(crate) fn failing(&self, why: impl fmt::Display) -> Failure {
         Failure::Disk(format!("{}: {why}", self.folder().display()))
     }
+}
 
-    /// Not synced: a blob that comes back after a crash is reported, and deleted again.
-    fn unlink(&self, id: BlobId) {
-        if let Err(error) = fs::remove_file(self.path(id))
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            tracing::warn!(blob = %id, %error, "cannot delete a blob");
-        }
+/// Not synced: a blob that comes back after a crash is reported, and deleted again.
+pub(crate) fn unlink(path: &Path) {
+    if let Err(error) = fs::remove_file(path)
+        && error.kind() != io::ErrorKind::NotFound
+    {
+        tracing::warn!(path = %path.display(), %error, "cannot delete a blob");
     }
 }

@@ -227,6 +227,47 @@ fn a_scrub_finds_what_nobody_reads() {
 }
 
 #[test]
+fn a_copy_that_fails_a_read_is_kept_and_counts_again_once_it_reads_well() {
+    let mut disk = Disk::new();
+    let aside = disk.folder.path().join(format!("damaged/{ID}"));
+    disk.put(ID, b"bytes");
+    let sound = fs::read(disk.path(ID)).unwrap();
+    disk.tamper(ID, |raw| raw[0] ^= 1);
+    disk.assert_lost(ID);
+    disk = disk.restart();
+    disk.store.read_again(ID);
+    assert_eq!((disk.store.blobs(), disk.store.damaged()), (vec![], vec![ID]));
+
+    fs::write(&aside, sound).unwrap();
+    disk.store.read_again(ID);
+    disk.store.drop_damaged(&[ID]);
+    assert_eq!(disk.get(ID).unwrap(), b"bytes");
+
+    let ends: [fn(&Disk); 3] = [
+        |disk| disk.store.drop_damaged(&[ID]),
+        |disk| disk.store.delete(vec![ID])(),
+        |disk| disk.put(ID, b"bytes"),
+    ];
+    for end in ends {
+        disk.put(ID, b"bytes");
+        disk.tamper(ID, |raw| raw[0] ^= 1);
+        disk.assert_lost(ID);
+        assert!(aside.exists());
+        end(&disk);
+        assert!(!aside.exists() && disk.store.damaged().is_empty());
+    }
+}
+
+#[test]
+fn a_copy_that_cannot_be_opened_is_not_listed_whatever_the_error() {
+    let disk = Disk::new();
+    disk.put(ID, b"bytes");
+    fs::remove_file(disk.path(ID)).unwrap();
+    std::os::unix::fs::symlink(disk.path(ID), disk.path(ID)).unwrap();
+    disk.assert_lost(ID);
+}
+
+#[test]
 fn a_folder_has_one_process_and_one_cluster() {
     let disk = Disk::new();
     assert!(

@@ -76,7 +76,8 @@ impl Input {
                 bytes,
             )?),
             Source::Adopted(listed, hash) => Backing::Plain(match hash {
-                Some(hash) => Plain::open_adopted(&host_with(listed)?, listed, bytes, *hash)?,
+                Some(hash) => Plain::open_adopted(&host_with(listed)?, listed, bytes, *hash)
+                    .inspect_err(|_| crate::look::suspect(&listed.path))?,
                 None => Plain::open(
                     &host_with(listed)?,
                     &worker.context(job)?.sightings,
@@ -118,7 +119,10 @@ impl Input {
         let buffer = clip(buffer, offset, self.bytes);
         match &self.backing {
             _ if buffer.is_empty() => Ok(0),
-            Backing::Plain(plain) => plain.read_exact_at(offset, buffer).map(|()| buffer.len()),
+            Backing::Plain(plain) => {
+                let read = plain.read_exact_at(offset, buffer).map(|()| buffer.len());
+                read.inspect_err(|_| crate::look::suspect(&plain.stamp().file.path))
+            }
             Backing::Shared(shared) => shared.read_at(offset, buffer),
             Backing::Blobs { store, extents, open } => {
                 let mut open = lock(open);

@@ -170,6 +170,9 @@ impl Outgoing for BlobOut {
     }
 }
 
+/// The leader is told of a sync that took this long, and then gives the next one its full time.
+const SLOW_SYNC: std::time::Duration = std::time::Duration::from_secs(10);
+
 struct BlobIn {
     writer: BlobWriter,
     blob: BlobId,
@@ -182,7 +185,12 @@ impl Incoming for BlobIn {
     }
 
     fn keep(self: Box<Self>) -> Result<()> {
-        self.writer.commit()?;
+        let began = std::time::Instant::now();
+        self.writer.commit_in_steps(|| {
+            if began.elapsed() > SLOW_SYNC {
+                self.worker.report(ToLeader::Syncing(self.blob));
+            }
+        })?;
         self.worker.report(ToLeader::Kept(self.blob));
         Ok(())
     }

@@ -8,17 +8,18 @@ use crate::item_store::WorkerItemStore;
 use crate::kept::{self, KeptFolder};
 use crate::list::Listing;
 use crate::pool::Pool;
+use crate::scrub::{self, SCRUB_EVERY, SCRUB_PAUSE};
 use crate::storage_slots::StorageSlots;
 use crate::sync_timer::{self, SyncTimer};
 use crate::unproved::UnprovedCopies;
 use crate::worker::Worker;
-use crate::{Config, speed};
+use crate::{Config, look, speed};
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sluice_exchange::Exchange;
 use sluice_mapreduce::{Cache, Host, Registry};
 use sluice_protocol::{FromLeader, Hello, Inventory, PROGRESS_INTERVAL, ToLeader};
-use sluice_store::{Scrub, Store};
+use sluice_store::Store;
 use sluice_wire::{Dialer, Security, Session};
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
@@ -36,11 +37,6 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Each thread keeps some memory of its own, and a disk gains nothing from more.
 const MAX_DISK_THREADS: usize = 32;
 const MEASURE_ROOM_EVERY: Duration = Duration::from_secs(2);
-/// An idle worker checks about 70 GB a day, in steps so short that new work hardly waits for one.
-const SCRUB_EVERY: Duration = Duration::from_secs(10);
-const SCRUB_STEPS: u32 = 128;
-const SCRUB_STEP_BYTES: u64 = 64 << 10;
-const SCRUB_PAUSE: Duration = Duration::from_secs(3600);
 /// A mount may come up a little after the worker.
 const FIRST_SWEEP_AFTER: Duration = Duration::from_secs(10);
 /// How long a worker that is told to end waits for its tasks to stop.
@@ -78,7 +74,8 @@ pub async fn serve_until(
     tokio::select! {
         never = hashing => match never {},
         never = node.keep_in_session() => match never {},
-        never = scrub(&worker, &exchange, &exports) => match never {},
+        never = scrub::scrub(&worker, &exchange, &exports) => match never {},
+        never = scrub::read_damaged_again(&worker.store) => match never {},
         never = sweep_kept(&worker) => match never {},
         () = end => {}
     }
@@ -147,6 +144,7 @@ impl Node {
             .with_context(|| format!("cannot use {}/kept", config.dir.display()))?;
         let worker = Arc::new(Worker::new(store, folder, pool, registry, host, budget, slots));
         kept::adopt(&worker, runs);
+        scrub::report_changes(&worker);
         let machine = config.machine();
         let name =
             config.name(&security)?.unwrap_or_else(|| format!("{machine}:{}", listening.port()));
@@ -203,6 +201,7 @@ impl Node {
     }
 
     async fn connect(&mut self) -> io::Result<Session> {
+        self.worker.scrub_watch.check()?;
         let address = self.config.advertise(self.listening).await?;
         let store = self.worker.store.clone();
         let free_bytes = kept::measure_room(&self.worker, self.config.keep_limit);
@@ -219,6 +218,7 @@ impl Node {
                     threads,
                     speed,
                     free_bytes,
+                    damaged: store.damaged(),
                     revisions: self.worker.registry.revisions(),
                     ..held
                 }),
@@ -251,6 +251,7 @@ impl Node {
                 _ = renew.tick(), if storage_slots.is_behind_switch() => storage_slots.renew(),
                 order = session.recv() => self.obey(order?, &session)?,
                 _ = measure.tick() => {
+                    self.worker.scrub_watch.check()?;
                     session.set_free_bytes(kept::measure_room(&self.worker, self.config.keep_limit));
                     self.exports.trim_renderings(&self.worker.store);
                 }
@@ -291,6 +292,14 @@ impl Node {
                 self.listings.spawn(listing.run(session.uplink()));
             }
             FromLeader::Hash(copies) => self.unproved.add(copies),
+            FromLeader::LookAt((number, copies)) => {
+                let (host, uplink) = (worker.host.clone(), session.uplink());
+                spawn_blocking(move || look::answer(&host, number, copies, &uplink));
+            }
+            FromLeader::DropDamaged(blobs) => {
+                let store = worker.store.clone();
+                spawn_blocking(move || store.drop_damaged(&blobs));
+            }
             FromLeader::Revoked(serials) => self.security.revoke(serials),
             FromLeader::Attach(file) => worker.arrivals.add(file),
             FromLeader::Goodbye(why) => {
@@ -314,31 +323,5 @@ async fn sweep_kept(worker: &Arc<Worker>) -> Infallible {
         let worker = worker.clone();
         _ = spawn_blocking(move || kept::drop_orphans(&worker)).await;
         sleep(SCRUB_PAUSE.mul_f64(rand::random_range(0.5..1.0))).await;
-    }
-}
-
-/// Checks the blobs slowly, and only while no task, transfer or export wants the disk.
-async fn scrub(worker: &Arc<Worker>, exchange: &Arc<Exchange>, exports: &Exports) -> Infallible {
-    let mut pass = Scrub::new(&worker.store);
-    loop {
-        sleep(SCRUB_EVERY.mul_f64(rand::random_range(0.5..1.5))).await;
-        let (reporter, exchange, exports) = (worker.clone(), exchange.clone(), exports.clone());
-        let stepped = spawn_blocking(move || {
-            let is_idle =
-                |_: &u32| reporter.pool.is_idle() && exchange.transfers() == 0 && exports.is_idle();
-            for _ in (0..SCRUB_STEPS).take_while(is_idle) {
-                for blob in pass.step(SCRUB_STEP_BYTES) {
-                    reporter.report(ToLeader::LostBlob(blob));
-                }
-            }
-            pass
-        });
-        pass = match stepped.await {
-            Ok(pass) if !pass.is_done() => pass,
-            _ => {
-                sleep(SCRUB_PAUSE).await;
-                Scrub::new(&worker.store)
-            }
-        };
     }
 }

@@ -34,6 +34,7 @@ pub struct Worker {
     pub budget: Budget,
     pub pool: Arc<Pool>,
     pub arrivals: Arrivals,
+    pub scrub_watch: crate::scrub::Watch,
     pub storage_slots: Arc<StorageSlots>,
     /// Each user borrows memory from a pool of their own, since a loan may never be repaid.
     memory: Mutex<BTreeMap<Arc<str>, Weak<LocalPool>>>,
@@ -70,6 +71,7 @@ impl Worker {
             budget,
             memory: Mutex::default(),
             arrivals: Arrivals::default(),
+            scrub_watch: Default::default(),
             storage_slots: Arc::new(storage_slots),
             syncs: Arc::new(Semaphore::new(MAX_BACKGROUND_SYNCS)),
             runtime: Handle::current(),

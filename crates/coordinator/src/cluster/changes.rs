@@ -3,12 +3,10 @@
 
 use super::quota::cost_of_audit;
 use super::{Cluster, Command, RequestId};
-use crate::meta::access::{Caller, Facts, authorize, input_entry, listing_entry, output_entry};
+use crate::meta::access::{Caller, Facts, authorize, input_entry, listing_entry};
 use crate::meta::limits::shorten;
-use crate::meta::{
-    Asker, Change, Ending, Entry, Origin, Requested, Supposed, dataset_names, output_name,
-};
-use sluice_protocol::{Action, AuditEntry, Refusal, Request, Resource, Setting};
+use crate::meta::{Asker, Change, Ending, Entry, Requested, Supposed, dataset_names, output_name};
+use sluice_protocol::{AuditEntry, Refusal, Request, Setting};
 
 impl Cluster {
     /// Decides whether a request is allowed, and prepares its entries for the audit log.
@@ -142,6 +140,7 @@ impl Cluster {
                 self.replicas.release(id.flow())
             }
             Change::Divide((job, _)) => self.charge_division(*job),
+            Change::Elapsed(_) => self.ages.logged = self.now,
             Change::EndUpload(first) => self.upload_ended(*first),
             Change::Revoke(_) if let Some(message) = self.meta.revocations_for_workers() => {
                 self.workers.ids().for_each(|worker| self.send(worker, message.clone()));
@@ -156,7 +155,7 @@ impl Cluster {
         match change {
             Change::Add { dataset, .. } => vec![dataset.name.clone()],
             Change::Edit(edit) => vec![edit.added.name.clone()],
-            Change::Remove(name) => vec![name.clone()],
+            Change::Remove(name) | Change::SetAside(name) => vec![name.clone()],
             // The keys of kept runs follow the copies and the hashes.
             Change::Adoption(_) => {
                 let in_doubt = self.meta.datasets.iter().filter(|(_, entry)| entry.is_in_doubt());
@@ -194,33 +193,8 @@ impl Cluster {
         if let Setting::Drain(name, draining) = setting {
             let worker = self.workers.named(name);
             self.workers[worker].draining = *draining;
+            self.workers.ids().for_each(|worker| self.adopted.doubt(worker));
             self.repair.review_soon(self.now);
-        }
-    }
-
-    /// Proposes to remove the outputs that have been kept for long enough.
-    pub fn expire_outputs(&mut self) {
-        let Some(keep) = self.meta.keep_outputs.unwrap_or(self.settings.keep_outputs) else {
-            return;
-        };
-        let oldest_unix_ms =
-            self.unix_ms().saturating_sub(keep.as_millis().try_into().unwrap_or(u64::MAX));
-        let mut removals = Vec::new();
-        for (name, entry) in &self.meta.datasets {
-            if let Origin::Job { committed_unix_ms, .. } = entry.origin
-                && committed_unix_ms < oldest_unix_ms
-                && let Resource::Job(job) = Resource::in_catalog(name)
-            {
-                let entry = output_entry(job, &entry.owner, Action::Remove, self.unix_ms());
-                removals.push((Change::Remove(name.clone()), entry));
-            }
-        }
-        for (removal, entry) in removals {
-            let is_proposed = self.proposed().any(|other| *other == removal);
-            if !is_proposed && self.meta.check(&removal).is_ok() {
-                self.unaudited.push(entry);
-                self.propose(removal, None);
-            }
         }
     }
 }

@@ -14,7 +14,7 @@ use super::Cluster;
 use super::workers::{WorkerInfo, WorkerRegistry};
 use crate::network::{NodeId, Outcome, Reads, Route};
 use crate::tuning::*;
-use sluice_protocol::{Failure, Symptom, Time};
+use sluice_protocol::{Failure, FromLeader, Symptom, Time};
 use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::time::Duration;
@@ -150,8 +150,13 @@ impl Cluster {
             Failure::Disk(why) => self.quarantine(worker, why),
             Failure::LostBlob(blob) => {
                 tracing::warn!(worker = self.workers[worker].name, %blob, "a copy is lost");
-                self.replicas.remove(*blob, worker);
+                self.replicas.note_damaged(*blob, worker);
+                self.send(worker, FromLeader::AskAbout(*blob));
                 self.repair.review_soon(self.now);
+            }
+            Failure::Input(_) | Failure::Fatal(_) => {
+                self.doubt_copies(worker);
+                return false;
             }
             _ => return false,
         }

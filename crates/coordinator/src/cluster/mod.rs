@@ -12,11 +12,15 @@
 //! | [`workers`] | which workers are up, and how fast they are |
 //! | `health`, `reachability` | which workers to avoid |
 //! | [`replicas`], `repair`, `pending_uploads` | where each blob lies, and why it is kept |
+//! | `adopted` | whether the copies of adopted files are still there |
+//! | `expiry` | how old the outputs are |
 //! | [`kept`] | which workers have kept runs of which files |
 //! | `missing_files` | which workers wait for a job's files |
 //! | [`quota`] | how much of the leader each analyst has used |
 
+mod adopted;
 mod changes;
+mod expiry;
 mod flows;
 mod health;
 pub(crate) mod kept;
@@ -103,8 +107,7 @@ pub enum Command {
 pub(crate) struct Cluster {
     term: Term,
     now: Time,
-    /// When the term began, and the wall clock then. Only reports and retention depend on the wall
-    /// clock.
+    /// When the term began, and the wall clock then. Only reports depend on the wall clock.
     began: Time,
     began_unix_ms: u64,
     /// By then, every worker that could has had time to say what it holds.
@@ -119,6 +122,8 @@ pub(crate) struct Cluster {
     reachability: ReachabilityChecks,
     replicas: Replicas,
     repair: Repair,
+    adopted: adopted::AdoptedCopies,
+    ages: expiry::Ages,
     kept: KeptFiles,
     missing_files: MissingFiles,
     uploads: PendingUploads,
@@ -188,6 +193,8 @@ impl Cluster {
             reachability: ReachabilityChecks::default(),
             replicas,
             repair: Repair::default(),
+            adopted: Default::default(),
+            ages: expiry::Ages::new(now),
             kept,
             missing_files: MissingFiles::new(),
             table,

@@ -1,18 +1,27 @@
 //! Re-replication: every blob of a data set is brought back to the number of copies that was asked
 //! for. The new copies use slots like any other transfer.
+//!
+//! Nothing that goes wrong for one blob or one worker holds up the others. Blobs take turns, and no
+//! worker has more than a part of the copies that are under way.
 
 use crate::cluster::Cluster;
 use crate::meta::Change;
-use crate::network::Flow;
+use crate::network::NodeId;
 use crate::tuning::*;
-use sluice_protocol::{BlobId, FromLeader, Purpose, Time};
+use rustc_hash::FxHashMap;
+use sluice_protocol::{BlobId, FromLeader, Time};
+use std::collections::VecDeque;
 
 #[derive(Default)]
 pub(super) struct Repair {
     review_at: Option<Time>,
-    under_replicated: Vec<BlobId>,
-    under_way: Vec<BlobId>,
+    /// The blobs that have too few copies, and from when each may be tried.
+    waiting: VecDeque<(BlobId, Time)>,
+    /// Each copy's blob, sender and receiver.
+    under_way: Vec<(BlobId, [NodeId; 2])>,
     recorded: Time,
+    /// When the first and the latest worker came, of the last series that started one after another.
+    arrivals: Option<(Time, Time)>,
 }
 
 impl Repair {
@@ -24,27 +33,20 @@ impl Repair {
 
 impl Cluster {
     pub fn advance_repair(&mut self) {
-        if self.repair.review_at.is_some_and(|time| time <= self.now) && self.coming() == 0 {
+        let ended = self.repair.under_way.extract_if(.., |it| !self.replicas.is_copying(it.0));
+        for (blob, [_, to]) in ended.collect::<Vec<_>>() {
+            if self.replicas.is_safe(blob, &self.workers) {
+                self.drop_damaged(blob);
+            } else if self.replicas.is_held_by(blob, to) {
+                self.repair.waiting.push_back((blob, self.now));
+            } else {
+                self.repair.waiting.push_back((blob, self.now + REPAIR_BACKOFF));
+            }
+        }
+        if self.repair.review_at.is_some_and(|time| time <= self.now) {
             self.review_copies();
         }
-        // A copy may have failed, or its blob may need more than one.
-        let ended = self.repair.under_way.extract_if(.., |blob| !self.replicas.is_copying(*blob));
-        let is_short = |blob: &BlobId| !self.replicas.is_safe(*blob, &self.workers);
-        self.repair.under_replicated.extend(ended.filter(is_short));
-        while self.repair.under_way.len() < 4 * self.settings.slots as usize {
-            let Some(blob) = self.repair.under_replicated.pop() else { break };
-            if self.replicas.catalog_item(blob).is_none()
-                || self.replicas.is_safe(blob, &self.workers)
-            {
-                continue;
-            }
-            self.replicas.fall_back_on_unconfirmed(blob, &self.workers);
-            if self.copy(blob, Flow::Repair, Purpose::Repair) {
-                self.repair.under_way.push(blob);
-            } else {
-                self.repair.review_soon(self.now);
-            }
-        }
+        self.start_repairs();
         if !self.replicas.moved.is_empty() && self.now - self.repair.recorded > RECORD_HOLDERS_EVERY
         {
             self.repair.recorded = self.now;
@@ -55,14 +57,75 @@ impl Cluster {
         }
     }
 
+    fn start_repairs(&mut self) {
+        if self.repair.waiting.is_empty() {
+            return;
+        }
+        let (now, most) = (self.now, REPAIRS_PER_SLOT * self.settings.slots as usize);
+        let mut loads = FxHashMap::<NodeId, usize>::default();
+        let ends = self.repair.under_way.iter().flat_map(|(_, ends)| *ends);
+        ends.for_each(|end| *loads.entry(end).or_default() += 1);
+        // Blobs that have to wait go to the back, and only so many are looked at each time.
+        let mut postponed = Vec::new();
+        while self.repair.under_way.len() < 4 * most && postponed.len() < most {
+            let Some((blob, from)) = self.repair.waiting.pop_front() else { break };
+            if self.replicas.catalog_item(blob).is_none()
+                || self.replicas.is_safe(blob, &self.workers)
+                || self.replicas.is_copying(blob)
+            {
+                continue;
+            }
+            self.replicas.fall_back_on_unconfirmed(blob, &self.workers);
+            let is_busy = |worker| loads.get(&worker).is_some_and(|load| *load >= most);
+            let mut senders = self.replicas.holders(blob).to_vec();
+            senders.retain(|it| !self.workers.is_out_of_reach(now, *it));
+            let has_sender = !senders.is_empty();
+            senders.retain(|it| !is_busy(*it));
+            if from <= now
+                && !senders.is_empty()
+                && let Some(ends) = self.start_repair(blob, &senders, is_busy)
+            {
+                ends.into_iter().for_each(|end| *loads.entry(end).or_default() += 1);
+                self.repair.under_way.push((blob, ends));
+            } else if from > now || has_sender && loads.values().any(|load| *load >= most) {
+                postponed.push((blob, from));
+            } else {
+                self.repair.review_soon(now);
+            }
+        }
+        self.repair.waiting.extend(postponed);
+    }
+
+    /// Notes a worker that is about to join. If it has been away for long, more may be starting.
+    pub(super) fn note_arrival(&mut self, worker: NodeId) {
+        let first = self.first_arrival().unwrap_or(self.now);
+        let long = SHORT_ABSENCE.max(3 * self.arrival_timeout());
+        if self.workers[worker].since.is_none_or(|left| left < first && self.now - left > long) {
+            self.repair.arrivals = Some((first, self.now));
+        }
+    }
+
+    /// When workers began to start, if they still are starting. Each prolongs that only once.
+    fn first_arrival(&self) -> Option<Time> {
+        let (first, latest) = self.repair.arrivals?;
+        (self.now - latest <= self.arrival_timeout()).then_some(first)
+    }
+
     fn review_copies(&mut self) {
         self.repair.review_at = None;
-        self.repair.under_replicated.clear();
+        self.repair.waiting.clear();
+        let up = self.workers.iter().filter(|(_, worker)| worker.up).count();
+        let arriving = self.first_arrival().filter(|_| up < self.settings.expect_workers as usize);
         for blob in self.replicas.catalog_blobs().collect::<Vec<_>>() {
             let workers = &self.workers;
             let (holders, now) = (self.replicas.holders(blob), self.now);
-            let just_left = |h: &_| {
-                !workers[*h].up && workers[*h].since.is_some_and(|since| now - since < REPAIR_GRACE)
+            // It is up, has only just left, or may be among the workers that are starting.
+            let is_expected = |holder: &NodeId| {
+                let worker = &workers[*holder];
+                !worker.draining
+                    && (worker.up
+                        || worker.since.is_some_and(|left| now - left < REPAIR_GRACE)
+                        || arriving.is_some_and(|first| worker.since < Some(first)))
             };
             if self.replicas.is_safe(blob, workers) {
                 let wanted = self.replicas.wanted_copies(blob);
@@ -83,10 +146,13 @@ impl Cluster {
                         self.send(holder, FromLeader::Delete(vec![blob]));
                     }
                 }
-            } else if holders.iter().any(just_left) {
+                self.drop_damaged(blob);
+            } else if workers.machines(holders.iter().copied().filter(is_expected))
+                >= self.replicas.wanted_copies(blob).into()
+            {
                 self.repair.review_soon(now);
             } else if !self.replicas.is_copying(blob) {
-                self.repair.under_replicated.push(blob);
+                self.repair.waiting.push_back((blob, now));
             }
         }
     }

@@ -26,6 +26,9 @@ use std::time::Duration;
 pub(crate) struct Replicas {
     blobs: FxHashMap<BlobId, Blob>,
     by_worker: FxHashMap<NodeId, FxHashSet<BlobId>>,
+    /// The workers that may keep a copy of each blob which has failed a read. It does not count, and
+    /// is deleted once the blob has enough others, or is garbage.
+    damaged: BTreeMap<BlobId, BTreeSet<NodeId>>,
     /// Blobs that had no owner when they were last looked at.
     unowned: BTreeSet<BlobId>,
     /// Blobs of data sets whose holders are no longer those in the metadata.
@@ -56,8 +59,6 @@ struct Blob {
     dataset: Option<Arc<str>>,
     /// The worker that its latest copy is on its way to.
     copying: Option<NodeId>,
-    /// A job of this leader's has claimed it as a part, so it can be computed again.
-    is_part: bool,
     /// The size of the compressed form that its reducer holds, until a copy of it has failed.
     compressed_bytes: Option<u64>,
     renderer: Option<Renderer>,
@@ -223,7 +224,9 @@ impl Replicas {
     }
 
     /// Replaces what is known of a worker with the inventory that it has just reported.
-    pub fn set_inventory(&mut self, worker: NodeId, blobs: &[BlobId]) {
+    pub fn set_inventory(&mut self, worker: NodeId, blobs: &[BlobId], damaged: &[BlobId]) {
+        self.damaged.retain(|_, workers| !(workers.remove(&worker) && workers.is_empty()));
+        damaged.iter().for_each(|blob| self.note_damaged(*blob, worker));
         let held: FxHashSet<_> = blobs.iter().copied().collect();
         let lost: Vec<_> =
             self.held_by(worker).map(|(id, _)| id).filter(|id| !held.contains(id)).collect();
@@ -231,7 +234,24 @@ impl Replicas {
         blobs.iter().for_each(|blob| self.add(*blob, worker));
     }
 
+    /// Stops counting a copy that has failed a read.
+    pub fn note_damaged(&mut self, id: BlobId, worker: NodeId) {
+        self.remove(id, worker);
+        self.damaged.entry(id).or_default().insert(worker);
+        if self.blobs.entry(id).or_default().owner.is_none() {
+            self.unowned.insert(id);
+        }
+    }
+
+    /// The blobs of which this worker may keep such a copy.
+    pub fn damaged_on(&self, worker: NodeId) -> impl Iterator<Item = BlobId> {
+        self.damaged.iter().filter(move |(_, it)| it.contains(&worker)).map(|(id, _)| *id)
+    }
+
     pub fn add(&mut self, id: BlobId, worker: NodeId) {
+        if self.damaged.get_mut(&id).is_some_and(|it| it.remove(&worker) && it.is_empty()) {
+            self.damaged.remove(&id);
+        }
         if self.by_worker.entry(worker).or_default().insert(id) {
             let blob = self.blobs.entry(id).or_default();
             blob.holders.push(worker);
@@ -317,7 +337,6 @@ impl Cluster {
         let blob = self.replicas.blobs.entry(id).or_default();
         if blob.owner.is_none() {
             (blob.bytes, blob.hash, blob.owner) = (bytes, hash, Some(Owner::Flow(flow)));
-            blob.is_part = matches!(flow, Flow::Job(_));
             blob.copies =
                 self.replicas.copies_by_flow.get(&flow).copied().unwrap_or(DEFAULT_COPIES);
         }
@@ -337,6 +356,18 @@ impl Cluster {
         purpose: Purpose,
         bytes: u64,
         holders: &[NodeId],
+    ) -> Option<NodeId> {
+        self.choose_free_target(flow, purpose, bytes, holders, |_| false)
+    }
+
+    /// The same, but none if all the workers that would do best are busy.
+    fn choose_free_target(
+        &mut self,
+        flow: Flow,
+        purpose: Purpose,
+        bytes: u64,
+        holders: &[NodeId],
+        is_busy: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
         let (workers, now) = (&self.workers, self.now);
         let placed_bytes = self.replicas.placed_bytes.entry(flow).or_default();
@@ -360,9 +391,12 @@ impl Cluster {
             let load = *placed_bytes.get(&id).unwrap_or(&0) as f64
                 + (bytes + 1) as f64 * (noise + f64::from(is_awaited));
             let load = if purpose == Purpose::Upload { load / worker.speed() } else { load };
-            ((cut_off, worker.is_sick()), load, id)
+            ((cut_off, worker.is_sick(), is_busy(id)), load, id)
         });
         let (_, _, target) = costs.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))?;
+        if is_busy(target) {
+            return None;
+        }
         *placed_bytes.entry(target).or_default() += bytes + 1;
         Some(target)
     }
@@ -396,6 +430,31 @@ impl Cluster {
         true
     }
 
+    /// Starts a repair from one of these `senders` to a worker that is not busy, and returns its ends.
+    pub(super) fn start_repair(
+        &mut self,
+        id: BlobId,
+        senders: &[NodeId],
+        is_busy: impl Fn(NodeId) -> bool,
+    ) -> Option<[NodeId; 2]> {
+        let (item, flow, purpose) =
+            (self.replicas.catalog_item(id)?, Flow::Repair, Purpose::Repair);
+        let mut holders = self.replicas.holders(id).to_vec();
+        holders.retain(|holder| self.workers[*holder].up);
+        let to = self.choose_free_target(flow, purpose, item.bytes(), &holders, is_busy)?;
+        let from = self.choose_sender(senders, to)?;
+        self.want(flow, purpose, from, to, item);
+        self.replicas.blobs.entry(id).or_default().copying = Some(to);
+        Some([from, to])
+    }
+
+    /// Deletes the damaged copies of a blob that has enough good ones.
+    pub(super) fn drop_damaged(&mut self, id: BlobId) {
+        for worker in self.replicas.damaged.remove(&id).unwrap_or_default() {
+            self.send(worker, FromLeader::DropDamaged(vec![id]));
+        }
+    }
+
     /// Deletes the blobs that are known to be garbage. A holder that is down is dealt with when it
     /// lists them again.
     pub fn sweep(&mut self) {
@@ -412,7 +471,9 @@ impl Cluster {
 
     /// Deletes the blobs that are set aside.
     pub fn purge(&mut self) {
-        self.delete(self.workers.ids().flat_map(|worker| self.set_aside(worker)).collect());
+        let damaged = self.replicas.damaged.keys().copied();
+        let damaged = damaged.filter(|id| self.is_unowned(*id) && !self.is_accounted_for(*id));
+        self.delete(self.workers.ids().flat_map(|it| self.set_aside(it)).chain(damaged).collect());
     }
 
     fn is_unowned(&self, id: BlobId) -> bool {
@@ -422,8 +483,11 @@ impl Cluster {
 
     /// Whether no lost history can have put this blob into a data set that is still wanted.
     fn is_accounted_for(&self, id: BlobId) -> bool {
-        let was_issued_since_cold_start = (self.meta.id_offset..=self.next_id).contains(&id.0);
-        was_issued_since_cold_start || self.meta.was_removed(id) || self.replicas.blobs[&id].is_part
+        self.was_issued_since_cold_start(id) || self.meta.was_removed(id)
+    }
+
+    pub(super) fn was_issued_since_cold_start(&self, id: BlobId) -> bool {
+        (self.meta.id_offset..=self.next_id).contains(&id.0)
     }
 
     fn delete(&mut self, blobs: BTreeSet<BlobId>) {
@@ -432,7 +496,9 @@ impl Cluster {
             let Blob { holders, unconfirmed, .. } =
                 self.replicas.blobs.remove(&id).unwrap_or_default();
             let unconfirmed = unconfirmed.into_iter().map(|(worker, _)| worker);
-            for holder in BTreeSet::from_iter(holders.into_iter().chain(unconfirmed)) {
+            let mut all = self.replicas.damaged.remove(&id).unwrap_or_default();
+            all.extend(holders.into_iter().chain(unconfirmed));
+            for holder in all {
                 self.replicas.by_worker.entry(holder).or_default().remove(&id);
                 by_holder.entry(holder).or_default().push(id);
             }

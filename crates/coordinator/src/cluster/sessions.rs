@@ -130,6 +130,8 @@ impl Cluster {
     }
 
     fn worker_joined(&mut self, node: NodeId, machine: &str, inventory: &Inventory) {
+        self.note_arrival(node);
+        self.adopted.worker_joined(node);
         self.workers.join(self.now, node, machine, inventory);
         let name = &self.workers[node].name;
         tracing::info!(worker = name, node = node.0, "worker joined");
@@ -139,7 +141,7 @@ impl Cluster {
         if let Some(message) = self.meta.revocations_for_workers() {
             self.send(node, message);
         }
-        self.replicas.set_inventory(node, &inventory.blobs);
+        self.replicas.set_inventory(node, &inventory.blobs, &inventory.damaged);
         self.kept.forget(node);
         self.note_kept(node, &inventory.kept, &[]);
         self.repair.review_soon(self.now);
@@ -218,7 +220,19 @@ impl Cluster {
             ToLeader::KeptFiles { gained, lost } if is_worker => {
                 self.note_kept(node, &gained, &lost)
             }
-            ToLeader::Kept(blob) if is_worker => self.replicas.add_unconfirmed(blob, node, now),
+            ToLeader::Kept(blob) if is_worker => {
+                self.table.note_sync(now, node, blob);
+                self.replicas.add_unconfirmed(blob, node, now)
+            }
+            ToLeader::Syncing(blob) if is_worker => self.table.note_sync(now, node, blob),
+            ToLeader::FoundBlob(blob) if is_worker => {
+                self.replicas.add(blob, node);
+                self.repair.review_soon(now);
+                return Some((node, message));
+            }
+            ToLeader::Looked((number, verdicts)) if is_worker => {
+                self.adopted.answered(node, number, &verdicts)
+            }
             ToLeader::Reduced(_, ref part) if is_worker => {
                 self.replicas.add(part.blob, node);
                 return Some((node, message));

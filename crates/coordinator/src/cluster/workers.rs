@@ -259,11 +259,15 @@ impl Cluster {
         self.workers.wanted_since = self.now;
     }
 
+    /// How long after one worker the next is well overdue.
+    pub(super) fn arrival_timeout(&self) -> Duration {
+        (self.settings.stagger * 5).max(Duration::from_secs(3))
+    }
+
     /// How many more workers to expect. None, once the next is well overdue.
     pub fn coming(&self) -> u32 {
         let Cluster { workers, settings, now, .. } = self;
-        let timeout = (settings.stagger * 5).max(Duration::from_secs(3));
-        if *now - workers.last_join.max(workers.wanted_since) > timeout {
+        if *now - workers.last_join.max(workers.wanted_since) > self.arrival_timeout() {
             return 0;
         }
         let came = workers.iter().filter(|(_, worker)| !workers.is_yet_to_come(worker)).count();

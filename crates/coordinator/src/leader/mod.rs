@@ -145,6 +145,7 @@ impl Leader {
         self.adoptions.advance(&mut self.cluster);
         self.render_ahead.advance(&mut self.cluster);
         self.wake_watchers();
+        self.cluster.look_at_copies();
         if self.cluster.is_settled() {
             self.cluster.sweep();
             self.cluster.advance_repair();

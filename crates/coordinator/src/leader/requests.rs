@@ -408,9 +408,11 @@ impl Leader {
         };
         let fewest = |file: &DataFile| match &file.location {
             Location::Shared(_) => None,
-            Location::Adopted(_) => Some(machines(
-                &mut file.adopted_copies().filter_map(|(name, _)| workers.find(name)),
-            )),
+            Location::Adopted(_) => {
+                Some(machines(&mut file.adopted_copies().filter_map(|(name, copy)| {
+                    workers.find(name).filter(|id| self.cluster.counts_copy(*id, copy))
+                })))
+            }
             Location::Blocks(blocks) => {
                 blocks.iter().map(|b| machines(&mut replicas.holders(b.blob).iter().copied())).min()
             }
@@ -440,15 +442,17 @@ impl Leader {
     fn is_drained(&self, worker: NodeId) -> bool {
         let cluster = &self.cluster;
         let (workers, replicas, meta) = (cluster.workers(), cluster.replicas(), cluster.meta());
-        let stays = |name: &str| {
-            workers.find(name).is_some_and(|id| workers[id].up && !workers[id].draining)
+        let stays = |(name, copy): &(String, PlainFile)| {
+            let other = workers.find(name).filter(|id| !workers[*id].draining);
+            other.is_some_and(|id| cluster.is_sure_of_copy(id, copy))
         };
         let goes_with_it = |file: &DataFile| {
             file.adopted_copies().any(|(name, _)| *name == workers[worker].name)
-                && !file.adopted_copies().any(|(name, _)| stays(name))
+                && !file.proved_copies().iter().any(stays)
         };
         !self.jobs.depend_on(worker)
             && replicas.held_by(worker).all(|(blob, _)| replicas.is_safe(blob, workers))
+            && replicas.damaged_on(worker).all(|blob| replicas.is_safe(blob, workers))
             && !meta.datasets.values().flat_map(Entry::kept_files).any(goes_with_it)
     }
 

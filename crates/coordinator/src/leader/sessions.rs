@@ -57,6 +57,9 @@ impl Leader {
             ToLeader::Try(it) if !is_worker => self.take_try(RequestId(node, it.number), *it),
             ToLeader::Borrow(borrow) if !is_worker => self.loans.borrow(cluster, node, borrow),
             ToLeader::Checked(job, failures) if is_worker => {
+                if !failures.is_empty() {
+                    cluster.doubt_copies(node);
+                }
                 self.jobs.task_ended(cluster, job, node, TaskEvent::Checked(failures))
             }
             ToLeader::Offered(job, offer) if is_worker => {
@@ -105,6 +108,7 @@ impl Leader {
             ToLeader::LostBlob(blob) if is_worker => {
                 self.handle_worker_failure(node, &Failure::LostBlob(blob))
             }
+            ToLeader::FoundBlob(_) if is_worker => self.jobs.reconsider(),
             ToLeader::Listed(number, files) if is_worker => {
                 for operation in self.operations.values_mut() {
                     if let Operation::Adoption(adoption) = operation {

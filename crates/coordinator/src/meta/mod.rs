@@ -78,6 +78,9 @@ pub struct MetaState {
     cold_starts: Vec<u64>,
     #[serde(with = "since::Field::<5>")]
     pub(crate) rereads: rereads::Rereads,
+    /// For how long each output has existed at least, by [`Change::Elapsed`].
+    #[serde(with = "since::OptionalField::<5>")]
+    pub(crate) output_ages: BTreeMap<JobId, Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -235,6 +238,13 @@ pub enum Change {
     /// Retires what other jobs have made of some files so far.
     #[serde(with = "since::Variant::<5>")]
     Reread(Arc<FilesReread>),
+    /// Takes a data set out of the catalog like [`Change::Remove`], but by no user's wish. A history
+    /// that was lost may still want its blobs, so they are not noted as removed.
+    #[serde(with = "since::Variant::<5>")]
+    SetAside(String),
+    /// At least this much time has passed since the last such change, by a monotonic clock.
+    #[serde(with = "since::Variant::<5>")]
+    Elapsed(Duration),
 }
 
 impl Change {
@@ -425,6 +435,12 @@ impl MetaState {
             Change::Edit(edit) => self.edit(edit),
             Change::Adoption(step) => self.take_step(step),
             Change::Remove(name) => self.remove(name),
+            Change::SetAside(name) => _ = self.take_out(name),
+            Change::Elapsed(span) => {
+                let age = |job| self.output_ages.get(&job).map(|age| age.saturating_add(*span));
+                let ages = self.outputs().map(|(job, _)| (job, age(job).unwrap_or_default()));
+                self.output_ages = ages.collect();
+            }
             Change::Revoke(all) => self.revoked.extend(all.iter().map(|it| (it.serial, it.role))),
             Change::Share(sharing) => self.access.share(sharing),
             Change::Unshare(sharing) => self.access.unshare(sharing),
@@ -467,12 +483,14 @@ impl MetaState {
                 }
                 _ => Ok(()),
             },
-            Change::Remove(name)
+            Change::Remove(name) | Change::SetAside(name)
                 if let Some(job) = self.attachments_in_use().get(name.as_str()) =>
             {
                 Err(Refusal::conflict(format!("job {job} or its output needs {name}")))
             }
-            Change::Remove(name) if let Some(job) = self.first_reader(name) => {
+            Change::Remove(name) | Change::SetAside(name)
+                if let Some(job) = self.first_reader(name) =>
+            {
                 Err(Refusal::conflict(format!("job {job} reads {name}; wait for it or cancel it")))
             }
             Change::Edit(edit) => self.check_edit(edit),
@@ -727,10 +745,23 @@ impl MetaState {
     }
 
     fn remove(&mut self, name: &str) {
-        let Some(entry) = self.datasets.remove(name) else { return };
+        let Some(entry) = self.take_out(name) else { return };
+        self.note_removed(&entry.dataset.files);
+    }
+
+    fn take_out(&mut self, name: &str) -> Option<Entry> {
+        let entry = self.datasets.remove(name)?;
         self.access.forget(&Resource::Dataset(name.into()));
         self.receipts.note_removed(&entry);
-        self.note_removed(&entry.dataset.files);
+        Some(entry)
+    }
+
+    /// The outputs in the catalog, with their jobs.
+    pub(crate) fn outputs(&self) -> impl Iterator<Item = (JobId, &Entry)> {
+        self.datasets.iter().filter_map(|(name, entry)| match Resource::in_catalog(name) {
+            Resource::Job(job) if matches!(entry.origin, Origin::Job { .. }) => Some((job, entry)),
+            _ => None,
+        })
     }
 
     fn note_removed(&mut self, files: &[DataFile]) {

@@ -14,7 +14,6 @@
 
 use super::broadcast::Broadcast;
 use crate::cluster::Cluster;
-use crate::meta::Change;
 use crate::network::{Flow, NodeId, Outcome, Route};
 use crate::tuning::*;
 use sluice_protocol::*;
@@ -97,7 +96,7 @@ impl Attachments {
         for name in cluster.meta().unused_attachments() {
             let since = earlier.get(&name).copied().unwrap_or(cluster.now());
             if cluster.now() - since > UNUSED_ATTACHMENT_TIMEOUT {
-                cluster.propose(Change::Remove(name), None);
+                cluster.propose(cluster.expiry_of(name), None);
             } else {
                 self.unused.insert(name, since);
             }

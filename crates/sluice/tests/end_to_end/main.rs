@@ -3,6 +3,7 @@
 mod backup;
 mod bases;
 mod clusters;
+mod copies;
 mod credentials;
 mod dashboard;
 mod delivery;

@@ -218,6 +218,9 @@ impl<D: Disk> WorkerState<D> {
             FromLeader::DropKept(files, user) => self.drop_kept_files(&files, user.as_deref()),
             FromLeader::Close(job) => self.close(job),
             FromLeader::Delete(blobs) => self.delete(blobs),
+            FromLeader::AskAbout(blob) if disk.has_blob(blob) => {
+                self.report(ToLeader::FoundBlob(blob))
+            }
             _ => {}
         }
         Ok(())

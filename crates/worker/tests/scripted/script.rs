@@ -213,13 +213,20 @@ impl Call {
                 _ = downs.send(&down).await;
             }
         });
-        Leader { inventory: hello.worker.unwrap(), orders, reports, _connection: connection }
+        Leader {
+            inventory: hello.worker.unwrap(),
+            lost: Vec::new(),
+            orders,
+            reports,
+            _connection: connection,
+        }
     }
 }
 
 /// Dropping it hangs up.
 pub struct Leader {
     pub inventory: Inventory,
+    pub lost: Vec<BlobId>,
     orders: mpsc::UnboundedSender<FromLeader>,
     reports: mpsc::UnboundedReceiver<ToLeader>,
     _connection: JoinSet<()>,
@@ -235,10 +242,20 @@ impl Leader {
         timeout(TIMEOUT, self.reports.recv()).await.expect("the worker says nothing")
     }
 
+    /// The same, after noting the blobs that the worker says it has lost.
+    async fn hear_of_work(&mut self) -> Option<ToLeader> {
+        loop {
+            match self.hear().await {
+                Some(ToLeader::LostBlob(blob)) => self.lost.push(blob),
+                other => return other,
+            }
+        }
+    }
+
     pub async fn map(&mut self, task: MapTask) -> Result<Mapped, Failure> {
         let attempt = task.attempt;
         self.send(FromLeader::Map(JOB, task));
-        match self.hear().await {
+        match self.hear_of_work().await {
             Some(ToLeader::Mapped(JOB, mapped)) if mapped.attempt == attempt => Ok(mapped),
             Some(ToLeader::Failed(JOB, task, failure)) if task == TaskId::Map(attempt) => {
                 Err(failure)
@@ -315,7 +332,7 @@ impl Leader {
     async fn outcome(&mut self) -> (TransferEvent, Vec<BlobId>) {
         let mut kept = Vec::new();
         loop {
-            match self.hear().await {
+            match self.hear_of_work().await {
                 Some(ToLeader::Transfer(
                     _,
                     TransferEvent::Ready

@@ -65,6 +65,23 @@ async fn a_blob_is_copied_but_a_damaged_one_is_dropped_instead() {
 }
 
 #[tokio::test]
+async fn a_loss_is_reported_apart_from_its_reader_and_so_is_a_copy_that_reads_well_again() {
+    let (first, second) = (Rig::start().await, Rig::start().await);
+    let (mut from, to) = (first.session().await, second.session().await);
+    let item = make_blob(&first, &mut from, "aa\ncc\n").await;
+    let sound = fs::read(first.path("dir/blobs/20")).unwrap();
+    flip_a_bit(&first.path("dir/blobs/20"));
+    from.fail_to_transfer(&to, item).await;
+    assert_eq!(from.lost, [BlobId(20)]);
+    drop(from);
+    let mut from = first.session().await;
+    assert_eq!(from.inventory.damaged, [BlobId(20)]);
+    fs::write(first.path("dir/damaged/20"), sound).unwrap();
+    assert_eq!(from.hear().await, Some(ToLeader::FoundBlob(BlobId(20))));
+    assert_eq!(first.blob(20), "aa\ncc\n");
+}
+
+#[tokio::test]
 async fn a_mapper_reads_across_blobs_and_remote_ranges_and_asks_for_the_rest() {
     let (holder, mapper) = (Rig::start().await, Rig::start().await);
     let (mut from, mut to) = (holder.session().await, mapper.session().await);

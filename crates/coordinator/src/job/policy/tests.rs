@@ -56,6 +56,7 @@ impl Fixture {
     fn add_worker(&mut self, speed: u64) {
         let name = format!("w{}", self.cluster.workers().len());
         let inventory = Inventory {
+            damaged: Vec::new(),
             kept: Vec::new(),
             address: name.clone(),
             threads: 1,

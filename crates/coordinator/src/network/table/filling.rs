@@ -128,7 +128,14 @@ impl SlotTable {
         let user = self.queue.user_of(batch.route.flow).expect("its batch came from an open flow");
         self.transfers.insert(
             id,
-            Transfer { batch, user, phase: Phase::Connecting, since: now, disk_wait: None },
+            Transfer {
+                batch,
+                user,
+                phase: Phase::Connecting,
+                since: now,
+                disk_wait: None,
+                synced: now,
+            },
         );
         id
     }

@@ -57,6 +57,8 @@ struct Transfer {
     since: Time,
     /// The end that last said that it was waiting for its disk, and when.
     disk_wait: Option<(NodeId, Time)>,
+    /// When its receiver last got through a sync of one of its blobs.
+    synced: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -257,6 +259,16 @@ impl SlotTable {
         }
     }
 
+    /// A receiver has got through a sync for this blob. A transfer may bring many blobs, and each
+    /// sync may take as long as a disk is ever given.
+    pub fn note_sync(&mut self, now: Time, node: NodeId, blob: sluice_protocol::BlobId) {
+        for Transfer { batch, synced, .. } in self.transfers.values_mut() {
+            if batch.route.to.node == node && batch.items.iter().any(|it| it.blob() == Some(blob)) {
+                *synced = now;
+            }
+        }
+    }
+
     /// The last byte of a granted transfer has crossed the switch.
     fn drained(&mut self, now: Time, id: TransferId) {
         self.time_ports(id, Some(now));
@@ -316,7 +328,8 @@ impl SlotTable {
         let (mut overdue, mut hung) = (Vec::new(), Vec::new());
         for (&id, transfer) in &mut self.transfers {
             let slow_disk = transfer.slow_disk(now, &self.lease);
-            if let Some(node) = slow_disk.filter(|_| transfer.still_for(now) > DISK_TIMEOUT) {
+            let still_for = transfer.still_for(now).min(now - transfer.synced);
+            if let Some(node) = slow_disk.filter(|_| still_for > DISK_TIMEOUT) {
                 hung.push((id, node));
                 continue;
             }

@@ -1,0 +1,130 @@
+//! Whether the workers still have the copies of adopted files that the catalog names.
+//!
+//! The catalog says where each copy was found, and its owner may since have deleted it, changed it
+//! or lost the disk. So each worker is asked to look at its copies: when it joins, when one of its
+//! tasks has failed, when a drain begins, and now and then. A copy counts unless the answer was bad
+//! or does not come. A drain relies only on a good answer.
+
+use super::Cluster;
+use crate::meta::Entry;
+use crate::network::NodeId;
+use crate::tuning::*;
+use sluice_protocol::{AdoptedCopy, FromLeader, PlainFile, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+#[derive(Default)]
+pub(super) struct AdoptedCopies {
+    by_worker: BTreeMap<NodeId, Looks>,
+    /// The number of the latest order.
+    orders: u64,
+    /// When the catalog is next gone through, and the earliest that it may be.
+    due: Time,
+    earliest: Time,
+}
+
+#[derive(Default)]
+struct Looks {
+    /// The latest answer for each copy, and the order that it was given to.
+    answers: BTreeMap<PlainFile, (bool, Order)>,
+    unanswered: Option<(Order, Vec<PlainFile>)>,
+    /// Answers to orders up to this one are out of date.
+    doubted: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Order {
+    number: u64,
+    sent: Time,
+}
+
+impl AdoptedCopies {
+    /// Has a worker look at all of its copies again.
+    pub fn doubt(&mut self, worker: NodeId) {
+        self.by_worker.entry(worker).or_default().doubted = self.orders;
+        self.due = Time(0);
+    }
+
+    pub fn worker_joined(&mut self, worker: NodeId) {
+        self.by_worker.entry(worker).or_default().unanswered = None;
+        self.doubt(worker);
+    }
+
+    pub fn answered(&mut self, worker: NodeId, number: u64, verdicts: &[bool]) {
+        let looks = self.by_worker.entry(worker).or_default();
+        let answered = looks.unanswered.take_if(|(order, _)| order.number == number);
+        let Some((order, files)) = answered else { return };
+        // Those that are still in the catalog have been asked about since.
+        looks.answers.retain(|_, (_, earlier)| order.sent - earlier.sent < 4 * LOOK_EVERY);
+        looks.answers.extend(files.into_iter().zip(verdicts.iter().map(|it| (*it, order))));
+        self.due = Time(0);
+    }
+}
+
+impl Cluster {
+    /// Whether a worker is up, and nothing speaks against its copy.
+    pub fn counts_copy(&self, worker: NodeId, file: &PlainFile) -> bool {
+        let is_well = |looks: &Looks| {
+            looks.answers.get(file).is_none_or(|(is_sound, _)| *is_sound)
+                && looks.unanswered.as_ref().is_none_or(|it| self.now - it.0.sent < DISK_TIMEOUT)
+        };
+        self.workers[worker].up && self.adopted.by_worker.get(&worker).is_none_or(is_well)
+    }
+
+    /// Whether the worker has also found it sound, since it joined and since the last drain began.
+    pub fn is_sure_of_copy(&self, worker: NodeId, file: &PlainFile) -> bool {
+        let is_current =
+            |it: &Looks| it.answers.get(file).is_some_and(|(_, order)| order.number > it.doubted);
+        self.counts_copy(worker, file)
+            && self.adopted.by_worker.get(&worker).is_some_and(is_current)
+    }
+
+    /// A task has failed on this worker, perhaps for one of its copies.
+    pub fn doubt_copies(&mut self, worker: NodeId) {
+        self.adopted.doubt(worker);
+    }
+
+    /// Asks each worker about those of its copies whose turn it is.
+    pub fn look_at_copies(&mut self) {
+        let Cluster { adopted, workers, meta, now, .. } = self;
+        if *now < adopted.due.max(adopted.earliest) {
+            return;
+        }
+        let mut orders = BTreeMap::<NodeId, (usize, Vec<AdoptedCopy>)>::new();
+        let (mut pause, mut copies) = (LOOK_EVERY / 5, 0);
+        for file in meta.datasets.values().flat_map(Entry::kept_files) {
+            let holders = file.adopted_copies().enumerate().filter_map(|(at, (name, listed))| {
+                Some((workers.find(name).filter(|id| workers[*id].up)?, at, listed))
+            });
+            let is_leaving = holders.clone().any(|(id, ..)| workers[id].draining);
+            for (id, at, listed) in holders {
+                copies += 1;
+                let looks = adopted.by_worker.entry(id).or_default();
+                if let Some((is_sound, order)) = looks.answers.get(listed) {
+                    let is_urgent = is_leaving || !is_sound || order.number <= looks.doubted;
+                    let interval = if is_urgent { LOOK_AGAIN_AFTER } else { LOOK_EVERY };
+                    pause = pause.min(interval);
+                    if *now - order.sent < interval {
+                        continue;
+                    }
+                }
+                let (size, order) = orders.entry(id).or_default();
+                if looks.unanswered.is_none() && *size < MAX_LOOK_BYTES {
+                    *size += listed.path.len() + 64;
+                    let hash = file.hash.filter(|_| at < file.proved_copies().len());
+                    order.push(AdoptedCopy { listed: listed.clone(), bytes: file.bytes, hash });
+                }
+            }
+        }
+        // However many files there are, this takes a small part of the leader's time.
+        adopted.earliest = *now + Duration::from_millis(100) + Duration::from_micros(20) * copies;
+        adopted.due = *now + if meta.draining.is_empty() { pause } else { LOOK_AGAIN_AFTER };
+        for (worker, (_, copies)) in orders.into_iter().filter(|(_, it)| !it.1.is_empty()) {
+            self.adopted.orders += 1;
+            let order = Order { number: self.adopted.orders, sent: self.now };
+            let files = copies.iter().map(|it| it.listed.clone()).collect();
+            self.adopted.by_worker.entry(worker).or_default().unanswered = Some((order, files));
+            self.send(worker, FromLeader::LookAt((order.number, copies)));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! What leaves the catalog by no user's wish: outputs that are old enough, and unused attachments.
+//!
+//! An output's age is counted on the leaders' monotonic clocks, and each hands on what it has
+//! counted through the log. No wall clock has a say. Time that no leader has logged is not counted,
+//! so an output may be kept for longer than was asked, but never for less.
+
+use super::Cluster;
+use crate::meta::access::output_entry;
+use crate::meta::{Change, blocks};
+use crate::tuning::LOG_AGES_EVERY;
+use sluice_protocol::{Action, JobId, Setting, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub(super) struct Ages {
+    /// When this leader first saw each output, and how old it was then at least.
+    first_seen: BTreeMap<JobId, (Time, Duration)>,
+    /// A time by which the latest [`Change::Elapsed`] was committed.
+    pub logged: Time,
+}
+
+impl Ages {
+    pub fn new(now: Time) -> Ages {
+        Ages { first_seen: BTreeMap::new(), logged: now }
+    }
+}
+
+impl Cluster {
+    /// The change that takes out a data set which is no longer needed in this history.
+    pub fn expiry_of(&self, name: String) -> Change {
+        let files = self.meta.datasets.get(&name).into_iter().flat_map(|it| it.kept_files());
+        match blocks(files).all(|(_, block)| self.was_issued_since_cold_start(block.blob)) {
+            true => Change::Remove(name),
+            false => Change::SetAside(name),
+        }
+    }
+
+    /// Logs the passing of time, and proposes to take out the outputs that are old enough.
+    pub fn expire_outputs(&mut self) {
+        let (now, meta, earlier) = (self.now, &self.meta, &self.ages.first_seen);
+        let logged = |job| (now, meta.output_ages.get(&job).copied().unwrap_or_default());
+        let seen = |job| earlier.get(&job).copied().unwrap_or_else(|| logged(job));
+        self.ages.first_seen = meta.outputs().map(|(job, _)| (job, seen(job))).collect();
+
+        let keep = meta.keep_outputs.unwrap_or(self.settings.keep_outputs);
+        let interval = keep.map_or(LOG_AGES_EVERY, |keep| (keep / 10).min(LOG_AGES_EVERY));
+        if !self.ages.first_seen.is_empty()
+            && now - self.ages.logged >= interval
+            && !self.proposed().any(|it| matches!(it, Change::Elapsed(_)))
+        {
+            self.propose(Change::Elapsed(now - self.ages.logged), None);
+        }
+        // A new setting would come before the removals in the log.
+        let is_changing = |it: &Change| matches!(it, Change::Configure(Setting::KeepOutputs(_)));
+        let Some(keep) = keep.filter(|_| !self.proposed().any(is_changing)) else { return };
+        let mut expired = Vec::new();
+        for (job, entry) in self.meta.outputs() {
+            let (seen, age) = self.ages.first_seen[&job];
+            if age.saturating_add(now - seen) >= keep {
+                let audit = output_entry(job, &entry.owner, Action::Remove, self.unix_ms());
+                expired.push((self.expiry_of(entry.dataset.name.clone()), audit));
+            }
+        }
+        for (change, audit) in expired {
+            if !self.proposed().any(|other| *other == change) && self.meta.check(&change).is_ok() {
+                self.unaudited.push(audit);
+                self.propose(change, None);
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Copies that fail and recover, and outputs that expire: what is done to them, and what is checked.
+
+use crate::client::Client;
+use crate::restore::FIRST_NEW_ID;
+use crate::world::{Node, OPERATOR, World, ms};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use sluice_protocol::*;
+use std::collections::BTreeSet;
+
+impl World {
+    /// Makes some copies unreadable for a while, even the last of their blobs.
+    pub fn fail_some_reads(&mut self, workers: usize) {
+        for _ in 0..self.rng.random_range(1..30) {
+            let (node, delay) = (self.rng.random_range(0..workers), self.between(0, 40_000));
+            self.after(delay, move |world| world.fail_read(node));
+        }
+    }
+
+    fn fail_read(&mut self, node: usize) {
+        let held = &self.nodes[node].worker.as_ref().expect("it is a worker").disk.blobs;
+        let promised = self.checker.promised.values().flatten().filter(|it| held.contains(it));
+        let Some(&blob) = promised.choose(&mut self.rng) else { return };
+        let disk = &mut self.worker(node).disk;
+        disk.blobs.remove(&blob);
+        disk.unreadable.insert(blob);
+        self.report(node, ToLeader::LostBlob(blob));
+        let span = self.between(0, 15_000);
+        self.after(span, move |world| {
+            if world.worker(node).disk.unreadable.remove(&blob) {
+                if world.machines_with(blob).is_empty() {
+                    world.marks.note("a last copy could be read again");
+                }
+                world.worker(node).disk.blobs.insert(blob);
+                world.report(node, ToLeader::FoundBlob(blob));
+            }
+        });
+    }
+
+    /// Whether any worker has a blob's bytes, even if it cannot read them now.
+    pub fn has_bytes_of(&self, blob: BlobId) -> bool {
+        let mut disks = self.nodes.iter().flat_map(|node| &node.worker).map(|it| &it.disk);
+        disks.any(|disk| disk.blobs.contains(&blob) || disk.unreadable.contains(&blob))
+    }
+
+    /// P3: a copy that has failed a read goes only if the blob has another.
+    pub fn drop_damaged(&mut self, node: usize, blob: BlobId) {
+        let disk = &mut self.worker(node).disk;
+        if disk.damaged.remove(&blob) | disk.unreadable.remove(&blob) {
+            self.marks.note("a damaged copy was dropped");
+            self.check_survives(blob);
+        }
+    }
+
+    /// An output has left the catalog by no user's wish, or an attachment has. It must be old enough,
+    /// and its blobs must stay if a history that was lost may want them.
+    pub fn check_expiry(&mut self, name: &str, blobs: Vec<BlobId>) {
+        if let Some(keep) = self.settings.keep_outputs.filter(|_| !Attachment::is_dataset(name)) {
+            assert!(self.now - self.checker.promised_at[name] >= keep, "{name} expired early");
+        }
+        let Some(forgotten) = &mut self.checker.forgotten else { return };
+        for blob in blobs.into_iter().filter(|blob| blob.0 < FIRST_NEW_ID) {
+            forgotten.insert(blob);
+            self.marks.note("an older blob expired");
+        }
+    }
+
+    /// In a cluster at rest, takes one worker's adopted files away and drains another. The counts of
+    /// copies must then be true, and so must the claim that it is drained.
+    pub fn check_counts(&mut self, workers: usize) {
+        let [emptied, drained] = [(); 2].map(|()| self.rng.random_range(0..workers));
+        self.worker(emptied).has_lost_adopted_files = true;
+        if self.rng.random() {
+            self.restart(emptied, ms(100));
+        }
+        let drain = Request::Configure(Setting::Drain(self.nodes[drained].name.clone(), true));
+        let status = self.ask_as_operator([drain, Request::Cluster]).cluster;
+        self.check_drained(drained, status);
+        self.run(ms(60_000), |_| false);
+        let Client { datasets, cluster, .. } =
+            self.ask_as_operator([Request::Datasets, Request::Cluster]);
+        self.check_drained(drained, cluster);
+        for DatasetSummary { name, copies, .. } in datasets {
+            let machines = |holders: &Vec<String>| {
+                BTreeSet::from_iter(self.with_adopted_files(holders).map(|it| &it.machine)).len()
+            };
+            let of_blobs =
+                self.checker.promised[&name].iter().map(|it| self.machines_with(*it).len());
+            let adopted = self.checker.adopted.get(&name).into_iter().flatten().map(machines);
+            let fewest = of_blobs.chain(adopted).min().unwrap_or(0);
+            assert_eq!(copies as usize, fewest, "the count of copies of {name} is false");
+        }
+    }
+
+    fn check_drained(&mut self, node: usize, status: Option<ClusterStatus>) {
+        let (name, workers) = (&self.nodes[node].name, status.expect("it was asked for").workers);
+        if !workers.iter().any(|it| it.name == *name && it.drained) {
+            return self.marks.note("a worker was not drained");
+        }
+        for holders in self.checker.adopted.values().flatten().filter(|it| it.contains(name)) {
+            let stays = self.with_adopted_files(holders).any(|it| it.name != *name);
+            assert!(stays, "{name} is called drained, and no other has one of its files");
+        }
+        self.marks.note("a worker was drained");
+    }
+
+    fn with_adopted_files(&self, names: &[String]) -> impl Iterator<Item = &Node> {
+        let has_them = |it: &&Node| it.worker.as_ref().is_some_and(|it| !it.has_lost_adopted_files);
+        self.nodes.iter().filter(has_them).filter(move |it| names.contains(&it.name))
+    }
+
+    fn ask_as_operator(&mut self, requests: [Request; 2]) -> Client {
+        let node = self.add(Node::client(OPERATOR, "console", Client::new(requests)));
+        self.start(node);
+        assert!(self.run(ms(60_000), |world| world.client(node).is_done()));
+        std::mem::take(self.client_mut(node))
+    }
+}

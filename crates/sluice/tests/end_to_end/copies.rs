@@ -1,0 +1,100 @@
+//! The count of copies is true, and nothing is deleted on a guess.
+
+use crate::sandbox::{Sandbox, until};
+use sluice::local_cluster::Signal;
+use std::fs;
+
+fn copies(sandbox: &Sandbox) -> u64 {
+    sandbox.ok("data ls")["datasets"][0]["copies"].as_u64().unwrap()
+}
+
+#[test]
+fn a_last_copy_that_fails_a_read_is_kept_and_counts_again_when_the_fault_has_passed() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    sandbox.write("text", "word ".repeat(1000));
+    sandbox.ok("data put text text");
+    let (last, other) = match &sandbox.blobs()[..] {
+        [last, other] => (last.clone(), other.clone()),
+        blobs => panic!("{blobs:?}"),
+    };
+    // Through this second name the fault can be undone, wherever the file has gone.
+    fs::hard_link(&last, sandbox.path("link")).unwrap();
+    let sound = fs::read(&last).unwrap();
+    [last, other].iter().for_each(|copy| fs::write(copy, "damaged").unwrap());
+    let get = sandbox.start("data get text -o first");
+    until("neither copy counts", || copies(&sandbox) == 0);
+    drop(get);
+
+    fs::write(sandbox.path("link"), sound).unwrap();
+    until("it is repaired", || copies(&sandbox) == 2);
+    sandbox.ok("data get text -o copy");
+    assert!(sandbox.parts("copy") == fs::read(sandbox.path("text")).unwrap());
+    until("the damaged copy is gone", || {
+        sandbox.shell("find cluster -path '*/damaged/*'").is_empty()
+    });
+}
+
+#[test]
+fn an_adopted_copy_that_is_gone_or_changed_neither_counts_nor_lets_the_other_be_drained() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
+    for worker in 1..=3 {
+        let root = sandbox.path(&format!("root-{worker}"));
+        fs::create_dir_all(root.join("reads")).unwrap();
+        sandbox.shell(&format!(
+            "sed -i 's|^root = .*|root = [{root:?}]|' cluster/worker-{worker}.toml"
+        ));
+    }
+    sandbox.reconfigure_workers("");
+    let second = "root-2/reads/text";
+    ["root-1/reads/text", second].iter().for_each(|copy| sandbox.write(copy, "word\n"));
+    sandbox.ok("data adopt reads reads");
+    let is_drained = || sandbox.nodes().workers[0].drained;
+
+    sandbox.signal("worker-2", Signal::KILL);
+    fs::remove_file(sandbox.path(second)).unwrap();
+    sandbox.restart();
+    sandbox.ok("admin drain worker-1");
+    assert!(!is_drained());
+    until("the copy is missed", || copies(&sandbox) == 1);
+
+    sandbox.write(second, "word\n");
+    until("the copy that was put back counts", || copies(&sandbox) == 2 && is_drained());
+    sandbox.write(second, "ward\n");
+    until("a changed one does not", || copies(&sandbox) == 1 && !is_drained());
+}
+
+#[test]
+fn a_survivor_that_had_missed_an_upload_sets_its_blobs_aside() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    sandbox.write("text", "word");
+    let schedulers = sandbox.nodes().schedulers;
+    let late = schedulers.iter().find(|it| !it.leads).unwrap().id;
+    until("all take part", || sandbox.nodes().schedulers.iter().all(|it| it.up));
+    sandbox.signal(&format!("scheduler-{late}"), Signal::STOP);
+    // What is sent to it now waits in its sockets, until its leader stops sending.
+    sandbox.ok("admin slots 3");
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    sandbox.ok("data put text text");
+    for id in (1..=3).filter(|id| *id != late) {
+        sandbox.signal(&format!("scheduler-{id}"), Signal::KILL);
+        fs::remove_dir_all(sandbox.path(&format!("cluster/scheduler-{id}"))).unwrap();
+    }
+    sandbox.signal(&format!("scheduler-{late}"), Signal::CONT);
+    sandbox.restart();
+
+    // Once these blobs are gone, the leader has had its chance to delete the others too.
+    sandbox.ok("data put later text");
+    sandbox.ok("data rm later");
+    until("the removed blobs are gone", || sandbox.blobs().len() <= 2);
+    assert_eq!(sandbox.blobs().len(), 2);
+    assert!(sandbox.set_aside() == 2 || copies(&sandbox) == 2);
+}
+
+#[test]
+fn a_time_to_keep_outputs_needs_a_unit() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    for span in ["14", "6M"] {
+        let said = sandbox.shell(&format!("! sluice admin keep-outputs {span} 2>&1"));
+        assert!(said.contains("needs a unit"), "{said}");
+    }
+}

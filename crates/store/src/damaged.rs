@@ -1,0 +1,136 @@
+//! Copies that have failed a read.
+//!
+//! No error proves that the bytes are gone: a link to the disk may have been reset, or the memory
+//! may have flipped a bit. Such a copy is not listed, but it is kept and can be read again. It moves
+//! to a folder of its own, so that the next process does not list it either. On a disk that refuses
+//! even that, it stays where it is.
+
+use crate::checked::{CHUNK_BYTES, Reader};
+use crate::store::{Store, lock, unlink};
+use sluice_protocol::BlobId;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+impl Store {
+    /// Names what to call when a read has taken a blob off the list, or has put it back. Only the
+    /// first call has an effect.
+    pub fn on_change(&self, tell: impl Fn(BlobId) + Send + Sync + 'static) {
+        _ = self.0.on_change.set(Box::new(tell));
+    }
+
+    /// The blobs whose copies have failed a read, ascending.
+    pub fn damaged(&self) -> Vec<BlobId> {
+        lock(&self.0.damaged).iter().copied().collect()
+    }
+
+    /// Deletes such copies, because others have replaced them. A good copy is never touched.
+    pub fn drop_damaged(&self, ids: &[BlobId]) {
+        for &id in ids {
+            let publishing = lock(&self.0.publishing);
+            if self.is_only_damaged(id, &publishing) {
+                unlink(&self.path(id));
+                self.forget_damaged(id);
+            }
+        }
+    }
+
+    /// Reads all of such a copy, and lists it again if it matches its hashes.
+    pub fn read_again(&self, id: BlobId) {
+        let (aside, path) = (self.damaged_path(id), self.path(id));
+        if verify(&aside, id).is_err() && aside.exists() {
+            return;
+        }
+        {
+            let publishing = lock(&self.0.publishing);
+            if !self.is_only_damaged(id, &publishing) {
+                return;
+            }
+            _ = fs::rename(&aside, &path);
+        }
+        // It is the name that may be at fault, so only a read under that name counts.
+        let verdict = verify(&path, id);
+        let publishing = lock(&self.0.publishing);
+        if !self.is_only_damaged(id, &publishing) {
+            return;
+        } else if verdict.is_err() {
+            return self.move_aside(id);
+        }
+        lock(&self.0.index).insert(id);
+        lock(&self.0.damaged).remove(&id);
+        drop(publishing);
+        tracing::info!(blob = %id, "a blob that had failed a read is sound");
+        self.announce(id);
+    }
+
+    /// Stops listing the copy in the file `inode`, or a copy whose file could not be looked at. Says
+    /// whether the blob is now absent: it is not if a new copy has taken the old one's place.
+    pub(crate) fn note_damaged(&self, id: BlobId, inode: Option<u64>) -> bool {
+        let publishing = lock(&self.0.publishing);
+        if fs::metadata(self.path(id)).is_ok_and(|now| Some(now.ino()) != inode) {
+            return false;
+        }
+        if lock(&self.0.index).remove(&id) {
+            lock(&self.0.damaged).insert(id);
+            self.move_aside(id);
+            drop(publishing);
+            self.announce(id);
+        }
+        true
+    }
+
+    /// Finds what earlier processes have moved aside.
+    pub(crate) fn list_damaged(&self) -> io::Result<()> {
+        let entries = match fs::read_dir(self.damaged_folder()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            entries => entries?,
+        };
+        for entry in entries {
+            let Ok(id) = entry?.file_name().to_string_lossy().parse().map(BlobId) else { continue };
+            lock(&self.0.damaged).insert(id);
+            if self.contains(id) {
+                self.forget_damaged(id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the copy that was moved aside, if there is one.
+    pub(crate) fn forget_damaged(&self, id: BlobId) {
+        if lock(&self.0.damaged).remove(&id) {
+            unlink(&self.damaged_path(id));
+        }
+    }
+
+    pub(crate) fn announce(&self, id: BlobId) {
+        self.0.on_change.get().inspect(|tell| tell(id));
+    }
+
+    fn is_only_damaged(&self, id: BlobId, publishing: &[BlobId]) -> bool {
+        !publishing.contains(&id) && !self.contains(id) && lock(&self.0.damaged).contains(&id)
+    }
+
+    fn move_aside(&self, id: BlobId) {
+        _ = fs::create_dir(self.damaged_folder());
+        _ = fs::rename(self.path(id), self.damaged_path(id));
+    }
+
+    fn damaged_folder(&self) -> PathBuf {
+        self.folder().with_file_name("damaged")
+    }
+
+    fn damaged_path(&self, id: BlobId) -> PathBuf {
+        self.damaged_folder().join(id.to_string())
+    }
+}
+
+fn verify(path: &Path, id: BlobId) -> io::Result<()> {
+    let (mut reader, mut buffer) =
+        (Reader::open(File::open(path)?, id.0)?, vec![0; 4 * CHUNK_BYTES]);
+    for offset in (0..reader.bytes()).step_by(buffer.len()) {
+        let bytes = (reader.bytes() - offset).min(buffer.len() as u64);
+        reader.read_exact_at(offset, &mut buffer[..bytes as usize])?;
+    }
+    Ok(())
+}

@@ -1,0 +1,100 @@
+//! Telling the leader whether this worker's copies of adopted files are still what was adopted.
+//!
+//! The answer rests on each file's length and times, so it comes at once. A copy that has been
+//! touched, or that has failed a read, is not called sound until all of it has been read. That is
+//! done afterwards, and the leader asks again.
+
+use crate::file_hashes::{self, Stamp};
+use crate::lock;
+use crate::plain::open_regular;
+use sluice_mapreduce::Host;
+use sluice_protocol::{AdoptedCopy, ContentHash, ContentHasher, ToLeader};
+use sluice_wire::Uplink;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+const MAX_FINDINGS: usize = 100_000;
+/// A copy that could not be read to its end is left alone for this long.
+const READ_AGAIN_AFTER: Duration = Duration::from_secs(30);
+
+/// By path.
+static FINDINGS: Mutex<BTreeMap<String, Finding>> = Mutex::new(BTreeMap::new());
+/// Held while copies are being read, so that only one is at a time.
+static READING: Mutex<()> = Mutex::new(());
+
+#[derive(Clone, Copy)]
+enum Finding {
+    /// A read has failed, and the next should come no sooner than this.
+    Suspect(Instant),
+    Hashed(Stamp, ContentHash),
+}
+
+/// Notes that a read of this file has failed, or has returned the wrong bytes.
+pub fn suspect(path: &str) {
+    note(path, Finding::Suspect(Instant::now()));
+}
+
+fn note(path: &str, finding: Finding) {
+    let mut findings = lock(&FINDINGS);
+    if findings.len() >= MAX_FINDINGS {
+        findings.pop_first();
+    }
+    findings.insert(path.into(), finding);
+}
+
+/// Answers the order with this number, and then reads the copies that are in doubt.
+pub fn answer(host: &Host, number: u64, copies: Vec<AdoptedCopy>, uplink: &Uplink) {
+    let verdicts = Vec::from_iter(copies.iter().map(|copy| is_sound(host, copy)));
+    uplink.send(ToLeader::Looked((number, verdicts.iter().map(|it| *it == Some(true)).collect())));
+    let Ok(_reading) = READING.try_lock() else { return };
+    for (copy, _) in copies.iter().zip(verdicts).filter(|(_, verdict)| verdict.is_none()) {
+        let failed = || Finding::Suspect(Instant::now() + READ_AGAIN_AFTER);
+        note(&copy.listed.path, read(host, copy).unwrap_or_else(failed));
+    }
+}
+
+fn open(host: &Host, copy: &AdoptedCopy) -> Option<(File, Stamp)> {
+    // The listing was allowed to see this file, but not one that a link has since put in its place.
+    let host = host.confined_to(&Some(vec![copy.listed.path.clone()]));
+    let (file, metadata) = open_regular(&host, Path::new(&copy.listed.path)).ok()?;
+    Some((file, Stamp::of(&metadata)))
+}
+
+/// `None` if only reading the copy can tell.
+fn is_sound(host: &Host, copy @ AdoptedCopy { listed, bytes, hash }: &AdoptedCopy) -> Option<bool> {
+    let Some((_, stamp)) = open(host, copy) else { return Some(false) };
+    let is_unwritten = stamp.modified_ns == listed.modified_ns;
+    if stamp.bytes != *bytes || (hash.is_none() && !is_unwritten) {
+        return Some(false);
+    }
+    match lock(&FINDINGS).get(&listed.path) {
+        Some(Finding::Suspect(until)) => (Instant::now() < *until).then_some(false),
+        Some(Finding::Hashed(then, found)) if *then == stamp => {
+            Some(hash.is_none_or(|hash| hash == *found))
+        }
+        _ => (hash.is_none() || is_unwritten && stamp.changed_ns == listed.changed_ns)
+            .then_some(true),
+    }
+}
+
+fn read(host: &Host, copy: &AdoptedCopy) -> Option<Finding> {
+    let (path, (file, stamp)) = (&copy.listed.path, open(host, copy)?);
+    // For a copy that was only touched, this pass is shared with the jobs that read it.
+    if !matches!(lock(&FINDINGS).get(path), Some(Finding::Suspect(_))) {
+        let (stamp, hash) = file_hashes::hash(&file, Path::new(path), &drop).ok()?;
+        return Some(Finding::Hashed(stamp, hash));
+    }
+    hash_afresh(file).ok().map(|hash| Finding::Hashed(stamp, hash))
+}
+
+fn hash_afresh(mut file: File) -> io::Result<ContentHash> {
+    let (mut hasher, mut buffer) = (ContentHasher::default(), vec![0; 1 << 18]);
+    while let bytes @ 1.. = file.read(&mut buffer)? {
+        hasher.update(&buffer[..bytes]);
+    }
+    Ok(hasher.finish())
+}

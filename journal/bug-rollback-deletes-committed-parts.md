@@ -1,0 +1,14 @@
+# A job that was run again deleted its committed parts
+
+**How it showed.** After a rollback, a job took up the parts that it had committed in the lost history. Cancelling it
+deleted them.
+
+**Cause.** A blob that a job had claimed as a part was taken for garbage when the job let go of it, whatever its age.
+
+**Fix.** That rule is gone. A blob is garbage only if its id was issued since the latest cold start, or a user has
+removed it.
+
+**Test.** `every_promise_holds_when_the_schedulers_lose_their_history`, whose checker no longer exempts outputs after a
+rollback.
+
+**Cost.** Such parts stay until a purge.
