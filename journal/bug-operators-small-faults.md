@@ -13,6 +13,7 @@ listing, the workflow and the guide are corrected.
 
 **Test.** `an_installer_is_private_and_lets_no_revoked_machine_back_in`,
 `unshare_tells_of_a_share_that_still_covers_the_place`, and for the empty folder
-`overwrite_replaces_only_delivered_objects_and_a_winner_clears_up`. The others have none.
+`overwrite_replaces_only_delivered_objects_and_a_winner_clears_up`. `deploy/systemd/test-installer.sh` tries the node's
+`dir` and the guide's commands. The key with a tab and the workflow's names have none.
 
 **Cost.** None.

@@ -89,6 +89,18 @@ echo "threads = 1" >>secrets/worker.toml
 grep --quiet threads a/root/etc/sluice/worker.toml
 echo "ok: a second run replaces the settings and restarts nothing"
 
+sed -i 's|^dir = .*|dir = "/data/elsewhere"|' b/root/etc/sluice/worker.toml
+! sluice cluster installer secrets b | ssh root@b sh &>said || exit 1
+grep --quiet "another dir" said
+grep --quiet elsewhere b/root/etc/sluice/worker.toml
+echo "ok: a node's folder is never changed"
+
+sluice admin drain b >/dev/null
+sluice admin backup data/backup >/dev/null
+ssh root@b install -m 400 -o sluice-scheduler /data/backup /etc/sluice/backup
+ssh root@b runuser -u sluice-scheduler -- test -r /etc/sluice/backup
+echo "ok: a worker is drained by its machine's name, and a scheduler can read a backup"
+
 echo "treads = 1" >>secrets/worker.toml
 rm c/root/run/sluice-worker
 ! sluice cluster installer secrets c | ssh root@c sh &>said || exit 1
