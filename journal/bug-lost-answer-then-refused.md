@@ -11,7 +11,11 @@ entry of the log, which also leaves a receipt (`meta/receipts.rs`). A try that h
 any other check. A try whose predecessor is on its way into the log waits for that, and one that a later try has overtaken
 does nothing (`leader/tries.rs`). So a refusal means that nothing has changed.
 
-**Test.** `repeats` in `hostile`. The simulator's client accepts no refusal of a repeat any more.
+A new command that repeats a lazy adoption with its token, as status 4 asks, was refused after a `chmod` too. Now the files
+that were only touched are hashed, and compared with the catalog.
+
+**Test.** `a_first_night_is_repeated_after_a_chmod_but_not_after_a_write_that_sets_the_time_back`, and
+`repeats` in `hostile`. The simulator's client accepts no refusal of a repeat any more.
 
 **Cost.** A new message and a new kind of entry in version 5, and about 20 bytes of metadata for each of the last 100,000
 commands. Clients of version 4 send no nonce, and are answered as before.

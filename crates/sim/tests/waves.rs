@@ -58,8 +58,9 @@ fn a_worker_that_is_lost_late_undoes_the_finished_waves_only_if_its_mapper_is_no
         assert!(report.remapped_bytes > 0);
         report.bytes[&Purpose::OutputCopy] as f64 / report.output_bytes as f64
     };
-    let [kept, undone] =
-        [true, false].map(|it| (1..=4).map(|seed| copied_per_byte(it, seed)).sum::<f64>() / 4.0);
+    // One seed's figure depends on how many parts the lost worker happened to hold.
+    let mean = |it| (1..=16).map(|seed| copied_per_byte(it, seed)).sum::<f64>() / 16.0;
+    let [kept, undone] = [true, false].map(mean);
     assert!(kept < 1.15 && undone > kept + 0.15, "each byte was copied {kept} or {undone} times");
 }
 

@@ -30,7 +30,24 @@ pub struct Terminal {
 impl Terminal {
     /// Makes the folder.
     pub fn new(program: PathBuf) -> Terminal {
-        let (folder, environment) = (tempfile::tempdir().unwrap(), Vec::new());
+        Terminal::within(tempfile::tempdir().unwrap(), program)
+    }
+
+    /// Makes the folder in memory, if there is room there and programs may run from it. The test then
+    /// does not wait for a disk that others use too.
+    pub fn in_memory(program: PathBuf) -> Terminal {
+        let is_fit = rustix::fs::statvfs("/dev/shm").is_ok_and(|it| {
+            it.f_bavail * it.f_frsize > 4 << 30
+                && !it.f_flag.contains(rustix::fs::StatVfsMountFlags::NOEXEC)
+        });
+        match is_fit.then(|| tempfile::tempdir_in("/dev/shm")) {
+            Some(Ok(folder)) => Terminal::within(folder, program),
+            _ => Terminal::new(program),
+        }
+    }
+
+    fn within(folder: TempDir, program: PathBuf) -> Terminal {
+        let environment = Vec::new();
         Terminal { program, launcher: None, timeout: HANG, folder, environment, user: None }
     }
 

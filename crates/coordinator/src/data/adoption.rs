@@ -18,6 +18,7 @@ use crate::network::NodeId;
 use crate::tuning::*;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// A refusal names at most this many absent workers, or missing files.
 const MAX_NAMED: usize = 10;
@@ -38,6 +39,8 @@ pub(crate) struct Adoption {
     answered: BTreeSet<NodeId>,
     /// An earlier request with this token has added the data set.
     is_repeat: bool,
+    /// It repeats a lazy adoption, and now has the files hashed that were touched since.
+    is_rehashing: bool,
     /// How far each worker has come, and when the client was last told.
     progress: BTreeMap<NodeId, HashProgress>,
     reported: Time,
@@ -56,6 +59,7 @@ impl Adoption {
             error: None,
             answered: BTreeSet::new(),
             is_repeat: false,
+            is_rehashing: false,
             progress: BTreeMap::new(),
             reported: Time(0),
         }
@@ -191,7 +195,11 @@ impl Adoption {
         Some(match (&self.error, earlier) {
             (Some(error), _) => Err(Refusal::failed(error)),
             (None, Some(earlier)) => {
-                self.check_repeat(cluster, &earlier).map(|()| Success::Reply(Reply::Done))
+                let verdict = self.check_repeat(cluster, &earlier);
+                if verdict.is_ok() && self.rehash_touched(cluster, &earlier) {
+                    return None;
+                }
+                verdict.map(|()| Success::Reply(Reply::Done))
             }
             (None, None) => self.join(cluster).map(|it| Success::Change(self.dataset.change(it))),
         })
@@ -229,8 +237,45 @@ impl Adoption {
         })
     }
 
+    /// Starts to list again, with their hashes, the copies that a lazy listing has found touched.
+    /// Only their content tells a `chmod` from a write. Returns false if there are none.
+    fn rehash_touched(&mut self, cluster: &Cluster, earlier: &Entry) -> bool {
+        let is_touched = |file: &&DataFile| {
+            self.found.get(&file.name).into_iter().flatten().any(|(id, found)| {
+                let mut copies = file.adopted_copies();
+                copies.any(|(on, copy)| *on == cluster.workers()[*id].name && *copy != found.file)
+            })
+        };
+        let touched = earlier.dataset.files.iter().filter(is_touched);
+        let only = BTreeSet::from_iter(touched.map(|file| file.name.clone()));
+        if !self.options.is_lazy || only.is_empty() {
+            return false;
+        }
+        let options = AdoptOptions { only: only.into(), is_lazy: false, ..self.options.clone() };
+        (self.options, self.is_rehashing, self.number) = (options, true, None);
+        (self.found, self.answered, self.progress) = Default::default();
+        true
+    }
+
+    /// Checks that the touched files still have the content that was adopted.
+    fn check_rehashed(&self, earlier: &Entry) -> Result<(), Refusal> {
+        for file in earlier.dataset.files.iter().filter(|it| self.options.only.contains(&it.name)) {
+            let Some((hash, found)) = file.hash.zip(self.found.get(&file.name)) else {
+                let reason = format!("{} was touched, and cannot be compared yet", file.name);
+                return Err(Refusal::unavailable(reason, Duration::from_secs(1)));
+            };
+            if found.iter().any(|(_, found)| found.hash != hash) {
+                return Err(earlier.token_conflict());
+            }
+        }
+        Ok(())
+    }
+
     /// Checks that the workers that answered found the files of the `earlier` request, and no more.
     fn check_repeat(&self, cluster: &Cluster, earlier: &Entry) -> Result<(), Refusal> {
+        if self.is_rehashing {
+            return self.check_rehashed(earlier);
+        }
         let made = cluster.meta().receipts.edit_with_token(earlier, &self.dataset.token);
         if let Some(made) = made.filter(|_| self.dataset.edit.is_some()) {
             return self.has_found_only(made).then_some(()).ok_or(earlier.edit_conflict());
@@ -245,7 +290,10 @@ impl Adoption {
                 // Nothing was hashed, and a copy may be one that the data set has yet to hear of.
                 return found.iter().all(|(id, found)| {
                     let mut here = copies.iter().filter(|it| it.0 == cluster.workers()[*id].name);
-                    here.all(|(_, adopted)| (adopted, file.bytes) == (&found.file, found.bytes))
+                    here.all(|(_, adopted)| {
+                        (&adopted.path, adopted.modified_ns, file.bytes)
+                            == (&found.file.path, found.file.modified_ns, found.bytes)
+                    })
                 });
             }
             let is_same = |found: &FoundFile, adopted: &PlainFile| match file.hash {

@@ -55,16 +55,24 @@ fn a_stream_of_small_packets_is_seen() {
 fn every_byte_is_put_down_to_something() {
     let Some(rig) = Rig::start(bare(2, 1, 10 * MBIT)) else { return };
     let _listener = rig.listen(Worker(1), "7401 7400 9000");
-    for (port, bytes) in
-        [(7401, 144_800), (7401, 144_800), (7401, 600), (7400, 50_000), (9000, 70_000)]
-    {
+    let resent_packets = || -> u64 {
+        let count = "awk '/^Tcp: [0-9]/ { print $13 }' /proc/net/snmp";
+        said(rig.shell(Worker(0), count)).parse().unwrap()
+    };
+    // On a busy host TCP resends packets that were only late, and the switch rightly counts those
+    // too. This returns the most that they and their acknowledgements have added.
+    let send = |port: u16, bytes: u64| {
+        let before = resent_packets();
         said(rig.peer(Worker(0), &format!("send worker-1 {port} {bytes}")));
-    }
+        (resent_packets() - before) * (1514 + 94)
+    };
+    [144_800, 144_800, 600].into_iter().for_each(|bytes| _ = send(7401, bytes));
+    let (more_control, more_other) = (send(7400, 50_000), send(9000, 70_000));
     let reading = rig.meter().unwrap();
     assert_eq!((reading.peak_transfers, reading.payload_bytes), (1, 290_200));
     assert!(reading.left_out_bytes == 0 && reading.transfers >= 3, "{reading:?}");
-    assert!((50_000..70_000).contains(&reading.control_bytes), "{reading:?}");
-    assert!((70_000..100_000).contains(&reading.other_bytes), "{reading:?}");
+    assert!((50_000..70_000 + more_control).contains(&reading.control_bytes), "{reading:?}");
+    assert!((70_000..100_000 + more_other).contains(&reading.other_bytes), "{reading:?}");
 
     rig.reset_meter().unwrap();
     assert_eq!(rig.meter().unwrap().transfers, 0);

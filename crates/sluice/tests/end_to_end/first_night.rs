@@ -94,6 +94,19 @@ fn a_job_that_is_refused_for_its_token_leaves_no_data_set() {
 }
 
 #[test]
+fn a_first_night_is_repeated_after_a_chmod_but_not_after_a_write_that_sets_the_time_back() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "a", "a");
+    let first_night = format!("{COUNT} --adopt reads --token night-1");
+    sandbox.ok(&first_night);
+    until("it is hashed", || summary(&sandbox)["unproved_copies"] == 0);
+    sandbox.shell("chmod 600 root-1/reads/a");
+    assert_eq!(sandbox.ok(&first_night)["job"], 1);
+    sandbox.shell("cd root-1; cp -p reads/a old; printf b >reads/a; touch -r old reads/a");
+    sandbox.fails(&first_night, "other files");
+}
+
+#[test]
 fn a_named_file_is_waited_for_and_one_that_is_nowhere_fails_the_job() {
     let sandbox = cluster_without(&[3]);
     lay(&sandbox, &[1], "a", "a");

@@ -17,7 +17,17 @@ chmod 0 .
 
 /// A cluster of two workers with one thread each, whose user is not root.
 fn small_cluster() -> Sandbox {
-    let sandbox = Sandbox::unprivileged();
+    small_cluster_in(Sandbox::unprivileged())
+}
+
+/// On a disk, [`LITTER`] writes 280 MB of folders, and each removal waits for one of those blocks.
+fn small_cluster_in_memory() -> Sandbox {
+    let mut sandbox = Sandbox::in_memory();
+    sandbox.drop_privileges();
+    small_cluster_in(sandbox)
+}
+
+fn small_cluster_in(sandbox: Sandbox) -> Sandbox {
     sandbox.write("line", "word\n");
     sandbox.up("--schedulers 1 --workers 2 --threads 1 --allow-stream");
     sandbox
@@ -30,7 +40,7 @@ fn until_nothing_is_left(sandbox: &Sandbox) {
 
 #[test]
 fn what_a_task_leaves_in_its_folder_is_removed() {
-    let sandbox = small_cluster();
+    let sandbox = small_cluster_in_memory();
     sandbox.write("litter", LITTER);
     for cluster in ["cluster", ""] {
         let job = "stream --file litter --mapper litter --overwrite";
@@ -43,7 +53,7 @@ fn what_a_task_leaves_in_its_folder_is_removed() {
 
 #[test]
 fn what_a_task_leaves_in_its_folder_does_not_keep_its_worker_from_starting() {
-    let sandbox = small_cluster();
+    let sandbox = small_cluster_in_memory();
     sandbox.write("litter", format!("{LITTER}sleep 600"));
     sandbox.ok("submit stream --file litter --mapper litter line");
     let littered = "find cluster -maxdepth 5 -name 'script-*' -perm 0 2>/dev/null || true";

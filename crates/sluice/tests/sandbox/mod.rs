@@ -48,6 +48,10 @@ impl Sandbox {
         Sandbox(Terminal::new(program))
     }
 
+    pub fn in_memory() -> Sandbox {
+        Sandbox(Terminal::in_memory(env!("CARGO_BIN_EXE_sluice").into()))
+    }
+
     pub fn unprivileged() -> Sandbox {
         let mut sandbox = Sandbox::new();
         sandbox.drop_privileges();
