@@ -245,6 +245,7 @@ mod tests {
             hash: None,
             location: Location::Blocks(blocks.clone()),
             unproved: Default::default(),
+            ids: Default::default(),
         };
         let dataset = Dataset { name: "cohort".into(), files: vec![file], copies: 2 };
         let download = Download::new(&dataset, &[path.into()], Arc::new(drop))?;

@@ -1,7 +1,7 @@
 //! The files that a user names, checked before anything is asked of the cluster.
 
 use crate::error::{Error, Result, at};
-use sluice_protocol::{DataFile, Input, Location, PlainFile};
+use sluice_protocol::{DataFile, FileId, Input, Location, PlainFile};
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, Metadata};
 use std::os::unix::fs::MetadataExt;
@@ -78,7 +78,12 @@ impl LocalFile {
             modified_ns: self.modified_ns,
             changed_ns: self.changed_ns,
         });
-        Ok(DataFile::new(name, self.bytes, None, location))
+        // By this the leader can tell that a data set has the same file under another name.
+        let real = fs::canonicalize(&self.path).map_err(at(&self.path))?;
+        let real_path = real.to_str().filter(|real| *real != name).map(String::from);
+        let id = FileId { real_path, ..FileId::of(0, &real.metadata().map_err(at(&real))?) };
+        let ids = [(FileId::CLIENT.into(), id)].into();
+        Ok(DataFile { ids, ..DataFile::new(name, self.bytes, None, location) })
     }
 }
 

@@ -59,8 +59,13 @@ pub const JUDGE_ADOPTION_EVERY: Duration = Duration::from_millis(250);
 /// Each step of an adoption goes over all of its files. So listings are committed together, as are
 /// hashes, with this pause for each file between two such steps.
 pub const ADOPTION_PAUSE_PER_FILE: Duration = Duration::from_micros(50);
-/// No job waits for hashes, so their pause is at least this.
-pub const HASHES_PAUSE: Duration = Duration::from_secs(1);
+/// The pause of hashes is at least this. A first night waits for the last of them.
+pub const HASHES_PAUSE: Duration = Duration::from_millis(250);
+/// A job commits without the hashes of a worker that has made no progress with them for so long.
+/// This leaves a disk that is busy, or a mount that is away for a moment, time to recover.
+pub const HASHING_IS_STUCK_AFTER: Duration = Duration::from_secs(30);
+/// A worker on which a folder is not mounted is asked again after so long.
+pub const LIST_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// Listings beyond so many files wait for the next step, which keeps its entry in the log small.
 pub const FILES_PER_LISTED_STEP: usize = 10_000;
 /// An order to hash names at most so many copies, which keeps it within one frame.

@@ -4,6 +4,7 @@
 use crate::encoding::since;
 use crate::{BlobId, ContentHash, JobId};
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// A named set of files. No file ever changes, but the set can be [edited](crate::Edit).
@@ -37,6 +38,84 @@ pub struct DataFile {
     /// Its further copies, if it was adopted lazily and they are not known to be equal.
     #[serde(default, with = "since::Field::<4>")]
     pub unproved: Unproved,
+    /// Which file each adopted copy is, by its worker. That of a shared file is under
+    /// [`FileId::CLIENT`].
+    #[serde(default, with = "since::OptionalField::<5>")]
+    pub ids: BTreeMap<String, FileId>,
+}
+
+/// What tells one file of a machine from another, whatever they are called.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileId {
+    /// See [`FileId::machine`].
+    pub machine: u64,
+    /// The number of its file system, which may change when that is mounted again.
+    pub device: u64,
+    /// Its number there.
+    pub inode: u64,
+    /// When the inode was made, if the file system says.
+    pub born_ns: Option<i64>,
+    /// Its path without links, if it is listed under another.
+    pub real_path: Option<String>,
+}
+
+impl FileId {
+    /// Stands in for a worker's name, for a file that a client has listed.
+    pub const CLIENT: &str = "";
+
+    /// What stands for the machine of this name.
+    pub fn machine(name: &str) -> u64 {
+        ContentHash::of(name.as_bytes()).id().0
+    }
+
+    /// That of a file on this machine.
+    pub fn of(machine: u64, file: &std::fs::Metadata) -> FileId {
+        use std::os::unix::fs::MetadataExt;
+        let born = file.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
+        let born_ns = born.and_then(|it| i64::try_from(it.as_nanos()).ok()).filter(|it| *it > 0);
+        FileId { machine, device: file.dev(), inode: file.ino(), born_ns, real_path: None }
+    }
+}
+
+/// The workers that an adoption did without. Files that only they have are not in its data set.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Absent {
+    /// Those that did not answer.
+    pub down: BTreeSet<String>,
+    /// Those that answered, but on which the folder or a part of it is not mounted.
+    pub unmounted: BTreeSet<String>,
+    /// How many more were expected, whose names are not known.
+    pub never_joined: u32,
+}
+
+impl Absent {
+    /// Whether nobody was absent.
+    pub fn is_empty(&self) -> bool {
+        *self == Absent::default()
+    }
+
+    /// Adds those that another adoption did without.
+    pub fn absorb(&mut self, other: &Absent) {
+        self.down.extend(other.down.iter().cloned());
+        self.unmounted.extend(other.unmounted.iter().cloned());
+        self.never_joined = self.never_joined.max(other.never_joined);
+    }
+
+    /// Says who was absent, in a sentence for each reason.
+    pub fn warnings(&self) -> Vec<String> {
+        let names = |names: &BTreeSet<String>| Vec::from_iter(names.iter().cloned()).join(", ");
+        let unknown =
+            (self.never_joined > 0).then(|| format!("{} of --expect-workers", self.never_joined));
+        let reasons = [
+            ("they are down", names(&self.down)),
+            ("the folder is not mounted there", names(&self.unmounted)),
+            ("they never joined", unknown.unwrap_or_default()),
+        ];
+        let say = |(why, who)| {
+            format!("files that only these workers have are left out, as {why}: {who}")
+        };
+        reasons.into_iter().filter(|(_, who)| !who.is_empty()).map(say).collect()
+    }
 }
 
 /// The copies of an adopted file that are not proved to have its [hash](DataFile::hash).
@@ -51,12 +130,23 @@ pub struct Unproved {
     pub differing: Vec<String>,
     /// The latest jobs that have counted the file meanwhile, and whose copy each of them read.
     pub readers: Vec<(JobId, String)>,
+    /// The copies that were written after they were listed, each with its new hash. They wait for a
+    /// copy that was not, since only that can tell what the file's content is.
+    #[serde(default, with = "since::OptionalField::<5>")]
+    pub rewritten: Vec<(String, PlainFile, ContentHash)>,
 }
 
 impl DataFile {
     /// A file that has no unproved copies.
     pub fn new(name: String, bytes: u64, hash: Option<ContentHash>, location: Location) -> Self {
-        DataFile { name, bytes, hash, location, unproved: Unproved::default() }
+        DataFile {
+            name,
+            bytes,
+            hash,
+            location,
+            unproved: Unproved::default(),
+            ids: BTreeMap::new(),
+        }
     }
 
     /// The adopted copies that are known or trusted to be equal, with their workers.
@@ -230,6 +320,9 @@ pub struct FoundFile {
     pub hash: ContentHash,
     /// Where it is on this worker.
     pub file: PlainFile,
+    /// Which file it is there.
+    #[serde(default, with = "since::OptionalField::<5>")]
+    pub id: Option<FileId>,
 }
 
 /// What a worker found when it hashed one of its [unproved](Unproved) copies.
@@ -243,4 +336,10 @@ pub struct HashedCopy {
     pub bytes: u64,
     /// The hash of its content.
     pub hash: ContentHash,
+    /// Which file it was, unless maps have hashed it, for which it must be untouched.
+    #[serde(default, with = "since::OptionalField::<5>")]
+    pub id: Option<FileId>,
+    /// Whether the worker has read other bytes from it, while it was as listed.
+    #[serde(default, with = "since::OptionalField::<5>")]
+    pub has_other_bytes: bool,
 }

@@ -124,6 +124,7 @@ impl Attachment {
 
 /// Something to read.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a job that has many inputs has files")]
 pub enum Input {
     /// A file on shared storage.
     File(DataFile),
@@ -415,6 +416,13 @@ pub struct JobReport {
     /// What its options asked for and it could not apply, once it is committed.
     #[serde(default, with = "since::OptionalField::<5>")]
     pub warnings: Vec<String>,
+    /// The workers without which its data sets were adopted.
+    #[serde(default, with = "since::OptionalField::<5>")]
+    pub absent: crate::Absent,
+    /// The first few copies of its input that it has committed without comparing, because their
+    /// workers were down or stuck.
+    #[serde(default, with = "since::OptionalField::<5>")]
+    pub unproved_copies: Vec<String>,
 }
 
 /// What a job takes from its [base](crate::JobPlan::base).

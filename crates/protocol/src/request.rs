@@ -281,6 +281,9 @@ pub struct DatasetSummary {
     /// Tells it from any earlier or later data set of its name.
     #[serde(default, with = "crate::encoding::since::OptionalField::<5>")]
     pub id: String,
+    /// The workers without which it was adopted.
+    #[serde(default, with = "since::OptionalField::<5>")]
+    pub absent: crate::Absent,
 }
 
 /// The cluster as its leader sees it.

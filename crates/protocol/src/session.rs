@@ -142,6 +142,12 @@ pub enum ToLeader {
     /// The answer to [`FromLeader::LookAt`]: its number, and whether each copy is sound.
     #[serde(with = "since::Variant::<5>")]
     Looked((u64, Vec<bool>)),
+    /// Comes before the [`ToLeader::Listed`] with this number, and says why that may lack files.
+    #[serde(with = "since::Variant::<5>")]
+    Unmounted((u64, String)),
+    /// The worker is getting on with a [`FromLeader::HashNow`]. It says so every second.
+    #[serde(with = "since::Variant::<5>")]
+    Hashing(()),
 }
 
 impl ToLeader {
@@ -194,9 +200,16 @@ pub enum FromLeader {
     Close(JobId),
     /// Delete these blobs.
     Delete(Vec<BlobId>),
-    /// List and hash the files below a folder. A worker that lacks the folder has none. The last
-    /// field is as [`Program::folders`].
-    List(u64, String, AdoptOptions, Option<Vec<String>>),
+    /// List and hash the files below a folder. A worker that lacks the folder has none. The fourth
+    /// field is as [`Program::folders`]. The last has the folders in which the catalog has files of
+    /// this worker's.
+    List(
+        u64,
+        String,
+        AdoptOptions,
+        Option<Vec<String>>,
+        #[serde(with = "since::OptionalField::<5>")] Vec<String>,
+    ),
     /// The answer to [`ToLeader::Request`].
     Reply(u64, Result<Reply, Refusal>),
     /// How far all workers together have come with the adoption that has this request's number.
@@ -247,6 +260,9 @@ pub enum FromLeader {
     /// Say whether these copies are still what was adopted. The number is for the answer.
     #[serde(with = "since::Variant::<5>")]
     LookAt((u64, Vec<AdoptedCopy>)),
+    /// Hash these unproved copies at once, since a job waits for them.
+    #[serde(with = "since::Variant::<5>")]
+    HashNow(Vec<PlainFile>),
 }
 
 /// What the catalog says of one worker's copy of an adopted file.

@@ -108,6 +108,10 @@ impl ToLeader {
                 let why = too_large_to_send("the list of the folder's files");
                 send(ToLeader::Listed(number, Err(why + "; adopt its subfolders one at a time")))
             }
+            ToLeader::Unmounted((number, mut why)) => {
+                shorten(&mut why);
+                send(ToLeader::Unmounted((number, why)))
+            }
             ToLeader::Exported(number, _) => send(ToLeader::Exported(number, Err(large_export()))),
             ToLeader::KeptFiles { gained, lost } if gained.is_empty() => {
                 halves(lost, |lost| ToLeader::KeptFiles { gained: Vec::new(), lost })
@@ -136,6 +140,7 @@ impl ToLeader {
             | ToLeader::BorrowForStorage { .. }
             | ToLeader::SlowSync(_)
             | ToLeader::HashedCopy(_)
+            | ToLeader::Hashing(())
             | ToLeader::TooLarge(_) => Instead::HangUp,
         }
     }
@@ -175,6 +180,7 @@ impl FromLeader {
             }
             FromLeader::Revoked(serials) => halves(serials, FromLeader::Revoked),
             FromLeader::Hash(copies) => halves(copies, FromLeader::Hash),
+            FromLeader::HashNow(copies) => halves(copies, FromLeader::HashNow),
             FromLeader::DropKept(files, user) => {
                 halves(files, |files| FromLeader::DropKept(files, user.clone()))
             }

@@ -93,7 +93,12 @@ impl World {
     /// Puts a data set in the catalog that every analyst may read.
     pub fn add_public(&mut self, dataset: Arc<Dataset>) {
         let resource = Resource::Dataset(dataset.name.clone());
-        self.commit(&Change::Add { dataset, owner: String::new(), token: String::new() });
+        self.commit(&Change::Add {
+            dataset,
+            owner: String::new(),
+            token: String::new(),
+            absences: [].into(),
+        });
         let with = vec![Principal::Group(Principal::EVERYONE.into())];
         self.commit(&Change::Share(Sharing { resource, with }));
     }

@@ -27,6 +27,11 @@ impl Copy {
     fn as_it_is(&self, path: &str) -> PlainFile {
         PlainFile { path: path.into(), modified_ns: 0, changed_ns: self.changed_ns }
     }
+
+    fn id(&self, path: &str) -> Option<FileId> {
+        let (machine, inode) = (self.node as u64, ContentHash::of(path.as_bytes()).id().0);
+        Some(FileId { machine, device: 0, inode, born_ns: None, real_path: None })
+    }
 }
 
 #[derive(Default)]
@@ -184,6 +189,7 @@ impl World {
             bytes: copy.bytes,
             hash: ContentHash::default(),
             file: copy.as_it_is(path),
+            id: copy.id(path),
         });
         self.report(node, ToLeader::Listed(number, Ok(found.collect())));
     }
@@ -199,10 +205,18 @@ impl World {
         });
     }
 
+    /// Hashes a copy that a job waits for.
+    pub fn hash_now(&mut self, node: usize, file: PlainFile) {
+        let delay = self.between(10, 1500);
+        self.on(node, delay, move |world| world.report_hash(node, file));
+    }
+
     fn report_hash(&mut self, node: usize, listed: PlainFile) {
         let copy = &self.checker.folders.copies[&listed.path];
         let (found, bytes, hash) = (copy.as_it_is(&listed.path), copy.bytes, copy.hash);
-        self.report(node, ToLeader::HashedCopy(HashedCopy { listed, found, bytes, hash }));
+        let id = copy.id(&listed.path);
+        let copy = HashedCopy { listed, found, bytes, hash, id, has_other_bytes: false };
+        self.report(node, ToLeader::HashedCopy(copy));
     }
 
     /// Returns counters that say which copies a map has read, each named by the file's number and the

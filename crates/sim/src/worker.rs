@@ -344,8 +344,11 @@ impl World {
             | FromLeader::Sample(job, _)
             | FromLeader::RunStage(job, _) => _ = self.plan(node, *job),
             FromLeader::Export(order) => return self.run_export_step(node, (**order).clone()),
-            FromLeader::List(number, folder, options, _) => {
+            FromLeader::List(number, folder, options, ..) => {
                 return self.list_folder(node, *number, folder, options);
+            }
+            FromLeader::HashNow(files) => {
+                return files.iter().for_each(|file| self.hash_now(node, file.clone()));
             }
             FromLeader::Hash(files) => {
                 return files.iter().for_each(|file| self.hash_when_idle(node, file.clone()));

@@ -275,32 +275,31 @@ async fn adopt(
     token: Option<String>,
 ) -> Outcome {
     let token = token.unwrap_or_else(new_token);
-    let allow_absent = options.allow_absent;
-    match client.adopt(name, folder, options, edit, &token).await {
-        Ok(()) => {
-            let down = warn_of_absent(client, allow_absent).await;
-            describe(client, name).await.with("workers_down", down)
-        }
-        Err(error) => Outcome::of_request(error.into(), &token),
+    let may_leave_out = options.allow_absent;
+    if let Err(error) = client.adopt(name, folder, options, edit, &token).await {
+        return Outcome::of_request(error.into(), &token);
     }
-}
-
-/// Warns if an adoption may have left files out. Returns the workers that are down.
-pub async fn warn_of_absent(client: &mut Client, allow_absent: bool) -> Vec<String> {
-    let workers = client.cluster().await.map(|cluster| cluster.workers).unwrap_or_default();
-    let down: Vec<_> = workers.into_iter().filter(|it| !it.up).map(|it| it.name).collect();
-    if allow_absent && !down.is_empty() {
-        say(format_args!(
-            "warning: files that only these workers have are left out, as they are down: {}",
-            down.join(", ")
-        ));
+    let summary = summary(client, name).await;
+    if may_leave_out && summary.as_ref().is_none_or(|it| it.incomplete.is_some()) {
+        say("warning: files of absent workers may be left out; `sluice data ls` names those");
     }
-    down
+    let absent = summary.as_ref().map(|it| it.absent.clone()).unwrap_or_default();
+    absent.warnings().iter().for_each(|it| say(format_args!("warning: {it}")));
+    let workers = Vec::from_iter(absent.down.union(&absent.unmounted));
+    outcome_of(name, summary).with("workers_down", workers).with("absent", &absent)
 }
 
 /// What a data set now holds. The request has succeeded, whether or not this can be learned.
 async fn describe(client: &mut Client, name: &str) -> Outcome {
-    match client.datasets().await.unwrap_or_default().iter().find(|it| it.name == name) {
+    outcome_of(name, summary(client, name).await)
+}
+
+async fn summary(client: &mut Client, name: &str) -> Option<DatasetSummary> {
+    client.datasets().await.ok()?.into_iter().find(|it| it.name == name)
+}
+
+fn outcome_of(name: &str, summary: Option<DatasetSummary>) -> Outcome {
+    match summary {
         Some(DatasetSummary { incomplete: Some(why), .. }) => {
             Outcome::new(json!({ "name": name, "incomplete": why }), format!("data:{name}: {why}"))
         }

@@ -5,7 +5,7 @@ use crate::interrupt::{Interrupted, Interrupts};
 use crate::job_args::{OutputArgs, PieceArgs, Submission};
 use crate::outcome::{Outcome, say};
 use crate::progress::Progress;
-use crate::{data, show};
+use crate::show;
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
 use sluice_client::{Client, Command, Destination, EarlyUpload};
@@ -62,8 +62,9 @@ async fn submit_and_warn(
     adoption: Option<NewAdoption>,
 ) -> sluice_client::Result<JobStatus> {
     let status = client.submit_as(command, spec).await?;
-    if let Some(adoption) = adoption {
-        data::warn_of_absent(client, adoption.options.allow_absent).await;
+    if adoption.is_some_and(|it| it.options.allow_absent) {
+        let job = status.job;
+        say(format_args!("files of absent workers are left out; `sluice status {job}` names any"));
     }
     Ok(status)
 }
@@ -118,7 +119,7 @@ async fn follow(
         (_, destination) => deliver(client, &status, destination, registry).await,
     };
     progress.clear();
-    Ok(outcome)
+    Ok(outcome.warning(show::doubts(&status.report)))
 }
 
 async fn deliver(

@@ -14,13 +14,15 @@ use std::process::ExitCode;
 pub struct Outcome {
     json: Map<String, Value>,
     text: String,
+    /// What the text warns of. Beside JSON it goes to standard error.
+    warnings: Vec<String>,
     error: Option<anyhow::Error>,
 }
 
 impl Outcome {
     pub fn new(object: impl Serialize, text: impl Into<String>) -> Outcome {
         let Value::Object(json) = json!(object) else { unreachable!("every result is an object") };
-        Outcome { json, text: text.into(), error: None }
+        Outcome { json, text: text.into(), ..Outcome::default() }
     }
 
     pub fn done(text: impl Into<String>) -> Outcome {
@@ -30,6 +32,10 @@ impl Outcome {
     pub fn with(mut self, key: &str, value: impl Serialize) -> Outcome {
         self.json.insert(key.into(), json!(value));
         self
+    }
+
+    pub fn warning(self, warnings: Vec<String>) -> Outcome {
+        Outcome { warnings, ..self }
     }
 
     pub fn failing(self, error: impl Into<anyhow::Error>) -> Outcome {
@@ -83,6 +89,9 @@ pub fn report(result: anyhow::Result<Outcome>, as_json: bool) -> ExitCode {
         let kind;
         (kind, status) = classify(&error);
         outcome = outcome.with("error", message).with("error_kind", kind);
+    }
+    if as_json {
+        outcome.warnings.iter().for_each(|it| say(format_args!("warning: {it}")));
     }
     let text = if as_json { Value::Object(outcome.json).to_string() } else { outcome.text };
     let written = if text.is_empty() { Ok(()) } else { writeln!(stdout(), "{}", text.trim_end()) };

@@ -58,14 +58,24 @@ fn roughly(span_s: f64) -> String {
     }
 }
 
+/// What whoever uses a job's output must know about its input.
+pub fn doubts(report: &JobReport) -> Vec<String> {
+    let unproved = (!report.unproved_copies.is_empty()).then(|| {
+        let copies = report.unproved_copies.join(", ");
+        format!("these copies were unproved at the commit, as they could not be read: {copies}")
+    });
+    let differing = report.differing_files.values().cloned();
+    differing.chain(report.absent.warnings()).chain(unproved).collect()
+}
+
 /// All that is known of a job.
 pub fn status(status: &JobStatus) -> String {
     let report = &status.report;
     let sick = report.sick_workers.iter();
     let sick =
         sick.map(|SickWorker { worker, symptom }| format!("\n  {worker} is sick: {symptom}"));
-    let differing = report.differing_files.values().map(|what| format!("\n  warning: {what}"));
-    let headline = headline(status) + &String::from_iter(sick.chain(differing)) + &warnings(report);
+    let doubts = doubts(report).into_iter().map(|what| format!("\n  warning: {what}"));
+    let headline = headline(status) + &String::from_iter(sick.chain(doubts)) + &warnings(report);
     match status.state {
         JobState::Committed => {
             format!(
@@ -240,7 +250,8 @@ pub fn forecast(forecast: &Forecast) -> String {
 pub fn jobs(jobs: &[JobStatus]) -> String {
     let rows =
         jobs.iter().map(|JobStatus { job, user, kind, state: now, message, report, .. }| {
-            let note = message.as_ref().or(report.differing_files.values().next());
+            let doubts = doubts(report);
+            let note = message.as_ref().or(doubts.first());
             let note = note.and_then(|note| note.lines().next()).unwrap_or_default();
             let (input, time) = (show_bytes(report.input_bytes), seconds(report.elapsed_s));
             [
@@ -273,6 +284,7 @@ pub fn datasets(datasets: &[DatasetSummary]) -> String {
         });
         let unproved = (*unproved_copies > 0).then(|| format!("copies to hash: {unproved_copies}"));
         let notes = [incomplete.clone(), differing, unproved].into_iter().flatten();
+        let notes = notes.chain(dataset.absent.warnings());
         notes.map(move |note| format!("{name}: {note}\n"))
     });
     headed(["NAME", "OWNER", "FILES", "SIZE", "COPIES"], rows) + &String::from_iter(notes)

@@ -2,7 +2,7 @@
 //! remote ranges.
 
 use crate::lock;
-use crate::plain::{FileIdentity, Plain, Seen};
+use crate::plain::{FileIdentity, Plain, Reopened, Seen};
 use crate::remote_ranges::{FileContent, RemoteRange, RemoteRanges};
 use crate::shared_input::SharedInput;
 use crate::unproved;
@@ -14,7 +14,6 @@ use sluice_store::{Blob, Store, checked};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
@@ -76,8 +75,10 @@ impl Input {
                 bytes,
             )?),
             Source::Adopted(listed, hash) => Backing::Plain(match hash {
-                Some(hash) => Plain::open_adopted(&host_with(listed)?, listed, bytes, *hash)
-                    .inspect_err(|_| crate::look::suspect(&listed.path))?,
+                Some(hash) => {
+                    Plain::open_adopted(&host_with(listed)?, &worker.hashes, listed, bytes, *hash)
+                        .inspect_err(|_| crate::look::suspect(&listed.path))?
+                }
                 None => Plain::open(
                     &host_with(listed)?,
                     &worker.context(job)?.sightings,
@@ -86,9 +87,10 @@ impl Input {
                 )?,
             }),
             Source::Unproved(listed) => {
-                let opened = Plain::open_unproved(&host_with(listed)?, listed, bytes);
+                let opened =
+                    Plain::open_unproved(&host_with(listed)?, &worker.hashes, listed, bytes);
                 if let Err(Failure::Touched(_)) = opened {
-                    unproved::report_hash(worker, listed, || ())?;
+                    unproved::report_hash(worker, listed, &drop)?;
                 }
                 Backing::Plain(opened?)
             }
@@ -151,8 +153,8 @@ impl Input {
     }
 
     /// See [`Plain::finish_hashing`].
-    pub fn finish_hashing(&self, split: &Range<u64>) -> Option<ContentHash> {
-        if let Backing::Plain(plain) = &self.backing { plain.finish_hashing(split) } else { None }
+    pub fn finish_hashing(&self) -> Option<ContentHash> {
+        if let Backing::Plain(plain) = &self.backing { plain.finish_hashing() } else { None }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -273,7 +275,7 @@ pub enum Shortcut {
 }
 
 pub enum ShortcutReader {
-    File(File),
+    File(Reopened),
     Blobs {
         paths: BTreeMap<BlobId, PathBuf>,
         extents: Vec<Extent>,
@@ -294,9 +296,7 @@ impl ShortcutReader {
     /// Reads up to the end of one piece. The buffer must not reach past the end of the file.
     pub fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Option<usize> {
         match self {
-            ShortcutReader::File(file) => {
-                file.read_exact_at(buffer, offset).ok().map(|()| buffer.len())
-            }
+            ShortcutReader::File(file) => file.read_at(offset, buffer).ok(),
             ShortcutReader::Blobs { paths, extents, open } => {
                 let extent = find(extents, offset, open.as_ref().map(|(id, _)| *id))?;
                 let (_, reader) = match open {

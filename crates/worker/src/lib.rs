@@ -15,6 +15,7 @@
 mod attachments;
 mod budget;
 mod cancel;
+mod chunk_hashes;
 mod compressed_part;
 mod config;
 mod context;
@@ -28,6 +29,7 @@ mod item_store;
 mod kept;
 mod list;
 mod look;
+mod mounts;
 mod pieces;
 mod plain;
 mod pool;

@@ -3,14 +3,15 @@
 //! Only hidden files and indexes are left out. Anything else that cannot be listed fails the
 //! listing: a data set that quietly lacks a file would give wrong answers for ever.
 
-use crate::file_hashes::{self, Stamp};
+use crate::file_hashes::Stamp;
 use crate::lock;
 use crate::plain::{open_regular, unreadable};
+use crate::worker::Worker;
 use rustix::fs::{Dir, OFlags};
 use rustix::io::Errno;
 use sluice_mapreduce::{Host, Result};
 use sluice_protocol::{
-    AdoptOptions, ContentHash, Failure, FoundFile, HashProgress, PlainFile, ToLeader,
+    AdoptOptions, ContentHash, Failure, FileId, FoundFile, HashProgress, PlainFile, ToLeader,
 };
 use sluice_wire::Uplink;
 use std::cmp::Reverse;
@@ -41,9 +42,11 @@ pub struct Listing {
     pub number: u64,
     pub folder: String,
     pub options: AdoptOptions,
+    /// The folders in which the catalog has files of this worker's.
+    pub known: Vec<String>,
+    /// What the user may see.
     pub host: Host,
-    /// How many files are hashed at once.
-    pub threads: usize,
+    pub worker: Arc<Worker>,
 }
 
 #[derive(Default)]
@@ -59,9 +62,19 @@ impl Listing {
         let (number, permit) = (self.number, LISTINGS.acquire().await);
         let (progress, wanted) = (Arc::new(Progress::default()), Arc::new(()));
         let (counter, is_wanted) = (progress.clone(), Arc::downgrade(&wanted));
+        let warning = uplink.clone();
         let mut work = spawn_blocking(move || {
             let _permit = permit;
-            self.list(&counter, &|| is_wanted.strong_count() > 0)
+            let Listing { folder, known, host, worker, .. } = &self;
+            let top = find(host, folder)?;
+            let doubt = || worker.mounts.doubt(host, folder, top.as_deref(), known);
+            // A mount may come or go during the walk.
+            let (before, files) = (doubt(), top.as_ref().map(|top| walk(host, folder, top)));
+            if let Some(why) = before.or_else(doubt) {
+                warning.send(ToLeader::Unmounted((number, why)));
+            }
+            let files = files.transpose()?.unwrap_or_default();
+            self.hash_all(files, &counter, &|| is_wanted.strong_count() > 0)
         });
         let found = loop {
             match tokio::time::timeout(REPORT_EVERY, &mut work).await {
@@ -77,18 +90,18 @@ impl Listing {
         uplink.send(ToLeader::Listed(number, found));
     }
 
-    fn list(
+    fn hash_all(
         &self,
+        mut files: Vec<FoundFile>,
         progress: &Progress,
         is_wanted: &(dyn Fn() -> bool + Sync),
     ) -> Result<Vec<FoundFile>> {
-        let mut files = walk(&self.host, &self.folder)?;
         let only = &self.options.only;
         files.retain(|file| only.is_empty() || only.contains(&file.name));
         // The largest first, so that the threads end at about the same time.
         files.sort_by_key(|file| Reverse(file.bytes));
         progress.total_bytes.store(files.iter().map(|file| file.bytes).sum(), Relaxed);
-        let threads = self.threads.min(files.len());
+        let threads = self.worker.budget.threads.min(files.len());
         let (queue, failure) = (Mutex::new(files.iter_mut()), Mutex::new(None));
         let hash_some = || {
             while is_wanted() && lock(&failure).is_none() {
@@ -117,12 +130,13 @@ impl Listing {
             let hash = hash_ends(&file, metadata.len()).map_err(|error| unreadable(path, error))?;
             (Stamp::of(&metadata), hash)
         } else {
-            file_hashes::hash(&file, path, &|more| {
+            self.worker.hashes.hash(&file, path, &|more| {
                 progress.total_bytes.fetch_add(more.total_bytes, Relaxed);
                 progress.bytes.fetch_add(more.bytes, Relaxed);
             })?
         };
         found.bytes = stamp.bytes;
+        found.id = Some(FileId::of(self.worker.machine, &metadata));
         found.file = stamp.listed(found.file.path.clone());
         Ok(())
     }
@@ -137,12 +151,8 @@ fn hash_ends(file: &File, bytes: u64) -> std::io::Result<ContentHash> {
     Ok(ContentHash::of(&ends))
 }
 
-/// The files below `folder`, not yet hashed. It is absolute, or below the one root that has it.
-fn walk(host: &Host, folder: &str) -> Result<Vec<FoundFile>> {
-    if Path::new(folder).components().any(|step| step == Component::ParentDir) {
-        return Err(Failure::Fatal(format!("{folder}: name the folder without `..`")));
-    }
-    let Some(top) = find(host, folder)? else { return Ok(Vec::new()) };
+/// The files below `folder`, which is at `top`. They are not yet hashed.
+fn walk(host: &Host, folder: &str, top: &Path) -> Result<Vec<FoundFile>> {
     let (mut found, mut folders, mut entries) = (Vec::new(), vec![PathBuf::new()], 0);
     while let Some(below) = folders.pop() {
         let (here, opened) = host.open(&top.join(&below), OFlags::RDONLY | OFlags::DIRECTORY)?;
@@ -167,9 +177,12 @@ fn walk(host: &Host, folder: &str) -> Result<Vec<FoundFile>> {
     Ok(found)
 }
 
-/// Where `folder` is on this worker. Roots in which it would not be shared are passed over, unless
-/// that is all of them.
+/// Where `folder` is on this worker. It is absolute, or below the one root that has it. Roots in which
+/// it would not be shared are passed over, unless that is all of them.
 fn find(host: &Host, folder: &str) -> Result<Option<PathBuf>> {
+    if Path::new(folder).components().any(|step| step == Component::ParentDir) {
+        return Err(Failure::Fatal(format!("{folder}: name the folder without `..`")));
+    }
     let (mut found, mut refusal, mut is_missing) = (BTreeSet::new(), None, false);
     // Joining an absolute path gives that path.
     for path in host.roots.iter().map(|root| root.join(folder)) {
@@ -208,5 +221,5 @@ fn describe(host: &Host, path: &Path, name: &Path) -> Result<FoundFile> {
         })
     };
     let file = PlainFile { path: text(&host.admit(path)?)?, ..PlainFile::default() };
-    Ok(FoundFile { name: text(name)?, bytes, hash: ContentHash::default(), file })
+    Ok(FoundFile { name: text(name)?, bytes, hash: ContentHash::default(), file, id: None })
 }

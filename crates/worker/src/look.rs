@@ -4,9 +4,10 @@
 //! touched, or that has failed a read, is not called sound until all of it has been read. That is
 //! done afterwards, and the leader asks again.
 
-use crate::file_hashes::{self, Stamp};
+use crate::file_hashes::Stamp;
 use crate::lock;
 use crate::plain::open_regular;
+use crate::worker::Worker;
 use sluice_mapreduce::Host;
 use sluice_protocol::{AdoptedCopy, ContentHash, ContentHasher, ToLeader};
 use sluice_wire::Uplink;
@@ -47,13 +48,13 @@ fn note(path: &str, finding: Finding) {
 }
 
 /// Answers the order with this number, and then reads the copies that are in doubt.
-pub fn answer(host: &Host, number: u64, copies: Vec<AdoptedCopy>, uplink: &Uplink) {
-    let verdicts = Vec::from_iter(copies.iter().map(|copy| is_sound(host, copy)));
+pub fn answer(worker: &Worker, number: u64, copies: Vec<AdoptedCopy>, uplink: &Uplink) {
+    let verdicts = Vec::from_iter(copies.iter().map(|copy| is_sound(&worker.host, copy)));
     uplink.send(ToLeader::Looked((number, verdicts.iter().map(|it| *it == Some(true)).collect())));
     let Ok(_reading) = READING.try_lock() else { return };
     for (copy, _) in copies.iter().zip(verdicts).filter(|(_, verdict)| verdict.is_none()) {
         let failed = || Finding::Suspect(Instant::now() + READ_AGAIN_AFTER);
-        note(&copy.listed.path, read(host, copy).unwrap_or_else(failed));
+        note(&copy.listed.path, read(worker, copy).unwrap_or_else(failed));
     }
 }
 
@@ -81,11 +82,11 @@ fn is_sound(host: &Host, copy @ AdoptedCopy { listed, bytes, hash }: &AdoptedCop
     }
 }
 
-fn read(host: &Host, copy: &AdoptedCopy) -> Option<Finding> {
-    let (path, (file, stamp)) = (&copy.listed.path, open(host, copy)?);
+fn read(worker: &Worker, copy: &AdoptedCopy) -> Option<Finding> {
+    let (path, (file, stamp)) = (&copy.listed.path, open(&worker.host, copy)?);
     // For a copy that was only touched, this pass is shared with the jobs that read it.
     if !matches!(lock(&FINDINGS).get(path), Some(Finding::Suspect(_))) {
-        let (stamp, hash) = file_hashes::hash(&file, Path::new(path), &drop).ok()?;
+        let (stamp, hash) = worker.hashes.hash(&file, Path::new(path), &drop).ok()?;
         return Some(Finding::Hashed(stamp, hash));
     }
     hash_afresh(file).ok().map(|hash| Finding::Hashed(stamp, hash))

@@ -1,7 +1,8 @@
 //! Ordinary files that are not ours: read only under the roots, and only while they stay as they
 //! were listed.
 
-use crate::file_hashes::{self, ReadHasher, Stamp};
+use crate::chunk_hashes::{ChunkHashes, ChunkReader};
+use crate::file_hashes::{self, FileHashes, ReadHasher, Stamp};
 use crate::lock;
 use crate::sightings::Sightings;
 use rustix::fs::OFlags;
@@ -10,10 +11,9 @@ use sluice_mapreduce::{Host, Result, shows_next_write};
 use sluice_protocol::{ContentHash, Failure, PlainFile, short_hash};
 use std::fs::{File, Metadata};
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, OnceLock};
 
 /// An input file that was unchanged when it was opened.
 pub struct Plain {
@@ -23,8 +23,30 @@ pub struct Plain {
     bytes: u64,
     opened: Stamp,
     expected: Expected,
-    /// Present if the file has yet to be hashed.
-    hasher: Option<Box<Mutex<ReadHasher>>>,
+    /// Present if the file has a hash, or is to get one.
+    checked: Option<Box<Checked>>,
+}
+
+/// How each chunk of an adopted file is checked before it is used.
+struct Checked {
+    against: Against,
+    reader: Mutex<ChunkReader>,
+    /// Stays, whatever the job's code makes of a read that has failed.
+    mismatch: OnceLock<Failure>,
+}
+
+enum Against {
+    /// The hashes of the chunks of the content that the catalog names.
+    Catalog(Arc<ChunkHashes>, FileHashes),
+    /// Whatever has been read of the same chunk before.
+    EarlierReads(ReadHasher),
+}
+
+impl Checked {
+    fn new(against: Against, bytes: u64) -> Option<Box<Checked>> {
+        let reader = Mutex::new(ChunkReader::new(bytes));
+        Some(Box::new(Checked { against, reader, mismatch: OnceLock::new() }))
+    }
 }
 
 /// What tells that a file of the right length has not changed.
@@ -60,60 +82,79 @@ impl Plain {
             return Err(changed(&path));
         }
         seen.check(listed, opened)?;
-        Ok(Plain { host: host.clone(), file, path, bytes, opened, expected, hasher: None })
+        Ok(Plain { host: host.clone(), file, path, bytes, opened, expected, checked: None })
     }
 
-    /// Opens this worker's copy of an adopted file. If anything has touched the copy since it was
-    /// adopted, it is hashed again, since a `chmod` or a restore from a backup does no harm.
+    /// Opens this worker's copy of an adopted file, of which every read is checked against `hash`. If
+    /// anything has touched the copy since it was adopted, it is hashed again, since a `chmod` or a
+    /// restore from a backup does no harm. A copy that differs is as good as lost.
     pub fn open_adopted(
         host: &Host,
+        hashes: &FileHashes,
         listed: &PlainFile,
         bytes: u64,
         hash: ContentHash,
     ) -> Result<Plain> {
         let path = PathBuf::from(&listed.path);
         let (file, metadata) = open_regular(host, &path)?;
-        let stamp = Stamp::of(&metadata);
-        let is_untouched =
-            (stamp.modified_ns, stamp.changed_ns) == (listed.modified_ns, listed.changed_ns);
-        let (stamp, found) = match is_untouched || stamp.bytes != bytes {
-            true => (stamp, hash),
-            false => file_hashes::hash(&file, &path, &drop)?,
+        let mut stamp = Stamp::of(&metadata);
+        let hash_again = || match hashes.hash(&file, &path, &drop)? {
+            (stamp, found) if found == hash => Ok(stamp),
+            _ => Err(lost(&path)),
         };
+        if stamp.bytes != bytes {
+            return Err(lost(&path));
+        } else if stamp.listed(listed.path.clone()) != *listed || hashes.is_doubted(stamp, hash) {
+            stamp = hash_again()?;
+        }
+        let chunks = match hashes.folder.get(hash) {
+            Some(chunks) => chunks,
+            None if bytes == 0 => Arc::default(),
+            None => {
+                hashes.doubt(stamp);
+                stamp = hash_again()?;
+                let gone = || Failure::Disk("the hashes of a file's chunks cannot be read".into());
+                hashes.folder.get(hash).ok_or_else(gone)?
+            }
+        };
+        let checked = Checked::new(Against::Catalog(chunks, hashes.clone()), bytes);
         let expected = Expected::Stamp(stamp);
-        let plain =
-            Plain { host: host.clone(), file, path, bytes, opened: stamp, expected, hasher: None };
-        if (stamp.bytes, found) == (bytes, hash) { Ok(plain) } else { Err(plain.changed()) }
+        Ok(Plain { host: host.clone(), file, path, bytes, opened: stamp, expected, checked })
     }
 
     /// Opens a copy that has yet to be hashed. Only its stamp says that it is what the job's other
     /// splits have read, so it fails if anything has touched it.
-    pub fn open_unproved(host: &Host, listed: &PlainFile, bytes: u64) -> Result<Plain> {
+    pub fn open_unproved(
+        host: &Host,
+        hashes: &FileHashes,
+        listed: &PlainFile,
+        bytes: u64,
+    ) -> Result<Plain> {
         let path = PathBuf::from(&listed.path);
         let (file, metadata) = open_regular(host, &path)?;
         let stamp = Stamp::of(&metadata);
-        let (expected, hasher) =
-            (Expected::Stamp(stamp), Some(Box::new(ReadHasher::new(stamp).into())));
-        let plain =
-            Plain { host: host.clone(), file, path, bytes, opened: stamp, expected, hasher };
-        let is_untouched = stamp.listed(listed.path.clone()) == *listed && stamp.bytes == bytes;
-        if is_untouched { Ok(plain) } else { Err(Failure::Touched(listed.path.clone())) }
+        if stamp.listed(listed.path.clone()) != *listed || stamp.bytes != bytes {
+            return Err(Failure::Touched(listed.path.clone()));
+        }
+        let checked = Checked::new(Against::EarlierReads(hashes.read_hasher(listed, stamp)), bytes);
+        let expected = Expected::Stamp(stamp);
+        Ok(Plain { host: host.clone(), file, path, bytes, opened: stamp, expected, checked })
+    }
+
+    fn against(&self) -> Option<&Against> {
+        self.checked.as_ref().map(|checked| &checked.against)
     }
 
     /// A split of an unproved copy has been mapped. Returns the file's hash, if that is now known.
-    pub fn finish_hashing(&self, split: &Range<u64>) -> Option<ContentHash> {
-        let hasher = self.hasher.as_ref()?;
-        let remainder = lock(hasher).remainder(split);
-        for Range { start, end } in remainder {
-            self.read_exact_at(start, &mut vec![0; (end - start) as usize]).ok()?;
-        }
-        let hash = lock(hasher).hash()?;
+    pub fn finish_hashing(&self) -> Option<ContentHash> {
+        let Against::EarlierReads(hasher) = self.against()? else { return None };
+        let hash = hasher.hash()?;
         self.check_unchanged().ok().map(|()| hash)
     }
 
-    /// Whether its content is known to have a certain hash.
+    /// Whether every read is checked against the hash that the catalog has.
     pub fn is_hashed(&self) -> bool {
-        matches!(self.expected, Expected::Stamp(_)) && self.hasher.is_none()
+        matches!(self.against(), Some(Against::Catalog(..)))
     }
 
     /// The file as it was when it was opened.
@@ -129,17 +170,46 @@ impl Plain {
 
     /// A file that has yet to be hashed has none, so that all reads of it pass through here.
     pub fn identity(&self) -> Option<FileIdentity> {
-        let metadata = self.file.metadata().ok().filter(|_| self.hasher.is_none())?;
-        Some(FileIdentity { path: self.path.clone(), inode: (metadata.dev(), metadata.ino()) })
+        let chunks = match self.against() {
+            None => None,
+            Some(Against::Catalog(chunks, _)) if chunks.is_saved() => Some((**chunks).clone()),
+            Some(_) => return None,
+        };
+        let metadata = self.file.metadata().ok()?;
+        let (path, inode) = (self.path.clone(), (metadata.dev(), metadata.ino()));
+        Some(FileIdentity { path, inode, bytes: self.bytes, chunks })
     }
 
-    pub fn read_exact_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        self.file.read_exact_at(buffer, offset).map_err(|error| match error.kind() {
+    pub fn read_exact_at(&self, mut offset: u64, mut buffer: &mut [u8]) -> Result<()> {
+        let failed = |error: io::Error| match error.kind() {
             io::ErrorKind::UnexpectedEof => self.changed(),
             _ => unreadable(&self.path, error),
-        })?;
-        self.hasher.iter().for_each(|hasher| lock(hasher).saw(offset, buffer));
+        };
+        let Some(Checked { against, reader, mismatch }) = self.checked.as_deref() else {
+            return self.file.read_exact_at(buffer, offset).map_err(failed);
+        };
+        let is_sound = |offset, hash| match against {
+            Against::Catalog(chunks, _) => chunks.get(offset) == Some(hash),
+            Against::EarlierReads(hasher) => hasher.saw(offset, hash),
+        };
+        while !buffer.is_empty() {
+            match lock(reader).read_at(&self.file, offset, buffer, is_sound) {
+                Ok(bytes) => (offset, buffer) = (offset + bytes as u64, &mut buffer[bytes..]),
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    return Err(mismatch.get_or_init(|| self.mismatch(against)).clone());
+                }
+                Err(error) => return Err(failed(error)),
+            }
+        }
         Ok(())
+    }
+
+    fn mismatch(&self, against: &Against) -> Failure {
+        let Against::Catalog(_, hashes) = against else { return lost(&self.path) };
+        // The hashes of the chunks may be what is damaged. The next attempt finds out.
+        hashes.doubt(self.opened);
+        crate::look::suspect(&self.path.to_string_lossy());
+        Failure::Retryable(format!("a read of {} does not match its hash", self.path.display()))
     }
 
     /// Looks at the open file, which may have been written, and at its name, which may now be
@@ -163,11 +233,11 @@ impl Plain {
                 return Err(self.changed());
             }
         }
-        Ok(())
+        self.checked.as_ref().and_then(|it| it.mismatch.get()).cloned().map_or(Ok(()), Err)
     }
 
     fn changed(&self) -> Failure {
-        changed(&self.path)
+        if self.is_hashed() { lost(&self.path) } else { changed(&self.path) }
     }
 }
 
@@ -176,18 +246,46 @@ pub fn changed(path: &Path) -> Failure {
     Failure::Fatal(format!("{shown} has changed since it was listed; submit or adopt it again"))
 }
 
-/// Lets another process open the very file that a [`Plain`] has open.
+/// The failure of a copy that does not have its file's content. Another copy may.
+fn lost(path: &Path) -> Failure {
+    let shown = path.display();
+    Failure::Input(format!(
+        "{shown} has changed since it was adopted; restore it, or adopt it again"
+    ))
+}
+
+/// Lets another process open the very file that a [`Plain`] has open, and check it in the same way.
 #[derive(Serialize, Deserialize)]
 pub struct FileIdentity {
     path: PathBuf,
     inode: (u64, u64),
+    bytes: u64,
+    chunks: Option<ChunkHashes>,
+}
+
+pub struct Reopened {
+    file: File,
+    checked: Option<(ChunkReader, ChunkHashes)>,
 }
 
 impl FileIdentity {
-    pub fn reopen(&self) -> Option<File> {
+    pub fn reopen(self) -> Option<Reopened> {
         let is_same =
             |file: &File| file.metadata().is_ok_and(|it| (it.dev(), it.ino()) == self.inode);
-        open_without_waiting(&self.path).ok().filter(is_same)
+        let file = open_without_waiting(&self.path).ok().filter(is_same)?;
+        Some(Reopened { file, checked: self.chunks.map(|it| (ChunkReader::new(self.bytes), it)) })
+    }
+}
+
+impl Reopened {
+    /// Fills the start of `buffer`, and returns how much of it.
+    pub fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        match &mut self.checked {
+            Some((reader, chunks)) => {
+                reader.read_at(&self.file, offset, buffer, |at, hash| chunks.get(at) == Some(hash))
+            }
+            None => self.file.read_exact_at(buffer, offset).map(|()| buffer.len()),
+        }
     }
 }
 

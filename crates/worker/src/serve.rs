@@ -9,7 +9,6 @@ use crate::kept::{self, KeptFolder};
 use crate::list::Listing;
 use crate::pool::Pool;
 use crate::scrub::{self, SCRUB_EVERY, SCRUB_PAUSE};
-use crate::storage_slots::StorageSlots;
 use crate::sync_timer::{self, SyncTimer};
 use crate::unproved::UnprovedCopies;
 use crate::worker::Worker;
@@ -138,11 +137,10 @@ impl Node {
             cache: Some(cache),
             on_demand: Vec::new(),
         };
-        let slots = StorageSlots::new(config.storage_behind_switch);
         let pool = Pool::new(budget, config.executor_arguments.clone());
         let (folder, runs) = KeptFolder::open(config.dir.join("kept"))
             .with_context(|| format!("cannot use {}/kept", config.dir.display()))?;
-        let worker = Arc::new(Worker::new(store, folder, pool, registry, host, budget, slots));
+        let worker = Arc::new(Worker::new(store, folder, pool, registry, host, budget, &config));
         kept::adopt(&worker, runs);
         scrub::report_changes(&worker);
         let machine = config.machine();
@@ -284,17 +282,18 @@ impl Node {
             FromLeader::StopExport(number) => self.exports.stop(number),
             FromLeader::Transfer(order) if worker.storage_slots.obey(&order) => {}
             FromLeader::Transfer(order) => self.exchange.order(order),
-            FromLeader::List(number, folder, options, folders) => {
-                let (host, threads) = (worker.host.confined_to(&folders), worker.budget.threads);
-                let listing = Listing { number, folder, options, host, threads };
+            FromLeader::List(number, folder, options, folders, known) => {
+                let (host, worker) = (worker.host.confined_to(&folders), worker.clone());
+                let listing = Listing { number, folder, options, known, host, worker };
                 while self.listings.try_join_next().is_some() {}
                 // The number means nothing outside this session, so the answer bypasses the outbox.
                 self.listings.spawn(listing.run(session.uplink()));
             }
             FromLeader::Hash(copies) => self.unproved.add(copies),
+            FromLeader::HashNow(copies) => self.unproved.hurry(copies),
             FromLeader::LookAt((number, copies)) => {
-                let (host, uplink) = (worker.host.clone(), session.uplink());
-                spawn_blocking(move || look::answer(&host, number, copies, &uplink));
+                let (worker, uplink) = (worker.clone(), session.uplink());
+                spawn_blocking(move || look::answer(&worker, number, copies, &uplink));
             }
             FromLeader::DropDamaged(blobs) => {
                 let store = worker.store.clone();
@@ -321,7 +320,11 @@ async fn sweep_kept(worker: &Arc<Worker>) -> Infallible {
             sleep(SCRUB_EVERY).await;
         }
         let worker = worker.clone();
-        _ = spawn_blocking(move || kept::drop_orphans(&worker)).await;
+        _ = spawn_blocking(move || {
+            kept::drop_orphans(&worker);
+            worker.hashes.folder.remove_unused();
+        })
+        .await;
         sleep(SCRUB_PAUSE.mul_f64(rand::random_range(0.5..1.0))).await;
     }
 }

@@ -6,13 +6,16 @@
 
 use crate::attachments::Arrivals;
 use crate::budget::Budget;
+use crate::chunk_hashes::HashFolder;
 use crate::context::JobContext;
+use crate::file_hashes::FileHashes;
 use crate::kept::KeptFolder;
+use crate::mounts::Mounts;
 use crate::pool::{Pool, TaskThread};
 use crate::run_queues::{Queue, Ticket};
 use crate::state::{Effect, OpenJob, Task, Work, WorkerState};
 use crate::storage_slots::StorageSlots;
-use crate::{lock, tasks};
+use crate::{Config, lock, tasks};
 use sluice_mapreduce::{Host, LocalPool, Registry};
 use sluice_protocol::*;
 use sluice_store::{Draft, Store};
@@ -31,6 +34,10 @@ pub struct Worker {
     pub kept: KeptFolder,
     pub registry: Registry,
     pub host: Host,
+    pub mounts: Mounts,
+    pub hashes: FileHashes,
+    /// See [`FileId::machine`].
+    pub machine: u64,
     pub budget: Budget,
     pub pool: Arc<Pool>,
     pub arrivals: Arrivals,
@@ -60,9 +67,14 @@ impl Worker {
         registry: Registry,
         host: Host,
         budget: Budget,
-        storage_slots: StorageSlots,
+        config: &Config,
     ) -> Worker {
         Worker {
+            mounts: Mounts::of(&host),
+            hashes: FileHashes::new(HashFolder::open(
+                store.scratch().with_file_name("chunk-hashes"),
+            )),
+            machine: FileId::machine(&config.machine()),
             store,
             kept,
             pool,
@@ -72,7 +84,7 @@ impl Worker {
             memory: Mutex::default(),
             arrivals: Arrivals::default(),
             scrub_watch: Default::default(),
-            storage_slots: Arc::new(storage_slots),
+            storage_slots: Arc::new(StorageSlots::new(config.storage_behind_switch)),
             syncs: Arc::new(Semaphore::new(MAX_BACKGROUND_SYNCS)),
             runtime: Handle::current(),
             locked: Mutex::default(),

@@ -216,6 +216,7 @@ impl Cluster {
                     self.workers[node].free_bytes = free_bytes;
                 }
             }
+            ToLeader::Hashing(()) if is_worker => self.workers[node].last_hashed = now,
             ToLeader::SlowSync(took) if is_worker => self.note_slow_sync(node, took),
             ToLeader::KeptFiles { gained, lost } if is_worker => {
                 self.note_kept(node, &gained, &lost)

@@ -12,8 +12,9 @@ use super::operation::{OperationResult, Success, Target};
 use crate::cluster::quota::cost_of_bytes;
 use crate::cluster::workers::WorkerInfo;
 use crate::cluster::{Cluster, RequestId};
+use crate::meta::duplicates::check_distinct;
 use crate::meta::limits::size_of;
-use crate::meta::{AdoptionState, AdoptionStep, Change, Entry, LazyAdoption, MadeEdit};
+use crate::meta::{Absences, AdoptionState, AdoptionStep, Change, Entry, LazyAdoption, MadeEdit};
 use crate::network::NodeId;
 use crate::tuning::*;
 use sluice_protocol::*;
@@ -22,6 +23,8 @@ use std::time::Duration;
 
 /// A refusal names at most this many absent workers, or missing files.
 const MAX_NAMED: usize = 10;
+/// A worker is told of at most so many folders in which the catalog has files of its own.
+const MAX_KNOWN_FOLDERS: usize = 1000;
 
 /// Every worker lists a folder, and the lists are joined by file name.
 pub(crate) struct Adoption {
@@ -37,6 +40,8 @@ pub(crate) struct Adoption {
     found: BTreeMap<String, Vec<(NodeId, FoundFile)>>,
     error: Option<String>,
     answered: BTreeSet<NodeId>,
+    /// Those whose answers may lack files, and why.
+    unmounted: BTreeMap<String, String>,
     /// An earlier request with this token has added the data set.
     is_repeat: bool,
     /// It repeats a lazy adoption, and now has the files hashed that were touched since.
@@ -58,6 +63,7 @@ impl Adoption {
             found: BTreeMap::new(),
             error: None,
             answered: BTreeSet::new(),
+            unmounted: BTreeMap::new(),
             is_repeat: false,
             is_rehashing: false,
             progress: BTreeMap::new(),
@@ -93,6 +99,12 @@ impl Adoption {
                 }
             }
             Err(error) => self.error = Some(format!("{}: {error}", cluster.workers()[worker].name)),
+        }
+    }
+
+    pub fn unmounted(&mut self, cluster: &Cluster, worker: NodeId, number: u64, why: &str) {
+        if self.number == Some(number) && self.awaited.contains_key(&worker) {
+            self.unmounted.insert(cluster.workers()[worker].name.clone(), why.into());
         }
     }
 
@@ -149,31 +161,17 @@ impl Adoption {
         // Otherwise only the workers that answer matter.
         let needs_all = !self.is_repeat && self.options.only.is_empty();
         if self.number.is_none() && cluster.is_settled() && cluster.coming() == 0 {
-            if let Some(who) =
-                absent(cluster, is_up).filter(|_| needs_all && !self.options.allow_absent)
+            if let Some(who) = name_absent(absent(cluster, is_up))
+                .filter(|_| needs_all && !self.options.allow_absent)
             {
-                let reason = format!(
-                    "files would be left out if only absent workers have them ({who}); name the \
-                     files that you expect, start those workers, drain any that are gone for good, \
-                     or give --allow-absent"
-                );
-                return Some(Err(Refusal::unavailable(reason, SESSION_TIMEOUT)));
+                return Some(Err(would_leave_out(&who)));
             }
-            let number = *self.number.insert(cluster.fresh_id());
-            self.awaited = cluster
-                .workers()
-                .iter()
-                .filter(|(_, w)| w.up)
-                .map(|(id, w)| (id, w.since))
-                .collect();
+            self.number = Some(cluster.fresh_id());
             self.folders = cluster.caller(request_id).folders(cluster.meta());
-            for worker in self.awaited.keys() {
-                let (folder, folders) = (self.folder.clone(), self.folders.clone());
-                let options = self.options.clone();
-                cluster.send(*worker, FromLeader::List(number, folder, options, folders));
-            }
-            let names_bytes = size_of(&self.options) * self.awaited.len() as u64;
-            cluster.charge(request_id.0, cost_of_bytes(names_bytes));
+            self.ask(cluster, request_id);
+        } else if needs_all {
+            // Hashing takes hours, in which workers may come.
+            self.ask(cluster, request_id);
         }
         if self.is_repeat && earlier.is_none() {
             return Some(Err(Refusal::conflict("the data set was removed meanwhile")));
@@ -201,8 +199,52 @@ impl Adoption {
                 }
                 verdict.map(|()| Success::Reply(Reply::Done))
             }
-            (None, None) => self.join(cluster).map(|it| Success::Change(self.dataset.change(it))),
+            (None, None) => self.absences(cluster).and_then(|absences| {
+                Ok(Success::Change(self.dataset.change_without(self.join(cluster)?, absences)))
+            }),
         })
+    }
+
+    /// Asks each worker that is up, unless it has been asked.
+    fn ask(&mut self, cluster: &mut Cluster, request_id: RequestId) {
+        let Some(number) = self.number else { return };
+        let is_new = |id: &NodeId| !self.awaited.contains_key(id) && !self.answered.contains(id);
+        let up = cluster.workers().iter().filter(|(id, worker)| worker.up && is_new(id));
+        let workers = Vec::from_iter(up.map(|(id, _)| id));
+        if workers.is_empty() {
+            return;
+        }
+        let edit = self.dataset.edit.as_ref().map(|(edit, _)| (&self.dataset.name, edit));
+        let mut known = known_folders(cluster, &workers, edit);
+        for &worker in &workers {
+            self.awaited.insert(worker, cluster.workers()[worker].since);
+            let (folder, folders) = (self.folder.clone(), self.folders.clone());
+            let (options, known) =
+                (self.options.clone(), known.remove(&worker).unwrap_or_default());
+            cluster.send(worker, FromLeader::List(number, folder, options, folders, known));
+        }
+        let names_bytes = size_of(&self.options) * workers.len() as u64;
+        cluster.charge(request_id.0, cost_of_bytes(names_bytes));
+    }
+
+    /// The workers whose files may be missing. It refuses to do without any, unless that is allowed.
+    fn absences(&self, cluster: &Cluster) -> Result<Absences, Refusal> {
+        if !self.options.only.is_empty() {
+            return Ok(Absences::new());
+        }
+        let silent = absent(cluster, |cluster, worker| self.has_answered(cluster, worker));
+        let absent = Absent { unmounted: self.unmounted.keys().cloned().collect(), ..silent };
+        match (self.unmounted.first_key_value(), name_absent(absent.clone())) {
+            (_, None) if self.dataset.edit.is_none() => Ok(Absences::new()),
+            (Some((_, why)), Some(who)) if !self.options.allow_absent => {
+                Err(Refusal::failed(format!(
+                    "files would be left out on {who}: {why}; mount the folder, name the files \
+                     that you expect, or give --allow-absent"
+                )))
+            }
+            (_, Some(who)) if !self.options.allow_absent => Err(would_leave_out(&who)),
+            _ => Ok([(self.folder.clone(), absent)].into()),
+        }
     }
 
     fn begin_lazily(&self, cluster: &Cluster, request_id: RequestId) -> Result<Change, Refusal> {
@@ -339,7 +381,8 @@ impl Adoption {
             |(id, worker): (NodeId, &WorkerInfo)| worker.up && !self.answered.contains(&id);
         let silent =
             || cluster.workers().iter().find(|it| is_silent(*it)).map(|it| it.1.name.clone());
-        Err(match absent(cluster, is_up).or_else(silent) {
+        let unmounted = self.unmounted.keys().cloned().collect();
+        Err(match name_absent(Absent { unmounted, ..absent(cluster, is_up) }).or_else(silent) {
             Some(who) => Refusal::unavailable(
                 format!("no worker that answered has {missing} in {folder}; absent are {who}"),
                 SESSION_TIMEOUT,
@@ -366,13 +409,24 @@ impl Adoption {
             }
             let held = replicas.iter().map(|(holder, copy)| (worker(holder), copy.file.clone()));
             let mut held = Vec::from_iter(held);
+            let ids = replicas.iter().filter_map(|(on, it)| Some((worker(on), it.id.clone()?)));
+            let mut ids = BTreeMap::from_iter(ids);
             // A file that is adopted again keeps its copies on the workers that could not be asked.
-            if let Some(DataFile { hash, location: Location::Adopted(known), .. }) =
-                present.get(name)
+            if let Some(DataFile {
+                hash, location: Location::Adopted(known), ids: known_ids, ..
+            }) = present.get(name)
                 && *hash == Some(first.hash)
                 && !self.options.trust_copies
             {
-                held.extend(known.iter().filter(|it| !self.has_answered(cluster, &it.0)).cloned());
+                let is_unseen = |worker: &String| {
+                    let is_found = ids.contains_key(worker);
+                    !self.has_answered(cluster, worker)
+                        || (self.unmounted.contains_key(worker) && !is_found)
+                };
+                held.extend(known.iter().filter(|it| is_unseen(&it.0)).cloned());
+                let unseen =
+                    Vec::from_iter(known_ids.clone().into_iter().filter(|it| is_unseen(&it.0)));
+                ids.extend(unseen);
             }
             files.push(DataFile {
                 name: name.clone(),
@@ -380,8 +434,14 @@ impl Adoption {
                 hash: (!self.options.trust_copies).then_some(first.hash),
                 location: Location::Adopted(held),
                 unproved: Default::default(),
+                ids,
             });
         }
+        let removed = BTreeSet::from_iter(self.dataset.edit.iter().flat_map(|it| &it.0.remove));
+        let stays = |name: &String| !self.found.contains_key(name) && !removed.contains(name);
+        let staying =
+            present.values().copied().filter(|it| self.dataset.edit.is_some() && stays(&it.name));
+        check_distinct(staying.chain(&files).map(|it| (Some(&*self.dataset.name), it)).collect())?;
         Ok(files)
     }
 }
@@ -390,22 +450,60 @@ fn is_up(cluster: &Cluster, worker: &str) -> bool {
     cluster.workers().find(worker).is_some_and(|id| cluster.workers()[id].up)
 }
 
-/// Says which workers are not present, of those that have ever joined or are expected. One that is
-/// drained and down is retired.
-pub(super) fn absent(
-    cluster: &Cluster,
-    is_present: impl Fn(&Cluster, &str) -> bool,
-) -> Option<String> {
+/// The workers that are not present, of those that have ever joined or are expected. One that is
+/// drained and down is retired, and so is not among the expected ones either.
+pub(super) fn absent(cluster: &Cluster, is_present: impl Fn(&Cluster, &str) -> bool) -> Absent {
     let (workers, meta, settings) = (cluster.workers(), cluster.meta(), cluster.settings());
     let mut names: BTreeSet<_> =
         meta.workers.iter().chain(workers.iter().map(|(_, it)| &it.name)).collect();
-    let unseen = (settings.expect_workers as usize).saturating_sub(names.len());
     names.retain(|name| {
-        !is_present(cluster, name) && (is_up(cluster, name) || !meta.draining.contains(*name))
+        is_present(cluster, name) || is_up(cluster, name) || !meta.draining.contains(*name)
     });
-    let mut who = Vec::from_iter((!names.is_empty()).then(|| list(names.into_iter())));
-    who.extend((unseen > 0).then(|| format!("{unseen} of --expect-workers that never joined")));
+    let never_joined = settings.expect_workers.saturating_sub(names.len() as u32);
+    let down = names.into_iter().filter(|name| !is_present(cluster, name)).cloned().collect();
+    Absent { down, never_joined, unmounted: BTreeSet::new() }
+}
+
+/// Says who is absent, if anyone is.
+pub(super) fn name_absent(Absent { down, unmounted, never_joined }: Absent) -> Option<String> {
+    let mut who = Vec::from_iter(Some(list(down.union(&unmounted))).filter(|it| !it.is_empty()));
+    who.extend(
+        (never_joined > 0).then(|| format!("{never_joined} of --expect-workers that never joined")),
+    );
     (!who.is_empty()).then(|| who.join(", "))
+}
+
+fn would_leave_out(who: &str) -> Refusal {
+    let reason = format!(
+        "files would be left out if only absent workers have them ({who}); name the files that you \
+         expect, start those workers, drain any that are gone for good and lower --expect-workers, \
+         or give --allow-absent"
+    );
+    Refusal::unavailable(reason, SESSION_TIMEOUT)
+}
+
+/// The folders in which the catalog has files of these workers'. A worker that finds one of them
+/// empty has most likely lost a mount. The files that an `edit` of a data set takes out may be gone.
+pub(super) fn known_folders(
+    cluster: &Cluster,
+    workers: &[NodeId],
+    edit: Option<(&String, &Edit)>,
+) -> BTreeMap<NodeId, Vec<String>> {
+    let named = workers.iter().map(|id| (&cluster.workers()[*id].name, (*id, BTreeSet::new())));
+    let mut known = BTreeMap::from_iter(named);
+    for (name, entry) in cluster.meta().datasets.iter().filter(|it| it.1.failure().is_none()) {
+        let removed = edit.iter().filter(|it| it.0 == name).flat_map(|it| &it.1.remove);
+        let removed = BTreeSet::from_iter(removed);
+        let files = entry.dataset.files.iter().filter(|file| !removed.contains(&file.name));
+        for (worker, copy) in files.flat_map(DataFile::adopted_copies) {
+            if let Some((_, folders)) = known.get_mut(worker) {
+                folders.extend(copy.path.rsplit_once('/').map(|(folder, _)| folder));
+            }
+        }
+    }
+    let some =
+        |all: BTreeSet<&str>| all.into_iter().take(MAX_KNOWN_FOLDERS).map(Into::into).collect();
+    known.into_values().map(|(id, folders)| (id, some(folders))).collect()
 }
 
 /// Lists some names, or the first of them if they are many.

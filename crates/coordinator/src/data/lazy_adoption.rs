@@ -4,7 +4,7 @@
 //! can be missing: every file that the request names is found, or else every expected worker has
 //! answered. It also has the workers hash their unproved copies. A new leader just asks again.
 
-use super::adoption::{absent, list};
+use super::adoption::{absent, known_folders, list, name_absent};
 use crate::cluster::Cluster;
 use crate::meta::access::Caller;
 use crate::meta::limits::shorten;
@@ -31,6 +31,10 @@ struct Search {
     /// The workers that have been asked in their present sessions: the number that each answer will
     /// carry, and the folders that the worker was told it may look in.
     asked: BTreeMap<NodeId, (u64, Option<Vec<String>>)>,
+    /// The workers whose next answers may lack files.
+    unmounted: BTreeSet<NodeId>,
+    /// When to ask those again that have given such an answer.
+    ask_again_at: Option<Time>,
     /// Answers that wait to be proposed together, and when that may next be.
     listings: Listings,
     propose_at: Time,
@@ -65,21 +69,15 @@ impl LazyAdoptions {
     /// Asks those of these workers that have yet to answer for their listings.
     fn ask(&mut self, cluster: &mut Cluster, workers: impl IntoIterator<Item = NodeId> + Clone) {
         for (name, search) in &mut self.open {
-            for id in workers.clone() {
-                let Some((entry, adoption)) = open_adoption(cluster, name) else { break };
-                let worker = &cluster.workers()[id];
-                if !worker.up
-                    || search.asked.contains_key(&id)
-                    || adoption.answered.contains(&worker.name)
-                {
-                    continue;
-                }
-                let folders = owner(entry, adoption).folders(cluster.meta());
-                let (folder, options) = (adoption.folder.clone(), adoption.options.clone());
-                let number = cluster.fresh_id();
-                search.asked.insert(id, (number, folders.clone()));
-                cluster.send(id, FromLeader::List(number, folder, options, folders));
-            }
+            search.ask(cluster, name, workers.clone());
+        }
+    }
+
+    pub fn unmounted(&mut self, cluster: &Cluster, id: NodeId, number: u64, why: &str) {
+        for (dataset, search) in self.open.iter_mut().filter(|it| it.1.has_asked(id, number)) {
+            let worker = &cluster.workers()[id].name;
+            tracing::warn!(dataset, worker, why, "a folder seems not to be mounted");
+            search.unmounted.insert(id);
         }
     }
 
@@ -90,8 +88,8 @@ impl LazyAdoptions {
         number: u64,
         listing: Result<Vec<FoundFile>, String>,
     ) {
-        let is_asked = |it: &Search| it.asked.get(&id).is_some_and(|(asked, _)| *asked == number);
-        let Some((name, search)) = self.open.iter_mut().find(|it| is_asked(it.1)) else { return };
+        let mut open = self.open.iter_mut();
+        let Some((name, search)) = open.find(|it| it.1.has_asked(id, number)) else { return };
         let Some((entry, adoption)) = open_adoption(cluster, name) else { return };
         let (caller, folder) = (owner(entry, adoption), adoption.folder.clone());
         if search.asked[&id].1 != caller.folders(cluster.meta()) {
@@ -99,8 +97,24 @@ impl LazyAdoptions {
             return self.ask(cluster, [id]);
         }
         let worker = cluster.workers()[id].name.clone();
+        if search.unmounted.remove(&id) && entry.is_growing() && listing.is_ok() {
+            let AdoptOptions { only, allow_absent, .. } = &adoption.options;
+            if !allow_absent || !only.is_empty() {
+                // It is waited for like one that is down, since a mount may come late. Of named files
+                // none can be missed, so any that it has are taken.
+                if only.is_empty() || listing.as_ref().is_ok_and(Vec::is_empty) {
+                    search.asked.remove(&id);
+                    search.ask_again_at.get_or_insert(cluster.now() + LIST_AGAIN_AFTER);
+                    return;
+                }
+            } else {
+                let absent = Absent { unmounted: [worker.clone()].into(), ..Absent::default() };
+                propose(cluster, AdoptionStep::Without((search.dataset, absent)));
+            }
+        }
+        let is_growing = open_adoption(cluster, name).is_some_and(|it| it.0.is_growing());
         match listing {
-            Err(error) if entry.is_growing() => {
+            Err(error) if is_growing => {
                 cluster.audit_listing(&caller, &folder, false);
                 propose(cluster, failure(search.dataset, format!("{worker}: {error}")));
             }
@@ -146,6 +160,9 @@ impl LazyAdoptions {
                     .iter()
                     .any(|(worker, it)| worker == on && it.listed.path.ends_with(&file.name))
             }),
+            AdoptionStep::Without(_) => {
+                self.open.values_mut().for_each(|search| search.judge_at = cluster.now())
+            }
             _ => {}
         }
         self.advance(cluster);
@@ -163,7 +180,41 @@ impl LazyAdoptions {
 }
 
 impl Search {
+    fn has_asked(&self, worker: NodeId, number: u64) -> bool {
+        self.asked.get(&worker).is_some_and(|(asked, _)| *asked == number)
+    }
+
+    fn ask(
+        &mut self,
+        cluster: &mut Cluster,
+        name: &str,
+        workers: impl IntoIterator<Item = NodeId>,
+    ) {
+        let Some((entry, adoption)) = open_adoption(cluster, name) else { return };
+        let is_due = |id: &NodeId| {
+            let worker = &cluster.workers()[*id];
+            worker.up && !self.asked.contains_key(id) && !adoption.answered.contains(&worker.name)
+        };
+        let workers = Vec::from_iter(workers.into_iter().filter(is_due));
+        if workers.is_empty() {
+            return;
+        }
+        let folders = owner(entry, adoption).folders(cluster.meta());
+        let (folder, options) = (adoption.folder.clone(), adoption.options.clone());
+        let mut known = known_folders(cluster, &workers, None);
+        for id in workers {
+            let (number, known) = (cluster.fresh_id(), known.remove(&id).unwrap_or_default());
+            self.asked.insert(id, (number, folders.clone()));
+            self.unmounted.remove(&id);
+            let (folder, options, folders) = (folder.clone(), options.clone(), folders.clone());
+            cluster.send(id, FromLeader::List(number, folder, options, folders, known));
+        }
+    }
+
     fn advance(&mut self, cluster: &mut Cluster, name: &str) {
+        if self.ask_again_at.take_if(|at| *at <= cluster.now()).is_some() {
+            self.ask(cluster, name, Vec::from_iter(cluster.workers().ids()));
+        }
         // A listing that is on its way into the log may be the one that was missing.
         let open = open_adoption(cluster, name).filter(|_| !is_proposing(cluster));
         let (Some((entry, adoption)), now) = (open, cluster.now()) else { return };
@@ -239,7 +290,13 @@ fn next_step(
         None if all_have_answered && entry.dataset.files.is_empty() => {
             failure(dataset, format!("no worker has any files in {folder}"))
         }
-        None if all_have_answered => AdoptionStep::Seal(dataset),
+        None if all_have_answered => {
+            let recorded = Absent { unmounted: BTreeSet::new(), ..entry.absent_for(None) };
+            match absent(cluster, |_, worker| adoption.answered.contains(worker)) {
+                absent if absent == recorded => AdoptionStep::Seal(dataset),
+                absent => AdoptionStep::Without((dataset, absent)),
+            }
+        }
         _ if is_overdue => {
             let (timeout, waiting) = (cluster.settings().input_timeout, awaited(cluster, entry)?);
             failure(dataset, format!("gave up after {timeout:?} of {waiting}"))
@@ -256,7 +313,7 @@ fn silent_workers(cluster: &Cluster, adoption: &LazyAdoption) -> Option<String> 
         return Some(list(up.filter(|name| !answered.contains(*name)))).filter(|it| !it.is_empty());
     }
     let is_open_ended = cluster.settings().expect_workers == 0;
-    absent(cluster, |_, worker| answered.contains(worker))
+    name_absent(absent(cluster, |_, worker| answered.contains(worker)))
         .or_else(|| is_open_ended.then(|| "any further workers".into()))
 }
 

@@ -3,7 +3,7 @@
 
 use super::{Adoption, Download, RunningExport, Upload};
 use crate::cluster::{Cluster, RequestId};
-use crate::meta::{Change, DatasetEdit, Entry, MetaState};
+use crate::meta::{Absences, Change, DatasetEdit, Entry, MetaState};
 use crate::network::{Outcome, Route};
 use crate::transfers::switch_probe::Probe;
 use crate::tuning::*;
@@ -148,12 +148,17 @@ pub(crate) struct Target {
 impl Target {
     /// The change that puts these files into it.
     pub fn change(&self, files: Vec<DataFile>) -> Change {
+        self.change_without(files, Absences::new())
+    }
+
+    /// The same for an adoption that may have done without some workers.
+    pub fn change_without(&self, files: Vec<DataFile>, absences: Absences) -> Change {
         let (owner, token) = (self.owner.clone(), self.token.clone());
         let added = Dataset { name: self.name.clone(), files, copies: self.copies };
         match self.edit.clone() {
-            None => Change::Add { dataset: Arc::new(added), owner, token },
+            None => Change::Add { dataset: Arc::new(added), owner, token, absences },
             Some((edit, request)) => {
-                Change::Edit(Arc::new(DatasetEdit { added, owner, edit, token, request }))
+                Change::Edit(Arc::new(DatasetEdit { added, owner, edit, token, request, absences }))
             }
         }
     }

@@ -181,6 +181,7 @@ impl Upload {
                 hash: Some(file.hash),
                 location: Location::Blocks(blocks),
                 unproved: Default::default(),
+                ids: Default::default(),
             })
             .collect()
     }

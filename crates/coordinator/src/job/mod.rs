@@ -175,9 +175,12 @@ impl RunningJob {
                 )
             }
         };
-        let report =
+        let mut report =
             Box::new(JobReport { remaining_s: None, warnings, ..report::report(self, cluster) });
         let is_committed = matches!(ending, Ending::Committed(_));
+        if is_committed {
+            report.unproved_copies = self.stages.map.unproved_copies();
+        }
         let profile = is_committed.then(|| report::profile(self, cluster, &report)).flatten();
         let (job, unix_ms, profile) = (self.core.id, cluster.unix_ms(), profile.map(Arc::new));
         cluster.propose(Change::End { job, ending, report, unix_ms, provenance, profile }, None);

@@ -37,6 +37,8 @@ pub(super) struct Stages {
     base_digest: u64,
     /// When to go over all waves next. Until then the open ones are left alone.
     check_waves_at: Time,
+    /// The last part to become durable, if the job would have committed but for unproved copies.
+    held: Option<Partition>,
 }
 
 impl Stages {
@@ -51,6 +53,7 @@ impl Stages {
             labels_digest: 0,
             base_digest: 0,
             check_waves_at: Time(0),
+            held: None,
         }
     }
 
@@ -79,6 +82,7 @@ impl Stages {
         let Some(last) = self.list.last_mut() else { return };
         let Some(durable) = last.changes.newly_durable.take() else { return };
         match commit::verify(&self.map, last, cx.job, cx.cluster, durable) {
+            Verdict::Verified(_) if !self.map.compare_copies(cx) => self.held = Some(durable),
             Verdict::Verified(output) => cx.job.conclude(Conclusion::Commit(output)),
             Verdict::WrongTotals(part) => last.reject(cx, &part),
             Verdict::NotYet => {}
@@ -201,6 +205,11 @@ impl Stages {
             self.reconcile(cx);
         }
         self.map.ask_for_kept(cx);
+        if self.map.compare_copies_if_due(cx)
+            && let Some((durable, last)) = self.held.take().zip(self.list.last_mut())
+        {
+            last.changes.newly_durable.get_or_insert(durable);
+        }
         if !self.map.is_complete() {
             self.map.replan_if_due(cx);
             self.map.propose_plan_if_due(cx);

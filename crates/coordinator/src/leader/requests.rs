@@ -431,6 +431,7 @@ impl Leader {
                     entry.is_growing().then(|| awaited(&self.cluster, entry).unwrap_or_default())
                 }
             },
+            absent: entry.absent_for(None),
             unproved_copies: unproved().map(|it| it.copies.len() as u64).sum(),
             differing_files: unproved().filter(|it| !it.differing.is_empty()).count() as u64,
             id: entry.id(),

@@ -117,6 +117,14 @@ impl Leader {
                 }
                 self.adoptions.listed(cluster, node, number, files);
             }
+            ToLeader::Unmounted((number, why)) if is_worker => {
+                for operation in self.operations.values_mut() {
+                    if let Operation::Adoption(adoption) = operation {
+                        adoption.unmounted(cluster, node, number, &why);
+                    }
+                }
+                self.adoptions.unmounted(cluster, node, number, &why);
+            }
             ToLeader::HashedCopy(copy) if is_worker => self.adoptions.hashed(cluster, node, copy),
             ToLeader::Hashed(number, progress) if is_worker => {
                 for operation in self.operations.values_mut() {

@@ -6,8 +6,9 @@
 //! came after an unfinished job. When that job ends, the files that the edits took out are let go.
 
 use super::limits::MAX_REMEMBERED_EDITS;
-use super::{Entry, MetaState, Origin, dataset_identity, hash_of};
+use super::{Absences, Entry, MetaState, Origin, dataset_identity, hash_of};
 use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -25,6 +26,9 @@ pub struct DatasetEdit {
     pub token: String,
     /// A hash of the request, which tells a repeat from another use of the token.
     pub request: ContentHash,
+    /// Who was absent, if it adopts all of a folder.
+    #[serde(with = "since::OptionalField::<5>")]
+    pub absences: Absences,
 }
 
 /// What is remembered of a data set's edits, the oldest first.
@@ -43,6 +47,8 @@ struct Undo {
     /// With their places in the list, in ascending order.
     removed: Vec<(usize, DataFile)>,
     added: usize,
+    #[serde(with = "since::OptionalField::<5>")]
+    absences: Absences,
 }
 
 impl Entry {
@@ -80,6 +86,14 @@ impl Entry {
             files.extend(kept);
         }
         files
+    }
+
+    /// The workers whose files those may lack.
+    pub fn absent_for(&self, job: Option<JobId>) -> Absent {
+        let undo = self.history.undo.iter().find(|it| job.is_some_and(|job| job <= it.last_job));
+        let mut all = Absent::default();
+        undo.map_or(&self.absences, |it| &it.absences).values().for_each(|it| all.absorb(it));
+        all
     }
 
     /// Whether this request is among its latest edits. It is refused if another has used its token.
@@ -232,8 +246,13 @@ impl MetaState {
         // A worker that answered only now might have a file as it was before this edit.
         (entry.identity, entry.adoption) = (dataset_identity(&entry.dataset), None);
 
+        let absences = entry.absences.clone();
+        entry.absences.extend(edit.absences.clone());
+        entry.absences.retain(|_, absent| !absent.is_empty());
+
         let History { made, undo } = &mut entry.history;
-        undo.push_back(Undo { last_job: JobId(self.last_job), removed, added: added.len() });
+        let last_job = JobId(self.last_job);
+        undo.push_back(Undo { last_job, removed, added: added.len(), absences });
         made.push_back((hash_of(&edit.token), edit.request));
         made.drain(..made.len().saturating_sub(MAX_REMEMBERED_EDITS));
         self.forget_old_versions(name);

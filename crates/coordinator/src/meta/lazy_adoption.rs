@@ -13,6 +13,7 @@
 use super::limits::{MAX_LAZY_FILES, MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
 use super::{Change, Entry, MetaState, Origin, dataset_names, hash_of};
 use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -59,6 +60,10 @@ pub enum AdoptionStep {
     Hashed(Vec<(String, HashedCopy)>),
     /// A job is about to commit. It has read these of its files, by their numbers, from these workers.
     Read(JobId, Vec<(u32, String)>),
+    /// The adoption does without these workers. One that is not mounted stays on the list, since it
+    /// will not be asked again.
+    #[serde(with = "since::Variant::<5>")]
+    Without((ContentHash, Absent)),
 }
 
 /// The name of a data set that is only supposed to exist, and what had that name before.
@@ -106,6 +111,7 @@ impl Entry {
         }
         let add_copies = |file: &mut DataFile, copies: Vec<(&String, &FoundFile)>| {
             for (worker, copy) in copies {
+                file.ids.extend(copy.id.clone().map(|id| (worker.clone(), id)));
                 match copy.bytes == file.bytes {
                     true => file.unproved.copies.push((worker.clone(), copy.file.clone())),
                     false => file.unproved.differing.push(worker.clone()),
@@ -128,6 +134,15 @@ impl Entry {
         }
     }
 
+    fn do_without(&mut self, absent: &Absent) {
+        if let Some(adoption) = self.adoption.as_ref().filter(|_| self.is_growing()) {
+            let known = self.absences.entry(adoption.folder.clone()).or_default();
+            *known =
+                Absent { unmounted: std::mem::take(&mut known.unmounted), ..Absent::default() };
+            known.absorb(absent);
+        }
+    }
+
     /// The first of a seal and a failure stands, since a job may have acted on it.
     fn stop_growing(&mut self, end: AdoptionState) {
         if let Some(LazyAdoption { state: state @ AdoptionState::Growing, .. }) = &mut self.adoption
@@ -139,20 +154,42 @@ impl Entry {
 
 /// Compares a copy with the others, now that it is hashed.
 fn prove(file: &mut DataFile, worker: String, copy: &HashedCopy, has_others: bool) {
-    let HashedCopy { listed, found, bytes, hash } = copy;
+    let HashedCopy { listed, found, bytes, hash, id, has_other_bytes } = copy;
+    let before = id.clone().and_then(|id| file.ids.insert(worker.clone(), id));
+    let is_replaced = before.zip(id.as_ref()).is_some_and(|(old, new)| old.inode != new.inode);
     // What a copy held before it was written is lost. That is harmless if no job has counted it, and
     // another copy can vouch for what it holds now.
-    let is_written = found.modified_ns != listed.modified_ns;
+    let is_written = found.modified_ns != listed.modified_ns
+        || (found != listed && (is_replaced || *has_other_bytes));
     let was_read = file.unproved.readers.iter().any(|(_, read)| *read == worker);
-    let is_equal = *bytes == file.bytes
-        && file.hash.is_none_or(|known| known == *hash)
-        && !(is_written && (was_read || !has_others));
+    let found = PlainFile { path: listed.path.clone(), ..*found };
+    if *bytes != file.bytes || (is_written && (was_read || !has_others)) {
+        file.unproved.differing.push(worker);
+    } else if is_written && id.is_some() {
+        // Hashes without an id are from old logs, in which such a copy did not wait.
+        file.unproved.rewritten.push((worker, found, *hash));
+    } else {
+        compare(file, (worker, found, *hash));
+    }
+}
+
+/// The first copy to come here gives the file its hash.
+fn compare(file: &mut DataFile, (worker, copy, hash): (String, PlainFile, ContentHash)) {
     match &mut file.location {
-        Location::Adopted(proved) if is_equal => {
-            proved.push((worker, PlainFile { path: listed.path.clone(), ..*found }));
-            file.hash = Some(*hash);
+        Location::Adopted(proved) if *file.hash.get_or_insert(hash) == hash => {
+            proved.push((worker, copy))
         }
         _ => file.unproved.differing.push(worker),
+    }
+}
+
+/// Judges the copies that were written, once the file has a hash or no copy is left to give it one.
+fn judge_rewritten(file: &mut DataFile) {
+    let Unproved { copies, differing, rewritten, .. } = &mut file.unproved;
+    if file.hash.is_some() {
+        std::mem::take(rewritten).into_iter().for_each(|copy| compare(file, copy));
+    } else if copies.is_empty() {
+        differing.extend(rewritten.drain(..).map(|(worker, ..)| worker));
     }
 }
 
@@ -214,6 +251,9 @@ impl MetaState {
             AdoptionStep::Close(dataset) => self.with_adoption(dataset, |entry| {
                 entry.adoption.take_if(|it| it.state == AdoptionState::Sealed);
             }),
+            AdoptionStep::Without((dataset, absent)) => {
+                self.with_adoption(dataset, |entry| entry.do_without(absent))
+            }
             AdoptionStep::Hashed(copies) => self.take_hashes(copies),
             AdoptionStep::Read(job, copies) => self.note_reads(*job, copies),
         }
@@ -243,6 +283,7 @@ impl MetaState {
                         None => file.unproved.copies.push(copy),
                     }
                 }
+                judge_rewritten(file);
             }
             changed.push(name.clone());
         }
@@ -331,6 +372,10 @@ mod tests {
         meta.apply(&Change::Adoption(step.into()));
     }
 
+    fn inode(inode: u64) -> FileId {
+        FileId { machine: 0, device: 0, inode, born_ns: None, real_path: None }
+    }
+
     /// A sealed data set, whose one file is on the workers `a` and `b`.
     fn sealed() -> MetaState {
         let (mut meta, state) = (MetaState::default(), AdoptionState::Growing);
@@ -338,7 +383,7 @@ mod tests {
         let adoption = LazyAdoption { folder, options, by_operator, answered, state };
         take(&mut meta, AdoptionStep::Begin { name: "reads".into(), owner, token, adoption });
         let (name, bytes, hash, file) = Default::default();
-        let found = FoundFile { name, bytes, hash, file };
+        let found = FoundFile { name, bytes, hash, file, id: Some(inode(1)) };
         let listings = ["a", "b"].map(|worker| (worker.into(), vec![found.clone()]));
         let dataset = meta.datasets["reads"].identity;
         take(&mut meta, AdoptionStep::Listed(dataset, listings.into()));
@@ -365,7 +410,8 @@ mod tests {
             files.for_each(|file| file.unproved.readers.push((JobId(1), reader.into())));
             let touched = PlainFile { changed_ns: 1, ..PlainFile::default() };
             for (worker, found, bytes) in [("a", written.clone(), bytes), ("b", touched, 0)] {
-                let copy = HashedCopy { listed: PlainFile::default(), found, bytes, hash };
+                let (listed, id) = (PlainFile::default(), Some(inode(1)));
+                let copy = HashedCopy { listed, found, bytes, hash, id, has_other_bytes: false };
                 take(&mut meta, AdoptionStep::Hashed(vec![(worker.into(), copy)]));
             }
             let file = &meta.datasets["reads"].dataset.files[0];
@@ -373,6 +419,31 @@ mod tests {
             // What was made from a copy before it was touched is not taken for the file's.
             let as_listed = file.identity_of_copy(&("b".into(), PlainFile::default()));
             assert!(file.identities().all(|identity| identity != as_listed));
+        }
+    }
+
+    #[test]
+    fn a_copy_that_was_rewritten_counts_only_if_one_that_was_not_is_equal() {
+        let touched = PlainFile { changed_ns: 1, ..PlainFile::default() };
+        let (listed, bytes, hash, has_other_bytes) = Default::default();
+        let sound =
+            HashedCopy { listed, found: touched, bytes, hash, id: Some(inode(1)), has_other_bytes };
+        let later = PlainFile { modified_ns: 1, ..sound.found.clone() };
+        for rewritten in [
+            HashedCopy { found: later, ..sound.clone() },
+            HashedCopy { id: Some(inode(2)), ..sound.clone() },
+            HashedCopy { has_other_bytes: true, ..sound.clone() },
+        ] {
+            for (other, proved) in [(&sound, 2), (&rewritten, 0)] {
+                let mut meta = sealed();
+                take(&mut meta, AdoptionStep::Hashed(vec![("a".into(), rewritten.clone())]));
+                let file = &meta.datasets["reads"].dataset.files[0];
+                assert_eq!((file.hash, file.adopted_copies().count()), (None, 1));
+                take(&mut meta, AdoptionStep::Hashed(vec![("b".into(), other.clone())]));
+                let file = &meta.datasets["reads"].dataset.files[0];
+                assert_eq!(file.proved_copies().len(), proved);
+                assert_eq!(file.difference().is_some(), proved == 0);
+            }
         }
     }
 }

@@ -3,6 +3,7 @@
 //! A job is checked before it enters the log, because from then on every leader has to run it.
 
 use crate::meta::MetaState;
+use sluice_protocol::FileId;
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{
     Cautions, DataFile, Export, Input, JobSpec, Location, Principal, Program, Refusal, Request,
@@ -129,14 +130,15 @@ fn check_export(Export { destination, setup, tasks, .. }: &Export) -> Result<(),
 /// A client names a shared file by its path, length and times. All else that a [`DataFile`] can say
 /// is for the leader to find out. The pattern names every field, so that none can be added unchecked.
 fn check_input(input: &Input) -> Result<(), Refusal> {
-    let Input::File(DataFile { name, bytes: _, hash, location, unproved }) = input else {
+    let Input::File(DataFile { name, bytes: _, hash, location, unproved, ids }) = input else {
         return Ok(());
     };
     check_path(name)?;
+    // A false id can only have the client's own job refused.
+    let has_copies = *unproved != Unproved::default() || ids.keys().any(|it| it != FileId::CLIENT);
+    ids.values().flat_map(|id| &id.real_path).try_for_each(|path| check_path(path))?;
     match location {
-        Location::Shared(plain) if hash.is_none() && *unproved == Unproved::default() => {
-            check_path(&plain.path)
-        }
+        Location::Shared(plain) if hash.is_none() && !has_copies => check_path(&plain.path),
         _ => Err(Refusal::invalid(format!(
             "{name} is not a shared file: those have neither a hash nor copies on workers"
         ))),
@@ -243,5 +245,6 @@ pub(crate) fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal
              make several jobs of this one"
         )));
     }
+    meta.check_distinct(None, spec)?;
     Ok(size)
 }

@@ -9,6 +9,7 @@ pub(crate) mod attachments;
 mod audit;
 pub(crate) mod backup;
 pub(crate) mod bases;
+pub(crate) mod duplicates;
 mod edits;
 mod input_paths;
 mod lazy_adoption;
@@ -122,6 +123,9 @@ fn how_it_runs(spec: &JobSpec) -> impl PartialEq {
     (reuse, priority, split_bytes, partition_bytes, reducers, stages, waves)
 }
 
+/// Who was absent from the latest adoption of all of a folder, by the folder.
+pub type Absences = BTreeMap<String, Absent>;
+
 /// A data set in the catalog.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -139,6 +143,8 @@ pub(crate) struct Entry {
     provenance: Option<Arc<Provenance>>,
     #[serde(with = "since::OptionalField::<5>")]
     pub making: Option<receipts::Making>,
+    #[serde(with = "since::OptionalField::<5>")]
+    absences: Absences,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -185,7 +191,13 @@ pub enum Change {
         profile: Option<Arc<Profile>>,
     },
     /// Adds a data set, unless its name is taken.
-    Add { dataset: Arc<Dataset>, owner: String, token: String },
+    Add {
+        dataset: Arc<Dataset>,
+        owner: String,
+        token: String,
+        #[serde(with = "since::OptionalField::<5>")]
+        absences: Absences,
+    },
     /// Removes a data set, unless a job has yet to read it or it is an attachment in use.
     Remove(String),
     /// Records which workers now hold these blobs.
@@ -307,6 +319,7 @@ impl Entry {
             adoption: None,
             provenance: None,
             making: None,
+            absences: Absences::new(),
         }
     }
 
@@ -426,9 +439,12 @@ impl MetaState {
                 }
                 self.end(*job, ending, report, *unix_ms, provenance)
             }
-            Change::Add { dataset, owner, token } => {
+            Change::Add { dataset, owner, token, absences } => {
                 let origin = Origin::Client { token: token.clone() };
-                self.add(Entry::new(dataset.clone(), owner, origin));
+                self.add(Entry {
+                    absences: absences.clone(),
+                    ..Entry::new(dataset.clone(), owner, origin)
+                });
             }
             Change::Requested(requested) => self.apply_requested(requested),
             Change::Reread(files) => self.note_reread(files),

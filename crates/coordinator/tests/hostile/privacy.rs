@@ -20,7 +20,7 @@ fn file(blob: BlobId) -> DataFile {
 
 fn add(name: &str, owner: &str, blob: BlobId) -> Change {
     let dataset = Arc::new(Dataset { name: name.into(), files: vec![file(blob)], copies: 2 });
-    Change::Add { dataset, owner: owner.into(), token: String::new() }
+    Change::Add { dataset, owner: owner.into(), token: String::new(), absences: [].into() }
 }
 
 fn reading(dataset: &str) -> JobSpec {
@@ -462,7 +462,14 @@ fn a_file_that_was_taken_out_cannot_be_fetched_though_a_job_keeps_it() {
     let edit = |owner: &str| {
         let added = Dataset { name: "genome".into(), files: vec![file(BlobId(503))], copies: 2 };
         let (edit, request) = (Edit { remove: Vec::new(), replace: true }, ContentHash::default());
-        let edit = DatasetEdit { added, owner: owner.into(), edit, token: "t".into(), request };
+        let edit = DatasetEdit {
+            added,
+            owner: owner.into(),
+            edit,
+            token: "t".into(),
+            request,
+            absences: [].into(),
+        };
         Event::Applied(Change::Edit(Arc::new(edit)))
     };
     // This one was allowed while an earlier data set of that name was Bob's.

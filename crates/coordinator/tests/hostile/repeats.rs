@@ -43,12 +43,14 @@ impl Scenario {
 
     /// Gives the first analyst a data set `reads` of these files.
     fn make(&mut self, token: &str, names: &[&str]) {
-        let location = Location::Adopted(vec![("w".into(), PlainFile::default())]);
-        let file = |name: &&str| DataFile::new(name.to_string(), 1, None, location.clone());
+        let file = |name: &&str| {
+            let copy = PlainFile { path: name.to_string(), ..PlainFile::default() };
+            DataFile::new(name.to_string(), 1, None, Location::Adopted(vec![("w".into(), copy)]))
+        };
         let files = names.iter().map(file).collect();
         let dataset = Dataset { name: "reads".into(), files, copies: DEFAULT_COPIES }.into();
         let (owner, token) = ("ada".into(), token.into());
-        self.happen(Event::Applied(Change::Add { dataset, owner, token }));
+        self.happen(Event::Applied(Change::Add { dataset, owner, token, absences: [].into() }));
     }
 
     fn catalog(&mut self) -> Vec<DatasetSummary> {

@@ -139,6 +139,15 @@ fn an_adoption_waits_for_a_worker_that_this_leader_has_never_seen() {
     assert!(refusal["error"].as_str().unwrap().contains("(worker-2)"), "{refusal}");
     sandbox.ok(&adopt("--allow-absent some"));
     sandbox.ok("admin drain worker-2");
+    // Another worker is expected in its place, until the schedulers are told otherwise.
+    sandbox.exits(3, &adopt("--timeout 3s all"), "(1 of --expect-workers");
+    let cluster = sandbox.cluster();
+    let schedulers = || cluster.nodes().iter().filter(|it| it.name.starts_with("scheduler"));
+    schedulers().filter(|it| it.is_alive()).for_each(|it| sandbox.signal(&it.name, Signal::KILL));
+    sandbox.shell("sed -i 's/^\\(expect.workers\\) = 3/\\1 = 2/' cluster/scheduler-*.toml");
+    for scheduler in schedulers() {
+        sandbox.cluster().start_node(&scheduler.name).unwrap();
+    }
     sandbox.ok(&adopt("all"));
 }
 

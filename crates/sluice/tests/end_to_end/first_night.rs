@@ -5,10 +5,10 @@ use sluice::local_cluster::Signal;
 use sluice_protocol::JobState;
 use std::fs;
 
-const COUNT: &str = "run wordcount -o out --overwrite data:reads";
+pub const COUNT: &str = "run wordcount -o out --overwrite data:reads";
 
 /// Three workers that each have a disk of their own and can read the reference, of which these are down.
-fn cluster_without(down: &[u32]) -> Sandbox {
+pub fn cluster_without(down: &[u32]) -> Sandbox {
     let sandbox = Sandbox::new();
     sandbox.up("--threads 1 --workers 3");
     fs::create_dir(sandbox.path("cohort")).unwrap();
@@ -24,7 +24,7 @@ fn cluster_without(down: &[u32]) -> Sandbox {
     sandbox
 }
 
-fn lay(sandbox: &Sandbox, workers: &[u32], name: &str, content: impl AsRef<[u8]>) {
+pub fn lay(sandbox: &Sandbox, workers: &[u32], name: &str, content: impl AsRef<[u8]>) {
     for worker in workers {
         sandbox.write(&format!("root-{worker}/reads/{name}"), &content);
     }
@@ -42,13 +42,13 @@ fn lay_cohort(sandbox: &Sandbox) -> (Vec<u8>, u64) {
     (expected, bytes)
 }
 
-fn summary(sandbox: &Sandbox) -> serde_json::Value {
+pub fn summary(sandbox: &Sandbox) -> serde_json::Value {
     let all = sandbox.ok("data ls")["datasets"].as_array().unwrap().clone();
     all.into_iter().find(|dataset| dataset["name"] == "reads").unwrap()
 }
 
 /// Waits until the first job has mapped so much, and says that it waits for this.
-fn until_it_waits(sandbox: &Sandbox, mapped_bytes: u64, what: &str) {
+pub fn until_it_waits(sandbox: &Sandbox, mapped_bytes: u64, what: &str) {
     until("the job is submitted", || sandbox.ok("jobs")["jobs"][0].is_object());
     until("the job waits", || {
         let status = sandbox.status(1);

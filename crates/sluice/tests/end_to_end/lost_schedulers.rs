@@ -43,6 +43,7 @@ fn restart_without(sandbox: &Sandbox, lost: u64, restarted: u64, meanwhile: impl
 fn the_default_cluster_survives_losing(lost_place: usize) {
     let sandbox = Sandbox::new();
     sandbox.write("text", "word word");
+    sandbox.write("copy", "word word");
     sandbox.ok("cluster up --dir cluster --workers 2 --threads 1");
     for (round, restarted_place) in (0..5).filter(|place| *place != lost_place).enumerate() {
         let ids = ids_from_the_leader(&sandbox);
@@ -53,7 +54,7 @@ fn the_default_cluster_survives_losing(lost_place: usize) {
         destroy(&sandbox, lost);
         let mut backup = Vec::new();
         restart_without(&sandbox, lost, restarted, || backup = fs::read(&disk).unwrap());
-        sandbox.ok(&format!("data put after-{round} text"));
+        sandbox.ok(&format!("data put after-{round} copy"));
         // The same again, with a disk that has forgotten the last commit.
         restart_without(&sandbox, lost, restarted, || fs::write(&disk, backup).unwrap());
 

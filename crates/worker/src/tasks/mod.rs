@@ -117,13 +117,14 @@ impl Runner<'_> {
             |file| Call::Map { file, range: split.range.clone(), first, keep: keep.is_some() };
         let (result, reading, contents): (_, Duration, Option<_>) =
             self.read((split.file, content), name, &input, call).map_err(|it| task.excuse(it))?;
-        if let (Source::Unproved(listed), Some(hash)) = (source, input.finish_hashing(&split.range))
-        {
+        if let (Source::Unproved(listed), Some(hash)) = (source, input.finish_hashing()) {
             let copy = HashedCopy {
                 listed: listed.clone(),
                 found: listed.clone(),
                 bytes: file_bytes,
                 hash,
+                id: None,
+                has_other_bytes: false,
             };
             self.worker.report(ToLeader::HashedCopy(copy));
         }

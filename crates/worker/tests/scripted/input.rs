@@ -150,6 +150,8 @@ async fn the_maps_of_an_unproved_copy_hash_it_in_any_order() {
         listed,
         bytes: 800_000,
         hash: ContentHash::of(text.as_bytes()),
+        id: None,
+        has_other_bytes: false,
     };
     assert_eq!(leader.hear().await, Some(ToLeader::HashedCopy(hashed)));
 }
@@ -171,4 +173,45 @@ async fn an_unproved_copy_that_is_touched_is_neither_counted_nor_taken_for_what_
     assert!(matches!(leader.hear().await, Some(ToLeader::Failed(_, _, Failure::Touched(_)))));
     assert_eq!(copy.hash, ContentHash::of(&fs::read(&listed.path).unwrap()));
     assert!(copy.listed == listed && copy.found != listed);
+}
+
+#[tokio::test]
+async fn a_copy_that_was_rewritten_is_told_from_one_that_was_only_touched() {
+    let rig = Rig::start().await;
+    let mut leader = rig.session().await;
+    for (attempt, first_byte) in [(1, b"f"), (2, b"x")] {
+        let (task, listed) = unproved(&rig, attempt, &"fig\n".repeat(500_000));
+        leader.map(MapTask { split: Split { file: 0, range: 0..1000 }, ..task }).await.unwrap();
+        let file = fs::File::options().write(true).open(&listed.path).unwrap();
+        let modified = file.metadata().unwrap().modified().unwrap();
+        file.write_all_at(first_byte, 0).and_then(|()| file.set_modified(modified)).unwrap();
+        leader.send(FromLeader::HashNow(vec![listed]));
+        let copy = loop {
+            if let ToLeader::HashedCopy(copy) = leader.hear().await.unwrap() {
+                break copy;
+            }
+        };
+        assert_eq!(copy.has_other_bytes, first_byte == b"x");
+    }
+}
+
+/// Rot moves no time, so to a worker it looks as if the catalog had the times of the rotten copy.
+#[tokio::test]
+async fn a_copy_that_has_rotted_is_never_counted() {
+    let rig = Rig::start().await;
+    let (mut leader, text) = (rig.session().await, "fig\n".repeat(100_000));
+    let mut adopted = async |attempt, content: &str| {
+        let (task, listed) = unproved(&rig, attempt, content);
+        let source = Source::Adopted(listed, Some(ContentHash::of(text.as_bytes())));
+        let first = leader.map(MapTask { source: source.clone(), ..task.clone() }).await;
+        let again = MapTask { source, attempt: AttemptId(attempt + 1), ..task };
+        (first.map(drop), leader.map(again).await.map(drop))
+    };
+    let rotten = format!("{}fog\n", &text[4..]);
+    // The worker has the hashes of the chunks only the second time.
+    let is_lost =
+        |it| matches!(it, (Err(_), Err(Failure::Input(why))) if why.contains("has changed"));
+    assert!(is_lost(adopted(1, &rotten).await));
+    assert_eq!(adopted(3, &text).await, (Ok(()), Ok(())));
+    assert!(is_lost(adopted(5, &rotten).await));
 }

@@ -315,8 +315,13 @@ impl Leader {
         folder: &str,
         shared: Option<Vec<String>>,
     ) -> Result<Vec<FoundFile>, String> {
-        self.send(FromLeader::List(3, folder.into(), AdoptOptions::default(), shared));
-        match self.hear().await {
+        self.send(FromLeader::List(3, folder.into(), AdoptOptions::default(), shared, vec![]));
+        let mut answer = self.hear().await;
+        // One of the rig's roots exists only in the tests that make it.
+        if let Some(ToLeader::Unmounted(_)) = answer {
+            answer = self.hear().await;
+        }
+        match answer {
             Some(ToLeader::Listed(3, found)) => found,
             other => panic!("a listing was answered by {other:?}"),
         }

@@ -10,11 +10,12 @@
 //! given up frees its claim to be mapped again.
 //!
 //! [`MapStage`] joins the tables, and carries out what [`policy`] decides. Its steps are in
-//! [`planning`], [`reuse`], [`start`], [`finish`], [`outputs`], [`recompute`] and [`copies`],
-//! and what it does about faults is here.
+//! [`planning`], [`reuse`], [`start`], [`finish`], [`outputs`], [`recompute`], [`copies`]
+//! and [`comparison`], and what it does about faults is here.
 
 pub(super) mod attempts;
 mod checks;
+mod comparison;
 mod copies;
 pub(super) mod coverage;
 mod finish;
@@ -40,6 +41,7 @@ use crate::network::{NodeId, Outcome, Route};
 use crate::tuning::*;
 use attempts::{Attempt, AttemptState, AttemptTable};
 use checks::InputChecks;
+use comparison::Comparison;
 use coverage::{Claim, InputCoverage, LostSplit};
 use locality::{Holders, InputLocality};
 use order::InputOrder;
@@ -60,6 +62,9 @@ pub(super) struct MapStage {
     locality: InputLocality,
     order: InputOrder,
     checks: InputChecks,
+    comparison: Comparison,
+    /// The workers without which the input was adopted.
+    pub absent: Absent,
     kept: KeptInput,
     shares: Shares,
     attempts: AttemptTable,
@@ -85,6 +90,8 @@ impl MapStage {
             labels: Labels::default(),
             checks: InputChecks::new(files.len()),
             locality: InputLocality::new(files, cluster),
+            comparison: Comparison::default(),
+            absent: Absent::default(),
             kept: KeptInput::default(),
             shares: Shares::default(),
             attempts: AttemptTable::default(),
@@ -177,6 +184,7 @@ impl MapStage {
         self.checks.finish(worker).into_iter().for_each(|file| self.checks.repeat(file));
         self.abandon_where(cx, |attempt| attempt.worker == worker);
         self.stop_waiting_for(worker);
+        self.comparison.forget(worker);
     }
 
     pub fn worker_joined(&mut self, cx: &mut Context, worker: NodeId) {

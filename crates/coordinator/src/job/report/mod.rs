@@ -39,7 +39,9 @@ pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String>
         {
             Some("waiting for a third machine, to hold a copy of the output".into())
         }
-        _ => None,
+        _ => job.stages.map.awaited_holder().map(|holder| {
+            format!("waiting to compare the input's copies on {}", cluster.workers()[holder].name)
+        }),
     }
 }
 
@@ -130,6 +132,8 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
         },
         differing_files: Default::default(),
         warnings: Vec::new(),
+        absent: stages.map.absent.clone(),
+        unproved_copies: Vec::new(),
     }
 }
 

@@ -1,0 +1,95 @@
+//! Keeping a job from committing on copies that can still be compared.
+//!
+//! Once the input is mapped, each worker that is up is told to hash its unproved copies of it at
+//! once. A difference reaches the job through the catalog, and fails it. The job does not wait for a
+//! worker that is down or makes no progress, and its report then names the copies.
+
+use super::*;
+use crate::meta::dataset_names;
+
+/// A report names at most so many unproved copies.
+const MAX_REPORTED: usize = 10;
+
+#[derive(Default)]
+pub(super) struct Comparison {
+    /// The files that each worker was told to hash in its present session, and when it last was.
+    ordered: BTreeMap<NodeId, (BTreeSet<u32>, Time)>,
+    /// Whether the catalog may have any copy of the input to compare.
+    pub is_in_doubt: bool,
+    pub look_at: Time,
+    /// A worker that the job waited for when it last looked.
+    awaited: Option<NodeId>,
+}
+
+impl Comparison {
+    pub fn forget(&mut self, worker: NodeId) {
+        self.ordered.remove(&worker);
+    }
+}
+
+impl MapStage {
+    /// Like [`MapStage::compare_copies`], but only now and then, and only once the input is mapped.
+    pub fn compare_copies_if_due(&mut self, cx: &mut Context) -> bool {
+        cx.now() >= self.comparison.look_at && self.input.is_verified() && self.compare_copies(cx)
+    }
+
+    /// Orders the hashes that are missing. Returns whether there is none left to wait for.
+    pub fn compare_copies(&mut self, cx: &mut Context) -> bool {
+        let (now, workers) = (cx.now(), cx.cluster.workers());
+        (self.comparison.look_at, self.comparison.awaited) = (now + JUDGE_ADOPTION_EVERY, None);
+        if !self.comparison.is_in_doubt {
+            return true;
+        }
+        let mut unproved = BTreeMap::<NodeId, Vec<_>>::new();
+        for file in 0..self.input.file_count() as u32 {
+            for (worker, copy) in &self.locality.file(file).unproved.copies {
+                if let Some(id) = workers.find(worker) {
+                    unproved.entry(id).or_default().push((file, copy));
+                }
+            }
+        }
+        // A worker whose listing is on its way may have further copies.
+        let inputs = dataset_names(&cx.job.spec.inputs).flat_map(|it| cx.cluster.meta().entry(it));
+        for adoption in inputs.filter_map(|entry| entry.adoption.as_ref()) {
+            for (id, _) in workers.iter().filter(|(_, it)| !adoption.answered.contains(&it.name)) {
+                unproved.entry(id).or_default();
+            }
+        }
+        // To a new leader, a living worker looks dead at first.
+        let may_return = cx.job.is_inherited && cx.cluster.awaits_returns();
+        for (id, mut copies) in unproved {
+            let worker = &cx.cluster.workers()[id];
+            let last_hashed = worker.last_hashed;
+            if !worker.up {
+                self.comparison.awaited = self.comparison.awaited.or(may_return.then_some(id));
+                continue;
+            }
+            let (files, since) = self.comparison.ordered.entry(id).or_insert(([].into(), now));
+            copies.retain(|(file, _)| files.insert(*file));
+            for some in copies.chunks(COPIES_PER_HASH_ORDER) {
+                *since = now;
+                let some = some.iter().map(|(_, copy)| (*copy).clone());
+                cx.cluster.send(id, FromLeader::HashNow(some.collect()));
+            }
+            if now - last_hashed.max(*since) < HASHING_IS_STUCK_AFTER {
+                self.comparison.awaited = Some(id);
+            }
+        }
+        self.comparison.awaited.is_none()
+    }
+
+    /// A worker whose copies the job is waiting to compare.
+    pub fn awaited_holder(&self) -> Option<NodeId> {
+        self.comparison.awaited
+    }
+
+    /// Names the first few copies of the input that have yet to be hashed, and counts the others.
+    pub fn unproved_copies(&self) -> Vec<String> {
+        let files = (0..self.input.file_count() as u32).map(|file| self.locality.file(file));
+        let mut copies = files.flat_map(|it| it.unproved.copies.iter().map(move |on| (it, &on.0)));
+        let first = copies.by_ref().take(MAX_REPORTED);
+        let mut named = Vec::from_iter(first.map(|(file, on)| format!("{} on {on}", file.name)));
+        named.extend(Some(copies.count()).filter(|it| *it > 0).map(|it| format!("{it} more")));
+        named
+    }
+}

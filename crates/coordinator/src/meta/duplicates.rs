@@ -1,0 +1,188 @@
+//! Finding a file that a job would count twice.
+//!
+//! Two files are one if some machine has both at one path or in one inode, or if they are what a data
+//! set would take for copies of each other. Equal content alone proves nothing, and neither do equal
+//! inode numbers on different machines.
+//!
+//! The leader asks this before it accepts a job or an adoption, and again whenever a job's input
+//! gains files, copies or hashes. Applying the log never does, so an old log means what it meant.
+
+use super::{MetaState, Origin};
+use rustc_hash::FxHashMap;
+use sluice_protocol::*;
+
+/// A file, and the data set that it comes from, if any.
+pub(crate) type Named<'a> = (Option<&'a str>, &'a DataFile);
+
+/// One place where a file lies.
+#[derive(Clone, Copy)]
+struct Place<'a> {
+    /// A shared file has none, since it is on every worker.
+    worker: Option<&'a str>,
+    file: &'a PlainFile,
+    id: Option<&'a FileId>,
+}
+
+/// Something that two files of one length must have in common, if they are one.
+#[derive(PartialEq, Eq, Hash)]
+enum Clue<'a> {
+    Path(&'a str),
+    Inode(u64),
+    Times(i64, i64),
+    Name(&'a str),
+}
+
+impl MetaState {
+    /// Refuses input in which one file appears twice.
+    pub(crate) fn check_distinct(&self, job: Option<JobId>, spec: &JobSpec) -> Result<(), Refusal> {
+        let mut files = Vec::new();
+        for input in &spec.inputs {
+            match input {
+                Input::File(file) => files.push((None, file)),
+                Input::Dataset(name) => {
+                    let entry = self.entry(name)?;
+                    // The parts of all outputs have the same names, and may well be equal.
+                    if let Origin::Client { .. } = entry.origin {
+                        files.extend(entry.files_for(job).iter().map(|it| (Some(&**name), *it)));
+                    }
+                }
+            }
+        }
+        check_distinct(files)
+    }
+}
+
+/// Refuses a list in which one file appears twice. Shared files are not compared with each other,
+/// since the client that lists them has done that.
+pub(crate) fn check_distinct(mut files: Vec<Named>) -> Result<(), Refusal> {
+    files.sort_by_key(|(dataset, file)| (file.bytes, dataset.is_none()));
+    for alike in files.chunk_by(|a, b| a.1.bytes == b.1.bytes).filter(|it| it.len() > 1) {
+        let mut seen = FxHashMap::<Clue, Vec<(Named, Option<Place>)>>::default();
+        for &named @ (dataset, file) in alike {
+            let clues = clues(file);
+            for (clue, place) in &clues {
+                let is_it = |((_, other), other_place): &&(Named, Option<Place>)| {
+                    file.hash.zip(other.hash).is_none_or(|(one, other)| one == other)
+                        && match place.zip(*other_place) {
+                            Some((one, other)) => one.is(other),
+                            None => are_copies(file, other),
+                        }
+                };
+                if let Some((first, _)) = seen.get(clue).and_then(|all| all.iter().find(is_it)) {
+                    return Err(Refusal::invalid(format!(
+                        "{} is given twice, also as {}; leave one of them out, or remove the link",
+                        describe(*first),
+                        describe(named)
+                    )));
+                }
+            }
+            for (clue, place) in clues.into_iter().filter(|_| dataset.is_some()) {
+                seen.entry(clue).or_default().push((named, place));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn describe((dataset, file): Named) -> String {
+    dataset.map_or(file.name.clone(), |dataset| format!("{} of data:{dataset}", file.name))
+}
+
+fn clues(data: &DataFile) -> Vec<(Clue<'_>, Option<Place<'_>>)> {
+    let shared = if let Location::Shared(file) = &data.location { Some(file) } else { None };
+    let adopted = data.adopted_copies().map(|(worker, file)| (Some(&**worker), file));
+    let mut clues = vec![(Clue::Name(&data.name), None)];
+    for (worker, file) in adopted.chain(shared.map(|file| (None, file))) {
+        let place = Place { worker, file, id: data.ids.get(worker.unwrap_or(FileId::CLIENT)) };
+        let inode = place.id.map(|id| Clue::Inode(id.inode));
+        let times = place.times().map(|(modified, changed)| Clue::Times(modified, changed));
+        let all = place.paths().map(Clue::Path).chain(inode).chain(times);
+        clues.extend(all.map(|clue| (clue, Some(place))));
+    }
+    clues
+}
+
+/// Whether two files of one name and length would be copies of one file in one data set.
+fn are_copies(one: &DataFile, other: &DataFile) -> bool {
+    let pairs = || one.adopted_copies().flat_map(|a| other.adopted_copies().map(move |b| (a, b)));
+    // A file that is never to be hashed is known only by its path.
+    let is_trusted = |file: &DataFile| file.hash.is_none() && file.unproved.copies.is_empty();
+    let are_equal = match is_trusted(one) || is_trusted(other) {
+        true => pairs().any(|(a, b)| a.1.path == b.1.path),
+        false => one.hash.is_some() && one.hash == other.hash,
+    };
+    // A worker that has both can tell whether they are one.
+    are_equal && one.bytes > 0 && pairs().all(|(a, b)| a.0 != b.0)
+}
+
+impl<'a> Place<'a> {
+    fn paths(self) -> impl Iterator<Item = &'a str> {
+        std::iter::once(&*self.file.path).chain(self.id.and_then(|id| id.real_path.as_deref()))
+    }
+
+    fn times(self) -> Option<(i64, i64)> {
+        Some((self.file.modified_ns, self.file.changed_ns)).filter(|(_, changed)| *changed != 0)
+    }
+
+    fn is(self, other: Place) -> bool {
+        let ids = self.id.zip(other.id);
+        let is_on_one_machine = self.worker.zip(other.worker).is_none_or(|(a, b)| a == b)
+            || ids.is_some_and(|(a, b)| a.machine == b.machine);
+        let has_same_times = self.times().is_some() && self.times() == other.times();
+        let is_as_old = self.file.modified_ns == other.file.modified_ns;
+        // An inode's number is used again once it is free, and a device's changes with a new mount.
+        let is_one_inode = match ids {
+            Some((a, b)) if a.inode != b.inode => false,
+            Some((a, b)) => match a.born_ns.zip(b.born_ns) {
+                Some((one, other)) => one == other && (a.device == b.device || is_as_old),
+                None => has_same_times || (a.device == b.device && is_as_old),
+            },
+            // An earlier release has listed one of them, and recorded no more than this.
+            None => has_same_times,
+        };
+        is_on_one_machine && (is_one_inode || self.paths().any(|a| other.paths().any(|b| a == b)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A file of one byte that a worker, which is a machine of its own, has in this inode.
+    fn adopted(worker: &str, path: &str, inode: u64) -> DataFile {
+        let plain = PlainFile { path: path.into(), modified_ns: 1, changed_ns: 1 };
+        let name = path.rsplit('/').next().unwrap().into();
+        let copies = Location::Adopted(vec![(worker.into(), plain)]);
+        let machine = FileId::machine(worker);
+        let id = FileId { machine, device: 1, inode, born_ns: Some(1), real_path: None };
+        let hash = Some(ContentHash::of(b"x"));
+        DataFile { ids: [(worker.into(), id)].into(), ..DataFile::new(name, 1, hash, copies) }
+    }
+
+    fn with_id(mut file: DataFile, change: impl Fn(&mut FileId)) -> DataFile {
+        file.ids.values_mut().for_each(change);
+        file
+    }
+
+    #[test]
+    fn files_are_one_by_their_place_and_never_by_their_content_or_inode_number_alone() {
+        let file = adopted("a", "/in/one", 7);
+        let is_same = |other: DataFile| {
+            check_distinct(vec![(Some("first"), &file), (Some("second"), &other)]).is_err()
+        };
+        let link = || adopted("a", "/in/two", 7);
+        assert!(is_same(link()));
+        assert!(is_same(with_id(link(), |id| id.device = 2)), "the disk was mounted anew");
+        assert!(is_same(DataFile { ids: [].into(), ..link() }), "an earlier release listed it");
+        assert!(is_same(adopted("a", "/in/one", 8)), "it was restored");
+        assert!(is_same(adopted("b", "/in/one", 8)), "it is another worker's copy");
+        let neighbour = |id: &mut FileId| id.machine = FileId::machine("a");
+        assert!(is_same(with_id(adopted("b", "/in/two", 7), neighbour)));
+
+        assert!(!is_same(adopted("a", "/in/two", 8)));
+        assert!(!is_same(adopted("a", "/elsewhere/one", 8)));
+        assert!(!is_same(adopted("b", "/in/two", 7)));
+        assert!(!is_same(with_id(link(), |id| id.born_ns = Some(2))), "the inode was used again");
+        assert!(!is_same(DataFile { hash: Some(ContentHash::of(b"y")), ..file.clone() }));
+    }
+}

@@ -1,0 +1,191 @@
+//! A job on adopted files counts each of them once, as it was adopted, and says what it left out.
+
+use crate::first_night::{COUNT, cluster_without, lay, summary, until_it_waits};
+use crate::integrity::tamper;
+use crate::sandbox::{Sandbox, until};
+use serde_json::json;
+use sluice::local_cluster::Signal;
+use std::fs::{self, File};
+
+#[test]
+fn a_file_that_reaches_a_job_twice_is_refused_under_both_names() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    for folder in ["soft", "hard", "linked", "plain"] {
+        sandbox.write(&format!("{folder}/run/one"), "word");
+    }
+    sandbox.shell("ln -s run/one soft/two && ln hard/run/one hard/two && ln -s run linked/latest");
+    let at = |folder: &str| sandbox.path(folder).display().to_string();
+    let refused = |line: &str, names: [&str; 2]| {
+        let error = sandbox.start(line).ends_with(1)["error"].to_string();
+        assert!(
+            error.contains("given twice") && names.iter().all(|it| error.contains(it)),
+            "{error}"
+        );
+    };
+    for (folder, other) in [("soft", "two"), ("hard", "two"), ("linked", "latest/one")] {
+        refused(&format!("data adopt {folder} {}", at(folder)), ["run/one", other]);
+        refused(&format!("run wordcount --adopt {} data:{folder}", at(folder)), ["run/one", other]);
+    }
+    sandbox.ok(&format!("data adopt plain {}", at("plain")));
+    sandbox.ok(&format!("data adopt inner {}", at("plain/run")));
+    refused("run wordcount data:plain data:inner", ["data:plain", "data:inner"]);
+    refused(&format!("data add plain --adopt {}", at("plain/run")), ["run/one", " one"]);
+    sandbox.shell("ln -s plain/run/one by-name && ln plain/run/one by-inode");
+    for path in ["plain/run/one", "by-name", "by-inode"] {
+        refused(&format!("run wordcount data:plain {path}"), ["data:plain", path]);
+    }
+    sandbox.ok("data put first plain/run/one");
+    sandbox.ok("data put second plain/run/one");
+    refused("run wordcount data:first data:second", ["data:first", "data:second"]);
+}
+
+#[test]
+fn equal_files_are_two_and_so_are_equal_inodes_of_two_machines() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "a", "word");
+    lay(&sandbox, &[1], "b", "word");
+    sandbox.shell("ln root-1/reads/a root-2/reads/c && touch empty");
+    sandbox.ok("data adopt reads reads");
+    sandbox.ok("data put first empty");
+    sandbox.ok("data put second empty");
+    sandbox.ok(&format!("{COUNT} data:first data:second"));
+    assert_eq!(sandbox.parts("out"), b"word\t3\n");
+    sandbox.ok(COUNT);
+    sandbox.ok("run wordcount data:job-1 data:job-2");
+}
+
+#[test]
+fn a_link_that_a_late_worker_lists_fails_the_job() {
+    let sandbox = cluster_without(&[3]);
+    lay(&sandbox, &[1, 3], "a", "a");
+    sandbox.shell("ln root-3/reads/a root-3/reads/b");
+    let running = sandbox.start(&format!("{COUNT} --adopt reads"));
+    until_it_waits(&sandbox, 1, "worker-3");
+    sandbox.restart();
+    assert!(running.ends_with(1)["error"].to_string().contains("given twice"));
+}
+
+#[test]
+fn a_retired_worker_is_not_one_of_those_that_are_expected() {
+    let sandbox = cluster_without(&[3]);
+    lay(&sandbox, &[1], "a", "a");
+    sandbox.ok("admin drain worker-3");
+    sandbox.exits(3, "data adopt eager reads --timeout 1s", "1 of --expect-workers");
+    let _running = sandbox.start(&format!("{COUNT} --adopt reads"));
+    until_it_waits(&sandbox, 1, "1 of --expect-workers");
+}
+
+#[test]
+fn the_data_set_and_its_jobs_name_the_workers_that_did_not_answer() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "a", "a");
+    lay(&sandbox, &[3], "b", "b");
+    sandbox.signal("worker-3", Signal::STOP);
+    let first = sandbox.ok(&format!("{COUNT} --adopt reads --allow-absent"));
+    let absent = json!({ "down": ["worker-3"], "unmounted": [], "never_joined": 0 });
+    assert_eq!(first["report"]["absent"], absent);
+    assert_eq!(sandbox.ok("data adopt eager reads --allow-absent")["absent"], absent);
+    sandbox.signal("worker-3", Signal::CONT);
+    until("it is back", || sandbox.workers_up() == 3);
+    assert_eq!(summary(&sandbox)["absent"], absent);
+    assert!(sandbox.shell("sluice run wordcount data:eager").contains("down: worker-3"));
+    sandbox.ok("data add reads --adopt reads");
+    assert_eq!(sandbox.ok(COUNT)["report"]["absent"]["down"], json!([]));
+}
+
+#[test]
+fn a_worker_whose_folder_is_not_mounted_is_absent() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "a", "a");
+    lay(&sandbox, &[3], "b", "b");
+    sandbox.shell("mv root-3 away");
+    sandbox.fails("data adopt before reads", "worker-3");
+    sandbox.shell("mv away root-3");
+    sandbox.ok("data adopt before reads");
+    // The mount point may be the root, or the folder itself.
+    sandbox.shell("mv root-3 away");
+    for bare in ["root-3", "root-3/reads"] {
+        fs::create_dir(sandbox.path(bare)).unwrap();
+        sandbox.fails("data add before --adopt reads", "worker-3");
+    }
+    let without = sandbox.ok("run wordcount --adopt reads --allow-absent data:without");
+    assert_eq!(without["report"]["absent"]["unmounted"], json!(["worker-3"]));
+    let running = sandbox.start(&format!("{COUNT} --adopt reads"));
+    until("the job waits", || {
+        let jobs = sandbox.ok("jobs");
+        jobs["jobs"][1]["message"].as_str().is_some_and(|it| it.ends_with("on worker-3"))
+    });
+    sandbox.shell("mv away/reads/b root-3/reads");
+    running.ends_with(0);
+    assert_eq!(sandbox.parts("out"), b"a\t1\nb\t1\n");
+}
+
+#[test]
+fn a_first_night_compares_the_copies_of_living_workers_before_it_commits() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1, 2], "text", "aaa ".repeat(100_000));
+    tamper(&sandbox.path("root-2/reads/text"), 200_000, b"bbb");
+    sandbox.fails(&format!("{COUNT} --adopt reads"), "text differs between");
+    assert!(!sandbox.path("out").exists());
+}
+
+/// Has a worker list a copy that it cannot read afterwards, since its folder is moved to `away`. The
+/// worker is kept from hashing it first by a file that is first in line and takes very long.
+fn adopt_and_hide_second_copy(sandbox: &Sandbox) {
+    fs::create_dir(sandbox.path("root-2/a")).unwrap();
+    let endless = File::create(sandbox.path("root-2/a/endless")).unwrap();
+    endless.set_len(1 << 40).unwrap();
+    sandbox.ok("data adopt endless a --lazy");
+    until("it is listed", || sandbox.ok("data ls endless")["files"][0].is_object());
+    sandbox.ok("data adopt reads reads --lazy");
+    until("all have answered", || summary(sandbox)["incomplete"].is_null());
+    sandbox.shell("mv root-2/reads away");
+    sandbox.ok("data rm endless");
+    endless.set_len(0).unwrap();
+    let log = sandbox.path("cluster/worker-2.log");
+    until("it has tried", || fs::read_to_string(&log).unwrap().contains("reads/text"));
+}
+
+#[test]
+fn a_copy_that_could_not_be_read_is_tried_again() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "text", "one");
+    lay(&sandbox, &[2], "text", "two");
+    adopt_and_hide_second_copy(&sandbox);
+    sandbox.shell("mv away root-2/reads");
+    until("they are compared", || summary(&sandbox)["differing_files"] == 1);
+}
+
+#[test]
+fn a_job_does_not_wait_for_a_dead_holder_and_names_its_copy() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1, 2], "text", "one");
+    adopt_and_hide_second_copy(&sandbox);
+    sandbox.signal("worker-2", Signal::KILL);
+    assert_eq!(sandbox.ok(COUNT)["report"]["unproved_copies"], json!(["text on worker-2"]));
+}
+
+#[test]
+fn an_outdated_copy_is_a_lost_one() {
+    let sandbox = cluster_without(&[]);
+    let text = "aaa ".repeat(300_000);
+    lay(&sandbox, &[1, 2, 3], "text", &text);
+    sandbox.ok("data adopt reads reads");
+    lay(&sandbox, &[1], "text", &text[..1000]);
+    lay(&sandbox, &[2], "text", text.replace('a', "b"));
+    sandbox.ok(&format!("{COUNT} --split-size 100kB"));
+    assert_eq!(sandbox.parts("out"), b"aaa\t300000\n");
+}
+
+#[test]
+fn damaged_or_missing_hashes_of_chunks_cost_only_time() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "text", "aaa ".repeat(300_000));
+    sandbox.ok("data adopt reads reads");
+    let folder = "cluster/worker-1/chunk-hashes";
+    for harm in ["truncate -s 0 $it; truncate -s 608 $it", "truncate -s 40 $it", "rm $it"] {
+        sandbox.shell(&format!("it=$(ls {folder}/*) && {harm}"));
+        sandbox.ok(&format!("{COUNT} --split-size 100kB"));
+        assert_eq!(sandbox.parts("out"), b"aaa\t300000\n");
+    }
+}

@@ -1,0 +1,234 @@
+//! The hashes of the chunks of adopted files, against which every read of those is checked.
+//!
+//! They are 0.05% of a file, and are kept on the worker's disk under the name of the file's content
+//! hash. Nothing is synced or trusted: hashes that are missing, or that a read contradicts, are made
+//! again by a pass over the file, which also tells which of the two was damaged.
+
+use crate::lock;
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{ContentHash, HASH_CHUNK_BYTES};
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, SystemTime};
+
+pub const CHUNK_BYTES: u64 = HASH_CHUNK_BYTES as u64;
+const HASH_BYTES: u64 = 32;
+/// Hashes are written once there are so many bytes of them.
+const WRITE_BYTES: usize = 32 << 10;
+/// Those of a file that no job has read for so long are removed.
+const KEEP_UNUSED_FOR: Duration = Duration::from_secs(90 * 24 * 3600);
+const DRAFT: &str = "draft-";
+
+pub type ChunkHash = [u8; HASH_BYTES as usize];
+
+/// The folder that has them.
+#[derive(Clone)]
+pub struct HashFolder {
+    path: Arc<Path>,
+    /// Those for which the disk had no room. Without this, each task would need a pass of its own.
+    unsaved: Arc<Mutex<BTreeMap<ContentHash, Arc<ChunkHashes>>>>,
+}
+
+impl HashFolder {
+    /// Removes the drafts that an earlier process has left.
+    pub fn open(path: PathBuf) -> HashFolder {
+        let folder = HashFolder { path: path.into(), unsaved: Arc::default() };
+        folder.remove(|name, _| name.starts_with(DRAFT));
+        folder
+    }
+
+    pub fn remove_unused(&self) {
+        let is_old = |path: &Path| {
+            let used = path.metadata().and_then(|it| it.modified());
+            used.is_ok_and(|it| it.elapsed().is_ok_and(|age| age > KEEP_UNUSED_FOR))
+        };
+        let is_hash =
+            |name: &str| name.len() == 64 && name.bytes().all(|it| it.is_ascii_hexdigit());
+        self.remove(|name, path| is_hash(name) && is_old(path));
+    }
+
+    fn remove(&self, is_chosen: impl Fn(&str, &Path) -> bool) {
+        for entry in fs::read_dir(&self.path).into_iter().flatten().flatten() {
+            if is_chosen(&entry.file_name().to_string_lossy(), &entry.path()) {
+                _ = fs::remove_file(entry.path());
+            }
+        }
+    }
+
+    /// Those of the content that has this hash, if they are here.
+    pub fn get(&self, hash: ContentHash) -> Option<Arc<ChunkHashes>> {
+        if let Some(unsaved) = lock(&self.unsaved).get(&hash) {
+            return Some(unsaved.clone());
+        }
+        let path = self.path.join(hash.to_string());
+        let file = File::open(&path).ok()?;
+        let metadata = file.metadata().ok()?;
+        if metadata.modified().ok()?.elapsed().is_ok_and(|age| age > KEEP_UNUSED_FOR / 100) {
+            _ = file.set_modified(SystemTime::now());
+        }
+        let (written, open) = (metadata.len(), OnceLock::from(Some(Arc::new(file))));
+        Some(Arc::new(ChunkHashes { path, written, rest: Vec::new(), open }))
+    }
+
+    pub fn draft(&self) -> Draft {
+        let path = self.path.join(format!("{DRAFT}{:032x}", rand::random::<u128>()));
+        Draft { folder: self.clone(), hashes: ChunkHashes { path, ..ChunkHashes::default() } }
+    }
+}
+
+/// The hashes of one file's chunks, in order.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ChunkHashes {
+    path: PathBuf,
+    /// How many bytes of them are in that file, and those that follow.
+    written: u64,
+    rest: Vec<u8>,
+    #[serde(skip)]
+    open: OnceLock<Option<Arc<File>>>,
+}
+
+impl ChunkHashes {
+    /// Whether all of them are in a file, which another process can read.
+    pub fn is_saved(&self) -> bool {
+        self.rest.is_empty()
+    }
+
+    /// The hash of the chunk that begins at this offset.
+    pub fn get(&self, offset: u64) -> Option<ChunkHash> {
+        self.read(offset, || self.open.get_or_init(|| self.open_anew()).clone())
+    }
+
+    fn open_anew(&self) -> Option<Arc<File>> {
+        File::open(&self.path).ok().map(Arc::new)
+    }
+
+    fn read(&self, offset: u64, open: impl FnOnce() -> Option<Arc<File>>) -> Option<ChunkHash> {
+        let (at, mut hash) = (offset / CHUNK_BYTES * HASH_BYTES, ChunkHash::default());
+        match at.checked_sub(self.written) {
+            Some(at) => self.rest.get(at as usize..)?.first_chunk().copied(),
+            None => open()?.read_exact_at(&mut hash, at).ok().map(|()| hash),
+        }
+    }
+}
+
+/// The hashes of a file's first chunks. It holds no descriptor, since there may be very many drafts.
+pub struct Draft {
+    folder: HashFolder,
+    hashes: ChunkHashes,
+}
+
+impl Draft {
+    pub fn push(&mut self, hash: &ChunkHash) {
+        self.hashes.rest.extend(hash);
+        if self.hashes.rest.len().is_multiple_of(WRITE_BYTES) {
+            _ = self.write();
+        }
+    }
+
+    pub fn get(&self, offset: u64) -> Option<ChunkHash> {
+        self.hashes.read(offset, || self.hashes.open_anew())
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        let ChunkHashes { path, written, rest, .. } = &mut self.hashes;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.folder.path)?;
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        file.write_all_at(rest, *written)?;
+        *written += std::mem::take(rest).len() as u64;
+        Ok(())
+    }
+
+    /// All chunks are there, and make up the content that has this hash.
+    pub fn finish(mut self, hash: ContentHash) {
+        let path = self.folder.path.join(hash.to_string());
+        let saved = self.write().and_then(|()| fs::rename(&self.hashes.path, path));
+        let (hashes, mut unsaved) = (std::mem::take(&mut self.hashes), lock(&self.folder.unsaved));
+        match saved {
+            Ok(()) => unsaved.remove(&hash),
+            Err(_) => unsaved.insert(hash, Arc::new(hashes)),
+        };
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        _ = fs::remove_file(&self.hashes.path);
+    }
+}
+
+/// Reads a file in whole chunks, so that each can be checked before any of it is used.
+pub struct ChunkReader {
+    file_bytes: u64,
+    /// The chunk of which a part was read last, unless it is empty.
+    start: u64,
+    chunk: Vec<u8>,
+}
+
+impl ChunkReader {
+    pub fn new(file_bytes: u64) -> ChunkReader {
+        ChunkReader { file_bytes, start: 0, chunk: Vec::new() }
+    }
+
+    /// Fills the start of `buffer`, and returns how much of it. A chunk that is not sound is an error
+    /// of the kind `InvalidData`.
+    pub fn read_at(
+        &mut self,
+        file: &File,
+        offset: u64,
+        buffer: &mut [u8],
+        is_sound: impl Fn(u64, ChunkHash) -> bool,
+    ) -> io::Result<usize> {
+        let start = offset - offset % CHUNK_BYTES;
+        let read = |bytes: &mut [u8]| {
+            file.read_exact_at(bytes, start)?;
+            let mut chunks =
+                (start..).step_by(HASH_CHUNK_BYTES).zip(bytes.chunks(HASH_CHUNK_BYTES));
+            let are_sound = chunks.all(|(at, chunk)| is_sound(at, ContentHash::of_chunk(chunk)));
+            are_sound.then_some(()).ok_or(io::Error::from(io::ErrorKind::InvalidData))
+        };
+        if offset >= self.file_bytes {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let is_held = self.start == start && !self.chunk.is_empty();
+        let whole = (buffer.len() as u64).min(self.file_bytes - offset) / CHUNK_BYTES * CHUNK_BYTES;
+        if offset == start && whole > 0 && !is_held {
+            return read(&mut buffer[..whole as usize]).map(|()| whole as usize);
+        }
+        if !is_held {
+            let mut chunk = std::mem::take(&mut self.chunk);
+            chunk.resize(CHUNK_BYTES.min(self.file_bytes - start) as usize, 0);
+            read(&mut chunk)?;
+            (self.start, self.chunk) = (start, chunk);
+        }
+        let rest = &self.chunk[(offset - start) as usize..];
+        let bytes = rest.len().min(buffer.len());
+        buffer[..bytes].copy_from_slice(&rest[..bytes]);
+        Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hashes_are_found_again_whether_or_not_the_disk_takes_them() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("file"), "").unwrap();
+        let of = |chunk: u64| ContentHash::of_chunk(&chunk.to_le_bytes());
+        for (path, is_saved) in [("folder", true), ("file/folder", false)] {
+            let folder = HashFolder::open(dir.path().join(path));
+            let mut draft = folder.draft();
+            (0..2500).for_each(|chunk| draft.push(&of(chunk)));
+            assert!((0..2500).all(|chunk| draft.get(chunk * CHUNK_BYTES) == Some(of(chunk))));
+            draft.finish(ContentHash::default());
+            let hashes = folder.get(ContentHash::default()).unwrap();
+            assert!((0..2500).all(|chunk| hashes.get(chunk * CHUNK_BYTES) == Some(of(chunk))));
+            assert_eq!((hashes.get(2500 * CHUNK_BYTES), hashes.is_saved()), (None, is_saved));
+        }
+    }
+}

@@ -1,0 +1,13 @@
+# A worker whose root was not mounted answered that it had no files
+
+**How it showed.** With one root missing, or a bare mount point, adoptions succeeded without that worker's files.
+
+**Cause.** A folder that was missing was taken for an empty one.
+
+**Fix.** The leader tells each worker in which folders the catalog has files of its own. `worker/src/mounts.rs` reports a root that is missing or is no longer a
+mount point, and a known folder that is missing or empty. That worker is absent: an eager adoption fails, a lazy one asks again
+until `--input-timeout`, and `--allow-absent` names it. An empty mount point that was never seen mounted looks like any empty folder, and nothing can tell them apart.
+
+**Test.** `a_worker_whose_folder_is_not_mounted_is_absent`.
+
+**Cost.** A worker whose adopted files were all deleted, or whose disk was replaced, is absent for that folder until they are dropped from their data sets.

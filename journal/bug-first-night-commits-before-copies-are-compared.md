@@ -1,0 +1,13 @@
+# A first night committed before its copies were compared
+
+**How it showed.** `run --adopt` counted one of two differing copies and ended with status 0, although both holders were up.
+
+**Cause.** Second copies were hashed only by idle workers, and no job waited for that.
+
+**Fix.** Once its input is mapped, a job has the living holders hash their copies at once, and does not commit before the hashes are in the catalog
+(`job/input/comparison.rs`). It also waits for listings that are on their way, and a new leader waits for the workers to find it. A holder that is
+down, or makes no progress for 30 seconds, is not waited for, and the report names its copies.
+
+**Test.** `a_first_night_compares_the_copies_of_living_workers_before_it_commits`, `a_job_does_not_wait_for_a_dead_holder_and_names_its_copy`.
+
+**Cost.** A first night reads every copy before it commits, not just one.

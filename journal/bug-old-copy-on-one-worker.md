@@ -1,0 +1,11 @@
+# One outdated copy failed every job
+
+**How it showed.** A worker came back with an older version of an adopted file. Jobs failed, although two other workers had the right one.
+
+**Cause.** A changed copy was a fatal failure, as it is for a file that has no hash.
+
+**Fix.** If the catalog has the hash, a copy of another length or content is bad input on that worker alone, and the job reads another.
+
+**Test.** `an_outdated_copy_is_a_lost_one`.
+
+**Cost.** None.
