@@ -73,9 +73,10 @@ class Restore(Rollback):
                 started.append(subprocess.Popen(command, stdout=log, stderr=log))
         lab.wait_until(lambda: lab.all_up("schedulers"))
         lab.note(Fault(["restore", name], lab.now(), hit=True))
-        self.each("restart")
+        self.each("kill")
         for process in started:
             process.wait()
+        self.each("restart")
 
 
 def detour(lab, way, random, jobs):
