@@ -37,6 +37,7 @@ mod trace;
 mod transfer;
 mod trial;
 pub mod units;
+mod withdrawal;
 
 pub use access::*;
 pub use account::*;
@@ -63,3 +64,4 @@ pub use time::*;
 pub use trace::*;
 pub use transfer::*;
 pub use trial::*;
+pub use withdrawal::*;

@@ -57,6 +57,9 @@ pub struct Inventory {
     /// The blobs of which it keeps a copy that has failed a read.
     #[serde(with = "since::OptionalField::<5>")]
     pub damaged: Vec<BlobId>,
+    /// Its copy of the rights that the cluster has taken away.
+    #[serde(with = "since::OptionalField::<5>")]
+    pub withdrawals: Vec<Withdrawal>,
 }
 
 /// From a node to the leader.
@@ -128,7 +131,7 @@ pub enum ToLeader {
     /// The answer to [`FromLeader::Sample`].
     Sampled(JobId, PartitionSample),
     /// Takes the place of [`ToLeader::Request`] for a request that changes something.
-    #[serde(with = "crate::encoding::since::Variant::<5>")]
+    #[serde(with = "since::Variant::<5>")]
     Try(Box<crate::Try>),
     /// A report or an order of this job did not fit in a message, so the job cannot go on.
     #[serde(with = "encoding::since::Variant::<5>")]
@@ -263,6 +266,9 @@ pub enum FromLeader {
     /// Hash these unproved copies at once, since a job waits for them.
     #[serde(with = "since::Variant::<5>")]
     HashNow(Vec<PlainFile>),
+    /// To a worker: keep these, and show them to every later leader.
+    #[serde(with = "since::Variant::<5>")]
+    Withdrawn(Vec<Withdrawal>),
 }
 
 /// What the catalog says of one worker's copy of an adopted file.

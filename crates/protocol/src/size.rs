@@ -178,6 +178,7 @@ impl FromLeader {
             FromLeader::LookAt((number, copies)) => {
                 Instead::Assume(ToLeader::Looked((number, vec![false; copies.len()])))
             }
+            FromLeader::Withdrawn(all) => halves(all, FromLeader::Withdrawn),
             FromLeader::Revoked(serials) => halves(serials, FromLeader::Revoked),
             FromLeader::Hash(copies) => halves(copies, FromLeader::Hash),
             FromLeader::HashNow(copies) => halves(copies, FromLeader::HashNow),

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use sluice_consensus::{History, LeaderEvent, LeaderTerm, Member, State};
 use sluice_coordinator::{Change, Leader, MetaState, Policies, Settings};
+use sluice_protocol::Right;
 use sluice_wire::{Role, Security};
 use std::convert::Infallible;
 use std::io;
@@ -111,6 +112,12 @@ impl Leadership {
                         if let [Change::Revoke(credentials)] = change.parts() {
                             self.security.revoke(credentials.iter().map(|it| it.serial));
                         }
+                        if let Change::WithdrawAgain(all) = &change {
+                            self.security.revoke(all.iter().filter_map(|it| match it.right {
+                                Right::Credential(serial, _) => Some(serial),
+                                Right::Share(..) => None,
+                            }));
+                        }
                         driver.applied(change);
                     }
                     Ok(LeaderEvent::QuorumConfirmed(asked)) => driver.confirmed(asked),
@@ -162,8 +169,10 @@ async fn next_term_with_cluster_id(
         if backup.is_some() && meta.cluster().is_some() {
             tracing::warn!("--restore is ignored, because the schedulers' folders are not empty");
         }
-        let next =
-            |meta: &MetaState| meta.next_step_to_serve(term, since, backup, &mut rand::rng());
+        let next = |meta: &MetaState| {
+            let rng = &mut rand::rng();
+            meta.next_step_to_serve(term, since, backup, rng).or_else(|| meta.missing_secret(rng))
+        };
         while let Some(change) = next(&meta) {
             leader_term.proposer().propose(change);
             loop {

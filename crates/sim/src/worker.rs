@@ -364,6 +364,7 @@ impl World {
             | FromLeader::NoLeader(_)
             | FromLeader::Loan(..)
             | FromLeader::Revoked(_)
+            | FromLeader::Withdrawn(_)
             | FromLeader::Hashed(..) => {
                 panic!("a worker was sent {order:?}")
             }

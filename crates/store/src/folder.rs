@@ -14,8 +14,18 @@ const FORMAT: u32 = 1;
 const FORMAT_PREFIX: &str = "format-";
 
 /// The folders in which a worker deletes files, and the files that it replaces.
-const OWN_NAMES: [&str; 8] =
-    ["blobs", "scratch", "kept", "cache", "damaged", "mismatched", "lock", "revoked.new"];
+const OWN_NAMES: [&str; 10] = [
+    "blobs",
+    "scratch",
+    "kept",
+    "cache",
+    "damaged",
+    "mismatched",
+    "lock",
+    "revoked.new",
+    "withdrawals",
+    "withdrawals.new",
+];
 
 /// A folder that this process alone uses.
 pub(crate) struct Folder {

@@ -261,6 +261,7 @@ fn mutants_of_an_opening_never_panic_or_balloon() {
     let blobs = vec![BlobId(1), BlobId(300)];
     let worker = Some(Inventory {
         damaged: Vec::new(),
+        withdrawals: Vec::new(),
         revisions: Default::default(),
         address: "a:1".into(),
         threads: 2,

@@ -46,6 +46,7 @@ mod storage_slots;
 mod sync_timer;
 mod tasks;
 mod unproved;
+mod withdrawals;
 mod worker;
 
 pub use config::Config;

@@ -11,6 +11,7 @@ use crate::pool::Pool;
 use crate::scrub::{self, SCRUB_EVERY, SCRUB_PAUSE};
 use crate::sync_timer::{self, SyncTimer};
 use crate::unproved::UnprovedCopies;
+use crate::withdrawals::Withdrawals;
 use crate::worker::Worker;
 use crate::{Config, look, speed};
 use anyhow::Context;
@@ -96,6 +97,7 @@ struct Node {
     worker: Arc<Worker>,
     dialer: Dialer,
     security: Security,
+    withdrawals: Withdrawals,
     exchange: Arc<Exchange>,
     /// The listings that were ordered in this session.
     listings: JoinSet<()>,
@@ -151,6 +153,7 @@ impl Node {
             speed: speed::calibrate(budget.threads.min(cores)),
             dialer: Dialer::new(config.cluster.clone(), security.clone()),
             security: security.clone(),
+            withdrawals: Withdrawals::open(&config.dir),
             exchange: Arc::new(Exchange::new(
                 security,
                 Arc::new(WorkerItemStore(worker.clone())),
@@ -218,6 +221,7 @@ impl Node {
                     free_bytes,
                     damaged: store.damaged(),
                     revisions: self.worker.registry.revisions(),
+                    withdrawals: self.withdrawals.held(),
                     ..held
                 }),
             }
@@ -299,6 +303,7 @@ impl Node {
                 let store = worker.store.clone();
                 spawn_blocking(move || store.drop_damaged(&blobs));
             }
+            FromLeader::Withdrawn(more) => self.withdrawals.add(more),
             FromLeader::Revoked(serials) => self.security.revoke(serials),
             FromLeader::Attach(file) => worker.arrivals.add(file),
             FromLeader::Goodbye(why) => {

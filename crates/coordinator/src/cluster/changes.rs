@@ -128,7 +128,12 @@ impl Cluster {
         // Matched by order, since a change that holds a NaN does not equal itself.
         let request_id = self.proposed.pop_front().and_then(|(_, request_id)| request_id);
         let verdict = self.meta.judge(change);
+        let seen = self.meta.withdrawals.seen.clone();
         self.apply_to_meta(change);
+        let withdrawn = self.meta.withdrawals.since(&seen);
+        for worker in self.workers.ids().filter(|_| !withdrawn.is_empty()) {
+            self.send(worker, sluice_protocol::FromLeader::Withdrawn(withdrawn.clone()));
+        }
         change.parts().iter().for_each(|part| self.follow(part, request_id));
         (request_id, verdict)
     }
@@ -142,7 +147,9 @@ impl Cluster {
             Change::Divide((job, _)) => self.charge_division(*job),
             Change::Elapsed(_) => self.ages.logged = self.now,
             Change::EndUpload(first) => self.upload_ended(*first),
-            Change::Revoke(_) if let Some(message) = self.meta.revocations_for_workers() => {
+            Change::Revoke(_) | Change::WithdrawAgain(_)
+                if let Some(message) = self.meta.revocations_for_workers() =>
+            {
                 self.workers.ids().for_each(|worker| self.send(worker, message.clone()));
             }
             Change::Audit(entries) => entries.iter().for_each(log),

@@ -90,6 +90,23 @@ impl Cluster {
         }
     }
 
+    /// Whether a worker knows of rights that were taken away in a history that the log has lost. If
+    /// so, this proposes to take them away again, and the worker must not serve anyone until then.
+    pub fn must_withdraw_again(&mut self, Hello { name, worker, .. }: &Hello) -> bool {
+        let held = worker.as_ref().map_or(&[][..], |inventory| &inventory.withdrawals);
+        let forgotten = self.meta.withdrawals.forgotten(held);
+        let count = forgotten.len();
+        if count > 0 && !self.proposed().any(|it| matches!(it, Change::WithdrawAgain(_))) {
+            tracing::warn!(
+                worker = name,
+                count,
+                "repeating revocations and unsharings that were lost"
+            );
+            self.propose(Change::WithdrawAgain(forgotten), None);
+        }
+        count > 0
+    }
+
     /// The id of the node that says hello. A worker always has the same, and a client a new one.
     pub fn identify(&mut self, hello: &Hello) -> NodeId {
         if hello.worker.is_some() {
@@ -137,6 +154,10 @@ impl Cluster {
         tracing::info!(worker = name, node = node.0, "worker joined");
         if !self.meta.workers.contains(name) {
             self.propose(Change::RegisterWorker(name.clone()), None);
+        }
+        let withdrawn = self.meta.withdrawals.missing_from(&inventory.withdrawals);
+        if !withdrawn.is_empty() {
+            self.send(node, FromLeader::Withdrawn(withdrawn));
         }
         if let Some(message) = self.meta.revocations_for_workers() {
             self.send(node, message);

@@ -29,7 +29,9 @@ impl Leader {
             Change::Adoption(step) => self.adoptions.applied(&mut self.cluster, step),
             Change::End { .. } => self.adoptions.job_ended(&mut self.cluster),
             // A job may have been allowed just before its input was unshared, and come after.
-            Change::Unshare(_) | Change::Submit { .. } => self.must_review_rights = true,
+            Change::Unshare(_) | Change::WithdrawAgain(_) | Change::Submit { .. } => {
+                self.must_review_rights = true
+            }
             _ => {}
         }
         self.jobs.applied(&mut self.cluster, change);

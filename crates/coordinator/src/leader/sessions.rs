@@ -15,6 +15,9 @@ impl Leader {
         if let Err(reason) = self.cluster.check_hello(&hello, role) {
             return self.close_session(session, Some(reason));
         }
+        if self.cluster.must_withdraw_again(&hello) {
+            return self.close_session(session, None);
+        }
         let node = self.cluster.identify(&hello);
         if let Some(earlier) = self.cluster.session(node) {
             self.close_session(earlier.session, None);

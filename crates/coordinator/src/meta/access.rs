@@ -47,6 +47,11 @@ impl AccessLists {
         }
     }
 
+    /// Whether the resource is shared with this very user or group.
+    pub fn lists(&self, resource: &Resource, principal: &Principal) -> bool {
+        self.0.get(resource).is_some_and(|all| all.contains(principal))
+    }
+
     pub fn forget(&mut self, resource: &Resource) {
         self.0.remove(resource);
     }

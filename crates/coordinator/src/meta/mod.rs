@@ -17,6 +17,7 @@ pub(crate) mod limits;
 mod profiles;
 mod receipts;
 mod rereads;
+mod withdrawals;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
@@ -82,6 +83,8 @@ pub struct MetaState {
     /// For how long each output has existed at least, by [`Change::Elapsed`].
     #[serde(with = "since::OptionalField::<5>")]
     pub(crate) output_ages: BTreeMap<JobId, Duration>,
+    #[serde(with = "since::Field::<5>")]
+    pub(crate) withdrawals: withdrawals::Withdrawals,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -257,6 +260,12 @@ pub enum Change {
     /// At least this much time has passed since the last such change, by a monotonic clock.
     #[serde(with = "since::Variant::<5>")]
     Elapsed(Duration),
+    /// Gives the cluster the secret with which it seals withdrawals, unless it has one.
+    #[serde(with = "since::Variant::<5>")]
+    Secret(u128),
+    /// Takes away again those of these rights whose withdrawal the log has lost.
+    #[serde(with = "since::Variant::<5>")]
+    WithdrawAgain(Vec<Withdrawal>),
 }
 
 impl Change {
@@ -457,9 +466,11 @@ impl MetaState {
                 let ages = self.outputs().map(|(job, _)| (job, age(job).unwrap_or_default()));
                 self.output_ages = ages.collect();
             }
-            Change::Revoke(all) => self.revoked.extend(all.iter().map(|it| (it.serial, it.role))),
+            Change::Revoke(all) => self.revoke(all),
+            Change::Secret(secret) => self.set_secret(*secret),
+            Change::WithdrawAgain(held) => self.withdraw_again(held),
             Change::Share(sharing) => self.access.share(sharing),
-            Change::Unshare(sharing) => self.access.unshare(sharing),
+            Change::Unshare(sharing) => self.unshare(sharing),
             Change::Audit(entries) => entries.iter().for_each(|it| self.audit.append(it.clone())),
             Change::ColdStart { term, job_gap, id_offset, mark } => {
                 self.cold_starts.extend(Some(*mark).filter(|mark| *mark != 0));

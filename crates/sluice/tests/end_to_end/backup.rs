@@ -176,3 +176,28 @@ fn a_backup_goes_through_a_link_and_replaces_nothing_but_a_backup() {
     sandbox.ok("admin backup link");
     sandbox.shell("test -p pipe -a -L link -a -s far; grep mine notes");
 }
+
+#[test]
+fn a_restore_gives_back_no_revoked_credential_and_no_withdrawn_share() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
+    let [eve, bob, ada] = ["eve", "bob", "ada"].map(|user| {
+        sandbox.ok(&format!("credentials issue cluster/credentials --user {user}"));
+        let copy = format!("{user}.pem");
+        let issued = sandbox.path(&format!("cluster/credentials/client-{user}.pem"));
+        fs::copy(issued, sandbox.path(&copy)).unwrap();
+        format!("--credential {copy} data get secret -o for-{user}")
+    });
+    sandbox.write("secret", "genome\n");
+    sandbox.ok("data put secret secret");
+    sandbox.ok("share data:secret eve bob ada");
+    sandbox.ok("admin backup before");
+    sandbox.ok("credentials revoke cluster/credentials client-eve");
+    sandbox.ok("unshare data:secret bob");
+    // The workers have heard of both by the time that they have stored this.
+    sandbox.ok("data put later secret");
+
+    wipe_and_restore(&sandbox, "before");
+    sandbox.ok(&ada);
+    sandbox.fails(&eve, "revoked");
+    sandbox.fails(&bob, "not shared");
+}

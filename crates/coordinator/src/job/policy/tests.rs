@@ -57,6 +57,7 @@ impl Fixture {
         let name = format!("w{}", self.cluster.workers().len());
         let inventory = Inventory {
             damaged: Vec::new(),
+            withdrawals: Vec::new(),
             kept: Vec::new(),
             address: name.clone(),
             threads: 1,
