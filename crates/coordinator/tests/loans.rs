@@ -249,3 +249,22 @@ fn the_messages_are_encoded_as_documented() {
         assert_eq!(postcard::to_stdvec(down).unwrap(), *bytes, "{down:?}")
     });
 }
+
+/// This took a pass over all pairs of sessions for each heartbeat, and so many minutes.
+#[test]
+fn thousands_of_waiting_borrowers_cost_the_leader_little() {
+    let mut scenario = Scenario::new(4, &["eve"; 2000]);
+    let began = processor_time();
+    (0..2000).for_each(|borrower| scenario.borrow(borrower, 0, "busy"));
+    for _ in 0..10 {
+        scenario.pretend(|_| true);
+        assert!(processor_time() - began < Duration::from_secs(10), "the leader falls behind");
+    }
+}
+
+/// What this thread has used, which does not depend on what else the machine does.
+fn processor_time() -> Duration {
+    let figures = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+    let user_ticks = figures.rsplit_once(')').unwrap().1.split(' ').nth(12).unwrap();
+    Duration::from_millis(10 * user_ticks.parse::<u64>().unwrap())
+}

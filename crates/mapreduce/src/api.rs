@@ -97,8 +97,8 @@ impl Host {
     pub fn ask_for(&self, hash: ContentHash, failure: Failure) -> Failure {
         let can_be_sent = self.on_demand.iter().any(|file| file.hash == hash);
         match failure {
-            Failure::Input(why) | Failure::Fatal(why) if can_be_sent => {
-                Failure::LacksFile(hash, why)
+            Failure::Input(_) | Failure::Fatal(_) | Failure::NotShared(_) if can_be_sent => {
+                Failure::LacksFile(hash, failure.to_string())
             }
             other => other,
         }

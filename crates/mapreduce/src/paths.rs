@@ -8,7 +8,6 @@
 use crate::{Failure, Host, Result};
 use rustix::fs::{Mode, OFlags, openat, readlinkat};
 use rustix::io::Errno;
-use sluice_protocol::NOT_SHARED;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
@@ -35,9 +34,7 @@ impl Host {
         let (shown, mut real) = (path.display(), PathBuf::new());
         let found = self.resolve(path, &mut real);
         if !self.is_shared(&real) {
-            return Err(Failure::Fatal(format!(
-                "{shown} {NOT_SHARED}; an operator can add one with `sluice share FOLDER USER`"
-            )));
+            return Err(Failure::NotShared(shown.to_string()));
         }
         let unreadable = |error: io::Error| {
             Failure::Input(format!("{shown}: {error}; check that every worker can read it"))

@@ -86,9 +86,6 @@ pub enum Action {
     Submit,
 }
 
-/// How a worker says that a path is not shared with a job's user. The audit log records such a failure.
-pub const NOT_SHARED: &str = "is outside the folders that are shared with you";
-
 /// One entry of the audit log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AuditEntry {

@@ -26,6 +26,7 @@
 //! So no node is ever sent something that it does not understand, and none has to guess whether it
 //! may ignore it. `docs/versions.md` has the rules for changing a message.
 
+use crate::weighed::Weighed;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::cell::Cell;
@@ -142,6 +143,27 @@ pub fn decode<T: DeserializeOwned>(version: Version, bytes: &[u8]) -> io::Result
     match at_version(version, || postcard::take_from_bytes(bytes)) {
         Ok((value, [])) => Ok(value),
         Ok((_, rest)) => Err(malformed(format_args!("{} stray bytes follow it", rest.len()))),
+        Err(error) => Err(malformed(error)),
+    }
+}
+
+/// Like [`decode`], for bytes from someone who is not trusted. It gives up once their lists and maps
+/// take more than `max_bytes` of memory. Texts are not counted, since they take no more than they did.
+pub fn decode_within<T: DeserializeOwned>(
+    version: Version,
+    bytes: &[u8],
+    max_bytes: usize,
+) -> io::Result<T> {
+    let (mut from, left) =
+        (postcard::Deserializer::from_bytes(bytes), Cell::new(max_bytes as isize));
+    let value = at_version(version, || T::deserialize(Weighed::new(&mut from, &left)));
+    match value.and_then(|value| Ok((value, from.finalize()?))) {
+        Ok((value, [])) => Ok(value),
+        Ok((_, rest)) => Err(malformed(format_args!("{} stray bytes follow it", rest.len()))),
+        Err(_) if left.get() < 0 => Err(io::Error::new(
+            ErrorKind::InvalidData,
+            format!("the lists in a message would take over {max_bytes} bytes of memory"),
+        )),
         Err(error) => Err(malformed(error)),
     }
 }

@@ -37,6 +37,7 @@ mod trace;
 mod transfer;
 mod trial;
 pub mod units;
+mod weighed;
 mod withdrawal;
 
 pub use access::*;

@@ -64,8 +64,8 @@ impl Failure {
             | Failure::Retryable(why)
             | Failure::Disk(why)
             | Failure::LacksFile(_, why) => shorten(why),
-            // This is a path, which must stay as it is.
-            Failure::Touched(_) => {}
+            // These are paths, which must stay as they are.
+            Failure::Touched(_) | Failure::NotShared(_) => {}
             Failure::Indivisible
             | Failure::NotLocal(_)
             | Failure::LostBlob(_)

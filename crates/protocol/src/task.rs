@@ -417,6 +417,13 @@ pub enum Failure {
     /// reported its hash, by which the leader will know what to read.
     #[error("{0} was touched before it was hashed")]
     Touched(String),
+    /// This path or URL is not shared with the job's user. The audit log records that.
+    #[error(
+        "{0} is outside the folders that are shared with you; an operator can add one with \
+         `sluice share FOLDER USER`"
+    )]
+    #[serde(with = "since::Variant::<5>")]
+    NotShared(String),
 }
 
 impl Failure {

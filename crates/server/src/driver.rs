@@ -7,12 +7,14 @@
 
 use crate::Handle;
 use crate::leadership::ReplicatedMeta;
+use crate::pacing::Pacing;
 use rustc_hash::FxHashMap;
 use sluice_consensus::Proposer;
 use sluice_coordinator::{Change, Command, Event, Leader, SessionId};
 use sluice_protocol::{FromLeader, Hello, Reply, Role, Time, ToLeader};
-use sluice_wire::now;
+use sluice_wire::{now, thread_time};
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
 
@@ -41,6 +43,7 @@ pub struct Driver {
     /// What waits for a confirmation, and when it came. Each session limits its own share.
     held: VecDeque<(Time, SessionId, Event)>,
     next_explanation: Time,
+    pub pacing: Arc<Pacing>,
 }
 
 struct Session {
@@ -48,12 +51,23 @@ struct Session {
     /// Whether the leader has been told of it.
     known: bool,
     is_client: bool,
+    /// Its user, if she is an analyst, who pays for the leader's time.
+    analyst: Option<String>,
 }
 
 impl Driver {
     pub fn new(leader: Leader, proposer: Proposer<ReplicatedMeta>, scheduler: Handle) -> Driver {
-        let (sessions, next_session, held, next_explanation) = Default::default();
-        Driver { leader, proposer, scheduler, sessions, next_session, held, next_explanation }
+        let (sessions, next_session, held, next_explanation, pacing) = Default::default();
+        Driver {
+            leader,
+            proposer,
+            scheduler,
+            sessions,
+            next_session,
+            held,
+            next_explanation,
+            pacing,
+        }
     }
 
     /// Opens a session, and returns what is to be sent on it. That ends when the leader closes the
@@ -62,8 +76,9 @@ impl Driver {
         self.next_session += 1;
         let (id, (outbox, outgoing)) =
             (SessionId(self.next_session), mpsc::channel(OUTBOX_MESSAGES));
-        self.sessions
-            .insert(id, Session { outbox, known: false, is_client: hello.worker.is_none() });
+        let (is_client, analyst) =
+            (hello.worker.is_none(), (role == Role::Client).then(|| hello.name.clone()));
+        self.sessions.insert(id, Session { outbox, known: false, is_client, analyst });
         self.hold(id, Event::Opened(id, hello, role));
         (id, outgoing)
     }
@@ -123,7 +138,18 @@ impl Driver {
     }
 
     fn handle(&mut self, event: Event) {
+        let Event::Received(id, ref message) = event else {
+            return self.leader.handle(now(), event);
+        };
+        let Some(user) = self.sessions.get(&id).and_then(|it| it.analyst.as_ref()) else {
+            return self.leader.handle(now(), event);
+        };
+        let (is_request, began) = (message.is_request(), thread_time());
         self.leader.handle(now(), event);
+        match thread_time() - began {
+            took if is_request => self.leader.charge_measured(user, took),
+            took => _ = self.pacing.charge(now(), user, took),
+        }
     }
 
     /// Carries out all that the events so far have caused. Each session is handed its messages in a

@@ -100,7 +100,7 @@ impl Leadership {
         });
         let mut driver = Driver::new(leader, leader_term.proposer(), self.handle.clone());
         let (to_driver, mut inbox) = mpsc::channel(MAX_WAITING_MESSAGES);
-        let (mut sessions, mut arrived, pacing) = (JoinSet::new(), Vec::new(), Arc::default());
+        let (mut sessions, mut arrived) = (JoinSet::new(), Vec::new());
         let mut ticks = interval(TICK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -133,7 +133,7 @@ impl Leadership {
                 Some(ended) = sessions.join_next() => ended?,
                 Some(NewSession { hello, role, caller }) = self.new_sessions.recv() => {
                     let analyst = role == Role::Client;
-                    let analyst = analyst.then(|| (hello.name.clone(), Arc::clone(&pacing)));
+                    let analyst = analyst.then(|| (hello.name.clone(), driver.pacing.clone()));
                     let (id, outgoing) = driver.open(hello, role);
                     let link = Link { id, to_driver: to_driver.clone(), analyst };
                     sessions.spawn_on(link.serve(caller, outgoing), threads[id.0 as usize % threads.len()]);

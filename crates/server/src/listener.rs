@@ -45,6 +45,11 @@ const PEER_BUDGET_BYTES: usize = 1 << 30;
 /// The memory for the pages of workers' hellos. It is enough for a hundred million blobs.
 const PAGES_BUDGET_BYTES: usize = 1 << 30;
 
+/// The memory for the lists in an analyst's first message, which needs none, and in any later one. The
+/// largest job takes under two thirds of that.
+const ANALYST_HELLO_LIST_BYTES: usize = 64 << 10;
+const ANALYST_LIST_BYTES: usize = 192 << 20;
+
 /// How long a caller that keeps sending may take over its first message, which can be a large
 /// inventory.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(30);
@@ -114,6 +119,9 @@ impl Listener {
         let greeted = framed::<Opening, FromLeader>(stream, MAX_FRAME_BYTES);
         let (mut receiver, mut sender) = timeout(SESSION_TIMEOUT, greeted).await??;
         receiver.share_budget(budget);
+        if identity.as_ref().is_some_and(|caller| caller.role == Role::Client) {
+            receiver.limit_lists(ANALYST_HELLO_LIST_BYTES);
+        }
         let is_worker = identity.as_ref().is_none_or(|caller| caller.role == Role::Worker);
         let opening = match next_opening(&mut receiver).await? {
             Opening::Page(first) if is_worker => self.join_pages(first, &mut receiver).await?,
@@ -162,7 +170,9 @@ impl Listener {
             }
             Opening::Session(hello) => {
                 let (hello, role) = authenticate(hello, identity);
-                if role != Role::Client {
+                if role == Role::Client {
+                    receiver.limit_lists(ANALYST_LIST_BYTES);
+                } else {
                     permits.push(permit(&self.node_sessions)?);
                 }
                 let receiver = receiver.retype(MAX_FRAME_BYTES);

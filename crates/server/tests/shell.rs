@@ -389,3 +389,23 @@ async fn a_schedulers_folder_is_private() {
     let permissions = std::fs::metadata(cluster.config(1).dir).unwrap().permissions();
     assert_eq!(std::os::unix::fs::PermissionsExt::mode(&permissions) & 0o077, 0);
 }
+
+#[tokio::test]
+async fn an_analysts_request_is_not_decoded_beyond_a_limit_on_memory() {
+    let cluster = Cluster::started(1).await;
+    let plan = |inputs| Request::Plan(JobSpec::new("t", Program::new("sort", ""), inputs));
+    let file = |number| {
+        let path = format!("/{number}");
+        let location = Location::Shared(PlainFile { path: path.clone(), ..PlainFile::default() });
+        Input::File(DataFile::new(path, 1, None, location))
+    };
+    let mut ada = dial(cluster.addresses.clone(), cluster.credential(Role::Client, "ada")).await;
+    // One more than a job may have, so that it is decoded but need not be planned.
+    let refusal = ask(&mut ada, plan((0..500_001).map(file).collect())).await.unwrap_err();
+    assert!(refusal.reason.contains("500000 files at most"), "{refusal}");
+
+    let mut eve = dial(cluster.addresses.clone(), cluster.credential(Role::Client, "eve")).await;
+    let request = plan(vec![Input::Dataset(String::new()); 2 << 20]);
+    eve.uplink().send(ToLeader::Request(1, request));
+    assert!(eve.recv().await.is_err(), "it was decoded and answered");
+}

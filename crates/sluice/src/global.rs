@@ -9,6 +9,8 @@ use std::io::{IsTerminal, stderr};
 use std::path::PathBuf;
 use std::time::Duration;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::field::MakeExt;
+use tracing_subscriber::fmt::format::{Writer, debug_fn};
 
 #[derive(Args)]
 #[command(next_help_heading = "Global options")]
@@ -93,8 +95,22 @@ impl Global {
             .log_internal_errors(false);
         // This fails only if the program that embeds the command line has set up a log of its own.
         let _ = match self.log_format {
-            LogFormat::Text => log.try_init(),
+            LogFormat::Text => log
+                .fmt_fields(
+                    debug_fn(|to, field, value| write_field(to, field.name(), value))
+                        .delimited(" "),
+                )
+                .try_init(),
             LogFormat::Json => log.json().flatten_event(true).try_init(),
         };
+    }
+}
+
+/// Many fields hold a user's text, which must not forge a line of the log.
+fn write_field(to: &mut Writer, name: &str, value: &dyn std::fmt::Debug) -> std::fmt::Result {
+    let value = crate::outcome::on_one_line(&format!("{value:?}"));
+    match name {
+        "message" => write!(to, "{value}"),
+        name => write!(to, "{name}={value}"),
     }
 }

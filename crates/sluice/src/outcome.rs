@@ -58,7 +58,28 @@ impl Outcome {
 
 /// Writes a line to standard error. Unlike `eprintln!`, it does not panic if the pipe is closed.
 pub fn say(line: impl Display) {
-    let _ = stderr().write_all(format!("{line}\n").as_bytes());
+    let _ = stderr().write_all(printable(&format!("{line}\n")).as_bytes());
+}
+
+/// Escapes the control characters by which another user's text could command a terminal.
+fn printable(text: &str) -> String {
+    escaped(text, "\n\t")
+}
+
+/// Escapes all control characters, so that a user's text cannot begin a line of its own either.
+pub fn on_one_line(text: &str) -> String {
+    escaped(text, "")
+}
+
+fn escaped(text: &str, spared: &str) -> String {
+    let mut escaped = String::new();
+    for letter in text.chars() {
+        match letter.is_control() && !spared.contains(letter) {
+            true => escaped.extend(letter.escape_default()),
+            false => escaped.push(letter),
+        }
+    }
+    escaped
 }
 
 /// Prints the outcome.
@@ -93,7 +114,8 @@ pub fn report(result: anyhow::Result<Outcome>, as_json: bool) -> ExitCode {
     if as_json {
         outcome.warnings.iter().for_each(|it| say(format_args!("warning: {it}")));
     }
-    let text = if as_json { Value::Object(outcome.json).to_string() } else { outcome.text };
+    let text =
+        if as_json { Value::Object(outcome.json).to_string() } else { printable(&outcome.text) };
     let written = if text.is_empty() { Ok(()) } else { writeln!(stdout(), "{}", text.trim_end()) };
     match written {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => {

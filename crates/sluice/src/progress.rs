@@ -79,7 +79,7 @@ impl Progress {
             return;
         }
         if !self.bar.is_hidden() {
-            self.bar.set_message(message);
+            self.bar.set_message(crate::outcome::on_one_line(&message));
             return self.bar.set_position((fraction * STEPS as f64) as u64);
         }
         let elapsed = self.bar.elapsed();

@@ -1,5 +1,6 @@
 //! The cluster's answers as text for people.
 
+use crate::outcome::on_one_line;
 use sluice_protocol::units::show_bytes;
 pub use sluice_protocol::units::show_seconds as seconds;
 use sluice_protocol::*;
@@ -15,7 +16,10 @@ pub fn headline(status: &JobStatus) -> String {
     };
     let line = format!("job {} ({}) {verb}{}", status.job, status.kind, state(status.state));
     match (&status.message, &status.output) {
-        (Some(message), _) if status.state != JobState::Cancelled => format!("{line}: {message}"),
+        (Some(message), _) if status.state != JobState::Cancelled => {
+            // A reason may quote lines of the user's, which must not pass for ours.
+            format!("{line}: {}", message.replace('\n', "\n  | "))
+        }
         (_, Some(output)) => format!("{line} as data:{output}"),
         _ => line,
     }
@@ -418,6 +422,7 @@ pub fn headed<const N: usize>(heads: [&str; N], rows: impl Iterator<Item = [Stri
 }
 
 pub fn table<const N: usize>(indent: usize, rows: Vec<[String; N]>) -> String {
+    let rows = Vec::from_iter(rows.into_iter().map(|row| row.map(|cell| on_one_line(&cell))));
     let widths: [usize; N] = std::array::from_fn(|column| {
         rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
     });

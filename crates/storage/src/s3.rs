@@ -10,7 +10,7 @@ use object_store::{
     UpdateVersion,
 };
 use sluice_mapreduce::{Failure, Host, Result};
-use sluice_protocol::{ContentHash, NOT_SHARED, Secret, StorageAccess};
+use sluice_protocol::{ContentHash, Secret, StorageAccess};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
@@ -99,11 +99,13 @@ impl Object {
     pub fn admit(url: &str, host: Option<&Host>, access: StorageAccess) -> Result<Object> {
         let is_under = |root: &std::path::PathBuf| is_s3(root) && Path::new(url).starts_with(root);
         if host.is_some_and(|host| !host.is_shared(Path::new(url))) {
-            let right = if access == StorageAccess::Write { "write:" } else { "" };
-            return Err(Failure::Fatal(format!(
-                "{url} {NOT_SHARED}; an operator can run \
-                 `sluice share {right}s3://BUCKET/PREFIX USER`"
-            )));
+            return Err(match access {
+                StorageAccess::Read => Failure::NotShared(url.into()),
+                StorageAccess::Write => Failure::Fatal(format!(
+                    "{url} is outside the folders that are shared with you; an operator can run \
+                     `sluice share write:s3://BUCKET/PREFIX USER`"
+                )),
+            });
         }
         if host.is_some_and(|host| !host.roots.iter().any(is_under)) {
             return Err(Failure::Fatal(format!(

@@ -23,10 +23,20 @@ pub fn instant(time: Time) -> Instant {
     Instant::now() + ahead
 }
 
+/// How much processor time this thread has used. Unlike the time that has passed, it does not grow
+/// because the machine is busy.
+pub fn thread_time() -> Duration {
+    Duration::from_micros(read_us(libc::CLOCK_THREAD_CPUTIME_ID))
+}
+
 fn since_boot_us() -> u64 {
+    read_us(libc::CLOCK_BOOTTIME)
+}
+
+fn read_us(clock: libc::clockid_t) -> u64 {
     let mut reading = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: the call writes one `timespec`, and is given one.
-    let status = unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut reading) };
-    assert_eq!(status, 0, "Linux has had CLOCK_BOOTTIME since 2.6.39");
+    let status = unsafe { libc::clock_gettime(clock, &mut reading) };
+    assert_eq!(status, 0, "Linux has had both clocks since 2.6.39");
     reading.tv_sec as u64 * 1_000_000 + reading.tv_nsec as u64 / 1_000
 }

@@ -12,7 +12,7 @@ use crate::Stream;
 use crate::compression::{Compressor, Decompressor};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sluice_protocol::encoding::{Version, Versions, decode, encode_into};
+use sluice_protocol::encoding::{Version, Versions, decode, decode_within, encode_into};
 use sluice_protocol::{Instead, Subject};
 use std::io::{self, ErrorKind};
 use std::marker::PhantomData;
@@ -76,7 +76,14 @@ pub async fn framed_with<In, Out>(
         Outbox { write, buffer, sealed: 0, sent, failure, compressor, subject: Subject::Nobody };
     let sender = Sender { outbox, version, kind: PhantomData };
     Ok((
-        Receiver { inbox, max_frame_bytes, last_frame_bytes: 0, version, kind: PhantomData },
+        Receiver {
+            inbox,
+            max_frame_bytes,
+            max_list_bytes: None,
+            last_frame_bytes: 0,
+            version,
+            kind: PhantomData,
+        },
         sender,
     ))
 }
@@ -106,6 +113,7 @@ pub fn move_to_current_runtime<In, Out>(
 pub struct Receiver<In> {
     inbox: Inbox,
     max_frame_bytes: usize,
+    max_list_bytes: Option<usize>,
     last_frame_bytes: usize,
     version: Version,
     kind: PhantomData<fn() -> In>,
@@ -128,7 +136,10 @@ impl<In: DeserializeOwned> Receiver<In> {
         loop {
             if let Some(body) = self.inbox.take_frame(self.max_frame_bytes)? {
                 self.last_frame_bytes = body.len();
-                return decode(self.version, body).map(Some);
+                return match self.max_list_bytes {
+                    Some(limit) => decode_within(self.version, body, limit).map(Some),
+                    None => decode(self.version, body).map(Some),
+                };
             }
             if first_heard.is_some_and(|first| self.inbox.heard - first >= PROGRESS_INTERVAL) {
                 return Ok(None);
@@ -186,12 +197,18 @@ impl<In> Receiver<In> {
         self.inbox.share = budget.try_acquire_many_owned(0).ok();
     }
 
+    /// Refuses any message whose lists would take more memory than this.
+    pub fn limit_lists(&mut self, max_bytes: usize) {
+        self.max_list_bytes = Some(max_bytes);
+    }
+
     /// Goes on with another kind of message and another limit, as after an
     /// [`Opening`](crate::Opening).
     pub fn retype<Next>(self, max_frame_bytes: usize) -> Receiver<Next> {
         Receiver {
             inbox: self.inbox,
             max_frame_bytes,
+            max_list_bytes: self.max_list_bytes,
             last_frame_bytes: 0,
             version: self.version,
             kind: PhantomData,

@@ -25,7 +25,7 @@ mod validity;
 
 pub use accept::{PerUser, Unauthenticated, accept_all};
 pub use authority::{Authority, DEFAULT_LIFETIME, describe_credential};
-pub use clock::{instant, now};
+pub use clock::{instant, now, thread_time};
 pub use dialer::{Dialer, Opening};
 pub use frame::{
     GREETING, MAX_FRAME_BYTES, Receiver, Sender, compress, framed, framed_with,

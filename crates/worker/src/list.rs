@@ -190,9 +190,7 @@ fn find(host: &Host, folder: &str) -> Result<Option<PathBuf>> {
             Ok(real) => _ = found.insert(real),
             // Any other error, such as that of a stale mount, may be hiding files.
             Err(Failure::Input(_)) if host.is_missing(&path) => is_missing = true,
-            Err(failure @ Failure::Fatal(_)) if !host.is_shared(&path) => {
-                refusal = refusal.or(Some(failure))
-            }
+            Err(failure @ Failure::NotShared(_)) => refusal = refusal.or(Some(failure)),
             Err(failure) => return Err(failure),
         }
     }

@@ -6,7 +6,7 @@ use super::{Cluster, Command, RequestId};
 use crate::meta::access::{Caller, Facts, authorize, input_entry, listing_entry};
 use crate::meta::limits::shorten;
 use crate::meta::{Asker, Change, Ending, Entry, Requested, Supposed, dataset_names, output_name};
-use sluice_protocol::{AuditEntry, Refusal, Request, Setting};
+use sluice_protocol::{Action, AuditEntry, JobId, Refusal, Request, Setting};
 
 impl Cluster {
     /// Decides whether a request is allowed, and prepares its entries for the audit log.
@@ -24,6 +24,20 @@ impl Cluster {
         self.propose(Change::Audit(vec![entry]), None);
     }
 
+    /// Records in the audit log that a job reads its files, or that a worker has `refused` it one.
+    pub fn audit_input(&mut self, job: JobId, refused: Option<&str>) {
+        if let Some(entry) = self.with_facts(|facts| input_entry(facts, job, refused)) {
+            self.propose(Change::Audit(vec![entry]), None);
+        }
+    }
+
+    /// Whether an allowed read by this user is on its way into the audit log.
+    pub fn is_auditing_read_by(&self, user: &str) -> bool {
+        let is_read = |it: &AuditEntry| it.user == user && it.action == Action::Read && it.allowed;
+        self.proposed()
+            .any(|it| matches!(it, Change::Audit(entries) if entries.iter().any(is_read)))
+    }
+
     fn with_facts<T>(&self, judge: impl FnOnce(&Facts) -> T) -> T {
         judge(&Facts {
             meta: &self.meta,
@@ -39,10 +53,6 @@ impl Cluster {
     }
 
     pub fn propose(&mut self, mut change: Change, request_id: Option<RequestId>) {
-        if let Change::End { job, ending, .. } = &change {
-            let entry = self.with_facts(|facts| input_entry(facts, *job, ending));
-            self.unaudited.extend(entry);
-        }
         self.propose_audit(None);
         if let Change::End { ending: Ending::Failed(reason), .. } = &mut change {
             shorten(reason);

@@ -3,8 +3,9 @@
 //! The leader has one thread and keeps its metadata in memory, so both are rationed:
 //!
 //! - **Time.** Each request is charged an estimate of the work that it causes, to a token bucket.
-//!   The estimate is made from sizes, because the leader has no clock of its own. Bytes that enter
-//!   the log or a reply are charged too, which bounds how fast the log and the send queues grow.
+//!   The estimate is made from sizes. The server measures what the request really took, and passes
+//!   that in, so no kind of request can escape. Bytes that enter the log or a reply are charged too,
+//!   which bounds how fast the log and the send queues grow.
 //! - **Space.** The metadata of a user's unfinished jobs and data sets has a fixed limit.
 //!
 //! Operators are exempt. No quota limits a user's share of the workers or of the switch.
@@ -16,10 +17,12 @@ use crate::network::{NodeId, Port};
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{DataFile, Input, JobId, JobSpec, Location, Refusal, Request, Role, Time};
+use sluice_protocol::*;
 use std::time::Duration;
 
 const MAX_METADATA_BYTES: u64 = 256 << 20;
+/// Enough to share each of the jobs that are remembered with a few users or groups.
+const MAX_SHARES_BYTES: u64 = 512 << 10;
 /// Each job and data set counts for at least this, which keeps the listings short.
 const ENTRY_BYTES: u64 = 16 << 10;
 /// What the leader keeps for each split of a job, and for each block of a data set.
@@ -30,7 +33,11 @@ const MAX_NEW_MACHINES: usize = 2048;
 
 /// What each analyst has used in this term.
 #[derive(Default)]
-pub(super) struct Quotas(FxHashMap<String, Usage>);
+pub(super) struct Quotas {
+    users: FxHashMap<String, Usage>,
+    /// What has been charged since the present event began.
+    estimated: Duration,
+}
 
 #[derive(Default)]
 struct Usage {
@@ -43,7 +50,7 @@ impl Quotas {
     /// Refuses a user whose bucket is empty. A request is never refused for its own cost, so even
     /// the largest is served, and its user then waits for longer.
     pub fn check_time(&self, now: Time, user: &str) -> Result<(), Refusal> {
-        let debt = self.0.get(user).map_or(Duration::ZERO, |usage| usage.paid_off - now);
+        let debt = self.users.get(user).map_or(Duration::ZERO, |usage| usage.paid_off - now);
         match debt.checked_sub(BURST * TIME_SHARE) {
             None => Ok(()),
             Some(wait) => Err(Refusal::overloaded(
@@ -54,13 +61,14 @@ impl Quotas {
     }
 
     pub fn charge(&mut self, now: Time, user: &str, work: Duration) {
-        let usage = self.0.entry(user.to_owned()).or_default();
+        let usage = self.users.entry(user.to_owned()).or_default();
         usage.paid_off = usage.paid_off.max(now) + work * TIME_SHARE;
+        self.estimated += work;
     }
 
     /// Counts a machine that the leader has not heard of, unless the user has named too many.
     pub fn take_new_machine(&mut self, user: &str) -> bool {
-        let usage = self.0.entry(user.to_owned()).or_default();
+        let usage = self.users.entry(user.to_owned()).or_default();
         usage.new_machines += 1;
         usage.new_machines <= MAX_NEW_MACHINES
     }
@@ -99,6 +107,37 @@ impl Cluster {
         if let Some(state) = self.sessions.get(&node).filter(|state| state.role == Role::Client) {
             self.quotas.charge(self.now, &state.name, work);
         }
+    }
+
+    pub fn begin_estimate(&mut self) {
+        self.quotas.estimated = Duration::ZERO;
+    }
+
+    /// Charges an analyst for what the present event took beyond its estimate.
+    pub fn charge_measured(&mut self, user: &str, took: Duration) {
+        self.quotas.charge(self.now, user, took.saturating_sub(self.quotas.estimated));
+    }
+
+    /// Refuses an analyst a share that would make her lists too long. Everybody who is on them is
+    /// sent them, when she asks what is shared with her.
+    pub fn check_shares(&self, client: NodeId, sharing: &Sharing) -> Result<(), Refusal> {
+        let Some(state) = self.sessions.get(&client).filter(|it| it.role == Role::Client) else {
+            return Ok(());
+        };
+        let is_hers = |resource: &Resource| self.meta.owner(resource) == Some(&state.name);
+        let proposed = self.proposed().filter_map(|change| match change {
+            Change::Share(it) if is_hers(&it.resource) => Some(size_of(it)),
+            _ => None,
+        });
+        let listed = self.meta.access.iter().filter(|it| is_hers(it.0)).map(|it| size_of(&it));
+        if listed.chain(proposed).sum::<u64>() + size_of(sharing) <= MAX_SHARES_BYTES {
+            return Ok(());
+        }
+        Err(Refusal::conflict(format!(
+            "the lists of what {} shares would take over {}; unshare something, or share with groups",
+            state.name,
+            show_bytes(MAX_SHARES_BYTES)
+        )))
     }
 
     /// Charges a job's user for a division, after which the plan is sent to the workers again.
@@ -173,6 +212,7 @@ impl Footprint {
                 footprint.bytes += size_of(program);
             }
             footprint.bytes += ENTRY_BYTES + entry.kept_files().map(weigh).sum::<u64>();
+            footprint.bytes += size_of(&(&entry.adoption, &entry.making));
             footprint.bytes += 2 * ITEM_BYTES * entry.edits() as u64;
             footprint.files += entry.dataset.files.len() as u64;
         }

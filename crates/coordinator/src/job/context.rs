@@ -40,6 +40,8 @@ pub(super) struct JobCore {
     /// What holds the job up, and since when it has made no progress for that reason.
     pub stall: Option<(String, Time)>,
     pub trace: Trace,
+    /// Whether this leader has told the audit log that the job reads its files.
+    pub is_audited: bool,
 }
 
 pub(super) enum Phase {

@@ -97,6 +97,30 @@ pub(crate) enum TaskEvent {
     TooLarge,
 }
 
+impl TaskEvent {
+    /// The path that the worker would not open, because it is not shared with the job's user.
+    fn refusal(&self) -> Option<(&str, &Failure)> {
+        let failures = match self {
+            TaskEvent::Checked(failures) => Vec::from_iter(failures.iter().map(|it| &it.1)),
+            TaskEvent::Failed(_, failure) => vec![failure],
+            _ => Vec::new(),
+        };
+        failures.into_iter().find_map(|failure| match failure {
+            Failure::NotShared(path) => Some((path.as_str(), failure)),
+            _ => None,
+        })
+    }
+
+    /// Whether it may say something about the content of the input.
+    fn shows_input(&self) -> bool {
+        match self {
+            TaskEvent::Checked(failures) => !failures.is_empty(),
+            TaskEvent::Offered(_) | TaskEvent::Failed(_, Failure::LacksFile(..)) => false,
+            _ => true,
+        }
+    }
+}
+
 impl RunningJob {
     fn new(
         cluster: &mut Cluster,
@@ -122,6 +146,7 @@ impl RunningJob {
             rank: Default::default(),
             reconcile_at: None,
             stall: None,
+            is_audited: false,
             trace: report::trace::Trace::new(is_inherited),
         };
         let strata = policy::partitioning::strata(cluster, &record.spec, &files);

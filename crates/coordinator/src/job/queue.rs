@@ -27,7 +27,7 @@ fn has_place(own: usize, taken: usize, limit: usize) -> bool {
 }
 
 fn with_reserve(limit: usize) -> usize {
-    limit.saturating_add(limit / 8)
+    limit.saturating_add(limit.div_ceil(8))
 }
 
 #[derive(Default)]

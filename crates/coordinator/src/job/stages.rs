@@ -270,6 +270,17 @@ impl Stages {
         if !cx.job.workers.contains_key(&worker) {
             return;
         }
+        // Any other report may hold something of the files, which the job's user can come to see.
+        if let Some((path, refusal)) = event.refusal().filter(|_| !cx.job.is_over()) {
+            cx.cluster.audit_input(cx.job.id, Some(path));
+            return cx.job.fail(refusal.to_string());
+        }
+        if !cx.job.is_over()
+            && event.shows_input()
+            && !std::mem::replace(&mut cx.job.is_audited, true)
+        {
+            cx.cluster.audit_input(cx.job.id, None);
+        }
         if !matches!(event, TaskEvent::Checked(_) | TaskEvent::Failed(..)) {
             cx.set_seems_hung(worker, false);
         }
@@ -464,6 +475,10 @@ fn note_failure(cx: &mut Context, worker: NodeId, failure: &Failure) {
         // These are how a mapper asks for other input, and no fault of anyone's.
         Failure::NotLocal(_) | Failure::Indivisible | Failure::UncertainBoundary(_) => return,
         Failure::Fatal(reason) => cx.job.fail(reason.clone()),
+        Failure::NotShared(path) if !cx.job.is_over() => {
+            cx.cluster.audit_input(cx.job.id, Some(path));
+            cx.job.fail(failure.to_string())
+        }
         Failure::Disk(reason) => {
             let name = &cx.cluster.workers()[worker].name;
             cx.stall(format!("waiting for room on the workers' disks ({name}: {reason})"));

@@ -99,6 +99,9 @@ impl Leader {
     /// Handles one event. `now` never goes back, and is read after the event happened.
     pub fn handle(&mut self, now: Time, event: Event) {
         self.cluster.advance_to(now);
+        self.cluster.begin_estimate();
+        // It frees no slot and asks for none, and thousands come each second.
+        let is_heartbeat = matches!(event, Event::Received(_, ToLeader::Heartbeat { .. }));
         match event {
             Event::Opened(session, hello, role) => self.open(session, hello, role),
             Event::Received(session, message) => self.receive(session, message),
@@ -108,7 +111,15 @@ impl Leader {
             Event::Applied(change) => self.apply(&change),
             Event::Tick => self.tick(),
         }
-        self.run_transfers();
+        if !is_heartbeat {
+            self.run_transfers();
+        }
+    }
+
+    /// The last event was a request of this analyst, and took so long. She is charged for whatever
+    /// the estimates have missed.
+    pub fn charge_measured(&mut self, user: &str, took: Duration) {
+        self.cluster.charge_measured(user, took);
     }
 
     /// The next command.

@@ -28,6 +28,8 @@ const MAX_OPERATIONS_PER_USER: usize = 256;
 const MAX_EXPORTS_PER_USER: usize = 16;
 /// The list of jobs leaves out the oldest ended ones, if it would be longer than this.
 const MAX_LISTING_BYTES: u64 = 16 << 20;
+/// A longer list of data sets than that says only so much of why each is incomplete.
+const LISTED_REASON_BYTES: usize = 200;
 
 impl Leader {
     pub(super) fn request(&mut self, request_id: RequestId, mut request: Request) {
@@ -88,6 +90,11 @@ impl Leader {
                 return Ok(None);
             }
             Request::Trace(job) => {
+                // The failures in a trace may quote the input.
+                if self.cluster.is_auditing_read_by(&self.status(job)?.user) {
+                    let why = "the audit log has yet to record what the job reads";
+                    return Err(Refusal::unavailable(why, Duration::from_millis(100)));
+                }
                 Reply::Trace(Box::new(self.status(job)?), self.jobs.history(&self.cluster, job))
             }
             Request::Cancel(job) => {
@@ -115,7 +122,13 @@ impl Leader {
                     !Attachment::is_dataset(name)
                         && caller.may(meta, Action::Inspect, &Resource::in_catalog(name))
                 });
-                Reply::Datasets(listed.map(|(_, entry)| self.summary(entry)).collect())
+                let mut list = Vec::from_iter(listed.map(|(_, entry)| self.summary(entry)));
+                if size_of(&list) > MAX_LISTING_BYTES {
+                    for why in list.iter_mut().filter_map(|it| it.incomplete.as_mut()) {
+                        why.truncate(why.floor_char_boundary(LISTED_REASON_BYTES));
+                    }
+                }
+                Reply::Datasets(list)
             }
             Request::Dataset(name) => {
                 let Entry { dataset, origin, .. } = meta.entry(&name)?;
@@ -160,6 +173,7 @@ impl Leader {
             Request::Adopt { name, token, folder, options, edit } => {
                 let dataset = match edit {
                     Some(edit) => to_edit(meta, name, token, edit, &(&folder, &options))?,
+                    None if Attachment::is_dataset(&name) => return Err(bad_name(&name)),
                     None => new_dataset(name, &user, token)?,
                 };
                 self.cluster.check_footprint(request_id.0)?;
@@ -197,7 +211,10 @@ impl Leader {
                 meta.entry(&name)?;
                 return self.change(request_id, Change::Remove(name));
             }
-            Request::Share(sharing) => return self.change(request_id, Change::Share(sharing)),
+            Request::Share(sharing) => {
+                self.cluster.check_shares(request_id.0, &sharing)?;
+                return self.change(request_id, Change::Share(sharing));
+            }
             Request::Unshare(sharing) => return self.change(request_id, Change::Unshare(sharing)),
             Request::Revoke(all) => return self.change(request_id, Change::Revoke(all)),
             Request::Revoked => Reply::Revoked(meta.revoked()),
@@ -500,11 +517,16 @@ fn new_dataset(name: String, owner: &str, token: String) -> Result<Target, Refus
         || !(name.starts_with(char::is_alphanumeric) || Attachment::is_dataset(&name))
         || name.starts_with("job-")
     {
-        let rule = "use letters, digits, `.`, `_` and `-`, \
-                    and begin with a letter or digit but not with `job-`";
-        return Err(Refusal::invalid(format!("`{name}` cannot name a data set: {rule}")));
+        return Err(bad_name(&name));
     }
     Ok(Target { name, owner: owner.to_owned(), token, copies: DEFAULT_COPIES, edit: None })
+}
+
+fn bad_name(name: &str) -> Refusal {
+    Refusal::invalid(format!(
+        "`{name}` cannot name a data set: use letters, digits, `.`, `_` and `-`, \
+         and begin with a letter or digit but not with `job-`"
+    ))
 }
 
 /// The target of an edit. `added` stands for the files that the request brings.

@@ -13,7 +13,7 @@
 //! judge paths, but sends the user's [folders](Caller::folders) with each job and adoption, and the
 //! worker opens nothing outside them.
 
-use crate::meta::{AdoptionStep, Change, Ending, MetaState};
+use crate::meta::{AdoptionStep, Change, MetaState};
 use crate::meta::{dataset_names, output_name};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
@@ -50,6 +50,10 @@ impl AccessLists {
     /// Whether the resource is shared with this very user or group.
     pub fn lists(&self, resource: &Resource, principal: &Principal) -> bool {
         self.0.get(resource).is_some_and(|all| all.contains(principal))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&Resource, &BTreeSet<Principal>)> {
+        self.0.iter()
     }
 
     pub fn forget(&mut self, resource: &Resource) {
@@ -478,22 +482,17 @@ pub(crate) fn listing_entry(
     entry(facts, caller, &Use { action: Action::Read, object, detail }, allowed)
 }
 
-/// The entry for what the workers made of a job's paths, if its ending tells.
-pub(crate) fn input_entry(facts: &Facts, job: JobId, ending: &Ending) -> Option<AuditEntry> {
+/// The entry for what a worker has made of a job's paths: it has `refused` this one, or else has
+/// begun to read.
+pub(crate) fn input_entry(facts: &Facts, job: JobId, refused: Option<&str>) -> Option<AuditEntry> {
     let spec = &facts.meta.jobs.get(&job)?.spec;
     let caller = Caller { user: spec.user.clone(), is_operator: spec.program.folders.is_none() };
-    match ending {
-        Ending::Committed(_) => {
-            Some(entry(facts, &caller, &use_of_files(spec, Action::Read)?, true))
-        }
-        Ending::Failed(reason) => {
-            // Such a reason begins with the path.
-            let (path, _) = reason.split_once(NOT_SHARED)?;
-            let (object, detail) = (Object::Files(path.trim().into()), format!("by job {job}"));
-            Some(entry(facts, &caller, &Use { action: Action::Read, object, detail }, false))
-        }
-        Ending::Cancelled => None,
-    }
+    let of_path = |path: &str| {
+        let (object, detail) = (Object::Files(path.into()), format!("by job {job}"));
+        Use { action: Action::Read, object, detail }
+    };
+    let it = refused.map(of_path).or_else(|| use_of_files(spec, Action::Read))?;
+    Some(entry(facts, &caller, &it, refused.is_none()))
 }
 
 /// The entry for something that happens to a job's output without a request.

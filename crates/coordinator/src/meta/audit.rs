@@ -1,23 +1,101 @@
 //! The audit log, which is part of the replicated metadata and has a fixed size.
 //!
-//! A plain ring would let an analyst erase her tracks by making many harmless requests. So entries
-//! are kept in one queue for each pair of a user and the owner of what the user touched, and room
-//! is made in the longest queue. A flood then pushes out only its own kind of entry.
+//! A plain ring would let an analyst erase her tracks by making many harmless requests. So room is
+//! made among the entries of whichever pair of a user and the owner of what the user touched has the
+//! most. Of those go the allowed reads only if they are the greater part, and the most repeated kind
+//! first. A flood then pushes out only its own kind of entry.
 
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{AuditEntry, AuditReport};
+use sluice_protocol::{Action, AuditEntry, AuditReport};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 const MAX_ENTRIES: u64 = 50_000;
 
 type UserAndOwner = (String, Option<String>);
 
+/// Entries with their numbers in the whole log, the oldest first.
+type Queue = VecDeque<(u64, AuditEntry)>;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
 pub(crate) struct AuditLog {
-    /// Each entry has its number in the whole log.
-    queues: BTreeMap<UserAndOwner, VecDeque<(u64, AuditEntry)>>,
+    pairs: BTreeMap<UserAndOwner, Pair>,
     appended: u64,
     dropped: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    queues: BTreeMap<UserAndOwner, Queue>,
+    appended: u64,
+    dropped: u64,
+}
+
+/// The entries of one user and owner: the allowed reads, and the others.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Pair([Kinds; 2]);
+
+/// Entries by their action, their object and their verdict.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Kinds {
+    queues: BTreeMap<(u8, String, bool), Queue>,
+    entries: usize,
+}
+
+impl Pair {
+    fn add(&mut self, number: u64, entry: AuditEntry) {
+        let kinds = &mut self.0[usize::from(entry.action != Action::Read || !entry.allowed)];
+        let kind = (entry.action as u8, entry.object.clone(), entry.allowed);
+        kinds.queues.entry(kind).or_default().push_back((number, entry));
+        kinds.entries += 1;
+    }
+
+    fn len(&self) -> usize {
+        self.0.iter().map(|kinds| kinds.entries).sum()
+    }
+
+    fn entries(&self) -> impl Iterator<Item = &(u64, AuditEntry)> {
+        self.0.iter().flat_map(|kinds| kinds.queues.values().flatten())
+    }
+
+    fn drop_one(&mut self) {
+        let Some(kinds) = self.0.iter_mut().max_by_key(|kinds| kinds.entries) else { return };
+        let rank = |(kind, queue): &(&(_, _, bool), &mut Queue)| {
+            (queue.len(), !kind.2, Reverse(queue.front().map(|(number, _)| *number)))
+        };
+        let Some((kind, queue)) = kinds.queues.iter_mut().max_by_key(rank) else { return };
+        queue.pop_front();
+        if queue.is_empty() {
+            let kind = kind.clone();
+            kinds.queues.remove(&kind);
+        }
+        kinds.entries -= 1;
+    }
+}
+
+impl From<Stored> for AuditLog {
+    fn from(Stored { queues, appended, dropped }: Stored) -> AuditLog {
+        let mut pairs = BTreeMap::<_, Pair>::new();
+        for (key, queue) in queues {
+            let pair = pairs.entry(key).or_default();
+            queue.into_iter().for_each(|(number, entry)| pair.add(number, entry));
+        }
+        AuditLog { pairs, appended, dropped }
+    }
+}
+
+impl From<AuditLog> for Stored {
+    fn from(AuditLog { pairs, appended, dropped }: AuditLog) -> Stored {
+        let queue = |Pair(both): Pair| {
+            let entries = both.into_iter().flat_map(|kinds| kinds.queues.into_values().flatten());
+            let mut entries = Vec::from_iter(entries);
+            entries.sort_by_key(|(number, _)| *number);
+            entries.into()
+        };
+        let queues = pairs.into_iter().map(|(key, pair)| (key, queue(pair))).collect();
+        Stored { queues, appended, dropped }
+    }
 }
 
 impl AuditLog {
@@ -26,21 +104,22 @@ impl AuditLog {
     }
 
     pub fn append(&mut self, entry: AuditEntry) {
-        let queue = self.queues.entry((entry.user.clone(), entry.owner.clone())).or_default();
-        queue.push_back((self.appended, entry));
+        let pair = self.pairs.entry((entry.user.clone(), entry.owner.clone())).or_default();
+        pair.add(self.appended, entry);
         self.appended += 1;
         if self.len() > MAX_ENTRIES {
-            if let Some(longest) = self.queues.values_mut().max_by_key(|queue| queue.len()) {
-                longest.pop_front();
+            if let Some(longest) = self.pairs.values_mut().max_by_key(|pair| pair.len()) {
+                longest.drop_one();
             }
-            self.queues.retain(|_, queue| !queue.is_empty());
+            self.pairs.retain(|_, pair| pair.len() > 0);
             self.dropped += 1;
         }
     }
 
     /// The `last` entries of those that are `wanted`.
     pub fn report(&self, last: u32, wanted: impl Fn(&AuditEntry) -> bool) -> AuditReport {
-        let mut found = Vec::from_iter(self.queues.values().flatten().filter(|it| wanted(&it.1)));
+        let mut found =
+            Vec::from_iter(self.pairs.values().flat_map(Pair::entries).filter(|it| wanted(&it.1)));
         found.sort_by_key(|(number, _)| *number);
         let latest = &found[found.len().saturating_sub(last as usize)..];
         AuditReport {

@@ -16,9 +16,13 @@ use super::{Batch, Flow, Route};
 use crate::tuning::*;
 use sluice_protocol::{End, Item, Purpose, Time};
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 /// A user's place in [`FairQueue::users`].
 pub(super) type UserId = usize;
+
+/// The ports out of which and into which each user's starved flows wait to send.
+type Reserved = BTreeMap<UserId, (PortSet, PortSet)>;
 
 #[derive(Debug, Default)]
 pub(super) struct FairQueue {
@@ -66,20 +70,22 @@ impl FlowQueue {
         }
     }
 
-    /// The next batch of a client's flow, among the ports that `before` have not reserved.
+    /// The next batch of a client's flow, among the ports that no other user has reserved.
     fn take_unreserved(
         &mut self,
-        before: &[FlowQueue],
+        reserved: &Reserved,
         full_out: &PortSet,
         full_in: &PortSet,
     ) -> Option<Batch> {
         if !self.is_waiting() {
             return None;
         }
-        let starved =
-            before.iter().filter(|it| it.user != self.user && it.reserves_until.is_some());
-        let (out_of, into) = starved.fold((full_out.clone(), full_in.clone()), |ports, it| {
-            it.copies.reserve(it.urgent.reserve(ports))
+        let mut others = reserved.iter().filter(|(user, _)| **user != self.user).peekable();
+        if others.peek().is_none() {
+            return self.urgent.take(full_out, full_in);
+        }
+        let (out_of, into) = others.fold((full_out.clone(), full_in.clone()), |all, (_, ports)| {
+            (all.0.union(&ports.0), all.1.union(&ports.1))
         });
         self.urgent.take(&out_of, &into)
     }
@@ -162,10 +168,15 @@ impl FairQueue {
         full_in: &PortSet,
     ) -> Option<Batch> {
         self.rank();
+        let mut reserved = Reserved::new();
         let (flow, batch) = (0..self.flows.len()).find_map(|at| {
             let (before, [queue, ..]) = self.flows.split_at_mut(at) else { return None };
+            if let Some(starved) = before.last().filter(|it| it.reserves_until.is_some()) {
+                let ports = reserved.entry(starved.user).or_default();
+                *ports = starved.copies.reserve(starved.urgent.reserve(std::mem::take(ports)));
+            }
             if let Flow::Request(..) | Flow::Loans(_) = queue.flow {
-                return Some((at, queue.take_unreserved(before, full_out, full_in)?));
+                return Some((at, queue.take_unreserved(&reserved, full_out, full_in)?));
             }
             let nearly_done = before.iter().filter_map(|it| it.last_batches(self.little_bytes));
             let urgent = queue.urgent.take(full_out, full_in);

@@ -28,7 +28,11 @@ struct Scenario {
 
 impl Scenario {
     fn new() -> Scenario {
-        let leader = rig::leader(Settings::default());
+        Scenario::with(Settings::default())
+    }
+
+    fn with(settings: Settings) -> Scenario {
+        let leader = rig::leader(settings);
         let mut scenario = Scenario { leader, asked: 0, now: Time(0) };
         scenario.happen(Event::Opened(CLIENT, hello("ada", "desk", None), Role::Client));
         scenario.happen(Event::Opened(OTHER_CLIENT, hello("bob", "desk", None), Role::Client));
@@ -371,4 +375,14 @@ fn many_sessions_do_not_raise_an_analysts_limit_on_waiting_requests() {
     scenario.submit(OTHER_CLIENT, spec(1)).unwrap();
     let watch = Request::Status { job: JobId(2), timeout: Duration::from_secs(3600) };
     assert_eq!(scenario.ask(OTHER_CLIENT, watch), None);
+}
+
+#[test]
+fn a_cluster_of_few_places_keeps_one_for_another_analyst() {
+    let mut scenario = Scenario::with(Settings { max_running: 4, ..Settings::default() });
+    for _ in 0..4 {
+        assert_eq!(scenario.submit(CLIENT, spec(1)), Ok(JobState::Running));
+    }
+    assert_eq!(scenario.submit(CLIENT, spec(1)), Ok(JobState::Queued));
+    assert_eq!(scenario.submit(OTHER_CLIENT, spec(1)), Ok(JobState::Running));
 }

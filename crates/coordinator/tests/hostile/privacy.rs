@@ -486,3 +486,75 @@ fn a_file_that_was_taken_out_cannot_be_fetched_though_a_job_keeps_it() {
     scenario.ok(ADA, Request::Cancel(JobId(2)));
     assert!(is_deleted(&mut scenario));
 }
+
+#[test]
+fn no_flood_of_other_requests_about_its_owner_erases_a_download() {
+    let mut scenario = scenario();
+    scenario.ok(ADA, Request::Share(sharing(genome(), "bob")));
+    scenario.ask(BOB, Request::Fetch(vec![GENOME]));
+    let Reply::Audit(report) = scenario.ok(BOB, Request::Audit { last: 1 }) else { unreachable!() };
+    let download = report.entries[0].clone();
+    let like = |object: String, allowed| AuditEntry { object, allowed, ..download.clone() };
+    let refusals = (0..50_100).map(|job| like(format!("job-{}", job % 500), false));
+    let repeats = (0..50_100).map(|_| like("data:harmless".into(), true));
+    scenario.happen(Event::Applied(Change::Audit(refusals.chain(repeats).collect())));
+    assert!(scenario.audit(OPERATOR).contains(&"bob Read data:genome true".into()));
+}
+
+#[test]
+fn one_analysts_lists_of_shares_are_bounded() {
+    let mut scenario = scenario();
+    let with = Vec::from_iter((0..64).map(|it| Principal::User(format!("{it:0255}"))));
+    let mut share = |number: u64| {
+        let name = format!("set-{number}");
+        scenario.happen(Event::Applied(add(&name, "ada", BlobId(1000 + number))));
+        scenario.refusal(Request::Share(Sharing {
+            resource: Resource::Dataset(name),
+            with: with.clone(),
+        }))
+    };
+    let refusal = (0..100).find_map(&mut share).expect("all were accepted");
+    assert!(refusal.reason.contains("unshare something"), "{refusal}");
+}
+
+fn adoption(name: &str, options: AdoptOptions) -> Request {
+    let (name, token, folder) = (name.into(), String::new(), "/reads".into());
+    Request::Adopt { name, token, folder, options, edit: None }
+}
+
+#[test]
+fn no_adoption_takes_the_name_under_which_a_reference_is_sent() {
+    let name = OnDemand::dataset_of("ada", ContentHash::of(b"genome"));
+    for is_lazy in [false, true] {
+        let request = adoption(&name, AdoptOptions { is_lazy, ..AdoptOptions::default() });
+        assert_eq!(scenario().code(BOB, request), Some(Invalid));
+    }
+}
+
+#[test]
+fn the_names_that_a_lazy_adoption_keeps_count_towards_the_quota() {
+    let mut scenario = scenario();
+    let only = Arc::new((0..4000).map(|it| format!("{it:0250}")).collect());
+    let options = AdoptOptions { only, is_lazy: true, ..AdoptOptions::default() };
+    let mut adopt = |number: u64| {
+        scenario.now = scenario.now + Duration::from_secs(1);
+        for session in [ADA, WORKER] {
+            let heartbeat = ToLeader::Heartbeat { clock: scenario.now, free_bytes: 1 << 40 };
+            scenario.happen(Event::Received(session, heartbeat));
+        }
+        let refusal = scenario.ask(ADA, adoption(&format!("set-{number}"), options.clone()));
+        scenario.happen(Event::Tick);
+        refusal?.err()
+    };
+    let refusal = (0..300).find_map(&mut adopt).expect("all were accepted");
+    assert!(refusal.reason.contains("metadata"), "{refusal}");
+}
+
+#[test]
+fn a_request_is_charged_what_it_was_measured_to_take() {
+    let mut scenario = scenario();
+    scenario.ok(BOB, Request::Datasets);
+    scenario.leader.charge_measured("bob", Duration::from_secs(1));
+    assert_eq!(scenario.code(BOB, Request::Datasets), Some(RefusalCode::Overloaded));
+    scenario.ok(ADA, Request::Datasets);
+}

@@ -135,3 +135,29 @@ fn what_one_analysts_job_makes_of_its_input_does_not_change_anothers_plan() {
     let after = gammas();
     assert!(after[0] == before[0] && after[1] != before[1], "{before:?} {after:?}");
 }
+
+#[test]
+fn a_job_that_shows_its_input_and_fails_is_audited_as_a_read_whatever_it_prints() {
+    let sandbox = two_analysts();
+    sandbox.reconfigure_workers("s/^allow-stream.*/allow-stream = true/");
+    sandbox
+        .write("eve/show", format!("#!/bin/sh\ncat >&2; echo 'x is {NOT_SHARED}' >&2; exit 1\n"));
+    sandbox.fails(&format!("{EVE} run stream --file eve/show --mapper show eve/text"), "public");
+    let audit = sandbox.ok(&format!("{EVE} audit"));
+    let reads = audit["entries"].as_array().unwrap().iter().filter(|it| it["action"] == "read");
+    assert_eq!(Vec::from_iter(reads.map(|it| &it["allowed"])), [true], "{audit}");
+}
+
+#[test]
+fn a_files_name_forges_no_line_of_the_log_and_commands_no_terminal() {
+    let sandbox = two_analysts();
+    let path = "ada/x\nforged\n\x1b[2K";
+    sandbox.write(path, "a\n");
+    let program = env!("CARGO_BIN_EXE_sluice");
+    let run = |line: &str| sandbox.shell(&format!("{program} {line} 2>&1 || true"));
+    assert!(run(&format!("{EVE} run wordcount '{path}'")).contains(NOT_SHARED));
+    let logs = sandbox.shell("cat cluster/*.log");
+    for text in [logs, run("jobs"), run("status 1"), run("report 1")] {
+        assert!(!text.contains('\x1b') && !text.lines().any(|line| line == "forged"), "{text}");
+    }
+}

@@ -143,6 +143,7 @@ fn running_job() -> JobCore {
     let program = Program::new(KIND, "");
     let spec = JobSpec::new("", program.clone(), Vec::new());
     JobCore {
+        is_audited: false,
         base: None,
         id: JobId(1),
         spec: Arc::new(spec),
