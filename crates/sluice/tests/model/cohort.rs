@@ -317,7 +317,7 @@ pub struct Draft {
     text: String,
     /// What `samtools view` needs to convert it.
     convert: String,
-    is_indexed: bool,
+    pub is_indexed: bool,
 }
 
 /// Makes up reads of some of these samples, in any format and order.
@@ -404,6 +404,22 @@ impl Draft {
             samtools view -h -T case/ref.fa {path}"
         ));
         SamFile::parse(name, &text)
+    }
+
+    /// The same with a mark after this sample's name, and one at the end of a long comment. Drafts that
+    /// differ only in their marks have the same length and the same first bytes.
+    pub fn marked(&self, sample: &str, mark: char) -> Draft {
+        let text =
+            self.text.replace(&format!("\tSM:{sample}\n"), &format!("\tSM:{sample}.{mark}\n"));
+        let text = text.replacen('\n', &format!("\n@CO\t{}{mark}\n", "-".repeat(300)), 1);
+        Draft { text, ..self.clone() }
+    }
+
+    /// The same, as it was when half of its reads had been written.
+    pub fn half(&self) -> Draft {
+        let lines = Vec::from_iter(self.text.split_inclusive('\n'));
+        let header = lines.iter().take_while(|line| line.starts_with('@')).count();
+        Draft { text: lines[..header.midpoint(lines.len())].concat(), ..self.clone() }
     }
 
     /// Turns every `A` of a third of the reads into a `C`, and the reverse. Unless the file is

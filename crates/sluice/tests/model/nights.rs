@@ -2,6 +2,8 @@
 //! one cluster. In between, its files, its reference and the options change, and what the workers
 //! have kept is damaged.
 
+mod confusions;
+
 use crate::cohort::{self, Draft, Genome, pick};
 use crate::rules::Options;
 use crate::sam::SamFile;

@@ -70,6 +70,10 @@ fn threshold(reads: &[u64], rng: &mut StdRng) -> Threshold {
     Threshold { reads: pick(rng, reads), percent_of_depth }
 }
 
+pub fn regions(genome: &Genome, rng: &mut StdRng) -> Vec<Region> {
+    (0..rng.random_range(1..=3)).map(|_| region(genome, rng)).collect()
+}
+
 fn region(genome: &Genome, rng: &mut StdRng) -> Region {
     let Site { contig, position } = genome.near_a_spot(rng, 20);
     let [before, after] = [(); 2].map(|()| pick(rng, &[0, 1, 30, 5000]));
