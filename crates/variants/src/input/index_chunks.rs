@@ -30,6 +30,8 @@ const MAX_INDEX_BYTES: u64 = 256 << 20;
 const MAX_RECORD_BYTES: usize = 32 << 20;
 /// How many reads, spread over the file, are compared with what the index says of them.
 const SPOT_CHECKS: usize = 16;
+/// How many reads in a row are looked at where those without a place begin.
+const UNPLACED_CHECKS: u64 = 1024;
 
 /// The places of the reads that have none, which come last, and of the file's end.
 const UNPLACED: Place = (u32::MAX, 0);
@@ -176,6 +178,7 @@ impl Reads<'_> {
         match self.place_at(end)? {
             END => Some(()),
             UNPLACED if index.unplaced_reads != Some(0) => {
+                self.check_unplaced(end, index.unplaced_reads)?;
                 let rest = (end >> 16) + 1..self.reader.file.split.file_bytes;
                 let step = rest.end.saturating_sub(rest.start) as usize / SPOT_CHECKS + 1;
                 rest.step_by(step).try_for_each(|offset| {
@@ -185,6 +188,18 @@ impl Reads<'_> {
             }
             _ => None,
         }
+    }
+
+    /// Checks the first reads from `offset` on, where the index knows only of so many without a place.
+    fn check_unplaced(&mut self, mut offset: u64, known: Option<u64>) -> Option<()> {
+        for seen in 0..UNPLACED_CHECKS {
+            match self.place_at(offset)? {
+                END => break,
+                UNPLACED if known != Some(seen) => offset = self.reader.position(),
+                _ => return None,
+            }
+        }
+        Some(())
     }
 
     /// Checks, by the reads at both ends of each gap between the chunks, that no read in it begins

@@ -38,6 +38,19 @@ fn an_index_of_other_reads_is_ignored_even_if_it_is_newer_than_the_file() {
 }
 
 #[test]
+fn an_index_of_the_unplaced_reads_with_which_a_file_begins_is_ignored() {
+    let bench = bench!();
+    write_bam(&bench, "sorted.bam", &["a"], 1000);
+    bench.shell(
+        r"{ samtools view -H sorted.bam; printf 'u\t4\t*\t0\t0\t*\t*\t0\t0\tA\tI\n'; } > start.sam
+        samtools view --no-PG -o start.bam start.sam
+        samtools view sorted.bam | sed -n 51p | cat start.sam - | samtools view --no-PG -o s.bam
+        samtools index start.bam s.bam.bai",
+    );
+    assert_eq!(bench.run(OPTIONS, &["s.bam"]).unwrap().accumulators.counters["reads_counted"], 1);
+}
+
+#[test]
 fn no_changed_byte_of_an_index_loses_a_read_or_fails_the_job() {
     let bench = bench!();
     write_bam(&bench, "s.bam", &["a", "b"], 110);
