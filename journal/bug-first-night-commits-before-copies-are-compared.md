@@ -10,4 +10,6 @@ down, or makes no progress for 30 seconds, is not waited for, and the report nam
 
 **Test.** `a_first_night_compares_the_copies_of_living_workers_before_it_commits`, `a_job_does_not_wait_for_a_dead_holder_and_names_its_copy`.
 
-**Cost.** A first night reads every copy before it commits, not just one.
+**Cost.** A first night reads every copy before it commits, not just one. With `sluice-lab bench first-night --workers 12 --slots 3 --size 36MB
+--samples 18 --map-time 3s --port-rate 2Mbit`, on a very busy host, the output was delivered after 9.1 and 9.4 s, against 4.1 and 4.0 s before. The last copy
+was compared after 9.4 and 9.6 s, against 7.3 and 7.1 s. Reads until then rose from 2.1 to 2.5 times the input, as small splits now read whole chunks.
