@@ -99,7 +99,10 @@ impl Study<'_> {
         });
         self.tell(&format!("{second} has another {name}"));
         self.tally.add("namesakes", true);
-        let options = Options { sample_sheet: Vec::new(), ..self.options.clone() };
+        let mut options = Options { sample_sheet: Vec::new(), ..self.options.clone() };
+        // A refusal would be tried with the files of `case/reads`, where the namesake is not.
+        let has_genotypes = !self.genotypes.is_empty();
+        crate::rules::remove_refused(&self.genome.contigs, &files, &mut options, has_genotypes);
         let (setting, story) = ((self.sandbox, &self.genome), self.story.clone());
         let mut expected = Expected::new(setting, &files, &options, self.genotypes, story);
         expected.run(self.format, &format!("--split-size 5kB {} data:{second}", self.input()));
