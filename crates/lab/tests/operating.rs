@@ -137,7 +137,8 @@ fn a_worker_with_the_only_copy_of_an_adopted_file_is_never_drained() {
     site.ok("admin drain worker-0");
     assert!(!is_drained(0));
     site.ok("admin drain worker-1");
-    assert!(is_drained(1));
+    until("the third worker has vouched for its copy", || is_drained(1));
+    assert!(!is_drained(0));
     site.ok("data rm texts");
     assert!(is_drained(0));
 }

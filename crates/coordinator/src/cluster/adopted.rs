@@ -18,6 +18,8 @@ pub(super) struct AdoptedCopies {
     by_worker: BTreeMap<NodeId, Looks>,
     /// The number of the latest order.
     orders: u64,
+    /// The latest before the last drain. Whatever was answered by then is asked again at once.
+    before_drain: u64,
     /// When the catalog is next gone through, and the earliest that it may be.
     due: Time,
     earliest: Time,
@@ -84,6 +86,13 @@ impl Cluster {
         self.adopted.doubt(worker);
     }
 
+    /// A drain begins, and must not rest on what was seen before.
+    pub(super) fn look_at_all_copies(&mut self) {
+        self.workers.ids().for_each(|worker| self.adopted.doubt(worker));
+        (self.adopted.before_drain, self.adopted.earliest) = (self.adopted.orders, self.now);
+        self.look_at_copies();
+    }
+
     /// Asks each worker about those of its copies whose turn it is.
     pub fn look_at_copies(&mut self) {
         let Cluster { adopted, workers, meta, now, .. } = self;
@@ -104,7 +113,7 @@ impl Cluster {
                     let is_urgent = is_leaving || !is_sound || order.number <= looks.doubted;
                     let interval = if is_urgent { LOOK_AGAIN_AFTER } else { LOOK_EVERY };
                     pause = pause.min(interval);
-                    if *now - order.sent < interval {
+                    if *now - order.sent < interval && order.number > adopted.before_drain {
                         continue;
                     }
                 }

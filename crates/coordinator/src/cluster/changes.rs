@@ -210,7 +210,7 @@ impl Cluster {
         if let Setting::Drain(name, draining) = setting {
             let worker = self.workers.named(name);
             self.workers[worker].draining = *draining;
-            self.workers.ids().for_each(|worker| self.adopted.doubt(worker));
+            self.look_at_all_copies();
             self.repair.review_soon(self.now);
         }
     }
