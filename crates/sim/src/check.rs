@@ -65,6 +65,8 @@ pub(crate) struct Checker {
     pub forgotten: Option<BTreeSet<BlobId>>,
     /// The last term of that history.
     pub lost_term: Term,
+    /// Whether even the last copy of a blob may be unreadable for a while.
+    pub has_failing_reads: bool,
     /// The lengths of the files that a job reads, unless it is among the others.
     pub input: Vec<u64>,
     pub other_inputs: BTreeMap<JobId, Vec<u64>>,

@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 impl World {
     /// Makes some copies unreadable for a while, even the last of their blobs.
     pub fn fail_some_reads(&mut self, workers: usize) {
+        self.checker.has_failing_reads = true;
         for _ in 0..self.rng.random_range(1..30) {
             let (node, delay) = (self.rng.random_range(0..workers), self.between(0, 40_000));
             self.after(delay, move |world| world.fail_read(node));

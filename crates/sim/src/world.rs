@@ -352,6 +352,12 @@ impl World {
                 self.ask(node);
             }
             None | Some(FromLeader::Welcome { .. }) => self.disconnect(node),
+            // While no copy of a block can be read, an upload stays in doubt and its client retries.
+            Some(FromLeader::Goodbye(reason))
+                if self.checker.has_failing_reads && reason.contains("no worker has all of it") =>
+            {
+                self.disconnect(node)
+            }
             Some(FromLeader::Goodbye(reason)) => panic!("{} was refused: {reason}", it.name),
             Some(FromLeader::Heartbeat) => {}
             Some(FromLeader::Transfer(order)) => self.obey_transfer_order(node, order),
