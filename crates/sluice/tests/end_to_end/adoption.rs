@@ -125,18 +125,30 @@ fn a_first_night_compares_the_copies_of_living_workers_before_it_commits() {
     let sandbox = cluster_without(&[]);
     lay(&sandbox, &[1, 2], "text", "aaa ".repeat(100_000));
     tamper(&sandbox.path("root-2/reads/text"), 200_000, b"bbb");
+    let _endless = keep_from_hashing_when_idle(&sandbox, &[1, 2]);
     sandbox.fails(&format!("{COUNT} --adopt reads"), "text differs between");
     assert!(!sandbox.path("out").exists());
 }
 
-/// Has a worker list a copy that it cannot read afterwards, since its folder is moved to `away`. The
-/// worker is kept from hashing it first by a file that is first in line and takes very long.
-fn adopt_and_hide_second_copy(sandbox: &Sandbox) {
-    fs::create_dir(sandbox.path("root-2/a")).unwrap();
-    let endless = File::create(sandbox.path("root-2/a/endless")).unwrap();
-    endless.set_len(1 << 40).unwrap();
+/// Gives each of these workers a file that is first in line to be hashed, and takes very long.
+fn keep_from_hashing_when_idle(sandbox: &Sandbox, workers: &[u32]) -> Vec<File> {
+    let lay_endless = |worker| {
+        fs::create_dir(sandbox.path(&format!("root-{worker}/a"))).unwrap();
+        let endless = File::create(sandbox.path(&format!("root-{worker}/a/{worker}"))).unwrap();
+        endless.set_len(1 << 40).unwrap();
+        endless
+    };
+    let files = workers.iter().map(lay_endless).collect();
     sandbox.ok("data adopt endless a --lazy");
-    until("it is listed", || sandbox.ok("data ls endless")["files"][0].is_object());
+    until("they are listed", || {
+        sandbox.ok("data ls endless")["files"][workers.len() - 1].is_object()
+    });
+    files
+}
+
+/// Has a worker list a copy that it cannot read afterwards, since its folder is moved to `away`.
+fn adopt_and_hide_second_copy(sandbox: &Sandbox) {
+    let endless = keep_from_hashing_when_idle(sandbox, &[2]).remove(0);
     sandbox.ok("data adopt reads reads --lazy");
     until("all have answered", || summary(sandbox)["incomplete"].is_null());
     sandbox.shell("mv root-2/reads away");
