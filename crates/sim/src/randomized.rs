@@ -368,7 +368,6 @@ fn client(world: &mut World, name: String, workers: usize) -> Client {
         .zip(world.checker.input.clone())
         .map(|(index, bytes)| (format!("f{index}"), bytes))
         .collect();
-    let plain = PlainFile::default();
     let (mut script, mut inputs) = (Vec::new(), vec![Input::Dataset(name.clone())]);
     match world.rng.random_range(0..3) {
         0 => inputs = shared_files(&world.checker.input, SHARED_PATH),
@@ -378,6 +377,7 @@ fn client(world: &mut World, name: String, workers: usize) -> Client {
         }
         _ => {
             let adopted = |(name, bytes)| {
+                let plain = PlainFile { path: format!("/adopted/{name}"), ..PlainFile::default() };
                 let copies = world.rng.random_range(1..3);
                 let holders = (0..workers).choose_multiple(&mut world.rng, copies);
                 let location = Location::Adopted(
