@@ -323,7 +323,10 @@ def no_node_panics(record):
 
 @promise
 def the_run_tested_something(record):
-    yield from (f"the run had no {what}" for what, count in summary(record).items() if not count)
+    for what, count in summary(record).items():
+        # In a short run the owners' jobs, which have one stage, may take most of the places.
+        if not count and not (what == "commits in stages" and record.setup.also):
+            yield f"the run had no {what}"
 
 
 def summary(record):

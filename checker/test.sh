@@ -27,5 +27,5 @@ check() {
     fi
 }
 check run --seconds 40
-check owners --seconds 30 --analysts 4 --also edits lazy-adoption overwrite users rollback
+check owners --seconds 30 --analysts 4 --also edits lazy-adoption links overwrite users rollback
 rm -r "$scratch"
