@@ -187,7 +187,14 @@ impl World {
         let disk = &mut self.worker(node).disk;
         _ = (disk.blobs.remove(&blob), disk.damaged.remove(&blob), disk.unreadable.remove(&blob));
         let is_forgotten = self.checker.forgotten.as_ref().is_some_and(|it| it.contains(&blob));
-        assert!(!is_forgotten, "blob {blob} is newer than the backup, and was deleted");
+        // The last leader of the lost history may have ordered a surplus copy away just before.
+        let term = self.nodes[node].session.map(|session| self.sessions[session].term);
+        let is_surplus =
+            term.is_some_and(|it| it <= self.checker.lost_term) && self.has_bytes_of(blob);
+        assert!(
+            !is_forgotten || is_surplus,
+            "blob {blob} is newer than the backup, and was deleted"
+        );
         self.check_survives(blob);
     }
 

@@ -32,7 +32,7 @@ impl World {
                 if world.machines_with(blob).is_empty() {
                     world.marks.note("a last copy could be read again");
                 }
-                world.worker(node).disk.blobs.insert(blob);
+                world.store(node, blob);
                 world.report(node, ToLeader::FoundBlob(blob));
             }
         });
