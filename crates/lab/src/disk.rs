@@ -15,6 +15,15 @@ pub fn empty(folder: &Path) -> Result<()> {
     Ok(fs::create_dir_all(folder)?)
 }
 
+/// Leaves a folder empty without unlinking its files. Those may be hard links that stand for other
+/// machines' copies, which the loss of this machine must not touch.
+pub fn take_away(folder: &Path) -> Result<()> {
+    let parent = folder.parent().unwrap_or(folder);
+    let aside = tempfile::Builder::new().prefix("destroyed-").tempdir_in(parent)?.keep();
+    fs::rename(folder, aside)?;
+    empty(folder)
+}
+
 /// Makes `to` a copy of `from`.
 pub fn copy(from: &Path, to: &Path) -> Result<()> {
     empty(to)?;

@@ -142,7 +142,7 @@ impl Host {
             }
             Fault::Destroy(node) => {
                 self.suffer(&Fault::Wipe(node))?;
-                disk::empty(&self.layout.input(node))?;
+                disk::take_away(&self.layout.input(node))?;
             }
             Fault::Snapshot(_) => {
                 let was_paused = self.paused;

@@ -126,19 +126,20 @@ fn the_page_follows_a_job_through_a_change_of_leader_and_the_report_stands_alone
     browser.until_it_shows("A new leader took this job over");
     browser.until_it_shows("committed");
 
-    sandbox.ok(&format!(
+    // Most schedulers were down at once, so the numbers of the jobs have jumped.
+    let job = &sandbox.ok(&format!(
         "run wordcount --user {markup} --reducers 3 --split-size 100kB -o counts words.txt"
-    ));
-    let verdict = sandbox.ok("report 2 --html report.html")["verdict"].take();
+    ))["job"];
+    let verdict = sandbox.ok(&format!("report {job} --html report.html"))["verdict"].take();
     // The page makes a heading of what comes before the colon.
     let verdict = serde_json::from_value::<Vec<String>>(verdict).unwrap().join("\n\n");
     let (heading, rest) = verdict.split_once(": ").unwrap();
     let verdict = format!("{heading}\n\n{}{}", rest[..1].to_uppercase(), &rest[1..]);
     for url in
-        [format!("{link}#job-2"), format!("file://{}", sandbox.path("report.html").display())]
+        [format!("{link}#job-{job}"), format!("file://{}", sandbox.path("report.html").display())]
     {
         browser.open(&url);
-        browser.until_it_shows("Job 2 · wordcount");
+        browser.until_it_shows(&format!("Job {job} · wordcount"));
         browser.until_it_shows(markup);
         browser.until_it_shows(&verdict);
         browser.until_it_shows("the schedulers recorded the output");
@@ -150,11 +151,11 @@ fn the_page_follows_a_job_through_a_change_of_leader_and_the_report_stands_alone
     assert_eq!(browser.evaluate("performance.getEntriesByType('resource').length"), 0);
 
     sandbox.signal("worker", Signal::KILL);
-    sandbox.ok("submit wordcount words.txt");
+    let job = &sandbox.ok("submit wordcount words.txt")["job"];
     browser.open(&link);
-    browser.until_it_shows("Job 3 · wordcount");
+    browser.until_it_shows(&format!("Job {job} · wordcount"));
     browser.evaluate("(window.confirm = () => true) && $('cancel').click()");
     browser.until_it_shows("cancelled");
-    assert_eq!(sandbox.ok("report 3")["status"]["state"], "cancelled");
+    assert_eq!(sandbox.ok(&format!("report {job}"))["status"]["state"], "cancelled");
     assert_eq!(browser.errors(), Vec::<Value>::new());
 }
