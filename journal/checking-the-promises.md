@@ -1,0 +1,48 @@
+# Checking the promises
+
+An independent check, by someone who wrote none of the fixes, was repeated while they were made. [The list](../checker/PROMISES.md)
+has the promises, and [`checker/`](../checker/README.md) the method. `checker/all.sh` repeats it.
+
+## What the check has learnt
+
+Its random runs had found none of the known bugs, because they never tried what broke. They now also try edits, lazy adoption,
+files that are given twice, `--overwrite`, ordinary analysts and intruders, a wrong clock at an election, restores, total rollbacks,
+a stalling disk and a lasting partition. Before the fixes these runs showed five known bugs: input deleted by `--overwrite`, files
+counted twice, a repeated edit refused, outputs deleted for one wrong clock, and an upload that waits for a stalling disk. The
+restores and rollbacks showed none, so the bugs in the schedulers' recovery rest on their own tests.
+
+The power cuts were tried against three sabotages, in which the syncs of the schedulers, of the client or of the workers did nothing.
+The first lost a commit and the second a folder, and the test said so. In the third it had not passed when it was stopped after
+100 s, where it otherwise takes 30.
+
+## Verdicts
+
+These are of the commit "Give files twice in make test too, now that they are refused", on a machine whose load was several times
+its cores. All had three slots, and the recounted peak was never above that.
+
+| Run | Seed | Fault commands | Calls | Jobs | Folders compared | Transfers | Verdict |
+|---|---|---|---|---|---|---|---|
+| `rollback` | 98001 | 218 | 1,728 | 199 | 354 | 4,390 | held |
+| `restore`, five schedulers | 98002 | 244 | 1,882 | 230 | 410 | 4,814 | held |
+| `plain` | 98003 | 243 | 1,405 | 161 | 461 | 6,163 | held |
+| `nightly` | 98104 | 266 | 1,643 | 176 | 441 | 5,214 | held |
+| `waves` | 98005 | 59 | 1,991 | 15 | 34 | 2,017 | held |
+| `delivery` | 98006 | 69 | 339 | 11 | 23 | 1,305 | held |
+| `partition` | 98108 | 12 | 656 | 31 | 63 | 1,352 | held |
+
+The first two had 169 edits, 106 calls that adopt lazily, 88 files given twice, 49 overwrites of input and 295 intrusions. On that commit,
+18 cuts of the power (seed 98009) lost nothing of 166 confirmations, and the disks and backups of versions 3 and 4 were read.
+
+**B10 and L9 are broken.** In the run `disk` (seed 95007, on the earlier commit "Repeat a first night after a chmod, and take the host's
+timing out of three tests"), two uploads stood for 135 s behind one stalling disk, until it was mended. No other call of 1,127 did.
+It was not run again on the later commit.
+
+`partition` held, but jobs are slow in it: about 30 were made, where other runs of that length make 160. It has only eight workers, and
+does not clear the known bugs with partitions.
+
+## What these runs do not show
+
+They judge only the promises for which the list names "the check" or "the power cuts". The others rest on the project's own tests, and
+were not checked again from outside. Among them are misread input, hand-made and oversized requests, revocations, the audit log, HTTP
+and Spark. One rule has become more lenient: since a restart of *most* schedulers now sets blobs aside, the check gives `admin purge`
+after that too, before it demands that no blob is left.
