@@ -255,6 +255,7 @@ impl Client {
             cluster: self.cluster,
             clock: sluice_wire::now(),
             worker: None,
+            resumes: true,
         };
         let session = self.dialer.open(hello).await?;
         self.cluster = Some(session.cluster);

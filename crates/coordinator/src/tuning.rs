@@ -274,12 +274,24 @@ pub const SLOW_THREAD: f64 = 0.6;
 
 // The slot table (`journal/slot-table.md`, `journal/convoys.md`).
 
-/// After this many failures in a row, the owner is told to find another way.
+/// After this many tries in a row that got no further, the owner is told to find another way.
 pub const MAX_TRANSFER_TRIES: u32 = 3;
 /// A pair that could not even connect is left alone for this long.
 pub const CONNECT_BACKOFF: Duration = Duration::from_millis(250);
 /// A disk that holds a transfer still for longer than this is failing, and not merely slow.
 pub const DISK_TIMEOUT: Duration = Duration::from_secs(120);
+/// A disk holds a transfer up if, for this long, it gives or takes less than one part in so many of
+/// the port's rate. Write-back pauses are shorter, and a busy disk that is sound is faster.
+pub const DISK_PATIENCE: Duration = Duration::from_secs(4);
+pub const CRAWL_FACTOR: f64 = 128.0;
+/// A transfer that has given way, and whose disk is still not ready, keeps its ports for this long.
+pub const SHORT_DISK_PATIENCE: Duration = Duration::from_millis(500);
+/// After a try that moved less than this, the ends have so many times as long to connect. The
+/// queue of a crawling port takes that long to empty.
+pub const CRAWLING_TRY_BYTES: u64 = 64 << 10;
+pub const CRAWLING_CONNECT_FACTOR: u32 = 4;
+/// How often one blob may begin again to get away from a stalled worker.
+pub const MAX_RECALLS: u32 = 2;
 /// More items would make the order that prepares them a large message.
 pub const MAX_ITEMS_PER_TRANSFER: usize = 1024;
 /// A copy of output may hold a sender up while so many wait for the average receiver...

@@ -56,7 +56,14 @@ impl Rig {
     fn join(&mut self, session: SessionId, blobs: Vec<BlobId>) {
         let name = format!("w{}", session.0);
         let worker = Some(Inventory { blobs, free_bytes: 1 << 40, ..Inventory::default() });
-        let hello = Hello { machine: name.clone(), name, cluster: None, clock: self.now, worker };
+        let hello = Hello {
+            machine: name.clone(),
+            name,
+            cluster: None,
+            clock: self.now,
+            worker,
+            resumes: true,
+        };
         self.happen(Event::Opened(session, hello, Role::Worker));
     }
 
@@ -120,7 +127,14 @@ fn an_output_from_before_a_cold_start_is_set_aside_when_it_expires() {
     assert!(!rig.has_deleted());
 
     let (operator, name) = (SessionId(9), "root".to_owned());
-    let hello = Hello { machine: name.clone(), name, cluster: None, clock: rig.now, worker: None };
+    let hello = Hello {
+        machine: name.clone(),
+        name,
+        cluster: None,
+        clock: rig.now,
+        worker: None,
+        resumes: true,
+    };
     rig.happen(Event::Opened(operator, hello, Role::Operator));
     rig.happen(Event::Received(operator, ToLeader::Request(1, Request::Purge)));
     assert!(rig.has_deleted(), "it has not expired");

@@ -156,7 +156,7 @@ fn loans_that_take_two_ports_in_turn_do_not_starve_a_user_who_needs_both() {
     let mut scenario = Scenario::new(9, &["mallory", "mallory", "bo"]);
     // Bo's port is also that of one of Mallory's sessions.
     let (name, machine, clock) = ("mallory".into(), "m2".into(), scenario.now);
-    let hello = Hello { name, machine, cluster: None, clock, worker: None };
+    let hello = Hello { name, machine, cluster: None, clock, worker: None, resumes: true };
     scenario.happen(Event::Opened(SessionId(3), hello, Role::Client));
     scenario.alive.push(3);
     for number in 0..100 {
@@ -214,8 +214,14 @@ fn a_user_who_makes_up_machines_does_not_keep_others_from_naming_theirs() {
 #[test]
 fn the_messages_are_encoded_as_documented() {
     let (id, time, why) = (TransferId(9), Time(300), || "x".to_string());
-    let hello =
-        Hello { name: "u".into(), machine: "m".into(), cluster: None, clock: time, worker: None };
+    let hello = Hello {
+        name: "u".into(),
+        machine: "m".into(),
+        cluster: None,
+        clock: time,
+        worker: None,
+        resumes: true,
+    };
     assert_eq!(postcard::to_stdvec(&hello).unwrap(), [1, b'u', 1, b'm', 0, 172, 2, 0]);
     let ups: [(ToLeader, &[u8]); 7] = [
         (ToLeader::Heartbeat { clock: time, free_bytes: 0 }, &[0, 172, 2, 0]),

@@ -33,8 +33,7 @@ const TAG_BYTES: usize = 16;
 const HANDSHAKE_BYTES: usize = 32 + TAG_BYTES;
 const LENGTH_BYTES: usize = size_of::<u16>();
 
-/// The most plaintext in one record. Only whole records count as progress, so one must not take
-/// long on a slow port.
+/// The most plaintext in one record. Only whole records outlast their connection.
 const RECORD_BYTES: usize = 16 << 10;
 
 /// The most that one system call reads or writes.
@@ -195,6 +194,11 @@ impl Channel {
             0 => Err(hung_up()),
             _ => Ok(()),
         }
+    }
+
+    /// How much has come of records that have not been read.
+    pub(crate) fn sealed_bytes(&self) -> usize {
+        self.sealed.bytes.len() - self.sealed.start
     }
 
     /// Frees the buffers of a connection that will be idle.

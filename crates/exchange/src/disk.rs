@@ -120,6 +120,11 @@ impl Disk {
         self.in_flight < DEPTH
     }
 
+    /// Whether no chunk is away.
+    pub fn is_idle(&self) -> bool {
+        self.in_flight == 0
+    }
+
     /// Whether the next chunk is the last.
     pub fn wants_only_one(&self) -> bool {
         self.left_bytes <= CHUNK_BYTES

@@ -10,18 +10,23 @@ use crate::lease::{Grantor, lease};
 use crate::pool::{ConnectionPool, MAX_INCOMING, within_file_limit};
 use crate::reports::Reports;
 use crate::socket::open_window;
+use crate::stream::SharedStream;
 use crate::transfer::{ConnectMode, Transfer};
 use sluice_protocol::{End, PeerId, Prepare, SocketLimits, Ticket, TransferId, TransferOrder};
 use sluice_wire::{Security, Uplink};
 use socket2::{SockRef, Socket};
 use std::collections::HashMap;
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
 use tracing::Instrument;
+
+/// How long an end whose try has broken keeps its stream, unless the leader suspends the transfer.
+const SUSPEND_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A node's end of every transfer. Its methods never block, and can be called from any thread.
 /// Dropping it aborts all transfers and closes the data port.
@@ -66,6 +71,7 @@ impl Exchange {
             sending: HandOff::default(),
             receiving: HandOff::default(),
             transfers: HashMap::new(),
+            suspended: HashMap::new(),
             pool,
             _expiry: Task(expiry.abort_handle()),
             kept: JoinSet::new(),
@@ -87,7 +93,16 @@ impl Exchange {
                     entry.grantor.grant(until);
                 }
             }
-            TransferOrder::Abort(transfer) => drop(attachment.transfers.remove(&transfer)),
+            TransferOrder::Abort(transfer) => drop(attachment.take_stream(transfer)),
+            TransferOrder::Suspend(transfer) => {
+                if let Some(stream) = attachment.take_stream(transfer) {
+                    attachment.suspended.insert(transfer, Suspended { stream, _expiry: None });
+                }
+            }
+            TransferOrder::ResumeAt((transfer, offset)) => {
+                let entry = attachment.transfers.get(&transfer);
+                entry.and_then(|entry| entry.resumes_at.as_ref()?.set(offset).ok());
+            }
         }
     }
 
@@ -118,8 +133,12 @@ impl Exchange {
             }
         };
         let (grantor, lease) = lease();
+        let stream = prepare.resumes.and_then(|it| attachment.take_stream(it)).unwrap_or_default();
+        let resumes_at = prepare.resumes.map(|_| Arc::default());
         let transfer = Transfer {
             id,
+            stream: stream.clone(),
+            resumes_at: resumes_at.clone(),
             end: prepare.end,
             peer: prepare.peer,
             behind: prepare.behind,
@@ -136,11 +155,13 @@ impl Exchange {
         let task = self.runtime.spawn(async move {
             let span = tracing::debug_span!("transfer", transfer = id.0, end = ?prepare.end);
             transfer.run(prepare.items, mode, lease).instrument(span).await;
-            transfer.table.forget(id);
+            let is_open = transfer.stream.try_lock().is_ok_and(|stream| stream.is_open());
+            transfer.table.forget(id, is_open);
         });
-        attachment
-            .transfers
-            .insert(id, Entry { task: Task(task.abort_handle()), grantor, expected });
+        attachment.transfers.insert(
+            id,
+            Entry { task: Task(task.abort_handle()), grantor, expected, stream, resumes_at },
+        );
     }
 }
 
@@ -163,6 +184,7 @@ struct Attachment {
     sending: HandOff,
     receiving: HandOff,
     transfers: HashMap<TransferId, Entry>,
+    suspended: HashMap<TransferId, Suspended>,
     /// The idle connections that this node opened.
     pool: Arc<ConnectionPool>,
     _expiry: Task,
@@ -170,10 +192,27 @@ struct Attachment {
     kept: JoinSet<io::Result<()>>,
 }
 
+impl Attachment {
+    /// Ends a transfer, and returns what another could go on with.
+    fn take_stream(&mut self, transfer: TransferId) -> Option<SharedStream> {
+        let running = self.transfers.remove(&transfer).map(|entry| entry.stream);
+        running.or_else(|| Some(self.suspended.remove(&transfer)?.stream))
+    }
+}
+
+/// A transfer between two tries.
+struct Suspended {
+    stream: SharedStream,
+    /// Until the leader has said that there will be another.
+    _expiry: Option<Task>,
+}
+
 /// Dropping it ends the transfer, without a report.
 struct Entry {
     task: Task,
     grantor: Grantor,
+    stream: SharedStream,
+    resumes_at: Option<Arc<OnceLock<u64>>>,
     /// Until the other end has called.
     expected: Option<Expected>,
 }
@@ -218,10 +257,19 @@ impl Table {
     }
 
     /// Called by a transfer's own task. By now another session may have prepared the same id.
-    fn forget(&self, transfer: TransferId) {
-        let Some(Attachment { transfers, .. }) = &mut *self.lock() else { return };
-        if transfers.get(&transfer).is_some_and(|entry| entry.task.0.id() == tokio::task::id()) {
-            transfers.remove(&transfer);
+    fn forget(self: &Arc<Self>, transfer: TransferId, keeps_stream: bool) {
+        let Some(Attachment { transfers, suspended, .. }) = &mut *self.lock() else { return };
+        if transfers.get(&transfer).is_some_and(|entry| entry.task.0.id() == tokio::task::id())
+            && let Some(Entry { stream, .. }) = transfers.remove(&transfer)
+            && keeps_stream
+        {
+            let table = self.clone();
+            let expiry = tokio::spawn(async move {
+                tokio::time::sleep(SUSPEND_TIMEOUT).await;
+                table.lock().as_mut().map(|it| it.suspended.remove(&transfer));
+            });
+            let _expiry = Some(Task(expiry.abort_handle()));
+            suspended.insert(transfer, Suspended { stream, _expiry });
         }
     }
 

@@ -22,6 +22,7 @@
 //! | `hand_off` | how a node passes a slot along a transfer chain |
 //! | `reports` | what the leader is told, and when |
 //! | `socket` | the socket, which cannot be read or written without a `Grant` |
+//! | `stream` | what each end keeps from one try to the next |
 //! | `packing` | items, as a stream of bytes |
 //! | `disk` | the threads that make blocking calls, away from the socket |
 
@@ -36,6 +37,7 @@ mod packing;
 mod pool;
 mod reports;
 mod socket;
+mod stream;
 mod transfer;
 
 pub use exchange::Exchange;

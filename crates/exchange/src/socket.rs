@@ -131,6 +131,11 @@ impl DataSocket {
         self.0.readable().await
     }
 
+    /// How much has come that cannot be read yet. On a slow link that is all the progress there is.
+    pub fn partial_bytes(&self) -> u64 {
+        self.0.sealed_bytes() as u64
+    }
+
     /// Frees the buffers of a connection that will be idle.
     pub fn idle(mut self) -> DataSocket {
         self.0.shrink();
@@ -151,6 +156,11 @@ impl DataSocket {
             _ => Err(io::Error::last_os_error()),
         }
     }
+}
+
+/// How far a receiver can be behind its sender: by what both kernels and both channels hold.
+pub(crate) fn max_lag_bytes(socket_limits: &SocketLimits) -> u64 {
+    3 * u64::from(socket_limits.send_buffer_bytes) + (1 << 20)
 }
 
 /// Has a listener's connections offer a wide window from their first packet on. Linux widens a

@@ -9,17 +9,17 @@ use crate::disk::Disk;
 use crate::exchange::Table;
 use crate::hand_off::HandOff;
 use crate::lease::{Grant, PendingGrant};
-use crate::packing::{Packer, Unpacker, packed_bytes};
+use crate::packing::packed_bytes;
 use crate::pool::ConnectionPool;
 use crate::reports::Reports;
-use crate::socket::DataSocket;
+use crate::socket::{DataSocket, max_lag_bytes};
+use crate::stream::{Inflow, Outflow, SharedStream, Stream};
 use crate::{ItemStore, TransferError};
 use sluice_protocol::{Behind, End, Item, PeerId, SocketLimits, Ticket, TransferEvent, TransferId};
 use sluice_wire::Security;
 use std::io::ErrorKind;
 use std::pin::pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep, timeout};
@@ -39,6 +39,11 @@ const WELL_SUPPLIED: usize = 4;
 /// The runtime's timers are no finer.
 const MIN_PROGRESS_EVERY: Duration = Duration::from_millis(1);
 
+/// A resumed transfer sends its first bytes in short records, so that even a short try on a slow
+/// link moves some that are whole.
+const CAUTIOUS_BYTES: u64 = 64 << 10;
+const SHORT_RECORD_BYTES: usize = 1 << 10;
+
 /// How this end gets its connection.
 pub(crate) enum ConnectMode {
     Dial { security: Security, address: String, ticket: Ticket },
@@ -52,6 +57,9 @@ pub(crate) struct Transfer {
     pub peer: Option<PeerId>,
     /// The transfer that this one is chained behind.
     pub behind: Option<Behind>,
+    pub stream: SharedStream,
+    /// If an earlier try is resumed: where the receiver is, once the leader has told the sender.
+    pub resumes_at: Option<Arc<OnceLock<u64>>>,
     pub hand_off: HandOff,
     pub pool: Arc<ConnectionPool>,
     pub table: Arc<Table>,
@@ -64,9 +72,11 @@ impl Transfer {
     /// Runs one end, and tells the leader how it went. A sender that succeeds reports nothing,
     /// unless its receiver is a client.
     pub async fn run(&self, items: Vec<Item>, mode: ConnectMode, lease: PendingGrant) {
+        let stream = &mut *self.stream.lock().await;
+        stream.carry(&items);
         let outcome = match self.end {
-            End::Sender => self.send(items, mode, lease).await,
-            End::Receiver => self.receive(items, mode, lease).await,
+            End::Sender => self.send(stream, items, mode, lease).await,
+            End::Receiver => self.receive(stream, items, mode, lease).await,
         };
         match outcome {
             Ok(()) => tracing::debug!("this end is done"),
@@ -76,28 +86,41 @@ impl Transfer {
 
     async fn send(
         &self,
+        stream: &mut Stream,
         items: Vec<Item>,
         mode: ConnectMode,
         lease: PendingGrant,
     ) -> Result<(), TransferError> {
         // Only a client calls its sender.
         let is_download = matches!(mode, ConnectMode::Await(_));
-        let bytes = packed_bytes(&items);
-        let mut packer = Packer::new(self.store.clone(), items);
-        let mut disk = Disk::reading(bytes, move |chunk| packer.pack(chunk));
-        disk.submit(disk.fit(Vec::new()))?;
+        let outflow = stream.outflow.get_or_insert_with(|| Outflow::new(self.store.clone(), items));
         let mut samples = self.report_timer();
         let preparing = async {
-            let first = self.wait_for_disk(&mut disk, &mut samples);
-            let first = self.report_local_error_first(first).await?;
-            Ok((first, self.await_turn_to_send(mode, &lease).await?))
+            if !outflow.recent.has_news() {
+                self.report_local_error_first(self.read_on(outflow, &mut samples)).await?;
+            }
+            self.await_turn_to_send(mode, &lease).await
         };
-        let Some((mut next, (mut socket, grant))) = self.unless_skipped(preparing).await? else {
+        let Some((mut socket, grant)) = self.unless_skipped(preparing).await? else {
+            stream.outflow = None;
+            return Ok(());
+        };
+        let first = self.resumes_at.as_ref().map_or(Some(0), |offset| offset.get().copied());
+        let Some(first) = first.filter(|offset| outflow.recent.can_go_on_at(*offset)) else {
+            stream.outflow = None;
+            self.tell(TransferEvent::CannotResume(()));
+            sleep(ABORT_TIMEOUT).await;
             return Ok(());
         };
         let sending = async {
-            let mut spare = Vec::new();
-            while let Some(chunk) = next {
+            let (mut offset, lag_bytes) = (first, max_lag_bytes(&self.socket_limits));
+            while offset < outflow.recent.end() || self.read_on(outflow, &mut samples).await? {
+                let Outflow { disk, recent } = &mut *outflow;
+                let mut spare = recent.drop_before(offset.saturating_sub(lag_bytes));
+                let mut bytes = recent.offer(offset);
+                if self.resumes_at.is_some() && offset - first < CAUTIOUS_BYTES {
+                    bytes = &bytes[..bytes.len().min(SHORT_RECORD_BYTES)];
+                }
                 let read_ahead = async {
                     while disk.wants_more() && disk.has_room() {
                         disk.submit(disk.fit(std::mem::take(&mut spare)))?;
@@ -105,10 +128,9 @@ impl Transfer {
                     Ok(())
                 };
                 // The socket gets what it can take first; the disk works while it waits.
-                let write = async { Ok::<_, TransferError>(socket.write(&grant, &chunk).await?) };
+                let write = async { Ok::<_, TransferError>(socket.write(&grant, bytes).await?) };
                 tokio::try_join!(biased; write, read_ahead)?;
-                spare = chunk;
-                next = self.wait_for_disk(&mut disk, &mut samples).await?;
+                offset += bytes.len() as u64;
             }
             Ok(())
         };
@@ -121,6 +143,7 @@ impl Transfer {
             Ok(Err(error)) if error.kind() == ErrorKind::TimedOut => return Err(error.into()),
             receipt => matches!(receipt, Ok(Ok(()))),
         };
+        stream.outflow.take_if(|_| has_receipt);
         // A client that hangs up early, or lies, leaves bytes in the switch. Its slot then waits
         // for the lease to run out.
         if !socket.is_acknowledged()? {
@@ -134,6 +157,18 @@ impl Transfer {
             self.pool.put(peer, socket.idle());
         }
         Ok(())
+    }
+
+    /// Takes the next bytes from the disk, and returns whether there were any.
+    async fn read_on(
+        &self,
+        Outflow { disk, recent }: &mut Outflow,
+        samples: &mut Interval,
+    ) -> Result<bool, TransferError> {
+        if disk.is_idle() && disk.wants_more() {
+            disk.submit(disk.fit(Vec::new()))?;
+        }
+        Ok(self.wait_for_disk(disk, samples).await?.map(|chunk| recent.push(chunk)).is_some())
     }
 
     /// Connects, and waits until this sender may use the slot. A kept connection may have died
@@ -184,24 +219,36 @@ impl Transfer {
 
     async fn receive(
         &self,
+        stream: &mut Stream,
         items: Vec<Item>,
         mode: ConnectMode,
         lease: PendingGrant,
     ) -> Result<(), TransferError> {
         let bytes = packed_bytes(&items);
         let item_bytes = items.iter().map(Item::bytes).fold(0, u64::saturating_add);
-        let mut unpacker = Unpacker::new(self.store.clone(), items);
-        let mut disk = Disk::writing(bytes, move |chunk| unpacker.unpack(chunk));
+        let inflow = stream.inflow.get_or_insert_with(|| Inflow::new(self.store.clone(), items));
+        if self.resumes_at.is_some() {
+            // The disk may be what broke the last try, and then another would be of no use yet.
+            let mut samples = self.report_timer();
+            self.report_local_error_first(self.make_room(inflow, &mut samples)).await?;
+            self.tell(TransferEvent::Progress(inflow.received_bytes));
+        }
         let slot = self.unless_skipped(self.await_slot(mode, lease)).await?;
-        let Some((mut socket, grant)) = slot else { return Ok(()) };
+        let Some((mut socket, grant)) = slot else {
+            stream.inflow = None;
+            return Ok(());
+        };
         let receiving = async {
             if self.behind.is_some() {
                 socket.clear_to_send(&grant).await?;
             }
-            socket.gather(bytes).await?;
-            self.drain(&mut socket, &grant, &mut disk, item_bytes).await
+            socket.gather(bytes - inflow.received_bytes).await?;
+            self.drain(&mut socket, &grant, inflow, item_bytes).await
         };
-        let last = grant.run_until_expiry(self.report_local_error_first(receiving)).await?;
+        grant.run_until_expiry(self.report_local_error_first(receiving)).await?;
+        let Some(Inflow { mut disk, chunk: last, .. }) = stream.inflow.take() else {
+            return Ok(());
+        };
         let has_successor = self.hand_off.pass(self.id);
         if !has_successor {
             self.tell(TransferEvent::Drained);
@@ -292,47 +339,47 @@ impl Transfer {
         }
     }
 
-    /// Reads the whole stream, and returns its last chunk, which the disk has room for but has not
-    /// seen.
+    /// Reads the rest of the stream. The disk has room for its last chunk, but has not seen it.
     async fn drain(
         &self,
         socket: &mut DataSocket,
         grant: &Grant,
-        disk: &mut Disk,
+        inflow: &mut Inflow,
         item_bytes: u64,
-    ) -> Result<Vec<u8>, TransferError> {
+    ) -> Result<(), TransferError> {
         let (mut reports, mut samples) = (self.report_timer(), self.report_timer());
-        let received_bytes = AtomicU64::new(0);
-        let reading = async {
-            loop {
-                let spare = if disk.has_room() {
-                    None
-                } else {
-                    self.wait_for_disk(disk, &mut samples).await?
-                };
-                let mut chunk = disk.fit(spare.unwrap_or_default());
-                let mut filled = 0;
-                while filled < chunk.len() {
-                    let count = socket.read(grant, &mut chunk[filled..]).await?;
-                    filled += count;
-                    received_bytes.fetch_add(count as u64, Relaxed);
-                }
-                if disk.wants_only_one() {
-                    return Ok(chunk);
-                }
-                disk.submit(chunk)?;
-            }
-        };
-        let mut reading = pin!(reading);
         loop {
+            let reading = async {
+                loop {
+                    self.make_room(inflow, &mut samples).await?;
+                    let count = socket.read(grant, inflow.room()).await?;
+                    if inflow.advance(count)? {
+                        return Ok(());
+                    }
+                }
+            };
             tokio::select! {
                 biased;
-                _ = reports.tick() => {
-                    self.tell(TransferEvent::Progress(received_bytes.load(Relaxed).min(item_bytes)))
-                }
-                last = &mut reading => return last,
+                _ = reports.tick() => {}
+                outcome = reading => return outcome,
             }
+            let received_bytes = inflow.received_bytes + socket.partial_bytes();
+            self.tell(TransferEvent::Progress(received_bytes.min(item_bytes)));
         }
+    }
+
+    /// Waits until a receiver has somewhere to put its next bytes. Cancelling loses nothing.
+    async fn make_room(
+        &self,
+        Inflow { disk, chunk, .. }: &mut Inflow,
+        samples: &mut Interval,
+    ) -> Result<(), TransferError> {
+        if chunk.is_empty() {
+            let spare =
+                if disk.has_room() { None } else { self.wait_for_disk(disk, samples).await? };
+            *chunk = disk.fit(spare.unwrap_or_default());
+        }
+        Ok(())
     }
 
     /// Collects the next chunk. If that is not ready when `samples` ticks, the leader is told that

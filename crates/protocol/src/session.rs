@@ -32,6 +32,9 @@ pub struct Hello {
     pub clock: Time,
     /// What a worker has. A client has none.
     pub worker: Option<Inventory>,
+    /// Whether it can resume a transfer, which a client of version 4 cannot.
+    #[serde(default, with = "since::OptionalField::<5>")]
+    pub resumes: bool,
 }
 
 /// All that a worker holds. The leader believes this, not its own memory, so a worker that comes

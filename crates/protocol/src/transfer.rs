@@ -24,6 +24,7 @@
 //! A grant is not a token that could be forged or replayed: each end hears it from the leader
 //! itself.
 
+use crate::encoding::since;
 use crate::{
     BlobId, ContentHash, ContentId, Failure, JobId, MapOutputId, Partition, PeerId, Source, Time,
     TransferId,
@@ -153,6 +154,10 @@ pub struct Prepare {
     pub items: Vec<Item>,
     /// If this transfer is chained, its place in the chain.
     pub behind: Option<Behind>,
+    /// The suspended transfer of the same items that this one goes on with. Its receiver reports
+    /// what it has as `Progress`, before `Ready`.
+    #[serde(default, with = "since::OptionalField::<5>")]
+    pub resumes: Option<TransferId>,
 }
 
 /// A transfer's place in a chain.
@@ -196,6 +201,14 @@ pub enum TransferOrder {
     Grant(TransferId, Time),
     /// Reset the connection and forget the transfer.
     Abort(TransferId),
+    /// Reset the connection, but keep the items open and the place in them, until another transfer
+    /// resumes this one or it is aborted.
+    #[serde(with = "since::Variant::<5>")]
+    Suspend(TransferId),
+    /// The receiver has this many bytes already. A resumed transfer's sender hears this before its
+    /// grant.
+    #[serde(with = "since::Variant::<5>")]
+    ResumeAt((TransferId, u64)),
 }
 
 /// A receiver can hold this many blobs open until the last byte has come, and sync them only then.
@@ -226,4 +239,7 @@ pub enum TransferEvent {
     /// The sender of a download has had every byte acknowledged, and has closed its socket. A
     /// client is not trusted, so it is this and not its `Drained` that frees the slot.
     Sent,
+    /// The sender cannot go on from where the receiver is.
+    #[serde(with = "since::Variant::<5>")]
+    CannotResume(()),
 }

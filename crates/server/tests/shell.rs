@@ -107,6 +107,7 @@ fn hello() -> Hello {
         cluster: None,
         clock: now(),
         worker: None,
+        resumes: true,
     }
 }
 

@@ -125,12 +125,20 @@ impl World {
 
     pub fn obey_transfer_order(&mut self, node: usize, order: TransferOrder) {
         match order {
-            TransferOrder::Prepare(Prepare { transfer: id, end, items, behind, .. }) => {
+            TransferOrder::Prepare(Prepare {
+                transfer: id, end, items, behind, resumes, ..
+            }) => {
+                let earlier = resumes.and_then(|it| self.transfers.open.get(&it));
+                let offset = earlier.map_or(0, |it| it.sent_bytes);
                 let transfer = self.transfers.open.entry(id).or_default();
                 (transfer.ends[side_of(end)], transfer.items) =
                     (Some(TransferEnd { node, lease: None }), items);
                 transfer.behind = behind;
                 let ends = transfer.ends;
+                if resumes.is_some() && end == End::Receiver {
+                    transfer.sent_bytes = offset;
+                    self.report_event(id, RECEIVER, TransferEvent::Progress(offset));
+                }
                 if let Some(Behind { ahead, .. }) = behind.filter(|behind| behind.at == end) {
                     let shared = (node, side_of(end));
                     let hand_off = self.transfers.hand_offs.entry(shared).or_default();
@@ -180,7 +188,8 @@ impl World {
                     self.begin(id, node);
                 }
             }
-            TransferOrder::Abort(id) => {
+            TransferOrder::ResumeAt(..) => {}
+            TransferOrder::Abort(id) | TransferOrder::Suspend(id) => {
                 let ends = self
                     .transfers
                     .open

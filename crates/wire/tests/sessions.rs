@@ -60,7 +60,14 @@ fn welcome(term: Term) -> FromLeader {
 }
 
 fn hello() -> Hello {
-    Hello { name: "ada".into(), machine: "m".into(), cluster: None, clock: now(), worker: None }
+    Hello {
+        name: "ada".into(),
+        machine: "m".into(),
+        cluster: None,
+        clock: now(),
+        worker: None,
+        resumes: true,
+    }
 }
 
 fn dialer(schedulers: &[&Scheduler]) -> Dialer {

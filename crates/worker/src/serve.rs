@@ -214,6 +214,7 @@ impl Node {
                 machine: self.machine.clone(),
                 cluster: store.cluster(),
                 clock: sluice_wire::now(),
+                resumes: true,
                 worker: Some(Inventory {
                     address,
                     threads,

@@ -72,13 +72,13 @@ impl Cluster {
 
     /// Of these holders, one that is up to send to `to`; one that can reach it, if possible.
     pub fn choose_sender(&mut self, holders: &[NodeId], to: NodeId) -> Option<NodeId> {
-        let (workers, now) = (&self.workers, self.now);
+        let (workers, now, stalled) = (&self.workers, self.now, self.table.stalled());
         let up = holders.iter().copied().filter(|holder| workers[*holder].up);
         up.min_by_key(|&from| {
             (
                 workers.are_cut_off(now, from, to),
                 !workers[from].can_work(now),
-                workers[from].sends_slowly(),
+                workers[from].sends_slowly() || stalled.contains_key(&from),
                 self.rng.random::<u32>(),
             )
         })
@@ -96,12 +96,18 @@ impl Cluster {
                 Action::Prepare {
                     id, route: Route { flow: Flow::Loans(node), .. }, items, ..
                 } => self.tell_borrower(node, &items, Loan::Prepared(id)),
-                Action::Prepare { id, route, items, behind } => {
+                Action::Prepare { id, route, items, behind, resumes } => {
                     let may_reuse = route.purpose != Purpose::Probe;
-                    self.prepare(id, [route.from.node, route.to.node], items, behind, may_reuse)
+                    let ends = [route.from.node, route.to.node];
+                    self.prepare(id, ends, items, behind, resumes, may_reuse)
                 }
                 Action::Grant(id, route, until) => self.grant(id, route, until),
-                Action::Abort(id, route) => self.abort(id, route),
+                Action::Abort(id, route) => self.stop(route, TransferOrder::Abort(id)),
+                Action::Suspend(id, route) => self.stop(route, TransferOrder::Suspend(id)),
+                Action::ResumeAt(id, route, offset) => {
+                    let order = TransferOrder::ResumeAt((id, offset));
+                    self.send(route.from.node, FromLeader::Transfer(order))
+                }
                 Action::Report(route, items, outcome) => {
                     let is_setback = self.note_outcome(route, &outcome);
                     self.note_copies(route, &items, &outcome);
@@ -118,6 +124,7 @@ impl Cluster {
         [from, to]: [NodeId; 2],
         items: Vec<Item>,
         behind: Option<Behind>,
+        resumes: Option<TransferId>,
         may_reuse: bool,
     ) {
         let ticket = Ticket(self.rng.random());
@@ -130,7 +137,7 @@ impl Cluster {
             [(to, End::Receiver, sender, items.clone()), (from, End::Sender, receiver, items)]
         {
             let dial = (receiver_calls == (end == End::Receiver)).then(|| address.clone());
-            let prepare = Prepare { transfer, end, dial, ticket, peer, items, behind };
+            let prepare = Prepare { transfer, end, dial, ticket, peer, items, behind, resumes };
             self.send(node, FromLeader::Transfer(TransferOrder::Prepare(prepare)));
         }
     }
@@ -143,9 +150,9 @@ impl Cluster {
         }
     }
 
-    fn abort(&mut self, transfer: TransferId, route: Route) {
+    fn stop(&mut self, route: Route, order: TransferOrder) {
         for node in route.nodes() {
-            self.send(node, FromLeader::Transfer(TransferOrder::Abort(transfer)));
+            self.send(node, FromLeader::Transfer(order.clone()));
         }
         if route.nodes().all(|node| self.workers.is_worker(node) && self.workers[node].up) {
             route.nodes().for_each(|worker| self.reachability.suspect(worker));
@@ -154,6 +161,9 @@ impl Cluster {
 
     /// Notes what became of the blobs that were on their way to a worker.
     fn note_copies(&mut self, route: Route, items: &[Item], outcome: &Outcome) {
+        if *outcome == Outcome::Stored {
+            self.replicas.forget_recalls(route.flow, items);
+        }
         let (to, is_for_worker) = (route.to.node, self.workers.is_worker(route.to.node));
         for blob in items.iter().filter(|_| is_for_worker).filter_map(Item::blob) {
             self.replicas.copy_ended(blob, to);

@@ -28,6 +28,7 @@ mod missing_files;
 mod pending_uploads;
 pub(crate) mod quota;
 mod reachability;
+mod recall;
 mod repair;
 pub(crate) mod replicas;
 mod sessions;

@@ -117,7 +117,7 @@ impl Cluster {
         {
             let call = TransferId(self.fresh_id() + CALL_IDS);
             // The call has to show that a new connection can be made.
-            self.prepare(call, ends, Vec::new(), None, false);
+            self.prepare(call, ends, Vec::new(), None, None, false);
             self.reachability.subjects.insert(call, (worker, witness));
             calls.push((call, ends));
         }

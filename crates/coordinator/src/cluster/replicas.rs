@@ -42,6 +42,8 @@ pub(crate) struct Replicas {
     placed_bytes: FxHashMap<Flow, FxHashMap<NodeId, u64>>,
     /// How many copies each job or upload wants of the blobs that it keeps.
     copies_by_flow: FxHashMap<Flow, u8>,
+    /// How often each flow could have taken a blob that was under way from a stalled worker.
+    recalls: FxHashMap<Flow, FxHashMap<BlobId, u32>>,
 }
 
 #[derive(Default)]
@@ -176,6 +178,7 @@ impl Replicas {
     pub fn release(&mut self, flow: Flow) {
         self.placed_bytes.remove(&flow);
         self.copies_by_flow.remove(&flow);
+        self.recalls.remove(&flow);
         for (id, blob) in
             self.blobs.iter_mut().filter(|(_, blob)| blob.owner == Some(Owner::Flow(flow)))
         {
@@ -313,6 +316,20 @@ impl Replicas {
         self.blobs.entry(id).and_modify(|blob| blob.copying = None);
     }
 
+    /// Counts one more wish to begin a blob's transfer again elsewhere, and returns the count.
+    pub(super) fn count_recall(&mut self, flow: Flow, id: BlobId) -> u32 {
+        let count = self.recalls.entry(flow).or_default().entry(id).or_default();
+        *count = count.saturating_add(1);
+        *count
+    }
+
+    /// These items have arrived.
+    pub(super) fn forget_recalls(&mut self, flow: Flow, items: &[Item]) {
+        if let Some(recalls) = self.recalls.get_mut(&flow) {
+            items.iter().filter_map(Item::blob).for_each(|blob| _ = recalls.remove(&blob));
+        }
+    }
+
     /// Notes that a copy of the blob to this worker has succeeded or failed.
     pub fn copy_ended(&mut self, id: BlobId, to: NodeId) {
         if let Some(blob) = self.blobs.get_mut(&id) {
@@ -369,7 +386,7 @@ impl Cluster {
         holders: &[NodeId],
         is_busy: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        let (workers, now) = (&self.workers, self.now);
+        let (workers, now, stalled) = (&self.workers, self.now, self.table.stalled());
         let placed_bytes = self.replicas.placed_bytes.entry(flow).or_default();
         let is_taken = |port| {
             holders
@@ -391,7 +408,7 @@ impl Cluster {
             let load = *placed_bytes.get(&id).unwrap_or(&0) as f64
                 + (bytes + 1) as f64 * (noise + f64::from(is_awaited));
             let load = if purpose == Purpose::Upload { load / worker.speed() } else { load };
-            ((cut_off, worker.is_sick(), is_busy(id)), load, id)
+            ((cut_off, worker.is_sick() || stalled.contains_key(&id), is_busy(id)), load, id)
         });
         let (_, _, target) = costs.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))?;
         if is_busy(target) {

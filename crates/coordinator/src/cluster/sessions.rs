@@ -136,6 +136,9 @@ impl Cluster {
             anchor: (hello.clock, self.now),
         };
         self.sessions.insert(node, state);
+        if !hello.resumes {
+            self.table.note_cannot_resume(node);
+        }
         self.nodes_by_session.insert(session, node);
         let (cluster, socket_limits) =
             (self.meta.cluster().unwrap_or_default(), self.table.socket_limits());
@@ -220,8 +223,6 @@ impl Cluster {
         let state = self.sessions.get_mut(&node)?;
         state.last_heard = now;
         match message {
-            // A client could keep a slot for as long as it liked with this excuse.
-            ToLeader::Transfer(_, TransferEvent::WaitingForDisk) if !is_worker => {}
             ToLeader::Transfer(transfer, event) => {
                 if event == TransferEvent::Ready && is_worker {
                     self.reachability.connected(node, transfer);

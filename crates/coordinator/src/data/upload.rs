@@ -133,7 +133,8 @@ impl Upload {
             return None;
         }
         let reason = format!(
-            "this upload needs workers with room on {} machines; `sluice nodes` shows them",
+            "this upload needs workers with room on {} machines, and those that have room may be \
+             avoided because their disks or links have failed; `sluice nodes` shows them",
             self.dataset.copies
         );
         Some(Err(Refusal::unavailable(reason, SPACE_TIMEOUT)))
@@ -154,12 +155,19 @@ impl Upload {
             hash: block.hash,
         };
         cluster.keep_blob(block.blob, item.bytes(), block.hash, request_id.flow());
-        let holders = cluster.replicas().holders(block.blob);
-        if holders.iter().any(|holder| !cluster.workers().is_out_of_reach(cluster.now(), *holder)) {
+        let mut holders = cluster.replicas().holders(block.blob).to_vec();
+        holders.retain(|holder| !cluster.workers().is_out_of_reach(cluster.now(), *holder));
+        let is_sound = |cluster: &Cluster, worker| {
+            !cluster.workers()[worker].sends_slowly() && !cluster.is_stalled(worker)
+        };
+        // The client sends a block again rather than wait for a bad disk to copy it.
+        if holders.iter().any(|holder| is_sound(cluster, *holder))
+            || (!holders.is_empty() && cluster.replicas().is_copying(block.blob))
+        {
             return cluster.copy(block.blob, request_id.flow(), Purpose::Upload);
         }
         let Some(target) =
-            cluster.choose_target(request_id.flow(), Purpose::Upload, item.bytes(), &[])
+            cluster.choose_target(request_id.flow(), Purpose::Upload, item.bytes(), &holders)
         else {
             return false;
         };

@@ -166,6 +166,7 @@ impl Leader {
             for worker in self.cluster.review_health() {
                 self.jobs.health_changed(&mut self.cluster, worker);
             }
+            self.cluster.recall_transfers();
             self.cluster.expire_outputs();
             self.attachments.expire(&mut self.cluster);
             self.cluster.end_abandoned_uploads();

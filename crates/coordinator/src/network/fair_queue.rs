@@ -26,6 +26,7 @@ type Reserved = BTreeMap<UserId, (PortSet, PortSet)>;
 
 #[derive(Debug, Default)]
 pub(super) struct FairQueue {
+    port_rate: u64,
     flows: Vec<FlowQueue>,
     users: Vec<User>,
     /// The highest account at which a user has been served: the virtual time of fair queuing.
@@ -93,7 +94,7 @@ impl FlowQueue {
 
 impl FairQueue {
     pub fn new(port_rate: u64) -> FairQueue {
-        FairQueue { little_bytes: port_rate / 4, ..FairQueue::default() }
+        FairQueue { port_rate, little_bytes: port_rate / 4, ..FairQueue::default() }
     }
 
     pub fn open(&mut self, flow: Flow, name: &str, priority: i32) {
@@ -129,6 +130,12 @@ impl FairQueue {
     /// The user of each flow that has a batch waiting.
     pub fn waiting_users(&self) -> impl Iterator<Item = UserId> {
         self.flows.iter().filter(|queue| queue.is_waiting()).map(|queue| queue.user)
+    }
+
+    /// Whether anything waits for one of this route's ports.
+    pub fn is_wanted(&self, route: Route) -> bool {
+        let mut flows = self.flows.iter();
+        flows.any(|it| it.urgent.wait_for_either(route) || it.copies.wait_for_either(route))
     }
 
     /// Whether another user waits for one of this route's ports.
@@ -241,12 +248,13 @@ impl FairQueue {
 
     fn charge(&mut self, flow: usize, batch: Batch) -> Batch {
         let (floor, queue) = (self.floor(), &mut self.flows[flow]);
-        queue.served_bytes += batch.bytes;
+        let bytes = batch.cost_bytes(self.port_rate);
+        queue.served_bytes += bytes;
         queue.waiting_since = None;
         let account = &mut self.users[queue.user].account;
         *account = floor.max(*account);
         self.level = self.level.max(*account);
-        *account += batch.bytes;
+        *account += bytes;
         batch
     }
 

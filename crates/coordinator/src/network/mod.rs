@@ -133,6 +133,49 @@ struct Batch {
     items: Vec<Item>,
     bytes: u64,
     failures: u32,
+    resume: Option<Resume>,
+}
+
+impl Batch {
+    /// Whether no try of it has ended early. Only then may it be granted before it has connected.
+    fn is_fresh(&self) -> bool {
+        self.failures == 0 && self.resume.is_none()
+    }
+
+    /// The bytes that the receiver had when this try began.
+    fn offset(&self) -> u64 {
+        self.resume.map_or(0, |resume| resume.offset)
+    }
+
+    /// What a try counts for in its user's share. The first has paid for all the bytes, and each
+    /// later one pays for a turn of one second.
+    fn cost_bytes(&self, port_rate: u64) -> u64 {
+        if self.resume.is_some() { port_rate } else { self.bytes }
+    }
+
+    /// The bytes that this try has to move.
+    fn left_bytes(&self) -> u64 {
+        self.bytes - self.offset()
+    }
+}
+
+/// What the earlier tries of a batch have left for the next.
+#[derive(Clone, Copy, Debug)]
+struct Resume {
+    /// The last of them, under whose id the ends keep their places.
+    of: TransferId,
+    /// The bytes that the receiver has, once it has told the next try.
+    offset: u64,
+    /// The furthest that any of them has got.
+    reached: u64,
+    /// How many of them had a slot.
+    breaks: u32,
+    /// How long they have lasted since the last new byte.
+    still: std::time::Duration,
+    /// The worker whose disk held the last one up.
+    held_up_by: Option<NodeId>,
+    /// Whether the last that had a slot moved only a few bytes.
+    crawls: bool,
 }
 
 /// What became of some items. Each item that is wanted has exactly one outcome, unless it is
@@ -141,7 +184,7 @@ struct Batch {
 pub enum Outcome {
     /// The receiver has kept them.
     Stored,
-    /// One of the ends has left.
+    /// One of the ends has left, or is to be replaced because its disk holds them up.
     Gone,
     /// The ends are both here, but could not get them across in several tries.
     Unreachable,
@@ -163,11 +206,21 @@ pub struct Reads {
 pub enum Action {
     /// Tell both ends to connect.
     #[allow(missing_docs, reason = "they are those of the protocol's `Prepare`")]
-    Prepare { id: TransferId, route: Route, items: Vec<Item>, behind: Option<Behind> },
+    Prepare {
+        id: TransferId,
+        route: Route,
+        items: Vec<Item>,
+        behind: Option<Behind>,
+        resumes: Option<TransferId>,
+    },
     /// Tell both ends that bytes may move until this time on the leader's clock.
     Grant(TransferId, Route, Time),
     /// Tell both ends to give up.
     Abort(TransferId, Route),
+    /// Tell both ends to stop, and to keep their places for the next try.
+    Suspend(TransferId, Route),
+    /// Tell the sender how many bytes the receiver has already.
+    ResumeAt(TransferId, Route, u64),
     /// Tell the flow's owner.
     Report(Route, Vec<Item>, Outcome),
 }

@@ -5,7 +5,7 @@ use super::topology::PortSet;
 use super::{Batch, Port, Route};
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
-use sluice_protocol::{End, Item, MAX_BLOBS_PER_TRANSFER};
+use sluice_protocol::{End, Item, MAX_BLOBS_PER_TRANSFER, TransferId};
 use std::collections::VecDeque;
 
 #[derive(Debug, Default)]
@@ -57,18 +57,36 @@ impl OutputQueues {
         match queue.back_mut() {
             Some(last)
                 if last.route == route
+                    && last.resume.is_none()
                     && last.bytes + bytes <= max_bytes
                     && last.items.len() < max_items =>
             {
                 last.items.push(item);
                 last.bytes += bytes;
             }
-            _ => queue.push_back(Batch { route, items: vec![item], bytes, failures: 0 }),
+            _ => queue.push_back(Batch {
+                route,
+                items: vec![item],
+                bytes,
+                failures: 0,
+                resume: None,
+            }),
         }
     }
 
     pub fn put_back(&mut self, batch: Batch) {
         self.queue(batch.route, batch.bytes).push_front(batch);
+    }
+
+    /// Sends the first batch between a route's ports to the end of its queue.
+    pub fn let_others_pass(&mut self, route: Route) {
+        self.batches.entry((route.from.port, route.to.port)).and_modify(|it| it.rotate_left(1));
+    }
+
+    /// Whether a batch waits to go on with this transfer.
+    pub fn will_resume(&self, route: Route, id: TransferId) -> bool {
+        let mut queue = self.batches.get(&(route.from.port, route.to.port)).into_iter().flatten();
+        queue.any(|batch| batch.resume.is_some_and(|resume| resume.of == id))
     }
 
     /// The next batch whose ports are both free.
@@ -106,7 +124,7 @@ impl OutputQueues {
         };
         let is_next = |partner: &Port| {
             self.batches[&ports(*partner)].front().is_some_and(|it| {
-                it.route.end(at) == shared && it.failures == 0 && !it.route.to.node.is_client()
+                it.route.end(at) == shared && it.is_fresh() && !it.route.to.node.is_client()
             })
         };
         let partner =
@@ -191,7 +209,9 @@ impl OutputQueues {
         let mut emptied = Vec::new();
         for (ports, queue) in &mut self.batches {
             queue.retain_mut(|batch| {
+                let count = batch.items.len();
                 edit(batch.route, &mut batch.items);
+                batch.resume.take_if(|_| batch.items.len() != count);
                 let withdrawn_bytes =
                     batch.bytes - batch.items.iter().map(Item::bytes).sum::<u64>();
                 batch.bytes -= withdrawn_bytes;

@@ -16,6 +16,10 @@ struct Scenario {
     /// Whether a transfer has been chained behind nothing.
     at_once: bool,
     outcomes: Vec<Outcome>,
+    /// What a receiver says that it has when a transfer is resumed, and what senders were told.
+    received_bytes: u64,
+    resumed_at: Vec<u64>,
+    aborted: Vec<TransferId>,
     /// The size of what is wanted from now on.
     item_bytes: u64,
 }
@@ -39,6 +43,9 @@ impl Scenario {
             chained: Vec::new(),
             at_once: false,
             outcomes: Vec::new(),
+            received_bytes: 0,
+            resumed_at: Vec::new(),
+            aborted: Vec::new(),
             item_bytes: RATE,
         }
     }
@@ -86,13 +93,19 @@ impl Scenario {
                     self.at_once |= ahead.is_none();
                     self.chained.extend(ahead.map(|ahead| (id, ahead)))
                 }
-                Some(Action::Prepare { id, route, .. }) => {
+                Some(Action::Prepare { id, route, resumes, .. }) => {
+                    if resumes.is_some() {
+                        let has = TransferEvent::Progress(self.received_bytes);
+                        self.table.handle_event(self.now, route.to.node, id, has);
+                    }
                     self.table.handle_event(self.now, route.to.node, id, TransferEvent::Ready)
                 }
                 Some(Action::Grant(id, route, _)) if !self.granted.contains(&(id, route)) => {
                     self.granted.push((id, route))
                 }
                 Some(Action::Report(_, _, outcome)) => self.outcomes.push(outcome),
+                Some(Action::ResumeAt(_, _, offset)) => self.resumed_at.push(offset),
+                Some(Action::Abort(id, _)) => self.aborted.push(id),
                 Some(_) => {}
                 None => return,
             }
@@ -297,9 +310,9 @@ fn a_pair_that_keeps_stalling_is_handed_back() {
 }
 
 #[test]
-fn a_transfer_that_waits_for_a_disk_keeps_its_slot_until_the_disk_is_taken_to_hang() {
+fn a_transfer_that_is_in_nobodys_way_waits_for_a_disk_until_that_is_taken_to_hang() {
     let mut scenario = Scenario::with_slots(1);
-    (0..2).for_each(|pair| scenario.want(1, pair, 10 + pair));
+    scenario.want(1, 0, 10);
     let (id, Route { flow, from, .. }) = scenario.granted[0];
     for second in 0..=120 {
         assert_eq!((scenario.granted.len(), scenario.outcomes.len()), (1, 0), "after {second} s");
@@ -308,6 +321,89 @@ fn a_transfer_that_waits_for_a_disk_keeps_its_slot_until_the_disk_is_taken_to_ha
         scenario.pass(Duration::from_secs(1));
     }
     assert!(matches!(scenario.outcomes[..], [Outcome::Failed(NodeId(0), Failure::Disk(_))]));
+}
+
+#[test]
+fn a_transfer_that_waits_for_a_disk_gives_way_after_seconds_and_the_disk_still_times_out() {
+    // The others want its slot, its sender's port, and its receiver's.
+    for (slots, from, to) in [(1, 1, 11), (2, 0, 11), (2, 1, 10)] {
+        let mut scenario = Scenario::with_slots(slots);
+        scenario.want(1, 0, 10);
+        let (route, began) = (scenario.granted[0].1, scenario.now);
+        (0..100).for_each(|_| scenario.want(2, from, to));
+        let mut others = 0;
+        while scenario.outcomes.is_empty() {
+            let last = scenario.granted.len() - 1;
+            if scenario.granted[last].1 == route {
+                scenario.sender_says(last, TransferEvent::WaitingForDisk);
+            } else {
+                scenario.receiver_says(last, TransferEvent::Drained);
+                others += 1;
+            }
+            scenario.pass(Duration::from_millis(200));
+            assert!(others > 0 || scenario.now - began < Duration::from_secs(8));
+            assert!(scenario.now - began < Duration::from_secs(240));
+        }
+        assert!(scenario.now - began > Duration::from_secs(120));
+        assert!(matches!(scenario.outcomes[..], [Outcome::Failed(NodeId(0), Failure::Disk(_))]));
+    }
+}
+
+#[test]
+fn a_transfer_that_gets_further_with_each_try_is_resumed_and_never_handed_back() {
+    let (mut scenario, lease) = (Scenario::with_slots(1), LeaseTerms::new(RATE));
+    scenario.want(1, 0, 1);
+    for nth in 0..9 {
+        scenario.received_bytes += 1000;
+        scenario.receiver_says(nth, TransferEvent::Progress(scenario.received_bytes));
+        scenario.sender_says(nth, TransferEvent::Broken("timed out".into()));
+        scenario.pass(lease.length + lease.margin - Duration::from_millis(150));
+        assert_eq!(scenario.granted.len(), nth + 1, "its slot has the usual grace period");
+        while scenario.granted.len() == nth + 1 {
+            assert_eq!(scenario.outcomes, []);
+            scenario.pass(Duration::from_millis(50));
+        }
+    }
+    assert!(scenario.resumed_at.iter().copied().eq((1..=9).map(|nth| nth * 1000)));
+    assert_eq!(scenario.aborted, []);
+    scenario.pass(Duration::from_secs(20));
+    assert_eq!(scenario.outcomes, [Outcome::Unreachable], "tries that add nothing still count");
+}
+
+#[test]
+fn a_suspended_transfer_is_aborted_once_it_is_unwanted_and_an_old_clients_at_once() {
+    let endings: [fn(&mut Scenario); 3] = [
+        |it| it.table.close(it.now, Flow::Job(JobId(1))),
+        |it| it.table.withdraw(Flow::Job(JobId(1)), |_, _| false),
+        |it| it.table.node_left(it.now, NodeId(0)),
+    ];
+    for ending in endings.map(Some).into_iter().chain([None]) {
+        let mut scenario = Scenario::with_slots(1);
+        if ending.is_none() {
+            scenario.table.note_cannot_resume(NodeId(CLIENT));
+        }
+        scenario.want(1, 0, CLIENT);
+        scenario.receiver_says(0, TransferEvent::Progress(1000));
+        scenario.sender_says(0, TransferEvent::Broken("timed out".into()));
+        assert_eq!(scenario.aborted.is_empty(), ending.is_some());
+        ending.inspect(|ending| ending(&mut scenario));
+        scenario.pass(Duration::from_millis(50));
+        assert_eq!(scenario.aborted, [scenario.granted[0].0]);
+    }
+}
+
+#[test]
+fn a_clients_disk_keeps_no_slot_but_is_waited_for_and_blamed_in_the_end() {
+    let mut scenario = Scenario::with_slots(1);
+    scenario.want(1, CLIENT, 0);
+    let began = scenario.now;
+    while scenario.outcomes.is_empty() {
+        scenario.sender_says(scenario.granted.len() - 1, TransferEvent::WaitingForDisk);
+        scenario.pass(Duration::from_millis(200));
+    }
+    assert!(scenario.now - began > Duration::from_secs(120));
+    assert!(scenario.now - began < Duration::from_secs(5) * scenario.granted.len() as u32);
+    assert!(matches!(scenario.outcomes[..], [Outcome::Failed(NodeId(CLIENT), Failure::Disk(_))]));
 }
 
 #[test]

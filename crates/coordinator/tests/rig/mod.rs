@@ -24,5 +24,12 @@ pub fn happen(leader: &mut Leader, now: Time, event: Event) -> Vec<Command> {
 }
 
 pub fn hello(name: &str, machine: &str, worker: Option<Inventory>) -> Hello {
-    Hello { name: name.into(), machine: machine.into(), cluster: None, clock: Time(0), worker }
+    Hello {
+        name: name.into(),
+        machine: machine.into(),
+        cluster: None,
+        clock: Time(0),
+        worker,
+        resumes: true,
+    }
 }

@@ -136,6 +136,8 @@ pub struct Node {
     pub peer: Option<PeerId>,
     /// The end that its chained transfers share.
     pub chains_at: End,
+    /// The transfer that its next ones go on with.
+    pub resumes: Option<TransferId>,
 }
 
 impl Node {
@@ -148,7 +150,7 @@ impl Node {
             Exchange::new(security, Arc::new(SharedStore(store.clone())), Some(listener));
         let (uplink, ups) = Uplink::channel();
         exchange.attach(uplink, SOCKET_LIMITS);
-        Node { exchange, store, address, ups, peer: None, chains_at: End::Receiver }
+        Node { exchange, store, address, ups, peer: None, chains_at: End::Receiver, resumes: None }
     }
 
     /// A node whose session has other limits.
@@ -204,6 +206,7 @@ impl Node {
             peer: self.peer,
             items: items.to_vec(),
             behind: place.map(|ahead| Behind { ahead, at: self.chains_at }),
+            resumes: self.resumes,
         };
         self.exchange.order(TransferOrder::Prepare(prepare));
     }

@@ -84,7 +84,7 @@ impl Shuffle {
                         (count.grants, count.peak) = (count.grants + 1, count.peak.max(running));
                     }
                     Action::Report(_, items, Outcome::Stored) => count.stored += items.len() as u64,
-                    Action::Report(..) | Action::Abort(..) => {}
+                    _ => {}
                 }
             }
             if reports.is_empty() {

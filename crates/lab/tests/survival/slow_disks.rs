@@ -1,7 +1,12 @@
 //! Disks that are slow cost time, and are not taken for broken links.
 
 use crate::scenario::{Scenario, until};
-use sluice_lab::Fault;
+use sluice_lab::{Fault, Node};
+use std::fs;
+use std::time::{Duration, Instant};
+
+/// A disk that yields nothing is taken to have failed only after this long.
+const DISK_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[test]
 fn a_job_ends_and_says_what_it_waits_for_when_every_disk_reads_10_kb_a_second() {
@@ -14,5 +19,68 @@ fn a_job_ends_and_says_what_it_waits_for_when_every_disk_reads_10_kb_a_second() 
     until("the job says that it waits for a disk", || {
         scenario.status(1).message.is_some_and(|message| message.contains("the disk of worker-"))
     });
+    scenario.ends_well(&records);
+}
+
+/// Writes `file`, and returns what is in it.
+fn file_of(scenario: &Scenario, bytes: u64) -> Vec<u8> {
+    let byte = |at: u64| (at.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8;
+    let content = Vec::from_iter((0..bytes).map(byte));
+    fs::write(scenario.path("file"), &content).unwrap();
+    content
+}
+
+/// Runs a command that must not wait for a bad disk to time out.
+#[track_caller]
+fn goes_round(scenario: &Scenario, command: &str) {
+    let began = Instant::now();
+    scenario.ok(command);
+    assert!(began.elapsed() < DISK_TIMEOUT, "`{command}` waited for the disk");
+}
+
+#[test]
+fn a_download_goes_round_a_disk_that_is_dead_or_crawls() {
+    for rate in [10, 1000] {
+        let scenario = Scenario::begin(3, 1);
+        let content = file_of(&scenario, 3_000_000);
+        scenario.ok("data put --block-size 200kB d file");
+        scenario.inflict([Fault::ReadRate(Node::Worker(1), Some(rate))]);
+        goes_round(&scenario, "data get d --download -o got");
+        assert!(fs::read(scenario.path("got/file")).unwrap() == content);
+        scenario.kept_to_the_slots();
+    }
+}
+
+#[test]
+fn an_upload_goes_round_a_disk_that_cannot_read_or_cannot_sync() {
+    let (worker, hour) = (Node::Worker(0), Duration::from_secs(3600));
+    for fault in [Fault::ReadRate(worker, Some(10)), Fault::SlowSync(worker, hour)] {
+        let scenario = Scenario::begin(4, 1);
+        file_of(&scenario, 800_000);
+        scenario.inflict([fault]);
+        goes_round(&scenario, "data put --block-size 50kB d file");
+        scenario.kept_to_the_slots();
+    }
+}
+
+#[test]
+fn an_upload_and_a_download_end_when_every_disk_crawls() {
+    let scenario = Scenario::begin(3, 1);
+    let content = file_of(&scenario, 40_000);
+    scenario.inflict(scenario.lab.shape().worker_nodes().map(|it| Fault::ReadRate(it, Some(6000))));
+    scenario.ok("data put d file");
+    scenario.ok("data get d --download -o got");
+    assert!(fs::read(scenario.path("got/file")).unwrap() == content);
+}
+
+#[test]
+fn a_job_goes_on_without_a_reducer_whose_disk_begins_to_crawl() {
+    let scenario = Scenario::begin(4, 2);
+    let records = scenario.records(8_000_000);
+    scenario.ok("submit sort --reducers 4 records/*");
+    scenario.await_bytes(2_000_000);
+    scenario.inflict([Fault::ReadRate(Node::Worker(1), Some(1000))]);
+    goes_round(&scenario, "wait 1");
+    scenario.inflict([Fault::ReadRate(Node::Worker(1), None)]);
     scenario.ends_well(&records);
 }

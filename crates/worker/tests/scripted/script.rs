@@ -367,6 +367,7 @@ impl Leader {
                 peer: None,
                 items: items.to_vec(),
                 behind: None,
+                resumes: None,
             };
             leader.send(FromLeader::Transfer(TransferOrder::Prepare(stage)));
             leader.send(FromLeader::Transfer(TransferOrder::Grant(

@@ -165,6 +165,7 @@ async fn the_scrub_leaves_the_disk_to_a_transfer_and_then_finds_the_damage() {
         peer: None,
         items,
         behind: None,
+        resumes: None,
     };
     leader.send(FromLeader::Transfer(TransferOrder::Prepare(never_called)));
     leader.settle().await;

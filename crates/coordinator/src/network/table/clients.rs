@@ -22,7 +22,8 @@ impl SlotTable {
             if batch.route.involves_client()
                 && matches!(phase, Phase::Connecting | Phase::Granted { .. })
             {
-                let overtime_bytes = bytes_in(now - *since).saturating_sub(batch.bytes);
+                let overtime_bytes =
+                    bytes_in(now - *since).saturating_sub(batch.cost_bytes(self.port_rate));
                 self.queue.charge_user(*user, overtime_bytes.min(bytes_in(since_last_tick)));
             }
         }

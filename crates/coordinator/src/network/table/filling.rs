@@ -65,16 +65,17 @@ impl SlotTable {
         limits.chained > 0
             && self.idle_slots() > self.slots.div_ceil(SPARE_SLOT_IN) as usize
             && lasts_ms(batch.bytes, self.port_rate) < CHAIN_QUEUED_MS
-            && batch.failures == 0
+            && batch.is_fresh()
             && batch.route.ports().iter().all(|port| self.sound.contains(*port))
             && !(batch.route.involves_client() || batch.route.is_loan())
     }
 
     fn begin_chain(&mut self, now: Time, id: TransferId, until: Time) {
-        let Batch { route, bytes, failures, .. } = self.transfers[&id].batch;
+        let batch = &self.transfers[&id].batch;
+        let (route, bytes, is_fresh) = (batch.route, batch.bytes, batch.is_fresh());
         self.chains.insert(id, TransferChain::new(route, id, bytes));
         // A transfer that has broken before may break again, and strand those chained behind it.
-        self.growing.extend((failures == 0).then_some(id));
+        self.growing.extend(is_fresh.then_some(id));
         self.grant(now, id, id, until);
     }
 
@@ -119,11 +120,14 @@ impl SlotTable {
         if shared != Some(End::Receiver) {
             self.into.hold(batch.route.to.port, limits.into_port);
         }
+        let resumes = batch.resume.map(|resume| resume.of);
+        resumes.and_then(|earlier| self.suspended.remove(&earlier));
         self.actions.push_back(Action::Prepare {
             id,
             route: batch.route,
             items: batch.items.clone(),
             behind,
+            resumes,
         });
         let user = self.queue.user_of(batch.route.flow).expect("its batch came from an open flow");
         self.transfers.insert(
@@ -134,6 +138,9 @@ impl SlotTable {
                 phase: Phase::Connecting,
                 since: now,
                 disk_wait: None,
+                client_wait: None,
+                watched: None,
+                held_up_by: None,
                 synced: now,
             },
         );

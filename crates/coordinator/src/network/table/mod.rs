@@ -2,6 +2,7 @@
 
 mod clients;
 mod filling;
+mod resuming;
 mod timing;
 
 use super::chain::{ChainId, TransferChain, lasts_ms};
@@ -10,7 +11,7 @@ use super::port_speeds::PortSpeeds;
 use super::topology::{PortSet, PortUse};
 use super::*;
 use crate::tuning::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_protocol::{SocketLimits, TransferEvent};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -47,6 +48,11 @@ pub struct SlotTable {
     speeds: PortSpeeds,
     /// By sender, since they were last taken.
     reads: FxHashMap<NodeId, Reads>,
+    /// The transfers whose ends keep their places for a batch that waits.
+    suspended: FxHashMap<TransferId, Route>,
+    cannot_resume: FxHashSet<NodeId>,
+    /// When each worker's disk last held a transfer up.
+    stalled: FxHashMap<NodeId, Time>,
 }
 
 struct Transfer {
@@ -57,6 +63,12 @@ struct Transfer {
     since: Time,
     /// The end that last said that it was waiting for its disk, and when.
     disk_wait: Option<(NodeId, Time)>,
+    /// The same for a client, whose word keeps no slot.
+    client_wait: Option<(NodeId, Time)>,
+    /// Since when the disk's pace is being measured, and the bytes that had moved by then.
+    watched: Option<(Time, u64)>,
+    /// The worker whose disk lets it do no more than crawl.
+    held_up_by: Option<NodeId>,
     /// When its receiver last got through a sync of one of its blobs.
     synced: Time,
 }
@@ -112,6 +124,9 @@ impl SlotTable {
             timing: Default::default(),
             speeds: PortSpeeds::new(port_rate),
             reads: FxHashMap::default(),
+            suspended: FxHashMap::default(),
+            cannot_resume: FxHashSet::default(),
+            stalled: FxHashMap::default(),
         }
     }
 
@@ -170,6 +185,8 @@ impl SlotTable {
 
     /// A node's session has ended.
     pub fn node_left(&mut self, now: Time, node: NodeId) {
+        self.cannot_resume.remove(&node);
+        self.stalled.remove(&node);
         self.queue.edit(|route, items| {
             if route.touches(node) {
                 self.actions.push_back(Action::Report(route, std::mem::take(items), Outcome::Gone));
@@ -192,11 +209,22 @@ impl SlotTable {
         let (route, user) = (transfer.batch.route, transfer.user);
         route.flow.span(id).in_scope(|| tracing::debug!(node = node.0, ?event, "reported"));
         // A client could report progress for ever. A loan's size is only an estimate, though.
-        let max_bytes = if route.is_download() { transfer.batch.bytes } else { u64::MAX };
+        let max_bytes = if route.is_download() { transfer.batch.left_bytes() } else { u64::MAX };
+        let offset = transfer.batch.offset();
+        let of_this_try = |bytes: u64| bytes.saturating_sub(offset).min(max_bytes);
         match (event, &mut transfer.phase) {
             (TransferEvent::Broken(reason), _) => self.retry(now, id, &reason),
             (TransferEvent::Failed(failure), _) => {
                 self.give_up(now, id, Outcome::Failed(node, failure))
+            }
+            // A client could keep a slot for as long as it liked with this excuse.
+            (TransferEvent::WaitingForDisk, _) if node.is_client() => {
+                transfer.client_wait = Some((node, now))
+            }
+            (TransferEvent::CannotResume(()), Phase::Granted { .. })
+                if node == route.from.node && transfer.batch.resume.is_some() =>
+            {
+                self.start_over(now, id)
             }
             (TransferEvent::WaitingForDisk, _) => {
                 transfer.disk_wait = Some((node, now));
@@ -222,14 +250,24 @@ impl SlotTable {
                 (transfer.phase, transfer.since) = (Phase::Ready, now);
                 self.connecting -= 1;
                 self.ready.push_back((id, route.flow));
+                if transfer.batch.resume.is_some() {
+                    self.actions.push_back(Action::ResumeAt(id, route, offset));
+                }
+            }
+            (TransferEvent::Progress(bytes), Phase::Connecting) => {
+                if let Some(resume) = &mut transfer.batch.resume {
+                    resume.offset = bytes.min(transfer.batch.bytes);
+                }
             }
             (TransferEvent::Progress(bytes), Phase::Granted { received_bytes, progressed, .. })
-                if bytes.min(max_bytes) > *received_bytes =>
+                if of_this_try(bytes) > *received_bytes =>
             {
                 if let Some(reads) = reads_for(&mut self.reads, &transfer.batch) {
-                    reads.bytes += bytes.min(transfer.batch.bytes).saturating_sub(*received_bytes);
+                    let left_bytes = transfer.batch.left_bytes();
+                    reads.bytes +=
+                        of_this_try(bytes).min(left_bytes).saturating_sub(*received_bytes);
                 }
-                (*received_bytes, *progressed) = (bytes.min(max_bytes), now);
+                (*received_bytes, *progressed) = (of_this_try(bytes), now);
             }
             (TransferEvent::Drained, &mut Phase::Granted { chain, until, .. })
                 if route.is_download() =>
@@ -275,7 +313,7 @@ impl SlotTable {
         let Some(transfer) = self.transfers.get_mut(&id) else { return };
         let Phase::Granted { chain, received_bytes, .. } = transfer.phase else { return };
         if let Some(reads) = reads_for(&mut self.reads, &transfer.batch) {
-            reads.bytes += transfer.batch.bytes.saturating_sub(received_bytes);
+            reads.bytes += transfer.batch.left_bytes().saturating_sub(received_bytes);
         }
         self.timing.transfer_ended(now - transfer.since);
         (transfer.phase, transfer.since) = (Phase::Drained, now);
@@ -294,7 +332,8 @@ impl SlotTable {
             return;
         };
         let Phase::Granted { chain, received_bytes, progressed, .. } = *phase else { return };
-        let (bytes, end) = drained.map_or((received_bytes, progressed), |now| (batch.bytes, now));
+        let (bytes, end) =
+            drained.map_or((received_bytes, progressed), |now| (batch.left_bytes(), now));
         let began = self.chains[&chain].handed_on.max(*since);
         self.speeds.observe(end, batch.route, bytes, end - began);
     }
@@ -324,19 +363,26 @@ impl SlotTable {
         for id in self.loans_to_preempt(now) {
             self.retry(now, id, "the loan was preempted for another user");
         }
+        self.review_disks(now);
+        self.forget_unwanted();
         let horizon = self.horizon(now);
         let (mut overdue, mut hung) = (Vec::new(), Vec::new());
         for (&id, transfer) in &mut self.transfers {
             let slow_disk = transfer.slow_disk(now, &self.lease);
-            let still_for = transfer.still_for(now).min(now - transfer.synced);
+            let still_for = match transfer.phase {
+                Phase::Drained => transfer.still_for(now).min(now - transfer.synced),
+                _ => transfer.still_in_all(now),
+            };
             if let Some(node) = slow_disk.filter(|_| still_for > DISK_TIMEOUT) {
                 hung.push((id, node));
                 continue;
             }
             let Transfer { batch, phase, since, .. } = transfer;
             let age = now - *since;
+            let crawls = batch.resume.is_some_and(|resume| resume.crawls);
+            let to_connect = self.lease.timeout * if crawls { CRAWLING_CONNECT_FACTOR } else { 1 };
             match phase {
-                Phase::Connecting if age > self.lease.timeout && slow_disk.is_none() => {
+                Phase::Connecting if age > to_connect && slow_disk.is_none() => {
                     overdue.push((id, "the ends did not connect"))
                 }
                 Phase::Granted { until, .. } if *until <= now => {
@@ -352,10 +398,11 @@ impl SlotTable {
                     let rate = slow_rates.min().unwrap_or(self.port_rate);
                     let due_bytes =
                         (age.saturating_sub(self.lease.timeout).as_secs_f64() * rate as f64) as u64;
-                    let slow = *received_bytes < due_bytes >> (3 + 2 * batch.failures)
-                        && !self.ready.is_empty();
+                    let tries = batch.failures.max(batch.resume.map_or(0, |it| it.breaks.min(2)));
+                    let slow =
+                        *received_bytes < due_bytes >> (3 + 2 * tries) && !self.ready.is_empty();
                     let stalled = now - *progressed > self.lease.timeout;
-                    // Behind a slow disk, another try would only read the same bytes again.
+                    // A transfer that waits for a disk is judged by `review_disks`.
                     let deserved = (slow_disk.is_some() || !(slow || stalled))
                         && self.queue.is_open(batch.route.flow);
                     if let Some(horizon) = horizon.filter(|horizon| deserved && horizon > until) {
@@ -368,8 +415,7 @@ impl SlotTable {
         }
         overdue.into_iter().for_each(|(id, reason)| self.retry(now, id, reason));
         for (id, node) in hung {
-            let why = format!("its disk has held a transfer still for {DISK_TIMEOUT:?}");
-            self.give_up(now, id, Outcome::Failed(node, Failure::Disk(why)));
+            self.give_up(now, id, Outcome::Failed(node, resuming::hung_disk()));
         }
     }
 
@@ -411,7 +457,7 @@ impl SlotTable {
     pub fn progress(&self, flow: Flow) -> impl Iterator<Item = (NodeId, Time, u64)> {
         self.transfers.values().filter_map(move |Transfer { batch, phase, .. }| match *phase {
             Phase::Granted { received_bytes, progressed, .. } if batch.route.flow == flow => {
-                Some((batch.route.from.node, progressed, received_bytes))
+                Some((batch.route.from.node, progressed, batch.offset() + received_bytes))
             }
             _ => None,
         })
@@ -425,7 +471,7 @@ impl SlotTable {
 
     /// A node whose disk has been holding one of this flow's transfers still for a while.
     pub fn slow_disk(&self, now: Time, flow: Flow) -> Option<NodeId> {
-        let is_still = |it: &&Transfer| it.still_for(now) > self.lease.timeout;
+        let is_still = |it: &&Transfer| it.still_in_all(now) > self.lease.timeout;
         let of_flow = self.transfers.values().filter(|transfer| transfer.batch.route.flow == flow);
         of_flow.filter(is_still).filter_map(|transfer| transfer.slow_disk(now, &self.lease)).min()
     }
@@ -466,6 +512,13 @@ impl SlotTable {
     }
 
     fn abort(&mut self, now: Time, id: TransferId) -> Batch {
+        let batch = self.end_try(now, id);
+        self.actions.push_back(Action::Abort(id, batch.route));
+        batch
+    }
+
+    /// Takes a transfer out of the table, and holds what it may still be using.
+    fn end_try(&mut self, now: Time, id: TransferId) -> Batch {
         let Transfer { batch, user, phase, .. } =
             self.transfers.remove(&id).expect("callers have looked it up");
         let route = batch.route;
@@ -493,7 +546,6 @@ impl SlotTable {
             }),
             Phase::Drained => None,
         });
-        self.actions.push_back(Action::Abort(id, route));
         batch
     }
 
@@ -513,27 +565,6 @@ impl SlotTable {
             matches!(phase, Phase::Granted { chain, .. } if self.chains[chain].strands(id));
         // Without a quorum every lease runs out, through no fault of the ends.
         self.try_again(now, id, !is_stranded && self.horizon(now).is_some());
-    }
-
-    fn try_again(&mut self, now: Time, id: TransferId, is_at_fault: bool) {
-        let slow_disk = self.transfers[&id].slow_disk(now, &self.lease);
-        let mut batch = self.abort(now, id);
-        batch.failures += u32::from(is_at_fault);
-        if batch.failures < MAX_TRANSFER_TRIES {
-            if let Some(queues) = self.queue.queues(batch.route) {
-                queues.put_back(batch);
-            }
-        } else {
-            // A sender's kernel gives up on a receiver that cannot write what it is sent.
-            let outcome = match slow_disk.filter(|node| *node == batch.route.to.node) {
-                Some(receiver) => Outcome::Failed(
-                    receiver,
-                    Failure::Disk("its disk is too slow to receive".into()),
-                ),
-                None => Outcome::Unreachable,
-            };
-            self.actions.push_back(Action::Report(batch.route, batch.items, outcome));
-        }
     }
 }
 

@@ -1,0 +1,225 @@
+//! What becomes of a transfer that ends early, and of one that a disk holds up.
+//!
+//! A transfer that has begun is *suspended*: its ends reset their connection, but keep their
+//! places, and the next try goes on from there. Its slot has the same grace period as any other. A
+//! try that has moved new bytes is no failure, so a transfer that makes progress ends. For the same
+//! reason it costs little to make one give way.
+
+use super::*;
+use crate::tuning::*;
+
+impl SlotTable {
+    /// This node is too old to keep its place in a transfer.
+    pub fn note_cannot_resume(&mut self, node: NodeId) {
+        self.cannot_resume.insert(node);
+    }
+
+    pub(super) fn can_resume(&self, route: Route) -> bool {
+        !route.is_loan()
+            && route.purpose != Purpose::Probe
+            && self.queue.is_open(route.flow)
+            && route.nodes().all(|node| !self.cannot_resume.contains(&node))
+    }
+
+    /// Ends a try. Its items wait for another, unless too many in a row have been of no use.
+    pub(super) fn try_again(&mut self, now: Time, id: TransferId, is_at_fault: bool) {
+        let transfer = &self.transfers[&id];
+        let (route, slow_disk) = (transfer.batch.route, transfer.slow_disk(now, &self.lease));
+        let client_disk = transfer.client_disk(now, &self.lease);
+        let resume = transfer.next_resume(now, id).filter(|_| self.can_resume(route));
+        let has_advanced = resume.is_some() && transfer.has_advanced();
+        // A receiver whose disk is too slow breaks each try before it could be judged.
+        let is_short = transfer.moved_bytes() < self.crawl_bytes(DISK_PATIENCE);
+        if slow_disk == Some(route.to.node) && transfer.batch.resume.is_some() && is_short {
+            self.stalled.insert(route.to.node, now);
+        }
+        let mut batch = self.end_try(now, id);
+        let is_excused = !is_at_fault || (client_disk.is_some() && resume.is_some());
+        batch.failures = if has_advanced { 0 } else { batch.failures + u32::from(!is_excused) };
+        let outcome = match (client_disk, slow_disk) {
+            (Some(client), _) if resume.is_some_and(|it| it.still > DISK_TIMEOUT) => {
+                Outcome::Failed(client, hung_disk())
+            }
+            _ if batch.failures < MAX_TRANSFER_TRIES => {
+                if resume.is_some() {
+                    self.suspended.insert(id, route);
+                    self.actions.push_back(Action::Suspend(id, route));
+                } else {
+                    self.actions.push_back(Action::Abort(id, route));
+                }
+                if let Some(queues) = self.queue.queues(route) {
+                    queues.put_back(Batch { resume, ..batch });
+                }
+                return;
+            }
+            // A sender's kernel gives up on a receiver that cannot write what it is sent.
+            (_, Some(end)) if end == route.to.node => {
+                Outcome::Failed(end, Failure::Disk("its disk is too slow to receive".into()))
+            }
+            _ => Outcome::Unreachable,
+        };
+        self.actions.push_back(Action::Abort(id, route));
+        self.actions.push_back(Action::Report(route, batch.items, outcome));
+    }
+
+    /// The sender no longer has the bytes that the receiver lacks, so both begin again.
+    pub(super) fn start_over(&mut self, now: Time, id: TransferId) {
+        let batch = self.abort(now, id);
+        let failures = batch.failures.max(1);
+        if let Some(queues) = self.queue.queues(batch.route) {
+            queues.put_back(Batch { resume: None, failures, ..batch });
+        }
+    }
+
+    /// Lets the ends forget the suspended transfers whose items no longer wait.
+    pub(super) fn forget_unwanted(&mut self) {
+        let unwanted = self.suspended.extract_if(|id, route| {
+            !self.queue.queues(*route).is_some_and(|queues| queues.will_resume(*route, *id))
+        });
+        self.actions.extend(unwanted.map(|(id, route)| Action::Abort(id, route)));
+    }
+
+    /// What a disk that crawls gives or takes at most in this time.
+    fn crawl_bytes(&self, span: Duration) -> u64 {
+        (span.as_secs_f64() * self.port_rate as f64 / CRAWL_FACTOR) as u64
+    }
+
+    /// Finds the transfers that a disk holds up. They give way if anything waits for them.
+    pub(super) fn review_disks(&mut self, now: Time) {
+        self.stalled.retain(|_, seen| now - *seen < VERDICT_LASTS);
+        let crawl_rate = self.port_rate as f64 / CRAWL_FACTOR;
+        let mut held_up = Vec::new();
+        for (&id, transfer) in &mut self.transfers {
+            transfer.review_disk(now, &self.lease, crawl_rate);
+            held_up.extend(transfer.held_up_by.map(|worker| (id, worker)));
+        }
+        for (id, worker) in held_up {
+            self.stalled.insert(worker, now);
+            if self.is_in_the_way(&self.transfers[&id]) {
+                let route = self.transfers[&id].batch.route;
+                route.flow.span(id).in_scope(|| tracing::debug!("giving way"));
+                self.try_again(now, id, false);
+                if let Some(queues) = self.queue.queues(route) {
+                    queues.let_others_pass(route);
+                }
+            }
+        }
+    }
+
+    fn is_in_the_way(&self, Transfer { batch, phase, .. }: &Transfer) -> bool {
+        let is_full = self.counts().total() >= self.admission.limits(self.slots).total;
+        let is_wanted = match phase {
+            Phase::Drained => return false,
+            Phase::Granted { .. } => !self.ready.is_empty(),
+            Phase::Connecting | Phase::Ready => is_full && self.queue.waiting_pairs() > 0,
+        };
+        self.can_resume(batch.route) && (is_wanted || self.queue.is_wanted(batch.route))
+    }
+
+    /// The workers whose disks have lately held a transfer up.
+    pub fn stalled(&self) -> &FxHashMap<NodeId, Time> {
+        &self.stalled
+    }
+
+    /// Hands back as [`Outcome::Gone`] the chosen items that wait, and the transfers that a disk
+    /// holds up if any of their items is chosen. `choose` is told whether work would be lost.
+    pub fn recall(&mut self, now: Time, mut choose: impl FnMut(Route, &Item, bool) -> bool) {
+        self.queue.edit(|route, items| {
+            if route.nodes().any(|node| self.stalled.contains_key(&node)) {
+                let has_begun = self.suspended.values().any(|it| *it == route);
+                let chosen: Vec<_> =
+                    items.extract_if(.., |it| choose(route, it, has_begun)).collect();
+                if !chosen.is_empty() {
+                    self.actions.push_back(Action::Report(route, chosen, Outcome::Gone));
+                }
+            }
+        });
+        for id in self.select(|transfer| transfer.held_up_by.is_some()) {
+            let Batch { route, items, .. } = &self.transfers[&id].batch;
+            if items.iter().filter(|item| choose(*route, item, true)).count() > 0 {
+                self.give_up(now, id, Outcome::Gone);
+            }
+        }
+    }
+}
+
+pub(super) fn hung_disk() -> Failure {
+    Failure::Disk(format!("its disk has held a transfer still for {DISK_TIMEOUT:?}"))
+}
+
+impl Transfer {
+    /// The bytes that this try has moved.
+    fn moved_bytes(&self) -> u64 {
+        if let Phase::Granted { received_bytes, .. } = self.phase { received_bytes } else { 0 }
+    }
+
+    /// Whether this try has got further than any before it.
+    fn has_advanced(&self) -> bool {
+        let reached = self.batch.resume.map_or(0, |it| it.reached);
+        self.moved_bytes() > 0 && self.batch.offset() + self.moved_bytes() > reached
+    }
+
+    /// How long its tries have been still since the last that moved a byte.
+    pub(super) fn still_in_all(&self, now: Time) -> Duration {
+        let is_new = self.moved_bytes() > 0 || matches!(self.phase, Phase::Drained);
+        let earlier = self.batch.resume.filter(|_| !is_new).map(|it| it.still);
+        self.still_for(now) + earlier.unwrap_or_default()
+    }
+
+    /// What the next try goes on from, if the ends have anything to keep.
+    fn next_resume(&self, now: Time, id: TransferId) -> Option<Resume> {
+        let earlier = self.batch.resume;
+        let has_waited = self.disk_wait.or(self.client_wait).is_some();
+        let has_begun = earlier.is_some() || self.moved_bytes() > 0 || has_waited;
+        let is_granted = matches!(self.phase, Phase::Granted { .. });
+        let reached = self.batch.offset() + self.moved_bytes();
+        (has_begun && !matches!(self.phase, Phase::Drained)).then(|| Resume {
+            of: id,
+            offset: 0,
+            reached: earlier.map_or(reached, |it| it.reached.max(reached)),
+            breaks: earlier.map_or(0, |it| it.breaks).saturating_add(is_granted.into()),
+            still: if self.has_advanced() { self.still_for(now) } else { self.still_in_all(now) },
+            held_up_by: self.held_up_by,
+            crawls: match earlier {
+                Some(earlier) if !is_granted => earlier.crawls,
+                _ => (1..CRAWLING_TRY_BYTES).contains(&self.moved_bytes()),
+            },
+        })
+    }
+
+    /// The client that says that the transfer is waiting for its disk. That keeps no slot.
+    fn client_disk(&self, now: Time, lease: &LeaseTerms) -> Option<NodeId> {
+        self.client_wait.filter(|(_, said)| now - *said <= lease.timeout).map(|(end, _)| end)
+    }
+
+    /// Judges whether a worker's disk has let the transfer do no more than crawl for a while.
+    fn review_disk(&mut self, now: Time, lease: &LeaseTerms, crawl_rate: f64) {
+        let route = self.batch.route;
+        let worker = self.slow_disk(now, lease).filter(|it| !route.is_loan() && !it.is_client());
+        let moved_bytes = self.moved_bytes();
+        let is_held_up = match self.phase {
+            _ if worker.is_none() => {
+                self.watched = None;
+                false
+            }
+            Phase::Drained => {
+                let still = self.still_for(now).min(now - self.synced);
+                still.saturating_sub(DISK_PATIENCE).as_secs_f64() * crawl_rate
+                    > self.batch.bytes as f64
+            }
+            // It is still waiting for what it gave way for.
+            Phase::Connecting if self.batch.resume.is_some_and(|it| it.held_up_by == worker) => {
+                now - self.since > SHORT_DISK_PATIENCE
+            }
+            _ => {
+                let (since, before) = *self.watched.get_or_insert((now, moved_bytes));
+                let is_due = now - since >= DISK_PATIENCE;
+                let crawls =
+                    ((moved_bytes - before) as f64) < (now - since).as_secs_f64() * crawl_rate;
+                self.watched.take_if(|_| is_due && !crawls);
+                is_due && crawls
+            }
+        };
+        self.held_up_by = worker.filter(|_| is_held_up);
+    }
+}
