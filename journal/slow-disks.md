@@ -126,6 +126,5 @@ that already, so it would serve only the lab, and we did not build it.
 ## Left
 
 A receiver whose disk takes over 750 ms to *write* 256 kB still breaks a transfer of more than 2 MB,
-because the sender's kernel gives up on a closed window, as P4 needs it to. The third such break is
-now blamed on that disk and not on the link. The lab cannot slow writes, so only the slot table's
-tests cover this.
+because the sender's kernel gives up on a closed window, as P4 needs it to. Since
+[transfers are resumed](bug-a-pause-in-writing-breaks-transfers.md), that costs only time. 

@@ -338,6 +338,8 @@ fn a_transfer_that_waits_for_a_disk_gives_way_after_seconds_and_the_disk_still_t
                 scenario.sender_says(last, TransferEvent::WaitingForDisk);
             } else {
                 scenario.receiver_says(last, TransferEvent::Drained);
+                scenario.receiver_says(last, TransferEvent::Stored);
+                scenario.outcomes.retain(|it| *it != Outcome::Stored);
                 others += 1;
             }
             scenario.pass(Duration::from_millis(200));
