@@ -222,7 +222,7 @@ fn the_messages_are_encoded_as_documented() {
         worker: None,
         resumes: true,
     };
-    assert_eq!(postcard::to_stdvec(&hello).unwrap(), [1, b'u', 1, b'm', 0, 172, 2, 0]);
+    assert_eq!(encoding::encode(4, &hello).unwrap(), [1, b'u', 1, b'm', 0, 172, 2, 0]);
     let ups: [(ToLeader, &[u8]); 7] = [
         (ToLeader::Heartbeat { clock: time, free_bytes: 0 }, &[0, 172, 2, 0]),
         (ToLeader::Transfer(id, TransferEvent::Ready), &[1, 9, 0]),
