@@ -6,7 +6,7 @@ use crate::error::{Error, Result};
 use crate::{Client, Command, EarlyUpload, Notice};
 use sluice_protocol::*;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How often [`Client::wait`] hears of progress. It hears of a job's end at once.
 const REPORT_EVERY: Duration = Duration::from_millis(400);
@@ -15,7 +15,8 @@ const REPORT_EVERY: Duration = Duration::from_millis(400);
 const REPORTS_PER_HINT: u64 = 8;
 const BACKUP_TRIES: usize = 5;
 
-const MAX_UPLOAD_TRIES: u32 = 3;
+/// The longest pause between two tries to upload a file that a worker lacks.
+const MAX_UPLOAD_PAUSE: Duration = Duration::from_secs(16);
 
 /// Takes the one kind of reply that a request can have.
 macro_rules! expect {
@@ -87,7 +88,9 @@ impl Client {
         mut upload: Option<&mut EarlyUpload<'_>>,
         mut progress: impl FnMut(&JobStatus),
     ) -> Result<JobStatus> {
-        let (mut failed_uploads, mut reports) = (0, 0);
+        let (mut reports, mut upload_at, mut pause) =
+            (0, Instant::now(), Duration::from_millis(500));
+        let mut last_error = String::new();
         loop {
             if let Some(format) = format.filter(|_| reports % REPORTS_PER_HINT == 0) {
                 let hint = Request::RenderAhead { job, format: format.into() };
@@ -106,12 +109,14 @@ impl Client {
                 upload.advance(self, &status).await;
             }
             // The job may be able to end without the file, so a failure does not end the wait.
-            if let Some(file) = status.wanted.first().filter(|_| failed_uploads < MAX_UPLOAD_TRIES)
+            if let Some(file) = status.wanted.first().filter(|_| Instant::now() >= upload_at)
                 && let Err(error) = self.supply(file).await
             {
-                failed_uploads += 1;
+                (upload_at, pause) = (Instant::now() + pause, MAX_UPLOAD_PAUSE.min(2 * pause));
                 let why = format!("cannot upload a file that a worker lacks: {error}");
-                (self.observer)(Notice::Waiting(why));
+                if std::mem::replace(&mut last_error, why.clone()) != why {
+                    (self.observer)(Notice::Waiting(why));
+                }
             }
         }
     }

@@ -10,9 +10,22 @@ use std::time::Duration;
 
 /// How often one task may fail before its job does.
 pub const MAX_TRIES: u32 = 4;
-/// How many missing or damaged segments one partition may meet before its job fails. They are no
-/// fault of the job, and a reduce finds them one at a time.
-pub const MAX_LOST_SEGMENTS: u32 = 64;
+/// The first pause of a worker whose map has failed, and how often further failures double it.
+pub const FIRST_PAUSE: Duration = Duration::from_secs(1);
+pub const MAX_PAUSE_DOUBLINGS: u32 = 4;
+/// The longest for which one of two workers maps nothing, because its segments turn out damaged.
+pub const MAX_DAMAGE_PAUSE: Duration = Duration::from_secs(600);
+/// A path is taken to be wrong if so many workers are refused it, and none has read it or is trying.
+pub const ENOUGH_REFUSALS: usize = 32;
+/// A task's failure does not count if its worker leaves within this time.
+pub const DYING_TIME: Duration = Duration::from_secs(5);
+/// A job does not give up before it has found so often that something is missing.
+pub const MIN_SETBACKS: u32 = 3;
+/// A need that is checked at every tick is met if it has not been reported for this long.
+pub const WAIT_LAPSES: Duration = Duration::from_secs(1);
+/// A job waits this long for the upload of a file that some workers lack, and then does without them.
+/// While it is idle, they look for the file again as often.
+pub const MISSING_FILE_GRACE: Duration = Duration::from_secs(10);
 /// How soon to look again when a partition or a copy has nowhere to go.
 pub const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A worker whose connection merely broke is back within this time, and its map outputs need not be

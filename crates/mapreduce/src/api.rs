@@ -76,6 +76,8 @@ pub struct Host {
     pub cache: Option<Cache>,
     /// On a worker, the files that the job named in [`Job::on_demand`].
     pub on_demand: Vec<OnDemand>,
+    /// On a worker, a folder that all of the job's executors share, and that is removed when it ends.
+    pub common_folder: Option<PathBuf>,
 }
 
 impl Host {
@@ -315,9 +317,18 @@ pub trait Records {
     fn next(&mut self) -> Result<Option<(&[u8], &[u8])>>;
 }
 
-/// Reports an I/O error at `path` as a fault of this machine's disk.
+/// Reports an I/O error at `path` as a fault of this machine's disk, unless it is the name that is
+/// wrong. That is the job's choice, and must not take a sound worker away from other jobs.
 pub fn disk(path: &Path) -> impl Fn(std::io::Error) -> Failure + '_ {
-    move |error| Failure::Disk(format!("{}: {error}", path.display()))
+    use std::io::ErrorKind::*;
+    move |error| {
+        let why = format!("{}: {error}", path.display());
+        match error.kind() {
+            InvalidFilename | InvalidInput | ArgumentListTooLong | AlreadyExists | IsADirectory
+            | NotADirectory => Failure::Retryable(why),
+            _ => Failure::Disk(why),
+        }
+    }
 }
 
 /// Reports an error in writing a part as a fault of this machine's disk.

@@ -50,7 +50,7 @@ pub use output::{Layout, OutputFormat, PartBytes, PartFile, Placement, PlainPart
 pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
-    Accumulators, Cautions, ContentHash, Failure, KeyRange, Legend, Names, OnDemand,
+    Accumulators, Blame, Cautions, ContentHash, Failure, KeyRange, Legend, Names, OnDemand,
     PartitionBounds, Program, RecordBoundaries, RecordTotals, Roster, Selection, Selectivity,
     Sequence, SkewSample, Staging, tails,
 };

@@ -29,15 +29,30 @@ impl Host {
         self.open(path, OFlags::RDONLY | OFlags::NONBLOCK).map(|(real, it)| (real, it.into()))
     }
 
+    /// The same for a job's input, of which an error is the storage's.
+    pub fn open_input(&self, path: &Path) -> Result<File> {
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK;
+        self.open_or(path, flags, Failure::of_storage).map(|(_, it)| it.into())
+    }
+
     /// Like [`admit`](Self::admit), and also opens what the path leads to.
     pub fn open(&self, path: &Path, flags: OFlags) -> Result<(PathBuf, OwnedFd)> {
+        self.open_or(path, flags, |_, why| Failure::Input(why))
+    }
+
+    fn open_or(
+        &self,
+        path: &Path,
+        flags: OFlags,
+        failure: fn(&io::Error, String) -> Failure,
+    ) -> Result<(PathBuf, OwnedFd)> {
         let (shown, mut real) = (path.display(), PathBuf::new());
         let found = self.resolve(path, &mut real);
         if !self.is_shared(&real) {
             return Err(Failure::NotShared(shown.to_string()));
         }
         let unreadable = |error: io::Error| {
-            Failure::Input(format!("{shown}: {error}; check that every worker can read it"))
+            failure(&error, format!("{shown}: {error}; check that every worker can read it"))
         };
         let (folder, name) = found.map_err(unreadable)?;
         let problem = if !resolved(&self.roots).any(|root| real.starts_with(root)) {

@@ -63,6 +63,9 @@ impl Failure {
             | Failure::Fatal(why)
             | Failure::Retryable(why)
             | Failure::Disk(why)
+            | Failure::Unreadable(why)
+            | Failure::Outage(why)
+            | Failure::Damaged(why)
             | Failure::LacksFile(_, why) => shorten(why),
             // These are paths, which must stay as they are.
             Failure::Touched(_) | Failure::NotShared(_) => {}

@@ -424,16 +424,53 @@ pub enum Failure {
     )]
     #[serde(with = "since::Variant::<5>")]
     NotShared(String),
+    /// This worker does not find the input, or is refused it. Its mount may be late, or its key old.
+    #[error("{0}")]
+    #[serde(with = "since::Variant::<5>")]
+    Unreadable(String),
+    /// The storage that has the input is failing, or does not answer.
+    #[error("{0}")]
+    #[serde(with = "since::Variant::<5>")]
+    Outage(String),
+    /// Something that this worker had kept or noted proved wrong, and has been dropped. A retry can
+    /// help, even here.
+    #[error("{0}")]
+    #[serde(with = "since::Variant::<5>")]
+    Damaged(String),
+}
+
+/// Whose fault a [`Failure`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Blame {
+    /// Its code, its options or the content of its input. Only this can use up a task's tries.
+    Job,
+    /// The worker's own.
+    Machine,
+    /// That of the file system or the service that has the input, or of this worker's way to it.
+    Storage,
+    /// It is how a mapper asks for other input.
+    Nobody,
 }
 
 impl Failure {
-    /// Whether it is the worker that failed and not the task, which should not lose one of its
-    /// tries.
-    pub fn is_of_worker(&self) -> bool {
-        matches!(
-            self,
-            Failure::Disk(_) | Failure::LostBlob(_) | Failure::LacksFile(..) | Failure::Touched(_)
-        )
+    /// Whose fault it is.
+    pub fn blame(&self) -> Blame {
+        use Failure::*;
+        match self {
+            Input(_) | Fatal(_) | Retryable(_) | NotShared(_) => Blame::Job,
+            Disk(_) | LostBlob(_) | LostSegment(_) | LacksFile(..) | Damaged(_) => Blame::Machine,
+            Unreadable(_) | Outage(_) => Blame::Storage,
+            UncertainBoundary(_) | Indivisible | NotLocal(_) | Touched(_) => Blame::Nobody,
+        }
+    }
+
+    /// An error in opening or reading a job's input.
+    pub fn of_storage(error: &std::io::Error, why: String) -> Failure {
+        use std::io::ErrorKind::*;
+        match error.kind() {
+            NotFound | PermissionDenied | NotADirectory => Failure::Unreadable(why),
+            _ => Failure::Outage(why),
+        }
     }
 }
 

@@ -4,7 +4,7 @@
 use crate::client::{Client, shared_files, spec};
 use crate::consensus::LeaderFault;
 use crate::stages::{Speedups, StagedWork};
-use crate::worker::{Worker, Workload};
+use crate::worker::{FREE_BYTES, Worker, Workload};
 use crate::world::{Node, World, ms};
 use sluice_coordinator::Settings;
 use sluice_protocol::*;
@@ -391,7 +391,8 @@ fn a_split_that_takes_all_memory_fails_its_job_and_no_other() {
 
 #[test]
 fn a_job_whose_segments_are_always_corrupt_fails_and_says_why() {
-    for (_, mut world) in both_plans(1) {
+    for (_, world) in both_plans(1) {
+        let mut world = impatient(world);
         // No split has this byte, but the checker then lets the job fail.
         world.workload.poison = Some((JobId(1), u64::MAX));
         let client = world.submit("ada", 0);
@@ -402,6 +403,116 @@ fn a_job_whose_segments_are_always_corrupt_fails_and_says_why() {
         assert!(ended, "it retries for ever");
         let message = world.client(client).status.clone().and_then(|status| status.message);
         assert!(message.is_some_and(|why| why.contains("missing or damaged")));
+    }
+}
+
+/// The same cluster, whose jobs wait for a minute at most.
+fn impatient(mut world: World) -> World {
+    world.settings.input_timeout = ms(60_000);
+    world.depose(LeaderFault::Killed, ms(0));
+    world.run(ms(10_000), |_| false);
+    world
+}
+
+impl World {
+    fn fail_tasks_on(&mut self, workers: std::ops::Range<usize>, failure: Option<Failure>) {
+        workers.for_each(|node| self.worker(node).failure = failure.clone());
+    }
+}
+
+#[test]
+fn machines_whose_tasks_all_fail_cost_only_time() {
+    let failures = [Failure::Retryable, Failure::Damaged, Failure::Unreadable, Failure::Outage];
+    for (seed, mut world) in both_plans(48) {
+        let failure = failures[seed as usize % 4]("it is broken".into());
+        world.fail_tasks_on(0..1 + seed as usize % 3, Some(failure));
+        let client = world.submit("ada", 0);
+        world.commits_within(ms(600_000), client, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn outages_of_the_storage_fail_a_job_only_if_one_lasts_for_the_whole_timeout() {
+    for (seed, world) in both_plans(10) {
+        let (mut world, is_lasting) = (impatient(world), seed % 2 == 0);
+        world.workload.poison = is_lasting.then_some((JobId(1), u64::MAX));
+        (0..WORKERS).for_each(|node| *world.worker(node) = Worker::new(5e3, 1));
+        let (client, began) = (world.submit("ada", 0), world.now);
+        for _ in 0..2 {
+            world.fail_tasks_on(0..WORKERS, Some(Failure::Outage("503".into())));
+            world.run(ms(40_000), |_| false);
+            if !is_lasting {
+                world.fail_tasks_on(0..WORKERS, None);
+                world.run(ms(27_000), |_| false);
+            }
+        }
+        if is_lasting {
+            assert!(world.answers_within(ms(60_000), &[client]) && world.now - began > ms(60_000));
+            assert!(world.status(client).message.as_ref().is_some_and(|why| why.contains("503")));
+        } else {
+            world.commits_within(ms(600_000), client, &format!("seed {seed}"));
+        }
+    }
+}
+
+#[test]
+fn a_task_that_is_killed_just_before_its_worker_loses_no_try() {
+    for seed in 0..10 {
+        let mut world = cluster(seed);
+        world.checker.input = vec![40_000];
+        (0..WORKERS).for_each(|node| *world.worker(node) = Worker::new(5e3, 1));
+        let client = world.submit("ada", 0);
+        for _ in 0..8 {
+            let failed = |world: &World| world.marks.0.get("task failed by chance").copied();
+            let before = failed(&world);
+            world.fail_tasks_on(0..WORKERS, Some(Failure::Retryable("status 137".into())));
+            assert!(world.run(ms(60_000), |world| failed(world) > before), "seed {seed}");
+            world.run(ms(200), |_| false);
+            (0..WORKERS).for_each(|node| world.restart(node, ms(100)));
+        }
+        world.fail_tasks_on(0..WORKERS, None);
+        world.commits_within(ms(600_000), client, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_job_outlives_a_disk_that_has_damaged_a_hundred_map_outputs() {
+    for seed in 0..4 {
+        let mut world = cluster(seed);
+        world.checker.input = vec![24_000_000];
+        (0..WORKERS).for_each(|node| *world.worker(node) = Worker::new(1e5, 1));
+        let client = world.submit("ada", 0);
+        for time in 0..200_000 {
+            world.after(ms(time), move |world| world.corrupt_segment(seed as usize));
+        }
+        world.commits_within(ms(3_600_000), client, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_job_that_finds_no_room_for_the_copy_of_a_part_says_so_and_gives_up() {
+    let mut world = impatient(cluster(0));
+    world.workload.poison = Some((JobId(1), u64::MAX));
+    (1..WORKERS).for_each(|node| world.worker(node).used_bytes = FREE_BYTES - 1000);
+    let client = world.submit("ada", 0);
+    assert!(world.answers_within(ms(120_000), &[client]), "it waits for ever");
+    assert!(world.status(client).message.as_ref().is_some_and(|why| why.contains("room")));
+}
+
+#[test]
+fn a_wrong_guess_that_returns_with_its_worker_is_not_counted_again() {
+    for seed in 0..20 {
+        let mut world = cluster(seed);
+        world.checker.input = vec![100_000];
+        (0..WORKERS).for_each(|node| world.worker(node).misguesses = true);
+        // Without a second machine the job cannot end.
+        (1..WORKERS).for_each(|node| world.restart(node, ms(200_000)));
+        let client = world.submit("ada", 0);
+        for _ in 0..8 {
+            world.run(ms(20_000), |_| false);
+            world.nodes[0].paused_until = world.now + ms(6000);
+        }
+        world.commits_within(ms(600_000), client, &format!("seed {seed}"));
     }
 }
 

@@ -103,6 +103,12 @@ pub(crate) struct Worker {
     /// Until then its maps take twenty times as long.
     pub slow_until: Time,
     pub health: Health,
+    /// What all of its maps and reduces end with.
+    pub failure: Option<Failure>,
+    /// Whether all of its guesses at a first record are wrong.
+    pub misguesses: bool,
+    /// How much of its disk is taken by other things.
+    pub used_bytes: u64,
     /// The parts that it has rendered, where that is timed.
     pub rendered: BTreeSet<BlobId>,
     /// The parts of which it holds a compressed form.
@@ -231,7 +237,7 @@ impl Worker {
             threads: self.threads,
             // The real calibration times only the processor, and so can be far off.
             speed: 200e6,
-            free_bytes: FREE_BYTES,
+            free_bytes: FREE_BYTES - self.used_bytes,
             damaged: self.disk.damaged.union(&self.disk.unreadable).copied().collect(),
             ..self.state.take_inventory(&self.disk)
         }
@@ -475,6 +481,7 @@ impl World {
     }
 
     fn map(&mut self, node: usize, job: JobId, task: MapTask, took: Duration) -> TaskResult {
+        self.worker(node).failure.clone().map_or(Ok(()), Err)?;
         self.read_attachments(node, job)?;
         self.check_untouched(node, &task.source)?;
         let mut labels = BTreeSet::from_iter(labels_of_split(&task));
@@ -508,7 +515,11 @@ impl World {
                 });
                 likely != start
             }
-            None => start > 0 && first.is_none() && self.minor_fault(0.03),
+            None => {
+                start > 0
+                    && first.is_none()
+                    && (self.worker(node).misguesses || self.minor_fault(0.03))
+            }
         };
         let overhang = if self.minor_fault(0.05) { 200_000 } else { 0 };
         let read = Split { file: split.file, range: start..file_bytes.min(end + overhang) };
@@ -804,7 +815,8 @@ impl World {
         partition: Partition,
         segments: &[(MapOutputId, Segment)],
     ) -> Result<(), Failure> {
-        let Worker { state, corrupt, .. } = self.worker(node);
+        let Worker { state, corrupt, failure, .. } = self.worker(node);
+        failure.clone().filter(|it| it.blame() != Blame::Storage).map_or(Ok(()), Err)?;
         let is_corrupt = |(id, _): &&(MapOutputId, _)| corrupt.contains(&(*id, partition));
         let Some((id, copy)) = segments.iter().find(is_corrupt) else { return Ok(()) };
         state.segment_damaged(job, (*id, partition), copy);

@@ -220,7 +220,11 @@ impl World {
             }
             world.report(
                 node,
-                ToLeader::Heartbeat { clock: world.clock_of(node), free_bytes: FREE_BYTES },
+                ToLeader::Heartbeat {
+                    clock: world.clock_of(node),
+                    free_bytes: FREE_BYTES
+                        - world.nodes[node].worker.as_ref().map_or(0, |it| it.used_bytes),
+                },
             );
             world.heartbeat(node);
         });

@@ -50,6 +50,7 @@ pub struct Object {
     store: Arc<dyn Bucket>,
     bucket: String,
     key: Key,
+    is_input: bool,
 }
 
 /// An object as it was when it was looked at.
@@ -91,7 +92,7 @@ impl Object {
             let store = aws_settings::builder().with_bucket_name(bucket).build();
             buckets.insert(bucket.into(), Arc::new(store.map_err(|it| explain(url, &it))?));
         }
-        Ok(Object { store: buckets[bucket].clone(), bucket: bucket.into(), key })
+        Ok(Object { store: buckets[bucket].clone(), bucket: bucket.into(), key, is_input: false })
     }
 
     /// As [`Object::parse`], but a worker refuses an object that is outside its roots, or that is
@@ -118,6 +119,11 @@ impl Object {
     /// Its name, as `s3://bucket/key`.
     pub fn url(&self) -> String {
         format!("{SCHEME}{}/{}", self.bucket, self.key)
+    }
+
+    /// The same object as the input of a running job, whose failures are blamed on the storage.
+    pub fn for_input(self) -> Object {
+        Object { is_input: true, ..self }
     }
 
     /// Whether it names a whole bucket.
@@ -279,7 +285,12 @@ impl Object {
         let (request, (sender, answer)) = (request(self.clone()), mpsc::sync_channel(1));
         runtime.spawn(async move { sender.send(request.await).is_ok() });
         let answer = answer.recv().map_err(|error| broken(error.to_string()))?;
-        answer.map_err(|error| explain(&self.url(), &error))
+        answer.map_err(|error| match (explain(&self.url(), &error), error) {
+            (failure, _) if !self.is_input => failure,
+            (Failure::Retryable(why), _) => Failure::Outage(why),
+            (failure, Error::Precondition { .. } | Error::InvalidPath { .. }) => failure,
+            (failure, _) => Failure::Unreadable(failure.to_string()),
+        })
     }
 }
 

@@ -46,6 +46,7 @@ impl JobContext {
     /// What the job may use of the worker's `host`.
     pub fn host(&self, host: &Host) -> Host {
         Host {
+            common_folder: Some(self.folder.clone()),
             on_demand: self.program.on_demand.clone(),
             ..host.confined_to(&self.program.folders)
         }

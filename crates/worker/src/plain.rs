@@ -209,7 +209,7 @@ impl Plain {
         // The hashes of the chunks may be what is damaged. The next attempt finds out.
         hashes.doubt(self.opened);
         crate::look::suspect(&self.path.to_string_lossy());
-        Failure::Retryable(format!("a read of {} does not match its hash", self.path.display()))
+        Failure::Damaged(format!("a read of {} does not match its hash", self.path.display()))
     }
 
     /// Looks at the open file, which may have been written, and at its name, which may now be
@@ -223,9 +223,7 @@ impl Plain {
                 Expected::Stamp(stamp) if now != stamp && now.modified_ns == stamp.modified_ns => {
                     // It may have been a mere `chmod`. The next attempt hashes it to find out.
                     let shown = self.path.display();
-                    return Err(Failure::Retryable(format!(
-                        "{shown} was touched while it was read"
-                    )));
+                    return Err(Failure::Damaged(format!("{shown} was touched while it was read")));
                 }
                 Expected::Stamp(stamp) => now == stamp,
             };
@@ -296,7 +294,7 @@ fn open_without_waiting(path: &Path) -> io::Result<File> {
 
 /// Opens a regular file under the roots.
 pub fn open_regular(host: &Host, path: &Path) -> Result<(File, Metadata)> {
-    let (_, file) = host.open_to_read(path)?;
+    let file = host.open_input(path)?;
     match file.metadata().map_err(|error| unreadable(path, error))? {
         metadata if metadata.is_file() => Ok((file, metadata)),
         _ => Err(Failure::Fatal(format!("{} is not a regular file", path.display()))),
@@ -304,5 +302,5 @@ pub fn open_regular(host: &Host, path: &Path) -> Result<(File, Metadata)> {
 }
 
 pub fn unreadable(path: &Path, error: io::Error) -> Failure {
-    Failure::Input(format!("{}: {error}", path.display()))
+    Failure::of_storage(&error, format!("{}: {error}", path.display()))
 }

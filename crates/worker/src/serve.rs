@@ -126,6 +126,7 @@ impl Node {
         let host = Host {
             roots: config.roots.clone(),
             shared: None,
+            common_folder: None,
             private: config
                 .security
                 .credential

@@ -37,7 +37,7 @@ impl SharedInput {
         bytes: u64,
     ) -> Result<SharedInput> {
         let origin = if is_s3(&listed.path) {
-            let object = Object::admit(&listed.path, Some(host), StorageAccess::Read)?;
+            let object = Object::admit(&listed.path, Some(host), StorageAccess::Read)?.for_input();
             let found = object.info()?;
             if (found.bytes, found.version()) != (bytes, listed.changed_ns) {
                 return Err(changed(&object));
@@ -57,9 +57,13 @@ impl SharedInput {
             let step = if offset == end { 2 * window.len() as u64 } else { 0 };
             let step = step.clamp(FIRST_STEP_BYTES, MAX_STEP_BYTES).min(self.bytes - offset);
             (*start, *window) = (offset, Vec::new());
-            self.slots.pass(StorageAccess::Read, step, &mut || {
+            let read = self.slots.pass(StorageAccess::Read, step, &mut || {
                 self.origin.read(offset, step).map(|bytes| *window = bytes)
-            })?;
+            });
+            // No code of the job's has run, so a slot that did not come is not its fault either.
+            read.map_err(
+                |it| if let Failure::Retryable(why) = it { Failure::Outage(why) } else { it },
+            )?;
         }
         let ahead = &window[(offset - *start) as usize..];
         let bytes = ahead.len().min(buffer.len());

@@ -154,7 +154,7 @@ impl Cluster {
                 self.send(worker, FromLeader::AskAbout(*blob));
                 self.repair.review_soon(self.now);
             }
-            Failure::Input(_) | Failure::Fatal(_) => {
+            Failure::Input(_) | Failure::Fatal(_) | Failure::Unreadable(_) | Failure::Outage(_) => {
                 self.doubt_copies(worker);
                 return false;
             }

@@ -2,14 +2,25 @@
 //!
 //! A task that cannot find an [`OnDemand`] file fails with [`Failure::LacksFile`]. Its worker then
 //! gets no task that needs the file, until it holds all of the file's blocks and has been told so.
+//!
+//! If that takes long, the job does without the worker. A job that is left with nothing to do has its
+//! workers look again from time to time, since a mount may only have been late.
 
 use super::Cluster;
 use crate::network::{Flow, NodeId};
+use crate::tuning::MISSING_FILE_GRACE;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The workers that wait for each file, by its data set and the job whose task found it missing.
-pub(super) type MissingFiles = BTreeMap<(String, JobId), BTreeSet<NodeId>>;
+pub(super) type MissingFiles = BTreeMap<(String, JobId), Missing>;
+
+pub(super) struct Missing {
+    workers: BTreeSet<NodeId>,
+    /// When the job first found it missing, and when its workers last began to look for it.
+    since: Time,
+    looked: Time,
+}
 
 impl Cluster {
     /// Whether a worker has all that it needs to run a program's code.
@@ -20,8 +31,14 @@ impl Cluster {
             && !lacked.any(|(name, ..)| program.on_demand.iter().any(|it| it.dataset == name))
     }
 
+    /// Whether a worker can be left with tasks of a program.
+    pub fn can_work_on(&self, worker: NodeId, program: &Program) -> bool {
+        self.workers[worker].can_work(self.now) && self.workers[worker].can_run(program)
+    }
+
     pub fn missing_files(&self) -> impl Iterator<Item = (&str, JobId, &BTreeSet<NodeId>)> {
-        self.missing_files.iter().map(|((name, job), workers)| (name.as_str(), *job, workers))
+        let missing = self.missing_files.iter().filter(|(_, it)| !it.workers.is_empty());
+        missing.map(|((name, job), it)| (name.as_str(), *job, &it.workers))
     }
 
     /// The files of a program that a worker is waiting for, and that only its client can supply.
@@ -37,23 +54,51 @@ impl Cluster {
     pub fn note_missing(&mut self, job: JobId, worker: NodeId, hash: ContentHash) {
         let files = self.meta.jobs.get(&job).map_or(&[][..], |it| &it.spec.program.on_demand);
         if let Some(file) = files.iter().find(|file| file.hash == hash) {
-            self.missing_files.entry((file.dataset.clone(), job)).or_default().insert(worker);
+            let new = Missing { workers: BTreeSet::new(), since: self.now, looked: self.now };
+            self.missing_files
+                .entry((file.dataset.clone(), job))
+                .or_insert(new)
+                .workers
+                .insert(worker);
         }
     }
 
-    /// Tells the workers whose files have arrived, and ends the wait of those that have left or
-    /// whose job has ended. Returns whether any wait has ended.
-    pub fn end_waits_for_files(&mut self) -> bool {
-        let (mut missing, mut has_ended_any) = (std::mem::take(&mut self.missing_files), false);
-        missing.retain(|(dataset, job), workers| {
+    /// Has a job's workers look again for the files that nobody has uploaded, if that is due.
+    pub fn look_for_files_again(&mut self, job: JobId) {
+        for ((dataset, of), missing) in &mut self.missing_files {
+            if *of == job
+                && self.now - missing.looked > MISSING_FILE_GRACE
+                && self.meta.attached(dataset).is_none()
+            {
+                missing.looked = self.now;
+                missing.workers.clear();
+            }
+        }
+    }
+
+    /// Tells the workers whose files have arrived, ends the wait of those that have left or whose job
+    /// has ended, and notes which have waited too long. Returns whether anything has changed.
+    pub fn review_waits_for_files(&mut self) -> bool {
+        let (mut all, mut has_changed) = (std::mem::take(&mut self.missing_files), false);
+        let grace = MISSING_FILE_GRACE.min(self.settings.input_timeout / 3);
+        let mut overdue = BTreeMap::<NodeId, Vec<String>>::new();
+        all.retain(|(dataset, job), Missing { workers, since, .. }| {
             let waiting = workers.len();
             let is_running = self.table.is_open(Flow::Job(*job));
             workers.retain(|&id| is_running && self.workers[id].up && !self.attach(id, dataset));
-            has_ended_any |= workers.len() < waiting;
-            !workers.is_empty()
+            has_changed |= workers.len() < waiting;
+            if self.now - *since > grace {
+                workers.iter().for_each(|id| overdue.entry(*id).or_default().push(dataset.clone()));
+            }
+            is_running
         });
-        self.missing_files = missing;
-        has_ended_any
+        self.missing_files = all;
+        for id in self.workers.ids() {
+            let lacked = overdue.remove(&id).unwrap_or_default();
+            has_changed |= self.workers[id].does_without != lacked;
+            self.workers[id].does_without = lacked;
+        }
+        has_changed
     }
 
     /// If a worker holds all the blocks of a file, tells it so and returns true.

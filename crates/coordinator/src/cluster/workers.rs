@@ -38,6 +38,8 @@ pub(crate) struct WorkerInfo {
     pub free_bytes: u64,
     /// The revision of its code for each kind of job.
     revisions: BTreeMap<String, u32>,
+    /// The on-demand files that it lacks, and that no job waits for any longer.
+    pub(super) does_without: Vec<String>,
     calibration: f64,
     /// By kind of job.
     throughputs: BTreeMap<String, Throughput>,
@@ -71,8 +73,14 @@ struct Throughput {
 impl WorkerInfo {
     /// Whether its code counts as the program's does. A worker that lacks the kind of job
     /// altogether is not ruled out: its first task fails the job, and says why.
-    pub fn can_run(&self, program: &Program) -> bool {
+    pub fn has_code_of(&self, program: &Program) -> bool {
         self.revisions.get(&program.kind).is_none_or(|revision| *revision == program.revision)
+    }
+
+    /// Whether it has the program's code, and has or will soon have its files.
+    pub fn can_run(&self, program: &Program) -> bool {
+        let lacks = |name: &String| program.on_demand.iter().any(|it| it.dataset == *name);
+        self.has_code_of(program) && !self.does_without.iter().any(lacks)
     }
 
     pub fn has_idle_thread(&self) -> bool {
@@ -132,6 +140,7 @@ impl WorkerRegistry {
             mapping: 0,
             partitions: 0,
             free_bytes: 0,
+            does_without: Vec::new(),
             revisions: BTreeMap::new(),
             calibration: 0.0,
             throughputs: BTreeMap::new(),

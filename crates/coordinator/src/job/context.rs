@@ -1,12 +1,13 @@
 //! What all stages of a job share, and their one way to act on the cluster.
 
 use super::base::Base;
+use super::blame::Faults;
 use super::commit::VerifiedOutput;
 use super::policy::speculation;
 use super::report::trace::Trace;
+use super::waits::{Need, Waits};
 use crate::cluster::Cluster;
 use crate::network::{Flow, NodeId};
-use crate::tuning::MAX_TRIES;
 use sluice_plan::StagedLoad;
 use sluice_protocol::*;
 use std::collections::BTreeMap;
@@ -37,8 +38,8 @@ pub(super) struct JobCore {
     pub rank: Rank,
     /// When to go over every task, because something out of the ordinary has happened.
     pub reconcile_at: Option<Time>,
-    /// What holds the job up, and since when it has made no progress for that reason.
-    pub stall: Option<(String, Time)>,
+    pub waits: Waits,
+    pub faults: Faults,
     pub trace: Trace,
     /// Whether this leader has told the audit log that the job reads its files.
     pub is_audited: bool,
@@ -69,8 +70,6 @@ pub(super) struct JobWorker {
     pub seems_hung: bool,
     /// When it last said that its long tasks are making progress.
     pub last_progress: Time,
-    /// How many of the segments that it made were found damaged.
-    pub damaged_segments: u32,
 }
 
 /// How a job compares with the others that run, as the fair-share policy last found.
@@ -183,19 +182,6 @@ impl Context<'_> {
         self.job.workers.entry(worker).and_modify(|it| it.seems_hung = seems_hung);
     }
 
-    /// A segment that this worker made was found damaged. If that keeps happening, others get its
-    /// work, as long as enough of them remain.
-    pub fn blame_for_damage(&mut self, maker: NodeId) {
-        let (now, workers) = (self.cluster.now(), self.cluster.workers());
-        let Some(worker) = self.job.workers.get_mut(&maker) else { return };
-        worker.damaged_segments += 1;
-        if worker.damaged_segments >= MAX_TRIES
-            && workers.schedulable_for(now, &self.job.program).nth(2).is_some()
-        {
-            self.cluster.quarantine(maker, "its segments keep turning out damaged");
-        }
-    }
-
     /// Tells a worker of the job and its plan, unless it has been told.
     pub fn enlist(&mut self, worker: NodeId) {
         let (job, cluster) = (&mut *self.job, &mut *self.cluster);
@@ -214,7 +200,6 @@ impl Context<'_> {
                 wave: 0,
                 seems_hung: false,
                 last_progress: cluster.now(),
-                damaged_segments: 0,
             }
         });
     }
@@ -224,14 +209,9 @@ impl Context<'_> {
         self.cluster.want(self.job.flow(), purpose, from, to, item);
     }
 
-    /// Notes what holds the job up, and fails the job if it has been stalled for too long.
-    pub fn stall(&mut self, reason: String) {
-        let (now, timeout) = (self.now(), self.cluster.settings().input_timeout);
-        let since = self.job.stall.as_ref().map_or(now, |(_, since)| *since);
-        if now - since > timeout {
-            self.job.fail(format!("gave up after {timeout:?} of {reason}"));
-        }
-        self.job.stall = Some((reason, since));
+    /// Notes what holds the job up.
+    pub fn wait_for(&mut self, need: Need, reason: String) {
+        self.job.waits.report(need, reason, None, self.cluster.now());
     }
 
     /// Adds a fault to the job's history.

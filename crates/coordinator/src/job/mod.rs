@@ -17,6 +17,8 @@
 //! | [`policy`] | every scheduling decision, as a function of a read-only view |
 //! | [`base`] | the earlier output on which the job builds, if any |
 //! | [`commit`] | the checks without which a commit cannot be built |
+//! | [`blame`] | what it holds against its tasks and its workers |
+//! | [`waits`] | what holds it up, and when it gives up |
 //! | [`context`] | what the stages share |
 //! | [`report`] | progress, history and the account of its time, which no decision reads |
 //! | [`queue`] | all jobs: which are let in, and which run |
@@ -44,6 +46,7 @@
 //! leader meets every worker in that way.
 
 mod base;
+mod blame;
 mod commit;
 mod context;
 mod divisions;
@@ -53,6 +56,7 @@ mod queue;
 mod report;
 mod stage;
 mod stages;
+mod waits;
 
 pub(crate) use queue::Jobs;
 pub(crate) use report::forecast;
@@ -74,6 +78,7 @@ use stages::Stages;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use waits::Need;
 
 pub(crate) struct RunningJob {
     core: JobCore,
@@ -145,7 +150,8 @@ impl RunningJob {
             first_enlisted: None,
             rank: Default::default(),
             reconcile_at: None,
-            stall: None,
+            waits: Default::default(),
+            faults: Default::default(),
             is_audited: false,
             trace: report::trace::Trace::new(is_inherited),
         };
@@ -234,12 +240,19 @@ impl RunningJob {
         }
         let done = self.stages.work_done(self.view(cluster).input.mapped_bytes());
         if done > self.high_water {
-            (self.high_water, self.core.stall) = (done, None);
+            (self.high_water, self.core.waits) = (done, Default::default());
         } else {
             self.core.reconcile_by(cluster.now() + STALL_CHECK_INTERVAL);
         }
+        self.review_waits(cluster);
+        self.handle(cluster, Stages::tick);
+        report::record_progress(self, cluster);
+    }
+
+    /// Fails the job if something has been missing for too long.
+    fn review_waits(&mut self, cluster: &mut Cluster) {
         let (workers, now, program) = (cluster.workers(), cluster.now(), &self.core.program);
-        if workers.schedulable_for(now, program).next().is_none()
+        if !workers.schedulable(now).any(|(_, it)| it.has_code_of(program))
             && workers.schedulable(now).next().is_some()
         {
             let Program { kind, revision, .. } = &**program;
@@ -247,10 +260,17 @@ impl RunningJob {
                 "waiting for a worker that has revision {revision} of `{kind}`, as the client had; \
                  run the same release as client and as worker"
             );
-            self.stall(cluster, reason);
+            self.core.waits.report(Need::Worker, reason, None, now);
         }
-        self.handle(cluster, Stages::tick);
-        report::record_progress(self, cluster);
+        if self.core.waits.is_empty() {
+            return;
+        }
+        let (busy, timeout) = (self.stages.busy_workers(), cluster.settings().input_timeout);
+        if let Some(reason) = self.core.waits.review(now, timeout, &busy) {
+            self.core.fail(reason);
+        } else if busy.is_empty() {
+            cluster.look_for_files_again(self.core.id);
+        }
     }
 
     /// Takes in what a lazy adoption has found of the job's input.
@@ -286,9 +306,9 @@ impl RunningJob {
         self.handle(cluster, |stages, cx| stages.moved(cx, route, items, outcome));
     }
 
-    /// Notes what holds the job up, and fails it if it has been stalled for too long.
-    pub fn stall(&mut self, cluster: &mut Cluster, reason: String) {
-        self.handle(cluster, |_, cx| cx.stall(reason));
+    /// Notes that some worker waits for a file that the job's code needs.
+    pub fn lacks_attachment(&mut self, cluster: &Cluster, reason: String) {
+        self.core.waits.report(Need::Attachment, reason, None, cluster.now());
     }
 
     /// A worker says that its long tasks are making progress.

@@ -368,11 +368,11 @@ impl Jobs {
         record: &JobRecord,
     ) -> (JobState, Option<String>, JobReport) {
         if let Some(job) = self.running.get(&id) {
-            return (
-                JobState::Running,
-                report::waiting_for(job, cluster),
-                report::report(job, cluster),
-            );
+            let (message, report) =
+                (report::waiting_for(job, cluster), report::report(job, cluster));
+            // Nobody can tell how long a wait will last.
+            let remaining_s = report.remaining_s.filter(|_| message.is_none());
+            return (JobState::Running, message, JobReport { remaining_s, ..report });
         }
         let elapsed_s = cluster.unix_ms().saturating_sub(record.submitted_unix_ms) as f64 / 1000.0;
         let message = match self.running.len() {

@@ -12,6 +12,7 @@ use super::policy::direct;
 use super::policy::division::{self, Large};
 use super::stage::attempts::BroadcastPart;
 use super::stage::{Changes, Stage};
+use super::waits::Need;
 use super::{TaskEvent, report};
 use crate::cluster::Cluster;
 use crate::network::{NodeId, Outcome, Route};
@@ -204,6 +205,7 @@ impl Stages {
         if cx.job.reconcile_at.take_if(|time| *time <= now).is_some() {
             self.reconcile(cx);
         }
+        self.map.review_readers(cx);
         self.map.ask_for_kept(cx);
         if self.map.compare_copies_if_due(cx)
             && let Some((durable, last)) = self.held.take().zip(self.list.last_mut())
@@ -232,6 +234,9 @@ impl Stages {
     /// Goes over every task, and sets right whatever a fault has upset.
     fn reconcile(&mut self, cx: &mut Context) {
         self.map.reconcile(cx);
+        for worker in std::mem::take(&mut cx.job.faults.doubted) {
+            self.list.iter_mut().for_each(|stage| stage.give_up_outputs_of(cx, worker));
+        }
         self.list.iter().for_each(|stage| stage.check_base(cx));
         self.list.iter_mut().for_each(|stage| stage.time_out_maps(cx));
         self.list.iter_mut().for_each(|stage| stage.evict(cx));
@@ -283,6 +288,13 @@ impl Stages {
         }
         if !matches!(event, TaskEvent::Checked(_) | TaskEvent::Failed(..)) {
             cx.set_seems_hung(worker, false);
+            cx.job.waits.end(Need::Attachment);
+        }
+        match &event {
+            TaskEvent::Mapped(_) => cx.job.waits.end(Need::Map),
+            TaskEvent::Flushed(_) => cx.job.waits.end(Need::Flush),
+            TaskEvent::Reduced(part) => cx.job.waits.end(Need::Partition(part.partition)),
+            _ => {}
         }
         match event {
             TaskEvent::Checked(failures) => self.map.checked(cx, worker, failures),
@@ -322,18 +334,31 @@ impl Stages {
         match task {
             _ if cx.job.is_over() => {}
             TaskId::Map(attempt) => self.map.map_failed(cx, worker, attempt, failure),
-            TaskId::Flush(output) => self.map.flush_failed(cx, output, &failure),
-            _ => self.list.iter_mut().for_each(|stage| stage.task_failed(cx, task, &failure)),
+            TaskId::Flush(output) => self.map.flush_failed(cx, worker, output, &failure),
+            _ => {
+                self.list.iter_mut().for_each(|stage| stage.task_failed(cx, worker, task, &failure))
+            }
         }
     }
 
     pub fn moved(&mut self, cx: &mut Context, route: Route, items: &[Item], outcome: &Outcome) {
         match outcome {
             Outcome::Stored => {
-                self.copies += u64::from(route.purpose == Purpose::OutputCopy);
+                if route.purpose == Purpose::OutputCopy {
+                    self.copies += 1;
+                    cx.job.waits.end(Need::Copy);
+                }
                 report::record_transfer(cx, route, items);
             }
-            Outcome::Failed(worker, failure) => note_failure(cx, *worker, failure),
+            Outcome::Failed(worker, failure) => {
+                note_failure(cx, *worker, failure);
+                let need = match (route.purpose, items.first()) {
+                    (Purpose::OutputCopy, _) => Need::Copy,
+                    (_, Some(Item::Segment { partition, .. })) => Need::Partition(*partition),
+                    _ => Need::Map,
+                };
+                cx.setback(need, *worker, failure);
+            }
             Outcome::Unreachable => {
                 let what = format!("cannot reach {}", cx.cluster.workers()[route.to.node].name);
                 cx.trace_fault(route.from.node, what);
@@ -393,6 +418,7 @@ impl Stages {
 
     pub fn worker_left(&mut self, cx: &mut Context, worker: NodeId) {
         self.map.replan_soon();
+        cx.job.faults.worker_left(worker, cx.cluster.now());
         // Even a worker that had no tasks may have held the second copy of a part.
         cx.reconcile_in(RECONNECT_GRACE);
         if cx.job.workers.contains_key(&worker) {
@@ -435,11 +461,20 @@ impl Stages {
             self.task_ended(cx, worker, TaskEvent::Reduced(part));
         }
         for mapped in holdings.mapped {
+            if self.map.is_known_to_be_wrong(&mapped.split, mapped.boundaries) {
+                cx.cluster.send(worker, FromLeader::Abandon(cx.job.id, mapped.attempt));
+                continue;
+            }
             self.map.resume(cx, worker, mapped.attempt, mapped.split.clone());
             self.map.mapped(cx, worker, mapped);
         }
         holdings.busy.into_iter().for_each(|(id, split)| self.map.resume(cx, worker, id, split));
         self.changed_waves.extend(cx.job.all_waves());
+    }
+
+    /// The workers that are running a task of the job.
+    pub fn busy_workers(&self) -> BTreeSet<NodeId> {
+        self.map.busy_workers().chain(self.list.iter().flat_map(Stage::busy_workers)).collect()
     }
 
     /// The size of all segments in use.
@@ -478,10 +513,6 @@ fn note_failure(cx: &mut Context, worker: NodeId, failure: &Failure) {
         Failure::NotShared(path) if !cx.job.is_over() => {
             cx.cluster.audit_input(cx.job.id, Some(path));
             cx.job.fail(failure.to_string())
-        }
-        Failure::Disk(reason) => {
-            let name = &cx.cluster.workers()[worker].name;
-            cx.stall(format!("waiting for room on the workers' disks ({name}: {reason})"));
         }
         _ => {}
     }

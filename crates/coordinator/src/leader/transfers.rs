@@ -25,11 +25,11 @@ impl Leader {
 
     pub(super) fn deliver_attachments(&mut self) {
         let Leader { cluster, jobs, attachments, .. } = self;
-        if cluster.end_waits_for_files() {
+        if cluster.review_waits_for_files() {
             jobs.reconsider();
         }
         for (job, reason) in attachments.deliver(cluster, |job| jobs.is_mapping(job)) {
-            jobs.with(cluster, job, |job, cluster| job.stall(cluster, reason));
+            jobs.with(cluster, job, |job, cluster| job.lacks_attachment(cluster, reason));
         }
     }
 

@@ -48,7 +48,10 @@ impl Shipped {
         let folder = TempFolder::create("shipped-", parent)?;
         for (name, contents) in &self.0 {
             let invalid = || Failure::Fatal(format!("the shipped file {name:?} is not valid"));
-            if Path::new(name).file_name().is_none_or(|last| last != name.as_str()) {
+            if Path::new(name).file_name().is_none_or(|last| last != name.as_str())
+                || name.len() > 255
+                || name.contains('\0')
+            {
                 return Err(invalid());
             }
             let contents = BASE64_STANDARD.decode(contents).map_err(|_| invalid())?;
@@ -58,5 +61,22 @@ impl Shipped {
                 .map_err(disk(&path))?;
         }
         Ok(folder)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use sluice_mapreduce::Blame;
+
+    #[test]
+    fn a_name_that_no_file_can_have_is_not_taken_for_a_bad_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        for name in ["x".repeat(300), "a\0b".into()] {
+            let path = folder.path().join(&name);
+            assert_eq!(fs::write(&path, "").map_err(disk(&path)).unwrap_err().blame(), Blame::Job);
+            let shipped = Shipped([(name, String::new())].into());
+            assert!(matches!(shipped.unpack(folder.path()), Err(Failure::Fatal(_))));
+        }
     }
 }

@@ -172,7 +172,7 @@ impl Executor<'_> {
 fn retrying<T>(task: impl Fn() -> Result<T>) -> Result<T> {
     for _ in 1..TRIES {
         match task() {
-            Err(Failure::Retryable(_)) => {}
+            Err(Failure::Retryable(_) | Failure::Damaged(_)) => {}
             outcome => return outcome,
         }
     }

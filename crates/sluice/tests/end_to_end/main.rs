@@ -10,6 +10,7 @@ mod dashboard;
 mod delivery;
 mod documents;
 mod edits;
+mod faults;
 mod first_night;
 mod http_api;
 mod inputs;

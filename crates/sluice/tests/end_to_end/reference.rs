@@ -99,3 +99,53 @@ fn a_received_copy_that_is_damaged_is_sent_again() {
     }
     count(&sandbox, &expected);
 }
+
+#[test]
+fn a_submitted_job_does_without_a_worker_that_lacks_it() {
+    let sandbox = Sandbox::new();
+    let expected = sandbox.cohort(4_000_000);
+    cluster(&sandbox, 1);
+    for stages in 1..=2 {
+        let options = format!("--reuse none --reducers 4 --stages {stages}");
+        sandbox.ok(&format!("submit {VARIANTS} {options} cohort/*.bam"));
+    }
+    for job in 1..=2 {
+        until("the job has ended", || sandbox.status(job).state.is_final());
+        sandbox.ok(&format!("fetch {job} -o out --overwrite"));
+        assert!(sandbox.vcf("out") == expected);
+    }
+}
+
+#[test]
+fn a_submitted_job_finds_a_reference_that_comes_late() {
+    let sandbox = Sandbox::new();
+    let expected = sandbox.cohort(4_000_000);
+    cluster(&sandbox, 0);
+    sandbox.signal("worker", Signal::KILL);
+    sandbox.ok(&format!("submit {VARIANTS} --reuse none cohort/*.bam"));
+    sandbox.shell("mv cohort/reference.fa away");
+    sandbox.restart();
+    crate::faults::until_it_waits_for(&sandbox, "`sluice wait 1`");
+    sandbox.shell("mv away cohort/reference.fa");
+    until("the job has ended", || sandbox.status(1).state.is_final());
+    sandbox.ok("fetch 1 -o out");
+    assert!(sandbox.vcf("out") == expected);
+}
+
+#[test]
+fn its_upload_is_tried_until_it_succeeds() {
+    let mut sandbox = Sandbox::new();
+    let cache = sandbox.path("cache");
+    sandbox.set("SLUICE_CACHE", cache.to_string_lossy());
+    let expected = sandbox.cohort(4_000_000);
+    cluster(&sandbox, 4);
+    sandbox.ok(&format!("submit {VARIANTS} --reuse none cohort/*.bam"));
+    sandbox.shell("mkdir away; mv cache/* away");
+    let mut wait = sandbox.start("wait 1 -o out");
+    wait.until_it_says("cannot upload");
+    // Meanwhile further tries fail.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    sandbox.shell("mv away/* cache");
+    wait.ends();
+    assert!(sandbox.vcf("out") == expected);
+}

@@ -361,3 +361,35 @@ fn an_object_has_its_whole_name_on_one_machine_too() {
     sandbox.ok("run variants --reference ref.fa --sample-sheet sheet -o out s3://lab/run8/");
     assert!(String::from_utf8_lossy(&sandbox.vcf("out")).contains("\tchild\tmother\n"));
 }
+
+#[test]
+fn a_job_waits_while_its_input_on_s3_is_out_of_reach() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    s3(&sandbox, "yes word | head -1000 >text; s3 /text -T text");
+    // The workers' way to S3 answers 503 until it is opened.
+    let (listener, port) = (TcpListener::bind("127.0.0.1:0").unwrap(), server.ports[6]);
+    sandbox.set("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
+    let (closed, opened) = mpsc::channel::<()>();
+    thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            if opened.try_recv() == Err(mpsc::TryRecvError::Empty) {
+                let _ = client.read(&mut [0; 1 << 16]);
+                let _ = client.write_all(b"HTTP/1.1 503 Slow Down\r\nConnection: close\r\n\r\n");
+                continue;
+            }
+            let server = TcpStream::connect(("127.0.0.1", port)).unwrap();
+            let back = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            for (mut from, mut to) in [(client, server), back] {
+                thread::spawn(move || std::io::copy(&mut from, &mut to));
+            }
+        }
+    });
+    sandbox.up("--schedulers 1 --workers 2 --threads 1 --root s3://lab");
+    sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{port}"));
+    sandbox.ok("submit wordcount s3://lab/text");
+    crate::faults::until_it_waits_for(&sandbox, "input that cannot be read");
+    drop(closed);
+    sandbox.ok("wait 1 -o out");
+    assert_eq!(sandbox.parts("out"), b"word\t1000\n");
+}

@@ -5,6 +5,9 @@
 //! machine [packs](packed) it once and keeps the result in its [`Cache`], and a job names its
 //! reference by the hash of the packed form. A worker uses nothing that has another hash. If it
 //! has no such FASTA file, it is sent the packed form.
+//!
+//! A worker *pins* the packed form in the job's folder, so that the job's later executors need the
+//! FASTA file no more.
 
 mod cache;
 mod fasta;
@@ -38,6 +41,8 @@ pub struct Reference {
     packed: Packed,
     numbers: NameIndex,
     cache: Option<Cache>,
+    /// Where the job has pinned it.
+    pin: Option<PathBuf>,
     is_damaged: AtomicBool,
 }
 
@@ -63,22 +68,58 @@ impl Reference {
         attempt()?.or_else(|_| attempt()?)
     }
 
-    /// Opens the reference that has this hash: a copy that this worker was sent, or else the FASTA
-    /// file at `path`. If that is missing or differs, the failure asks for a copy.
+    /// Opens the reference that has this hash: a copy that this job has pinned or this worker was sent,
+    /// or else the FASTA file at `path`. If that is missing or differs, the failure asks for a copy.
     pub fn open(path: &Path, hash: ContentHash, host: &Host) -> Result<Reference> {
+        let pin = host.common_folder.as_ref().map(|folder| folder.join(hash.to_string()));
+        let reference = match pin.as_ref().and_then(|pin| File::open(pin).ok()) {
+            Some(file) => Reference::new(path, hash, Storage::File(file), host.cache.as_ref())
+                .inspect_err(|_| unpin(&pin))?,
+            None => Reference::find(path, hash, host)?,
+        };
+        // Without a pin, each executor only has to find the reference by itself.
+        let _ = pin.as_ref().filter(|pin| !pin.exists()).map(|pin| reference.pin_at(pin));
+        Ok(Reference { pin, ..reference })
+    }
+
+    fn find(path: &Path, hash: ContentHash, host: &Host) -> Result<Reference> {
         let cache = host.cache.as_ref();
         if let Some(file) = host.received(hash) {
             return Reference::new(path, hash, Storage::File(file), cache);
         }
-        match Reference::of_opened(&|| host.open_to_read(path), cache) {
-            Ok(found) if found.hash == hash => Ok(found),
-            Ok(_) => Err(Failure::Fatal(format!(
+        // A pin does not outlast its worker, but this note that the user could read the file does.
+        let wanted = host.on_demand.iter().find(|it| it.hash == hash);
+        let note = cache.zip(wanted.map(|it| format!("read as {}", it.dataset)));
+        let failure = match Reference::of_opened(&|| host.open_to_read(path), cache) {
+            Ok(found) if found.hash == hash => {
+                if let (Some((cache, key)), Storage::File(_)) = (note, &found.packed.storage) {
+                    cache.remember(&key, hash)?;
+                }
+                return Ok(found);
+            }
+            Ok(_) => Failure::Fatal(format!(
                 "{}: this reference differs from the one that the job was submitted with",
                 path.display()
-            ))),
-            Err(failure) => Err(failure),
+            )),
+            Err(failure @ Failure::NotShared(_)) => return Err(host.ask_for(hash, failure)),
+            Err(failure) => failure,
+        };
+        match note.and_then(|(cache, key)| cache.recall(&key)).filter(|it| it.0 == hash) {
+            Some((_, file)) => Reference::new(path, hash, Storage::File(file), cache),
+            None => Err(host.ask_for(hash, failure)),
         }
-        .map_err(|failure| host.ask_for(hash, failure))
+    }
+
+    fn pin_at(&self, pin: &Path) -> io::Result<()> {
+        match (&self.packed.storage, &self.cache, pin.parent()) {
+            (Storage::Memory(bytes), _, Some(folder)) => {
+                let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+                draft.write_all(bytes)?;
+                Ok(draft.persist(pin).map(drop)?)
+            }
+            (_, Some(cache), _) => std::fs::hard_link(cache.path(self.hash), pin),
+            _ => Ok(()),
+        }
     }
 
     /// Makes sure that the packed form is in the cache, from where it can be uploaded.
@@ -103,6 +144,7 @@ impl Reference {
             numbers: NameIndex::of(packed.contigs()),
             packed,
             cache: cache.cloned(),
+            pin: None,
             is_damaged: AtomicBool::new(false),
         })
     }
@@ -154,6 +196,9 @@ impl Reference {
     ) -> Result<()> {
         self.packed.read(last, from, out, spell).map_err(|error| {
             let is_news = !self.is_damaged.swap(true, Relaxed);
+            if is_news {
+                unpin(&self.pin);
+            }
             discard(&self.path, self.hash, self.cache.as_ref().filter(|_| is_news), error)
         })
     }
@@ -189,7 +234,7 @@ impl LazyReference {
         let is_sound =
             |it: &&OnceLock<Reference>| it.get().is_none_or(|it| !it.is_damaged.load(Relaxed));
         let opening = self.openings.iter().find(is_sound).ok_or_else(|| {
-            Failure::Disk("the cache keeps damaging the reference; check its disk".into())
+            Failure::Damaged("the cache keeps damaging the reference; check its disk".into())
         })?;
         match opening.get() {
             Some(reference) => Ok(reference),
@@ -247,11 +292,15 @@ fn unreadable(path: &Path) -> impl Fn(io::Error) -> Failure {
     move |error| Failure::Fatal(format!("{shown}: {error}; check the file given as --reference"))
 }
 
+fn unpin(pin: &Option<PathBuf>) {
+    let _ = pin.as_ref().map(std::fs::remove_file);
+}
+
 /// Takes a damaged copy out of the cache, so that the next attempt makes a new one.
 fn discard(path: &Path, hash: ContentHash, cache: Option<&Cache>, error: io::Error) -> Failure {
     cache.inspect(|cache| cache.remove(hash));
     let path = path.display();
-    Failure::Retryable(format!(
+    Failure::Damaged(format!(
         "the packed copy of {path} was damaged ({error}) and has been dropped; try again"
     ))
 }
@@ -260,6 +309,24 @@ fn discard(path: &Path, hash: ContentHash, cache: Option<&Cache>, error: io::Err
 mod tests {
     use super::*;
     use std::fs;
+
+    #[test]
+    fn a_job_keeps_its_reference_and_blames_the_machine_for_a_damaged_copy() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name: &str| folder.path().canonicalize().unwrap().join(name);
+        fs::create_dir(path("job")).unwrap();
+        fs::write(path("it.fa"), ">first\nACGT\n").unwrap();
+        let hash = Reference::of_fasta(&path("it.fa"), None).unwrap().hash();
+        let host =
+            Host { roots: vec![path("")], common_folder: Some(path("job")), ..Host::default() };
+        let open = || Reference::open(&path("it.fa"), hash, &host).map(|it| it.bases());
+        assert_eq!(open(), Ok(4));
+        fs::write(path("job").join(hash.to_string()), "damaged").unwrap();
+        assert!(matches!(open(), Err(Failure::Damaged(_))));
+        assert_eq!(open(), Ok(4));
+        fs::write(path("it.fa"), ">second\nA\n").unwrap();
+        assert_eq!(open(), Ok(4));
+    }
 
     #[test]
     fn a_link_that_is_swapped_in_does_not_lead_to_a_reference_that_is_not_shared() {

@@ -85,7 +85,11 @@ impl Executor {
         context: &Arc<JobContext>,
         describe: impl FnOnce() -> Result<(Program, Host)>,
     ) -> Result<()> {
-        for ended in Vec::from_iter(self.jobs.extract_if(.., |it| it.context.strong_count() == 0)) {
+        // A job whose folder has been deleted is opened afresh.
+        let is_over = |it: &mut OpenJob| {
+            it.context.strong_count() == 0 || !it.folder.path().join("own").exists()
+        };
+        for ended in Vec::from_iter(self.jobs.extract_if(.., is_over)) {
             self.send(&Order::Close { job: ended.folder.path().into() })?;
         }
         if self.find(context).is_some() {

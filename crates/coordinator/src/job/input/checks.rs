@@ -9,6 +9,7 @@ use super::coverage::InputCoverage;
 use super::locality::{Holders, InputLocality};
 use crate::cluster::replicas::Replicas;
 use crate::job::context::Context;
+use crate::job::waits::Need;
 use crate::network::NodeId;
 use crate::tuning::FILES_PER_CHECK;
 use sluice_protocol::{Failure, FromLeader, InputCheck};
@@ -114,7 +115,10 @@ impl MapStage {
     }
 
     fn start_check(&mut self, cx: &mut Context, worker: NodeId) {
-        if cx.job.is_running() && cx.cluster.has_attachments(worker, &cx.job.program) {
+        if cx.job.is_running()
+            && !cx.job.faults.is_benched(worker)
+            && cx.cluster.has_attachments(worker, &cx.job.program)
+        {
             let files =
                 self.checks.take(worker, &self.input, &self.locality, cx.cluster.replicas());
             if !files.is_empty() {
@@ -127,6 +131,8 @@ impl MapStage {
     /// the maps to meet.
     pub fn checked(&mut self, cx: &mut Context, worker: NodeId, failures: Vec<(u32, Failure)>) {
         let asked = self.checks.finish(worker);
+        let is_read = |file: &&u32| failures.iter().all(|(failed, _)| failed != *file);
+        asked.iter().filter(is_read).for_each(|file| self.readers.has_read(*file));
         for (file, failure) in failures.into_iter().filter(|(file, _)| asked.contains(file)) {
             match failure {
                 Failure::Input(reason) => {
@@ -135,6 +141,12 @@ impl MapStage {
                     self.checks.repeat(file);
                 }
                 Failure::Fatal(reason) => cx.job.fail(reason),
+                Failure::Unreadable(_) => {
+                    cx.trace_fault(worker, &failure);
+                    self.cannot_read(cx, file, worker, &failure);
+                    cx.setback(Need::Map, worker, &failure);
+                    self.checks.repeat(file);
+                }
                 _ => {}
             }
         }

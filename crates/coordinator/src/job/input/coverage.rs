@@ -48,7 +48,7 @@ struct File {
     likely_starts: BTreeMap<u64, u64>,
     /// The splits that are to be mapped again exactly as they were, with their ends, by their starts.
     lost: BTreeMap<u64, (u64, LostSplit)>,
-    /// How often the split that starts at an offset has failed.
+    /// How often the split that starts at an offset has not joined up with its neighbour.
     failures: BTreeMap<u64, u32>,
     /// How often it was begun again from another copy.
     restarts: u32,

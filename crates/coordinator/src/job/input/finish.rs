@@ -14,6 +14,8 @@ impl MapStage {
         if !self.locality.reads(split.file, mapped.content) {
             return self.abandon(cx, id);
         }
+        cx.job.faults.has_mapped(worker);
+        self.readers.has_read(split.file);
         let age = attempt.mapping_since().map(|since| cx.now() - since);
         let lost = self.input.lost(split);
         if let Some(lost) = lost.filter(|lost| lost.boundaries != mapped.boundaries) {
@@ -94,6 +96,7 @@ impl MapStage {
         let Some(attempt) = self.attempts.get(id).filter(is_running_there) else { return };
         let (split, file_bytes) =
             (attempt.split.clone(), self.locality.file(attempt.split.file).bytes);
+        let wave = attempt.wave;
         let guessed_its_start = split.range.start > 0 && self.input.known_start(&split).is_none();
         match failure {
             Failure::NotLocal(offset)
@@ -123,16 +126,62 @@ impl MapStage {
                     self.revoke(cx, &split);
                 }
             }
-            failure if failure.is_of_worker() => self.abandon(cx, id),
             failure => {
+                let is_raced = attempt.rival.is_some();
                 self.abandon(cx, id);
-                if self.input.count_failure(&split) >= MAX_TRIES {
+                match (failure.blame(), &failure) {
+                    (Blame::Storage, _) => self.cannot_read(cx, split.file, worker, &failure),
+                    (Blame::Job, _) | (_, Failure::Damaged(_)) => {
+                        cx.job.faults.bench(worker, cx.cluster.now());
+                        self.shares.replan_soon();
+                    }
+                    _ => {}
+                }
+                // Nothing else would bound the tries of a mapper that asks for what it cannot have.
+                let failure = match failure {
+                    Failure::NotLocal(_) | Failure::Indivisible => {
+                        Failure::Retryable(failure.to_string())
+                    }
+                    other => other,
+                };
+                let task = Task::Map(split.file, split.range.start);
+                if let Some(times) =
+                    cx.failed((task, MAX_TRIES as usize), Need::Map, worker, &failure)
+                {
                     let (name, range) = (&self.locality.file(split.file).name, split.range);
-                    cx.job.fail(format!(
-                        "{name}, bytes {range:?}, failed {MAX_TRIES} times: {failure}"
-                    ));
+                    cx.job
+                        .fail(format!("{name}, bytes {range:?}, failed {times} times: {failure}"));
+                } else if failure.blame() == Blame::Job && !is_raced {
+                    self.try_elsewhere(cx, split, wave);
                 }
             }
+        }
+    }
+
+    /// Starts a split that has failed on the machine that has seen the fewest of its failures. Left to
+    /// the plan, it would go back to its holders, or to the worker that its failure has left idle.
+    fn try_elsewhere(&mut self, cx: &mut Context, split: Split, wave: Wave) {
+        let (view, task) =
+            (self.view(cx.job, cx.cluster), Task::Map(split.file, split.range.start));
+        let is_fit = |id: NodeId| {
+            !self.locality.is_excluded(id) && cx.cluster.has_attachments(id, &cx.job.program)
+        };
+        let workers = cx.cluster.workers().schedulable_for(cx.now(), &cx.job.program);
+        let best = workers.filter(|(id, it)| is_fit(*id) && it.mapping <= it.threads).min_by_key(
+            |&(id, it)| {
+                let (faults, is_remote) = (&cx.job.faults, !view.is_local(&split, id));
+                (
+                    faults.failures_on(task, it.port),
+                    is_remote,
+                    faults.is_benched(id),
+                    !it.has_idle_thread(),
+                )
+            },
+        );
+        if let Some((worker, _)) =
+            best.filter(|_| cx.job.is_running() && self.input.is_free(&split))
+        {
+            self.start_split(cx, worker, split, wave);
         }
     }
 
@@ -140,14 +189,7 @@ impl MapStage {
         if !self.locality.distrust(file, worker) {
             return cx.job.fail(reason.to_owned());
         }
-        if cx
-            .cluster
-            .workers()
-            .schedulable_for(cx.now(), &cx.job.program)
-            .all(|(other, _)| other == worker)
-        {
-            cx.stall(format!("waiting for a second worker, since the only one says: {reason}"));
-        }
+        self.readers.complaint = Some(reason.to_owned());
         let worker = &cx.cluster.workers()[worker].name;
         tracing::warn!(worker, reason, "trying another copy");
         self.shares.invalidate();

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 pub(in crate::job) struct InputLocality {
     files: Vec<File>,
-    /// Workers that failed to read shared storage.
+    /// Workers that found bad content on shared storage.
     excluded: BTreeSet<NodeId>,
 }
 
@@ -21,6 +21,8 @@ struct File {
     /// Its [adopted copies](DataFile::adopted_copies), and the workers whose copy has turned out bad.
     copies: Vec<AdoptedCopy>,
     bad_copies: BTreeSet<NodeId>,
+    /// The workers whose copy cannot be read at present.
+    unreadable_copies: BTreeSet<NodeId>,
 }
 
 struct AdoptedCopy {
@@ -40,7 +42,13 @@ impl File {
             AdoptedCopy { worker: cluster.worker_named(&copy.0), identity, unproved_id: own.id() }
         }));
         let identity = copies.first().map_or(identity, |copy| copy.identity);
-        File { data, identity, copies, bad_copies: BTreeSet::new() }
+        File {
+            data,
+            identity,
+            copies,
+            bad_copies: BTreeSet::new(),
+            unreadable_copies: BTreeSet::new(),
+        }
     }
 }
 
@@ -80,6 +88,7 @@ impl InputLocality {
     pub fn update(&mut self, file: u32, data: DataFile, cluster: &mut Cluster) -> bool {
         let old = std::mem::replace(&mut self.files[file as usize], File::new(data, cluster));
         self.files[file as usize].bad_copies = old.bad_copies;
+        self.files[file as usize].unreadable_copies = old.unreadable_copies;
         self.resolve(file, old.identity.id()).map(|it| self.choose(file, it)).is_some()
     }
 
@@ -110,7 +119,14 @@ impl InputLocality {
     pub fn copies(&self, file: u32) -> impl Iterator<Item = (NodeId, bool)> {
         let file = &self.files[file as usize];
         let good = file.copies.iter().filter(|copy| !file.bad_copies.contains(&copy.worker));
+        let good = good.filter(|copy| !file.unreadable_copies.contains(&copy.worker));
         good.map(|copy| (copy.worker, copy.identity == file.identity))
+    }
+
+    /// Notes whether a worker can read its copy of an adopted file. Says whether that is news.
+    pub fn set_readable(&mut self, file: u32, worker: NodeId, is_readable: bool) -> bool {
+        let copies = &mut self.files[file as usize].unreadable_copies;
+        if is_readable { copies.remove(&worker) } else { copies.insert(worker) }
     }
 
     /// The name of a worker whose copy of an adopted file has the chosen content.
@@ -134,7 +150,7 @@ impl InputLocality {
         self.files[file as usize].identity
     }
 
-    /// Whether a worker has failed to read shared storage.
+    /// Whether a worker has found bad content on shared storage.
     pub fn is_excluded(&self, worker: NodeId) -> bool {
         self.excluded.contains(&worker)
     }
@@ -165,6 +181,7 @@ impl InputLocality {
         let mut was_distrusted = self.excluded.remove(&worker);
         for file in &mut self.files {
             was_distrusted |= file.bad_copies.remove(&worker);
+            was_distrusted |= file.unreadable_copies.remove(&worker);
         }
         was_distrusted
     }

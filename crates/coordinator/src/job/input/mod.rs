@@ -10,7 +10,7 @@
 //! given up frees its claim to be mapped again.
 //!
 //! [`MapStage`] joins the tables, and carries out what [`policy`] decides. Its steps are in
-//! [`planning`], [`reuse`], [`start`], [`finish`], [`outputs`], [`recompute`], [`copies`]
+//! [`planning`], [`readers`], [`reuse`], [`start`], [`finish`], [`outputs`], [`recompute`], [`copies`]
 //! and [`comparison`], and what it does about faults is here.
 
 pub(super) mod attempts;
@@ -23,6 +23,7 @@ pub(super) mod locality;
 pub(super) mod order;
 mod outputs;
 mod planning;
+mod readers;
 mod recompute;
 mod reuse;
 pub(super) mod shares;
@@ -31,8 +32,10 @@ pub(super) mod strata;
 
 pub(super) use outputs::MapEvent;
 
+use super::blame::Task;
 use super::context::{Context, JobCore};
 use super::policy::{self, MapView, Measured};
+use super::waits::Need;
 use crate::cluster::Cluster;
 use crate::cluster::workers::Usage;
 use crate::meta::Change;
@@ -48,6 +51,7 @@ use order::InputOrder;
 use outputs::{Labels, Lineage};
 use policy::partitioning::KeySample;
 use policy::speculation::Help;
+use readers::Readers;
 use reuse::KeptInput;
 use shares::{Piece, Shares};
 use sluice_protocol::*;
@@ -62,6 +66,7 @@ pub(super) struct MapStage {
     locality: InputLocality,
     order: InputOrder,
     checks: InputChecks,
+    readers: Readers,
     comparison: Comparison,
     /// The workers without which the input was adopted.
     pub absent: Absent,
@@ -77,7 +82,6 @@ pub(super) struct MapStage {
     sample: Option<KeySample>,
     strata: Strata,
     measured: Measured,
-    failed_flushes: u32,
     /// What the later stages have yet to be told.
     events: Vec<MapEvent>,
 }
@@ -90,6 +94,7 @@ impl MapStage {
             labels: Labels::default(),
             checks: InputChecks::new(files.len()),
             locality: InputLocality::new(files, cluster),
+            readers: Readers::default(),
             comparison: Comparison::default(),
             absent: Absent::default(),
             kept: KeptInput::default(),
@@ -100,7 +105,6 @@ impl MapStage {
             sample: Some(KeySample::default()),
             strata,
             measured: Measured::default(),
-            failed_flushes: 0,
             events: Vec::new(),
         }
     }
@@ -166,6 +170,19 @@ impl MapStage {
         if all.has_foreign_counters { BTreeMap::new() } else { all.counters }
     }
 
+    /// The workers that are mapping or flushing.
+    pub fn busy_workers(&self) -> impl Iterator<Item = NodeId> {
+        let busy =
+            self.attempts.iter().filter(|(_, it)| !matches!(it.state, AttemptState::Mapped(_)));
+        busy.map(|(_, it)| it.worker)
+    }
+
+    /// Whether a split has begun elsewhere than at the record that is known to be its first.
+    pub fn is_known_to_be_wrong(&self, split: &Split, boundaries: RecordBoundaries) -> bool {
+        (split.file as usize) < self.input.file_count()
+            && self.input.known_start(split).is_some_and(|first| first != boundaries.first)
+    }
+
     // Faults.
 
     /// Gives up flushes that seem to hang, and attempts on workers that can reach no other.
@@ -185,6 +202,7 @@ impl MapStage {
         self.abandon_where(cx, |attempt| attempt.worker == worker);
         self.stop_waiting_for(worker);
         self.comparison.forget(worker);
+        self.readers.worker_left(worker);
     }
 
     pub fn worker_joined(&mut self, cx: &mut Context, worker: NodeId) {

@@ -128,9 +128,12 @@ impl MapStage {
         splits.iter().for_each(|it| self.follow_copy(cx, it.split.file, Some(it.content)));
         let is_unmixed = splits.iter().all(|it| self.locality.reads(it.split.file, it.content));
         let ours = |attempt| self.attempts.get(attempt).filter(|ours| ours.worker == worker);
-        let fits = splits.iter().all(|FlushedSplit { attempt, split, .. }| match ours(*attempt) {
-            Some(ours) => ours.split == *split,
-            None => self.input.is_free(split),
+        let fits = splits.iter().all(|it| match ours(it.attempt) {
+            Some(ours) => ours.split == it.split,
+            None => {
+                self.input.is_free(&it.split)
+                    && !self.is_known_to_be_wrong(&it.split, it.boundaries)
+            }
         });
         let partitions = cx.job.plan.as_ref().map_or(0, |plan| plan.bounds.partitions());
         let in_range = segments.is_sorted_by(|a, b| a.partition < b.partition)
@@ -188,18 +191,21 @@ impl MapStage {
         }
     }
 
-    pub fn flush_failed(&mut self, cx: &mut Context, output: MapOutputId, failure: &Failure) {
+    pub fn flush_failed(
+        &mut self,
+        cx: &mut Context,
+        worker: NodeId,
+        output: MapOutputId,
+        failure: &Failure,
+    ) {
         self.abandon_where(cx, |attempt| attempt.state == AttemptState::Flushing(output));
-        // A flush loses a segment only if a kept run is damaged, which is no fault of the job.
-        let is_of_job = !matches!(failure, Failure::Disk(_) | Failure::LostSegment(_));
-        self.failed_flushes += u32::from(is_of_job);
+        if failure.blame() == Blame::Job {
+            cx.job.faults.bench(worker, cx.cluster.now());
+        }
         // A large job may be unlucky more often than a small one.
-        let allowed = MAX_TRIES as usize + cx.job.workers.len() + self.outputs.len() / 4;
-        if self.failed_flushes as usize >= allowed {
-            cx.job.fail(format!(
-                "merging map output failed {} times: {failure}",
-                self.failed_flushes
-            ));
+        let tries = MAX_TRIES as usize + cx.job.workers.len() + self.outputs.len() / 4;
+        if let Some(times) = cx.failed((Task::Flushes, tries), Need::Flush, worker, failure) {
+            cx.job.fail(format!("merging map output failed {times} times: {failure}"));
         }
     }
 

@@ -28,8 +28,14 @@ impl MapStage {
         if cx.job.waves() > 1 {
             self.shares.reorder(|piece| self.order.position(piece));
         }
-        if let Some(file) = self.view(cx.job, cx.cluster).unavailable_file() {
-            self.stall_for(cx, file);
+        match self.view(cx.job, cx.cluster).unavailable_file() {
+            Some(file) => {
+                let name = &self.locality.file(file).name;
+                let reason =
+                    format!("waiting for {name}, of which no worker that is up has a good copy");
+                cx.wait_for(Need::Input, reason);
+            }
+            None => cx.job.waits.end(Need::Input),
         }
     }
 
@@ -70,11 +76,6 @@ impl MapStage {
         pieces.sort_by_key(|(piece, _)| self.strata.pilot_bytes(piece).is_some());
         cluster.count_listing();
         self.shares.list(pieces, cluster.replicas().version);
-    }
-
-    pub(super) fn stall_for(&self, cx: &mut Context, file: u32) {
-        let name = &self.locality.file(file).name;
-        cx.stall(format!("waiting for {name}, of which no worker that is up has a good copy"));
     }
 
     /// Proposes a plan at once, if the job has none and can build on an earlier output.

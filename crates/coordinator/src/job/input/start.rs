@@ -47,7 +47,17 @@ impl MapStage {
         while let Some(lost) = self.input.cuts_lost(&split) {
             self.stop_recomputing(cx, lost);
         }
-        let wave = cx.job.wave_at(position);
+        self.start_split(cx, worker, split, cx.job.wave_at(position));
+    }
+
+    /// Has a worker map a split that is free, and is in no locality group.
+    pub(super) fn start_split(
+        &mut self,
+        cx: &mut Context,
+        worker: NodeId,
+        split: Split,
+        wave: Wave,
+    ) {
         self.input.claim(&split, Claim::Open);
         let needs = match self.view(cx.job, cx.cluster).is_local(&split, worker) {
             true => vec![split.range.clone()],
@@ -72,7 +82,7 @@ impl MapStage {
             }
             let Some(from) = cx.cluster.choose_sender(&holders, worker) else {
                 self.abandon(cx, id);
-                return self.stall_for(cx, file);
+                return self.shares.replan_soon();
             };
             cx.enlist(from);
             let ranges = &[range.clone(), split.range.clone()];
@@ -147,8 +157,15 @@ impl MapStage {
                 _ => {}
             }
         }
-        if alone && let Outcome::Failed(worker, Failure::Input(reason)) = outcome {
-            self.bad_input(cx, moved.file, *worker, reason);
+        match outcome {
+            Outcome::Failed(worker, Failure::Input(reason)) if alone => {
+                self.bad_input(cx, moved.file, *worker, reason)
+            }
+            // A sound copy that is taken for unreadable with another is soon tried again.
+            Outcome::Failed(worker, failure) if failure.blame() == Blame::Storage => {
+                self.cannot_read(cx, moved.file, *worker, failure)
+            }
+            _ => {}
         }
     }
 }

@@ -13,7 +13,9 @@ use std::cmp::Reverse;
 pub(super) fn groups_of(view: &MapView, worker: NodeId) -> impl Iterator<Item = usize> {
     let shares = view.shares;
     let shared = shares.shared_group().filter(|_| !view.locality.is_excluded(worker));
-    let groups = shares.held_by(worker).chain(shared).take_while(|_| shares.is_current());
+    let groups = shares.held_by(worker).chain(shared);
+    let is_benched = view.job.faults.is_benched(worker);
+    let groups = groups.take_while(move |_| shares.is_current() && !is_benched);
     groups.filter(|group| shares.next_piece(*group).is_some())
 }
 
@@ -72,7 +74,9 @@ pub(in crate::job) fn expected_mappers(view: &MapView) -> Vec<Mapper> {
     let mut mappers =
         Vec::from_iter(speeds.iter().map(|&speed| Mapper { start_s: f64::INFINITY, speed }));
     for (id, _) in workers.schedulable_for(now, &view.job.program) {
-        mappers[id.0 as usize].start_s = 0.0;
+        if !view.job.faults.keeps_failing(id) {
+            mappers[id.0 as usize].start_s = 0.0;
+        }
     }
     for (_, attempt) in view.attempts.iter() {
         if let Some(since) = attempt.mapping_since() {

@@ -3,6 +3,7 @@
 use super::base;
 use super::fair_share::is_slow_for;
 use crate::cluster::Cluster;
+use crate::job::blame::Task;
 use crate::job::context::JobCore;
 use crate::job::stage::attempts::ReduceAttempts;
 use crate::job::stage::map_outputs::MapOutputTracker;
@@ -19,6 +20,7 @@ pub(in crate::job) struct ReduceView<'a> {
     pub cluster: &'a Cluster,
     pub job: &'a JobCore,
     pub plan: &'a JobPlan,
+    pub stage: u32,
     pub outputs: &'a MapOutputTracker,
     pub partitions: &'a PartitionTable,
     /// The number of reducers, for each wave, that the partition bounds were chosen for.
@@ -151,7 +153,9 @@ pub(in crate::job) fn replacement(
     let is_cut_off = |id: NodeId| cannot_get(id, |_| true);
     let cost = |id: &NodeId| {
         let ReduceAttempts { excluded, failed_deliveries, .. } = &entry.attempts;
-        let trouble = (is_cut_off(*id), *excluded == Some(*id), failed_deliveries.get(id));
+        let crashes =
+            view.job.faults.failures_on(Task::Reduce(view.stage, partition), workers[*id].port);
+        let trouble = (is_cut_off(*id), crashes, *excluded == Some(*id), failed_deliveries.get(id));
         (trouble, workers[*id].is_sick(), view.partitions.placed_on(*id), workers[*id].partitions)
     };
     let candidates = workers.schedulable_for(now, &view.job.program).map(|(id, _)| id);

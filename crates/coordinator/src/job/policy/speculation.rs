@@ -95,6 +95,7 @@ fn helpers(view: &MapView) -> impl Iterator<Item = NodeId> {
         workers[*id].can_work(now)
             && workers[*id].can_run(&view.job.program)
             && !view.locality.is_excluded(*id)
+            && !view.job.faults.is_benched(*id)
             && view.cluster.has_attachments(*id, &view.job.program)
     };
     let (draining, staying): (Vec<_>, Vec<_>) =

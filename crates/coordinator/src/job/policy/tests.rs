@@ -115,7 +115,15 @@ impl Fixture {
     fn reduce<T>(&self, partitions: &PartitionTable, decide: impl FnOnce(&ReduceView) -> T) -> T {
         let (plan, outputs) = (self.job.plan.as_ref().unwrap(), &MapOutputTracker::default());
         let Fixture { cluster, job, .. } = self;
-        decide(&ReduceView { cluster, job, plan, outputs, partitions, reducers: plan.reducers[0] })
+        decide(&ReduceView {
+            cluster,
+            job,
+            plan,
+            stage: 0,
+            outputs,
+            partitions,
+            reducers: plan.reducers[0],
+        })
     }
 
     /// The reducer that each partition is first given.
@@ -158,7 +166,8 @@ fn running_job() -> JobCore {
         workers: BTreeMap::new(),
         rank: Default::default(),
         reconcile_at: None,
-        stall: None,
+        waits: Default::default(),
+        faults: Default::default(),
         trace: Default::default(),
     }
 }

@@ -27,8 +27,10 @@ const MAX_SICK_WORKERS: usize = 8;
 /// What holds a job up, if anything plain does.
 pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String> {
     let schedulable = cluster.workers().schedulable(cluster.now()).map(|(id, _)| id);
-    match (&job.core.stall, cluster.workers().machines(schedulable)) {
-        (Some((reason, _)), _) => Some(reason.clone()),
+    let waits = Some(&job.core.waits).filter(|it| !it.is_empty());
+    let reason = waits.and_then(|it| it.reason(cluster.now(), &job.stages.busy_workers()));
+    match (reason, cluster.workers().machines(schedulable)) {
+        (Some(reason), _) => Some(reason.clone()),
         (_, 0) => Some("waiting for a worker".into()),
         (_, 1) if job.stages.map.is_complete() => {
             Some("waiting for a second machine, to hold a copy of the output".into())

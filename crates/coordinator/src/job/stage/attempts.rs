@@ -18,9 +18,8 @@ pub(in crate::job) struct ReduceAttempts {
     pub took: Duration,
     /// Whether the partition may be about to be divided, which would waste the copy of a part.
     pub is_copy_held: bool,
-    /// How many have failed, and how many of those for a missing or damaged segment.
+    /// How many have failed, whoever was to blame.
     pub failures: u32,
-    pub lost_segments: u32,
     /// A worker on which they keep failing.
     pub excluded: Option<NodeId>,
     /// How often the partition's segments could not get through to each worker. The worker registry

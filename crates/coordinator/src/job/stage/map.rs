@@ -7,10 +7,11 @@
 use super::Stage;
 use super::broadcast::DIRECT_DIGEST;
 use super::wave::{Pending, StageMapTask};
-use crate::cluster::Cluster;
+use crate::job::blame::Task;
 use crate::job::context::Context;
 use crate::job::input::MapStage;
 use crate::job::policy::direct;
+use crate::job::waits::Need;
 use crate::network::NodeId;
 use crate::tuning::MAX_TRIES;
 use sluice_protocol::*;
@@ -170,21 +171,30 @@ impl Stage {
     /// A stage map can run only where its sources are, so after a failure they are mapped again.
     pub(super) fn map_failed(&mut self, cx: &mut Context, id: MapOutputId, failure: &Failure) {
         let Some(StageMapTask { worker, sources, .. }) = self.map_task(id).cloned() else { return };
+        let wave = self.waves.iter().position(|it| it.tasks().contains_key(&id)).unwrap_or(0);
         self.drop_task(cx, id);
         match failure {
             Failure::LostSegment(lost) if sources.contains(lost) => {
                 cx.blame_for_damage(worker);
                 self.changes.lost_sources.push(*lost)
             }
-            Failure::LostSegment(lost) => self.changes.lost_broadcasts.push(*lost),
+            Failure::LostSegment(lost) => {
+                // It is the copy that this worker was sent which could not be read.
+                cx.blame_for_damage(worker);
+                self.changes.lost_broadcasts.push(*lost)
+            }
             Failure::LostBlob(_) | Failure::LacksFile(..) => {}
             _ => self.changes.lost_sources.extend(sources),
         }
-        self.map_failures += u32::from(!failure.is_of_worker());
+        if let (Blame::Job, _) | (_, Failure::Damaged(_)) = (failure.blame(), failure) {
+            cx.job.faults.bench(worker, cx.cluster.now());
+        }
         // A large job may be unlucky more often than a small one.
-        if self.map_failures >= MAX_TRIES * (self.plan.all_waves() + cx.job.workers.len() as u32) {
-            let (stage, times) = (self.index, self.map_failures);
-            cx.job.fail(format!("stage {stage} failed {times} times: {failure}"));
+        let tries = MAX_TRIES as usize * (self.plan.all_waves() as usize + cx.job.workers.len());
+        let need = Need::Partition(self.plan.partitions_of(wave as Wave).start);
+        if let Some(times) = cx.failed((Task::StageMaps(self.index), tries), need, worker, failure)
+        {
+            cx.job.fail(format!("stage {} failed {times} times: {failure}", self.index));
         }
     }
 
@@ -224,22 +234,24 @@ impl Stage {
     }
 
     /// Whether a wave has its broadcast, and waits for a worker that is up but gets no work.
-    pub(super) fn is_held_up(&self, cluster: &Cluster, wave: Wave) -> bool {
+    pub(super) fn is_held_up(&self, cx: &Context, wave: Wave) -> bool {
         let state = &self.waves[wave as usize];
-        let mut workers = state.pending().keys().map(|id| &cluster.workers()[*id]);
-        state.broadcast.is_some() && workers.any(|it| it.up && !it.can_work(cluster.now()))
+        let is_idle = |id: &NodeId| {
+            cx.cluster.workers()[*id].up && !cx.cluster.can_work_on(*id, &cx.job.program)
+        };
+        state.broadcast.is_some() && state.pending().keys().any(is_idle)
     }
 
     /// The sources that have yet to be mapped, and that are gone or on a worker that holds their
     /// wave up.
-    pub(super) fn lost_sources(&self, cluster: &Cluster, closed_waves: u32) -> Vec<MapOutputId> {
-        let mut lost = Vec::new();
+    pub(super) fn lost_sources(&self, cx: &Context, closed_waves: u32) -> Vec<MapOutputId> {
+        let (cluster, mut lost) = (&*cx.cluster, Vec::new());
         for (wave, state) in (0..).zip(&self.waves).filter(|(wave, _)| !self.skips(*wave)) {
             let is_awaited =
                 self.plan.planned_wave(wave) < closed_waves && state.broadcast.is_some();
             for (&worker, Pending { sources, .. }) in state.pending() {
                 let is_in_the_way = cluster.workers().is_out_of_reach(cluster.now(), worker)
-                    || (is_awaited && !cluster.workers()[worker].can_work(cluster.now()));
+                    || (is_awaited && !cluster.can_work_on(worker, &cx.job.program));
                 let is_gone = |id: MapOutputId| self.sources.holder(id) != Some(worker);
                 lost.extend(sources.iter().filter(|id| is_in_the_way || is_gone(**id)));
             }

@@ -62,7 +62,6 @@ pub(super) struct Stage {
     /// The tries to compute a copy of each partition's parts, and how many have succeeded.
     computed_copies: BTreeMap<Partition, Vec<ComputedCopy>>,
     pub copies_computed: u32,
-    map_failures: u32,
     /// How many parts it has made, in how many seconds, and of how many bytes.
     reduces: (u32, f64, f64),
     /// When each reducer last made one.
@@ -105,7 +104,6 @@ impl Stage {
             unmatched: BTreeMap::new(),
             computed_copies: BTreeMap::new(),
             copies_computed: 0,
-            map_failures: 0,
             reduces: Default::default(),
             last_reduced: BTreeMap::new(),
             changes: Changes::default(),
@@ -116,7 +114,7 @@ impl Stage {
     pub fn view<'a>(&'a self, job: &'a JobCore, cluster: &'a Cluster) -> ReduceView<'a> {
         let Stage { plan, outputs, partitions, .. } = self;
         let reducers = plan.reducers[self.index as usize].min(plan.partitions_of(0).end);
-        ReduceView { cluster, job, plan, outputs, partitions, reducers }
+        ReduceView { cluster, job, plan, stage: self.index, outputs, partitions, reducers }
     }
 
     fn is_last(&self) -> bool {
@@ -250,7 +248,7 @@ impl Stage {
             let busy = partitions.clone().filter(|it| self.wants_reduce(cx.cluster, *it));
             informed.extend(busy.filter_map(|partition| self.partitions[partition].reducer));
             has_changed = self.set_broadcast(cx, wave, broadcast);
-            if is_closed && self.is_held_up(cx.cluster, wave) {
+            if is_closed && self.is_held_up(cx, wave) {
                 cx.reconcile_in(Duration::ZERO);
             }
             self.spread(cx, wave, &informed);
@@ -306,21 +304,47 @@ impl Stage {
         }
     }
 
-    pub fn task_failed(&mut self, cx: &mut Context, task: TaskId, failure: &Failure) {
+    pub fn task_failed(
+        &mut self,
+        cx: &mut Context,
+        worker: NodeId,
+        task: TaskId,
+        failure: &Failure,
+    ) {
         if let TaskId::Stage(output) = task {
             self.map_failed(cx, output, failure);
         }
         self.copy_failed(cx, task);
-        self.reduce_failed(cx, task, failure);
+        self.reduce_failed(cx, worker, task, failure);
     }
 
     /// Gives up whatever is still needed and out of reach, and says whether there was any.
     pub fn give_up_what_is_lost(&mut self, cx: &mut Context, closed_waves: u32) -> bool {
-        let sources = self.lost_sources(cx.cluster, closed_waves);
+        let sources = self.lost_sources(cx, closed_waves);
         let outputs = self.lost_outputs(cx.cluster);
         self.changes.lost_sources.extend(&sources);
         outputs.iter().for_each(|id| self.lose(cx, *id));
         !sources.is_empty() || !outputs.is_empty()
+    }
+
+    /// Gives up all that a worker has made and that is still needed, since its disk damages things.
+    pub fn give_up_outputs_of(&mut self, cx: &mut Context, worker: NodeId) {
+        let is_needed = |all: &[Partition]| all.iter().any(|it| !self.is_reduced(cx.cluster, *it));
+        let outputs = self.outputs.iter().filter(|it| it.1 == Some(worker) && is_needed(it.2));
+        Vec::from_iter(outputs.map(|it| it.0)).into_iter().for_each(|id| self.lose(cx, id));
+        for wave in
+            (0..self.waves.len()).filter(|wave| !self.skips(*wave as Wave)).collect::<Vec<_>>()
+        {
+            let pending = self.waves[wave].pending().get(&worker);
+            self.changes.lost_sources.extend(pending.into_iter().flat_map(|it| &it.sources));
+        }
+    }
+
+    /// The workers that are running one of its maps or reduces.
+    pub fn busy_workers(&self) -> impl Iterator<Item = NodeId> {
+        let entries = self.partitions.ids().map(|it| &self.partitions[it]);
+        let reducers = entries.filter_map(|it| it.attempts.running().and(it.reducer));
+        reducers.chain(self.running_maps().into_iter().map(|(_, worker, _)| worker))
     }
 
     pub fn worker_left(&mut self, cx: &mut Context, worker: NodeId) {

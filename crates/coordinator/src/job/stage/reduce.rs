@@ -12,9 +12,11 @@ use super::attempts::{BroadcastPart, ReduceAttempt, ReduceState, Seal};
 use super::wave::WaveState;
 use super::{Stage, digest_of};
 use crate::cluster::Cluster;
+use crate::job::blame::Task;
 use crate::job::context::Context;
+use crate::job::waits::Need;
 use crate::network::{NodeId, Outcome};
-use crate::tuning::{MAX_COMPRESSED_PORT_RATE, MAX_LOST_SEGMENTS, MAX_TRIES, RETRY_DELAY};
+use crate::tuning::{MAX_COMPRESSED_PORT_RATE, MAX_TRIES, RETRY_DELAY};
 use sluice_protocol::*;
 use std::time::Duration;
 
@@ -118,6 +120,13 @@ impl Stage {
             Some(part) => {
                 if !cx.cluster.copy(part.blob, cx.job.flow(), Purpose::OutputCopy) {
                     cx.reconcile_in(RETRY_DELAY);
+                    if lacks_room(cx.cluster, &part) {
+                        let bytes = units::show_bytes(part.bytes);
+                        let reason = format!(
+                            "waiting for room on another machine, to hold a copy of a part of {bytes}"
+                        );
+                        cx.wait_for(Need::Room, reason);
+                    }
                 }
                 if is_stranded(cx.cluster, &part) {
                     let reducer = self.partitions[partition].reducer;
@@ -252,7 +261,13 @@ impl Stage {
         self.advance(cx, part.partition);
     }
 
-    pub(super) fn reduce_failed(&mut self, cx: &mut Context, task: TaskId, failure: &Failure) {
+    pub(super) fn reduce_failed(
+        &mut self,
+        cx: &mut Context,
+        worker: NodeId,
+        task: TaskId,
+        failure: &Failure,
+    ) {
         let Some(partition) = self
             .partitions
             .find(|entry| entry.attempts.running().is_some_and(|it| it.0.task == task))
@@ -266,9 +281,7 @@ impl Stage {
             self.outputs.holder(*map_output).inspect(|maker| cx.blame_for_damage(*maker));
             self.lose(cx, *map_output);
         }
-        if !failure.is_of_worker() {
-            self.count_failure(cx, partition, failure);
-        }
+        self.count_failure(cx, Some(worker), partition, failure);
     }
 
     /// Discards a part whose records are not those that the mappers wrote.
@@ -281,22 +294,38 @@ impl Stage {
         cx.reconcile_in(Duration::ZERO);
         let emitted = self.partitions[partition].totals();
         let why = format!("its mappers emitted {emitted:?}, but it reduced {read:?}");
-        self.count_failure(cx, partition, &Failure::Retryable(why));
+        self.count_failure(
+            cx,
+            self.partitions[partition].reducer,
+            partition,
+            &Failure::Retryable(why),
+        );
     }
 
     /// A partition that fails twice is tried on another worker, and one that keeps failing fails
     /// the job.
-    fn count_failure(&mut self, cx: &mut Context, partition: Partition, failure: &Failure) {
-        let attempts = self.partitions.attempts_mut(partition);
-        attempts.failures += 1;
-        attempts.lost_segments += u32::from(matches!(failure, Failure::LostSegment(_)));
-        let (failures, lost_segments) = (attempts.failures, attempts.lost_segments);
-        if failures - lost_segments >= MAX_TRIES || lost_segments >= MAX_LOST_SEGMENTS {
-            cx.job
-                .fail(format!("reducing partition {partition} failed {failures} times: {failure}"));
-        } else if failures - lost_segments >= 2 && cx.job.base.is_some() {
+    fn count_failure(
+        &mut self,
+        cx: &mut Context,
+        worker: Option<NodeId>,
+        partition: Partition,
+        failure: &Failure,
+    ) {
+        let (task, need) = (Task::Reduce(self.index, partition), Need::Partition(partition));
+        let tries = (task, MAX_TRIES as usize);
+        if let Some(times) = worker.and_then(|it| cx.failed(tries, need, it, failure)) {
+            return cx
+                .job
+                .fail(format!("reducing partition {partition} failed {times} times: {failure}"));
+        }
+        // These have remedies of their own.
+        if let Failure::Disk(_) | Failure::LostBlob(_) | Failure::LacksFile(..) = failure {
+            return;
+        }
+        self.partitions.attempts_mut(partition).failures += 1;
+        if cx.job.faults.failures(task) >= 2 && cx.job.base.is_some() {
             cx.give_up_base(failure);
-        } else if failures >= 2 {
+        } else if self.partitions[partition].attempts.failures >= 2 {
             self.move_away(cx, partition);
         }
     }
@@ -313,6 +342,15 @@ impl Stage {
 fn is_stranded(cluster: &Cluster, part: &Part) -> bool {
     let holders = cluster.replicas().holders(part.blob).iter().map(|id| &cluster.workers()[*id]);
     holders.filter(|it| it.up).all(|it| it.sends_slowly()) && !is_durable(cluster, part)
+}
+
+/// Whether there are other machines for a further copy of a part, and all of them are too full.
+fn lacks_room(cluster: &Cluster, part: &Part) -> bool {
+    let (workers, holders) = (cluster.workers(), cluster.replicas().holders(part.blob));
+    let is_staying = |id: &NodeId| workers[*id].up && !workers[*id].draining;
+    let has_it = |port| holders.iter().any(|it| is_staying(it) && workers[*it].port == port);
+    let others = workers.ids().filter(|id| is_staying(id) && !has_it(workers[*id].port));
+    others.map(|id| workers[id].free_bytes).max().is_some_and(|room| room <= part.bytes)
 }
 
 fn is_durable(cluster: &Cluster, part: &Part) -> bool {

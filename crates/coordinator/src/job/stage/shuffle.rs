@@ -238,7 +238,7 @@ impl Stage {
                 cx.set_seems_hung(reducer, true);
                 tracing::warn!(partition, "a reduce has timed out, and is tried elsewhere too");
                 self.move_away(cx, partition);
-            } else if !cx.cluster.workers()[reducer].can_work(cx.now()) {
+            } else if !cx.cluster.can_work_on(reducer, &cx.job.program) {
                 self.place(cx, partition, None);
             }
         }

@@ -1,0 +1,104 @@
+//! What holds a job up, and for how long it has.
+//!
+//! Each need has a clock of its own, which stops when the need is met or the job gets further than it
+//! ever was. A job gives up only when one of them has run for the whole of `--input-timeout`.
+
+use crate::network::NodeId;
+use crate::tuning::{MIN_SETBACKS, WAIT_LAPSES};
+use sluice_protocol::{Partition, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Those that come first are the likeliest to be the cause of the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Need {
+    /// A worker that can run the job and read its input.
+    Worker,
+    /// A file that the job's code needs.
+    Attachment,
+    /// Room for a further copy of a part.
+    Room,
+    // Steps that keep failing through no fault of the job. Each need is met when its step succeeds.
+    Map,
+    Flush,
+    Partition(Partition),
+    Copy,
+    /// A living copy of some input.
+    Input,
+}
+
+impl Need {
+    /// Whether it is known only from the failures of tasks and transfers.
+    fn is_step(self) -> bool {
+        matches!(self, Need::Map | Need::Flush | Need::Partition(_) | Need::Copy)
+    }
+}
+
+struct Wait {
+    reason: String,
+    since: Time,
+    /// When the need was last found to be unmet, and how often it has been.
+    reported: Time,
+    reports: u32,
+    /// The workers on which the step has failed.
+    failed_on: BTreeSet<NodeId>,
+}
+
+impl Wait {
+    /// Whether the job goes on elsewhere, given the workers that are running its tasks.
+    fn is_worked_around(&self, need: Need, busy: &BTreeSet<NodeId>) -> bool {
+        (need.is_step() || need == Need::Attachment) && !busy.is_subset(&self.failed_on)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Waits(BTreeMap<Need, Wait>);
+
+impl Waits {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn report(&mut self, need: Need, reason: String, failed_on: Option<NodeId>, now: Time) {
+        let wait = self.0.entry(need).or_insert_with(|| {
+            let (reason, failed_on) = Default::default();
+            Wait { reason, since: now, reported: now, reports: 0, failed_on }
+        });
+        (wait.reason, wait.reported, wait.reports) = (reason, now, wait.reports.saturating_add(1));
+        wait.failed_on.extend(failed_on);
+    }
+
+    pub fn end(&mut self, need: Need) {
+        self.0.remove(&need);
+    }
+
+    /// Returns why the job should give up, if it should.
+    pub fn review(
+        &mut self,
+        now: Time,
+        timeout: Duration,
+        busy: &BTreeSet<NodeId>,
+    ) -> Option<String> {
+        // These are reported again and again for as long as they hold.
+        let lapses = |need: &Need| matches!(need, Need::Worker | Need::Room);
+        self.0.retain(|need, wait| !lapses(need) || now - wait.reported < WAIT_LAPSES);
+        for (need, wait) in &mut self.0 {
+            if wait.is_worked_around(*need, busy) {
+                // Only a later report can show that the work elsewhere has not helped.
+                wait.reports = wait.reports.min(MIN_SETBACKS - 1);
+            } else if wait.reported - wait.since > timeout && wait.reports >= MIN_SETBACKS {
+                return Some(format!("gave up after {timeout:?} of {}", wait.reason));
+            }
+        }
+        None
+    }
+
+    /// What the job waits for now.
+    pub fn reason(&self, now: Time, busy: &BTreeSet<NodeId>) -> Option<&String> {
+        let holds = |(need, wait): &(&Need, &Wait)| {
+            let is_stale = **need == Need::Attachment && now - wait.reported >= WAIT_LAPSES;
+            !is_stale && !wait.is_worked_around(**need, busy)
+        };
+        self.0.iter().find(holds).map(|(_, wait)| &wait.reason)
+    }
+}

@@ -1,0 +1,79 @@
+//! A fault of a machine or of the storage costs a job only time, and its status says what it waits for.
+
+use crate::sandbox::{Sandbox, until};
+use sluice::local_cluster::Signal;
+use std::fs;
+
+fn cluster() -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --workers 2 --threads 1 --allow-stream");
+    sandbox.shell("mkdir in; seq 100000 199999 >in/numbers");
+    sandbox
+}
+
+pub fn until_it_waits_for(sandbox: &Sandbox, what: &str) {
+    until("the job says what it waits for", || {
+        let status = sandbox.status(1);
+        assert!(!status.state.is_final(), "{:?}", status.message);
+        status.message.is_some_and(|it| it.contains(what)) && status.report.remaining_s.is_none()
+    });
+}
+
+/// Starts a job, and holds its workers up once it has mapped some of its input.
+fn begin(sandbox: &Sandbox, input: &str) {
+    sandbox.write("slow", "#!/bin/sh\nsleep 0.4; cat");
+    sandbox.ok(&format!("submit stream --file slow --mapper slow --split-size 25kB {input}"));
+    until("some is mapped", || sandbox.status(1).report.mapped_bytes > 0);
+}
+
+fn commits(sandbox: &Sandbox) {
+    sandbox.ok("wait 1 -o out");
+    assert!(sandbox.parts("out") == fs::read(sandbox.path("in/numbers")).unwrap());
+}
+
+#[test]
+fn input_that_no_worker_can_read_for_a_while_is_waited_for() {
+    for is_adopted in [false, true] {
+        let sandbox = cluster();
+        if is_adopted {
+            sandbox.ok(&format!("data adopt in {}", sandbox.path("in").display()));
+        }
+        begin(&sandbox, if is_adopted { "data:in" } else { "in/numbers" });
+        sandbox.shell("mv in away");
+        until_it_waits_for(&sandbox, "in/numbers: No such file");
+        sandbox.shell("mv away in");
+        commits(&sandbox);
+    }
+}
+
+#[test]
+fn a_path_that_no_worker_has_ever_read_fails_the_job_at_once() {
+    let sandbox = cluster();
+    sandbox.signal("worker", Signal::KILL);
+    until("the workers have left", || sandbox.workers_up() == 0);
+    sandbox.ok("submit wordcount in/numbers");
+    sandbox.shell("mv in away");
+    sandbox.restart();
+    sandbox.fails("wait 1", "in/numbers: No such file");
+}
+
+#[test]
+fn a_wait_ends_with_its_cause_though_the_job_has_got_no_further() {
+    let sandbox = cluster();
+    sandbox.ok("data put in in/numbers");
+    sandbox.write("nap", "sleep 600");
+    sandbox.ok("submit stream --file nap --mapper nap data:in");
+    sandbox.signal("worker", Signal::KILL);
+    until_it_waits_for(&sandbox, "no worker that is up has a good copy");
+    sandbox.restart();
+    until("it waits no longer", || sandbox.status(1).message.is_none());
+}
+
+#[test]
+fn a_job_outlives_the_loss_of_all_scratch_files() {
+    let sandbox = cluster();
+    begin(&sandbox, "in/numbers");
+    sandbox.shell(
+        "mkdir gone; for n in 1 2; do mv cluster/worker-$n/scratch/job-* gone || true; done",
+    );
+    commits(&sandbox);
+}
