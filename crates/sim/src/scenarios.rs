@@ -402,7 +402,10 @@ fn a_job_whose_segments_are_always_corrupt_fails_and_says_why() {
         });
         assert!(ended, "it retries for ever");
         let message = world.client(client).status.clone().and_then(|status| status.message);
-        assert!(message.is_some_and(|why| why.contains("missing or damaged")));
+        assert!(
+            message.as_ref().is_some_and(|why| why.contains("missing or damaged")),
+            "{message:?}"
+        );
     }
 }
 

@@ -47,7 +47,7 @@ async fn input_that_changes_before_or_during_a_map_is_fatal() {
     fs::write(rig.path("input-1"), "figs\n").unwrap();
     assert!(changed(&leader.map(task.clone()).await.unwrap_err()));
     fs::remove_file(rig.path("input-1")).unwrap();
-    assert!(matches!(leader.map(task).await, Err(Failure::Input(_))));
+    assert!(matches!(leader.map(task).await, Err(Failure::Unreadable(_))));
 
     leader.send(FromLeader::Map(JOB, rig.task(1, &gate.line("map"))));
     gate.reached().await;

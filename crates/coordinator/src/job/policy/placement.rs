@@ -3,7 +3,6 @@
 use super::base;
 use super::fair_share::is_slow_for;
 use crate::cluster::Cluster;
-use crate::job::blame::Task;
 use crate::job::context::JobCore;
 use crate::job::stage::attempts::ReduceAttempts;
 use crate::job::stage::map_outputs::MapOutputTracker;
@@ -20,7 +19,6 @@ pub(in crate::job) struct ReduceView<'a> {
     pub cluster: &'a Cluster,
     pub job: &'a JobCore,
     pub plan: &'a JobPlan,
-    pub stage: u32,
     pub outputs: &'a MapOutputTracker,
     pub partitions: &'a PartitionTable,
     /// The number of reducers, for each wave, that the partition bounds were chosen for.
@@ -153,9 +151,9 @@ pub(in crate::job) fn replacement(
     let is_cut_off = |id: NodeId| cannot_get(id, |_| true);
     let cost = |id: &NodeId| {
         let ReduceAttempts { excluded, failed_deliveries, .. } = &entry.attempts;
-        let crashes =
-            view.job.faults.failures_on(Task::Reduce(view.stage, partition), workers[*id].port);
-        let trouble = (is_cut_off(*id), crashes, *excluded == Some(*id), failed_deliveries.get(id));
+        let failures = entry.attempts.failed_on.get(&workers[*id].port);
+        let trouble =
+            (is_cut_off(*id), failures, *excluded == Some(*id), failed_deliveries.get(id));
         (trouble, workers[*id].is_sick(), view.partitions.placed_on(*id), workers[*id].partitions)
     };
     let candidates = workers.schedulable_for(now, &view.job.program).map(|(id, _)| id);

@@ -115,15 +115,7 @@ impl Fixture {
     fn reduce<T>(&self, partitions: &PartitionTable, decide: impl FnOnce(&ReduceView) -> T) -> T {
         let (plan, outputs) = (self.job.plan.as_ref().unwrap(), &MapOutputTracker::default());
         let Fixture { cluster, job, .. } = self;
-        decide(&ReduceView {
-            cluster,
-            job,
-            plan,
-            stage: 0,
-            outputs,
-            partitions,
-            reducers: plan.reducers[0],
-        })
+        decide(&ReduceView { cluster, job, plan, outputs, partitions, reducers: plan.reducers[0] })
     }
 
     /// The reducer that each partition is first given.

@@ -3,7 +3,7 @@
 //! Each attempt records the digest of what it was given. Results whose digest is stale are kept,
 //! since an invalidated map output may yet return.
 
-use crate::network::NodeId;
+use crate::network::{NodeId, Port};
 use sluice_protocol::{MapOutputId, Part, RecordTotals, Segment, TaskId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,8 +18,8 @@ pub(in crate::job) struct ReduceAttempts {
     pub took: Duration,
     /// Whether the partition may be about to be divided, which would waste the copy of a part.
     pub is_copy_held: bool,
-    /// How many have failed, whoever was to blame.
-    pub failures: u32,
+    /// How many have failed on each machine, whoever was to blame.
+    pub failed_on: BTreeMap<Port, u32>,
     /// A worker on which they keep failing.
     pub excluded: Option<NodeId>,
     /// How often the partition's segments could not get through to each worker. The worker registry

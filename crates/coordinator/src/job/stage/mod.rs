@@ -114,7 +114,7 @@ impl Stage {
     pub fn view<'a>(&'a self, job: &'a JobCore, cluster: &'a Cluster) -> ReduceView<'a> {
         let Stage { plan, outputs, partitions, .. } = self;
         let reducers = plan.reducers[self.index as usize].min(plan.partitions_of(0).end);
-        ReduceView { cluster, job, plan, stage: self.index, outputs, partitions, reducers }
+        ReduceView { cluster, job, plan, outputs, partitions, reducers }
     }
 
     fn is_last(&self) -> bool {

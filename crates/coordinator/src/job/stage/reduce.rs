@@ -322,10 +322,12 @@ impl Stage {
         if let Failure::Disk(_) | Failure::LostBlob(_) | Failure::LacksFile(..) = failure {
             return;
         }
-        self.partitions.attempts_mut(partition).failures += 1;
+        let failed_on = &mut self.partitions.attempts_mut(partition).failed_on;
+        worker.inspect(|it| *failed_on.entry(cx.cluster.workers()[*it].port).or_default() += 1);
+        let failures: u32 = failed_on.values().sum();
         if cx.job.faults.failures(task) >= 2 && cx.job.base.is_some() {
             cx.give_up_base(failure);
-        } else if self.partitions[partition].attempts.failures >= 2 {
+        } else if failures >= 2 {
             self.move_away(cx, partition);
         }
     }
