@@ -77,6 +77,7 @@ pub struct Host {
     /// On a worker, the files that the job named in [`Job::on_demand`].
     pub on_demand: Vec<OnDemand>,
     /// On a worker, a folder that all of the job's executors share, and that is removed when it ends.
+    /// The stem of its name stays the same when the worker restarts.
     pub common_folder: Option<PathBuf>,
 }
 

@@ -76,7 +76,7 @@ impl Cache {
 
     /// Notes that `key` stands for the file with this hash.
     pub fn remember(&self, key: &str, hash: ContentHash) -> Result<()> {
-        fs::write(self.note(key), hash.0).map_err(disk(&self.0))
+        fs::write(self.note(key), hash.0).map(|()| self.evict()).map_err(disk(&self.0))
     }
 
     /// Opens the file that `key` stands for, if it is still here.

@@ -393,6 +393,7 @@ fn a_split_that_takes_all_memory_fails_its_job_and_no_other() {
 fn a_job_whose_segments_are_always_corrupt_fails_and_says_why() {
     for (_, world) in both_plans(1) {
         let mut world = impatient(world);
+        (0..WORKERS).for_each(|node| world.worker(node).corrupts_all = true);
         // No split has this byte, but the checker then lets the job fail.
         world.workload.poison = Some((JobId(1), u64::MAX));
         let client = world.submit("ada", 0);

@@ -105,6 +105,8 @@ pub(crate) struct Worker {
     pub health: Health,
     /// What all of its maps and reduces end with.
     pub failure: Option<Failure>,
+    /// Whether no segment can be read from its disk.
+    pub corrupts_all: bool,
     /// Whether all of its guesses at a first record are wrong.
     pub misguesses: bool,
     /// How much of its disk is taken by other things.
@@ -815,9 +817,10 @@ impl World {
         partition: Partition,
         segments: &[(MapOutputId, Segment)],
     ) -> Result<(), Failure> {
-        let Worker { state, corrupt, failure, .. } = self.worker(node);
+        let Worker { state, corrupt, corrupts_all, failure, .. } = self.worker(node);
         failure.clone().filter(|it| it.blame() != Blame::Storage).map_or(Ok(()), Err)?;
-        let is_corrupt = |(id, _): &&(MapOutputId, _)| corrupt.contains(&(*id, partition));
+        let is_corrupt =
+            |(id, _): &&(MapOutputId, _)| *corrupts_all || corrupt.contains(&(*id, partition));
         let Some((id, copy)) = segments.iter().find(is_corrupt) else { return Ok(()) };
         state.segment_damaged(job, (*id, partition), copy);
         Err(Failure::LostSegment(*id))

@@ -87,9 +87,11 @@ impl Reference {
         if let Some(file) = host.received(hash) {
             return Reference::new(path, hash, Storage::File(file), cache);
         }
-        // A pin does not outlast its worker, but this note that the user could read the file does.
+        // A pin does not outlast its worker, but this note that the job could read the file does.
         let wanted = host.on_demand.iter().find(|it| it.hash == hash);
-        let note = cache.zip(wanted.map(|it| format!("read as {}", it.dataset)));
+        let job = host.common_folder.as_ref().and_then(|it| it.file_stem());
+        let note =
+            cache.zip(wanted.zip(job).map(|(it, job)| format!("{job:?} read {}", it.dataset)));
         let failure = match Reference::of_opened(&|| host.open_to_read(path), cache) {
             Ok(found) if found.hash == hash => {
                 if let (Some((cache, key)), Storage::File(_)) = (note, &found.packed.storage) {

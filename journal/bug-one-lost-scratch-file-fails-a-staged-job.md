@@ -1,0 +1,13 @@
+# One deleted scratch file failed a job
+
+**How it showed.** The inbox of one worker was deleted, and the job failed with "stage 1 failed 40 times".
+
+**Cause.** The worker went on writing to the deleted file, the leader never blamed the receiver of a broadcast, and each
+loss counted against the stage. An executor likewise kept a folder that was gone.
+
+**Fix.** Lost segments are the machine's fault and cost no try. The receiver is blamed. The worker starts a new inbox,
+and an executor opens the job afresh.
+
+**Test.** `what_comes_after_the_file_was_deleted_can_be_read` and `a_job_outlives_the_loss_of_all_scratch_files`.
+
+**Cost.** One `stat` for each segment received and for each call of an executor.

@@ -1,0 +1,12 @@
+# The upload of a reference was given up for good
+
+**How it showed.** The second machine came late, and `sluice run` never uploaded the reference.
+
+**Cause.** Three failed uploads, for any reason, ended all tries.
+
+**Fix.** The client tries for as long as it waits, with pauses of up to 16 s. It does not pack the reference again if
+its cache has been deleted.
+
+**Test.** `its_upload_is_tried_until_it_succeeds`.
+
+**Cost.** None.

@@ -1,0 +1,14 @@
+# Two short outages counted as one long one
+
+**How it showed.** All workers restarted for a second, twice, and the job "gave up after 12s". In between its status
+said that no worker had the input.
+
+**Cause.** A job had one clock for all reasons to wait, and only work beyond its high-water mark stopped it.
+
+**Fix.** Each need has its own clock (`job/waits.rs`), which stops when the need is met. A step that fails through no
+fault of the job is a need until that step succeeds. The job gives up only at a further failure after the timeout, and
+not while other workers are at its tasks. The status shows only a wait that holds the job up, and then no time to go.
+
+**Test.** `a_wait_ends_with_its_cause_though_the_job_has_got_no_further`.
+
+**Cost.** A job whose only holder of some input keeps coming and going waits for as long as that goes on.
