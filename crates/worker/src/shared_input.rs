@@ -23,7 +23,7 @@ pub struct SharedInput {
 }
 
 enum Origin {
-    File(Plain),
+    File(Box<Plain>),
     /// Every read names the ETag, and so fails if the object has been replaced.
     Object(Object, Option<String>),
 }
@@ -44,7 +44,7 @@ impl SharedInput {
             }
             Origin::Object(object, found.etag)
         } else {
-            Origin::File(Plain::open(host, seen, listed, bytes)?)
+            Origin::File(Plain::open(host, seen, listed, bytes)?.into())
         };
         Ok(SharedInput { origin, listed: listed.clone(), bytes, slots, window: Mutex::default() })
     }
