@@ -4,9 +4,9 @@
 
 **Cause.** Three failed uploads, for any reason, ended all tries.
 
-**Fix.** The client tries for as long as it waits, with pauses of up to 16 s. It does not pack the reference again if
-its cache has been deleted.
+**Fix.** The client tries for as long as it waits, with pauses of up to 16 s. It keeps the packed copy open, in case
+its cache is deleted.
 
-**Test.** `its_upload_is_tried_until_it_succeeds`.
+**Test.** `its_upload_is_tried_until_it_succeeds` and `a_run_uploads_it_though_its_cache_has_been_deleted`.
 
 **Cost.** None.

@@ -5,11 +5,12 @@
 
 use crate::error::{Error, Result, at};
 use crate::{Client, LocalFile};
-use sluice_mapreduce::Cache;
+use sluice_mapreduce::{Cache, disk};
 use sluice_protocol::{
     Attachment, ContentHash, DEFAULT_COPIES, JobSpec, OnDemand, Program, units::show_bytes,
 };
 use std::fs;
+use std::io::{self, Seek};
 use std::path::Path;
 
 /// Small enough that a transfer which fails loses a few seconds.
@@ -49,9 +50,24 @@ impl Client {
         self.put(dataset, &files, Some(Attachment::MAX_BYTES), copies, "", None).await
     }
 
+    /// Keeps these files of the cache open, since anybody may empty that while their job waits.
+    pub(crate) fn hold(&mut self, files: &[OnDemand]) {
+        let open = |it: &OnDemand| Some((it.hash, Cache::of_user()?.get(it.hash)?));
+        self.held = files.iter().filter_map(open).collect();
+    }
+
     /// Uploads a file that a worker lacks, from this user's cache.
     pub(crate) async fn supply(&mut self, file: &OnDemand) -> Result<()> {
-        let cache = Cache::of_user().filter(|cache| cache.get(file.hash).is_some());
+        let cache = Cache::of_user();
+        if let Some(cache) = cache.as_ref().filter(|cache| cache.get(file.hash).is_none())
+            && let Some((_, held)) = self.held.iter_mut().find(|it| it.0 == file.hash)
+        {
+            cache.insert(&mut |out| {
+                let copied = held.rewind().and_then(|()| io::copy(held, out));
+                copied.map(drop).map_err(disk(&cache.path(file.hash)))
+            })?;
+        }
+        let cache = cache.filter(|cache| cache.get(file.hash).is_some());
         let cache = cache.ok_or_else(|| Error::Local("this machine does not have it".into()))?;
         let files = LocalFile::list(&[cache.path(file.hash)])?;
         self.put(&file.dataset, &files, Some(ON_DEMAND_BLOCK_BYTES), DEFAULT_COPIES, "", None).await

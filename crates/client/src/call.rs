@@ -63,6 +63,8 @@ pub struct Client {
     cluster: Option<u128>,
     session: Option<Session>,
     requests: u64,
+    /// The on-demand files of the job that it last submitted, in case they leave the cache.
+    pub(crate) held: Vec<(sluice_protocol::ContentHash, std::fs::File)>,
 }
 
 /// What all tries of one request have in common, besides the request. The leader answers each with
@@ -112,6 +114,7 @@ impl Client {
             cluster: None,
             session: None,
             requests: 0,
+            held: Vec::new(),
         })
     }
 

@@ -39,6 +39,7 @@ impl Client {
     /// If the command has submitted it before, the answer is that job, whatever has changed since.
     pub async fn submit_as(&mut self, command: &Command, spec: &JobSpec) -> Result<JobStatus> {
         let (spec, attached) = detach_options(spec)?;
+        self.hold(&spec.program.on_demand);
         // The output cannot be fetched without its options, so they need as many copies.
         let (copies, submit) = (spec.copies, Request::Submit(spec));
         // To check the repeat of an adoption, the workers list its folder.

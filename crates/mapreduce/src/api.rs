@@ -332,7 +332,14 @@ pub fn disk(path: &Path) -> impl Fn(std::io::Error) -> Failure + '_ {
     }
 }
 
-/// Reports an error in writing a part as a fault of this machine's disk.
+/// Reports an error in writing a part as a fault of this machine's disk, unless the job's own code has
+/// made the error up.
 pub fn unwritable(error: std::io::Error) -> Failure {
-    Failure::Disk(format!("cannot write the output: {error}"))
+    let why = format!("cannot write the output: {error}");
+    match error.kind() {
+        std::io::ErrorKind::InvalidInput | std::io::ErrorKind::InvalidData => {
+            Failure::Retryable(why)
+        }
+        _ => Failure::Disk(why),
+    }
 }

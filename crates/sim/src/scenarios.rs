@@ -429,7 +429,7 @@ fn machines_whose_tasks_all_fail_cost_only_time() {
     let failures = [Failure::Retryable, Failure::Damaged, Failure::Unreadable, Failure::Outage];
     for (seed, mut world) in both_plans(48) {
         let failure = failures[seed as usize % 4]("it is broken".into());
-        world.fail_tasks_on(0..1 + seed as usize % 3, Some(failure));
+        world.fail_tasks_on(0..1 + seed as usize % 5, Some(failure));
         let client = world.submit("ada", 0);
         world.commits_within(ms(600_000), client, &format!("seed {seed}"));
     }

@@ -80,6 +80,11 @@ impl Faults {
         self.benched.contains(&worker)
     }
 
+    /// Whether a worker's last map has failed.
+    pub fn is_suspect(&self, worker: NodeId) -> bool {
+        self.bench.contains_key(&worker)
+    }
+
     /// Whether a worker is benched, and not for the first time. Others then take over its input.
     pub fn keeps_failing(&self, worker: NodeId) -> bool {
         self.is_benched(worker) && self.bench.get(&worker).is_some_and(|it| it.failures > 1)

@@ -133,6 +133,22 @@ fn a_submitted_job_finds_a_reference_that_comes_late() {
 }
 
 #[test]
+fn a_run_uploads_it_though_its_cache_has_been_deleted() {
+    let mut sandbox = Sandbox::new();
+    let cache = sandbox.path("cache");
+    sandbox.set("SLUICE_CACHE", cache.to_string_lossy());
+    let expected = sandbox.cohort(4_000_000);
+    cluster(&sandbox, 4);
+    sandbox.signal("worker", Signal::KILL);
+    let mut run = sandbox.start(&format!("run {VARIANTS} -o out cohort/*.bam"));
+    until("the job is submitted", || sandbox.job_count() == 1);
+    sandbox.shell("rm -r cache");
+    sandbox.restart();
+    run.ends();
+    assert!(sandbox.vcf("out") == expected);
+}
+
+#[test]
 fn its_upload_is_tried_until_it_succeeds() {
     let mut sandbox = Sandbox::new();
     let cache = sandbox.path("cache");

@@ -366,7 +366,7 @@ fn an_object_has_its_whole_name_on_one_machine_too() {
 fn a_job_waits_while_its_input_on_s3_is_out_of_reach() {
     let mut sandbox = Sandbox::new();
     let server = Server::start(&mut sandbox);
-    s3(&sandbox, "yes word | head -1000 >text; s3 /text -T text");
+    s3(&sandbox, "seq 1000 | sed s,.*,word, >text; s3 /text -T text");
     // The workers' way to S3 answers 503 until it is opened.
     let (listener, port) = (TcpListener::bind("127.0.0.1:0").unwrap(), server.ports[6]);
     sandbox.set("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
@@ -385,7 +385,7 @@ fn a_job_waits_while_its_input_on_s3_is_out_of_reach() {
             }
         }
     });
-    sandbox.up("--schedulers 1 --workers 2 --threads 1 --root s3://lab");
+    sandbox.up("--schedulers 1 --workers 2 --threads 1");
     sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{port}"));
     sandbox.ok("submit wordcount s3://lab/text");
     crate::faults::until_it_waits_for(&sandbox, "input that cannot be read");

@@ -172,8 +172,8 @@ impl MapStage {
                 let (faults, is_remote) = (&cx.job.faults, !view.is_local(&split, id));
                 (
                     faults.failures_on(task, it.port),
+                    faults.is_suspect(id),
                     is_remote,
-                    faults.is_benched(id),
                     !it.has_idle_thread(),
                 )
             },

@@ -151,7 +151,8 @@ pub(in crate::job) fn replacement(
     let is_cut_off = |id: NodeId| cannot_get(id, |_| true);
     let cost = |id: &NodeId| {
         let ReduceAttempts { excluded, failed_deliveries, .. } = &entry.attempts;
-        let failures = entry.attempts.failed_on.get(&workers[*id].port);
+        let failures =
+            (entry.attempts.failed_on.get(&workers[*id].port), view.job.faults.is_suspect(*id));
         let trouble =
             (is_cut_off(*id), failures, *excluded == Some(*id), failed_deliveries.get(id));
         (trouble, workers[*id].is_sick(), view.partitions.placed_on(*id), workers[*id].partitions)
