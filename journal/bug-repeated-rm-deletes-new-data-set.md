@@ -9,7 +9,11 @@
 of its data set, which no later one has, and is done if that one is gone. After status 4 that id is the token to repeat it
 with. The tokens of edits [outlast their data set](bug-forgotten-tokens.md).
 
-**Test.** `a_repeated_removal_spares_the_data_set_that_has_taken_the_name`,
+An independent check found that a removal which had seen no data set still went by name alone, so that its repeat could delete one that was made
+meanwhile. It now says that it has seen none.
+
+**Test.** `a_removal_that_meant_no_data_set_spares_one_that_is_made_before_its_repeat`,
+`a_repeated_removal_spares_the_data_set_that_has_taken_the_name`,
 `a_repeated_sharing_does_not_undo_a_later_unsharing` and
 `a_removal_with_its_token_spares_a_later_data_set_that_is_the_same_in_all_else`.
 

@@ -23,4 +23,4 @@ The new options are compared with the job's stored spec, so fingerprints are unc
 
 **Test.** `a_token_stands_for_every_option_of_its_job`.
 
-**Cost.** A retry must repeat the scheduling options too.
+**Cost.** A retry must repeat the scheduling options too. It may leave out the two sizes, as it always could, since it then accepts any.

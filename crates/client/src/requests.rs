@@ -203,9 +203,9 @@ impl Client {
     }
 
     /// Deletes a data set. With an `id`, it succeeds once that one is gone, and spares any other that
-    /// has taken the name.
+    /// has taken the name. Without one, it spares any that this user can see.
     pub async fn remove_exactly(&mut self, name: &str, id: Option<String>) -> Result<()> {
-        let command = Command::new(id.map(Proviso::Removing));
+        let command = Command::new(Some(Proviso::Removing(id.unwrap_or_default())));
         done(self.call_as(command, Request::Remove(name.into()), Deadline::SinceStart).await?)
     }
 

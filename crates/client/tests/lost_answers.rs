@@ -122,6 +122,8 @@ async fn a_removal_whose_answer_was_lost_is_repeated_for_the_same_data_set() {
     assert_eq!(tries[0], tries[1]);
     assert!(matches!(&tries[0].1, Some((_, Some(Proviso::Removing(id)))) if id == "first"));
     assert!(matches!(client.remove("reads").await, Err(Error::Refused(_))));
+    let last = heard.lock().unwrap().pop().unwrap().1;
+    assert!(matches!(last, Some((_, Some(Proviso::Removing(id)))) if id.is_empty()));
 }
 
 #[tokio::test]

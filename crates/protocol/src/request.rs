@@ -156,7 +156,7 @@ pub enum Proviso {
     /// neither does.
     Adopting(NewAdoption),
     /// A [`Request::Remove`] is meant only for the data set that has this [`DatasetSummary::id`]. It
-    /// is done if that one is gone.
+    /// is done if that one is gone. An empty id says that the command has seen none of that name.
     Removing(String),
 }
 

@@ -141,7 +141,16 @@ impl Leader {
             change => change.new_dataset().is_some_and(|(other, _)| *other == name),
         };
         let entry = self.cluster.meta().datasets.get(&name);
-        let reply = if entry.is_none_or(|entry| entry.id() != id) {
+        let reply = if id.is_empty() {
+            let (caller, resource) = (self.cluster.caller(request_id), Resource::in_catalog(&name));
+            let is_listed = entry.is_some()
+                && !Attachment::is_dataset(&name)
+                && caller.may(self.cluster.meta(), Action::Inspect, &resource);
+            if !is_listed {
+                return self.request(request_id, Request::Remove(name));
+            }
+            Err(Refusal::not_found(format!("there was no data set {name} when this command began")))
+        } else if entry.is_none_or(|entry| entry.id() != id) {
             Ok(Reply::Done)
         } else if self.cluster.proposed().any(gives_it_away) {
             // The removal would come after that change, and might find another data set.

@@ -120,10 +120,12 @@ impl Fingerprint {
 
 /// The options of a job that its fingerprint leaves out. They do not change its output, but whoever
 /// changes one wants to see the job run that way: `--reuse none` is a check of what was reused.
-fn how_it_runs(spec: &JobSpec) -> impl PartialEq {
-    let JobSpec { reuse, priority, split_bytes, partition_bytes, reducers, stages, waves, .. } =
-        *spec;
-    (reuse, priority, split_bytes, partition_bytes, reducers, stages, waves)
+/// A repeat that leaves the size of the pieces to the planner is content with any.
+fn runs_as(spec: &JobSpec, earlier: &JobSpec) -> bool {
+    let how = |it: &JobSpec| (it.reuse, it.priority, it.reducers, it.stages, it.waves);
+    how(spec) == how(earlier)
+        && spec.split_bytes.or(earlier.split_bytes) == earlier.split_bytes
+        && spec.partition_bytes.or(earlier.partition_bytes) == earlier.partition_bytes
 }
 
 /// Who was absent from the latest adoption of all of a folder, by the folder.
@@ -147,7 +149,7 @@ pub(crate) struct Entry {
     #[serde(with = "since::OptionalField::<5>")]
     pub making: Option<receipts::Making>,
     #[serde(with = "since::OptionalField::<5>")]
-    absences: Absences,
+    pub absences: Absences,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -335,7 +337,7 @@ impl Entry {
     /// Refuses a request that has the token of the one that added this data set, but other files.
     pub fn token_conflict(&self) -> Refusal {
         Refusal::conflict(format!(
-            "a data set {} exists, and this token added it with other files or copies, or it has \
+            "a data set {} exists, and this token added it with other files or options, or it has \
              been edited since; remove it or choose another name",
             self.dataset.name
         ))
@@ -552,8 +554,7 @@ impl MetaState {
     /// content, because that job's output would be a wrong answer.
     pub(crate) fn repeated_job(&self, spec: &JobSpec) -> Result<Option<JobId>, Refusal> {
         let repeats = |earlier: &JobRecord| {
-            self.fingerprint(spec).repeats(&earlier.fingerprint)
-                && how_it_runs(spec) == how_it_runs(&earlier.spec)
+            self.fingerprint(spec).repeats(&earlier.fingerprint) && runs_as(spec, &earlier.spec)
         };
         match self.job_of(spec) {
             None if let Some(job) = self.receipts.job_with_token(&spec.user, &spec.token) => {

@@ -99,6 +99,17 @@ fn a_repeated_removal_spares_the_data_set_that_has_taken_the_name() {
 }
 
 #[test]
+fn a_removal_that_meant_no_data_set_spares_one_that_is_made_before_its_repeat() {
+    let (mut scenario, remove) = (Scenario::new(), Request::Remove("reads".into()));
+    for _ in 0..2 {
+        let refusal = scenario.attempt(1, &remove, Some(Proviso::Removing("".into()))).unwrap_err();
+        assert_eq!(refusal.code, RefusalCode::NotFound);
+        scenario.make("first", &["a"]);
+    }
+    assert_eq!(scenario.catalog().len(), 1);
+}
+
+#[test]
 fn a_repeated_sharing_does_not_undo_a_later_unsharing() {
     let mut scenario = Scenario::new();
     scenario.make("first", &["a"]);
@@ -161,6 +172,15 @@ fn a_token_stands_for_every_option_of_its_job() {
         assert!(scenario.refusal(Request::Submit(other)).unwrap().reason.contains("other options"));
     }
     assert_eq!(scenario.refusal(Request::Submit(spec(1))), None);
+}
+
+#[test]
+fn a_repeat_may_leave_the_size_of_the_splits_to_the_planner_but_not_ask_for_another() {
+    let mut scenario = Scenario::new();
+    let submit = |split_bytes| Request::Submit(JobSpec { split_bytes, ..spec(1) });
+    assert_eq!(scenario.refusal(submit(Some(1 << 20))), None);
+    assert_eq!(scenario.refusal(submit(None)), None);
+    assert!(scenario.refusal(submit(Some(2 << 20))).is_some());
 }
 
 #[test]
