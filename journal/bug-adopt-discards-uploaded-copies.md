@@ -10,6 +10,9 @@ copy, both replicated copies were deleted, and the loss of one machine lost it.
 spared too. With `--trust-copies` equality is unknown, so a file of equal length is refused. Edits in old logs replay as
 they did.
 
-**Test.** `an_adoption_leaves_an_equal_uploaded_file_as_it_is`.
+An independent check found that this also spared an uploaded file whose blocks were lost, so that the adoption succeeded and the file stayed
+unreadable. That adoption is now refused, and says what to do.
+
+**Test.** `an_adoption_leaves_an_equal_uploaded_file_as_it_is`, `an_adoption_does_not_claim_to_bring_back_an_uploaded_file_that_is_lost`.
 
 **Cost.** To give up the replicas of a file on purpose takes two edits.

@@ -8,7 +8,11 @@
 (`job/input/comparison.rs`). It also waits for listings that are on their way, and a new leader waits for the workers to find it. A holder that is
 down, or makes no progress for 30 seconds, is not waited for, and the report names its copies.
 
-**Test.** `a_first_night_compares_the_copies_of_living_workers_before_it_commits`, `a_job_does_not_wait_for_a_dead_holder_and_names_its_copy`.
+An independent check found that a holder was given up at the instant at which its connection broke, and that one without tasks was not asked again when it
+came back. It now has 3 seconds, and is asked again.
+
+**Test.** `a_job_gives_a_holder_whose_connection_has_broken_time_to_come_back`, `a_job_gives_up_on_a_living_holder_that_makes_no_progress_and_names_its_copy`,
+`a_first_night_compares_the_copies_of_living_workers_before_it_commits`, `a_job_does_not_wait_for_a_dead_holder_and_names_its_copy`.
 
 **Cost.** A first night reads every copy before it commits, not just one. With `sluice-lab bench first-night --workers 12 --slots 3 --size 36MB
 --samples 18 --map-time 3s --port-rate 2Mbit`, on a very busy host, the output was delivered after 9.1 and 9.4 s, against 4.1 and 4.0 s before. The last copy

@@ -154,6 +154,9 @@ pub enum ToLeader {
     /// The worker is getting on with a [`FromLeader::HashNow`]. It says so every second.
     #[serde(with = "since::Variant::<5>")]
     Hashing(()),
+    /// The answer to [`FromLeader::Identify`]. A copy that cannot be opened has no id.
+    #[serde(with = "since::Variant::<5>")]
+    Identified((JobId, Vec<(u32, Option<FileId>)>)),
 }
 
 impl ToLeader {
@@ -272,6 +275,9 @@ pub enum FromLeader {
     /// To a worker: keep these, and show them to every later leader.
     #[serde(with = "since::Variant::<5>")]
     Withdrawn(Vec<Withdrawal>),
+    /// Say which files these paths lead to now. They are adopted copies of a job's files of these numbers.
+    #[serde(with = "since::Variant::<5>")]
+    Identify((JobId, Vec<(u32, String)>)),
 }
 
 /// What the catalog says of one worker's copy of an adopted file.

@@ -111,6 +111,7 @@ impl ToLeader {
                 let why = too_large_to_send("the list of the folder's files");
                 send(ToLeader::Listed(number, Err(why + "; adopt its subfolders one at a time")))
             }
+            ToLeader::Identified((job, ids)) => halves(ids, |it| ToLeader::Identified((job, it))),
             ToLeader::Unmounted((number, mut why)) => {
                 shorten(&mut why);
                 send(ToLeader::Unmounted((number, why)))
@@ -184,6 +185,7 @@ impl FromLeader {
             FromLeader::Withdrawn(all) => halves(all, FromLeader::Withdrawn),
             FromLeader::Revoked(serials) => halves(serials, FromLeader::Revoked),
             FromLeader::Hash(copies) => halves(copies, FromLeader::Hash),
+            FromLeader::Identify((job, all)) => halves(all, |it| FromLeader::Identify((job, it))),
             FromLeader::HashNow(copies) => halves(copies, FromLeader::HashNow),
             FromLeader::DropKept(files, user) => {
                 halves(files, |files| FromLeader::DropKept(files, user.clone()))

@@ -355,6 +355,10 @@ impl World {
             FromLeader::List(number, folder, options, ..) => {
                 return self.list_folder(node, *number, folder, options);
             }
+            FromLeader::Identify((job, paths)) => {
+                let ids = paths.iter().map(|(file, _)| (*file, None)).collect();
+                return self.report(node, ToLeader::Identified((*job, ids)));
+            }
             FromLeader::HashNow(files) => {
                 return files.iter().for_each(|file| self.hash_now(node, file.clone()));
             }

@@ -9,7 +9,7 @@ use crate::lock;
 use crate::plain::open_regular;
 use crate::worker::Worker;
 use sluice_mapreduce::Host;
-use sluice_protocol::{AdoptedCopy, ContentHash, ContentHasher, ToLeader};
+use sluice_protocol::{AdoptedCopy, ContentHash, ContentHasher, FileId, JobId, ToLeader};
 use sluice_wire::Uplink;
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -32,6 +32,16 @@ enum Finding {
     /// A read has failed, and the next should come no sooner than this.
     Suspect(Instant),
     Hashed(Stamp, ContentHash),
+}
+
+/// Tells a job which files the paths of its adopted copies lead to now.
+pub fn identify(worker: &Worker, job: JobId, paths: Vec<(u32, String)>, uplink: &Uplink) {
+    let id = |path: String| {
+        let (_, metadata) = open_regular(&worker.host, Path::new(&path)).ok()?;
+        Some(FileId::of(worker.machine, &metadata))
+    };
+    let ids = paths.into_iter().map(|(file, path)| (file, id(path))).collect();
+    uplink.send(ToLeader::Identified((job, ids)));
 }
 
 /// Notes that a read of this file has failed, or has returned the wrong bytes.

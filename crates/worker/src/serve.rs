@@ -297,6 +297,10 @@ impl Node {
             }
             FromLeader::Hash(copies) => self.unproved.add(copies),
             FromLeader::HashNow(copies) => self.unproved.hurry(copies),
+            FromLeader::Identify((job, paths)) => {
+                let (worker, uplink) = (worker.clone(), session.uplink());
+                spawn_blocking(move || look::identify(&worker, job, paths, &uplink));
+            }
             FromLeader::LookAt((number, copies)) => {
                 let (worker, uplink) = (worker.clone(), session.uplink());
                 spawn_blocking(move || look::answer(&worker, number, copies, &uplink));

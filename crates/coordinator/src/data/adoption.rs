@@ -322,8 +322,19 @@ impl Adoption {
         if let Some(made) = made.filter(|_| self.dataset.edit.is_some()) {
             return self.has_found_only(made).then_some(()).ok_or(earlier.edit_conflict());
         }
+        let is_whole_folder = self.options.only.is_empty() && !self.options.allow_absent;
+        let has_left_out = earlier.absences.get(&self.folder).is_some_and(|it| !it.is_empty());
+        if is_whole_folder && has_left_out && self.dataset.edit.is_none() {
+            return Err(earlier.token_conflict());
+        }
         let is_as_adopted = |file: &DataFile| {
             let Location::Adopted(_) = &file.location else { return false };
+            // A request that would compare the copies is not met by one that has trusted them.
+            let is_trusted = file.hash.is_none() && !file.proved_copies().is_empty();
+            let is_unproved = file.unproved != Unproved::default() && !self.options.is_lazy;
+            if is_trusted != self.options.trust_copies || is_unproved {
+                return false;
+            }
             let copies = Vec::from_iter(file.adopted_copies());
             let Some(found) = self.found.get(&file.name) else {
                 return !copies.iter().all(|(worker, _)| self.has_answered(cluster, worker));
@@ -405,6 +416,19 @@ impl Adoption {
                 let (one, other) = (worker(first_holder), worker(holder));
                 return Err(Refusal::failed(format!(
                     "{name} differs between {one} and {other}; rename one, or make them the same"
+                )));
+            }
+            let is_lost = |block: &Block| cluster.replicas().holders(block.blob).is_empty();
+            // The edit would leave that one as it is, and so bring nothing back.
+            if let Some(DataFile { hash, location: Location::Blocks(blocks), .. }) =
+                present.get(name)
+                && *hash == Some(first.hash)
+                && blocks.iter().any(is_lost)
+            {
+                let set = &self.dataset.name;
+                return Err(Refusal::conflict(format!(
+                    "{name} was uploaded to {set}, and no worker has all of that any more; upload \
+                     it again with `sluice data add {set} FILE`, or drop it before you adopt it"
                 )));
             }
             let held = replicas.iter().map(|(holder, copy)| (worker(holder), copy.file.clone()));

@@ -311,6 +311,16 @@ impl RunningJob {
         self.core.waits.report(Need::Attachment, reason, None, cluster.now());
     }
 
+    /// A worker says where some of its copies lie. It need not be one that takes part in the job.
+    pub fn identified(
+        &mut self,
+        cluster: &mut Cluster,
+        worker: NodeId,
+        ids: Vec<(u32, Option<FileId>)>,
+    ) {
+        self.handle(cluster, |stages, cx| stages.map.identified(cx, worker, ids));
+    }
+
     /// A worker says that its long tasks are making progress.
     pub fn note_progress(&mut self, cluster: &Cluster, worker: NodeId) {
         self.core.workers.entry(worker).and_modify(|it| it.last_progress = cluster.now());

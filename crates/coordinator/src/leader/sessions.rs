@@ -101,6 +101,9 @@ impl Leader {
             ToLeader::TooLarge(job) if is_worker => {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::TooLarge)
             }
+            ToLeader::Identified((job, ids)) if is_worker => {
+                self.jobs.with(cluster, job, |job, cluster| job.identified(cluster, node, ids))
+            }
             ToLeader::Progress(job) if is_worker => {
                 self.jobs.with(cluster, job, |job, cluster| job.note_progress(cluster, node))
             }

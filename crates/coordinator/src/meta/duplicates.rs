@@ -95,7 +95,9 @@ fn clues(data: &DataFile) -> Vec<(Clue<'_>, Option<Place<'_>>)> {
     for (worker, file) in adopted.chain(shared.map(|file| (None, file))) {
         let place = Place { worker, file, id: data.ids.get(worker.unwrap_or(FileId::CLIENT)) };
         let inode = place.id.map(|id| Clue::Inode(id.inode));
-        let times = place.times().map(|(modified, changed)| Clue::Times(modified, changed));
+        // Empty files are often made within one tick of the clock, and have nothing to count.
+        let times = place.times().filter(|_| data.bytes > 0);
+        let times = times.map(|(modified, changed)| Clue::Times(modified, changed));
         let all = place.paths().map(Clue::Path).chain(inode).chain(times);
         clues.extend(all.map(|clue| (clue, Some(place))));
     }
@@ -184,5 +186,12 @@ mod tests {
         assert!(!is_same(adopted("b", "/in/two", 7)));
         assert!(!is_same(with_id(link(), |id| id.born_ns = Some(2))), "the inode was used again");
         assert!(!is_same(DataFile { hash: Some(ContentHash::of(b"y")), ..file.clone() }));
+    }
+
+    #[test]
+    fn empty_files_that_an_earlier_release_listed_are_two_although_their_times_are_equal() {
+        let empty = |path| DataFile { bytes: 0, ids: [].into(), ..adopted("a", path, 0) };
+        let (one, two) = (empty("/in/one"), empty("/in/two"));
+        assert_eq!(check_distinct(vec![(Some("set"), &one), (Some("set"), &two)]), Ok(()));
     }
 }

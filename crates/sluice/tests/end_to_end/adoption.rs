@@ -6,6 +6,7 @@ use crate::sandbox::{Sandbox, until};
 use serde_json::json;
 use sluice::local_cluster::Signal;
 use std::fs::{self, File};
+use std::time::Instant;
 
 #[test]
 fn a_file_that_reaches_a_job_twice_is_refused_under_both_names() {
@@ -37,6 +38,28 @@ fn a_file_that_reaches_a_job_twice_is_refused_under_both_names() {
     sandbox.ok("data put first plain/run/one");
     sandbox.ok("data put second plain/run/one");
     refused("run wordcount data:first data:second", ["data:first", "data:second"]);
+}
+
+#[test]
+fn a_file_that_was_moved_or_restored_after_its_adoption_is_still_counted_once() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    let at = |folder: &str| sandbox.path(folder).display().to_string();
+    sandbox.write("old/one", "word");
+    sandbox.ok(&format!("data adopt old {}", at("old")));
+    sandbox.shell("cp -a old new");
+    sandbox.ok(&format!("data adopt new {}", at("new")));
+    sandbox.ok("run wordcount data:old data:new");
+    // As after a move to another disk.
+    sandbox.shell("mv old away && ln -s new old");
+    for other in ["data:new", "new/one"] {
+        sandbox.fails(&format!("run wordcount data:old {other}"), "given twice");
+    }
+
+    sandbox.write("restored/one", "other");
+    sandbox.ok(&format!("data adopt restored {}", at("restored")));
+    sandbox.shell("cd restored && cp -p one two && mv two one && ln one two");
+    sandbox.ok(&format!("data add restored --adopt {} two", at("restored")));
+    sandbox.fails("run wordcount data:restored", "restored/two, which has become the same file");
 }
 
 #[test]
@@ -108,6 +131,8 @@ fn a_worker_whose_folder_is_not_mounted_is_absent() {
         fs::create_dir(sandbox.path(bare)).unwrap();
         sandbox.fails("data add before --adopt reads", "worker-3");
     }
+    sandbox.write("root-3/reads/.keep", "");
+    sandbox.fails("data add before --adopt reads", "worker-3");
     let without = sandbox.ok("run wordcount --adopt reads --allow-absent data:without");
     assert_eq!(without["report"]["absent"]["unmounted"], json!(["worker-3"]));
     let running = sandbox.start(&format!("{COUNT} --adopt reads"));
@@ -175,6 +200,40 @@ fn a_job_does_not_wait_for_a_dead_holder_and_names_its_copy() {
     adopt_and_hide_second_copy(&sandbox);
     sandbox.signal("worker-2", Signal::KILL);
     assert_eq!(sandbox.ok(COUNT)["report"]["unproved_copies"], json!(["text on worker-2"]));
+}
+
+#[test]
+fn a_job_gives_up_on_a_living_holder_that_makes_no_progress_and_names_its_copy() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1, 2], "text", "one");
+    adopt_and_hide_second_copy(&sandbox);
+    let running = sandbox.start(COUNT);
+    until_it_waits(&sandbox, 3, "compare the input's copies on worker-2");
+    assert_eq!(running.ends_with(0)["report"]["unproved_copies"], json!(["text on worker-2"]));
+}
+
+#[test]
+fn a_job_gives_a_holder_whose_connection_has_broken_time_to_come_back() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1, 2], "text", "one");
+    adopt_and_hide_second_copy(&sandbox);
+    let running = sandbox.start(COUNT);
+    until_it_waits(&sandbox, 3, "compare the input's copies on worker-2");
+    let broken = Instant::now();
+    sandbox.signal("worker-2", Signal::KILL);
+    running.ends_with(0);
+    assert!(broken.elapsed() >= sluice_protocol::SESSION_TIMEOUT);
+}
+
+#[test]
+fn a_token_does_not_pass_a_lax_adoption_off_as_a_strict_one() {
+    let sandbox = cluster_without(&[3]);
+    lay(&sandbox, &[1], "a", "a");
+    for (strict, lax) in [("trusted reads a", "--trust-copies"), ("some reads", "--allow-absent")] {
+        let strict = format!("data adopt {strict} --token t");
+        (0..2).for_each(|_| _ = sandbox.ok(&format!("{strict} {lax}")));
+        sandbox.fails(&strict, "other files or options");
+    }
 }
 
 #[test]

@@ -108,6 +108,23 @@ fn an_adoption_leaves_an_equal_uploaded_file_as_it_is() {
 }
 
 #[test]
+fn an_adoption_does_not_claim_to_bring_back_an_uploaded_file_that_is_lost() {
+    let sandbox = cluster_with_own_disks();
+    ["a", "b"].iter().for_each(|name| sandbox.write(&format!("root-1/reads/{name}"), name));
+    sandbox.ok("data put text root-1/reads/a");
+    sandbox.ok("data add text --adopt reads");
+    sandbox.signal("worker", Signal::KILL);
+    until("they have left", || sandbox.workers_up() == 0);
+    sandbox.shell("find cluster/worker-*/blobs -type f -delete");
+    sandbox.restart();
+    until("they are back", || sandbox.workers_up() == 2);
+    sandbox.fails("data add text --adopt reads --replace", "no worker has all of that");
+    sandbox.ok("data drop text a");
+    sandbox.ok("data add text --adopt reads");
+    assert_eq!(words(&sandbox), "a b ");
+}
+
+#[test]
 fn an_adopting_edit_is_repeated_whatever_became_of_its_files_unless_they_have_changed() {
     let sandbox = cluster_with_own_disks();
     ["a", "b", "c"].iter().for_each(|name| sandbox.write(&format!("root-1/reads/{name}"), name));

@@ -21,13 +21,21 @@ pub(super) struct Comparison {
     awaited: Option<NodeId>,
 }
 
-impl Comparison {
-    pub fn forget(&mut self, worker: NodeId) {
-        self.ordered.remove(&worker);
-    }
+/// Whether a worker that is down may well be alive. So it looks to a new leader at first, and for a
+/// moment after its connection has broken.
+pub(super) fn may_return(cx: &Context, worker: NodeId) -> bool {
+    let left = cx.cluster.workers()[worker].since;
+    (cx.job.is_inherited && cx.cluster.awaits_returns())
+        || left.is_some_and(|left| cx.now() - left < SESSION_TIMEOUT)
 }
 
 impl MapStage {
+    /// A worker has left, and will be asked again if it comes back. It may have had no tasks.
+    pub fn forget_questions_to(&mut self, worker: NodeId) {
+        self.comparison.ordered.remove(&worker);
+        self.twins.forget(worker);
+    }
+
     /// Like [`MapStage::compare_copies`], but only now and then, and only once the input is mapped.
     pub fn compare_copies_if_due(&mut self, cx: &mut Context) -> bool {
         cx.now() >= self.comparison.look_at && self.input.is_verified() && self.compare_copies(cx)
@@ -35,10 +43,11 @@ impl MapStage {
 
     /// Orders the hashes that are missing. Returns whether there is none left to wait for.
     pub fn compare_copies(&mut self, cx: &mut Context) -> bool {
+        self.comparison.awaited = self.tell_twins_apart(cx);
         let (now, workers) = (cx.now(), cx.cluster.workers());
-        (self.comparison.look_at, self.comparison.awaited) = (now + JUDGE_ADOPTION_EVERY, None);
+        self.comparison.look_at = now + JUDGE_ADOPTION_EVERY;
         if !self.comparison.is_in_doubt {
-            return true;
+            return self.comparison.awaited.is_none();
         }
         let mut unproved = BTreeMap::<NodeId, Vec<_>>::new();
         for file in 0..self.input.file_count() as u32 {
@@ -55,13 +64,12 @@ impl MapStage {
                 unproved.entry(id).or_default();
             }
         }
-        // To a new leader, a living worker looks dead at first.
-        let may_return = cx.job.is_inherited && cx.cluster.awaits_returns();
         for (id, mut copies) in unproved {
             let worker = &cx.cluster.workers()[id];
             let last_hashed = worker.last_hashed;
             if !worker.up {
-                self.comparison.awaited = self.comparison.awaited.or(may_return.then_some(id));
+                self.comparison.awaited =
+                    self.comparison.awaited.or(may_return(cx, id).then_some(id));
                 continue;
             }
             let (files, since) = self.comparison.ordered.entry(id).or_insert(([].into(), now));

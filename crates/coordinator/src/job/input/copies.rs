@@ -27,6 +27,7 @@ impl MapStage {
         self.comparison.is_in_doubt = entries().any(|entry| entry.is_in_doubt());
         self.comparison.look_at = cx.cluster.now();
         self.input.expect(meta.growing_input(spec).map(|it| unfound_bytes(cx.cluster, it)));
+        self.twins.find(&files);
         let known = self.input.file_count() as u32;
         let is_news = |(file, data): &(u32, &DataFile)| {
             let is_adopted = matches!(data.location, Location::Adopted(_));

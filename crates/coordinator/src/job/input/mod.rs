@@ -10,8 +10,8 @@
 //! given up frees its claim to be mapped again.
 //!
 //! [`MapStage`] joins the tables, and carries out what [`policy`] decides. Its steps are in
-//! [`planning`], [`readers`], [`reuse`], [`start`], [`finish`], [`outputs`], [`recompute`], [`copies`]
-//! and [`comparison`], and what it does about faults is here.
+//! [`planning`], [`readers`], [`reuse`], [`start`], [`finish`], [`outputs`], [`recompute`], [`copies`],
+//! [`comparison`] and [`twins`], and what it does about faults is here.
 
 pub(super) mod attempts;
 mod checks;
@@ -29,6 +29,7 @@ mod reuse;
 pub(super) mod shares;
 mod start;
 pub(super) mod strata;
+mod twins;
 
 pub(super) use outputs::MapEvent;
 
@@ -59,6 +60,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use strata::Strata;
+use twins::Twins;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) struct MapStage {
@@ -68,6 +70,7 @@ pub(super) struct MapStage {
     checks: InputChecks,
     readers: Readers,
     comparison: Comparison,
+    twins: Twins,
     /// The workers without which the input was adopted.
     pub absent: Absent,
     kept: KeptInput,
@@ -96,6 +99,7 @@ impl MapStage {
             locality: InputLocality::new(files, cluster),
             readers: Readers::default(),
             comparison: Comparison::default(),
+            twins: Twins::default(),
             absent: Absent::default(),
             kept: KeptInput::default(),
             shares: Shares::default(),
@@ -201,7 +205,6 @@ impl MapStage {
         self.checks.finish(worker).into_iter().for_each(|file| self.checks.repeat(file));
         self.abandon_where(cx, |attempt| attempt.worker == worker);
         self.stop_waiting_for(worker);
-        self.comparison.forget(worker);
         self.readers.worker_left(worker);
     }
 
