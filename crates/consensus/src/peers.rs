@@ -86,7 +86,7 @@ pub enum Call {
     Append(AppendEntriesRequest<Types>),
     /// Raft's InstallSnapshot.
     Snapshot(Vote, SnapshotMeta, Bytes),
-    /// Commits up to this term [may be lost](crate::continuity).
+    /// Commits up to this term may be lost.
     #[serde(with = "since::Variant::<5>")]
     Doubt(u64),
     /// Raft's TimeoutNow: the leader names its successor.
