@@ -149,15 +149,16 @@ pub fn decode<T: DeserializeOwned>(version: Version, bytes: &[u8]) -> io::Result
 
 /// Like [`decode`], for bytes from someone who is not trusted. It gives up once their lists and maps
 /// take more than `max_bytes` of memory. Texts are not counted, since they take no more than they did.
+/// Also returns how much the lists took, whether or not it gave up.
 pub fn decode_within<T: DeserializeOwned>(
     version: Version,
     bytes: &[u8],
     max_bytes: usize,
-) -> io::Result<T> {
+) -> (io::Result<T>, usize) {
     let (mut from, left) =
         (postcard::Deserializer::from_bytes(bytes), Cell::new(max_bytes as isize));
     let value = at_version(version, || T::deserialize(Weighed::new(&mut from, &left)));
-    match value.and_then(|value| Ok((value, from.finalize()?))) {
+    let value = match value.and_then(|value| Ok((value, from.finalize()?))) {
         Ok((value, [])) => Ok(value),
         Ok((_, rest)) => Err(malformed(format_args!("{} stray bytes follow it", rest.len()))),
         Err(_) if left.get() < 0 => Err(io::Error::new(
@@ -165,7 +166,8 @@ pub fn decode_within<T: DeserializeOwned>(
             format!("the lists in a message would take over {max_bytes} bytes of memory"),
         )),
         Err(error) => Err(malformed(error)),
-    }
+    };
+    (value, max_bytes - left.get().max(0) as usize)
 }
 
 fn malformed(why: impl fmt::Display) -> io::Error {

@@ -45,9 +45,9 @@ const PEER_BUDGET_BYTES: usize = 1 << 30;
 /// The memory for the pages of workers' hellos. It is enough for a hundred million blobs.
 const PAGES_BUDGET_BYTES: usize = 1 << 30;
 
-/// The memory for the lists in an analyst's first message, which needs none, and in any later one. The
-/// largest job takes under two thirds of that.
-const ANALYST_HELLO_LIST_BYTES: usize = 64 << 10;
+/// The size of an analyst's first message, which is not paced, and the memory for its lists.
+const ANALYST_HELLO_BYTES: usize = 64 << 10;
+/// The memory for the lists in any later one. The largest job takes under two thirds of that.
 const ANALYST_LIST_BYTES: usize = 192 << 20;
 
 /// How long a caller that keeps sending may take over its first message, which can be a large
@@ -116,11 +116,13 @@ impl Listener {
         } else {
             self.node_budget.clone()
         };
-        let greeted = framed::<Opening, FromLeader>(stream, MAX_FRAME_BYTES);
+        let is_analyst = identity.as_ref().is_some_and(|caller| caller.role == Role::Client);
+        let opening_bytes = if is_analyst { ANALYST_HELLO_BYTES } else { MAX_FRAME_BYTES };
+        let greeted = framed::<Opening, FromLeader>(stream, opening_bytes);
         let (mut receiver, mut sender) = timeout(SESSION_TIMEOUT, greeted).await??;
         receiver.share_budget(budget);
-        if identity.as_ref().is_some_and(|caller| caller.role == Role::Client) {
-            receiver.limit_lists(ANALYST_HELLO_LIST_BYTES);
+        if is_analyst {
+            receiver.limit_lists(ANALYST_HELLO_BYTES);
         }
         let is_worker = identity.as_ref().is_none_or(|caller| caller.role == Role::Worker);
         let opening = match next_opening(&mut receiver).await? {

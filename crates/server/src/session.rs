@@ -9,13 +9,13 @@ use sluice_coordinator::SessionId;
 use sluice_protocol::{
     FromLeader, HEARTBEAT_INTERVAL, Hello, Refusal, Reply, Request, Role, ToLeader,
 };
-use sluice_wire::{MAX_FRAME_BYTES, Receiver, Sender, move_to_current_runtime, now};
+use sluice_wire::{Receiver, Sender, move_to_current_runtime, now};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
-use tokio::time::{Instant, interval_at, sleep};
+use tokio::time::{Instant, interval_at};
 
 /// A session with more requests than this whose replies it has not yet been sent is dropped.
 const MAX_UNANSWERED: isize = 1024;
@@ -98,26 +98,15 @@ impl Link {
         mut receiver: Receiver<ToLeader>,
         unanswered: &AtomicIsize,
     ) -> io::Result<()> {
-        let mut unpaid_bytes = 0;
         while unanswered.load(Relaxed) <= MAX_UNANSWERED {
-            if let Some((user, pacing)) = &self.analyst {
-                let pause = pacing.charge_message(now(), user, std::mem::take(&mut unpaid_bytes));
-                if !pause.is_zero() {
-                    sleep(pause).await;
-                }
-            }
-            let received = receiver.recv_or_progress().await;
-            if let (Err(error), Some((user, pacing))) = (&received, &self.analyst)
-                && error.kind() == io::ErrorKind::InvalidData
-            {
-                // A short message may have cost as much as the longest before it was refused.
-                pacing.charge_message(now(), user, MAX_FRAME_BYTES);
-            }
-            let Some(message) = received? else {
+            let received = match &self.analyst {
+                Some((user, pacing)) => pacing.receive(user, &mut receiver).await?,
+                None => receiver.recv_or_progress().await?,
+            };
+            let Some(message) = received else {
                 self.pass_on(Arrival::Progress).await;
                 continue;
             };
-            unpaid_bytes = receiver.last_frame_bytes();
             unanswered.fetch_add(message.is_request().into(), Relaxed);
             self.pass_on(Arrival::Message(message)).await;
         }

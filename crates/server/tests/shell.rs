@@ -410,3 +410,13 @@ async fn an_analysts_request_is_not_decoded_beyond_a_limit_on_memory() {
     eve.uplink().send(ToLeader::Request(1, request));
     assert!(eve.recv().await.is_err(), "it was decoded and answered");
 }
+
+#[tokio::test]
+async fn an_analysts_hello_is_short() {
+    let cluster = Cluster::started(1).await;
+    let credential = cluster.credential(Role::Client, "eve");
+    dial(cluster.addresses.clone(), credential.clone()).await;
+    // Her credential overrides the name.
+    let long = || Hello { name: "x".repeat(1 << 20), ..hello() };
+    assert!(Dialer::new(cluster.addresses.clone(), credential).open(long).await.is_err());
+}

@@ -80,7 +80,7 @@ pub async fn framed_with<In, Out>(
             inbox,
             max_frame_bytes,
             max_list_bytes: None,
-            last_frame_bytes: 0,
+            last_list_bytes: 0,
             version,
             kind: PhantomData,
         },
@@ -114,7 +114,7 @@ pub struct Receiver<In> {
     inbox: Inbox,
     max_frame_bytes: usize,
     max_list_bytes: Option<usize>,
-    last_frame_bytes: usize,
+    last_list_bytes: usize,
     version: Version,
     kind: PhantomData<fn() -> In>,
 }
@@ -132,14 +132,21 @@ impl<In: DeserializeOwned> Receiver<In> {
     /// Like [`recv`](Self::recv), but also returns `None` twice a second while the bytes of a long
     /// message keep arriving. This tells a slow link from a dead one.
     pub async fn recv_or_progress(&mut self) -> io::Result<Option<In>> {
+        let Some(length) = self.next_frame_bytes().await? else { return Ok(None) };
+        let body = self.inbox.take_frame(length);
+        let Some(limit) = self.max_list_bytes else { return decode(self.version, body).map(Some) };
+        let message;
+        (message, self.last_list_bytes) = decode_within(self.version, body, limit);
+        message.map(Some)
+    }
+
+    /// Like [`recv_or_progress`](Self::recv_or_progress), but leaves the message undecoded for the next
+    /// call, and returns its length.
+    pub async fn next_frame_bytes(&mut self) -> io::Result<Option<usize>> {
         let mut first_heard = None;
         loop {
-            if let Some(body) = self.inbox.take_frame(self.max_frame_bytes)? {
-                self.last_frame_bytes = body.len();
-                return match self.max_list_bytes {
-                    Some(limit) => decode_within(self.version, body, limit).map(Some),
-                    None => decode(self.version, body).map(Some),
-                };
+            if let Some(length) = self.inbox.whole_frame(self.max_frame_bytes)? {
+                return Ok(Some(length));
             }
             if first_heard.is_some_and(|first| self.inbox.heard - first >= PROGRESS_INTERVAL) {
                 return Ok(None);
@@ -174,9 +181,9 @@ impl<In> Receiver<In> {
         self.version
     }
 
-    /// The size of the message that was received last.
-    pub fn last_frame_bytes(&self) -> usize {
-        self.last_frame_bytes
+    /// The memory that the lists of the last message took, if they are [limited](Self::limit_lists).
+    pub fn last_list_bytes(&self) -> usize {
+        self.last_list_bytes
     }
 
     /// How many bytes have arrived and are not yet part of a received message.
@@ -209,7 +216,7 @@ impl<In> Receiver<In> {
             inbox: self.inbox,
             max_frame_bytes,
             max_list_bytes: self.max_list_bytes,
-            last_frame_bytes: 0,
+            last_list_bytes: 0,
             version: self.version,
             kind: PhantomData,
         }
@@ -228,7 +235,8 @@ struct Inbox {
 }
 
 impl Inbox {
-    fn take_frame(&mut self, max_frame_bytes: usize) -> io::Result<Option<&[u8]>> {
+    /// The length of the next frame, if all of it has arrived.
+    fn whole_frame(&self, max_frame_bytes: usize) -> io::Result<Option<usize>> {
         let Some((&length, rest)) = self.buffer[self.taken..].split_first_chunk() else {
             return Ok(None);
         };
@@ -239,9 +247,12 @@ impl Inbox {
                 format!("a message of {length} bytes is over the limit of {max_frame_bytes}"),
             ));
         }
-        let Some(body) = rest.get(..length) else { return Ok(None) };
+        Ok((rest.len() >= length).then_some(length))
+    }
+
+    fn take_frame(&mut self, length: usize) -> &[u8] {
         self.taken += LENGTH_BYTES + length;
-        Ok(Some(body))
+        &self.buffer[self.taken - length..self.taken]
     }
 
     fn settle_share(&mut self) -> io::Result<()> {
