@@ -36,19 +36,40 @@ struct Stored {
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Pair([Kinds; 2]);
 
-/// Entries by their action, their object and their verdict.
+/// An entry's action, its object and its verdict.
+type Kind = (u8, String, bool);
+
+/// Which kind gives up an entry first: the most repeated, then a refused one, then the oldest.
+type Rank = (usize, bool, Reverse<u64>);
+
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Kinds {
-    queues: BTreeMap<(u8, String, bool), Queue>,
+    queues: BTreeMap<Kind, Queue>,
+    /// A flood may be of as many kinds as there are entries, so the next to go is not searched for.
+    ranked: BTreeMap<Rank, Kind>,
     entries: usize,
+}
+
+impl Kinds {
+    fn change(&mut self, kind: Kind, change: impl FnOnce(&mut Queue)) {
+        let rank = |queue: &Queue| Some((queue.len(), !kind.2, Reverse(queue.front()?.0)));
+        let mut queue = self.queues.remove(&kind).unwrap_or_default();
+        rank(&queue).and_then(|old| self.ranked.remove(&old));
+        self.entries -= queue.len();
+        change(&mut queue);
+        self.entries += queue.len();
+        if let Some(new) = rank(&queue) {
+            self.ranked.insert(new, kind.clone());
+            self.queues.insert(kind, queue);
+        }
+    }
 }
 
 impl Pair {
     fn add(&mut self, number: u64, entry: AuditEntry) {
         let kinds = &mut self.0[usize::from(entry.action != Action::Read || !entry.allowed)];
         let kind = (entry.action as u8, entry.object.clone(), entry.allowed);
-        kinds.queues.entry(kind).or_default().push_back((number, entry));
-        kinds.entries += 1;
+        kinds.change(kind, |queue| queue.push_back((number, entry)));
     }
 
     fn len(&self) -> usize {
@@ -61,16 +82,9 @@ impl Pair {
 
     fn drop_one(&mut self) {
         let Some(kinds) = self.0.iter_mut().max_by_key(|kinds| kinds.entries) else { return };
-        let rank = |(kind, queue): &(&(_, _, bool), &mut Queue)| {
-            (queue.len(), !kind.2, Reverse(queue.front().map(|(number, _)| *number)))
-        };
-        let Some((kind, queue)) = kinds.queues.iter_mut().max_by_key(rank) else { return };
-        queue.pop_front();
-        if queue.is_empty() {
-            let kind = kind.clone();
-            kinds.queues.remove(&kind);
+        if let Some((_, kind)) = kinds.ranked.last_key_value() {
+            kinds.change(kind.clone(), |queue| _ = queue.pop_front());
         }
-        kinds.entries -= 1;
     }
 }
 

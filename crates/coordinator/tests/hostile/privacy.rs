@@ -558,3 +558,24 @@ fn a_request_is_charged_what_it_was_measured_to_take() {
     assert_eq!(scenario.code(BOB, Request::Datasets), Some(RefusalCode::Overloaded));
     scenario.ok(ADA, Request::Datasets);
 }
+
+/// Every scheduler took a pass over all kinds for each entry, and nobody was charged for it.
+#[test]
+fn a_full_audit_log_of_different_entries_takes_more_at_little_cost() {
+    let mut scenario = scenario();
+    scenario.ask(ADA, Request::Fetch(vec![GENOME]));
+    let Reply::Audit(report) = scenario.ok(ADA, Request::Audit { last: 1 }) else { unreachable!() };
+    let like = |it| AuditEntry { object: format!("data:{it}"), ..report.entries[0].clone() };
+    let mut processor_ns = |entries: std::ops::Range<u32>| {
+        let used = || {
+            let figures = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+            let user_ticks = figures.rsplit_once(')').unwrap().1.split(' ').nth(12).unwrap();
+            10_000_000 * user_ticks.parse::<u64>().unwrap()
+        };
+        let began = used();
+        scenario.happen(Event::Applied(Change::Audit(entries.map(like).collect())));
+        used() - began
+    };
+    let (filling, replacing) = (processor_ns(0..50_000), processor_ns(50_000..100_000));
+    assert!(replacing < 20 * filling + 1_000_000_000, "{replacing} ns, against {filling}");
+}
