@@ -18,13 +18,17 @@ Paths are below `crates/`.
 | `mapreduce/src/cache.rs` | the oldest files of a cache, notes and the empty lock | It removes only names that are hashes or drafts. |
 | `mapreduce/src/temp_folder.rs` | a tree, for its callers here | It follows no link. |
 | `store/src/folder.rs` | nothing | It refuses an unmarked folder with content under a worker's names, and no longer truncates `lock`. |
-| `store/src/store.rs` | blobs and unfinished blobs | They lie in a marked folder's `blobs`. The leader says which go. |
+| `store/src/store.rs` | blobs and unfinished blobs | They lie in a marked folder's `blobs`. The leader says which go. An intact copy of other content is moved to `mismatched`. |
+| `store/src/damaged.rs` | copies that have failed a read | They are moved to `damaged` and back, and go only once a good copy has replaced them or their blob is deleted. |
+| `worker/src/chunk_hashes.rs` | drafts, and hashes unused for 90 days | They lie in a marked folder's `chunk-hashes`, under names of its own, and can be made again. |
+| `worker/src/withdrawals.rs` | `withdrawals` and `withdrawals.new` | A folder that has these before a worker has marked it is refused. |
 | `worker/src/context.rs` | what is left in `scratch` | The folder is marked, and the name is one that a worker gives. |
-| `worker/src/kept.rs` | kept runs | Likewise. |
+| `worker/src/kept.rs` | kept runs, also those of format 1 | Likewise. |
 | `worker/src/{inbox,compressed_part}.rs` | a job's files | They lie in that job's folder, which has a random name. |
 | `wire/src/validity.rs` | `revoked` and `revoked.new` in a node's folder | The node read the first at its start, and the list only grows. |
 | `wire/src/authority.rs` | a holder's latest credential | `issue` and `renew` are asked to, and the key is that of `ca.pem`. `init` needs an empty folder. |
 | `consensus/src/disk.rs` | the draft of a log | It has a name of its own in the scheduler's folder. A damaged log is renamed, and kept. |
+| `consensus/src/disk.rs`, `keep_copy` | the copy that was kept at the previous catching up | That was a log of the same history. One of another history gets a new number, and is never overwritten. |
 | `server/src/lib.rs` | nothing | It no longer truncates `lock`. |
 | `sluice/src/backup_file.rs` | an earlier backup | The new one continues it, or else it is kept under another name. |
 | `sluice/src/credentials.rs` | a revoked credential's file | Its serial number is the one that this authority's cluster has just revoked. |

@@ -14,11 +14,12 @@ const FORMAT: u32 = 1;
 const FORMAT_PREFIX: &str = "format-";
 
 /// The folders in which a worker deletes files, and the files that it replaces.
-const OWN_NAMES: [&str; 10] = [
+const OWN_NAMES: [&str; 11] = [
     "blobs",
     "scratch",
     "kept",
     "cache",
+    "chunk-hashes",
     "damaged",
     "mismatched",
     "lock",
@@ -182,7 +183,10 @@ mod tests {
 
     #[test]
     fn a_folder_with_someones_files_is_refused_untouched() {
-        for file in ["scratch/ada", "kept/notes", "blobs/7", "cache/x", "lock"] {
+        let others = ["withdrawals", "withdrawals.new", "chunk-hashes/draft-1", "damaged/7"];
+        for file in
+            ["scratch/ada", "kept/notes", "blobs/7", "cache/x", "lock"].iter().chain(&others)
+        {
             let path = tempfile::tempdir().unwrap();
             let file = path.path().join(file);
             fs::create_dir_all(file.with_file_name(""))
