@@ -200,7 +200,8 @@ impl UploadPlan {
     /// For a file of this length. If that is only an estimate, the plan allows for twice as much.
     pub fn new(bytes: u64, is_estimate: bool) -> UploadPlan {
         let needed = bytes.div_ceil(MultipartUpload::MAX_CHUNKS / if is_estimate { 2 } else { 1 });
-        let chunk_bytes = needed.max(MultipartUpload::MIN_CHUNK_BYTES);
+        let chunk_bytes =
+            needed.clamp(MultipartUpload::MIN_CHUNK_BYTES, MultipartUpload::MAX_CHUNK_BYTES);
         UploadPlan { chunk_bytes, offset: 0, waiting: Vec::new() }
     }
 
@@ -475,13 +476,21 @@ mod tests {
         #[test]
         fn planned_chunks_tile_any_file_as_s3_wants(
             parts in proptest::collection::vec((0..6u64, 0..34u32), 1..40),
+            estimate in proptest::option::of((0..6u64, 0..44u32)),
         ) {
             let parts = Vec::from_iter(parts.into_iter().map(|(number, shift)| number << shift));
             let total: u64 = parts.iter().sum();
-            let (mut plan, mut all, mut offset) = (UploadPlan::new(total, false), Vec::new(), 0);
+            // An estimate may be as wrong as it likes.
+            let estimate = estimate.map(|(number, shift)| number << shift);
+            let mut plan = UploadPlan::new(estimate.unwrap_or(total), estimate.is_some());
+            let (mut all, mut offset) = (Vec::new(), 0);
             for (index, &bytes) in parts.iter().enumerate() {
                 let ends_file = index + 1 == parts.len();
-                let Ok(UploadAs::Cut(cut)) = plan.cut(bytes, ends_file) else { panic!() };
+                let Ok(UploadAs::Cut(cut)) = plan.cut(bytes, ends_file) else {
+                    // The client then begins afresh, and knows the length.
+                    assert!(estimate.is_some_and(|estimate| total > 2 * estimate));
+                    return Ok(());
+                };
                 assert_eq!(cut.head_bytes + cut.lengths.iter().sum::<u64>() + cut.tail_bytes, bytes);
                 all.extend((cut.first..).zip(cut.lengths));
                 let ends = [(offset, cut.head_bytes), (offset + bytes - cut.tail_bytes, cut.tail_bytes)];
