@@ -12,4 +12,4 @@ asks for those and for the input of unfinished jobs.
 **Test.** `overwrite_spares_an_earlier_output_that_is_input_or_adopted`.
 
 **Cost.** A new field in the metadata, and one request before a folder is replaced. Files that options name, such as
-`--sites`, are not remembered: an earlier output that was used so is spared only by `run`.
+`--sites`, [were added later](bug-overwrite-misses-earlier-outputs.md).

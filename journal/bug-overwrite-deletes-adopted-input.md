@@ -5,8 +5,8 @@ did a job on a data set that was adopted earlier.
 
 **Cause.** The option deleted whatever was in the folder, except for paths that it found on the command line.
 
-**Fix.** The rule is turned round: only files that Sluice delivered are replaced. Each has a mark, a hash of its name
-and length, in an extended attribute, or else in a hidden list. The folder is checked before the work, before the
+**Fix.** The rule is turned round: only files that Sluice delivered are replaced. Each has a mark, a hash of its name,
+length and ends, in an extended attribute, or else in a hidden list. The folder is checked before the work, before the
 exchange, and after it, when a stranger makes it be exchanged back. An earlier output can itself be adopted, so the
 client also asks the leader for the paths of adopted files. Names alone would not do, since another tool also writes
 `variants.vcf.gz`, and `data get` writes any name. A list in every output would have changed what `diff -r` and other
@@ -18,5 +18,4 @@ readers see.
 file was deleted, and now expects a refusal.
 
 **Cost.** Outputs of earlier builds, and copies that lost their attributes, have no marks and must be removed by hand,
-once. There is a new request, `InputPaths`. It does not tell of data sets that the user may not see, so her own output
-is not spared if somebody else has adopted it.
+once. There is a new request, `InputPaths`. See also [what it missed at first](bug-overwrite-misses-earlier-outputs.md).

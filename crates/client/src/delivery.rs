@@ -61,7 +61,8 @@ impl Client {
         if !destination.may_replace() {
             return Ok(());
         }
-        destination.spare(self.input_paths(job).await?)
+        let path = destination.path().to_string_lossy().into_owned();
+        destination.spare(self.input_paths(job, path).await?)
     }
 
     /// Fetches a piece of a job's output, in the same format as the whole. The workers cut it out,

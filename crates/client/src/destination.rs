@@ -99,7 +99,11 @@ impl Destination {
     }
 
     fn holds_input(&self, input: &Path) -> Error {
-        self.refuse(format!("holds {}, which is input; choose another folder", input.display()))
+        let what = match input == self.path {
+            true => "a file".into(),
+            false => input.to_string_lossy(),
+        };
+        self.refuse(format!("holds {what}, which is input; choose another folder"))
     }
 
     /// Refuses if a search of the folder has found something that is not Sluice's.

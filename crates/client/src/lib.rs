@@ -44,6 +44,7 @@ pub use destination::{Destination, StagingFolder};
 pub use early_upload::EarlyUpload;
 pub use error::{Error, Result};
 pub use input::{LocalFile, inputs};
+pub use marks::delivered_among;
 pub use s3_input::{cached_copy, copy_objects};
 pub use sluice_storage::is_s3;
 

@@ -1,20 +1,24 @@
 //! Tells the files that Sluice has delivered to a folder from all others, so that `--overwrite`
 //! deletes nothing else.
 //!
-//! A file's mark is a hash of its name within the output and of its length. It is kept in an
+//! A file's mark is a hash of its name within the output, its length and its two ends. It is kept in an
 //! extended attribute, or on a file system without those in one hidden file of the output.
 
-use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, getxattr};
 use sluice_protocol::{ContentHash, STAGING_PREFIX};
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 const ATTRIBUTE: &str = "user.sluice";
 /// Lists the marks that no attribute could take.
 const LIST: &str = ".delivered-by-sluice";
+/// How much of each end of a file goes into its mark. To read all would pass the whole output through
+/// the client, and the time of writing does not last: workflow managers touch their outputs.
+const END_BYTES: u64 = 64 << 10;
 
 /// Marks these files of an output. Returns the list, if one had to be written.
 pub(crate) fn mark(folder: &Path, paths: &[PathBuf]) -> io::Result<Option<PathBuf>> {
@@ -32,8 +36,27 @@ pub(crate) fn mark(folder: &Path, paths: &[PathBuf]) -> io::Result<Option<PathBu
 }
 
 fn mark_of(name: &Path, file: &File) -> io::Result<String> {
-    let described = [&file.metadata()?.len().to_le_bytes(), name.as_os_str().as_bytes()].concat();
+    let bytes = file.metadata()?.len();
+    let mut described = [&bytes.to_le_bytes(), name.as_os_str().as_bytes()].concat();
+    let mut end = vec![0; bytes.min(END_BYTES) as usize];
+    for offset in [0, bytes - end.len() as u64] {
+        file.read_exact_at(&mut end, offset)?;
+        described.extend(&end);
+    }
     Ok(ContentHash::of(&described).to_string()[..32].into())
+}
+
+/// Of some files, one in each folder that Sluice may have delivered. No others can be overwritten.
+pub fn delivered_among(paths: impl IntoIterator<Item: AsRef<Path>>) -> Vec<String> {
+    let mut folders = HashSet::new();
+    let may_be_marked = |path: &PathBuf| {
+        folders.insert(path.with_file_name(""))
+            && (getxattr(path, ATTRIBUTE, &mut [0; 32]).is_ok()
+                || path.ancestors().any(|folder| folder.join(LIST).exists()))
+    };
+    let real = paths.into_iter().filter_map(|path| path.as_ref().canonicalize().ok());
+    let marked = real.filter(|path| path.is_file()).filter(may_be_marked);
+    marked.filter_map(|path| path.into_os_string().into_string().ok()).collect()
 }
 
 /// The name of something in `folder` that Sluice did not deliver there, if there is any.

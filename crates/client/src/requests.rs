@@ -220,8 +220,12 @@ impl Client {
     }
 
     /// Paths of files that the cluster reads where they lie: see [`Request::InputPaths`].
-    pub(crate) async fn input_paths(&mut self, job: Option<JobId>) -> Result<Vec<String>> {
-        expect!(self.ask(Request::InputPaths(job)).await?, Reply::Paths(paths) => paths)
+    pub(crate) async fn input_paths(
+        &mut self,
+        job: Option<JobId>,
+        destination: String,
+    ) -> Result<Vec<String>> {
+        expect!(self.ask(Request::InputPaths((job, destination))).await?, Reply::Paths(paths) => paths)
     }
 
     /// The credentials that have been revoked.

@@ -4,6 +4,7 @@ use crate::encoding::since;
 use crate::{Account, Block, ContentHash, DataFile, JobId, Purpose, RetiredDiagnosis};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// The code that a job runs. Only clients and workers look inside.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -248,6 +249,10 @@ pub struct JobSpec {
     /// What it may take from earlier jobs.
     #[serde(default, with = "since::Field::<4>")]
     pub reuse: Reuse,
+    /// Files among its input and its options that an earlier delivery wrote, one for each folder. The
+    /// delivery of its output must not replace those.
+    #[serde(default, with = "since::OptionalField::<5>")]
+    pub delivered_inputs: Arc<Vec<String>>,
 }
 
 impl JobSpec {
@@ -272,6 +277,7 @@ impl JobSpec {
             copies: crate::DEFAULT_COPIES,
             legend: Box::default(),
             reuse: Reuse::default(),
+            delivered_inputs: Arc::default(),
         }
     }
 }

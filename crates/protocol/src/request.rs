@@ -89,9 +89,10 @@ pub enum Request {
     FinishedParts { job: JobId, from: u32 },
     /// List paths of files that the cluster reads where they lie, so that no delivery replaces them:
     /// the input of this job and of those that have yet to end, and the adopted files. The
-    /// [`Reply::Paths`] has only what the caller may see, and of many files one in each folder.
+    /// [`Reply::Paths`] has only what the caller may see, and of many files one in each folder. It has
+    /// the destination, which is the text, if a data set that she may not see has adopted a file there.
     #[serde(with = "since::Variant::<5>")]
-    InputPaths(Option<JobId>),
+    InputPaths((Option<JobId>, String)),
 }
 
 impl Request {

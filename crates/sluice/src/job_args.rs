@@ -8,9 +8,10 @@ use sluice_client::Destination;
 use sluice_mapreduce::{Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
 use sluice_protocol::{
-    AdoptOptions, DEFAULT_COPIES, Input, JobSpec, MAX_COPIES, NewAdoption, OnDemand, Program, Reuse,
+    AdoptOptions, DEFAULT_COPIES, DataFile, Input, JobSpec, Location, MAX_COPIES, NewAdoption,
+    OnDemand, Program, Reuse,
 };
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(Args)]
 pub struct JobArgs {
@@ -175,18 +176,20 @@ impl Submission {
         Ok(Some(NewAdoption { name, folder, options }))
     }
 
+    /// Every path among the arguments that is read, also a job's own, such as a reference.
+    fn paths(&self) -> impl Iterator<Item = &PathBuf> {
+        let ids = self.matches.ids().filter(|id| *id != "output");
+        ids.filter_map(|id| self.matches.try_get_many::<PathBuf>(id.as_str()).ok()?)
+            .flatten()
+            .chain(&self.args.inputs)
+    }
+
     /// The further options of `run`, and its checked destination.
     pub fn run_args(&self) -> Result<(RunArgs, Option<Destination>)> {
         let run = RunArgs::from_arg_matches(&self.matches)?;
         let destination = run.output.destination()?;
         if let Some(destination) = &destination {
-            // Every path among the arguments, so that a job's own, such as a reference, is spared
-            // too.
-            let ids = self.matches.ids().filter(|id| *id != "output");
-            let paths = ids
-                .filter_map(|id| self.matches.try_get_many::<PathBuf>(id.as_str()).ok()?)
-                .flatten()
-                .chain(&self.args.inputs);
+            let paths = self.paths();
             destination.spare(paths.filter(|path| path.exists() || sluice_client::is_s3(path)))?;
             // A prefix on S3 stands for these.
             destination.spare(self.inputs.iter().filter_map(|input| match input {
@@ -223,7 +226,15 @@ impl Submission {
         if !self.inputs.iter().any(|input| matches!(input, Input::Dataset(_))) {
             legend.cautions.paths.clear();
         }
+        let files = self.inputs.iter().filter_map(|input| match input {
+            Input::File(DataFile { location: Location::Shared(file), .. }) => {
+                Some(Path::new(&file.path))
+            }
+            _ => None,
+        });
+        let paths = files.chain(self.paths().map(PathBuf::as_path));
         let spec = JobSpec {
+            delivered_inputs: sluice_client::delivered_among(paths).into(),
             legend,
             bound_hints: job.bound_hints(),
             selectivity: job.selectivity(),

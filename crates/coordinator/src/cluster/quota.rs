@@ -212,7 +212,7 @@ impl Footprint {
                 footprint.bytes += size_of(program);
             }
             footprint.bytes += ENTRY_BYTES + entry.kept_files().map(weigh).sum::<u64>();
-            footprint.bytes += size_of(&(&entry.adoption, &entry.making));
+            footprint.bytes += size_of(&(&entry.adoption, &entry.making, &entry.input_paths));
             footprint.bytes += 2 * ITEM_BYTES * entry.edits() as u64;
             footprint.files += entry.dataset.files.len() as u64;
         }
@@ -223,7 +223,7 @@ impl Footprint {
         let files = meta.files(spec).unwrap_or_default();
         let listed = |input: &Input| if let Input::File(file) = input { weigh(file) } else { 0 };
         let bytes = ENTRY_BYTES
-            + size_of(&(&spec.program, &spec.bound_hints))
+            + size_of(&(&spec.program, &spec.bound_hints, &spec.delivered_inputs))
             + spec.inputs.iter().map(listed).sum::<u64>()
             + ITEM_BYTES * plan_size(&files);
         self.bytes += bytes;

@@ -1,10 +1,10 @@
 //! Which files the cluster reads where they lie, so that `--overwrite` can spare them.
 
-use crate::meta::MetaState;
+use crate::meta::{MetaState, output_name};
 use sluice_protocol::{DataFile, Input, JobId, Location, Resource};
 use std::collections::BTreeSet;
 
-/// How much of its input's paths a committed job keeps.
+/// How much an output keeps of its input's paths, besides those that its client knew as delivered.
 const REMEMBERED_BYTES: usize = 4 << 10;
 const REPLY_BYTES: usize = 512 << 10;
 
@@ -13,18 +13,39 @@ impl MetaState {
     pub(crate) fn input_paths(
         &self,
         job: Option<JobId>,
+        destination: &str,
         may_see: impl Fn(&Resource) -> bool,
     ) -> Vec<String> {
-        let own = job.and_then(|job| self.jobs.get_key_value(&job));
-        let unfinished = self.jobs.iter().filter(|(_, record)| record.end.is_none());
-        let jobs = own.into_iter().chain(unfinished).filter(|it| may_see(&Resource::Job(*it.0)));
-        let of_jobs = jobs.flat_map(|(_, record)| {
-            record.input_paths.iter().map(String::as_str).chain(shared(&record.spec.inputs))
-        });
-        let datasets = self.datasets.iter().filter(|it| may_see(&Resource::in_catalog(it.0)));
-        let files = datasets.flat_map(|(_, entry)| &entry.dataset.files);
-        let adopted = files.flat_map(DataFile::adopted_copies).map(|(_, copy)| copy.path.as_str());
-        some_of(of_jobs.chain(adopted), REPLY_BYTES)
+        let output = job.filter(|job| may_see(&Resource::Job(*job)));
+        let output = output.and_then(|job| self.datasets.get(&output_name(job)));
+        let mut sure = output.map_or(Vec::new(), |entry| entry.input_paths.clone());
+        let mut others = Vec::new();
+        for (id, record) in self.jobs.iter().filter(|(_, record)| record.end.is_none()) {
+            if may_see(&Resource::Job(*id)) {
+                let delivered = &record.spec.delivered_inputs;
+                if Some(*id) == job {
+                    sure.extend(delivered.iter().cloned());
+                }
+                others.extend(delivered.iter().map(String::as_str));
+                others.extend(shared(&record.spec.inputs));
+            }
+        }
+        let is_doomed =
+            |path: &&str| path.strip_prefix(destination).is_some_and(|rest| rest.starts_with('/'));
+        let mut is_adopted_unseen = false;
+        for (name, entry) in &self.datasets {
+            let copies = entry.dataset.files.iter().flat_map(DataFile::adopted_copies);
+            let mut paths = copies.map(|(_, copy)| copy.path.as_str());
+            match may_see(&Resource::in_catalog(name)) {
+                true => others.extend(paths),
+                false => is_adopted_unseen = is_adopted_unseen || paths.any(|it| is_doomed(&it)),
+            }
+        }
+        sure.extend(others.iter().copied().find(is_doomed).map(String::from));
+        // She learns nothing of that data set but that it has a file in the place that she named.
+        sure.extend(is_adopted_unseen.then(|| destination.to_owned()));
+        sure.extend(some_of(others.into_iter(), REPLY_BYTES));
+        sure
     }
 }
 

@@ -196,9 +196,10 @@ pub(crate) fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal
         // and these in `check_request`.
         inputs: _,
         legend: _,
-        // These may have any value. The quota bounds the hints, and the leader clamps the selectivity.
+        // These may have any value. The quota bounds the lists, and the leader clamps the selectivity.
         priority: _,
         bound_hints: _,
+        delivered_inputs: _,
         selectivity: _,
         strategy: _,
         series: _,

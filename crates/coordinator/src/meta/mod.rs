@@ -95,9 +95,6 @@ pub(crate) struct JobRecord {
     pub fingerprint: Fingerprint,
     pub plan: Option<Arc<JobPlan>>,
     pub end: Option<(JobState, Option<String>, JobReport)>,
-    /// Where some of its input lay, once it is committed.
-    #[serde(with = "since::OptionalField::<5>")]
-    pub input_paths: Vec<String>,
 }
 
 /// What decides a job's output. The rest of what its token stands for stays in its spec.
@@ -150,6 +147,9 @@ pub(crate) struct Entry {
     pub making: Option<receipts::Making>,
     #[serde(with = "since::OptionalField::<5>")]
     pub absences: Absences,
+    /// For an output, where the input lay that a delivery could replace.
+    #[serde(with = "since::OptionalField::<5>")]
+    pub input_paths: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -331,6 +331,7 @@ impl Entry {
             provenance: None,
             making: None,
             absences: Absences::new(),
+            input_paths: Vec::new(),
         }
     }
 
@@ -703,7 +704,6 @@ impl MetaState {
             submitted_unix_ms,
             plan: None,
             end: None,
-            input_paths: Vec::new(),
         };
         self.jobs.insert(JobId(self.last_job), record);
         if self.jobs.len() > REMEMBERED_JOBS {
@@ -747,10 +747,11 @@ impl MetaState {
         let spec = Arc::make_mut(&mut record.spec);
         (spec.bound_hints, spec.program.folders) = Default::default();
         let inputs = std::mem::take(&mut spec.inputs);
+        let mut input_paths = Arc::unwrap_or_clone(std::mem::take(&mut spec.delivered_inputs));
         *spec.legend = Legend { names, ..Legend::default() };
         let options = std::mem::take(&mut spec.program.options);
         if let Ending::Committed(parts) = ending {
-            record.input_paths = input_paths::to_remember(&inputs);
+            input_paths.extend(input_paths::to_remember(&inputs));
             let program = Program { options, ..spec.program.clone() };
             let dataset = Arc::new(Dataset {
                 name: output_name(job),
@@ -760,8 +761,10 @@ impl MetaState {
             let entry = Entry::new(dataset, &spec.user, Origin::Job { program, committed_unix_ms });
             self.audit.append(output_entry(job, &entry.owner, Action::Write, committed_unix_ms));
             let owner = entry.owner.clone();
-            self.datasets
-                .insert(output_name(job), Entry { provenance: provenance.clone(), ..entry });
+            self.datasets.insert(
+                output_name(job),
+                Entry { provenance: provenance.clone(), input_paths, ..entry },
+            );
             if provenance.is_some() {
                 self.forget_old_provenances(&owner);
             }

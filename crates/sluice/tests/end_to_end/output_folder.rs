@@ -48,6 +48,7 @@ fn overwrite_replaces_nothing_but_what_sluice_delivered() {
     let changes = [
         ("echo mine >out/part-00099.tsv", "part-00099.tsv"),
         ("echo mine >>out/part-00000.tsv", "part-00000.tsv"),
+        ("printf mine 1<>out/part-00000.tsv", "part-00000.tsv"),
         ("cp -a out/part-00000.tsv out/monday.tsv", "monday.tsv"),
         ("ln -s ../text out/link", "link"),
         ("sluice run wordcount -o out/monday text", "monday/part-00000.tsv"),
@@ -82,6 +83,40 @@ fn overwrite_spares_an_earlier_output_that_is_input_or_adopted() {
     assert_eq!((sandbox.job_count(), sandbox.parts("out")), (2, b"word\t1\n".into()));
     sandbox.ok("data rm counts");
     sandbox.ok("fetch 1 -o out --overwrite");
+}
+
+#[test]
+fn a_later_delivery_spares_a_file_among_the_options_and_each_of_many_inputs() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("ref.fa", ">chr1\nACGTACGTAC\n");
+    sandbox.write("x.sam", "@SQ\tSN:chr1\tLN:10\nr\t0\tchr1\t1\t60\t4M\t*\t0\t0\tATGT\tIIII\n");
+    let variants = "variants --reference ref.fa --min-alt-reads 1 x.sam";
+    sandbox.ok(&format!("run {variants} -o sites"));
+    sandbox.ok(&format!("run {variants} --sites sites/variants.vcf.gz"));
+    sandbox.fails("wait 2 -o sites --overwrite", "variants.vcf.gz, which is input");
+
+    let long = "x".repeat(200);
+    sandbox.shell(&format!(
+        "for day in $(seq 10 40); do sluice --cluster '' run wordcount -o days/{long}$day ref.fa; done
+        sluice run wordcount days/*/part-*"
+    ));
+    sandbox.fails(&format!("fetch 3 -o days/{long}40 --overwrite"), "which is input");
+    sandbox.ok("fetch 3 -o sites --overwrite");
+}
+
+#[test]
+fn overwrite_works_night_after_night_without_extended_attributes() {
+    if !has_tool("unshare -rm true") {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.write("text", "word");
+    let run = "sluice run wordcount -o bare/out --overwrite text";
+    let said = sandbox.shell(&format!(
+        "mkdir bare; unshare -rm sh -ec 'mount -t ramfs none bare; {run}; touch bare/out/*; {run}
+        test -e bare/out/.delivered-by-sluice; printf mine 1<>bare/out/part-00000.tsv; ! {run} 2>&1'"
+    ));
+    assert!(said.contains("holds bare/out/part-00000.tsv"), "{said}");
 }
 
 #[test]

@@ -161,3 +161,14 @@ fn a_files_name_forges_no_line_of_the_log_and_commands_no_terminal() {
         assert!(!text.contains('\x1b') && !text.lines().any(|line| line == "forged"), "{text}");
     }
 }
+
+#[test]
+fn overwrite_spares_an_output_that_another_user_has_adopted_and_names_nothing_of_hers() {
+    let sandbox = two_analysts();
+    let run = format!("{ADA} run wordcount ada/text -o eve/counts --overwrite");
+    sandbox.ok(&run);
+    sandbox.ok(&format!("{EVE} data adopt private {}", sandbox.path("eve/counts").display()));
+    sandbox.fails(&run, "holds a file, which is input");
+    sandbox.ok(&format!("{EVE} data rm private"));
+    sandbox.ok(&run);
+}
