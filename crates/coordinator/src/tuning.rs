@@ -38,6 +38,8 @@ pub const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 pub const MIN_TASK_TIMEOUT: Duration = Duration::from_secs(120);
 /// Beyond that, a task may take this many times as long as all of the job before it.
 pub const TASK_TIMEOUT_FACTOR: u32 = 4;
+/// The rival of a straggler is replaced when it has run this many times as long as the straggler had.
+pub const RIVAL_TIMEOUT_FACTOR: u32 = 2;
 
 // Planning the shares (`journal/shares.md`).
 
@@ -366,7 +368,7 @@ pub const SYNC_REPORT_LASTS: Duration = Duration::from_secs(3);
 
 // Workers that others cannot reach (`journal/unreachable-workers.md`).
 
-/// How long two workers that could not reach each other are kept apart.
+/// How long two workers whose transfers keep failing are kept apart, if they can call each other.
 pub const CUT_OFF_FOR: Duration = Duration::from_secs(60);
 /// A worker's first quarantine. Each further one is twice as long, up to 32 times this.
 pub const FIRST_QUARANTINE: Duration = Duration::from_secs(5);
@@ -378,6 +380,17 @@ pub const MIN_WITNESSES: usize = 2;
 pub const REACH_TIMEOUT: Duration = Duration::from_millis(1500);
 /// So many workers are checked at a time.
 pub const MAX_REACH_CHECKS: usize = 32;
+/// In a survey of links, a worker takes part in so many calls at a time.
+pub const SURVEY_CALLS_PER_WORKER: usize = 32;
+/// How often a worker tries one of the links that are cut.
+pub const RETRY_CUT_EVERY: Duration = Duration::from_secs(2);
+/// Under a partition, a job does without some mappers if it would have more than this many for each
+/// worker that they all reach.
+pub const MAPPERS_PER_REDUCER: usize = 4;
+/// A worker is unsteady once it has left with work this much more often than another.
+pub const UNSTEADY_DEPARTURES: u32 = 3;
+/// Its departures are forgotten when it has stayed for this long.
+pub const DEPARTURES_LAST: Duration = Duration::from_secs(24 * 3600);
 
 // A new leader and its workers (`journal/failover.md`).
 

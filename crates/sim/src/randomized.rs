@@ -71,6 +71,11 @@ pub enum Variation {
     /// Copies fail their reads for a while, even the last of a blob. In the end one worker loses its
     /// adopted files and one is drained, and the leader must say truly what is left.
     FailingReads,
+    /// Several of the other variations at once.
+    Mixed,
+    /// The same, and some pairs of workers cannot reach each other for good. One
+    /// worker reaches all.
+    LastingCuts,
 }
 
 /// Runs the cluster, the jobs and the faults that this seed determines.
@@ -169,6 +174,11 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
             }
         }
         Variation::FailingReads => world.fail_some_reads(workers),
+        Variation::Mixed => mix(&mut world, workers),
+        Variation::LastingCuts => {
+            mix(&mut world, workers);
+            cut_for_good(&mut world, workers);
+        }
     }
     if matches!(variation, Variation::Attachments | Variation::Exports) && world.rng.random() {
         add_edge_cases(&mut world);
@@ -179,6 +189,59 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
         world.check_counts(workers);
     }
     world.marks
+}
+
+fn mix(world: &mut World, workers: usize) {
+    let source = world.rng.random_range(0..5);
+    let (has_nights, has_edits) = (source == 0, source == 2);
+    match source {
+        0 => world.add_nights(),
+        1 => {
+            world.count_unseen_files(workers);
+            world.touch_some_copies();
+        }
+        2 => world.edit_every_dataset(),
+        _ => {}
+    }
+    if has_nights || world.rng.random_bool(0.75) {
+        match world.rng.random_bool(0.7) {
+            true => add_recomputation(world, workers),
+            false => add_stages(world, workers, false),
+        }
+        if world.rng.random() {
+            enlarge_broadcasts(world, workers);
+        }
+    } else if world.rng.random_bool(0.3) {
+        corrupt_segments(world, workers);
+    }
+    if world.rng.random_bool(0.7) {
+        world.workload.makes_text = world.rng.random();
+        world.mislead_the_planner();
+    }
+    if has_nights && world.rng.random_bool(0.4) {
+        world.keep_runs();
+        world.harm_kept_runs(workers);
+    } else if !has_nights && !has_edits && world.rng.random_bool(0.4) {
+        world.run_every_job_again(workers);
+    }
+    if world.rng.random_bool(0.3) {
+        let renders = world.rng.random();
+        for client in world.nodes.iter_mut().flat_map(|node| &mut node.client) {
+            (client.delivery.uses_workers, client.delivery.renders) = (true, renders);
+        }
+    }
+}
+
+/// Cuts a few, half or all of the pairs of workers, except those with the hub.
+fn cut_for_good(world: &mut World, workers: usize) {
+    // It has a machine to itself, and is never drained.
+    const HUB: usize = 1;
+    let share = *[0.15, 0.5, 1.0].choose(&mut world.rng).expect("there are some");
+    let pairs = (0..workers).flat_map(|a| (a + 1..workers).map(move |b| (a, b)));
+    let pairs = pairs.filter(|(a, b)| *a != HUB && *b != HUB && world.rng.random_bool(share));
+    let cuts = Vec::from_iter(pairs.map(|pair| (pair, Time(u64::MAX))));
+    let delay = world.between(0, 20_000);
+    world.after(delay, move |world| world.transfers.blocked_pairs.extend(cuts));
 }
 
 fn add_recomputation(world: &mut World, workers: usize) {

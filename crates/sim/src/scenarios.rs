@@ -1,6 +1,8 @@
 //! Situations that a randomized run never reaches, since its faults are all temporary and its jobs
 //! are few.
 
+mod routes;
+
 use crate::client::{Client, shared_files, spec};
 use crate::consensus::LeaderFault;
 use crate::stages::{Speedups, StagedWork};
@@ -599,19 +601,13 @@ fn a_job_ends_if_all_workers_reach_only_one() {
     }
 }
 
-/// No worker can be reached by all the mappers, so the job may have to wait for the network.
+/// No worker can be reached by all the others, so one half has to do it all.
 #[test]
-fn a_job_ends_soon_after_two_halves_of_the_cluster_meet_again() {
-    let mut waited = 0;
+fn a_job_does_not_wait_for_two_halves_of_the_cluster_to_meet_again() {
     for (seed, world) in both_plans(20) {
         let (mut world, client) = partitioned(world, WORKERS as u32, in_different_halves);
-        if !world.answers_within(ms(100_000), &[client]) {
-            waited += 1;
-            world.transfers.blocked_pairs.clear();
-            world.commits_within(ms(120_000), client, &format!("seed {seed}"));
-        }
+        world.commits_within(ms(100_000), client, &format!("seed {seed}"));
     }
-    assert!(waited > 0);
 }
 
 #[test]

@@ -86,6 +86,16 @@ fn every_promise_holds_when_segments_are_silently_corrupted() {
 }
 
 #[test]
+fn every_promise_holds_when_the_variations_are_mixed() {
+    check_all_seeds(Variation::Mixed, &["staged job committed", "kept run was reused"]);
+}
+
+#[test]
+fn every_job_ends_though_some_workers_never_reach_each_other() {
+    check_all_seeds(Variation::LastingCuts, &["staged job committed", "remote read"]);
+}
+
+#[test]
 fn every_promise_holds_when_jobs_have_stages() {
     check_all_seeds(
         Variation::Stages,

@@ -76,6 +76,7 @@ impl Cluster {
         let up = holders.iter().copied().filter(|holder| workers[*holder].up);
         up.min_by_key(|&from| {
             (
+                workers.cannot_call(from, to),
                 workers.are_cut_off(now, from, to),
                 !workers[from].can_work(now),
                 workers[from].sends_slowly() || stalled.contains_key(&from),
@@ -156,6 +157,7 @@ impl Cluster {
         }
         if route.nodes().all(|node| self.workers.is_worker(node) && self.workers[node].up) {
             route.nodes().for_each(|worker| self.reachability.suspect(worker));
+            self.suspect_link([route.from.node, route.to.node]);
         }
     }
 

@@ -3,9 +3,11 @@
 //! | finding | made by | consequence |
 //! |---|---|---|
 //! | It cannot call others, or be called. | a [reachability](super::reachability) check | It gets no work until a check succeeds. |
-//! | It is *cut off* from another worker. | transfers that keep failing | The two are kept apart. |
-//! | It is *quarantined*. | a failing disk, a task that hangs, or being cut off from several | It gets no work for a while. |
+//! | It is *cut off* from another worker. | a [call](super::links) that fails, or transfers that keep failing | The two are kept apart. |
+//! | It is *quarantined*. | a failing disk, a task that hangs, transfers that fail with several, or leaving again and again | It gets no work for a while. |
 //! | It is *sick*: its port or its disk is far slower than the rest. | the times of its transfers, splits and syncs | Others are preferred. |
+//!
+//! All but the last of these outlive the worker's session, since a restart seldom mends their cause.
 //!
 //! A sick worker still serves what it holds, and still takes whatever no other can, so a wrong
 //! verdict of that kind costs some time and nothing else.
@@ -15,7 +17,7 @@ use super::workers::{WorkerInfo, WorkerRegistry};
 use crate::network::{NodeId, Outcome, Reads, Route};
 use crate::tuning::*;
 use sluice_protocol::{Failure, FromLeader, Symptom, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 use std::time::Duration;
 
@@ -24,8 +26,15 @@ use std::time::Duration;
 pub(super) struct WorkerHealth {
     /// What the last reachability check found, unless that was full reach.
     limited_reach: Option<Reach>,
-    /// The workers that it is cut off from, and until when.
+    /// The workers that its last call did not reach, and those whose last call did not reach it.
+    pub cannot_call: BTreeSet<NodeId>,
+    not_called_by: BTreeSet<NodeId>,
+    /// The others with which its transfers have kept failing, and until when that counts.
     cut_off: BTreeMap<NodeId, Time>,
+    /// How often it has left with work, when it last did, and whether that is yet to be judged.
+    departures: u32,
+    last_departure: Time,
+    has_dropped_work: bool,
     quarantined_until: Time,
     /// How many quarantines have followed each other closely.
     quarantines: u32,
@@ -50,9 +59,8 @@ impl Reach {
 }
 
 impl WorkerHealth {
-    /// The worker has joined, and may have been mended.
-    pub fn start_afresh(&mut self) {
-        (self.quarantined_until, self.limited_reach) = (Time(0), None);
+    fn recent_departures(&self, now: Time) -> u32 {
+        if now - self.last_departure < DEPARTURES_LAST { self.departures } else { 0 }
     }
 
     /// The worker has left.
@@ -64,12 +72,17 @@ impl WorkerHealth {
 impl WorkerInfo {
     /// Whether it can be given work at all.
     pub fn can_work(&self, now: Time) -> bool {
-        self.up && self.has_full_reach() && now >= self.health.quarantined_until
+        self.is_in_touch() && now >= self.health.quarantined_until
     }
 
     /// Whether it should be given work that another could do.
     pub fn is_schedulable(&self, now: Time) -> bool {
         self.can_work(now) && !self.draining
+    }
+
+    /// Whether it is up, and can call and be called by at least some other worker.
+    pub fn is_in_touch(&self) -> bool {
+        self.up && self.has_full_reach()
     }
 
     /// Whether it can send what it holds to other workers.
@@ -112,20 +125,78 @@ impl WorkerInfo {
 }
 
 impl WorkerRegistry {
+    /// It may name a worker more than once.
     pub fn cut_off_from(&self, now: Time, id: NodeId) -> impl Iterator<Item = NodeId> {
-        let others = self[id].health.cut_off.iter();
-        others.filter(move |(_, until)| **until > now).map(|(other, _)| *other)
+        let WorkerHealth { cut_off, cannot_call, not_called_by, .. } = &self[id].health;
+        let failing = cut_off.iter().filter(move |(_, until)| **until > now).map(|it| it.0);
+        failing.chain(cannot_call).chain(not_called_by).copied()
+    }
+
+    /// With how many workers its transfers keep failing, though no call has.
+    pub fn failing_links(&self, now: Time, id: NodeId) -> usize {
+        self[id].health.cut_off.values().filter(|until| **until > now).count()
+    }
+
+    /// Whether it is of no use even to try a transfer. Either node may be a client.
+    pub fn cannot_call(&self, from: NodeId, to: NodeId) -> bool {
+        self.is_worker(from) && self[from].health.cannot_call.contains(&to)
+    }
+
+    /// Notes what became of a call, and returns whether that is news.
+    pub(super) fn set_cut(&mut self, [from, to]: [NodeId; 2], is_cut: bool) -> bool {
+        if is_cut == self.cannot_call(from, to) {
+            return false;
+        }
+        if is_cut {
+            if self[from].health.cannot_call.is_empty() {
+                tracing::warn!(worker = self[from].name, other = self[to].name, "a link is cut");
+            }
+            self[from].health.cannot_call.insert(to);
+            self[to].health.not_called_by.insert(from);
+            // This explains their failures, and ends with the cut.
+            self[from].health.cut_off.remove(&to);
+            self[to].health.cut_off.remove(&from);
+        } else {
+            self[from].health.cannot_call.remove(&to);
+            self[to].health.not_called_by.remove(&from);
+        }
+        true
+    }
+
+    /// Whether cuts keep what a worker holds from being copied to so many machines in all.
+    pub fn is_marooned(&self, now: Time, id: NodeId, copies: u8) -> bool {
+        let (mut reached, mut next, mut has_met_cut) = (vec![id], 0, false);
+        while let Some(&from) = reached.get(next) {
+            if self.cut_off_from(now, from).next().is_none() {
+                return false;
+            }
+            for (to, _) in self.schedulable(now) {
+                if self.are_cut_off(now, from, to) {
+                    has_met_cut = true;
+                } else if !reached.contains(&to) {
+                    reached.push(to);
+                    if self.machines(reached.iter().copied()) >= copies.into() {
+                        return false;
+                    }
+                }
+            }
+            next += 1;
+        }
+        has_met_cut
     }
 
     pub fn are_cut_off(&self, now: Time, a: NodeId, b: NodeId) -> bool {
-        self[a].health.cut_off.get(&b).is_some_and(|until| *until > now)
+        let WorkerHealth { cut_off, cannot_call, not_called_by, .. } = &self[a].health;
+        cut_off.get(&b).is_some_and(|until| *until > now)
+            || cannot_call.contains(&b)
+            || not_called_by.contains(&b)
     }
 
     /// Whether what this worker holds is out of reach: it cannot send, or is quarantined for being
     /// cut off.
     pub fn is_out_of_reach(&self, now: Time, id: NodeId) -> bool {
         !self[id].can_send()
-            || (now < self[id].health.quarantined_until && self.cut_off_from(now, id).count() >= 2)
+            || (now < self[id].health.quarantined_until && self.failing_links(now, id) >= 2)
     }
 }
 
@@ -141,6 +212,32 @@ impl Cluster {
         let span = FIRST_QUARANTINE * (1 << earlier.min(5));
         tracing::warn!(worker = name, why, ?span, "giving a worker no new work");
         (health.quarantined_until, health.quarantines) = (now + span, earlier + 1);
+    }
+
+    /// A worker has left while a job counted on it.
+    pub fn note_departure(&mut self, worker: NodeId) {
+        let (now, health) = (self.now, &mut self.workers[worker].health);
+        health.departures = health.recent_departures(now) + 1;
+        (health.last_departure, health.has_dropped_work) = (now, true);
+    }
+
+    /// Takes up what was known of a worker that has joined. If it keeps leaving and others do not,
+    /// they get the work that it has just dropped.
+    pub(super) fn recall_health(&mut self, worker: NodeId) {
+        if !self.workers[worker].has_full_reach() {
+            self.reachability.suspect(worker);
+        }
+        self.survey_if_any_is_cut(worker);
+        let (now, health) = (self.now, &mut self.workers[worker].health);
+        let departures = health.recent_departures(now);
+        let is_steadier = |(_, it): (_, &WorkerInfo)| {
+            it.health.recent_departures(now) + UNSTEADY_DEPARTURES <= departures
+        };
+        if std::mem::take(&mut health.has_dropped_work)
+            && self.workers.schedulable(now).any(is_steadier)
+        {
+            self.quarantine(worker, "it keeps leaving");
+        }
     }
 
     /// Takes in a worker's failure. Returns whether the worker, or a copy on it, can no longer be
@@ -169,6 +266,7 @@ impl Cluster {
         // Transfers time out on a slow port too. Its reachability check tells if it is dead.
         let is_witness = |end| workers.is_worker(end) && workers[end].slow_port_rate().is_none();
         match outcome {
+            Outcome::Unreachable if workers.cannot_call(from, to) => true,
             Outcome::Unreachable if from != to && is_witness(from) && is_witness(to) => {
                 self.note_cut_off(from, to);
                 self.note_cut_off(to, from);

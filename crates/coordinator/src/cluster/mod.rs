@@ -10,7 +10,7 @@
 //! | `changes` | what is proposed to the log, and what it does when it is committed |
 //! | `flows` | what is asked of the slot table, and what comes of it |
 //! | [`workers`] | which workers are up, and how fast they are |
-//! | `health`, `reachability` | which workers to avoid |
+//! | `health`, `reachability`, `links` | which workers to avoid |
 //! | [`replicas`], `repair`, `pending_uploads` | where each blob lies, and why it is kept |
 //! | `adopted` | whether the copies of adopted files are still there |
 //! | `expiry` | how old the outputs are |
@@ -24,6 +24,7 @@ mod expiry;
 mod flows;
 mod health;
 pub(crate) mod kept;
+mod links;
 mod missing_files;
 mod pending_uploads;
 pub(crate) mod quota;
@@ -121,6 +122,7 @@ pub(crate) struct Cluster {
     nodes_by_session: FxHashMap<SessionId, NodeId>,
     next_client: u32,
     reachability: ReachabilityChecks,
+    links: links::Links,
     replicas: Replicas,
     repair: Repair,
     adopted: adopted::AdoptedCopies,
@@ -192,6 +194,7 @@ impl Cluster {
             nodes_by_session: FxHashMap::default(),
             next_client: NodeId::FIRST_CLIENT.0,
             reachability: ReachabilityChecks::default(),
+            links: Default::default(),
             replicas,
             repair: Repair::default(),
             adopted: Default::default(),

@@ -43,6 +43,11 @@ impl ReachabilityChecks {
         }
     }
 
+    /// One of these workers has called the other.
+    pub fn note_reached(&mut self, [a, b]: [NodeId; 2]) {
+        self.last_reached.extend([(a, b), (b, a)]);
+    }
+
     /// A node says that a transfer has its connection.
     pub fn connected(&mut self, node: NodeId, call: TransferId) {
         let Some((subject, witness)) = self.subjects.get(&call) else { return };
@@ -67,13 +72,12 @@ impl Cluster {
         {
             for (call, ends) in &check.calls {
                 self.reachability.subjects.remove(call);
-                ends.iter().for_each(|&end| {
-                    self.send(end, FromLeader::Transfer(TransferOrder::Abort(*call)))
-                });
+                self.end_call(*call, *ends);
             }
             let finding = check.finding(self, worker);
             if finding.is_some_and(|reach| self.workers[worker].set_reach(reach)) {
                 changed.push(worker);
+                self.survey_if_any_is_cut(worker);
             }
             if finding != Some(Reach::FULL) {
                 self.reachability.waiting.push_back(worker);
@@ -99,6 +103,27 @@ impl Cluster {
         is_unreachable
     }
 
+    /// Has one worker make an empty call to another.
+    pub(super) fn begin_call(&mut self, ends: [NodeId; 2]) -> TransferId {
+        let call = TransferId(self.fresh_id() + CALL_IDS);
+        // The call has to show that a new connection can be made.
+        self.prepare(call, ends, Vec::new(), None, None, false);
+        call
+    }
+
+    pub(super) fn end_call(&mut self, call: TransferId, ends: [NodeId; 2]) {
+        for end in ends {
+            self.send(end, FromLeader::Transfer(TransferOrder::Abort(call)));
+        }
+    }
+
+    /// Whether a worker has had its session since then, and is neither paused nor dying.
+    pub(super) fn has_listened(&self, worker: NodeId, since: Time) -> bool {
+        let session = self.sessions.get(&worker);
+        self.workers[worker].since <= Some(since)
+            && session.is_some_and(|it| self.now - it.last_heard < 2 * HEARTBEAT_INTERVAL)
+    }
+
     fn begin_check(&mut self, worker: NodeId) {
         let Cluster { workers, rng, .. } = self;
         let others =
@@ -106,18 +131,24 @@ impl Cluster {
         let last_reached = self.reachability.last_reached.get(&worker).copied();
         let mut others: Vec<_> = others
             .map(|(id, other)| {
-                (Some(id) != last_reached, !other.has_full_reach(), rng.random::<u32>(), id)
+                // The cuts of a worker that reaches nobody are not tried, and may be long over.
+                let is_cut =
+                    workers[worker].has_full_reach() && workers.are_cut_off(self.now, worker, id);
+                (is_cut, Some(id) != last_reached, !other.has_full_reach(), rng.random::<u32>(), id)
             })
             .collect();
         others.sort_unstable();
-        let witnesses: Vec<_> = others.into_iter().take(WITNESSES).map(|(.., id)| id).collect();
+        let mut others = others.into_iter().map(|(.., id)| id);
+        let mut witnesses = Vec::from_iter(others.by_ref().take(WITNESSES));
+        // It may be on a small island, whose other workers seem to reach nobody either.
+        if !workers[worker].has_full_reach() {
+            witnesses.extend(others.filter(|id| !workers[*id].has_full_reach()).take(WITNESSES));
+        }
         let mut calls = Vec::new();
         for (witness, ends) in
             witnesses.iter().flat_map(|&it| [(it, [worker, it]), (it, [it, worker])])
         {
-            let call = TransferId(self.fresh_id() + CALL_IDS);
-            // The call has to show that a new connection can be made.
-            self.prepare(call, ends, Vec::new(), None, None, false);
+            let call = self.begin_call(ends);
             self.reachability.subjects.insert(call, (worker, witness));
             calls.push((call, ends));
         }
@@ -132,13 +163,7 @@ impl Check {
     /// The result, or `None` if the workers that took part may have been paused, dying or between
     /// sessions.
     fn finding(&self, cluster: &Cluster, worker: NodeId) -> Option<Reach> {
-        let took_part = |node: &NodeId| {
-            cluster.workers[*node].since <= Some(self.began)
-                && cluster
-                    .sessions
-                    .get(node)
-                    .is_some_and(|state| cluster.now - state.last_heard < 2 * HEARTBEAT_INTERVAL)
-        };
+        let took_part = |node: &NodeId| cluster.has_listened(*node, self.began);
         if self.proven == Reach::FULL || self.witnesses.len() < MIN_WITNESSES {
             return Some(Reach::FULL);
         }

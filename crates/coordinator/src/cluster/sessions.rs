@@ -153,6 +153,7 @@ impl Cluster {
         self.note_arrival(node);
         self.adopted.worker_joined(node);
         self.workers.join(self.now, node, machine, inventory);
+        self.recall_health(node);
         let name = &self.workers[node].name;
         tracing::info!(worker = name, node = node.0, "worker joined");
         if !self.meta.workers.contains(name) {
@@ -226,6 +227,7 @@ impl Cluster {
             ToLeader::Transfer(transfer, event) => {
                 if event == TransferEvent::Ready && is_worker {
                     self.reachability.connected(node, transfer);
+                    self.links.connected(node, transfer);
                 }
                 self.table.handle_event(now, node, transfer, event)
             }

@@ -174,7 +174,6 @@ impl WorkerRegistry {
         // It may have come back as other hardware, or mended.
         worker.throughputs.clear();
         worker.revisions.clone_from(&inventory.revisions);
-        worker.health.start_afresh();
         self.last_join = now;
     }
 

@@ -3,6 +3,7 @@
 use super::base::Base;
 use super::blame::Faults;
 use super::commit::VerifiedOutput;
+use super::crew::Crew;
 use super::policy::speculation;
 use super::report::trace::Trace;
 use super::waits::{Need, Waits};
@@ -36,6 +37,7 @@ pub(super) struct JobCore {
     /// When this leader first told a worker of the job.
     pub first_enlisted: Option<Time>,
     pub rank: Rank,
+    pub crew: Crew,
     /// When to go over every task, because something out of the ordinary has happened.
     pub reconcile_at: Option<Time>,
     pub waits: Waits,
@@ -115,6 +117,10 @@ impl JobCore {
         self.plan.as_ref().map_or(0, |plan| plan.wave_at(position))
     }
 
+    pub fn seems_hung(&self, worker: NodeId) -> bool {
+        self.workers.get(&worker).is_some_and(|it| it.seems_hung)
+    }
+
     /// Whether to start new work.
     pub fn is_running(&self) -> bool {
         matches!(self.phase, Phase::Running)
@@ -170,12 +176,22 @@ impl Context<'_> {
     /// while another does not, or each stage would wait five times as long as the one before.
     pub fn has_timed_out(&self, worker: NodeId, began: Time) -> bool {
         let (job, cluster) = (&*self.job, &*self.cluster);
-        let seems_hung = |id: NodeId| job.workers.get(&id).is_some_and(|it| it.seems_hung);
         let mut others = cluster.workers().schedulable_for(cluster.now(), &job.program);
         speculation::has_timed_out(job, cluster, worker, began)
             || (speculation::is_silent(job, cluster, worker, began)
-                && seems_hung(worker)
-                && others.any(|(id, _)| !seems_hung(id)))
+                && job.seems_hung(worker)
+                && others.any(|(id, _)| !job.seems_hung(id)))
+    }
+
+    /// Whether the job has to do without what a worker has made.
+    pub fn is_out_of_reach(&self, worker: NodeId) -> bool {
+        self.cluster.workers().is_out_of_reach(self.now(), worker) || self.job.crew.shuns(worker)
+    }
+
+    /// A worker has not ended a task in far more than its time, so others get its work.
+    pub fn note_hang(&mut self, worker: NodeId, why: &str) {
+        self.cluster.quarantine(worker, why);
+        self.set_seems_hung(worker, true);
     }
 
     pub fn set_seems_hung(&mut self, worker: NodeId, seems_hung: bool) {

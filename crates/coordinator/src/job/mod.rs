@@ -19,6 +19,7 @@
 //! | [`commit`] | the checks without which a commit cannot be built |
 //! | [`blame`] | what it holds against its tasks and its workers |
 //! | [`waits`] | what holds it up, and when it gives up |
+//! | [`crew`] | which workers it uses while some cannot reach each other |
 //! | [`context`] | what the stages share |
 //! | [`report`] | progress, history and the account of its time, which no decision reads |
 //! | [`queue`] | all jobs: which are let in, and which run |
@@ -49,6 +50,7 @@ mod base;
 mod blame;
 mod commit;
 mod context;
+mod crew;
 mod divisions;
 mod input;
 mod policy;
@@ -149,6 +151,7 @@ impl RunningJob {
             workers: BTreeMap::new(),
             first_enlisted: None,
             rank: Default::default(),
+            crew: Default::default(),
             reconcile_at: None,
             waits: Default::default(),
             faults: Default::default(),

@@ -13,7 +13,7 @@ use super::policy::division::{self, Large};
 use super::stage::attempts::BroadcastPart;
 use super::stage::{Changes, Stage};
 use super::waits::Need;
-use super::{TaskEvent, report};
+use super::{TaskEvent, crew, report};
 use crate::cluster::Cluster;
 use crate::network::{NodeId, Outcome, Route};
 use crate::tuning::{RECONNECT_GRACE, WAVE_CHECKS_PER_JOB};
@@ -199,6 +199,10 @@ impl Stages {
 
     pub fn tick(&mut self, cx: &mut Context) {
         let now = cx.now();
+        if crew::review(cx, &self.map) {
+            self.map.replan_soon();
+            cx.reconcile_in(Duration::ZERO);
+        }
         let large = division::large_partitions(&self.map.view(cx.job, cx.cluster), &self.list);
         large.into_iter().for_each(|large| self.inquire(cx, large));
         self.list.last_mut().into_iter().for_each(|last| self.divisions.tick(cx, last));
@@ -213,6 +217,7 @@ impl Stages {
             last.changes.newly_durable.get_or_insert(durable);
         }
         if !self.map.is_complete() {
+            self.map.reroute(cx);
             self.map.replan_if_due(cx);
             self.map.propose_plan_if_due(cx);
             self.map.flush_what_is_due(cx);

@@ -39,6 +39,9 @@ impl Leader {
         let Some(node) = cluster.end_session(session) else { return };
         self.loans.borrower_left(cluster, node);
         if cluster.workers().is_worker(node) {
+            if self.jobs.depend_on(node) {
+                cluster.note_departure(node);
+            }
             self.jobs.worker_left(cluster, node);
             self.render_ahead.worker_left(cluster, node);
         } else {

@@ -21,6 +21,10 @@ impl Leader {
             }
             self.jobs.reconsider();
         }
+        if self.cluster.check_links() {
+            self.run_transfers();
+            self.jobs.reconsider();
+        }
     }
 
     pub(super) fn deliver_attachments(&mut self) {

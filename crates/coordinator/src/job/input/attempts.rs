@@ -19,11 +19,14 @@ pub(in crate::job) struct Attempt {
     /// The other attempt at the same split, if one of the two is speculative. They share one claim,
     /// and the first to finish wins.
     pub rival: Option<AttemptId>,
+    /// The workers that have been set to race it, and when.
+    pub raced_by: Vec<(NodeId, Time)>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub(in crate::job) enum AttemptState {
-    /// These ranges are on their way to its worker.
+    /// These ranges are on their way to its worker. If there are none, that worker cannot reach some
+    /// holder, and the attempt waits for a thread of one that can.
     Fetching(Vec<Range<u64>>),
     /// It has been mapping since this time.
     Mapping(Time),
@@ -37,7 +40,15 @@ impl Attempt {
     /// An attempt that has been given no input yet.
     pub fn new(worker: NodeId, split: Split) -> Attempt {
         let state = AttemptState::Fetching(Vec::new());
-        Attempt { worker, split, wave: 0, state, needs: Vec::new(), rival: None }
+        Attempt {
+            worker,
+            split,
+            wave: 0,
+            state,
+            needs: Vec::new(),
+            rival: None,
+            raced_by: Vec::new(),
+        }
     }
 
     pub fn holds_thread(&self) -> bool {

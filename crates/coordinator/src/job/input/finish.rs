@@ -27,6 +27,13 @@ impl MapStage {
             let age = loser.mapping_since().map(|since| cx.now() - since).unwrap_or_default();
             cx.cluster.retime(loser.worker, cx.job.kind(), split.bytes(), age);
         }
+        let hangs = |it: &&Attempt| {
+            let limit = MIN_TASK_TIMEOUT.max(mapped.took.saturating_mul(TASK_TIMEOUT_FACTOR));
+            it.mapping_since().is_some_and(|since| cx.now() - since > limit)
+        };
+        if let Some(loser) = attempt.rival.map(|rival| &self.attempts[rival]).filter(hangs) {
+            cx.note_hang(loser.worker, "a map has hung");
+        }
         self.abandon_rival(cx, id);
         let (attempt, state) = (self.remove(cx, id), AttemptState::Mapped(mapped.run_bytes));
         self.insert(cx, id, Attempt { state, needs: Vec::new(), ..attempt });

@@ -163,6 +163,23 @@ impl MapStage {
         cautions.judge(&self.labels.to_set(), files)
     }
 
+    /// For all of the input that is not on shared storage, the lists of workers that have a copy.
+    pub fn holder_sets(&self, cluster: &Cluster) -> BTreeSet<Vec<NodeId>> {
+        let mut sets = BTreeSet::new();
+        for file in 0..self.input.file_count() as u32 {
+            match &self.locality.file(file).location {
+                Location::Shared(_) => {}
+                Location::Adopted(_) => {
+                    sets.insert(self.locality.copies(file).map(|copy| copy.0).collect());
+                }
+                Location::Blocks(blocks) => {
+                    sets.extend(blocks.iter().map(|it| cluster.replicas().holders(it.blob).into()))
+                }
+            }
+        }
+        sets
+    }
+
     pub fn output_count(&self) -> usize {
         self.outputs.len() + self.lost.len()
     }
@@ -189,14 +206,14 @@ impl MapStage {
 
     // Faults.
 
-    /// Gives up flushes that seem to hang, and attempts on workers that can reach no other.
+    /// Gives up flushes that seem to hang, and attempts on workers that cannot reach the others.
     pub fn reconcile(&mut self, cx: &mut Context) {
         for id in policy::speculation::timed_out_flushes(&self.view(cx.job, cx.cluster)) {
-            cx.cluster.quarantine(self.attempts[id].worker, "a flush has timed out");
-            cx.set_seems_hung(self.attempts[id].worker, true);
+            cx.note_hang(self.attempts[id].worker, "a flush has timed out");
             self.abandon(cx, id);
         }
-        for id in self.attempts.ids_where(|it| !cx.cluster.workers()[it.worker].can_send()) {
+        let is_apart = |id: NodeId| !cx.cluster.workers()[id].can_send() || cx.job.crew.shuns(id);
+        for id in self.attempts.ids_where(|it| is_apart(it.worker)) {
             self.abandon(cx, id);
         }
     }

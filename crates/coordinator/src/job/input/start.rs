@@ -23,6 +23,12 @@ impl MapStage {
                 _ if !self.shares.is_current() => break,
                 Help::Steal { helper, group, bytes } => self.start(cx, helper, group, bytes),
                 Help::Race { helper, straggler } => {
+                    if let Some(rival) = self.attempts[straggler].rival {
+                        cx.set_seems_hung(self.attempts[rival].worker, true);
+                        self.abandon(cx, rival);
+                    }
+                    self.attempts
+                        .update_running(straggler, |it| it.raced_by.push((helper, cx.now())));
                     let split = self.attempts[straggler].split.clone();
                     let (id, needs) = (AttemptId(cx.cluster.fresh_id()), vec![split.range.clone()]);
                     self.insert(
@@ -73,6 +79,14 @@ impl MapStage {
     pub(super) fn supply(&mut self, cx: &mut Context, id: AttemptId, needs: Vec<Range<u64>>) {
         let (worker, split) = (self.attempts[id].worker, self.attempts[id].split.clone());
         let file = split.file;
+        let view = self.view(cx.job, cx.cluster);
+        if !policy::fetching::can_fetch(&view, &split, &needs, worker) {
+            let all = [&self.attempts[id].needs[..], &needs].concat();
+            if policy::fetching::fetchers(&view, &self.attempts[id], &all).next().is_some() {
+                let state = AttemptState::Fetching(Vec::new());
+                return self.attempts.update_running(id, |it| (it.needs, it.state) = (all, state));
+            }
+        }
         let holders = |need| self.locality.holders_for(cx.cluster.replicas(), &split, need);
         let mut fetching = Vec::new();
         for (range, holders) in Vec::from_iter(needs.iter().flat_map(holders)) {
@@ -99,6 +113,30 @@ impl MapStage {
         }
         self.attempts.update_running(id, |attempt| attempt.needs.extend(needs));
         self.await_ranges(cx, id, fetching);
+    }
+
+    /// Moves the attempts that cannot get their input to workers that can.
+    pub fn reroute(&mut self, cx: &mut Context) {
+        for id in self.attempts.ids_where(|it| it.state == AttemptState::Fetching(Vec::new())) {
+            let (view, attempt) = (self.view(cx.job, cx.cluster), &self.attempts[id]);
+            let fetchers = policy::fetching::fetchers(&view, attempt, &attempt.needs);
+            let workers = cx.cluster.workers();
+            // With one split more than it has threads, two workers cannot wait for each other.
+            let excess =
+                |id: &NodeId| i64::from(workers[*id].mapping) - i64::from(workers[*id].threads);
+            match fetchers.min_by_key(excess) {
+                None => self.abandon(cx, id),
+                Some(worker) if excess(&worker) > 0 => {}
+                Some(worker) => {
+                    let (mut attempt, again) =
+                        (self.remove(cx, id), AttemptId(cx.cluster.fresh_id()));
+                    cx.cluster.send(attempt.worker, FromLeader::Abandon(cx.job.id, id));
+                    let needs = std::mem::take(&mut attempt.needs);
+                    self.insert(cx, again, Attempt { worker, ..attempt });
+                    self.supply(cx, again, needs);
+                }
+            }
+        }
     }
 
     /// Notes which ranges an attempt still waits for, and starts it if there are none.

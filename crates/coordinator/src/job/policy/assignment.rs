@@ -14,7 +14,7 @@ pub(super) fn groups_of(view: &MapView, worker: NodeId) -> impl Iterator<Item = 
     let shares = view.shares;
     let shared = shares.shared_group().filter(|_| !view.locality.is_excluded(worker));
     let groups = shares.held_by(worker).chain(shared);
-    let is_benched = view.job.faults.is_benched(worker);
+    let is_benched = view.job.faults.is_benched(worker) || view.job.crew.shuns(worker);
     let groups = groups.take_while(move |_| shares.is_current() && !is_benched);
     groups.filter(|group| shares.next_piece(*group).is_some())
 }
@@ -57,6 +57,7 @@ fn has_other_mapper(view: &MapView, group: usize) -> bool {
         worker.is_schedulable(view.now())
             && worker.can_run(&view.job.program)
             && worker.slow_port_rate().is_none()
+            && !view.job.crew.shuns(id)
     };
     match &view.shares.groups()[group].holders {
         Holders::Only(holders) => holders.iter().copied().any(is_fit),
@@ -74,7 +75,7 @@ pub(in crate::job) fn expected_mappers(view: &MapView) -> Vec<Mapper> {
     let mut mappers =
         Vec::from_iter(speeds.iter().map(|&speed| Mapper { start_s: f64::INFINITY, speed }));
     for (id, _) in workers.schedulable_for(now, &view.job.program) {
-        if !view.job.faults.keeps_failing(id) {
+        if !view.job.faults.keeps_failing(id) && !view.job.crew.shuns(id) {
             mappers[id.0 as usize].start_s = 0.0;
         }
     }

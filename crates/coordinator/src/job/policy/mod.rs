@@ -23,6 +23,7 @@ pub mod copies;
 pub mod direct;
 pub mod division;
 pub mod fair_share;
+pub mod fetching;
 pub mod flush;
 pub mod partitioning;
 pub mod placement;

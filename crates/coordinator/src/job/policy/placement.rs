@@ -38,7 +38,9 @@ pub(in crate::job) fn first_placement(view: &ReduceView) -> Vec<(Partition, Node
     let speeds = cluster.workers().speeds(job.kind());
     let speed = |id: NodeId| speeds[id.0 as usize];
     let free = cluster.workers().schedulable_for(cluster.now(), &job.program).map(|(id, _)| id);
-    let mut free = Vec::from_iter(free.filter(|id| partitions.placed_on(*id) == 0));
+    let mut free = Vec::from_iter(
+        free.filter(|id| partitions.placed_on(*id) == 0 && job.crew.can_reduce(*id)),
+    );
     let burden = |id: NodeId| (is_unsuited(view, id), cluster.workers()[id].partitions);
     free.sort_by(|a, b| burden(*a).cmp(&burden(*b)).then(speed(*b).total_cmp(&speed(*a))));
     free.truncate(vacancies);
@@ -65,11 +67,14 @@ pub(in crate::job) fn first_placement(view: &ReduceView) -> Vec<(Partition, Node
     placed
 }
 
-/// Whether a worker is sick, and whether a small job's part would be long in leaving it because it
+/// Whether a worker is sick or seems hung, and whether a small job's part would be long in leaving it because it
 /// is slow and busy mapping.
 fn is_unsuited(view: &ReduceView, id: NodeId) -> (bool, bool) {
     let worker = &view.cluster.workers()[id];
-    (worker.is_sick(), view.job.rank.is_expedited && is_slow_for(view.job, worker))
+    (
+        worker.is_sick() || view.job.seems_hung(id),
+        view.job.rank.is_expedited && is_slow_for(view.job, worker),
+    )
 }
 
 /// Chooses the reducers of a wave that has stage maps, and deals them its partitions by
@@ -86,6 +91,7 @@ pub(in crate::job) fn for_wave(
     let speeds = cluster.workers().speeds(job.kind());
     let speed = |id: &NodeId| speeds[id.0 as usize];
     let workers = cluster.workers().schedulable_for(cluster.now(), &job.program).map(|(id, _)| id);
+    let workers = workers.filter(|id| job.crew.can_reduce(*id));
     let (mut workers, reducers) = (Vec::from_iter(workers), reducers as usize);
     if workers.len() < reducers && cluster.coming() > 0 && !is_closed {
         return Vec::new();
@@ -129,11 +135,14 @@ pub(in crate::job) fn replacement(
         // It is placed together with its wave.
         return Placement::Keep;
     }
+    let (crew, copies) = (&view.job.crew, view.job.spec.copies);
     let cannot_get = |id: NodeId, needed: fn(&SegmentEntry) -> bool| {
-        let needed = || entry.segments.iter().filter(|segment| needed(segment));
-        let holds_one =
-            |other| needed().any(|it| view.outputs.holder(it.map_output) == Some(other));
-        workers.cut_off_from(now, id).any(holds_one)
+        let needed = entry.segments.iter().filter(|segment| needed(segment));
+        let mut holders = needed.filter_map(|it| view.outputs.holder(it.map_output));
+        // What a shunned worker holds is made again. A marooned one could not have its part copied.
+        workers.cut_off_from(now, id).next().is_some()
+            && (holders.any(|it| workers.are_cut_off(now, id, it) && !crew.shuns(it))
+                || workers.is_marooned(now, id, copies))
     };
     let is_unsent = |segment: &SegmentEntry| segment.state == SegmentState::AtMapper;
     let base_part = view.job.base.as_ref().map(|base| &base.parts()[partition as usize]);
@@ -153,12 +162,15 @@ pub(in crate::job) fn replacement(
         let ReduceAttempts { excluded, failed_deliveries, .. } = &entry.attempts;
         let failures =
             (entry.attempts.failed_on.get(&workers[*id].port), view.job.faults.is_suspect(*id));
-        let trouble =
-            (is_cut_off(*id), failures, *excluded == Some(*id), failed_deliveries.get(id));
-        (trouble, workers[*id].is_sick(), view.partitions.placed_on(*id), workers[*id].partitions)
+        let reach = (is_cut_off(*id), !crew.can_reduce(*id));
+        let trouble = (reach, failures, *excluded == Some(*id), failed_deliveries.get(id));
+        let is_unwell = (view.job.seems_hung(*id), workers[*id].is_sick());
+        (trouble, is_unwell, view.partitions.placed_on(*id), workers[*id].partitions)
     };
     let candidates = workers.schedulable_for(now, &view.job.program).map(|(id, _)| id);
-    match candidates.filter(has_base).min_by_key(cost) {
+    match candidates.filter(has_base).min_by_key(|id| (crew.shuns(*id), cost(id))) {
+        Some(best) if crew.shuns(best) && base_part.is_some() => Placement::WithoutBase,
+        Some(best) if crew.shuns(best) => Placement::Wait,
         Some(best) if is_reached && workers[best].is_sick() => Placement::Keep,
         Some(best) if base_part.is_some() && is_cut_off(best) => match is_reached {
             true => Placement::Keep,

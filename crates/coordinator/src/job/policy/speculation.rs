@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 pub(in crate::job) enum Help {
     /// Map about so many bytes of a locality group that others hold.
     Steal { helper: NodeId, group: usize, bytes: u64 },
-    /// Make a speculative attempt at a straggler's split.
+    /// Make a speculative attempt at a straggler's split, in place of any earlier one.
     Race { helper: NodeId, straggler: AttemptId },
 }
 
@@ -89,7 +89,7 @@ fn busy_racer(view: &MapView, attempt: &Attempt, help: &[Help]) -> Option<NodeId
 }
 
 /// The workers that may be asked to help.
-fn helpers(view: &MapView) -> impl Iterator<Item = NodeId> {
+pub(super) fn helpers(view: &MapView) -> impl Iterator<Item = NodeId> {
     let (workers, now) = (view.cluster.workers(), view.now());
     let can_map = |id: &NodeId| {
         workers[*id].can_work(now)
@@ -97,6 +97,7 @@ fn helpers(view: &MapView) -> impl Iterator<Item = NodeId> {
             && !view.locality.is_excluded(*id)
             && !view.job.faults.is_benched(*id)
             && view.cluster.has_attachments(*id, &view.job.program)
+            && !view.job.crew.shuns(*id)
     };
     let (draining, staying): (Vec<_>, Vec<_>) =
         workers.ids().filter(can_map).partition(|id| workers[*id].draining);
@@ -190,7 +191,10 @@ fn groups_worth_moving<'a>(view: &MapView<'a>) -> Vec<(usize, &'a [NodeId], f64)
 
 /// The idle worker that should race an attempt, if any should.
 fn racer(view: &MapView, attempt: &Attempt, thread_speed: f64, idle: &[Idle]) -> Option<usize> {
-    let since = attempt.mapping_since().filter(|_| attempt.rival.is_none())?;
+    let since = attempt.mapping_since()?;
+    if let Some(rival) = attempt.rival {
+        return next_racer(view, attempt, since, view.attempts[rival].worker, idle);
+    }
     let (bytes, age_s) = (weight(&attempt.split), (view.now() - since).as_secs_f64());
     // An attempt that may never end is raced under any strategy, and even if its input has to move.
     let may_hang = may_hang(attempt, view.now());
@@ -216,6 +220,29 @@ fn racer(view: &MapView, attempt: &Attempt, thread_speed: f64, idle: &[Idle]) ->
         |it: &Idle| view.cluster.workers()[it.worker].measured_speed(view.job.kind()).is_none();
     idle.iter().position(|it| {
         (it.worker != attempt.worker && pays(it, moving_s)) || (holds(it) && is_untimed(it))
+    })
+}
+
+/// The idle worker that should take the place of an attempt's rival, which seems to hang too.
+///
+/// The split may merely be long. So the first attempt is never given up, and each rival has several
+/// times as long as had passed before it began.
+fn next_racer(
+    view: &MapView,
+    attempt: &Attempt,
+    since: Time,
+    rival: NodeId,
+    idle: &[Idle],
+) -> Option<usize> {
+    let (_, raced) = *attempt.raced_by.last()?;
+    if view.now() - raced < MIN_TASK_TIMEOUT.max((raced - since) * RIVAL_TIMEOUT_FACTOR) {
+        return None;
+    }
+    let others = (0..idle.len()).filter(|at| ![attempt.worker, rival].contains(&idle[*at].worker));
+    others.min_by_key(|at| {
+        let worker = idle[*at].worker;
+        let tries = attempt.raced_by.iter().filter(|(it, _)| *it == worker).count();
+        (tries, view.job.seems_hung(worker), !view.is_local(&attempt.split, worker))
     })
 }
 

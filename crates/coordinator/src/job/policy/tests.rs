@@ -157,6 +157,7 @@ fn running_job() -> JobCore {
         expected: None,
         workers: BTreeMap::new(),
         rank: Default::default(),
+        crew: Default::default(),
         reconcile_at: None,
         waits: Default::default(),
         faults: Default::default(),

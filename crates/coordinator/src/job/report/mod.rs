@@ -15,6 +15,7 @@ use super::context::Context;
 use super::policy::MapView;
 use super::stage::Stage;
 use crate::cluster::Cluster;
+use crate::job::input::locality::Holders;
 use crate::network::{NodeId, Route};
 use sluice_plan::{Load, Mapper, Switch, lower_bound, map_time, unsplittable_time};
 use sluice_protocol::*;
@@ -26,6 +27,9 @@ const MAX_SICK_WORKERS: usize = 8;
 
 /// What holds a job up, if anything plain does.
 pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String> {
+    if let Some(cut) = cut_in_the_way(job, cluster) {
+        return Some(format!("waiting for the network, since {cut}"));
+    }
     let schedulable = cluster.workers().schedulable(cluster.now()).map(|(id, _)| id);
     let waits = Some(&job.core.waits).filter(|it| !it.is_empty());
     let reason = waits.and_then(|it| it.reason(cluster.now(), &job.stages.busy_workers()));
@@ -45,6 +49,29 @@ pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String>
             format!("waiting to compare the input's copies on {}", cluster.workers()[holder].name)
         }),
     }
+}
+
+/// A cut that the job cannot go round.
+fn cut_in_the_way(job: &RunningJob, cluster: &Cluster) -> Option<String> {
+    let (workers, view) = (cluster.workers(), job.view(cluster));
+    if let Some([a, b]) = job.core.crew.obstacle() {
+        return Some(format!(
+            "{} cannot reach {}, and no workers that reach each other can get all of the input and \
+             keep the output on enough machines",
+            workers[a].name, workers[b].name
+        ));
+    }
+    let isolated = |among: &[NodeId]| {
+        let mut up = among.iter().map(|id| &workers[*id]).filter(|it| it.up);
+        up.clone().next().filter(|_| up.all(|it| !it.is_in_touch()))
+    };
+    let unmapped = view.shares.groups().iter().filter(|group| !group.pieces.is_empty());
+    let holder = unmapped.into_iter().find_map(|group| match &group.holders {
+        Holders::Only(holders) => isolated(holders).filter(|it| !it.can_send()),
+        Holders::Everyone => None,
+    });
+    let worker = holder.or_else(|| isolated(&Vec::from_iter(workers.ids())))?;
+    Some(format!("{} is needed, and reaches no other worker", worker.name))
 }
 
 pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {

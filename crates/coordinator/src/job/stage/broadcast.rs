@@ -130,7 +130,7 @@ impl Stage {
             state.is_direct = true;
             return self.changes.waves.push(wave);
         }
-        let lost = spread.unavailable(|holder| !cx.cluster.workers().is_out_of_reach(now, holder));
+        let lost = spread.unavailable(|holder| !cx.is_out_of_reach(holder));
         self.changes.lost_broadcasts.extend(lost.map(|index| parts[index].1));
     }
 

@@ -108,6 +108,7 @@ impl Stage {
                 && is_due(cx, worker, *bytes)
                 && cx.cluster.workers()[worker].can_work(cx.now())
                 && cx.cluster.has_attachments(worker, &cx.job.program)
+                && !cx.job.crew.shuns(worker)
                 && sources.iter().all(|source| self.sources.holder(*source) == Some(worker));
             if can_start {
                 let output = MapOutputId(cx.cluster.fresh_id());
@@ -227,8 +228,7 @@ impl Stage {
         running.retain(|(_, worker, began)| cx.has_timed_out(*worker, *began));
         for (id, worker, _) in running {
             let why = "a stage's map has timed out";
-            cx.cluster.quarantine(worker, why);
-            cx.set_seems_hung(worker, true);
+            cx.note_hang(worker, why);
             self.map_failed(cx, id, &Failure::Retryable(why.into()));
         }
     }
@@ -250,7 +250,7 @@ impl Stage {
             let is_awaited =
                 self.plan.planned_wave(wave) < closed_waves && state.broadcast.is_some();
             for (&worker, Pending { sources, .. }) in state.pending() {
-                let is_in_the_way = cluster.workers().is_out_of_reach(cluster.now(), worker)
+                let is_in_the_way = cx.is_out_of_reach(worker)
                     || (is_awaited && !cluster.can_work_on(worker, &cx.job.program));
                 let is_gone = |id: MapOutputId| self.sources.holder(id) != Some(worker);
                 lost.extend(sources.iter().filter(|id| is_in_the_way || is_gone(**id)));

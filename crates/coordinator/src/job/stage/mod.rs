@@ -321,7 +321,7 @@ impl Stage {
     /// Gives up whatever is still needed and out of reach, and says whether there was any.
     pub fn give_up_what_is_lost(&mut self, cx: &mut Context, closed_waves: u32) -> bool {
         let sources = self.lost_sources(cx, closed_waves);
-        let outputs = self.lost_outputs(cx.cluster);
+        let outputs = self.lost_outputs(cx);
         self.changes.lost_sources.extend(&sources);
         outputs.iter().for_each(|id| self.lose(cx, *id));
         !sources.is_empty() || !outputs.is_empty()

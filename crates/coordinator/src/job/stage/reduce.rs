@@ -45,7 +45,7 @@ impl Stage {
             || self.current_part(cluster, partition).is_some()
     }
 
-    /// Whether the partition has no result, or only one that would be slow to copy. That is then
+    /// Whether the partition has no result, or only one that would be slow or impossible to copy. That is then
     /// made again elsewhere, and whichever part is first on two machines is used.
     pub(super) fn wants_reduce(&self, cluster: &Cluster, partition: Partition) -> bool {
         !self.is_left_out(partition)
@@ -130,8 +130,8 @@ impl Stage {
                 }
                 if is_stranded(cx.cluster, &part) {
                     let reducer = self.partitions[partition].reducer;
-                    match reducer.map(|id| &cx.cluster.workers()[id]) {
-                        Some(it) if it.can_work(cx.now()) && !it.sends_slowly() => {
+                    match reducer.filter(|id| !strands(cx.cluster, *id, &part)) {
+                        Some(id) if cx.cluster.workers()[id].can_work(cx.now()) => {
                             self.reduce_if_delivered(cx, partition)
                         }
                         _ => cx.reconcile_in(RETRY_DELAY),
@@ -340,10 +340,17 @@ impl Stage {
     }
 }
 
-/// Whether a part has yet to be copied, and only workers that send slowly hold it.
+/// Whether a part has yet to be copied, and only workers that strand it hold it.
 fn is_stranded(cluster: &Cluster, part: &Part) -> bool {
-    let holders = cluster.replicas().holders(part.blob).iter().map(|id| &cluster.workers()[*id]);
-    holders.filter(|it| it.up).all(|it| it.sends_slowly()) && !is_durable(cluster, part)
+    let holders = cluster.replicas().holders(part.blob).iter();
+    holders.filter(|id| cluster.workers()[**id].up).all(|id| strands(cluster, *id, part))
+        && !is_durable(cluster, part)
+}
+
+/// Whether a worker sends slowly, or reaches too few machines for a part's copies.
+fn strands(cluster: &Cluster, worker: NodeId, part: &Part) -> bool {
+    let (workers, copies) = (cluster.workers(), cluster.replicas().wanted_copies(part.blob));
+    workers[worker].sends_slowly() || workers.is_marooned(cluster.now(), worker, copies)
 }
 
 /// Whether there are other machines for a further copy of a part, and all of them are too full.

@@ -6,13 +6,12 @@
 use super::Stage;
 use super::attempts::BroadcastPart;
 use super::partitions::SegmentState;
-use crate::cluster::Cluster;
 use crate::cluster::workers::Usage;
 use crate::job::context::Context;
 use crate::job::policy::base;
 use crate::job::policy::placement::{self, Placement};
 use crate::network::{NodeId, Outcome, Route};
-use crate::tuning::RETRY_DELAY;
+use crate::tuning::{RETRY_CUT_EVERY, RETRY_DELAY};
 use sluice_protocol::*;
 use std::time::Duration;
 
@@ -78,6 +77,9 @@ impl Stage {
         let Some(from) = self.outputs.holder(map_output) else { return };
         if from == to {
             return self.partitions.set_state(map_output, partition, SegmentState::AtReducer);
+        }
+        if cx.cluster.workers().cannot_call(from, to) {
+            return cx.reconcile_in(RETRY_CUT_EVERY);
         }
         let item = Item::Segment { job: cx.job.id, map_output, partition, bytes: segment.bytes };
         cx.transfer(Purpose::Shuffle, from, to, item);
@@ -238,22 +240,22 @@ impl Stage {
                 cx.set_seems_hung(reducer, true);
                 tracing::warn!(partition, "a reduce has timed out, and is tried elsewhere too");
                 self.move_away(cx, partition);
-            } else if !cx.cluster.can_work_on(reducer, &cx.job.program) {
+            } else if !cx.cluster.can_work_on(reducer, &cx.job.program)
+                || cx.job.crew.shuns(reducer)
+            {
                 self.place(cx, partition, None);
             }
         }
     }
 
     /// The map outputs with a segment that is still needed and that nobody can send.
-    pub(super) fn lost_outputs(&self, cluster: &Cluster) -> Vec<MapOutputId> {
-        let is_lost = |holder: Option<NodeId>| {
-            holder.is_none_or(|it| cluster.workers().is_out_of_reach(cluster.now(), it))
-        };
+    pub(super) fn lost_outputs(&self, cx: &Context) -> Vec<MapOutputId> {
+        let is_lost = |holder: Option<NodeId>| holder.is_none_or(|it| cx.is_out_of_reach(it));
         let is_needed = |id, partition: Partition| {
             self.partitions[partition]
                 .segment(id)
                 .is_some_and(|it| it.state != SegmentState::AtReducer)
-                && !self.is_reduced(cluster, partition)
+                && !self.is_reduced(cx.cluster, partition)
         };
         (self.outputs.iter())
             .filter(|(id, holder, partitions)| {

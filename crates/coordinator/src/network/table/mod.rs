@@ -197,6 +197,20 @@ impl SlotTable {
         }
     }
 
+    /// Gives up what waits to go over routes that are known to be cut.
+    pub fn cut(&mut self, now: Time, is_cut: impl Fn(&Route) -> bool) {
+        self.queue.edit(|route, items| {
+            if is_cut(&route) {
+                let items = std::mem::take(items);
+                self.actions.push_back(Action::Report(route, items, Outcome::Unreachable));
+            }
+        });
+        for id in self.select(|it| matches!(it.phase, Phase::Connecting) && is_cut(&it.batch.route))
+        {
+            self.give_up(now, id, Outcome::Unreachable);
+        }
+    }
+
     /// A node reports on a transfer.
     pub fn handle_event(&mut self, now: Time, node: NodeId, id: TransferId, event: TransferEvent) {
         if event == TransferEvent::Sent {

@@ -1,0 +1,153 @@
+//! Work does not go back to where it has just failed.
+
+use super::*;
+use std::sync::Arc;
+
+impl World {
+    fn cut_for_good(&mut self, workers: usize, are_cut: impl Fn(usize, usize) -> bool) {
+        let pairs = (0..workers).flat_map(|a| (a + 1..workers).map(move |b| (a, b)));
+        let cuts = pairs.filter(|(a, b)| are_cut(*a, *b)).map(|pair| (pair, Time(u64::MAX)));
+        self.transfers.blocked_pairs.extend(cuts);
+    }
+
+    fn spec_of(&mut self, client: usize) -> &mut JobSpec {
+        let Request::Submit(spec) = &mut self.client_mut(client).script[0] else { unreachable!() };
+        spec
+    }
+
+    /// Submits a job whose files each lie on one worker.
+    fn submit_adopted(&mut self, holder_of: impl Fn(usize) -> usize) -> usize {
+        let file = |(index, bytes): (usize, &u64)| {
+            let plain = PlainFile { path: format!("/disk/f{index}"), ..PlainFile::default() };
+            let location = Location::Adopted(vec![(format!("w{}", holder_of(index)), plain)]);
+            DataFile::new(format!("f{index}"), *bytes, None, location)
+        };
+        let files = self.checker.input.iter().enumerate().map(file).collect();
+        self.add_public(Arc::new(Dataset { name: "reads".into(), files, copies: DEFAULT_COPIES }));
+        // Only a new leader reads the log.
+        self.depose(LeaderFault::Killed, ms(0));
+        let client = self.submit("ada", 0);
+        self.spec_of(client).inputs = vec![Input::Dataset("reads".into())];
+        client
+    }
+}
+
+/// `a_job_ends_if_all_workers_reach_only_one`, on many more workers.
+#[test]
+fn a_job_ends_if_all_of_many_workers_reach_only_one() {
+    for (is_staged, seed, many) in [(true, 1, 32), (false, 0, 32), (false, 2, 128)] {
+        let mut workload = CLUSTERS[usize::from(is_staged)](seed).workload;
+        workload.staged.iter_mut().for_each(|work| work.is_deterministic = true);
+        let settings = Settings { slots: 4, port_rate: 625_000, ..Settings::default() };
+        let mut world = World::new(seed, settings, workload);
+        world.checker.input = vec![150_000; 32];
+        world.start_cluster(many, 50e6);
+        world.cut_for_good(many, |a, _| a != 0);
+        let client = world.submit("ada", 0);
+        world.spec_of(client).reducers = None;
+        world.commits_within(ms(600_000), client, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_job_over_shared_input_ends_though_no_worker_reaches_all() {
+    let shapes: [fn(usize, usize) -> bool; 3] =
+        [in_different_halves, |a, b| a / 2 == b / 2, |a, b| b != a + 1];
+    for (shape, are_cut) in shapes.into_iter().enumerate() {
+        for (seed, mut world) in both_plans(20) {
+            let delay = world.between(0, 4000) * (seed % 2) as u32;
+            world.after(delay, move |world| world.cut_for_good(WORKERS, are_cut));
+            let client = world.submit("ada", 0);
+            world.commits_within(ms(60_000), client, &format!("shape {shape}, seed {seed}"));
+        }
+    }
+}
+
+#[test]
+fn a_job_moves_to_the_side_that_has_its_input() {
+    for (seed, mut world) in both_plans(20) {
+        world.cut_for_good(WORKERS, |a, b| (a < 6) != (b < 6));
+        let client = world.submit_adopted(|file| 6 + file % 2);
+        world.commits_within(ms(120_000), client, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_job_with_input_on_both_sides_says_so_and_ends_soon_after_they_meet_again() {
+    for (seed, mut world) in both_plans(20) {
+        world.checker.input = vec![150_000; WORKERS];
+        world.cut_for_good(WORKERS, in_different_halves);
+        let client = world.submit_adopted(|file| file);
+        assert!(!world.answers_within(ms(100_000), &[client]), "seed {seed}");
+        let message = world.status(client).message.clone().unwrap_or_default();
+        assert!(message.starts_with("waiting for the network"), "seed {seed}: {message}");
+        world.transfers.blocked_pairs.clear();
+        world.commits_within(ms(30_000), client, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_split_goes_to_the_worker_that_reaches_all_of_its_blocks() {
+    for seed in 0..20 {
+        let mut world = cluster(seed);
+        world.workload.unsplittable_file = Some(0);
+        world.kill(0);
+        let uploader = world.add_client("ada", put("reads"));
+        assert_eq!(world.refusal(uploader), None);
+        world.start(0);
+        world.cut_for_good(WORKERS, |a, b| a != 0 && in_different_halves(a, b));
+        let client = world.submit("ada", 0);
+        world.spec_of(client).inputs = vec![Input::Dataset("reads".into())];
+        world.commits_within(ms(120_000), client, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_part_is_made_again_if_its_holder_reaches_no_other_machine() {
+    for seed in 0..20 {
+        let mut world = cluster(seed);
+        let twin = world.add(Node::worker(WORKERS, 0, Worker::new(50e6, 1)));
+        world.start(twin);
+        let client = world.submit("ada", 0);
+        world.spec_of(client).reducers = Some(WORKERS as u32 + 1);
+        let has_part = |world: &World| {
+            let mut blobs = [0, twin]
+                .into_iter()
+                .flat_map(|it| &world.nodes[it].worker)
+                .flat_map(|it| &it.disk.blobs);
+            blobs.any(|blob| world.machines_with(*blob).len() == 1)
+        };
+        assert!(world.run(ms(60_000), has_part), "seed {seed}");
+        world.cut_for_good(WORKERS + 1, |a, b| (a % WORKERS == 0) != (b % WORKERS == 0));
+        world.commits_within(ms(120_000), client, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_job_outlives_a_worker_that_keeps_restarting() {
+    for (seed, mut world) in both_plans(20) {
+        world.checker.input.iter_mut().for_each(|bytes| *bytes *= 10);
+        let client = world.submit("ada", 0);
+        for turn in 1..200 {
+            world.after(ms(1000 + 500 * (seed % 3)) * turn, |world| world.restart(1, ms(100)));
+        }
+        world.commits_within(ms(120_000), client, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_split_is_raced_again_if_its_rivals_hang_too() {
+    for (seed, hung) in (0..20).zip([2, 3].into_iter().cycle()) {
+        let mut world = cluster(seed);
+        world.checker.input = vec![40_000];
+        (0..WORKERS).for_each(|node| world.worker(node).speed = 1e-3);
+        (hung..WORKERS).for_each(|node| world.kill(node));
+        let client = world.submit("ada", 0);
+        world.run(ms(200_000), |_| false);
+        for node in hung..WORKERS {
+            world.worker(node).speed = 50e6;
+            world.start(node);
+        }
+        world.commits_within(ms(3_600_000), client, &format!("seed {seed}"));
+    }
+}

@@ -1,0 +1,13 @@
+# A split went back for ever to a worker that could not fetch it
+
+**How it showed.** The blocks of a gzipped file lay on both sides of a cut. Nothing was mapped after 600 s, and the one worker that reached
+everyone stayed idle.
+
+**Cause.** A failed fetch only gave the attempt up, and the split went to a holder of its first block again.
+
+**Fix.** An attempt whose worker is cut off from all holders of some range moves to a worker that can get every range, even one that holds
+none of them (`job/policy/fetching.rs`).
+
+**Test.** `a_file_that_cannot_be_split_goes_to_the_worker_that_reaches_all_of_its_blocks` in `sim`.
+
+**Cost.** That worker may run one split more than it has threads.
