@@ -171,7 +171,9 @@ impl MapStage {
         let (view, task) =
             (self.view(cx.job, cx.cluster), Task::Map(split.file, split.range.start));
         let is_fit = |id: NodeId| {
-            !self.locality.is_excluded(id) && cx.cluster.has_attachments(id, &cx.job.program)
+            !self.locality.is_excluded(id)
+                && cx.cluster.has_attachments(id, &cx.job.program)
+                && !cx.job.crew.shuns(id)
         };
         let workers = cx.cluster.workers().schedulable_for(cx.now(), &cx.job.program);
         let best = workers.filter(|(id, it)| is_fit(*id) && it.mapping <= it.threads).min_by_key(
