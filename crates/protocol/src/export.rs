@@ -248,6 +248,9 @@ pub struct ExportOrder {
     pub blob: BlobId,
     /// Its hash in the catalog.
     pub hash: ContentHash,
+    /// Who waits for it. That is nobody, if a part is rendered ahead.
+    #[serde(with = "crate::encoding::since::OptionalField::<5>")]
+    pub user: String,
 }
 
 /// What came of a task.

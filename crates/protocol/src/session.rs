@@ -210,14 +210,15 @@ pub enum FromLeader {
     /// Delete these blobs.
     Delete(Vec<BlobId>),
     /// List and hash the files below a folder. A worker that lacks the folder has none. The fourth
-    /// field is as [`Program::folders`]. The last has the folders in which the catalog has files of
-    /// this worker's.
+    /// field is as [`Program::folders`]. The fifth has the folders in which the catalog has files of
+    /// this worker's, and the last says whose listing it is.
     List(
         u64,
         String,
         AdoptOptions,
         Option<Vec<String>>,
         #[serde(with = "since::OptionalField::<5>")] Vec<String>,
+        #[serde(with = "since::OptionalField::<5>")] String,
     ),
     /// The answer to [`ToLeader::Request`].
     Reply(u64, Result<Reply, Refusal>),
@@ -278,6 +279,9 @@ pub enum FromLeader {
     /// Say which files these paths lead to now. They are adopted copies of a job's files of these numbers.
     #[serde(with = "since::Variant::<5>")]
     Identify((JobId, Vec<(u32, String)>)),
+    /// Nobody waits for the [`FromLeader::List`] with this number any more.
+    #[serde(with = "since::Variant::<5>")]
+    StopList(u64),
 }
 
 /// What the catalog says of one worker's copy of an adopted file.

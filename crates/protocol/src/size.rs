@@ -203,6 +203,7 @@ impl FromLeader {
             | FromLeader::Hashed(..)
             | FromLeader::NoLeader(_)
             | FromLeader::StopExport(_)
+            | FromLeader::StopList(_)
             | FromLeader::Delivered(_)
             | FromLeader::AskAbout(_)
             | FromLeader::SlowCommit(_)

@@ -367,7 +367,7 @@ impl Part {
 }
 
 /// A task, by the id of what it was to make.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TaskId {
     /// A map.
     Map(AttemptId),

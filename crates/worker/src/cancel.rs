@@ -1,23 +1,45 @@
-//! How a running step of an export learns that it has been stopped.
+//! How a running step of an export is stopped.
 
+use crate::executor::kill_tree;
+use crate::lock;
+use rustix::process::Pid;
 use sluice_protocol::Failure;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
-/// Lets a stopped step end early. It only saves work, since nobody waits for the result.
+/// Ends a step that nobody waits for any more.
 #[derive(Clone, Default)]
-pub struct CancelToken(Arc<AtomicBool>);
+pub struct CancelToken(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    is_cancelled: bool,
+    executor: Option<Pid>,
+}
 
 impl CancelToken {
     pub fn cancel(&self) {
-        self.0.store(true, Ordering::Relaxed);
+        let mut state = lock(&self.0);
+        state.is_cancelled = true;
+        state.executor.into_iter().for_each(kill_tree);
     }
 
-    /// Fails once the step is cancelled, which unwinds the job's code.
+    /// Fails once the step is cancelled.
     pub fn check(&self) -> Result<(), Failure> {
-        if self.0.load(Ordering::Relaxed) {
+        if lock(&self.0).is_cancelled {
             return Err(Failure::Retryable("the task was stopped".into()));
         }
         Ok(())
+    }
+
+    /// Does `work`, during which a cancellation kills this executor. It must not be waited for meanwhile.
+    pub fn killing<T>(
+        &self,
+        executor: Pid,
+        work: impl FnOnce() -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        lock(&self.0).executor = Some(executor);
+        let result = self.check().and_then(|()| work());
+        lock(&self.0).executor = None;
+        result
     }
 }

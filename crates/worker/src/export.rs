@@ -1,11 +1,14 @@
 //! The steps of [exports](sluice_protocol::Export) that this worker has been told to carry out.
 //!
 //! They belong to a session, not to a job, and run on threads of their own, so that storage which
-//! hangs holds up no other work.
+//! hangs holds up no other work. A format's code runs in an executor. As with tasks, a user whom long
+//! steps keep waiting has one of hers run beside them.
 
 use crate::cancel::CancelToken;
+use crate::executor::FormatInExecutor;
 use crate::lock;
 use crate::pool::NICENESS;
+use crate::run_queues::LONG_TASK;
 use crate::worker::Worker;
 use sluice_mapreduce::{PartBytes, ReadAt, Result, catching_panics};
 use sluice_protocol::{
@@ -14,10 +17,10 @@ use sluice_protocol::{
 };
 use sluice_storage::{Exporter, Gate, RenderingKey, Renderings, Writer};
 use sluice_store::{Blob, BlobWriter, Store};
-use sluice_wire::Uplink;
+use sluice_wire::{PerUser, Uplink};
 use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::sync::{Arc, Mutex, Once};
+use std::sync::{Arc, Mutex};
 use tokio::sync::Semaphore;
 
 #[derive(Clone)]
@@ -26,6 +29,8 @@ pub struct Exports {
     tokens: Arc<Mutex<BTreeMap<u64, CancelToken>>>,
     renderings: Arc<Renderings>,
     threads: Arc<Semaphore>,
+    /// One more thread for each user.
+    spare: Arc<PerUser>,
     thread_count: u64,
     /// The memory that comes with one thread. A step that needs more keeps other threads idle.
     bytes_per_thread: u64,
@@ -37,6 +42,7 @@ impl Exports {
             tokens: Arc::default(),
             renderings: Arc::new(Renderings::new(store.scratch().to_owned())),
             threads: Arc::new(Semaphore::new(threads)),
+            spare: Arc::new(PerUser::new(1)),
             thread_count: threads as u64,
             bytes_per_thread: (memory_bytes / 2 / threads as u64).max(1),
         }
@@ -68,8 +74,12 @@ impl Exports {
         let (number, tokens, threads) = (order.number, self.tokens.clone(), self.threads.clone());
         let token = lock(&tokens).entry(number).or_default().clone();
         let (weight, renderings) = (self.weight(&order.step), self.renderings.clone());
+        let spare = self.spare.of(&order.user);
         tokio::spawn(async move {
-            let permit = threads.acquire_many_owned(weight).await;
+            let permit = tokio::select! {
+                permit = threads.acquire_many_owned(weight) => permit,
+                permit = async { tokio::time::sleep(LONG_TASK).await; spare.acquire_owned().await } => permit,
+            };
             let (sender, ended) = tokio::sync::oneshot::channel();
             let runner = worker.clone();
             let spawned = std::thread::Builder::new().name("export".into()).spawn(move || {
@@ -124,14 +134,6 @@ fn yield_to_sockets() {
     let _ = rustix::process::setpriority_process(None, NICENESS);
 }
 
-/// Gives the formats as many threads as this worker may use, once one needs them.
-fn start_rayon(threads: usize) {
-    static STARTED: Once = Once::new();
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
-    // In a process that has the pool already, that one will do.
-    STARTED.call_once(|| drop(pool.thread_name(|_| "render".into()).build_global()));
-}
-
 fn run(
     worker: &Worker,
     renderings: &Renderings,
@@ -139,17 +141,14 @@ fn run(
     token: &CancelToken,
 ) -> Result<Exported> {
     token.check()?;
-    let ExportOrder { number, setup, step, blob, hash } = order;
+    let ExportOrder { number, setup, step, blob, hash, .. } = order;
     let format = worker.registry.output_format(&setup.kind, &setup.format)?;
-    if !format.is_verbatim() {
-        if worker.registry.revision(&setup.kind)? != setup.revision {
-            let ExportSetup { kind, revision, .. } = &**setup;
-            return Err(Failure::Fatal(format!(
-                "this worker lacks revision {revision} of `{kind}`"
-            )));
-        }
-        start_rayon(worker.budget.threads);
+    if !format.is_verbatim() && worker.registry.revision(&setup.kind)? != setup.revision {
+        let ExportSetup { kind, revision, .. } = &**setup;
+        return Err(Failure::Fatal(format!("this worker lacks revision {revision} of `{kind}`")));
     }
+    let confined = FormatInExecutor { local: &*format, setup, worker, token };
+    let format = if format.is_verbatim() { &*format } else { &confined };
     let key = RenderingKey::new(*blob, *hash, setup);
     let blob = Blob::open(&worker.store, *blob, *hash)?;
     let bytes = blob.bytes();
@@ -159,7 +158,7 @@ fn run(
     let host = worker.host.confined_to(if is_file { &None } else { &setup.prefixes });
     let writer = Writer { host: Some(&host), gate: &UntilCancelled(&*worker.storage_slots, token) };
     let mut selected = LazyBlob { store: &worker.store, id: BlobId(*number), writer: None };
-    let (format, context, part) = (&*format, &setup.context[..], Some(part));
+    let (context, part) = (&setup.context[..], Some(part));
     let exported =
         Exporter { writer, format, context, part, renderings, key }.run(step, &mut selected)?;
     let Some(blob) = selected.writer else { return Ok(exported) };

@@ -106,6 +106,17 @@ impl FileHashes {
         path: &Path,
         progress: &dyn Fn(HashProgress),
     ) -> Result<(Stamp, ContentHash)> {
+        self.hash_while(&|| true, file, path, progress)
+    }
+
+    /// The same, but it fails as soon as it is no longer wanted. The next call goes on from there.
+    pub fn hash_while(
+        &self,
+        is_wanted: &dyn Fn() -> bool,
+        file: &File,
+        path: &Path,
+        progress: &dyn Fn(HashProgress),
+    ) -> Result<(Stamp, ContentHash)> {
         let first = Stamp::of_open(file, path)?;
         let (mut stamp, mut buffer) = (first, vec![0; READ_BYTES]);
         for pass in 0..MAX_PASSES {
@@ -127,6 +138,8 @@ impl FileHashes {
                 progress(HashProgress { bytes, total_bytes: 0 });
                 if let Some(hash) = hash {
                     break hash;
+                } else if !is_wanted() {
+                    return Err(Failure::Retryable("the hashing was stopped".into()));
                 }
             };
             let before = replace(&mut stamp, Stamp::of_open(file, path)?);

@@ -13,9 +13,9 @@ use sluice_mapreduce::{Host, Result};
 use sluice_protocol::{
     AdoptOptions, ContentHash, Failure, FileId, FoundFile, HashProgress, PlainFile, ToLeader,
 };
-use sluice_wire::Uplink;
+use sluice_wire::{PerUser, Uplink};
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
@@ -25,7 +25,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
+use tokio::task::JoinHandle;
 
 const INDEX_EXTENSIONS: [&str; 6] = ["bai", "crai", "csi", "fai", "gzi", "tbi"];
 /// What is read at each end of a file if copies are trusted.
@@ -34,8 +34,36 @@ const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// Keeps the answer within one frame, and ends a walk that links have made endless.
 const MAX_ENTRIES: usize = 100_000;
 
-/// A listing can hold a thread for hours, so only a few run at once.
-static LISTINGS: Semaphore = Semaphore::const_new(4);
+/// A listing can take hours, so only a few of one user's run at once.
+const LISTINGS_PER_USER: usize = 4;
+
+/// The listings that were ordered in this session, by their numbers.
+pub struct Listings {
+    tasks: BTreeMap<u64, JoinHandle<()>>,
+    turns: PerUser,
+}
+
+impl Default for Listings {
+    fn default() -> Listings {
+        Listings { tasks: BTreeMap::new(), turns: PerUser::new(LISTINGS_PER_USER) }
+    }
+}
+
+impl Listings {
+    pub fn start(&mut self, listing: Listing, user: &str, uplink: Uplink) {
+        self.tasks.retain(|_, task| !task.is_finished());
+        self.stop(listing.number);
+        self.tasks.insert(listing.number, tokio::spawn(listing.run(self.turns.of(user), uplink)));
+    }
+
+    pub fn stop(&mut self, number: u64) {
+        self.tasks.remove(&number).inspect(JoinHandle::abort);
+    }
+
+    pub fn stop_all(&mut self) {
+        std::mem::take(&mut self.tasks).values().for_each(JoinHandle::abort);
+    }
+}
 
 /// One order to list a folder.
 pub struct Listing {
@@ -57,13 +85,13 @@ struct Progress {
 
 impl Listing {
     /// Lists the folder, and tells the leader of the progress and the result. If this future is
-    /// dropped, the files that are being hashed are finished, for the cache, and no more are begun.
-    pub async fn run(self, uplink: Uplink) {
-        let (number, permit) = (self.number, LISTINGS.acquire().await);
+    /// dropped, hashing stops within one read. What has been hashed is kept for the next listing.
+    async fn run(self, turns: Arc<Semaphore>, uplink: Uplink) {
+        let (number, permit) = (self.number, turns.acquire_owned().await);
         let (progress, wanted) = (Arc::new(Progress::default()), Arc::new(()));
         let (counter, is_wanted) = (progress.clone(), Arc::downgrade(&wanted));
         let warning = uplink.clone();
-        let mut work = spawn_blocking(move || {
+        let list = move || {
             let _permit = permit;
             let Listing { folder, known, host, worker, .. } = &self;
             let top = find(host, folder)?;
@@ -75,11 +103,14 @@ impl Listing {
             }
             let files = files.transpose()?.unwrap_or_default();
             self.hash_all(files, &counter, &|| is_wanted.strong_count() > 0)
-        });
+        };
+        // It has a thread of its own, so that no number of listings holds up the disk's other work.
+        let (sender, mut work) = tokio::sync::oneshot::channel();
+        _ = std::thread::Builder::new().name("listing".into()).spawn(move || sender.send(list()));
         let found = loop {
             match tokio::time::timeout(REPORT_EVERY, &mut work).await {
                 Ok(Ok(found)) => break found.map_err(|failure| failure.to_string()),
-                Ok(Err(panic)) => break Err(panic.to_string()),
+                Ok(Err(_)) => break Err("the worker could not run the listing".into()),
                 Err(_) => {
                     let [bytes, total_bytes] =
                         [&progress.bytes, &progress.total_bytes].map(|count| count.load(Relaxed));
@@ -106,12 +137,16 @@ impl Listing {
         let hash_some = || {
             while is_wanted() && lock(&failure).is_none() {
                 let Some(file) = lock(&queue).next() else { break };
-                if let Err(failed) = self.hash(file, progress) {
+                if let Err(failed) = self.hash(file, progress, is_wanted) {
                     *lock(&failure) = Some(failed);
                 }
             }
         };
-        std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(hash_some))));
+        std::thread::scope(|scope| {
+            (1..threads)
+                .for_each(|_| _ = std::thread::Builder::new().spawn_scoped(scope, hash_some));
+            hash_some()
+        });
         if let Some(failure) = lock(&failure).take() {
             return Err(failure);
         }
@@ -120,7 +155,12 @@ impl Listing {
     }
 
     /// Fills in the file's hash, unless the listing is lazy, with the length and the times that go with it.
-    fn hash(&self, found: &mut FoundFile, progress: &Progress) -> Result<()> {
+    fn hash(
+        &self,
+        found: &mut FoundFile,
+        progress: &Progress,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<()> {
         let path = Path::new(&found.file.path);
         let (file, metadata) = open_regular(&self.host, path)?;
         let stamp;
@@ -130,7 +170,7 @@ impl Listing {
             let hash = hash_ends(&file, metadata.len()).map_err(|error| unreadable(path, error))?;
             (Stamp::of(&metadata), hash)
         } else {
-            self.worker.hashes.hash(&file, path, &|more| {
+            self.worker.hashes.hash_while(is_wanted, &file, path, &|more| {
                 progress.total_bytes.fetch_add(more.total_bytes, Relaxed);
                 progress.bytes.fetch_add(more.bytes, Relaxed);
             })?

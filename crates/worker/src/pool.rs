@@ -40,7 +40,7 @@ pub struct Pool {
 }
 
 struct State {
-    queues: RunQueues<(TaskKey, Work), Task>,
+    queues: RunQueues<TaskKey, Work, Task>,
     /// The most recently used last.
     idle: Vec<IdleThread>,
     last_thread: u64,
@@ -85,7 +85,7 @@ impl Pool {
         ticket: Ticket,
         work: impl FnOnce(&mut TaskThread) + Send + 'static,
     ) {
-        self.update(|state| state.queues.push(ticket, (key, Box::new(work))));
+        self.update(|state| state.queues.push(ticket, key, Box::new(work)));
     }
 
     /// Stops a task. If it has not started, it never will.
@@ -93,8 +93,7 @@ impl Pool {
         self.update(|state| {
             let stopped = state.queues.running.extract_if(.., |it| it.task.key == key);
             stopped.filter_map(|it| it.task.executor).for_each(kill_tree);
-            let unstarted =
-                Vec::from_iter(state.queues.waiting.extract_if(.., |(_, it)| it.0 == key));
+            let unstarted = state.queues.withdraw(key);
             if !unstarted.is_empty() {
                 // That may delete files.
                 self.runtime.spawn_blocking(move || drop(unstarted));
@@ -123,13 +122,18 @@ impl Pool {
         let stuck = watched.map(|it| it.task.key).filter(|key| !advancing_tasks.contains(key));
         let stuck_jobs = BTreeSet::from_iter(stuck.map(|key| key.job));
         let running = queues.running.iter().map(|it| (&it.ticket, it.task.key.job));
-        let waiting = queues.waiting.iter().map(|(ticket, (key, _))| (ticket, key.job));
+        let waiting = queues.waiting().map(|(ticket, key)| (ticket, key.job));
         let advancing = running.chain(waiting).filter(|(ticket, job)| {
             ticket.watched_since.is_some_and(|since| now - since >= PROGRESS_INTERVAL)
                 && advancing_users.contains(&ticket.user)
                 && !stuck_jobs.contains(job)
         });
         BTreeSet::from_iter(advancing.map(|(_, job)| job)).into_iter().collect()
+    }
+
+    /// An executor apart from the tasks', which ends with the calling thread.
+    pub fn new_executor(&self) -> Result<Executor, Failure> {
+        Executor::start(&self.executor_arguments, self.budget)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -140,12 +144,11 @@ impl Pool {
     fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> T {
         let (mut state, now) = (lock(&self.state), Instant::now());
         let result = change(&mut state);
-        while let Some(next) = state.queues.next(now) {
-            let (_, (TaskKey { job, .. }, _)) = state.queues.waiting[next];
-            let Some(thread) = self.thread_for(job, &mut state) else {
+        while let Some(next @ (key, _)) = state.queues.next(now) {
+            let Some(thread) = self.thread_for(key.job, &mut state) else {
                 break;
             };
-            let queue = state.queues.start(next, now, |(key, work)| {
+            let queue = state.queues.start(next, now, |work| {
                 thread.work.send(work).expect("an idle thread is listed until it ends");
                 let (executor, paused_since, paused_for, meter) = Default::default();
                 Task { key, thread: thread.number, executor, paused_since, paused_for, meter }
@@ -251,7 +254,7 @@ impl TaskThread {
             let own = queues.running.iter().find(|it| it.task.thread == self.number);
             let Some(Running { ticket, task: Task { key, .. }, .. }) = own else { return };
             let (ticket, key) = (Ticket { queue: Queue::Help, ..ticket.clone() }, *key);
-            work.into_iter().for_each(|work| queues.push(ticket.clone(), (key, Box::new(work))));
+            work.into_iter().for_each(|work| queues.push(ticket.clone(), key, Box::new(work)));
         });
     }
 
@@ -308,7 +311,7 @@ impl TaskThread {
                 pool.pause_for(LINGER, state);
             }
             if ticket.queue != Queue::Help {
-                state.queues.waiting.retain(|(_, (key, _))| *key != task.key);
+                state.queues.withdraw(task.key);
             }
             become_idle(state, Some(task.key.job));
             false

@@ -9,12 +9,13 @@
 //! running, the places of long tasks count as free. That takes one task's memory beyond the budget
 //! for each such user.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub const SPARE_THREADS: usize = 2;
 /// A task is long once it has run for this time.
-const LONG_TASK: Duration = Duration::from_secs(2);
+pub const LONG_TASK: Duration = Duration::from_secs(2);
 
 /// The run queues, the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,43 +43,78 @@ pub struct Running<R> {
     pub task: R,
 }
 
-/// A task is a `W` while it waits, and an `R` while it runs.
-pub struct RunQueues<W, R> {
+/// The tasks of one user in one queue. Either all of them may start, or none.
+pub type Line = (Queue, Arc<str>);
+
+/// A task is a `W` while it waits, and an `R` while it runs. It is found by its `K`.
+///
+/// Tens of thousands may wait, so nothing here goes over them all.
+pub struct RunQueues<K, W, R> {
     threads: usize,
-    /// By queue, and the oldest first. The leader bounds their number.
-    pub waiting: Vec<(Ticket, W)>,
+    /// The tasks that wait, by the order of their arrival. No line is empty.
+    lines: BTreeMap<Line, BTreeMap<u64, (Ticket, K, W)>>,
+    places: BTreeMap<(K, u64), Line>,
+    arrivals: u64,
     pub running: Vec<Running<R>>,
 }
 
-impl<W, R> RunQueues<W, R> {
+impl<K: Copy + Ord, W, R> RunQueues<K, W, R> {
     pub fn new(threads: usize) -> Self {
-        RunQueues { threads, waiting: Vec::new(), running: Vec::new() }
+        let (lines, places, arrivals, running) = Default::default();
+        RunQueues { threads, lines, places, arrivals, running }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty() && self.running.is_empty()
+        self.lines.is_empty() && self.running.is_empty()
     }
 
-    pub fn push(&mut self, ticket: Ticket, task: W) {
-        let at = self.waiting.partition_point(|(other, _)| other.queue <= ticket.queue);
-        self.waiting.insert(at, (ticket, task));
+    pub fn push(&mut self, ticket: Ticket, key: K, task: W) {
+        let line = (ticket.queue, ticket.user.clone());
+        self.arrivals += 1;
+        self.places.insert((key, self.arrivals), line.clone());
+        self.lines.entry(line).or_default().insert(self.arrivals, (ticket, key, task));
     }
 
-    /// The place in line of the task that should start now, if any should.
-    pub fn next(&self, now: Instant) -> Option<usize> {
+    pub fn waiting(&self) -> impl Iterator<Item = (&Ticket, K)> {
+        self.lines.values().flat_map(BTreeMap::values).map(|(ticket, key, _)| (ticket, *key))
+    }
+
+    /// Takes out all that waits under this key.
+    pub fn withdraw(&mut self, key: K) -> Vec<W> {
+        let places = self.places.range((key, 0)..=(key, u64::MAX));
+        let places = Vec::from_iter(places.map(|(place, _)| *place));
+        places.into_iter().filter_map(|place| self.take(place)).map(|(_, task)| task).collect()
+    }
+
+    /// The place of the task that should start now, if any should.
+    pub fn next(&self, now: Instant) -> Option<(K, u64)> {
         let (all, short) = (self.count(|_| true), self.count(|it| now < it.began + LONG_TASK));
         let is_running = |user: &str| self.running.iter().any(|it| *it.ticket.user == *user);
-        self.waiting.iter().position(|(Ticket { user, queue, .. }, _)| {
+        let open = self.lines.iter().filter(|((queue, user), _)| {
             self.has_room(*queue, all) || (self.has_room(*queue, short) && !is_running(user))
-        })
+        });
+        let heads = open.filter_map(|((queue, _), tasks)| {
+            tasks.first_key_value().map(|(arrival, (_, key, _))| (*queue, *arrival, *key))
+        });
+        heads.min().map(|(_, arrival, key)| (key, arrival))
     }
 
-    /// Starts the task at this place in line, and returns its queue.
-    pub fn start(&mut self, at: usize, now: Instant, start: impl FnOnce(W) -> R) -> Queue {
-        let (ticket, task) = self.waiting.remove(at);
+    /// Starts the task at this place, and returns its queue.
+    pub fn start(&mut self, place: (K, u64), now: Instant, start: impl FnOnce(W) -> R) -> Queue {
+        let (ticket, task) = self.take(place).expect("`next` has named it");
         let queue = ticket.queue;
         self.running.push(Running { ticket, began: now, task: start(task) });
         queue
+    }
+
+    fn take(&mut self, place: (K, u64)) -> Option<(Ticket, W)> {
+        let line = self.places.remove(&place)?;
+        let tasks = self.lines.get_mut(&line)?;
+        let (ticket, _, task) = tasks.remove(&place.1)?;
+        if tasks.is_empty() {
+            self.lines.remove(&line);
+        }
+        Some((ticket, task))
     }
 
     /// How many of the chosen tasks run, by [`Queue`].
@@ -115,7 +151,7 @@ mod tests {
             now += gap;
             for &queue in *tasks {
                 let (user, is_preemptible, watched_since) = ((*user).into(), false, None);
-                queues.push(Ticket { user, queue, is_preemptible, watched_since }, ());
+                queues.push(Ticket { user, queue, is_preemptible, watched_since }, (), ());
                 while let Some(next) = queues.next(now) {
                     queues.start(next, now, drop);
                 }
@@ -150,5 +186,23 @@ mod tests {
         let others = [full, ("ada", &[Map]), ("bo", &[Reduce, Reduce]), ("cy", &[Map, Flush])];
         assert_eq!(started(LONG_TASK, &others), [4, 0, 1, 1, 0]);
         assert_eq!(started(Duration::ZERO, &others), [4, 0, 0, 0, 0]);
+    }
+
+    #[test]
+    fn a_long_line_is_not_gone_over_for_each_task() {
+        let (mut queues, began) = (RunQueues::new(2), sluice_wire::thread_time());
+        let ticket = Ticket {
+            user: "eve".into(),
+            queue: Reduce,
+            is_preemptible: false,
+            watched_since: None,
+        };
+        for key in 0..200_000 {
+            queues.push(ticket.clone(), key, ());
+            let now = Instant::now();
+            queues.next(now).into_iter().for_each(|next| _ = queues.start(next, now, drop));
+            assert!(sluice_wire::thread_time() - began < Duration::from_secs(10));
+        }
+        assert_eq!((0..200_000).flat_map(|key| queues.withdraw(key)).count(), 199_998);
     }
 }

@@ -6,7 +6,7 @@ use crate::context::remove_leftovers;
 use crate::export::Exports;
 use crate::item_store::WorkerItemStore;
 use crate::kept::{self, KeptFolder};
-use crate::list::Listing;
+use crate::list::{Listing, Listings};
 use crate::pool::Pool;
 use crate::scrub::{self, SCRUB_EVERY, SCRUB_PAUSE};
 use crate::sync_timer::{self, SyncTimer};
@@ -24,10 +24,10 @@ use sluice_wire::{Dialer, Security, Session};
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior, interval, interval_at, sleep};
 
 /// The delay between tries to connect grows with the outage. Workers are thus back soon after an
@@ -36,6 +36,7 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Each thread keeps some memory of its own, and a disk gains nothing from more.
 const MAX_DISK_THREADS: usize = 32;
+const MIN_DISK_THREADS: usize = 4;
 const MEASURE_ROOM_EVERY: Duration = Duration::from_secs(2);
 /// A mount may come up a little after the worker.
 const FIRST_SWEEP_AFTER: Duration = Duration::from_secs(10);
@@ -47,8 +48,14 @@ pub fn serve(config: Config, registry: Registry) -> anyhow::Result<()> {
     tune_allocator(config.memory);
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(MAX_DISK_THREADS)
+        .thread_keep_alive(Duration::from_secs(u32::MAX.into()))
         .enable_all()
         .build()?;
+    // With these in hand, work waits for a thread if the machine can start no more. Tokio would panic.
+    let started = Arc::new(Barrier::new(MIN_DISK_THREADS));
+    for started in vec![started; MIN_DISK_THREADS] {
+        runtime.spawn_blocking(move || started.wait());
+    }
     let served = runtime.block_on(async {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -100,7 +107,7 @@ struct Node {
     withdrawals: Withdrawals,
     exchange: Arc<Exchange>,
     /// The listings that were ordered in this session.
-    listings: JoinSet<()>,
+    listings: Listings,
     unproved: Arc<UnprovedCopies>,
     exports: Exports,
     sync_timer: SyncTimer,
@@ -167,7 +174,7 @@ impl Node {
             listening,
             sync_timer: SyncTimer::new(worker.store.scratch()),
             worker,
-            listings: JoinSet::new(),
+            listings: Listings::default(),
             unproved: Arc::default(),
         })
     }
@@ -185,7 +192,7 @@ impl Node {
                 Err(error) => error,
             };
             self.exchange.detach();
-            self.listings.abort_all();
+            self.listings.stop_all();
             self.exports.stop_all();
             self.worker.detach();
             if error.to_string() != last_error {
@@ -288,13 +295,13 @@ impl Node {
             FromLeader::StopExport(number) => self.exports.stop(number),
             FromLeader::Transfer(order) if worker.storage_slots.obey(&order) => {}
             FromLeader::Transfer(order) => self.exchange.order(order),
-            FromLeader::List(number, folder, options, folders, known) => {
+            FromLeader::List(number, folder, options, folders, known, user) => {
                 let (host, worker) = (worker.host.confined_to(&folders), worker.clone());
                 let listing = Listing { number, folder, options, known, host, worker };
-                while self.listings.try_join_next().is_some() {}
                 // The number means nothing outside this session, so the answer bypasses the outbox.
-                self.listings.spawn(listing.run(session.uplink()));
+                self.listings.start(listing, &user, session.uplink());
             }
+            FromLeader::StopList(number) => self.listings.stop(number),
             FromLeader::Hash(copies) => self.unproved.add(copies),
             FromLeader::HashNow(copies) => self.unproved.hurry(copies),
             FromLeader::Identify((job, paths)) => {

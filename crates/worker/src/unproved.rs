@@ -28,6 +28,8 @@ const RETRY_STEP: Duration = Duration::from_millis(500);
 const MAX_TRIES: u32 = 600;
 /// Later tries do not count as progress, or a file that is always being written would hold up a job.
 const TRIES_WITH_PROGRESS: u32 = 5;
+/// A huge file is hashed for so long at a time, and then lets the others go first.
+const TURN: Duration = Duration::from_secs(10);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 /// The copies that the leader wants hashed. It asks again in each session for those that it has not
@@ -136,7 +138,20 @@ impl Queue {
             let progress =
                 |more: HashProgress| step(more.bytes > 0 && failed < TRIES_WITH_PROGRESS);
             step(false);
-            let Err(failure) = report_hash(worker, &listed, &progress) else { continue };
+            let (began, has_yielded) = (Instant::now(), Cell::new(false));
+            let has_turn = || {
+                has_yielded.set(began.elapsed() >= TURN && !lock(&self.waiting).due.is_empty());
+                !has_yielded.get()
+            };
+            let Err(failure) = report_hash_while(&has_turn, worker, &listed, &progress) else {
+                continue;
+            };
+            if has_yielded.get() {
+                let Waiting { failures, due } = &mut *lock(&self.waiting);
+                failures.insert(listed.clone(), failed);
+                due.insert((Some(Instant::now()), listed));
+                continue;
+            }
             if failed == 0 {
                 tracing::warn!(%failure, "a copy cannot be compared with the others yet");
             }
@@ -155,11 +170,20 @@ pub fn report_hash(
     listed: &PlainFile,
     progress: &dyn Fn(HashProgress),
 ) -> Result<()> {
+    report_hash_while(&|| true, worker, listed, progress)
+}
+
+fn report_hash_while(
+    is_wanted: &dyn Fn() -> bool,
+    worker: &Arc<Worker>,
+    listed: &PlainFile,
+    progress: &dyn Fn(HashProgress),
+) -> Result<()> {
     // The listing was allowed to see this file, but not one that a link has since put in its place.
     let host = worker.host.confined_to(&Some(vec![listed.path.clone()]));
     let path = Path::new(&listed.path);
     let (file, metadata) = plain::open_regular(&host, path)?;
-    let (stamp, hash) = worker.hashes.hash(&file, path, progress)?;
+    let (stamp, hash) = worker.hashes.hash_while(is_wanted, &file, path, progress)?;
     worker.report(ToLeader::HashedCopy(HashedCopy {
         listed: listed.clone(),
         found: stamp.listed(listed.path.clone()),

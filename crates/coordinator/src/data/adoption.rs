@@ -108,10 +108,13 @@ impl Adoption {
         }
     }
 
-    pub fn hashed(&mut self, worker: NodeId, number: u64, progress: HashProgress) {
-        if self.number == Some(number) && self.awaited.contains_key(&worker) {
+    /// Returns whether it waits for that listing.
+    pub fn hashed(&mut self, worker: NodeId, number: u64, progress: HashProgress) -> bool {
+        let is_awaited = self.number == Some(number) && self.awaited.contains_key(&worker);
+        if is_awaited {
             self.progress.insert(worker, progress);
         }
+        is_awaited
     }
 
     fn report_progress(&mut self, cluster: &mut Cluster, RequestId(client, number): RequestId) {
@@ -221,7 +224,8 @@ impl Adoption {
             let (folder, folders) = (self.folder.clone(), self.folders.clone());
             let (options, known) =
                 (self.options.clone(), known.remove(&worker).unwrap_or_default());
-            cluster.send(worker, FromLeader::List(number, folder, options, folders, known));
+            let user = cluster.caller(request_id).user;
+            cluster.send(worker, FromLeader::List(number, folder, options, folders, known, user));
         }
         let names_bytes = size_of(&self.options) * workers.len() as u64;
         cluster.charge(request_id.0, cost_of_bytes(names_bytes));

@@ -242,7 +242,8 @@ impl RunningExport {
                 *load.entry(worker).or_insert(0) += 1;
                 let (session, number) = (workers[worker].since, cluster.fresh_id());
                 let (setup, step) = (self.setup.clone(), task.step.clone());
-                let order = ExportOrder { number, setup, step, blob, hash };
+                let user = cluster.caller(request_id).user;
+                let order = ExportOrder { number, setup, step, blob, hash, user };
                 cluster.send(worker, FromLeader::Export(Box::new(order)));
                 self.tries.insert(number, Try { task: place, worker, session, began: now });
             } else if untried.count() == 0

@@ -81,6 +81,10 @@ impl LazyAdoptions {
         }
     }
 
+    pub fn awaits(&self, worker: NodeId, number: u64) -> bool {
+        self.open.values().any(|search| search.has_asked(worker, number))
+    }
+
     pub fn listed(
         &mut self,
         cluster: &mut Cluster,
@@ -199,7 +203,7 @@ impl Search {
         if workers.is_empty() {
             return;
         }
-        let folders = owner(entry, adoption).folders(cluster.meta());
+        let (folders, user) = (owner(entry, adoption).folders(cluster.meta()), entry.owner.clone());
         let (folder, options) = (adoption.folder.clone(), adoption.options.clone());
         let mut known = known_folders(cluster, &workers, None);
         for id in workers {
@@ -207,7 +211,8 @@ impl Search {
             self.asked.insert(id, (number, folders.clone()));
             self.unmounted.remove(&id);
             let (folder, options, folders) = (folder.clone(), options.clone(), folders.clone());
-            cluster.send(id, FromLeader::List(number, folder, options, folders, known));
+            cluster
+                .send(id, FromLeader::List(number, folder, options, folders, known, user.clone()));
         }
     }
 

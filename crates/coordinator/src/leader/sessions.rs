@@ -136,10 +136,15 @@ impl Leader {
             }
             ToLeader::HashedCopy(copy) if is_worker => self.adoptions.hashed(cluster, node, copy),
             ToLeader::Hashed(number, progress) if is_worker => {
+                let mut is_awaited = self.adoptions.awaits(node, number);
                 for operation in self.operations.values_mut() {
                     if let Operation::Adoption(adoption) = operation {
-                        adoption.hashed(node, number, progress);
+                        is_awaited |= adoption.hashed(node, number, progress);
                     }
+                }
+                // This covers every way in which an adoption can end.
+                if !is_awaited {
+                    cluster.send(node, FromLeader::StopList(number));
                 }
             }
             _ => {

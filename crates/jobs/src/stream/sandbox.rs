@@ -3,16 +3,18 @@
 //! The command has its own user, mount, pid, network and IPC namespaces, and no capabilities. It
 //! sees the system's programs and its shipped files read-only, and its own folder as `/tmp`. It
 //! cannot name any other file, process or socket of the machine, so it cannot harm them, although
-//! it runs as the worker's user.
+//! it runs as the worker's user. It has no keyring, and its processes and files have [limits].
 //!
 //! Where the sandbox cannot be made, the command is not run. There is no weaker fallback.
 
+use super::limits;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{
     Pid, PidfdFlags, Resource, Rlimit, Signal, getrlimit, pidfd_open, pidfd_send_signal, setrlimit,
 };
 use serde::Deserialize;
+use std::fs;
 use std::io::{self, PipeReader, Read, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
@@ -75,23 +77,49 @@ impl Sandbox {
         let (info, info_writer) = io::pipe()?;
         let mut bwrap = bubblewrap(mounts);
         bwrap.args(["--info-fd", &info_writer.as_raw_fd().to_string()]);
-        bwrap.args(["--", "/bin/bash", "-c", INIT, command]).envs([variable]);
+        let (filter, mut filter_writer) = io::pipe()?;
+        filter_writer.write_all(&limits::without_keyrings())?;
+        drop(filter_writer);
+        bwrap.args(["--seccomp", &filter.as_raw_fd().to_string()]);
+        // Only within the sandbox does this count its own processes alone.
+        let init = match limits::counts_processes_apart() {
+            true => format!("ulimit -u {} 2>/dev/null; {INIT}", limits::max_processes()),
+            false => INIT.into(),
+        };
+        bwrap.args(["--", "/bin/bash", "-c", &init, command]).envs([variable]);
         bwrap.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).process_group(0);
         let prepare = move || {
             // A worker limits its executors' memory. Runtimes such as Java's reserve far more than
             // they use, and would not start under that limit.
             let maximum = getrlimit(Resource::Data).maximum;
             setrlimit(Resource::Data, Rlimit { current: maximum, maximum })?;
+            fcntl_setfd(&filter, FdFlags::empty())?;
             Ok(fcntl_setfd(&info_writer, FdFlags::empty())?)
         };
-        // SAFETY: between fork and exec, the closure only makes system calls, the last of which
-        // lets bubblewrap inherit the pipe. It neither allocates nor locks.
+        // SAFETY: between fork and exec, the closure only makes system calls, the last two of which
+        // let bubblewrap inherit the pipes. It neither allocates nor locks.
         unsafe { bwrap.pre_exec(prepare) };
         let child = bwrap.spawn().map_err(|error| io::Error::other(format!("bwrap: {error}")))?;
         drop(bwrap);
         let mut sandbox = Sandbox { child, init: None };
         sandbox.handshake(info)?;
         Ok(sandbox)
+    }
+
+    /// How many processes and threads it has, as far as `enough`.
+    pub fn processes(&self, enough: u64) -> u64 {
+        let (mut parents, mut count) = (vec![self.child.id().to_string()], 0);
+        while let Some(parent) = parents.pop().filter(|_| count < enough) {
+            for thread in
+                fs::read_dir(format!("/proc/{parent}/task")).into_iter().flatten().flatten()
+            {
+                let children =
+                    fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+                parents.extend(children.split_whitespace().map(String::from));
+                count += 1;
+            }
+        }
+        count
     }
 
     /// Waits until the sandbox is made, takes hold of its process 1, and lets the command start.
@@ -146,8 +174,14 @@ fn bubblewrap(mounts: &Mounts<'_>) -> Command {
     }
     bwrap.arg("--ro-bind").arg(mounts.shipped).arg(SHIPPED);
     bwrap.arg("--bind").arg(mounts.home).arg("/tmp");
+    // What it put in a tmpfs would be memory that belongs to no process.
+    bwrap.args(["--dev", "/dev", "--bind"]).arg(mounts.home).args([
+        "/dev/shm",
+        "--remount-ro",
+        "/dev",
+    ]);
     // Under a worker that runs as root, the command would own the kernel's settings in /proc.
-    bwrap.args(["--dev", "/dev", "--proc", "/proc", "--remount-ro", "/proc", "--remount-ro", "/"]);
+    bwrap.args(["--proc", "/proc", "--remount-ro", "/proc", "--remount-ro", "/"]);
     bwrap
 }
 
@@ -163,6 +197,7 @@ fn bind_system_path(bwrap: &mut Command, path: &Path, hidden: &[PathBuf]) {
             let cover: &[&str] =
                 if secret.is_dir() { &["--tmpfs"] } else { &["--ro-bind", "/dev/null"] };
             bwrap.args(cover).arg(path.join(below));
+            bwrap.arg("--remount-ro").arg(path.join(below));
         }
     }
 }

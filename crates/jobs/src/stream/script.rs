@@ -1,6 +1,7 @@
 //! One run of a user's command: one thread writes its input, reads its output and watches for a
 //! hang. Afterwards the command is killed with everything that it started.
 
+use super::limits::{Room, max_processes};
 use super::sandbox::{Mounts, SHIPPED, Sandbox};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 const CHUNK_BYTES: usize = 64 << 10;
 /// How much of the end of standard error goes into a failure.
 const STDERR_TAIL_BYTES: usize = 2 << 10;
+const COUNT_PROCESSES_EVERY: Duration = Duration::from_millis(500);
 
 /// What all of a job's commands share.
 pub struct Launcher {
@@ -41,6 +43,7 @@ impl Launcher {
             })
             .map_err(disk(home))?;
         }
+        let room = Room::of(&workspace.folder);
         let mounts = Mounts { home, shipped, hidden: &self.secrets };
         // Another try may find a worker that can make a sandbox, or this one may recover.
         let sandbox = Sandbox::start(command, variable, &mounts).map_err(|error| {
@@ -49,7 +52,7 @@ impl Launcher {
                  `stream` needs bubblewrap 0.8 or later, and permission to make user namespaces"
             ))
         })?;
-        Ok(Script { who, sandbox, timeout: self.timeout, stderr_tail: Vec::new(), _folder: folder })
+        Ok(Script { who, sandbox, timeout: self.timeout, stderr_tail: Vec::new(), room, folder })
     }
 }
 
@@ -59,7 +62,8 @@ pub struct Script {
     sandbox: Sandbox,
     timeout: Duration,
     stderr_tail: Vec<u8>,
-    _folder: TempFolder,
+    room: Room,
+    folder: TempFolder,
 }
 
 impl Script {
@@ -74,6 +78,12 @@ impl Script {
             Ok(0) => return Ok(()),
             Ok(status) => format!("failed with status {status}"),
             Err(Ok(failure)) => return Err(failure),
+            Err(Err(error)) if error.kind() == io::ErrorKind::StorageFull => {
+                return Err(self.make_room());
+            }
+            Err(Err(error)) if error.kind() == io::ErrorKind::QuotaExceeded => {
+                format!("had more than the {} processes and threads that it may", max_processes())
+            }
             Err(Err(error)) if error.kind() == io::ErrorKind::TimedOut => {
                 format!(
                     "neither read nor printed for {} s (see --hang-timeout)",
@@ -89,6 +99,19 @@ impl Script {
         }))
     }
 
+    /// Ends a command on a disk that is nearly full. The room that this frees tells whose fault that was.
+    fn make_room(self) -> Failure {
+        let Script { who, sandbox, room, folder, .. } = self;
+        let before = room.free_bytes();
+        drop((sandbox, folder));
+        match room.free_bytes().saturating_sub(before) >= room.reserve() / 4 {
+            true => Failure::Retryable(format!(
+                "{who} was stopped, because its files were filling the disk"
+            )),
+            false => Failure::Disk(format!("the disk has too little room for {who}")),
+        }
+    }
+
     /// Runs until the command has exited and its output is closed, and returns its status as a
     /// shell would.
     fn pump(
@@ -97,12 +120,27 @@ impl Script {
         out: &mut dyn Write,
     ) -> io::Result<i32> {
         let exit = pidfd_open(Pid::from_child(&self.sandbox.child), PidfdFlags::empty())?;
-        let Child { stdin, stdout, stderr, .. } = &mut self.sandbox.child;
-        stdin.iter().try_for_each(|pipe| rustix::io::ioctl_fionbio(pipe, true))?;
+        self.sandbox
+            .child
+            .stdin
+            .iter()
+            .try_for_each(|pipe| rustix::io::ioctl_fionbio(pipe, true))?;
         let (mut input, mut sent, mut more_input) = (Vec::new(), 0, true);
         let mut chunk = vec![0; CHUNK_BYTES];
         let (mut running, mut idle) = (true, Duration::ZERO);
+        let (mut counted, max_processes) = (Instant::now(), max_processes());
         loop {
+            if self.room.is_short() {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            // The kernel does not hold root to a limit on processes. One more is bubblewrap's own.
+            if counted.elapsed() >= COUNT_PROCESSES_EVERY {
+                counted = Instant::now();
+                if self.sandbox.processes(max_processes + 2) > max_processes + 1 {
+                    return Err(io::ErrorKind::QuotaExceeded.into());
+                }
+            }
+            let Child { stdin, stdout, stderr, .. } = &mut self.sandbox.child;
             if stdin.is_some() && sent == input.len() {
                 input.clear();
                 sent = 0;
@@ -124,7 +162,7 @@ impl Script {
                     stderr.as_ref().map(|pipe| (pipe.as_fd(), PollFlags::IN)),
                     running.then(|| (exit.as_fd(), PollFlags::IN)),
                 ],
-                if is_over { Duration::ZERO } else { left },
+                if is_over { Duration::ZERO } else { left.min(self.room.look_every()) },
             )?;
             idle =
                 if writable || printed { Duration::ZERO } else { idle + waiting_since.elapsed() };

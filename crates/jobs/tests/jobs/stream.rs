@@ -244,3 +244,12 @@ fn shipped_files_are_small_and_stay_in_their_folder() {
     };
     assert!(open("fine") && !open("../escape") && !open("..") && !open(&large));
 }
+
+#[test]
+fn a_command_has_no_keyring_and_no_memory_that_is_a_file() {
+    let keyctl = if cfg!(target_arch = "aarch64") { 219 } else { 250 };
+    let ask = format!("perl -e 'syscall({keyctl}, 0, -3, 1); print $! + 0, qq(\\n)'");
+    assert_eq!(printed(&with_one_line(), &ask), "38\n", "that is ENOSYS");
+    let write = "touch /dev/x 2>/dev/null && echo written; touch /dev/shm/y && ls";
+    assert_eq!(printed(&with_one_line(), write), "y\n");
+}

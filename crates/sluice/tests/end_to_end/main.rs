@@ -12,6 +12,7 @@ mod documents;
 mod edits;
 mod faults;
 mod first_night;
+mod greed;
 mod http_api;
 mod inputs;
 mod integrity;

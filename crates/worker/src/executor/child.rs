@@ -2,7 +2,9 @@
 
 use super::channel::Channel;
 use super::read_step::ReadStep;
-use super::{BaseFile, Call, Greeting, InputFile, MAX_READ_BYTES, Order, PartPaths, Request};
+use super::{
+    BaseFile, Call, FormatCall, Greeting, InputFile, MAX_READ_BYTES, Order, PartPaths, Request,
+};
 use crate::budget::{Budget, tune_allocator};
 use crate::compressed_part::Compressor;
 use crate::input::ShortcutReader;
@@ -54,8 +56,34 @@ pub fn run_executor(registry: &Registry) -> io::Result<()> {
             }
             Order::Close { job } => _ = jobs.remove::<PathBuf>(&job),
             Order::Call { job, call } => jobs[&job].call(*call, &worker),
+            Order::Format { kind, format, call, part_bytes } => worker.answer(|| {
+                let pool = rayon::ThreadPoolBuilder::new().num_threads(budget.threads);
+                pool.thread_name(|_| "render".into()).build_global().map_err(|error| {
+                    Failure::Retryable(format!("cannot start the threads that render: {error}"))
+                })?;
+                run_format(&*registry.output_format(&kind, &format)?, call, part_bytes, &worker)
+                    .map_err(sluice_storage::failure_of)
+            }),
         }
     }
+}
+
+fn run_format(
+    format: &dyn OutputFormat,
+    call: FormatCall,
+    bytes: u64,
+    worker: &Worker,
+) -> io::Result<Vec<u8>> {
+    let file = InputFile { name: String::new(), bytes, identity: None, shortcut: None };
+    let part = PartBytes { file: &SplitFile::new(file, worker), bytes };
+    let out = &mut io::BufWriter::with_capacity(MAX_READ_BYTES / 4, worker);
+    let returned = match call {
+        FormatCall::ReadHeader => format.read_header(part)?,
+        FormatCall::WritePart(header) => format.write_part(part, &header, out)?,
+        FormatCall::PlanSelection(selection) => format.plan_selection(part, &selection)?,
+        FormatCall::Select(plan) => format.select(part, &plan, out).map(|()| Vec::new())?,
+    };
+    out.flush().map(|()| returned)
 }
 
 /// Ties this process's life to its worker's, and limits its memory.
@@ -210,6 +238,21 @@ impl Worker {
     fn answer<T: Serialize>(&self, work: impl FnOnce() -> Result<T>) {
         let result = postcard::to_stdvec(&catching_panics(work));
         self.tell(Request::Return, &result.expect("plain data can be written"));
+    }
+}
+
+/// What a format writes goes to the worker, which knows where it belongs.
+impl Write for &Worker {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let (bytes, mut channel) = (&bytes[..bytes.len().min(MAX_READ_BYTES)], lock(&self.0));
+        let sent = channel.send(&Request::Write, bytes);
+        let (written, _): (Result<()>, _) =
+            sent.and_then(|()| channel.receive()).unwrap_or_else(|_| exit(1));
+        written.map(|()| bytes.len()).map_err(io::Error::other)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -20,10 +20,12 @@
 
 mod channel;
 mod child;
+mod format;
 mod parent;
 mod read_step;
 
 pub use child::run_executor;
+pub use format::FormatInExecutor;
 pub use parent::{Executor, Services, kill_tree, process_tree};
 
 use crate::input::Shortcut;
@@ -65,6 +67,22 @@ enum Order {
         job: PathBuf,
         call: Box<Call>,
     },
+    /// Run a method of an output's format on a part of so many bytes. Returns `Vec<u8>`.
+    Format {
+        kind: String,
+        format: String,
+        call: FormatCall,
+        part_bytes: u64,
+    },
+}
+
+/// The methods of [`sluice_mapreduce::OutputFormat`] that read a part.
+#[derive(Serialize, Deserialize)]
+pub enum FormatCall {
+    ReadHeader,
+    WritePart(Vec<u8>),
+    PlanSelection(Selection),
+    Select(Vec<u8>),
 }
 
 /// The functions of [`sluice_mapreduce`] that run a job's code. Each variant says what it returns.
@@ -147,6 +165,8 @@ enum Request {
     Borrow(usize),
     /// The loan is no longer needed.
     Repay,
+    /// The payload is the next piece of what a format writes. The answer is a `Result<(), Failure>`.
+    Write,
     /// The call has ended. The payload is its encoded `Result`.
     Return,
 }

@@ -1,14 +1,14 @@
 //! The worker's side: it starts an executor, calls it, and serves it during each call.
 
 use super::channel::Channel;
-use super::{Call, Greeting, MAX_READ_BYTES, Order, Request};
+use super::{Call, FormatCall, Greeting, MAX_READ_BYTES, Order, Request};
 use crate::budget::Budget;
 use crate::context::JobContext;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, getpid, kill_process, waitid};
 use serde::de::DeserializeOwned;
 use sluice_mapreduce::{Host, MemoryLoan, MemoryPool, Result, TempFolder, disk};
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{Failure, PartitionBounds, Program};
+use sluice_protocol::{ExportSetup, Failure, PartitionBounds, Program};
 use sluice_store::Store;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -45,6 +45,8 @@ struct OpenJob {
 pub struct Services<'a> {
     #[expect(clippy::type_complexity, reason = "it is `ReadAt::read_at`")]
     pub read: Option<&'a dyn Fn(u64, &mut [u8]) -> Result<usize>>,
+    #[expect(clippy::type_complexity, reason = "it is `Write::write_all`")]
+    pub write: Option<&'a dyn Fn(&[u8]) -> Result<()>>,
     pub store: Option<&'a Store>,
     pub memory: Option<Arc<dyn MemoryPool>>,
 }
@@ -125,6 +127,17 @@ impl Executor {
         self.serve(services)
     }
 
+    pub fn run_format(
+        &mut self,
+        ExportSetup { kind, format, .. }: &ExportSetup,
+        call: FormatCall,
+        part_bytes: u64,
+        services: Services<'_>,
+    ) -> Result<Vec<u8>> {
+        self.send(&Order::Format { kind: kind.clone(), format: format.clone(), call, part_bytes })?;
+        self.serve(services)
+    }
+
     fn find(&mut self, context: &Arc<JobContext>) -> Option<&mut OpenJob> {
         self.jobs.iter_mut().find(|job| job.context.as_ptr() == Arc::as_ptr(context))
     }
@@ -151,6 +164,10 @@ impl Executor {
                     let read = read(offset, &mut input);
                     let bytes = &input[..*read.as_ref().unwrap_or(&0)];
                     self.channel.send(&read.map(drop), bytes)
+                }
+                (Request::Write, Services { write: Some(write), .. }) => {
+                    let written = write(payload);
+                    self.channel.send(&written, &[])
                 }
                 (Request::Grow(bytes), Services { store: Some(store), .. }) => {
                     self.channel.send(&store.check_room(bytes), &[])

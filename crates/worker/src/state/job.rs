@@ -1,5 +1,6 @@
 //! What a worker holds for one job, and the tasks that it runs for it.
 
+use super::running::RunningTasks;
 use super::segments::{Description, SegmentTable};
 use super::{Audience, Disk, KeptRun, MappedRun, MergeInputs, Product, SegmentId, TaskKey};
 use sluice_protocol::*;
@@ -9,8 +10,7 @@ use std::sync::Arc;
 /// One open job. Dropping it drops the handles of all its files.
 pub struct OpenJob<D: Disk> {
     pub(super) plan: Option<Arc<JobPlan>>,
-    /// The tasks that have been started, and have neither finished nor been stopped.
-    pub(super) running: BTreeMap<TaskKey, RunningTask>,
+    pub(super) running: RunningTasks,
     /// The runs that wait to be flushed.
     pub(super) runs: BTreeMap<AttemptId, MappedRun<D>>,
     pub(super) user: Audience,
@@ -54,7 +54,7 @@ impl<D: Disk> OpenJob<D> {
     pub(super) fn new(user: Audience, context: D::Context) -> Self {
         OpenJob {
             plan: None,
-            running: BTreeMap::new(),
+            running: RunningTasks::default(),
             runs: BTreeMap::new(),
             user,
             offers: VecDeque::new(),
@@ -163,17 +163,12 @@ impl<D: Disk> OpenJob<D> {
     /// Whether an order for this task is a repeat: it is running, or what it made is still held.
     /// A part does not count, because its blob may have been lost since.
     pub(super) fn knows(&self, id: TaskId) -> bool {
-        let mut running = self.running.values();
-        match id {
-            TaskId::Map(attempt) => {
-                self.runs.contains_key(&attempt)
-                    || running.flat_map(|task| &task.attempts).any(|(it, _)| *it == attempt)
+        self.running.has(id)
+            || match id {
+                TaskId::Map(attempt) => self.runs.contains_key(&attempt),
+                TaskId::Flush(output) | TaskId::Stage(output) => self.segments.has_output(output),
+                TaskId::Reduce(_) => false,
             }
-            TaskId::Flush(output) | TaskId::Stage(output) if self.segments.has_output(output) => {
-                true
-            }
-            _ => running.any(|task| task.id == Some(id)),
-        }
     }
 
     /// Keeps what a task made, and returns the report of it, if the leader is to hear of it.

@@ -20,6 +20,7 @@
 mod job;
 mod kept;
 mod outbox;
+mod running;
 mod segments;
 mod task;
 #[cfg(test)]
@@ -287,9 +288,8 @@ impl<D: Disk> WorkerState<D> {
         if job.plan.as_ref().is_none_or(|earlier| plan.extends(earlier)) {
             // The pieces of a divided partition need the thread that is still reducing it.
             let is_divided = |partition| plan.is_divided(partition);
-            let stopped =
-                job.running.extract_if(.., |_, task| task.reduces.is_some_and(is_divided));
-            self.effects.extend(stopped.map(|(key, _)| Effect::Stop(key)));
+            let stopped = job.running.remove_where(|task| task.reduces.is_some_and(is_divided));
+            self.effects.extend(stopped.into_iter().map(Effect::Stop));
             job.plan = Some(plan);
             return Ok(());
         }
@@ -323,8 +323,8 @@ impl<D: Disk> WorkerState<D> {
     /// others in its flush still need their report. The leader is free to ignore the map output.
     fn abandon(&mut self, job: JobId, attempt: AttemptId) {
         let Some(job) = self.jobs.get_mut(&job) else { return };
-        let stopped = job.running.extract_if(.., |_, task| task.id == Some(TaskId::Map(attempt)));
-        self.effects.extend(stopped.map(|(key, _)| Effect::Stop(key)));
+        let stopped = job.running.remove_where(|task| task.id == Some(TaskId::Map(attempt)));
+        self.effects.extend(stopped.into_iter().map(Effect::Stop));
         let Some(run) = job.runs.remove(&attempt) else { return };
         // It lost a race or guessed its start wrong, and so the input is mapped elsewhere too.
         self.drop_kept(if run.is_reused { &[] } else { &run.kept });
@@ -359,11 +359,12 @@ impl<D: Disk> WorkerState<D> {
 
     /// Deletes blobs, and stops any task that is making one of them.
     fn delete(&mut self, blobs: Vec<BlobId>) {
+        let doomed = std::collections::BTreeSet::from_iter(&blobs);
         for job in self.jobs.values_mut() {
             blobs.iter().for_each(|blob| _ = job.parts.remove(blob));
             let stopped =
-                job.running.extract_if(.., |_, it| it.blob().is_some_and(|it| blobs.contains(&it)));
-            self.effects.extend(stopped.map(|(key, _)| Effect::Stop(key)));
+                job.running.remove_where(|it| it.blob().is_some_and(|it| doomed.contains(&it)));
+            self.effects.extend(stopped.into_iter().map(Effect::Stop));
         }
         self.effects.push_back(Effect::DeleteBlobs(blobs));
     }

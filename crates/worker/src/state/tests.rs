@@ -594,3 +594,13 @@ fn neither_the_inventory_nor_an_offer_grows_with_the_kept_runs() {
     state.offer(JOB, FoundRuns { runs, samples: Vec::new() });
     assert_eq!(state.jobs[&JOB].offers[0].len(), MAX_OFFERED);
 }
+
+/// Each order used to go over all earlier ones, which took minutes.
+#[test]
+fn an_order_is_taken_without_going_over_the_running_tasks() {
+    let (mut driver, began) = (Driver::new(), sluice_wire::thread_time());
+    for blob in 0..200_000 {
+        driver.reduce(blob);
+        assert!(sluice_wire::thread_time() - began < std::time::Duration::from_secs(10));
+    }
+}

@@ -315,7 +315,14 @@ impl Leader {
         folder: &str,
         shared: Option<Vec<String>>,
     ) -> Result<Vec<FoundFile>, String> {
-        self.send(FromLeader::List(3, folder.into(), AdoptOptions::default(), shared, vec![]));
+        self.send(FromLeader::List(
+            3,
+            folder.into(),
+            AdoptOptions::default(),
+            shared,
+            vec![],
+            "ada".into(),
+        ));
         let mut answer = self.hear().await;
         // One of the rig's roots exists only in the tests that make it.
         if let Some(ToLeader::Unmounted(_)) = answer {

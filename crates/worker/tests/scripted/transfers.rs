@@ -195,7 +195,14 @@ async fn the_scrub_leaves_the_disk_to_a_delivery_and_then_finds_the_damage() {
     let step = ExportStep::Write { target, offset: 0, ends_file: true, expected: None };
     let format = "tsv".into();
     let setup = ExportSetup { kind: "probe".into(), format, ..ExportSetup::default() }.into();
-    leader.send(FromLeader::Export(Box::new(ExportOrder { number: 1, setup, step, blob, hash })));
+    leader.send(FromLeader::Export(Box::new(ExportOrder {
+        number: 1,
+        setup,
+        step,
+        blob,
+        hash,
+        user: "ada".into(),
+    })));
     // The delivery lasts for as long as it gets no slot.
     let heard = leader.hear().await;
     let Some(ToLeader::BorrowForStorage { number, .. }) = heard else { panic!("{heard:?}") };

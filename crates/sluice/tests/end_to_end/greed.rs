@@ -1,0 +1,115 @@
+//! What a worker does for one user is bounded, and ends when she no longer wants it.
+
+use crate::sandbox::{Sandbox, has_tool, until};
+use std::fs::{self, File};
+
+const ADA: &str = "--credential cluster/credentials/client-ada.pem";
+const SLUICE: &str = env!("CARGO_BIN_EXE_sluice");
+
+fn cluster() -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --workers 2 --threads 1 --memory 64MiB");
+    fs::create_dir(sandbox.path("ada")).unwrap();
+    sandbox.write("ada/words", "a b a\n");
+    sandbox.ok("credentials issue cluster/credentials --user ada");
+    sandbox.ok(&format!("share {} ada", sandbox.path("ada").display()));
+    sandbox
+}
+
+fn worker_pids(sandbox: &Sandbox) -> Vec<String> {
+    let nodes = fs::read(sandbox.path("cluster/sluice-cluster.json")).unwrap();
+    let nodes: serde_json::Value = serde_json::from_slice(&nodes).unwrap();
+    nodes["nodes"].as_array().unwrap()[1..]
+        .iter()
+        .map(|it| it["process"]["pid"].to_string())
+        .collect()
+}
+
+/// How many threads of this name the workers have.
+fn threads(sandbox: &Sandbox, name: &str) -> usize {
+    let tasks = |pid| fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    let names = worker_pids(sandbox).into_iter().flat_map(tasks);
+    names
+        .flat_map(|it| fs::read_to_string(it.path().join("comm")))
+        .filter(|it| it.trim() == name)
+        .count()
+}
+
+#[test]
+fn adoptions_of_huge_files_hold_up_no_other_users_and_stop_with_their_clients() {
+    let sandbox = cluster();
+    fs::create_dir(sandbox.path("holes")).unwrap();
+    File::create(sandbox.path("holes/file")).unwrap().set_len(1 << 40).unwrap();
+    let adopt =
+        |it| sandbox.start(&format!("data adopt huge-{it} {}", sandbox.path("holes").display()));
+    let mut clients = Vec::from_iter((0..4).map(adopt));
+    until("all four are being hashed", || threads(&sandbox, "listing") == 8);
+    sandbox.ok(&format!("{ADA} data adopt small {}", sandbox.path("ada").display()));
+    clients.iter().for_each(|client| client.press_ctrl_c());
+    clients.iter_mut().for_each(|client| _ = client.ends());
+    until("the hashing has stopped", || threads(&sandbox, "listing") == 0);
+}
+
+#[test]
+fn an_endless_delivery_holds_up_no_other_users_and_stops_with_its_client() {
+    let sandbox = cluster();
+    // As Parquet, this deletion is written once for each sample, which takes many minutes.
+    let groups = String::from_iter((0..100_000).map(|it| format!("@RG\tID:{it}\tSM:{it}\n")));
+    let read = "r\t0\tc\t1\t60\t2M3000000D2M\t*\t0\t0\tACGT\tIIII\tRG:Z:0\n".repeat(3);
+    sandbox.write("ref.fa", ">c\nACGTACGTAC\n");
+    sandbox.write("in.sam", format!("@SQ\tSN:c\tLN:10\n{groups}{read}"));
+    sandbox.ok("run variants --reference ref.fa --format parquet in.sam");
+    let mut clients = ["one", "two", "three"].map(|it| sandbox.start(&format!("fetch 1 -o {it}")));
+    until("both holders are at it", || threads(&sandbox, "export") >= 2);
+    sandbox.ok(&format!("{ADA} run wordcount -o counts ada/words"));
+    clients.iter().for_each(|client| client.press_ctrl_c());
+    clients.iter_mut().for_each(|client| _ = client.ends());
+    until("the rendering has stopped", || threads(&sandbox, "export") == 0);
+}
+
+#[test]
+fn a_row_that_is_too_large_to_render_takes_no_worker_down() {
+    let sandbox = cluster();
+    for pid in worker_pids(&sandbox) {
+        sandbox.shell(&format!("prlimit --pid {pid} --data=500000000: --core=0"));
+    }
+    let read = "r\t0\tc\t1\t60\t2M250000000D2M\t*\t0\t0\tACGT\tIIII\n".repeat(3);
+    sandbox.write("ref.fa", ">c\nACGTACGTAC\n");
+    sandbox.write("in.sam", format!("@SQ\tSN:c\tLN:10\n{read}"));
+    sandbox.ok("run variants --reference ref.fa --format parquet -o out in.sam");
+    assert!(sandbox.cluster().nodes().iter().all(|node| node.is_alive()));
+}
+
+#[test]
+fn a_program_is_stopped_before_it_fills_the_disk() {
+    if !has_tool("unshare --user --map-root-user --mount true") {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.write("line", "word\n");
+    // It would write until the disk is full, and then give an answer.
+    let mapper =
+        "for n in $(seq 80); do head -c 1000000 /dev/zero >$n; sleep 0.02; done; echo short";
+    sandbox.write(
+        "inside",
+        format!(
+            "mkdir disk && mount -t tmpfs -o size=64m tmpfs disk && cd disk &&
+             TMPDIR=$PWD {SLUICE} run stream --cluster= --mapper '{mapper}' -o out ../line"
+        ),
+    );
+    let said = sandbox.shell("unshare --user --map-root-user --mount sh inside 2>&1 || true");
+    assert!(said.contains("its files were filling the disk"), "{said}");
+}
+
+#[test]
+fn a_program_gets_only_a_share_of_the_processes() {
+    let sandbox = Sandbox::new();
+    sandbox.write("line", "word\n");
+    // With a limit of 20,000, no machine gives one program 3,500. Root's is stopped, and another's is refused more.
+    sandbox.write("greedy", "#!/usr/bin/perl\nfor (1..3500) { $pid = fork // exit 1; $pid or close(STDOUT), sleep(60), exit } sleep 3");
+    let run = "run stream --cluster= --file greedy --mapper greedy -o out line";
+    let said = sandbox.shell(&format!("prlimit --nproc=20000 {SLUICE} {run} 2>&1 || true"));
+    assert!(
+        said.contains("processes and threads that it may") || said.contains("status 1"),
+        "{said}"
+    );
+}

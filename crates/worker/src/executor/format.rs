@@ -1,0 +1,71 @@
+//! An output's format whose code runs in an executor, like a task's. So a delivery can be stopped
+//! whatever it is doing, and one that takes too much memory ends only its executor.
+
+use super::{Executor, FormatCall, Services};
+use crate::cancel::CancelToken;
+use crate::worker::Worker;
+use sluice_mapreduce::{Layout, OutputFormat, PartBytes};
+use sluice_protocol::{ExportSetup, Selection};
+use sluice_storage::failure_of;
+use std::cell::RefCell;
+use std::io::{self, Write};
+
+pub struct FormatInExecutor<'a> {
+    /// The same format in this process, which is asked only what takes no work.
+    pub local: &'a dyn OutputFormat,
+    pub setup: &'a ExportSetup,
+    pub worker: &'a Worker,
+    pub token: &'a CancelToken,
+}
+
+impl FormatInExecutor<'_> {
+    fn call(
+        &self,
+        call: FormatCall,
+        part: PartBytes<'_>,
+        out: &mut dyn Write,
+    ) -> io::Result<Vec<u8>> {
+        let out = RefCell::new(out);
+        let services = Services {
+            read: Some(&|offset, buffer| part.file.read_at(offset, buffer)),
+            write: Some(&|bytes| out.borrow_mut().write_all(bytes).map_err(failure_of)),
+            ..Services::default()
+        };
+        let run = |mut executor: Executor| {
+            let pid = executor.pid();
+            self.token.killing(pid, || executor.run_format(self.setup, call, part.bytes, services))
+        };
+        self.worker.pool.new_executor().and_then(run).map_err(io::Error::other)
+    }
+}
+
+impl OutputFormat for FormatInExecutor<'_> {
+    fn name(&self) -> String {
+        self.local.name()
+    }
+
+    fn layout(&self) -> Layout {
+        self.local.layout()
+    }
+
+    fn read_header(&self, first: PartBytes<'_>) -> io::Result<Vec<u8>> {
+        self.call(FormatCall::ReadHeader, first, &mut io::sink())
+    }
+
+    fn write_part(
+        &self,
+        part: PartBytes<'_>,
+        header: &[u8],
+        out: &mut (dyn Write + Send),
+    ) -> io::Result<Vec<u8>> {
+        self.call(FormatCall::WritePart(header.into()), part, out)
+    }
+
+    fn plan_selection(&self, first: PartBytes<'_>, selection: &Selection) -> io::Result<Vec<u8>> {
+        self.call(FormatCall::PlanSelection(selection.clone()), first, &mut io::sink())
+    }
+
+    fn select(&self, part: PartBytes<'_>, plan: &[u8], out: &mut dyn Write) -> io::Result<()> {
+        self.call(FormatCall::Select(plan.into()), part, out).map(drop)
+    }
+}

@@ -1,0 +1,55 @@
+//! The tasks of one job that have been started, and have neither finished nor been stopped.
+
+use super::TaskKey;
+use super::job::RunningTask;
+use sluice_protocol::TaskId;
+use std::collections::{BTreeMap, HashSet};
+
+/// A job can have tens of thousands, so a new order is looked up without going over them.
+#[derive(Default)]
+pub(super) struct RunningTasks {
+    tasks: BTreeMap<TaskKey, RunningTask>,
+    /// The id of each, and of every attempt that it flushes.
+    ids: HashSet<TaskId>,
+}
+
+fn ids_of(task: &RunningTask) -> impl Iterator<Item = TaskId> {
+    task.attempts.iter().map(|(attempt, _)| TaskId::Map(*attempt)).chain(task.id)
+}
+
+impl RunningTasks {
+    pub fn insert(&mut self, key: TaskKey, task: RunningTask) {
+        self.ids.extend(ids_of(&task));
+        self.tasks.insert(key, task);
+    }
+
+    pub fn remove(&mut self, key: &TaskKey) -> Option<RunningTask> {
+        let task = self.tasks.remove(key)?;
+        ids_of(&task).for_each(|id| _ = self.ids.remove(&id));
+        Some(task)
+    }
+
+    /// Removes the chosen tasks, and returns their keys.
+    pub fn remove_where(&mut self, is_chosen: impl Fn(&RunningTask) -> bool) -> Vec<TaskKey> {
+        let chosen = self.tasks.iter().filter(|(_, task)| is_chosen(task));
+        let keys = Vec::from_iter(chosen.map(|(key, _)| *key));
+        keys.iter().for_each(|key| _ = self.remove(key));
+        keys
+    }
+
+    pub fn has(&self, id: TaskId) -> bool {
+        self.ids.contains(&id)
+    }
+
+    pub fn contains_key(&self, key: &TaskKey) -> bool {
+        self.tasks.contains_key(key)
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &TaskKey> {
+        self.tasks.keys()
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &RunningTask> {
+        self.tasks.values()
+    }
+}
