@@ -21,6 +21,8 @@ use tokio::sync::mpsc;
 /// A session that is this many messages behind is dropped. Its node will reconnect and send its
 /// inventory again.
 const OUTBOX_MESSAGES: usize = 1 << 16;
+/// A worker that joins may be sent an order for each partition of the largest job at once.
+const WORKER_OUTBOX_MESSAGES: usize = 1 << 19;
 
 /// How often a slow commit is explained, in the log and to the clients.
 const EXPLANATION_INTERVAL: Duration = Duration::from_secs(5);
@@ -74,8 +76,8 @@ impl Driver {
     /// session.
     pub fn open(&mut self, hello: Hello, role: Role) -> (SessionId, mpsc::Receiver<FromLeader>) {
         self.next_session += 1;
-        let (id, (outbox, outgoing)) =
-            (SessionId(self.next_session), mpsc::channel(OUTBOX_MESSAGES));
+        let room = if role == Role::Worker { WORKER_OUTBOX_MESSAGES } else { OUTBOX_MESSAGES };
+        let (id, (outbox, outgoing)) = (SessionId(self.next_session), mpsc::channel(room));
         let (is_client, analyst) =
             (hello.worker.is_none(), (role == Role::Client).then(|| hello.name.clone()));
         self.sessions.insert(id, Session { outbox, known: false, is_client, analyst });

@@ -57,6 +57,8 @@ pub(super) struct Stage {
     labels_digest: u64,
     /// The names of all broadcast parts that it has made.
     broadcast_ids: BTreeSet<MapOutputId>,
+    /// The partition of every part that has been made.
+    partitions_of_parts: BTreeMap<BlobId, Partition>,
     /// Segments that reducers hold, of map outputs that their mappers have yet to report.
     pub unmatched: BTreeMap<MapOutputId, Vec<(Partition, NodeId)>>,
     /// The tries to compute a copy of each partition's parts, and how many have succeeded.
@@ -101,6 +103,7 @@ impl Stage {
             labels: Arc::default(),
             labels_digest: 0,
             broadcast_ids: BTreeSet::new(),
+            partitions_of_parts: BTreeMap::new(),
             unmatched: BTreeMap::new(),
             computed_copies: BTreeMap::new(),
             copies_computed: 0,

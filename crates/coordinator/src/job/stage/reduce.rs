@@ -256,6 +256,7 @@ impl Stage {
         let (task, digest, state) =
             (TaskId::Reduce(part.blob), part.digest, ReduceState::Part(part));
         self.partitions.attempts_mut(part.partition).record(ReduceAttempt { task, digest, state });
+        self.partitions_of_parts.insert(part.blob, part.partition);
         cx.cluster.keep_blob(part.blob, part.bytes, part.hash, cx.job.flow());
         cx.cluster.set_compressed_bytes(part.blob, part.compressed_bytes);
         self.advance(cx, part.partition);
@@ -333,7 +334,9 @@ impl Stage {
     }
 
     pub fn copy_moved(&mut self, cx: &mut Context, blob: BlobId, outcome: &Outcome) {
-        match self.partitions.find(|entry| entry.attempts.parts().any(|part| part.blob == blob)) {
+        let has_it =
+            |it: &Partition| self.partitions[*it].attempts.parts().any(|it| it.blob == blob);
+        match self.partitions_of_parts.get(&blob).copied().filter(has_it) {
             Some(partition) if *outcome == Outcome::Stored => self.advance(cx, partition),
             _ => cx.reconcile_in(RETRY_DELAY),
         }
