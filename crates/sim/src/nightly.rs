@@ -316,7 +316,9 @@ impl NightlyJob {
                     let (folders, name) = (&mut world.checker.folders, format!("f{file}"));
                     holders.iter().for_each(|holder| folders.lay(INPUT, &name, *holder, bytes, 0));
                 } else if bytes <= self.block_bytes {
-                    adopters.extend(names.map(|name| (name, PlainFile::default())));
+                    let copy =
+                        PlainFile { path: format!("/adopted/f{file}"), ..PlainFile::default() };
+                    adopters.extend(names.map(|name| (name, copy.clone())));
                 } else {
                     holders.iter().for_each(|holder| world.store(*holder, blob));
                     blocks.push(Block { blob, hash, range, holders: names.collect() });
