@@ -7,10 +7,10 @@
 **Fix.** A worker compares the inode and the `ctime` with what it first saw in that job (`worker/src/sightings.rs`). One that
 first opens the file after the change refuses a `ctime` that differs from the listed one and is later than the job's beginning,
 which the leader gives as an age. No `ctime` of one machine has to equal another's. Files that differ between machines from the
-start, with equal lengths and times, cannot be told apart without reading them; adopt those.
+start have [a page of their own](bug-different-files-at-one-path.md).
 
 **Test.** `input_that_is_rewritten_between_two_maps_is_fatal_though_it_keeps_its_length_and_time`, and the tests in `sightings.rs`
 and `local/files.rs`.
 
 **Cost.** A `chmod` or a new hard link during a job fails it. A worker whose own copy was made after the job began does not read
-it, and two such workers fail the job.
+it, and [leaves the file to the others](bug-late-copies-fail-a-job.md).

@@ -66,6 +66,7 @@ impl Failure {
             | Failure::Unreadable(why)
             | Failure::Outage(why)
             | Failure::Damaged(why)
+            | Failure::TooNew(why)
             | Failure::LacksFile(_, why) => shorten(why),
             // These are paths, which must stay as they are.
             Failure::Touched(_) | Failure::NotShared(_) => {}

@@ -83,6 +83,10 @@ pub struct Accumulators {
     /// this job's.
     #[serde(default, with = "since::Field::<5>")]
     pub has_foreign_counters: bool,
+    /// For a run of a part of a shared file, a hash of some pieces of all of that file. Runs that
+    /// differ in it were read from different files at one path. It is not [absorbed](Self::absorb).
+    #[serde(default, with = "since::Field::<5>")]
+    pub glance: Option<u64>,
 }
 
 /// The [`Accumulators`] that are recorded for each file of an output. A file that gives a later job
@@ -298,6 +302,9 @@ pub struct FlushedSplit {
     pub labelling: Labelling,
     /// Whether it was not mapped, but taken from kept runs.
     pub is_reused: bool,
+    /// Its [`Accumulators::glance`].
+    #[serde(with = "since::Field::<5>")]
+    pub glance: Option<u64>,
 }
 
 /// The sorted records of one map output for one partition.
@@ -437,6 +444,11 @@ pub enum Failure {
     #[error("{0}")]
     #[serde(with = "since::Variant::<5>")]
     Damaged(String),
+    /// This worker first saw a file that had been touched since the job began. Either it has changed,
+    /// or it is a copy of the worker's own that was made late, and other workers can read theirs.
+    #[error("{0}")]
+    #[serde(with = "since::Variant::<5>")]
+    TooNew(String),
 }
 
 /// Whose fault a [`Failure`] is.
@@ -457,7 +469,7 @@ impl Failure {
     pub fn blame(&self) -> Blame {
         use Failure::*;
         match self {
-            Input(_) | Fatal(_) | Retryable(_) | NotShared(_) => Blame::Job,
+            Input(_) | Fatal(_) | Retryable(_) | NotShared(_) | TooNew(_) => Blame::Job,
             Disk(_) | LostBlob(_) | LostSegment(_) | LacksFile(..) | Damaged(_) => Blame::Machine,
             Unreadable(_) | Outage(_) => Blame::Storage,
             UncertainBoundary(_) | Indivisible | NotLocal(_) | Touched(_) => Blame::Nobody,

@@ -5,6 +5,7 @@ use crate::lock;
 use crate::plain::{FileIdentity, Plain, Reopened, Seen};
 use crate::remote_ranges::{FileContent, RemoteRange, RemoteRanges};
 use crate::shared_input::SharedInput;
+use crate::sightings::Sightings;
 use crate::unproved;
 use crate::worker::Worker;
 use serde::{Deserialize, Serialize};
@@ -155,6 +156,12 @@ impl Input {
     /// See [`Plain::finish_hashing`].
     pub fn finish_hashing(&self) -> Option<ContentHash> {
         if let Backing::Plain(plain) = &self.backing { plain.finish_hashing() } else { None }
+    }
+
+    /// See [`Sightings::glance`]. Storage behind the switch is the same for every worker.
+    pub fn glance(&self, seen: &Sightings) -> Result<Option<u64>> {
+        let Backing::Plain(plain) = &self.backing else { return Ok(None) };
+        seen.glance(plain, self.bytes).map(Some)
     }
 
     pub fn bytes(&self) -> u64 {

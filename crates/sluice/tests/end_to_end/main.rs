@@ -24,6 +24,7 @@ mod lost_schedulers;
 mod old_disks;
 mod old_disks_4;
 mod output_folder;
+mod own_copies;
 mod privacy;
 mod progress;
 mod reference;

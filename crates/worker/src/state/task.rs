@@ -160,6 +160,7 @@ impl<D: Disk> Flush<D> {
                 watermark,
                 labelling,
                 is_reused,
+                glance: accumulators.glance,
             });
             runs.push(run);
         }

@@ -113,6 +113,11 @@ impl Runner<'_> {
             && shows_changes
             && self.worker.update(|state| state.keeps_runs());
         let keep = task.keep.filter(|_| can_keep);
+        let is_part = split.range != (0..file_bytes);
+        let glance = match source {
+            Source::Plain(_) if is_part => input.glance(&self.context.sightings)?,
+            _ => None,
+        };
         let call =
             |file| Call::Map { file, range: split.range.clone(), first, keep: keep.is_some() };
         let (result, reading, contents): (_, Duration, Option<_>) =
@@ -131,6 +136,7 @@ impl Runner<'_> {
         let MapResult { run, boundaries, mut accumulators, sample, skew_sample, watermark } =
             result;
         accumulators.premises.extend(premise_of(task, &input, shows_changes));
+        accumulators.glance = glance;
         let (run, elapsed) = (self.keep(run)?, began.elapsed());
         let took = elapsed.saturating_sub(self.thread.paused_for().saturating_sub(paused_before));
         let mapped = Mapped {

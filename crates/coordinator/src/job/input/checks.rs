@@ -140,6 +140,10 @@ impl MapStage {
                     self.bad_input(cx, file, worker, &reason);
                     self.checks.repeat(file);
                 }
+                Failure::TooNew(reason) => {
+                    self.too_new(cx, file, worker, &reason);
+                    self.checks.repeat(file);
+                }
                 Failure::Fatal(reason) => cx.job.fail(reason),
                 Failure::Unreadable(_) => {
                     cx.trace_fault(worker, &failure);

@@ -127,6 +127,10 @@ impl MapStage {
                 self.abandon(cx, id);
                 self.bad_input(cx, split.file, worker, &reason);
             }
+            Failure::TooNew(reason) => {
+                self.abandon(cx, id);
+                self.too_new(cx, split.file, worker, &reason);
+            }
             Failure::Indivisible if split.range != (0..file_bytes) => {
                 self.shares.invalidate();
                 for split in self.input.make_indivisible(split.file) {
@@ -191,6 +195,25 @@ impl MapStage {
             best.filter(|_| cx.job.is_running() && self.input.is_free(&split))
         {
             self.start_split(cx, worker, split, wave);
+        }
+    }
+
+    /// Any number of machines may join a job with copies that they have only just been given. They
+    /// count against the file only if no other worker is left to read it.
+    pub(super) fn too_new(&mut self, cx: &mut Context, file: u32, worker: NodeId, reason: &str) {
+        let is_shared = matches!(self.locality.file(file).location, Location::Shared(_));
+        let can_read = |other| other != worker && !self.locality.is_excluded(other);
+        let workers = cx.cluster.workers();
+        let others = || workers.schedulable_for(cx.now(), &cx.job.program).map(|(other, _)| other);
+        if !is_shared || others().all(|other| other == worker) {
+            self.bad_input(cx, file, worker, reason);
+        } else if others().any(can_read) {
+            tracing::warn!(worker = workers[worker].name, reason, "reading on other workers");
+            self.readers.complaint = Some(reason.to_owned());
+            self.locality.exclude_as_late(worker);
+            self.shares.invalidate();
+        } else {
+            cx.job.fail(reason.to_owned());
         }
     }
 

@@ -12,6 +12,8 @@ pub(in crate::job) struct InputLocality {
     files: Vec<File>,
     /// Workers that found bad content on shared storage.
     excluded: BTreeSet<NodeId>,
+    /// Workers on which some file of it is newer than the job.
+    late: BTreeSet<NodeId>,
 }
 
 struct File {
@@ -76,7 +78,7 @@ impl Holders {
 impl InputLocality {
     pub fn new(files: Vec<DataFile>, cluster: &mut Cluster) -> InputLocality {
         let files = files.into_iter().map(|data| File::new(data, cluster)).collect();
-        InputLocality { files, excluded: BTreeSet::new() }
+        InputLocality { files, excluded: BTreeSet::new(), late: BTreeSet::new() }
     }
 
     pub fn add_file(&mut self, data: DataFile, cluster: &mut Cluster) {
@@ -152,7 +154,12 @@ impl InputLocality {
 
     /// Whether a worker has found bad content on shared storage.
     pub fn is_excluded(&self, worker: NodeId) -> bool {
-        self.excluded.contains(&worker)
+        self.excluded.contains(&worker) || self.late.contains(&worker)
+    }
+
+    /// Keeps a worker from shared storage, and holds nothing against any file.
+    pub fn exclude_as_late(&mut self, worker: NodeId) {
+        self.late.insert(worker);
     }
 
     /// Notes that a worker found a file bad, and says whether the fault may lie with that worker's
@@ -178,7 +185,7 @@ impl InputLocality {
     /// Trusts a worker that has returned, perhaps with its disk mended. Says whether it had been
     /// distrusted.
     pub fn trust(&mut self, worker: NodeId) -> bool {
-        let mut was_distrusted = self.excluded.remove(&worker);
+        let mut was_distrusted = self.excluded.remove(&worker) | self.late.remove(&worker);
         for file in &mut self.files {
             was_distrusted |= file.bad_copies.remove(&worker);
             was_distrusted |= file.unreadable_copies.remove(&worker);

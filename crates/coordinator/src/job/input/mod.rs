@@ -81,6 +81,8 @@ pub(super) struct MapStage {
     /// The same for those that are being recomputed, without the splits that already have been.
     lost: BTreeMap<MapOutputId, Lineage>,
     labels: Labels,
+    /// The [`FlushedSplit::glance`] of each file, and the worker that first told it.
+    glances: BTreeMap<u32, (u64, NodeId)>,
     /// Present until the plan is chosen.
     sample: Option<KeySample>,
     strata: Strata,
@@ -95,6 +97,7 @@ impl MapStage {
             input: InputCoverage::new(files.iter().map(|file| file.bytes)),
             order: InputOrder::new(files.iter().map(|file| file.bytes)),
             labels: Labels::default(),
+            glances: BTreeMap::new(),
             checks: InputChecks::new(files.len()),
             locality: InputLocality::new(files, cluster),
             readers: Readers::default(),

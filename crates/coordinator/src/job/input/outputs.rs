@@ -152,6 +152,7 @@ impl MapStage {
         if !fits || !is_unmixed || !in_range || !agrees_with_lost || !are_distinct(&splits) {
             return attempts.into_iter().for_each(|attempt| self.abandon(cx, attempt));
         }
+        splits.iter().for_each(|split| self.compare_glance(cx, worker, split));
         if attempts.len() < splits.len() {
             self.shares.invalidate();
         }
@@ -188,6 +189,20 @@ impl MapStage {
         files.into_iter().for_each(|file| self.verify(cx, file));
         if cx.job.base.is_some() && self.is_complete() {
             cx.compare_all_with_base(&self.labellings());
+        }
+    }
+
+    /// Fails the job if a split was read from another file than the others of its path.
+    fn compare_glance(&mut self, cx: &mut Context, worker: NodeId, flushed: &FlushedSplit) {
+        let (file, Some(glance)) = (flushed.split.file, flushed.glance) else { return };
+        let (first, witness) = *self.glances.entry(file).or_insert((glance, worker));
+        if glance != first {
+            let [one, other] = [witness, worker].map(|it| &cx.cluster.workers()[it].name);
+            let name = &self.locality.file(file).name;
+            cx.job.fail(format!(
+                "{name} is not the same as {one} and as {other} read it; give every machine the \
+                 same file, or if it has changed, submit the job again with --reuse none"
+            ));
         }
     }
 

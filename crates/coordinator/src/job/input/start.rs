@@ -196,7 +196,7 @@ impl MapStage {
             }
         }
         match outcome {
-            Outcome::Failed(worker, Failure::Input(reason)) if alone => {
+            Outcome::Failed(worker, Failure::Input(reason) | Failure::TooNew(reason)) if alone => {
                 self.bad_input(cx, moved.file, *worker, reason)
             }
             // A sound copy that is taken for unreadable with another is soon tried again.

@@ -1,0 +1,48 @@
+//! A site may put a copy of a shared file at the same path on each machine.
+
+use crate::sandbox::{Sandbox, has_tool, until};
+use sluice::local_cluster::Signal;
+
+/// Starts workers 2 and 3 with `own` in place of `data`, and waits until they have joined.
+const START_OTHERS: &str = r#"
+    trap 'kill $(jobs -p)' EXIT
+    for worker in 2 3; do
+        bwrap --die-with-parent --dev-bind / / --bind own "$PWD/data" --chdir "$PWD/cluster" \
+            sluice worker --config worker-$worker.toml >worker-$worker.log 2>&1 &
+        until grep -qs 'in session' worker-$worker.log; do sleep 0.05; done
+    done"#;
+
+/// A cluster of which only the first worker is up, and `data/text`.
+fn first_worker_alone() -> Option<Sandbox> {
+    if !has_tool("bwrap --dev-bind / / true") {
+        return None;
+    }
+    let sandbox = Sandbox::with_cluster("--workers 3 --schedulers 1 --threads 1 --allow-stream");
+    ["worker-2", "worker-3"].iter().for_each(|name| sandbox.signal(name, Signal::KILL));
+    until("they are missed", || sandbox.workers_up() == 1);
+    sandbox.write("data/text", "old\n".repeat(100_000));
+    Some(sandbox)
+}
+
+#[test]
+fn workers_that_join_with_copies_newer_than_the_job_do_not_fail_it() {
+    let Some(sandbox) = first_worker_alone() else { return };
+    sandbox.ok("submit stream --mapper 'sleep 0.2; cat' --reducer 'wc -l' --reducers 1 --split-size 20kB data/text");
+    until("a split is mapped", || sandbox.ok("status 1")["report"]["mapped_bytes"] != 0);
+    let script = format!("cp -a data own {START_OTHERS}; sluice wait 1 -o out >&2; cat out/part-*");
+    assert_eq!(sandbox.shell(&script).trim(), "100000");
+}
+
+#[test]
+fn different_files_of_one_path_and_length_and_time_are_not_mixed() {
+    let Some(sandbox) = first_worker_alone() else { return };
+    sandbox.write("own/text", "new\n".repeat(100_000));
+    let said = sandbox.shell(&format!(
+        "touch -r data/text own/text {START_OTHERS}
+        sluice run stream --mapper 'sleep 0.1; cat' --reducer uniq --reducers 1 --split-size 20kB \
+            -o out data/text 2>said >&2 && cat out/part-* || cat said"
+    ));
+    // On a busy machine, one kind of worker may map every split.
+    let is_one_file = ["old\n", "new\n"].contains(&said.as_str());
+    assert!(is_one_file || said.contains("data/text is not the same"), "{said}");
+}
