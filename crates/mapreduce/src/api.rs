@@ -280,6 +280,8 @@ pub trait Emit {
     /// Adds a hash of something that has decided this split's records, and that is not in the job's
     /// [`Staged::series`]. A file is taken to be unchanged only if it gave an earlier job the same.
     fn premise(&mut self, hash: u64);
+    /// Says that the input has a name which the job's [`Cautions::marks`] may ask for.
+    fn mark(&mut self, hash: u64);
     /// Claims that the input is ordered: no record that comes from a later place in this file will
     /// have a group below `group`. The engine may then finish early partitions while later ones are
     /// still being mapped. A false claim costs time, but never changes the output.

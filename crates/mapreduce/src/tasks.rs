@@ -273,6 +273,10 @@ impl Emit for Collector<'_> {
         self.accumulators.premises.insert(hash);
     }
 
+    fn mark(&mut self, hash: u64) {
+        self.accumulators.marks.insert(hash);
+    }
+
     fn advance(&mut self, group: &[u8]) {
         group[..group.len().min(KEY_BYTES)].clone_into(self.watermark.get_or_insert_default());
     }

@@ -14,6 +14,12 @@ pub struct Cautions {
     /// Paths by which the options name input files. Each matches the files that it is a [tail](tails)
     /// of. A data set drops the folders above its files, so a path may have missed one of those.
     pub paths: BTreeSet<String>,
+    /// The warning for those that match no file.
+    pub if_unmatched: String,
+    /// Names that the options expect in the input, by the hash with which a mapper marks each.
+    pub marks: BTreeMap<u64, String>,
+    /// The warning for those that no mapper has marked.
+    pub if_unmarked: String,
 }
 
 /// A list of labels, and what to say if they are not the job's. An empty text says nothing.
@@ -32,6 +38,8 @@ pub struct Roster {
 impl Cautions {
     /// The most that a client may send.
     pub const MAX_BYTES: usize = 32 << 20;
+    /// The mark of a file that has too many names to mark each, and so may have any.
+    pub const ANY_MARK: u64 = 0;
     const MAX_TEXTS: usize = 8;
     const MAX_QUOTED_LETTERS: usize = 400;
 
@@ -41,17 +49,20 @@ impl Cautions {
         let texts =
             self.rosters.iter().flat_map(|it| [&it.if_none, &it.if_unlisted, &it.if_absent]);
         let all = labels.chain(texts).chain(&self.warnings).chain(&self.paths);
+        let all = all.chain(self.marks.values()).chain([&self.if_unmatched, &self.if_unmarked]);
         self.warnings.len() + self.rosters.len() <= Cautions::MAX_TEXTS
-            && all.map(|text| text.len() + 1).sum::<usize>() <= Cautions::MAX_BYTES
+            && all.map(|text| text.len() + 1).sum::<usize>() + 8 * self.marks.len()
+                <= Cautions::MAX_BYTES
     }
 
-    /// The warnings for a job that has these labels and files, or why it must fail.
+    /// The warnings for a job that has these labels, marks and files, or why it must fail.
     pub fn judge<'a>(
         &self,
         labels: &BTreeSet<String>,
+        marks: &BTreeSet<u64>,
         files: impl Iterator<Item = &'a str> + Clone,
     ) -> Result<Vec<String>, String> {
-        self.check_paths(files)?;
+        let unmatched = self.check_paths(files)?;
         let mut warnings = Vec::from_iter(self.warnings.iter().map(|it| quoted(it)));
         for Roster { labels: listed, if_none, if_unlisted, if_absent } in &self.rosters {
             if let Some(reason) =
@@ -62,20 +73,31 @@ impl Cautions {
             warnings.extend(about(if_unlisted, labels.difference(listed)));
             warnings.extend(about(if_absent, listed.difference(labels)));
         }
+        warnings.extend(about(&self.if_unmatched, unmatched.into_iter()));
+        if !marks.contains(&Cautions::ANY_MARK) {
+            let unmarked = self.marks.iter().filter(|(mark, _)| !marks.contains(mark));
+            let names = BTreeSet::from_iter(unmarked.map(|(_, name)| name));
+            warnings.extend(about(&self.if_unmarked, names.into_iter()));
+        }
         Ok(warnings)
     }
 
-    /// Fails if a path ends with a file's whole name, and matches no file.
-    fn check_paths<'a>(&self, files: impl Iterator<Item = &'a str> + Clone) -> Result<(), String> {
+    /// The paths that match no file. Fails if one of them ends with a file's whole name.
+    fn check_paths<'a>(
+        &self,
+        files: impl Iterator<Item = &'a str> + Clone,
+    ) -> Result<Vec<&String>, String> {
         if self.paths.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let names = HashSet::<_>::from_iter(files.clone());
-        let mut doubtful = BTreeMap::from_iter(self.paths.iter().filter_map(|path| {
-            Some((path.as_str(), tails(path).skip(1).find(|tail| names.contains(tail))?))
-        }));
-        files.flat_map(tails).for_each(|tail| _ = doubtful.remove(tail));
-        doubtful.pop_first().map_or(Ok(()), |(path, name)| {
+        let matched = HashSet::<_>::from_iter(files.flat_map(tails));
+        let unmatched =
+            Vec::from_iter(self.paths.iter().filter(|it| !matched.contains(it.as_str())));
+        let doubtful = unmatched
+            .iter()
+            .find_map(|path| Some((*path, tails(path).skip(1).find(|tail| names.contains(tail))?)));
+        doubtful.map_or(Ok(unmatched), |(path, name)| {
             let (path, name) = (quoted(path), quoted(name));
             Err(format!(
                 "{name}: the options name {path}, which may or may not be this file; \
@@ -114,7 +136,9 @@ mod tests {
     #[test]
     fn a_path_that_may_be_a_files_must_match_some_file() {
         let cautions = Cautions { paths: ["run7/a.bam".into()].into(), ..Cautions::default() };
-        let judge = |files: &[&str]| cautions.judge(&BTreeSet::new(), files.iter().copied());
+        let judge = |files: &[&str]| {
+            cautions.judge(&BTreeSet::new(), &BTreeSet::new(), files.iter().copied())
+        };
         assert!(judge(&["a.bam", "b.bam"]).unwrap_err().contains("run7/a.bam"));
         for files in [["a.bam", "run7/a.bam"], ["a.bam", "/x/run7/a.bam"], ["run8/a.bam", "b.bam"]]
         {

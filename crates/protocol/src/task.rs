@@ -87,6 +87,9 @@ pub struct Accumulators {
     /// differ in it were read from different files at one path. It is not [absorbed](Self::absorb).
     #[serde(default, with = "since::Field::<5>")]
     pub glance: Option<u64>,
+    /// Hashes of names that the input has, for the job's [cautions](crate::Cautions::marks).
+    #[serde(default, with = "since::Field::<5>")]
+    pub marks: BTreeSet<u64>,
 }
 
 /// The [`Accumulators`] that are recorded for each file of an output. A file that gives a later job
@@ -137,6 +140,7 @@ impl Accumulators {
         }
         self.labels.extend(other.labels.iter().cloned());
         self.premises.extend(&other.premises);
+        self.marks.extend(&other.marks);
         self.has_foreign_counters |= other.has_foreign_counters;
     }
 }

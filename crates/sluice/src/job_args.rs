@@ -222,9 +222,12 @@ impl Submission {
         let mut legend = Box::new(job.legend());
         legend.names.preparation = registry.preparation(&self.program.kind)?.into();
         legend.cautions = job.cautions();
-        // Other inputs keep their whole paths.
-        if !self.inputs.iter().any(|input| matches!(input, Input::Dataset(_))) {
-            legend.cautions.paths.clear();
+        // The leader need not hear of a path that is known to match.
+        for input in &self.inputs {
+            if let Input::File(file) = input {
+                sluice_protocol::tails(&file.name)
+                    .for_each(|it| _ = legend.cautions.paths.remove(it));
+            }
         }
         let files = self.inputs.iter().filter_map(|input| match input {
             Input::File(DataFile { location: Location::Shared(file), .. }) => {

@@ -79,7 +79,10 @@ pub fn run_locally_as(
     let mut accumulators = Accumulators::default();
     mapped.iter().for_each(|output| accumulators.absorb(&output.accumulators));
     let names = files.iter().map(|file| file.name.as_str());
-    let warnings = job.cautions().judge(&accumulators.labels, names).map_err(Failure::Input)?;
+    let warnings = job
+        .cautions()
+        .judge(&accumulators.labels, &accumulators.marks, names)
+        .map_err(Failure::Input)?;
     let bounds = catching_panics(|| Ok(executor.choose_bounds(&mapped)))?;
     let flushed = executor.flush_all(mapped, &bounds)?;
     let parts = executor.each(0..bounds.partitions(), |index| {

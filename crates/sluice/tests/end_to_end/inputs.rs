@@ -90,6 +90,26 @@ fn a_job_says_what_it_could_not_apply() {
 }
 
 #[test]
+fn a_misspelt_line_of_a_sheet_is_named_though_its_sample_has_other_reads() {
+    let sandbox = Sandbox::new();
+    write_lane(&sandbox, "lane1.sam");
+    let warnings = |line: &str| {
+        sandbox.write("sheet", format!("sample,file,read_group\none,,x\n{line}\n"));
+        let job =
+            "run variants --reference ref.fa --sample-sheet sheet --overwrite -o out lane1.sam";
+        sandbox.ok(job)["report"]["warnings"].to_string()
+    };
+    let check = || {
+        assert!(warnings("one,,why").contains(": why"));
+        assert!(warnings("one,lane1.sm,y").contains(": lane1.sm"));
+        assert_eq!([warnings("two,,y"), warnings("one,lane1.sam,y")], ["[]"; 2]);
+    };
+    check();
+    sandbox.up("--threads 1");
+    check();
+}
+
+#[test]
 fn kept_pileups_do_not_hide_a_group_that_only_the_reads_have() {
     let sandbox = Sandbox::new();
     write_lane(&sandbox, "lane1.sam");

@@ -24,8 +24,11 @@ use backlog::Backlog;
 use builder::PileupBuilders;
 use kernel::Kernel;
 use order::ReadOrder;
-use sluice_mapreduce::{Emit, Failure, InputSplit, Result};
+use sluice_mapreduce::{Cautions, Emit, Failure, InputSplit, Result};
 use std::fmt::Display;
+
+/// More would weigh on every report of a map output.
+const MAX_MARKED_GROUPS: usize = 1024;
 
 /// Whether a read was counted, or why not.
 #[derive(Clone, Copy)]
@@ -185,6 +188,13 @@ impl<'a> Counter<'a> {
         // A sample sheet grows every night, so each file says what the sheet has made of it.
         let Header { samples, read_groups, .. } = self.header;
         out.premise(checksum(&(samples.by_group(read_groups), samples.declared())));
+        // This is done without a sheet too, since the run may be kept for a job that has one.
+        match read_groups.len() {
+            ..=MAX_MARKED_GROUPS => {
+                read_groups.iter().for_each(|it| out.mark(checksum(&&it.id[..])))
+            }
+            _ => out.mark(Cautions::ANY_MARK),
+        }
         // A wrong index loses reads. Having none is a premise too, since it may have been deleted.
         out.premise(checksum(&self.options.prepared.0.index_chunks.checksum(self.file)));
         if self.saw_ungrouped {

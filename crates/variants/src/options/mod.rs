@@ -10,7 +10,7 @@ use crate::input::IndexChunks;
 use crate::job::Counting;
 use crate::output::{Style, check_contig_names};
 use crate::reference::Reference;
-use crate::selection::{Compressed, Ploidy, PloidyPreset, Regions, SampleSheet, Sites};
+use crate::selection::{Compressed, Ploidy, PloidyPreset, Regions, SampleSheet, Sites, checksum};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{
     Cache, Cautions, ContentHash, Failure, Host, Job, JobFactory, OutputFormat, Result, Roster,
@@ -165,6 +165,11 @@ impl Variants {
         }
         if let Some(sheet) = &self.prepared.0.sheet {
             cautions.paths = sheet.paths().cloned().collect();
+            cautions.if_unmatched = "--sample-sheet names these files, which the job lacks".into();
+            let named = |group: &[u8]| (checksum(&group), group.escape_ascii().to_string());
+            cautions.marks = sheet.groups_of("").map(named).collect();
+            cautions.if_unmarked =
+                "--sample-sheet names these read groups, which no file of the job has".into();
             cautions.rosters.push(Roster {
                 labels: sheet.samples().cloned().collect(),
                 if_absent: "no line of --sample-sheet for these samples matched any reads".into(),

@@ -78,13 +78,13 @@ impl SampleSheet {
         self.0.values().flat_map(BTreeMap::values)
     }
 
-    /// The files that it names together with a folder.
+    /// The files that it names.
     pub fn paths(&self) -> impl Iterator<Item = &String> {
-        self.0.keys().filter(|file| file.contains('/'))
+        self.0.keys().filter(|file| !file.is_empty())
     }
 
     /// The read groups that are named together with this file, or with none.
-    fn groups_of(&self, file: &str) -> impl Iterator<Item = &[u8]> {
+    pub fn groups_of(&self, file: &str) -> impl Iterator<Item = &[u8]> {
         let groups = self.0.get(file).into_iter().flat_map(BTreeMap::keys);
         groups.map(Vec::as_slice).filter(|group| !group.is_empty())
     }
