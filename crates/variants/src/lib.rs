@@ -29,5 +29,5 @@ mod selection;
 mod stages;
 mod window;
 
-pub use bgzf::{Unzipped, lacks_end_marker};
+pub use bgzf::{Unzipped, is_named_as_gzip, lacks_end_marker};
 pub use options::Variants;

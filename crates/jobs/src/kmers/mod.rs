@@ -16,7 +16,7 @@ use counter::Counter;
 use scanner::Scanner;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::*;
-use sluice_variants::Unzipped;
+use sluice_variants::{Unzipped, is_named_as_gzip};
 use std::io::{BufRead, BufReader, Write};
 
 const MAX_BASES: u16 = 1024;
@@ -52,7 +52,7 @@ impl Job for Kmers {
         let mut sink = |bases: &[u8]| counter.extend(bases);
         let head = InputSplit { range: 0..2, ..*split };
         let boundaries = match Reader::new(&head, 0).peek(2)? {
-            [] => split.exact_boundaries(),
+            [] => self.check_input(&head).map(|()| split.exact_boundaries())?,
             [b'>', ..] => fasta::read_split(split, usize::from(self.k) - 1, &mut sink)?,
             [b'@', ..] => fastq::read_split(split, &mut sink)?,
             [0x1f, 0x8b, ..] if split.range == (0..split.file_bytes) => {
@@ -72,6 +72,10 @@ impl Job for Kmers {
 
     fn check_input(&self, file: &InputSplit<'_>) -> Result<()> {
         match Reader::new(&InputSplit { range: 0..2, ..*file }, 0).peek(2)? {
+            [] if is_named_as_gzip(file.name) => Err(Failure::Input(format!(
+                "{}: it is empty, and so cut short, since a gzip file never is; restore it or leave it out",
+                file.name
+            ))),
             [] | [b'>' | b'@', ..] | [0x1f, 0x8b, ..] => Ok(()),
             _ => Err(unknown_format(file.name)),
         }

@@ -175,6 +175,7 @@ fn damage_is_rejected_by_name_wherever_the_splits_fall() {
         ("cut.fq.bgz", "bgzip < fq | head -c -99", "cut short"),
         ("killed.fq.bgz", "bgzip < fq | head -c -28", "end marker"),
         ("killed.fa.bgz", "split -b 999 --filter=bgzip fa | head -c -28", "end marker"),
+        ("killed-at-once.fq.gz", "true", "cut short"),
         ("mixed.fq.gz", "gzip < fq; bgzip < fq | head -c -28", "end marker"),
         ("line-lost.fq.bgz", "sed 201d fq | split -b 999 --filter=bgzip", "should begin here"),
         ("prose.txt", "echo ACGT", "neither FASTA nor FASTQ"),

@@ -4,7 +4,7 @@
 mod field_deflater;
 mod unzipped;
 
-pub use unzipped::{Unzipped, lacks_end_marker};
+pub use unzipped::{Unzipped, is_named_as_gzip, lacks_end_marker};
 
 use field_deflater::FieldDeflater;
 use libdeflater::{CompressionLvl, Compressor, Decompressor, crc32};

@@ -10,6 +10,12 @@ pub fn lacks_end_marker() -> io::Error {
     io::Error::new(io::ErrorKind::UnexpectedEof, "it lacks the end marker that bgzip writes last")
 }
 
+/// Whether a file's name says that it is gzip, which is never empty. A writer that is killed before
+/// its first block leaves nothing else to go by.
+pub fn is_named_as_gzip(name: &str) -> bool {
+    [".gz", ".bgz", ".bgzf"].iter().any(|end| name.ends_with(end))
+}
+
 /// The text of all members of a gzip file.
 pub struct Unzipped<R> {
     /// It is `None` after the last.

@@ -13,7 +13,7 @@ pub use regions::{Region, Regions, inline_bed_files};
 pub use sample_sheet::SampleSheet;
 pub use sites::Sites;
 
-use crate::bgzf::Unzipped;
+use crate::bgzf::{Unzipped, is_named_as_gzip, lacks_end_marker};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::ser::Error as _;
@@ -82,6 +82,9 @@ fn for_each_line_or_comment(
     let unreadable = |error| Failure::Input(format!("{name}: {error}; check the file"));
     let mut file = BufReader::new(File::open(path).map_err(unreadable)?);
     let text: Box<dyn BufRead> = match file.fill_buf().map_err(unreadable)? {
+        [] if is_named_as_gzip(&path.to_string_lossy()) => {
+            return Err(unreadable(lacks_end_marker()));
+        }
         [0x1f, 0x8b, ..] => Box::new(BufReader::new(Unzipped::new(file))),
         _ => Box::new(file),
     };

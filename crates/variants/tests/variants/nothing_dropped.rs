@@ -16,12 +16,12 @@ fn an_options_file_that_lacks_its_end_marker_is_cut_short() {
     ] {
         bench.shell(&format!(
             r"printf '{line}\n' > text; bgzip < text > whole.gz; head -c -28 whole.gz > cut.gz
-              gzip < text | cat - cut.gz > mixed.gz; gzip < text > plain.gz"
+              gzip < text | cat - cut.gz > mixed.gz; gzip < text > plain.gz; : > empty.gz"
         ));
         for file in ["whole.gz", "plain.gz"] {
             bench.run(&format!("{option} @{file}"), &["s.sam"]).unwrap();
         }
-        for file in ["cut.gz", "mixed.gz"] {
+        for file in ["cut.gz", "mixed.gz", "empty.gz"] {
             bench.refuses(&format!("{option} @{file}"), &["s.sam"], &[file, "end marker"]);
         }
     }
