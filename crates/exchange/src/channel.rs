@@ -12,6 +12,7 @@
 //!        ◄═ length, ciphertext, tag ════════════════════►           18 bytes for each record
 //! ```
 
+use crate::fence::fenced;
 use sluice_protocol::{Ticket, Time, TransferId};
 use sluice_wire::now;
 use snow::{Builder, HandshakeState, TransportState};
@@ -19,6 +20,7 @@ use socket2::SockRef;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::mem::take;
+use std::os::fd::AsFd;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
@@ -123,8 +125,10 @@ impl Channel {
             while !piece.is_empty() {
                 poll_fn(|cx| self.tcp.poll_write_ready(cx)).await?;
                 let send = || {
-                    in_time(deadline)?;
-                    SockRef::from(&self.tcp).send_with_flags(piece, flags)
+                    fenced(self.tcp.as_fd(), deadline(), || {
+                        in_time(deadline)?;
+                        SockRef::from(&self.tcp).send_with_flags(piece, flags)
+                    })
                 };
                 match self.tcp.try_io(Interest::WRITABLE, send) {
                     Ok(count) => piece = &piece[count..],

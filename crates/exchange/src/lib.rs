@@ -30,6 +30,7 @@ pub mod channel;
 mod connect;
 mod disk;
 mod exchange;
+mod fence;
 mod hand_off;
 mod item_store;
 mod lease;

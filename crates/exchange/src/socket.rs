@@ -8,10 +8,8 @@
 //! sender's kernel sends what it holds. If those bytes are not taken, it gives up after the user
 //! timeout of the [`SocketLimits`].
 //!
-//! One hole is left, because no system call writes "unless it is later than". A sender that is
-//! paused between reading the clock and the next instruction, while its receiver is paused too,
-//! makes one late write when it wakes. That is about [`IO_BYTES`] at most, and the reset that
-//! follows at once discards what has not yet left.
+//! A sender that is paused between reading the clock and writing finds its socket shut when it
+//! wakes: see [`crate::fence`].
 
 use crate::channel::{Channel, IO_BYTES, no_deadline};
 use crate::lease::Grant;
