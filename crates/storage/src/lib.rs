@@ -6,11 +6,13 @@
 
 mod aws_settings;
 mod if_match;
+mod lease;
 mod renderings;
 mod s3;
 mod sink;
 mod step;
 
+pub use lease::Lease;
 pub use renderings::{RenderingKey, Renderings};
 pub use s3::{Object, ObjectInfo, is_s3};
 pub use sink::{UploadPlan, open_to_workers, upload};
@@ -21,12 +23,13 @@ use sluice_protocol::StorageAccess;
 
 /// Decides when storage may be used. If it lies behind the switch, each access waits for a slot.
 pub trait Gate: Sync {
-    /// Runs `access`, which moves about this many bytes, once it may.
+    /// Runs `access`, which moves about this many bytes, once it may. If its lease runs out and it
+    /// fails, it is run again under another.
     fn pass(
         &self,
         direction: StorageAccess,
         bytes: u64,
-        access: &mut dyn FnMut() -> Result<()>,
+        access: &mut dyn FnMut(&Lease) -> Result<()>,
     ) -> Result<()>;
 }
 
@@ -34,8 +37,13 @@ pub trait Gate: Sync {
 pub struct OpenGate;
 
 impl Gate for OpenGate {
-    fn pass(&self, _: StorageAccess, _: u64, access: &mut dyn FnMut() -> Result<()>) -> Result<()> {
-        access()
+    fn pass(
+        &self,
+        _: StorageAccess,
+        _: u64,
+        access: &mut dyn FnMut(&Lease) -> Result<()>,
+    ) -> Result<()> {
+        access(&Lease::default())
     }
 }
 

@@ -1,7 +1,7 @@
 //! Objects on S3, through calls that block and errors that hold no secrets.
 
-use crate::aws_settings;
 use crate::if_match::IF_MATCH;
+use crate::{Lease, aws_settings};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path as Key;
@@ -51,6 +51,7 @@ pub struct Object {
     bucket: String,
     key: Key,
     is_input: bool,
+    lease: Lease,
 }
 
 /// An object as it was when it was looked at.
@@ -92,7 +93,8 @@ impl Object {
             let store = aws_settings::builder().with_bucket_name(bucket).build();
             buckets.insert(bucket.into(), Arc::new(store.map_err(|it| explain(url, &it))?));
         }
-        Ok(Object { store: buckets[bucket].clone(), bucket: bucket.into(), key, is_input: false })
+        let (store, lease) = (buckets[bucket].clone(), Lease::default());
+        Ok(Object { store, bucket: bucket.into(), key, is_input: false, lease })
     }
 
     /// As [`Object::parse`], but a worker refuses an object that is outside its roots, or that is
@@ -114,6 +116,11 @@ impl Object {
             )));
         }
         Object::parse(url)
+    }
+
+    /// The same object, whose requests are cut off when this lease ends.
+    pub fn under(&self, lease: &Lease) -> Object {
+        Object { lease: lease.clone(), ..self.clone() }
     }
 
     /// Its name, as `s3://bucket/key`.
@@ -165,6 +172,30 @@ impl Object {
         self.call(async |Object { store, key, .. }| {
             Ok(store.get_opts(&key, options).await?.bytes().await?.into())
         })
+    }
+
+    /// Reads what `content` still lacks of a range. What has come is kept even if this fails.
+    pub fn read_on(
+        &self,
+        range: Range<u64>,
+        etag: Option<String>,
+        content: &mut Vec<u8>,
+    ) -> Result<()> {
+        let rest = range.start + content.len() as u64..range.end;
+        if rest.is_empty() {
+            return Ok(());
+        }
+        let options = GetOptions::new().with_range(Some(rest)).with_if_match(etag);
+        let (sender, pieces) = mpsc::channel();
+        let outcome = self.call(async move |Object { store, key, .. }| {
+            let mut body = store.get_opts(&key, options).await?.into_stream();
+            while let Some(piece) = body.try_next().await? {
+                let _ = sender.send(piece);
+            }
+            Ok(())
+        });
+        pieces.try_iter().for_each(|piece| content.extend_from_slice(&piece));
+        outcome
     }
 
     /// Makes or replaces the object.
@@ -280,11 +311,16 @@ impl Object {
     where
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
-        let broken = |why: String| Failure::Retryable(format!("cannot use S3: {why}"));
-        let runtime = RUNTIME.as_ref().map_err(|error| broken(error.to_string()))?;
-        let (request, (sender, answer)) = (request(self.clone()), mpsc::sync_channel(1));
-        runtime.spawn(async move { sender.send(request.await).is_ok() });
-        let answer = answer.recv().map_err(|error| broken(error.to_string()))?;
+        let request = request(self.clone());
+        let answer = if self.lease.is_needed() {
+            self.lease.run(request)?
+        } else {
+            let broken = |why: String| Failure::Retryable(format!("cannot use S3: {why}"));
+            let runtime = RUNTIME.as_ref().map_err(|error| broken(error.to_string()))?;
+            let (sender, answer) = mpsc::sync_channel(1);
+            runtime.spawn(async move { sender.send(request.await).is_ok() });
+            answer.recv().map_err(|error| broken(error.to_string()))?
+        };
         answer.map_err(|error| match (explain(&self.url(), &error), error) {
             (failure, _) if !self.is_input => failure,
             (Failure::Retryable(why), _) => Failure::Outage(why),
@@ -331,6 +367,62 @@ pub(crate) fn bucket_in_memory(name: &str) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_read_is_cut_off_when_its_lease_ends_and_goes_on_where_it_was() {
+        use std::io::{BufRead, BufReader, Write};
+        use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+        use std::time::Duration;
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        LazyLock::force(&RUNTIME);
+        let store = object_store::aws::AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_allow_http(true)
+            .with_bucket_name("b")
+            .with_access_key_id("key")
+            .with_secret_access_key("secret")
+            .with_http_connector(crate::if_match::Connector);
+        let store = Arc::new(store.build().unwrap());
+        let object = Object {
+            store,
+            bucket: "b".into(),
+            key: "k".into(),
+            is_input: false,
+            lease: Lease::default(),
+        };
+        let is_over = Arc::new(AtomicBool::new(false));
+        let ends_lease = is_over.clone();
+        let server = std::thread::spawn(move || {
+            // The first answer stops short, and the second is whole.
+            for last in [3, 10] {
+                let (mut tcp, _) = listener.accept().unwrap();
+                tcp.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+                let mut lines = BufReader::new(tcp.try_clone().unwrap()).lines();
+                let head = lines.by_ref().map(|it| it.unwrap()).take_while(|it| !it.is_empty());
+                let range = head.filter(|it| it.starts_with("range: bytes=")).last().unwrap();
+                let first: usize = range[13..14].parse().unwrap();
+                let (left, body) = (10 - first, &"0123456789"[first..last]);
+                let answer = format!(
+                    "HTTP/1.1 206 OK\r\nContent-Range: bytes {first}-9/10\r\nETag: \"1\"\r\n\
+                     Content-Length: {left}\r\n\r\n{body}"
+                );
+                tcp.write_all(answer.as_bytes()).unwrap();
+                std::thread::sleep(Duration::from_millis(100));
+                ends_lease.store(true, SeqCst);
+                let ending = lines.next().map(|it| it.unwrap_err().kind());
+                assert!(ending.is_none_or(|it| it == std::io::ErrorKind::ConnectionReset));
+            }
+        });
+        let lease = Lease::new(move || Duration::from_millis((!is_over.load(SeqCst)).into()));
+        let mut content = Vec::new();
+        object.under(&lease).read_on(0..10, None, &mut content).unwrap_err();
+        object
+            .under(&Lease::new(|| Duration::from_secs(1)))
+            .read_on(0..10, None, &mut content)
+            .unwrap();
+        assert_eq!(content, b"0123456789");
+        server.join().unwrap();
+    }
 
     #[test]
     fn errors_lose_their_secrets() {

@@ -124,17 +124,27 @@ impl<'a> Sink<'a> {
     fn write_buffer(&mut self) -> Result<()> {
         let Sink { writer, place, later, buffer, offset, written } = self;
         let bytes = buffer.len() as u64;
-        writer.gate.pass(StorageAccess::Write, bytes, &mut || {
+        // An access whose lease runs out is made again, so it must leave the buffer as it was.
+        let mut done_bytes = 0;
+        writer.gate.pass(StorageAccess::Write, bytes, &mut |lease| {
+            let mut content =
+                || if lease.is_needed() { buffer.clone() } else { std::mem::take(buffer) };
             match place {
                 Place::File(file, offset) => {
-                    file.write_all_at(buffer, *offset).map_err(unwritable)?;
-                    *offset += bytes;
+                    while let rest @ [_, ..] = &buffer[done_bytes..] {
+                        let piece = &rest[..rest.len().min(lease.next_piece_bytes()?)];
+                        file.write_all_at(piece, *offset).map_err(unwritable)?;
+                        *offset += piece.len() as u64;
+                        done_bytes += piece.len();
+                    }
                 }
                 Place::Fragment(upload, room) => {
-                    let (offset, hash) = (*offset + written.bytes - bytes, ContentHash::of(buffer));
+                    let mut content = content();
+                    let (offset, hash) =
+                        (*offset + written.bytes - bytes, ContentHash::of(&content));
                     let fragment = Fragment { offset, bytes, hash };
-                    key_of(upload, &fragment).mask(buffer);
-                    object_of(upload, &fragment)?.write(std::mem::take(buffer))?;
+                    key_of(upload, &fragment).mask(&mut content);
+                    object_of(upload, &fragment)?.under(lease).write(content)?;
                     match written.fragment {
                         None => written.fragment = Some(fragment),
                         Some(_) => written.second_fragment = Some(fragment),
@@ -142,11 +152,11 @@ impl<'a> Sink<'a> {
                     *room = 0;
                 }
                 Place::Gathered(object, upload, number) => {
-                    let etag = object.write_chunk(&upload.id, *number, std::mem::take(buffer))?;
+                    let etag = object.under(lease).write_chunk(&upload.id, *number, content())?;
                     written.chunks.push((*number, etag));
                 }
                 Place::Chunks(object, upload, number, lengths) => {
-                    let etag = object.write_chunk(&upload.id, *number, std::mem::take(buffer))?;
+                    let etag = object.under(lease).write_chunk(&upload.id, *number, content())?;
                     written.chunks.push((*number, etag));
                     (*number, *lengths) = (*number + 1, &lengths[1..]);
                 }
@@ -273,8 +283,8 @@ fn check_chunks(
 fn gather(writer: Writer<'_>, upload: &MultipartUpload, fragments: &[Fragment]) -> Result<Vec<u8>> {
     let read = |fragment: &Fragment| {
         let (source, mut content) = (object_of(upload, fragment)?, Vec::new());
-        writer.gate.pass(StorageAccess::Read, fragment.bytes, &mut || {
-            source.read(Some(0..fragment.bytes), None).map(|bytes| content = bytes)
+        writer.gate.pass(StorageAccess::Read, fragment.bytes, &mut |lease| {
+            source.under(lease).read_on(0..fragment.bytes, None, &mut content)
         })?;
         key_of(upload, fragment).mask(&mut content);
         if ContentHash::of(&content) != fragment.hash {

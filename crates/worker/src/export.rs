@@ -15,7 +15,7 @@ use sluice_protocol::{
     BlobId, ExportOrder, ExportSetup, ExportStep, Exported, Failure, StorageAccess, Target,
     ToLeader, UploadAs,
 };
-use sluice_storage::{Exporter, Gate, RenderingKey, Renderings, Writer};
+use sluice_storage::{Exporter, Gate, Lease, RenderingKey, Renderings, Writer};
 use sluice_store::{Blob, BlobWriter, Store};
 use sluice_wire::{PerUser, Uplink};
 use std::collections::BTreeMap;
@@ -174,10 +174,10 @@ impl Gate for UntilCancelled<'_> {
         &self,
         direction: StorageAccess,
         bytes: u64,
-        access: &mut dyn FnMut() -> Result<()>,
+        access: &mut dyn FnMut(&Lease) -> Result<()>,
     ) -> Result<()> {
         self.1.check()?;
-        self.0.pass(direction, bytes, access)
+        self.0.pass(direction, bytes, &mut |lease| self.1.check().and_then(|()| access(lease)))
     }
 }
 

@@ -7,7 +7,7 @@ use crate::sightings::Sightings;
 use crate::storage_slots::StorageSlots;
 use sluice_mapreduce::{Host, Result};
 use sluice_protocol::{Failure, PlainFile, StorageAccess};
-use sluice_storage::{Gate, Object, is_s3};
+use sluice_storage::{Gate, Lease, Object, is_s3};
 use std::sync::{Arc, Mutex};
 
 const FIRST_STEP_BYTES: u64 = 256 << 10;
@@ -57,13 +57,15 @@ impl SharedInput {
             let step = if offset == end { 2 * window.len() as u64 } else { 0 };
             let step = step.clamp(FIRST_STEP_BYTES, MAX_STEP_BYTES).min(self.bytes - offset);
             (*start, *window) = (offset, Vec::new());
-            let read = self.slots.pass(StorageAccess::Read, step, &mut || {
-                self.origin.read(offset, step).map(|bytes| *window = bytes)
+            let mut content = Vec::with_capacity(step as usize);
+            let read = self.slots.pass(StorageAccess::Read, step, &mut |lease| {
+                self.origin.read_on(lease, offset, step, &mut content)
             });
             // No code of the job's has run, so a slot that did not come is not its fault either.
             read.map_err(
                 |it| if let Failure::Retryable(why) = it { Failure::Outage(why) } else { it },
             )?;
+            *window = content;
         }
         let ahead = &window[(offset - *start) as usize..];
         let bytes = ahead.len().min(buffer.len());
@@ -86,15 +88,20 @@ impl SharedInput {
 }
 
 impl Origin {
-    fn read(&self, offset: u64, bytes: u64) -> Result<Vec<u8>> {
+    /// Reads what `content` still lacks of these bytes, for as long as the lease lasts.
+    fn read_on(&self, lease: &Lease, offset: u64, bytes: u64, content: &mut Vec<u8>) -> Result<()> {
         match self {
             Origin::File(plain) => {
-                let mut content = vec![0; bytes as usize];
-                plain.read_exact_at(offset, &mut content).map(|()| content)
+                while let (done, left @ 1..) = (content.len(), bytes as usize - content.len()) {
+                    content.resize(done + left.min(lease.next_piece_bytes()?), 0);
+                    let read = plain.read_exact_at(offset + done as u64, &mut content[done..]);
+                    read.inspect_err(|_| content.truncate(done))?;
+                }
+                Ok(())
             }
             Origin::Object(object, etag) => {
-                let content = object.read(Some(offset..offset + bytes), etag.clone())?;
-                if content.len() as u64 == bytes { Ok(content) } else { Err(changed(object)) }
+                object.under(lease).read_on(offset..offset + bytes, etag.clone(), content)?;
+                if content.len() as u64 == bytes { Ok(()) } else { Err(changed(object)) }
             }
         }
     }

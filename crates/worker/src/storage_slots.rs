@@ -2,17 +2,17 @@
 //!
 //! The kernel or the S3 client moves these bytes, so the worker borrows a slot as another engine
 //! would (see `docs/loans.md`): one for each read or write of a few megabytes. No access begins
-//! without a live grant. One that has begun cannot be cut off if its lease runs out.
+//! without a live grant. One whose lease runs out is cut off, and goes on under another.
 
 use crate::lock;
 use sluice_mapreduce::Result;
 use sluice_protocol::{
-    Failure, Loan, StorageAccess, ToLeader, TransferEvent, TransferId, TransferOrder,
+    Failure, Loan, StorageAccess, Time, ToLeader, TransferEvent, TransferId, TransferOrder,
 };
-use sluice_storage::Gate;
-use sluice_wire::Uplink;
+use sluice_storage::{Gate, Lease};
+use sluice_wire::{Uplink, now};
 use std::collections::BTreeMap;
-use std::sync::{Mutex, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -33,7 +33,9 @@ struct State {
 
 struct OpenLoan {
     /// Wakes the thread that waits for the first grant. If it is dropped, that thread asks again.
-    wake: mpsc::SyncSender<()>,
+    wake: mpsc::SyncSender<Lease>,
+    /// When the lease ends. Once it has run out, no grant extends it.
+    end: Option<Arc<Mutex<Time>>>,
     transfer: Option<TransferId>,
     is_granted: bool,
 }
@@ -76,9 +78,9 @@ impl StorageSlots {
             return false;
         };
         match order {
-            TransferOrder::Grant(_, until) if *until > sluice_wire::now() => {
+            TransferOrder::Grant(_, until) if *until > now() => {
                 loan.is_granted = true;
-                let _ = loan.wake.try_send(());
+                loan.grant(*until);
             }
             TransferOrder::Abort(_) => (loan.transfer, loan.is_granted) = (None, false),
             _ => {}
@@ -94,22 +96,23 @@ impl StorageSlots {
         }
     }
 
-    /// Waits for a slot, and returns the loan's number.
-    fn borrow(&self, access: StorageAccess, bytes: u64) -> Option<u64> {
+    /// Waits for a slot, and returns the loan's number and its lease.
+    fn borrow(&self, access: StorageAccess, bytes: u64) -> Option<(u64, Lease)> {
         let (wake, granted) = mpsc::sync_channel(1);
         let mut state = lock(&self.state);
         state.last_number += 1;
         let number = state.last_number;
         state.uplink.as_ref()?.send(ToLeader::BorrowForStorage { number, access, bytes });
-        state.loans.insert(number, OpenLoan { wake, transfer: None, is_granted: false });
+        state.loans.insert(number, OpenLoan { wake, end: None, transfer: None, is_granted: false });
         drop(state);
-        granted.recv().ok().map(|()| number)
+        granted.recv().ok().map(|lease| (number, lease))
     }
 
-    fn give_back(&self, number: u64) {
+    /// After an access that was cut off, the leader keeps the slot empty for its margin.
+    fn give_back(&self, number: u64, was_cut_off: bool) {
         let mut state = lock(&self.state);
         match state.loans.remove(&number) {
-            Some(OpenLoan { transfer: Some(transfer), is_granted: true, .. }) => {
+            Some(OpenLoan { transfer: Some(transfer), is_granted: true, .. }) if !was_cut_off => {
                 state.tell(transfer, TransferEvent::Drained);
                 state.tell(transfer, TransferEvent::Stored);
             }
@@ -124,22 +127,42 @@ impl Gate for StorageSlots {
         &self,
         direction: StorageAccess,
         bytes: u64,
-        access: &mut dyn FnMut() -> Result<()>,
+        access: &mut dyn FnMut(&Lease) -> Result<()>,
     ) -> Result<()> {
         if !self.is_behind_switch {
-            return access();
+            return access(&Lease::default());
         }
         let mut first_denied = None;
         loop {
-            if let Some(number) = self.borrow(direction, bytes) {
-                let result = access();
-                self.give_back(number);
-                return result;
+            if let Some((number, lease)) = self.borrow(direction, bytes) {
+                let result = access(&lease);
+                let was_cut_off = result.is_err() && lease.is_over();
+                self.give_back(number, was_cut_off);
+                if !was_cut_off {
+                    return result;
+                }
+                first_denied = None;
+                continue;
             }
             if first_denied.get_or_insert_with(Instant::now).elapsed() > RETRY_FOR {
                 return Err(Failure::Retryable("no slot for shared storage was granted".into()));
             }
             std::thread::sleep(RETRY_DELAY);
+        }
+    }
+}
+
+impl OpenLoan {
+    /// Starts the lease, or extends one that is still running.
+    fn grant(&mut self, until: Time) {
+        if let Some(end) = &self.end {
+            let mut end = lock(end);
+            if now() < *end {
+                *end = until.max(*end);
+            }
+        } else {
+            let end = self.end.insert(Arc::new(Mutex::new(until))).clone();
+            let _ = self.wake.try_send(Lease::new(move || *lock(&end) - now()));
         }
     }
 }
@@ -155,4 +178,23 @@ impl State {
 /// Ends a loan that the leader has prepared again after its access was over.
 fn not_needed() -> TransferEvent {
     TransferEvent::Failed(Failure::Retryable("the slot is no longer needed".into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lease_is_extended_while_it_runs_and_never_revived() {
+        let granted = |first: Time| {
+            let (wake, granted) = mpsc::sync_channel(1);
+            let mut loan = OpenLoan { wake, end: None, transfer: None, is_granted: true };
+            loan.grant(first);
+            loan.grant(Time(u64::MAX));
+            (granted.recv().unwrap(), *lock(&loan.end.unwrap()))
+        };
+        let (lease, end) = granted(now() + Duration::from_secs(3600));
+        assert!(lease.next_piece_bytes().is_ok() && end == Time(u64::MAX));
+        assert!(granted(now()).0.next_piece_bytes().is_err());
+    }
 }

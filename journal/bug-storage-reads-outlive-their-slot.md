@@ -1,0 +1,18 @@
+# Reads of storage outlived their slot
+
+**How it showed.** With `--storage-behind-switch` and one slot, a worker was paused for 4 s in a read from S3. It woke and finished the read
+at full rate, beside the transfer that had its slot by then. Writes, and files on a mount, had the same flaw.
+
+**Cause.** The worker waited for a grant, and never looked at the lease again.
+
+**Fix.** The gate hands each access its `Lease`. A request to S3 runs on a runtime of its own, on the caller's thread and with a
+connection of its own, so the lease is looked at before the connection is served, also after a pause. When it ends the connection is closed.
+Files are read and written in pieces of 256 kB, with a look at the lease before each. An access that was cut off leaves its slot empty for the margin, and goes on
+under a new loan. Reads and file writes go on where they were. A chunk for S3 is sent again.
+
+**Tests.** `a_read_is_cut_off_when_its_lease_ends_and_goes_on_where_it_was` in `storage`, and
+`a_lease_is_extended_while_it_runs_and_never_revived` in `worker`.
+
+**Cost,** only behind the switch: a connection for each request to S3, a copy of each chunk in memory, and a durable write for each 256 kB in place of each 4 MB.
+
+**Left.** The S3 library owns the socket, so its buffers have the kernel's sizes, and a pause in the midst of serving it allows one more turn of reads or writes.
