@@ -291,6 +291,9 @@ pub const SLOW_THREAD: f64 = 0.6;
 
 /// After this many tries in a row that got no further, the owner is told to find another way.
 pub const MAX_TRANSFER_TRIES: u32 = 3;
+/// How much longer a broken transfer keeps its slot if both of its ends are silent. A socket's
+/// buffer holds 20 ms of a port's rate, so this is enough for a link with a 750th of that rate.
+pub const SILENT_ENDS_HOLD: Duration = Duration::from_secs(15);
 /// A pair that could not even connect is left alone for this long.
 pub const CONNECT_BACKOFF: Duration = Duration::from_millis(250);
 /// A disk that holds a transfer still for longer than this is failing, and not merely slow.

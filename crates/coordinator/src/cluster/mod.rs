@@ -120,6 +120,8 @@ pub(crate) struct Cluster {
     workers: WorkerRegistry,
     sessions: FxHashMap<NodeId, SessionState>,
     nodes_by_session: FxHashMap<SessionId, NodeId>,
+    /// The nodes whose sessions have lately ended in silence, and when each last spoke.
+    fell_silent: FxHashMap<NodeId, Time>,
     next_client: u32,
     reachability: ReachabilityChecks,
     links: links::Links,
@@ -192,6 +194,7 @@ impl Cluster {
             workers,
             sessions: FxHashMap::default(),
             nodes_by_session: FxHashMap::default(),
+            fell_silent: FxHashMap::default(),
             next_client: NodeId::FIRST_CLIENT.0,
             reachability: ReachabilityChecks::default(),
             links: Default::default(),

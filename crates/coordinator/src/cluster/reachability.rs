@@ -63,6 +63,7 @@ impl Cluster {
     /// Handles the slot table's timeouts, and ends and begins checks. Returns the workers whose reach has changed.
     pub fn check_transfers(&mut self) -> Vec<NodeId> {
         let now = self.now;
+        self.note_silence();
         self.table.tick(now);
         let is_over =
             |_: &NodeId, it: &mut Check| it.proven == Reach::FULL || now - it.began > REACH_TIMEOUT;

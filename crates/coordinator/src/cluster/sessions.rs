@@ -184,7 +184,12 @@ impl Cluster {
     /// Forgets a session. Returns its node, if it was open.
     pub fn end_session(&mut self, session: SessionId) -> Option<NodeId> {
         let node = self.nodes_by_session.remove(&session)?;
-        self.sessions.remove(&node);
+        match self.sessions.remove(&node).map(|state| state.last_heard) {
+            Some(heard) if self.now - heard > 2 * HEARTBEAT_INTERVAL => {
+                self.fell_silent.insert(node, heard)
+            }
+            _ => self.fell_silent.remove(&node),
+        };
         self.table.node_left(self.now, node);
         if self.workers.is_worker(node) {
             tracing::warn!(worker = self.workers[node].name, "worker left");
@@ -192,6 +197,15 @@ impl Cluster {
             self.repair.review_soon(self.now);
         }
         Some(node)
+    }
+
+    /// Tells the slot table which ends of broken transfers may be paused.
+    pub(super) fn note_silence(&mut self) {
+        let Cluster { now, table, sessions, fell_silent, .. } = self;
+        fell_silent.retain(|_, heard| *now - *heard < 2 * SILENT_ENDS_HOLD);
+        table.note_silence(*now, |node| {
+            sessions.get(&node).map(|state| &state.last_heard).or(fell_silent.get(&node)).copied()
+        });
     }
 
     pub fn session(&self, node: NodeId) -> Option<&SessionState> {

@@ -271,6 +271,28 @@ fn a_dead_nodes_slot_is_held_for_the_lease_and_the_margin() {
 }
 
 #[test]
+fn a_slot_is_held_while_both_ends_are_silent_but_not_for_ever() {
+    // For how many seconds the sender and the receiver are silent, and when the slot is free.
+    for (silent_s, free_s) in [([0, 99], 3), ([99, 0], 3), ([99, 10], 11), ([99, 99], 18)] {
+        let mut scenario = Scenario::with_slots(1);
+        (0..2).for_each(|pair| scenario.want(1, pair, 10 + pair));
+        let (began, tick) = (scenario.now, Duration::from_millis(50));
+        while scenario.granted.len() == 1 {
+            let now = scenario.now;
+            scenario.table.note_silence(now, |node| {
+                let speaks = (now - began).as_secs() >= silent_s[usize::from(node == NodeId(10))];
+                Some(if speaks { now } else { began })
+            });
+            scenario.pass(tick);
+            if scenario.now - began == tick {
+                scenario.table.node_left(now, NodeId(0));
+            }
+        }
+        assert_eq!((scenario.now - began).as_secs() + 1, free_s, "{silent_s:?}");
+    }
+}
+
+#[test]
 fn a_new_leader_outwaits_the_grants_of_the_old() {
     let (mut scenario, lease) = (Scenario::just_elected(1), LeaseTerms::new(RATE));
     scenario.want(1, 0, 1);

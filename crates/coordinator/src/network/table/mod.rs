@@ -3,6 +3,7 @@
 mod clients;
 mod filling;
 mod resuming;
+mod silence;
 mod timing;
 
 use super::chain::{ChainId, TransferChain, lasts_ms};
@@ -88,6 +89,8 @@ struct GracePeriod {
     route: Route,
     until: Time,
     chain: Option<ChainId>,
+    /// Whether it goes on beyond `until`, because neither end is known to have reset the connection.
+    is_in_doubt: bool,
 }
 
 impl SlotTable {
@@ -297,6 +300,7 @@ impl SlotTable {
                     route,
                     until,
                     chain: Some(chain),
+                    is_in_doubt: false,
                 });
             }
             (TransferEvent::Drained, Phase::Granted { .. }) => self.drained(now, id),
@@ -373,7 +377,7 @@ impl SlotTable {
     pub fn tick(&mut self, now: Time) {
         self.charge_overtime(now);
         self.queue.tick(now);
-        self.end_grace_periods(|grace| grace.until <= now);
+        self.end_grace_periods(|grace| grace.until <= now && !grace.is_in_doubt);
         for id in self.loans_to_preempt(now) {
             self.retry(now, id, "the loan was preempted for another user");
         }
@@ -550,6 +554,7 @@ impl SlotTable {
                 route,
                 until: now + CONNECT_BACKOFF,
                 chain: None,
+                is_in_doubt: false,
             }),
             Phase::Granted { chain, until, .. } => Some(GracePeriod {
                 transfer: id,
@@ -557,6 +562,7 @@ impl SlotTable {
                 route,
                 until: until + self.lease.margin,
                 chain: Some(chain),
+                is_in_doubt: false,
             }),
             Phase::Drained => None,
         });
