@@ -30,7 +30,7 @@ queue and holds it to the limit.
 within a limit of 262,144. A small program with the same options and an uneven reader passed the limit in about one write of 150, and reached 324,073.
 Our reading is that Linux can send the front of the last piece, and then fill the rest up again without a look at the buffer. So now every
 write is marked, and a piece that was taken in part is finished before the next begins. Each piece then starts with a look at the buffer.
-The same program, changed in that way, never passed the limit. We could not make the overrun repeat in a test of the crate itself.
+The same program, changed in that way, never passed the limit. In the crate itself it takes an uneven reader, as in `nor_does_it_hold_more_for_an_uneven_reader`.
 
 **On the wire.** 274 kB went under a limit of 16 kB through a link of 5 Mbit/s, in packets of 1,500 bytes. 189 of 192 packets with
 payload were full (189 of 194 with TLS), the longest gap was 3.1 ms where a packet takes 2.4, the last packet was the
@@ -51,7 +51,9 @@ receiver's reset, and no socket was left.
 - A sender that was paused in the few instructions between the clock and the system call makes one late write of at
   most 64 kB, and then resets. No system call writes "unless it is later than". A timer whose signal handler shuts the
   socket would close this for `SIGSTOP`, but not surely for a frozen virtual machine, and would put a signal handler in
-  a library. It was not built.
+  a library. It was not built then.
+
+Both were taken up later: [the late write](bug-late-write-after-a-pause.md) and [the slow link](bug-both-ends-paused-on-a-slow-link.md).
 
 **The order of bad news.** At first an end whose disk failed reset the connection and then reported. But the other
 end's `Broken` could then reach the leader first, which would retry and in the end blame the network. It now reports, and
