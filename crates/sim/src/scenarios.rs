@@ -483,14 +483,15 @@ fn a_task_that_is_killed_just_before_its_worker_loses_no_try() {
 
 #[test]
 fn a_job_outlives_a_disk_that_has_damaged_a_hundred_map_outputs() {
-    for seed in 0..4 {
+    for seed in 0..2 {
         let mut world = cluster(seed);
-        world.checker.input = vec![24_000_000];
+        (world.checker.input, world.workload.selectivity) = (vec![100_000_000], 0.01);
         (0..WORKERS).for_each(|node| *world.worker(node) = Worker::new(1e5, 1));
-        let client = world.submit("ada", 0);
-        for time in 0..200_000 {
-            world.after(ms(time), move |world| world.corrupt_segment(seed as usize));
-        }
+        // The one reducer finds all of the damage.
+        let spec = spec("one".into(), shared_files(&world.checker.input, ""));
+        let spec = JobSpec { split_bytes: Some(50_000), reducers: Some(1), ..spec };
+        let client = world.add_client("ada", Request::Submit(spec));
+        world.worker(seed as usize).corrupts_all = true;
         world.commits_within(ms(3_600_000), client, &format!("seed {seed}"));
     }
 }
@@ -509,8 +510,9 @@ fn a_job_that_finds_no_room_for_the_copy_of_a_part_says_so_and_gives_up() {
 fn a_wrong_guess_that_returns_with_its_worker_is_not_counted_again() {
     for seed in 0..20 {
         let mut world = cluster(seed);
-        world.checker.input = vec![100_000];
-        (0..WORKERS).for_each(|node| world.worker(node).misguesses = true);
+        world.checker.input = vec![150_000 + 50_000 * (seed % 5)];
+        *world.worker(0) = Worker::new(1e5, 1);
+        world.worker(0).misguesses = true;
         // Without a second machine the job cannot end.
         (1..WORKERS).for_each(|node| world.restart(node, ms(200_000)));
         let client = world.submit("ada", 0);

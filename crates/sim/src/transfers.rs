@@ -305,7 +305,15 @@ impl World {
             Some(failure) => self.give_up(id, SENDER, TransferEvent::Failed(failure)),
             None => {
                 let corrupt = self.nodes[sender].worker.iter().flat_map(|it| &it.corrupt);
-                self.transfers.open.entry(id).and_modify(|it| it.corrupt.extend(corrupt));
+                let is_all = self.nodes[sender].worker.iter().any(|it| it.corrupts_all);
+                self.transfers.open.entry(id).and_modify(|it| {
+                    it.corrupt.extend(corrupt);
+                    for item in it.items.iter().filter(|_| is_all) {
+                        if let Item::Segment { map_output, partition, .. } = *item {
+                            it.corrupt.push((map_output, partition));
+                        }
+                    }
+                });
                 self.send_next_bytes(id)
             }
         }
