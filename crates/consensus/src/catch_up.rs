@@ -77,12 +77,16 @@ impl LogPosition {
 type Positions = BTreeMap<MemberId, LogPosition>;
 
 /// Returns once the store holds all that this member may ever have promised.
+///
+/// Says whether the member may end a term before it knows that a quorum can elect a leader. It may
+/// not if it has done without a peer: others that are starting could then not do the same, since
+/// that takes a term whose winner is known, and too few might be left to elect one.
 pub async fn catch_up<S: State>(
     config: &Config,
     store: &LogStore,
     peers: &Peers,
     machine: &StateMachine<S>,
-) -> io::Result<()> {
+) -> io::Result<bool> {
     let own = machine.claim_of(store.read(Clone::clone)).await?;
     store.set_claim(own.clone());
     let started = Instant::now();
@@ -107,7 +111,8 @@ pub async fn catch_up<S: State>(
             if is_in_doubt && !std::mem::replace(&mut has_seen_a_term, true) {
                 break 'attempt "most schedulers have just started".into();
             }
-            let enough = silent.keys().all(|id| config.presume_lost.contains(id))
+            let has_heard_all = silent.keys().all(|id| config.presume_lost.contains(id));
+            let enough = has_heard_all
                 || old_votes_have_expired && enough_without_all(config.members.len(), &positions);
             if !enough && !foreign.is_empty() {
                 break 'attempt history::advice(&[&[config.id], &foreign[..]].concat());
@@ -117,8 +122,15 @@ pub async fn catch_up<S: State>(
                      {silent:?}"
                 ));
             }
-            if is_in_doubt && let Err(error) = doubt(config.id, &mut positions, peers).await {
-                break 'attempt error.to_string();
+            if is_in_doubt {
+                let term = match doubt(config.id, &positions, peers).await {
+                    Ok(term) => term,
+                    Err(error) => break 'attempt error.to_string(),
+                };
+                // This ends the doubted term sooner than a timeout would.
+                if let Some(own) = positions.get_mut(&config.id).filter(|_| has_heard_all) {
+                    own.vote = Some(Vote::new(term + 1, config.id));
+                }
             }
             let copy = match fetch_best(config.id, &positions, peers).await {
                 Ok(copy) => copy,
@@ -147,7 +159,7 @@ pub async fn catch_up<S: State>(
             store.set_claim(Claim { is_running: true, ..claim });
             peers.continuity.send_modify(|it| it.is_caught_up = true);
             peers.keep_roster();
-            return Ok(());
+            return Ok(has_heard_all);
         };
         if warned.map_or(started.elapsed() > VOTE_LIFETIME, |at| at.elapsed() > WARNING_INTERVAL) {
             tracing::warn!("not voting yet: {reason}");
@@ -157,9 +169,8 @@ pub async fn catch_up<S: State>(
     }
 }
 
-/// Tells the peers that commits [may be lost](crate::continuity), and gives this member a vote in
-/// the next term, so that it follows no leader who was elected without knowing that.
-async fn doubt(me: MemberId, positions: &mut Positions, peers: &Peers) -> io::Result<()> {
+/// Tells the peers that commits [may be lost](crate::continuity), and returns up to which term.
+async fn doubt(me: MemberId, positions: &Positions, peers: &Peers) -> io::Result<u64> {
     let term = latest_vote(positions.values().map(|it| it.vote)).map_or(0, |it| it.leader_id.term);
     tracing::warn!("most schedulers were down at once, so their logs may have lost commits");
     for &id in positions.keys().filter(|id| **id != me) {
@@ -169,8 +180,7 @@ async fn doubt(me: MemberId, positions: &mut Positions, peers: &Peers) -> io::Re
         }
     }
     peers.continuity.send_modify(|it| it.doubt(term));
-    positions.entry(me).and_modify(|it| it.vote = Some(Vote::new(term + 1, me)));
-    Ok(())
+    Ok(term)
 }
 
 /// Asks every peer for its position. Also returns the error for each that did not give one.

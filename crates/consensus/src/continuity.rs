@@ -2,8 +2,9 @@
 //!
 //! Any member that starts may have forgotten what it stored. While the others that are up to date
 //! are a majority, one of them has each commit. If they are fewer, they may all have missed one, and
-//! nothing can show it. The starting member then *doubts* the log up to the latest term, says so to
-//! its peers, and ends that term. To every later leader this is as if all had been down at once.
+//! nothing can show it. The starting member then *doubts* the log up to the latest term, and says so to
+//! its peers. None of them follows a leader of that term any more, so another is elected. To every
+//! later leader this is as if all had been down at once.
 
 use serde::{Deserialize, Serialize};
 use sluice_protocol::Term;

@@ -160,11 +160,12 @@ impl<S: State> Member<S> {
     }
 
     async fn start(&self) -> io::Result<Raft<S>> {
-        catch_up(&self.config, &self.store, &self.peers, &self.machine).await?;
+        let may_end_a_term =
+            catch_up(&self.config, &self.store, &self.peers, &self.machine).await?;
         tracing::info!("scheduler {} has caught up with its peers", self.config.id);
         let (peers, store, machine) =
             (self.peers.clone(), self.store.clone(), self.machine.clone());
-        Raft::new(self.config.id, Arc::new(raft::config()), peers, store, machine)
+        Raft::new(self.config.id, Arc::new(raft::config(may_end_a_term)), peers, store, machine)
             .await
             .map_err(io::Error::other)
     }
@@ -291,6 +292,8 @@ impl<S: State> Member<S> {
         card: &Card,
         call: Call,
     ) -> Result<Reply, Box<dyn std::error::Error + Send + Sync>> {
+        let sound_since = self.peers.continuity.borrow().sound_since;
+        let is_doubted = |leader: &raft::Vote| leader.leader_id.term < sound_since;
         Ok(match (call, self.raft.get()) {
             (Call::Identify | Call::Position, _) => {
                 LogPosition::of(&self.store, &self.peers).map_or(Reply::CatchingUp, Reply::Position)
@@ -312,6 +315,8 @@ impl<S: State> Member<S> {
                 raft.handle_transfer_leader(request).await??;
                 Reply::Noted(())
             }
+            (Call::Append(request), _) if is_doubted(&request.vote) => Reply::CatchingUp,
+            (Call::Snapshot(vote, ..), _) if is_doubted(&vote) => Reply::CatchingUp,
             (Call::PreVote(request), Some(raft)) => Reply::Vote(raft.pre_vote(request).await?),
             (Call::Vote(request), Some(raft)) => Reply::Vote(raft.vote(request).await?),
             (Call::Append(request), Some(raft)) => {

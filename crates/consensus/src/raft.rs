@@ -54,7 +54,7 @@ pub fn initial_entry(members: BTreeSet<MemberId>) -> Entry {
     Entry { log_id: LogId::new_term_index(0, 0), payload: EntryPayload::Membership(membership) }
 }
 
-pub fn config() -> openraft::Config {
+pub fn config(may_end_a_term: bool) -> openraft::Config {
     openraft::Config {
         heartbeat_interval: 200,
         // A follower starts an election after `max + random(min..max)` of silence: 1.2 to 1.6 s.
@@ -63,6 +63,8 @@ pub fn config() -> openraft::Config {
         // A member that was cut off or paused asks before it raises the term, so its return does
         // not unseat the leader.
         enable_pre_vote: Some(true),
+        // With this, one that led when it stopped raises the term at its start, without asking.
+        enable_leader_restore: Some(may_end_a_term),
         // A follower's log can be shorter than what it acknowledged once an operator has overridden
         // `catch_up`.
         allow_log_reversion: Some(true),

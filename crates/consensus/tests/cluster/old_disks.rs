@@ -133,6 +133,39 @@ fn of_five_one_rejoins_while_another_is_down() {
     assert_eq!(cluster.diary(), ["before", "after"]);
 }
 
+/// The first to catch up must not begin a term that too few can finish, since the others could then
+/// no longer do without the member that is gone.
+fn of_five_most_start_again_in_turn_while_one_is_gone(survivors: usize) {
+    let mut cluster = Cluster::started(5);
+    let [.., gone] = cluster.roles::<5>();
+    cluster.kill(gone);
+    cluster.commit("before");
+    let mut restarted = cluster.roles::<5>().to_vec();
+    restarted.retain(|id| *id != gone);
+    restarted.drain(..survivors);
+    let term = cluster.leaders().into_values().max().unwrap_or(1);
+    restarted.iter().for_each(|&id| cluster.kill(id));
+    for id in restarted {
+        cluster.start(id);
+        sleep(A_WHILE / 10);
+    }
+    cluster.await_caught_up();
+    cluster.commit("after");
+    assert_eq!(cluster.diary(), ["before", "after"]);
+    assert!(cluster.running_since(cluster.leader()) > term);
+    assert!(cluster.leaders().into_values().all(|later| later > term));
+}
+
+#[test]
+fn of_five_three_start_again_while_one_is_gone() {
+    of_five_most_start_again_in_turn_while_one_is_gone(1);
+}
+
+#[test]
+fn of_five_four_start_again_while_one_is_gone_and_their_leader_first() {
+    of_five_most_start_again_in_turn_while_one_is_gone(0);
+}
+
 #[test]
 fn of_five_a_commit_survives_a_lost_leader_and_an_emptied_disk() {
     let mut cluster = Cluster::started(5);
