@@ -145,9 +145,9 @@ pub enum ToLeader {
     /// A blob that a transfer has brought is slow to sync, and has got through one of its syncs.
     #[serde(with = "since::Variant::<5>")]
     Syncing(BlobId),
-    /// The answer to [`FromLeader::LookAt`]: its number, and whether each copy is sound.
+    /// The answer to [`FromLeader::LookAt`]: its number, and the state of each copy.
     #[serde(with = "since::Variant::<5>")]
-    Looked((u64, Vec<bool>)),
+    Looked((u64, Vec<CopyState>)),
     /// Comes before the [`ToLeader::Listed`] with this number, and says why that may lack files.
     #[serde(with = "since::Variant::<5>")]
     Unmounted((u64, String)),
@@ -293,6 +293,19 @@ pub struct AdoptedCopy {
     pub bytes: u64,
     /// The hash of its content, if that is known.
     pub hash: Option<ContentHash>,
+    /// Names the drain that relies on it, if one does. All of it is read once for each.
+    pub drain: Option<(Term, u64)>,
+}
+
+/// What a worker has found of an [`AdoptedCopy`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CopyState {
+    /// It is gone, has changed or is in doubt.
+    Unsound,
+    /// Nothing speaks against it. But rot moves no time, and shows only when a file is read.
+    Unchanged,
+    /// All of it has been read for the drain that relies on it, and it is sound.
+    Read,
 }
 
 /// Whom a message concerns. Whoever has a say in some messages could test guesses at others by

@@ -181,7 +181,7 @@ impl FromLeader {
             FromLeader::AbandonAll(all) => halves(all, FromLeader::AbandonAll),
             FromLeader::DropDamaged(blobs) => halves(blobs, FromLeader::DropDamaged),
             FromLeader::LookAt((number, copies)) => {
-                Instead::Assume(ToLeader::Looked((number, vec![false; copies.len()])))
+                Instead::Assume(ToLeader::Looked((number, vec![CopyState::Unsound; copies.len()])))
             }
             FromLeader::Withdrawn(all) => halves(all, FromLeader::Withdrawn),
             FromLeader::Revoked(serials) => halves(serials, FromLeader::Revoked),

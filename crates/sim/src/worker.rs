@@ -369,7 +369,12 @@ impl World {
                 return blobs.iter().for_each(|blob| self.drop_damaged(node, *blob));
             }
             FromLeader::LookAt((number, copies)) => {
-                let verdicts = vec![!self.worker(node).has_lost_adopted_files; copies.len()];
+                let are_lost = self.worker(node).has_lost_adopted_files;
+                let verdicts = Vec::from_iter(copies.iter().map(|copy| match copy.drain {
+                    _ if are_lost => CopyState::Unsound,
+                    None => CopyState::Unchanged,
+                    Some(_) => CopyState::Read,
+                }));
                 return self.report(node, ToLeader::Looked((*number, verdicts)));
             }
             FromLeader::Redirect(_)

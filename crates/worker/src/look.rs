@@ -2,14 +2,17 @@
 //!
 //! The answer rests on each file's length and times, so it comes at once. A copy that has been
 //! touched, or that has failed a read, is not called sound until all of it has been read. That is
-//! done afterwards, and the leader asks again.
+//! done afterwards, and the leader asks again. A copy on which a drain relies is read in the same
+//! way, but it counts meanwhile.
 
 use crate::file_hashes::Stamp;
 use crate::lock;
 use crate::plain::open_regular;
 use crate::worker::Worker;
 use sluice_mapreduce::Host;
-use sluice_protocol::{AdoptedCopy, ContentHash, ContentHasher, FileId, JobId, ToLeader};
+use sluice_protocol::{
+    AdoptedCopy, ContentHash, ContentHasher, CopyState, FileId, JobId, Term, ToLeader,
+};
 use sluice_wire::Uplink;
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -31,7 +34,8 @@ static READING: Mutex<()> = Mutex::new(());
 enum Finding {
     /// A read has failed, and the next should come no sooner than this.
     Suspect(Instant),
-    Hashed(Stamp, ContentHash),
+    /// The last field names the drain for which it was read, if any.
+    Hashed(Stamp, ContentHash, Option<(Term, u64)>),
 }
 
 /// Tells a job which files the paths of its adopted copies lead to now.
@@ -59,10 +63,14 @@ fn note(path: &str, finding: Finding) {
 
 /// Answers the order with this number, and then reads the copies that are in doubt.
 pub fn answer(worker: &Worker, number: u64, copies: Vec<AdoptedCopy>, uplink: &Uplink) {
-    let verdicts = Vec::from_iter(copies.iter().map(|copy| is_sound(&worker.host, copy)));
-    uplink.send(ToLeader::Looked((number, verdicts.iter().map(|it| *it == Some(true)).collect())));
+    let verdicts = Vec::from_iter(copies.iter().map(|copy| state_of(&worker.host, copy)));
+    let states = verdicts.iter().map(|it| it.unwrap_or(CopyState::Unsound));
+    uplink.send(ToLeader::Looked((number, states.collect())));
     let Ok(_reading) = READING.try_lock() else { return };
-    for (copy, _) in copies.iter().zip(verdicts).filter(|(_, verdict)| verdict.is_none()) {
+    let needs_reading = |(copy, verdict): &(&AdoptedCopy, Option<CopyState>)| {
+        verdict.is_none_or(|it| it == CopyState::Unchanged && copy.drain.is_some())
+    };
+    for (copy, _) in copies.iter().zip(verdicts).filter(needs_reading) {
         let failed = || Finding::Suspect(Instant::now() + READ_AGAIN_AFTER);
         note(&copy.listed.path, read(worker, copy).unwrap_or_else(failed));
     }
@@ -76,30 +84,33 @@ fn open(host: &Host, copy: &AdoptedCopy) -> Option<(File, Stamp)> {
 }
 
 /// `None` if only reading the copy can tell.
-fn is_sound(host: &Host, copy @ AdoptedCopy { listed, bytes, hash }: &AdoptedCopy) -> Option<bool> {
-    let Some((_, stamp)) = open(host, copy) else { return Some(false) };
+fn state_of(host: &Host, copy: &AdoptedCopy) -> Option<CopyState> {
+    let AdoptedCopy { listed, bytes, hash, drain } = copy;
+    let Some((_, stamp)) = open(host, copy) else { return Some(CopyState::Unsound) };
     let is_unwritten = stamp.modified_ns == listed.modified_ns;
     if stamp.bytes != *bytes || (hash.is_none() && !is_unwritten) {
-        return Some(false);
+        return Some(CopyState::Unsound);
     }
     match lock(&FINDINGS).get(&listed.path) {
-        Some(Finding::Suspect(until)) => (Instant::now() < *until).then_some(false),
-        Some(Finding::Hashed(then, found)) if *then == stamp => {
-            Some(hash.is_none_or(|hash| hash == *found))
-        }
+        Some(Finding::Suspect(until)) => (Instant::now() < *until).then_some(CopyState::Unsound),
+        Some(Finding::Hashed(then, found, read_for)) if *then == stamp => Some(match hash {
+            Some(hash) if hash != found => CopyState::Unsound,
+            _ if drain.is_some() && drain == read_for => CopyState::Read,
+            _ => CopyState::Unchanged,
+        }),
         _ => (hash.is_none() || is_unwritten && stamp.changed_ns == listed.changed_ns)
-            .then_some(true),
+            .then_some(CopyState::Unchanged),
     }
 }
 
 fn read(worker: &Worker, copy: &AdoptedCopy) -> Option<Finding> {
     let (path, (file, stamp)) = (&copy.listed.path, open(&worker.host, copy)?);
     // For a copy that was only touched, this pass is shared with the jobs that read it.
-    if !matches!(lock(&FINDINGS).get(path), Some(Finding::Suspect(_))) {
+    if copy.drain.is_none() && !matches!(lock(&FINDINGS).get(path), Some(Finding::Suspect(_))) {
         let (stamp, hash) = worker.hashes.hash(&file, Path::new(path), &drop).ok()?;
-        return Some(Finding::Hashed(stamp, hash));
+        return Some(Finding::Hashed(stamp, hash, None));
     }
-    hash_afresh(file).ok().map(|hash| Finding::Hashed(stamp, hash))
+    hash_afresh(file).ok().map(|hash| Finding::Hashed(stamp, hash, copy.drain))
 }
 
 fn hash_afresh(mut file: File) -> io::Result<ContentHash> {

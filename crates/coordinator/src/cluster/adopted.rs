@@ -3,13 +3,13 @@
 //! The catalog says where each copy was found, and its owner may since have deleted it, changed it
 //! or lost the disk. So each worker is asked to look at its copies: when it joins, when one of its
 //! tasks has failed, when a drain begins, and now and then. A copy counts unless the answer was bad
-//! or does not come. A drain relies only on a good answer.
+//! or does not come. A drain relies only on a good answer, for which the copy has been read.
 
 use super::Cluster;
 use crate::meta::Entry;
 use crate::network::NodeId;
 use crate::tuning::*;
-use sluice_protocol::{AdoptedCopy, FromLeader, PlainFile, Time};
+use sluice_protocol::{AdoptedCopy, CopyState, FromLeader, PlainFile, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -28,7 +28,7 @@ pub(super) struct AdoptedCopies {
 #[derive(Default)]
 struct Looks {
     /// The latest answer for each copy, and the order that it was given to.
-    answers: BTreeMap<PlainFile, (bool, Order)>,
+    answers: BTreeMap<PlainFile, (CopyState, Order)>,
     unanswered: Option<(Order, Vec<PlainFile>)>,
     /// Answers to orders up to this one are out of date.
     doubted: u64,
@@ -52,7 +52,7 @@ impl AdoptedCopies {
         self.doubt(worker);
     }
 
-    pub fn answered(&mut self, worker: NodeId, number: u64, verdicts: &[bool]) {
+    pub fn answered(&mut self, worker: NodeId, number: u64, verdicts: &[CopyState]) {
         let looks = self.by_worker.entry(worker).or_default();
         let answered = looks.unanswered.take_if(|(order, _)| order.number == number);
         let Some((order, files)) = answered else { return };
@@ -67,16 +67,21 @@ impl Cluster {
     /// Whether a worker is up, and nothing speaks against its copy.
     pub fn counts_copy(&self, worker: NodeId, file: &PlainFile) -> bool {
         let is_well = |looks: &Looks| {
-            looks.answers.get(file).is_none_or(|(is_sound, _)| *is_sound)
+            looks.answers.get(file).is_none_or(|(state, _)| *state != CopyState::Unsound)
                 && looks.unanswered.as_ref().is_none_or(|it| self.now - it.0.sent < DISK_TIMEOUT)
         };
         self.workers[worker].up && self.adopted.by_worker.get(&worker).is_none_or(is_well)
     }
 
     /// Whether the worker has also found it sound, since it joined and since the last drain began.
-    pub fn is_sure_of_copy(&self, worker: NodeId, file: &PlainFile) -> bool {
-        let is_current =
-            |it: &Looks| it.answers.get(file).is_some_and(|(_, order)| order.number > it.doubted);
+    /// While the worker that is `leaving` can still be kept, it must have read the copy for that.
+    pub fn is_sure_of_copy(&self, worker: NodeId, file: &PlainFile, leaving: NodeId) -> bool {
+        let is_current = |it: &Looks| {
+            it.answers.get(file).is_some_and(|(state, order)| {
+                order.number > it.doubted
+                    && (*state == CopyState::Read || !self.workers[leaving].up)
+            })
+        };
         self.counts_copy(worker, file)
             && self.adopted.by_worker.get(&worker).is_some_and(is_current)
     }
@@ -95,7 +100,7 @@ impl Cluster {
 
     /// Asks each worker about those of its copies whose turn it is.
     pub fn look_at_copies(&mut self) {
-        let Cluster { adopted, workers, meta, now, .. } = self;
+        let Cluster { adopted, workers, meta, now, term, .. } = self;
         if *now < adopted.due.max(adopted.earliest) {
             return;
         }
@@ -109,7 +114,8 @@ impl Cluster {
             for (id, at, listed) in holders {
                 copies += 1;
                 let looks = adopted.by_worker.entry(id).or_default();
-                if let Some((is_sound, order)) = looks.answers.get(listed) {
+                if let Some((state, order)) = looks.answers.get(listed) {
+                    let is_sound = *state != CopyState::Unsound;
                     let is_urgent = is_leaving || !is_sound || order.number <= looks.doubted;
                     let interval = if is_urgent { LOOK_AGAIN_AFTER } else { LOOK_EVERY };
                     pause = pause.min(interval);
@@ -121,7 +127,14 @@ impl Cluster {
                 if looks.unanswered.is_none() && *size < MAX_LOOK_BYTES {
                     *size += listed.path.len() + 64;
                     let hash = file.hash.filter(|_| at < file.proved_copies().len());
-                    order.push(AdoptedCopy { listed: listed.clone(), bytes: file.bytes, hash });
+                    let drain = (is_leaving && !workers[id].draining)
+                        .then_some((*term, adopted.before_drain));
+                    order.push(AdoptedCopy {
+                        listed: listed.clone(),
+                        bytes: file.bytes,
+                        hash,
+                        drain,
+                    });
                 }
             }
         }

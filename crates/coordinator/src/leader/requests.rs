@@ -463,7 +463,7 @@ impl Leader {
         let (workers, replicas, meta) = (cluster.workers(), cluster.replicas(), cluster.meta());
         let stays = |(name, copy): &(String, PlainFile)| {
             let other = workers.find(name).filter(|id| !workers[*id].draining);
-            other.is_some_and(|id| cluster.is_sure_of_copy(id, copy))
+            other.is_some_and(|id| cluster.is_sure_of_copy(id, copy, worker))
         };
         let goes_with_it = |file: &DataFile| {
             file.adopted_copies().any(|(name, _)| *name == workers[worker].name)

@@ -195,6 +195,34 @@ async fn a_copy_that_was_rewritten_is_told_from_one_that_was_only_touched() {
     }
 }
 
+#[tokio::test]
+async fn a_copy_on_which_a_drain_relies_is_read_and_so_its_rot_is_found() {
+    let rig = Rig::start().await;
+    let (mut leader, hash) = (rig.session().await, Some(ContentHash::of(b"fig\n")));
+    for (number, content, verdict) in
+        [(1, "fig\n", CopyState::Read), (2, "fog\n", CopyState::Unsound)]
+    {
+        let (_, listed) = unproved(&rig, number, content);
+        let mut look = async |drain| {
+            let copy = AdoptedCopy { listed: listed.clone(), bytes: 4, hash, drain };
+            leader.send(FromLeader::LookAt((number, vec![copy])));
+            match leader.hear().await {
+                Some(ToLeader::Looked((_, states))) => states[0],
+                other => panic!("{other:?}"),
+            }
+        };
+        assert_eq!(look(None).await, CopyState::Unchanged);
+        let read = async {
+            while look(Some((1, 0))).await == CopyState::Unchanged {
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(TIMEOUT, read).await.expect("the copy is never read");
+        assert_eq!(look(Some((1, 0))).await, verdict);
+        assert_ne!(look(Some((1, 1))).await, CopyState::Read, "a later drain rests on an old read");
+    }
+}
+
 /// Rot moves no time, so to a worker it looks as if the catalog had the times of the rotten copy.
 #[tokio::test]
 async fn a_copy_that_has_rotted_is_never_counted() {

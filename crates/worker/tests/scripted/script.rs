@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 pub const JOB: JobId = JobId(1);
 pub const CLUSTER: u128 = 77;
 /// Only so that a test that hangs says where.
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub async fn until(what: &str, holds: impl Fn() -> bool) {
     let wait = async {
