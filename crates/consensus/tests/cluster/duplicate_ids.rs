@@ -54,8 +54,9 @@ fn a_member_that_was_replaced_is_refused_by_peers_that_have_restarted_since() {
     // Whatever they have heard by now is synced with this.
     cluster.commit("replaced");
     drop(new);
+    // Both are down at once, so that neither can learn it from the other's memory.
+    [lagging, informed].into_iter().for_each(|id| cluster.kill(id));
     for id in [lagging, informed] {
-        cluster.kill(id);
         cluster.start_with(id, |config, _| config.presume_lost = [old].into());
     }
     cluster.await_caught_up();
