@@ -53,7 +53,7 @@ fn a_stray_disk_catches_up(lost: &[&str], current: &[&str]) {
 
 #[test]
 fn a_disk_from_before_a_restore_catches_up_and_its_log_is_kept() {
-    a_stray_disk_catches_up(&["origin 1", "abandoned", "a"], &["origin 1", "origin 2", "precious"]);
+    a_stray_disk_catches_up(&["origin 1", "abandoned", "a"], &["origin 1 2", "precious"]);
 }
 
 #[test]

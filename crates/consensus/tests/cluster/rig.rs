@@ -29,9 +29,13 @@ impl State for Diary {
         self.0.push(line.clone());
     }
 
-    /// The lines "origin N" and "start N" make it.
+    /// The lines "origin N..." and "start N" make it. As in the real state, one change sets the
+    /// whole origin: a follower would take a leader whose origin had grown for a foreign one.
     fn history(&self) -> History {
-        let marks = |kind| self.0.iter().filter_map(move |it| it.strip_prefix(kind)?.parse().ok());
+        let marks = |kind| {
+            let lines = self.0.iter().filter_map(move |it| it.strip_prefix(kind));
+            lines.flat_map(|it| it.split(' ')).filter_map(|it| it.parse().ok())
+        };
         History {
             origin: marks("origin ").map(u128::from).collect(),
             starts: marks("start ").collect::<Vec<u64>>(),
