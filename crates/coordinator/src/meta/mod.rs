@@ -338,8 +338,8 @@ impl Entry {
     /// Refuses a request that has the token of the one that added this data set, but other files.
     pub fn token_conflict(&self) -> Refusal {
         Refusal::conflict(format!(
-            "a data set {} exists, and this token added it with other files or options, or it has \
-             been edited since; remove it or choose another name",
+            "a data set {} exists, and this token added it with other files or options, such as the \
+             number of copies, or it has been edited since; remove it or choose another name",
             self.dataset.name
         ))
     }
