@@ -8,6 +8,6 @@
 and begins with records of 1 kB so that even a short try keeps something. After a try that crawled the ends have 6 s to connect, since
 the port's queue must empty first.
 
-**Test.** `part_of_a_record_counts_as_progress`.
+**Tests.** `part_of_a_record_counts_as_progress`, and `a_job_ends_though_the_only_holder_of_its_input_has_a_crawling_link` in the lab.
 
 **Cost.** A link that is cut within the first 64 kB of a transfer may take 9 s longer to be given up.

@@ -3,10 +3,15 @@
 **How it showed.** With syncs of 100 s on one worker of five, a job and a download sometimes stood still with no busy slot and a few transfers waiting.
 
 **Cause.** A sender reads its first bytes before it connects, and for as long as it said that it waited for its disk, the transfer kept both
-ports without a slot. That fits what was seen, but we did not trace which read had waited.
+ports without a slot. The syncs had nothing to do with it. The script had slowed that disk's reads before, and the lab goes on charging
+for such reads after the rate is raised and the worker is restarted. So the disk could read nothing for a minute or more.
 
 **Fix.** Such a transfer [gives way](bug-job-waits-for-a-crawling-disk.md) after 4 s, and [another holder sends](bug-download-waits-for-a-dead-disk.md).
 
 **Tests.** `a_download_goes_round_a_disk_that_is_dead_or_crawls`, in which the dead disk holds the client's port in just this way.
+
+**Left.** The script moves on to the next worker before that debt is paid, so two disks of five can be dead at once. It still failed in two
+of its first eight runs after the fix. In the one that we traced, a block was asked again of one such disk, which happened only if its other
+holder was sick too. A holder that is sick but not stalled is now tried as well. If both disks are dead, the download has to wait.
 
 **Cost.** None beyond those of these two fixes.

@@ -308,6 +308,15 @@ pub const SHORT_DISK_PATIENCE: Duration = Duration::from_millis(500);
 /// queue of a crawling port takes that long to empty.
 pub const CRAWLING_TRY_BYTES: u64 = 64 << 10;
 pub const CRAWLING_CONNECT_FACTOR: u32 = 4;
+/// A disk that holds transfers up again within this time has not recovered in between.
+pub const STALL_GAP: Duration = Duration::from_secs(15);
+/// Once a disk has held transfers up for this long, the map outputs on it are made again elsewhere.
+/// That can make finished parts stale, so it is not done for a hiccup.
+pub const REMAP_AFTER: Duration = Duration::from_secs(30);
+/// How often one job goes round stalled senders, each time avoiding the worker for twice as long.
+pub const MAX_DETOURS: u32 = 3;
+/// The first time lasts no longer than this.
+pub const MAX_WRITE_OFF: Duration = Duration::from_secs(600);
 /// How often one blob may begin again to get away from a stalled worker.
 pub const MAX_RECALLS: u32 = 2;
 /// More items would make the order that prepares them a large message.

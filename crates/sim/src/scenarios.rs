@@ -206,6 +206,40 @@ fn a_job_outlives_a_worker_that_sends_heartbeats_and_finishes_nothing() {
     }
 }
 
+/// At 10 bytes a second, what such a disk has to send takes hours.
+#[test]
+fn a_job_goes_round_a_disk_that_crawls_with_its_segments_its_input_or_its_attachment() {
+    for (seed, mut world) in both_plans(40) {
+        let client = world.submit("ada", 0);
+        let crawls = world.between(0, 3000);
+        let worker = seed as usize % WORKERS;
+        world.after(crawls, move |world| world.worker(worker).health.send_rate = Some(10.0));
+        world.commits_within(ms(300_000), client, &format!("segments, seed {seed}"));
+    }
+    for seed in 0..40 {
+        let mut world = cluster(seed);
+        // Two workers hold all of the input, and the others fetch some of it from them.
+        (0..WORKERS).for_each(|worker| world.worker(worker).speed = 20e3);
+        let upload = crate::client::put("reads", vec![("f0".into(), 1_200_000)], 2_000_000);
+        let uploader = world.add_client("ada", upload);
+        assert_eq!(world.refusal(uploader), None);
+        let client = submit_with_attachment(&mut world);
+        let Request::Submit(spec) = &mut world.client_mut(client).script[0] else { unreachable!() };
+        spec.inputs = vec![Input::Dataset("reads".into())];
+        world.worker(seed as usize % WORKERS).health.send_rate = Some(10.0);
+        world.commits_within(ms(400_000), client, &format!("input, seed {seed}"));
+    }
+}
+
+#[test]
+fn a_job_ends_though_every_disk_crawls_with_all_that_it_sends() {
+    for (seed, mut world) in both_plans(5) {
+        (0..WORKERS).for_each(|worker| world.worker(worker).health.send_rate = Some(2000.0));
+        let client = world.submit("ada", 0);
+        world.commits_within(ms(3_600_000), client, &format!("seed {seed}"));
+    }
+}
+
 #[test]
 fn stage_maps_that_take_many_minutes_are_not_taken_to_hang() {
     for seed in 0..10 {

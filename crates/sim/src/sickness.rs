@@ -24,6 +24,8 @@ pub(crate) struct Health {
     port_slowdown: Option<f64>,
     sync: Duration,
     pub read_rate: Option<f64>,
+    /// If set, it reads whatever it sends, segments too, at so many bytes a second.
+    pub send_rate: Option<f64>,
     /// Whether it has been sent a segment.
     pub is_reducer: bool,
 }
@@ -72,8 +74,8 @@ impl World {
 
     /// The bytes a second at which a sender's disk supplies these items, if it is slow.
     pub fn read_rate(&self, sender: usize, items: &[Item]) -> Option<f64> {
-        let rate = self.nodes[sender].worker.as_ref()?.health.read_rate;
-        rate.filter(|_| matches!(items, [Item::Blob { .. }, ..]))
+        let Health { read_rate, send_rate, .. } = self.nodes[sender].worker.as_ref()?.health;
+        send_rate.or(read_rate.filter(|_| matches!(items, [Item::Blob { .. }, ..])))
     }
 
     /// How much longer than usual a node takes to make a blob durable. That is two syncs: one for

@@ -79,7 +79,8 @@ impl Cluster {
                 workers.cannot_call(from, to),
                 workers.are_cut_off(now, from, to),
                 !workers[from].can_work(now),
-                workers[from].sends_slowly() || stalled.contains_key(&from),
+                stalled.contains_key(&from),
+                workers[from].sends_slowly(),
                 self.rng.random::<u32>(),
             )
         })

@@ -36,6 +36,7 @@ pub(super) struct WorkerHealth {
     last_departure: Time,
     has_dropped_work: bool,
     quarantined_until: Time,
+    written_off_until: Time,
     /// How many quarantines have followed each other closely.
     quarantines: u32,
     /// How long it last said that its syncs take, and when it said so.
@@ -65,6 +66,10 @@ impl WorkerHealth {
 
     /// The worker has left.
     pub fn forget_symptom(&mut self) {
+        // Its disk may be replaced before it returns.
+        if std::mem::take(&mut self.written_off_until) == self.quarantined_until {
+            self.quarantined_until = Time(0);
+        }
         (self.slow_sync, self.reads, self.read_rate, self.symptom) = Default::default();
     }
 }
@@ -193,10 +198,11 @@ impl WorkerRegistry {
     }
 
     /// Whether what this worker holds is out of reach: it cannot send, or is quarantined for being
-    /// cut off.
+    /// cut off or for a disk that crawls.
     pub fn is_out_of_reach(&self, now: Time, id: NodeId) -> bool {
         !self[id].can_send()
             || (now < self[id].health.quarantined_until && self.failing_links(now, id) >= 2)
+            || now < self[id].health.written_off_until
     }
 }
 
@@ -238,6 +244,15 @@ impl Cluster {
         {
             self.quarantine(worker, "it keeps leaving");
         }
+    }
+
+    /// For this long, jobs go on as if a worker whose disk crawls were out of reach.
+    pub fn write_off(&mut self, worker: NodeId, span: Duration) {
+        self.quarantine(worker, "its disk keeps holding transfers up");
+        let health = &mut self.workers[worker].health;
+        health.quarantined_until = health.quarantined_until.max(self.now + span);
+        health.written_off_until = health.quarantined_until;
+        self.table.node_left(self.now, worker);
     }
 
     /// Takes in a worker's failure. Returns whether the worker, or a copy on it, can no longer be

@@ -17,6 +17,11 @@ impl Cluster {
         self.table.stalled().contains_key(&worker)
     }
 
+    /// Ends what has yet to cross on a route, so that its owner chooses again.
+    pub fn recall_route(&mut self, route: Route) {
+        self.table.recall_route(self.now, route);
+    }
+
     /// Takes from the stalled workers the blobs that others could send or receive.
     pub fn recall_transfers(&mut self) {
         if self.table.stalled().is_empty() {
@@ -33,7 +38,7 @@ impl Cluster {
             let other_sender = || {
                 holders.iter().any(|&it| {
                     workers[it].can_work(now)
-                        && !(workers[it].sends_slowly() || is_stalled(it))
+                        && !is_stalled(it)
                         && !workers.are_cut_off(now, it, to.node)
                 })
             };
@@ -46,6 +51,7 @@ impl Cluster {
                 Purpose::Repair | Purpose::OutputCopy => {
                     (from && other_sender()) || (to && other_receiver())
                 }
+                Purpose::Broadcast => from && has_begun && other_sender(),
                 _ => false,
             };
             is_replaceable && (!has_begun || replicas.count_recall(flow, blob) <= MAX_RECALLS)

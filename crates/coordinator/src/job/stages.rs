@@ -15,10 +15,10 @@ use super::stage::{Changes, Stage};
 use super::waits::Need;
 use super::{TaskEvent, crew, report};
 use crate::cluster::Cluster;
-use crate::network::{NodeId, Outcome, Route};
-use crate::tuning::{RECONNECT_GRACE, WAVE_CHECKS_PER_JOB};
+use crate::network::{NodeId, Outcome, Route, Stall};
+use crate::tuning::*;
 use sluice_protocol::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +40,9 @@ pub(super) struct Stages {
     check_waves_at: Time,
     /// The last part to become durable, if the job would have committed but for unproved copies.
     held: Option<Partition>,
+    /// How often the job has gone round a stalled sender: for remote reads by their ends, and for the
+    /// rest in all. There is a limit, so that it also ends where every disk is slow.
+    detours: BTreeMap<Option<[NodeId; 2]>, u32>,
 }
 
 impl Stages {
@@ -55,6 +58,7 @@ impl Stages {
             base_digest: 0,
             check_waves_at: Time(0),
             held: None,
+            detours: BTreeMap::new(),
         }
     }
 
@@ -206,6 +210,7 @@ impl Stages {
         let large = division::large_partitions(&self.map.view(cx.job, cx.cluster), &self.list);
         large.into_iter().for_each(|large| self.inquire(cx, large));
         self.list.last_mut().into_iter().for_each(|last| self.divisions.tick(cx, last));
+        self.go_round_stalled_senders(cx);
         if cx.job.reconcile_at.take_if(|time| *time <= now).is_some() {
             self.reconcile(cx);
         }
@@ -225,6 +230,48 @@ impl Stages {
         if now >= self.check_waves_at {
             self.changed_waves.extend(cx.job.all_waves());
         }
+    }
+
+    /// Gets in another way the input and the map outputs that a bad disk is holding up.
+    fn go_round_stalled_senders(&mut self, cx: &mut Context) {
+        let (stalled, now) = (cx.cluster.table().stalled(), cx.now());
+        let ours = stalled.iter().filter(|(worker, stall)| {
+            stall.route.from.node == **worker && stall.holds_up(now, cx.job.flow())
+        });
+        for Stall { route, since, .. } in Vec::from_iter(ours.map(|(_, stall)| *stall)) {
+            let (worker, to) = (route.from.node, route.to.node);
+            let key = (route.purpose == Purpose::RemoteRead).then_some([worker, to]);
+            let detours = self.detours.get(&key).copied().unwrap_or(0);
+            let is_detour = match route.purpose {
+                _ if detours >= MAX_DETOURS || !cx.job.is_running() => false,
+                Purpose::RemoteRead if self.map.could_fetch_elsewhere(cx.cluster, route) => {
+                    cx.cluster.recall_route(route);
+                    true
+                }
+                Purpose::Shuffle | Purpose::Broadcast | Purpose::OutputCopy
+                    if now - since > REMAP_AFTER && self.can_do_without(cx.cluster, worker) =>
+                {
+                    cx.trace_fault(worker, "its disk keeps holding transfers up");
+                    // If it came back before its work was made again, it would be waited for anew.
+                    let span = VERDICT_LASTS + Duration::from_secs_f64(cx.elapsed_s());
+                    cx.cluster.write_off(worker, span.min(MAX_WRITE_OFF) * (1 << detours));
+                    cx.reconcile_in(Duration::ZERO);
+                    true
+                }
+                _ => false,
+            };
+            self.detours.extend(is_detour.then_some((key, detours + 1)));
+        }
+    }
+
+    /// Whether nearly all workers are sound, and can make all of this one's map outputs again.
+    fn can_do_without(&self, cluster: &Cluster, worker: NodeId) -> bool {
+        let (workers, now) = (cluster.workers(), cluster.now());
+        let sound = workers.schedulable(now).filter(|(id, _)| !cluster.is_stalled(*id)).count();
+        let mut sources = self.list.iter().take(1).flat_map(|stage| stage.sources_on(worker));
+        let up = workers.iter().filter(|(_, it)| it.up && !it.draining).count();
+        sound >= (up - up / 10).saturating_sub(1).max(2)
+            && sources.all(|id| self.map.can_be_made_elsewhere(cluster, id))
     }
 
     /// Has a large partition sampled, so that it can be divided.

@@ -14,7 +14,7 @@ use super::output_queues::OutputQueues;
 use super::topology::PortSet;
 use super::{Batch, Flow, Route};
 use crate::tuning::*;
-use sluice_protocol::{End, Item, Purpose, Time};
+use sluice_protocol::{End, Item, Purpose, Time, TransferId};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -27,6 +27,8 @@ type Reserved = BTreeMap<UserId, (PortSet, PortSet)>;
 #[derive(Debug, Default)]
 pub(super) struct FairQueue {
     port_rate: u64,
+    /// The batches that have given way, and until when they claim no port.
+    resting: Vec<(Time, Batch)>,
     flows: Vec<FlowQueue>,
     users: Vec<User>,
     /// The highest account at which a user has been served: the virtual time of fair queuing.
@@ -116,6 +118,7 @@ impl FairQueue {
     }
 
     pub fn close(&mut self, flow: Flow) {
+        self.resting.retain(|(_, batch)| batch.route.flow != flow);
         self.flows.retain(|queue| queue.flow != flow);
     }
 
@@ -132,6 +135,17 @@ impl FairQueue {
         self.flows.iter().filter(|queue| queue.is_waiting()).map(|queue| queue.user)
     }
 
+    /// Takes a batch back, but lets all others pass it until then, even those of a lower rank.
+    pub fn rest(&mut self, batch: Batch, until: Time) {
+        self.resting.push((until, batch));
+    }
+
+    /// Whether a batch waits to go on with this transfer.
+    pub fn will_resume(&mut self, route: Route, id: TransferId) -> bool {
+        let rests = self.resting.iter().any(|(_, it)| it.resume.is_some_and(|it| it.of == id));
+        self.queues(route).is_some_and(|queues| rests || queues.will_resume(route, id))
+    }
+
     /// Whether anything waits for one of this route's ports.
     pub fn is_wanted(&self, route: Route) -> bool {
         let mut flows = self.flows.iter();
@@ -144,8 +158,13 @@ impl FairQueue {
         others.any(|it| it.urgent.wait_for_either(route) || it.copies.wait_for_either(route))
     }
 
-    /// Notes which flows are being starved.
+    /// Ends the rests that are over, and notes which flows are being starved.
     pub fn tick(&mut self, now: Time) {
+        for (_, batch) in Vec::from_iter(self.resting.extract_if(.., |(until, _)| *until <= now)) {
+            if let Some(queues) = self.queues(batch.route) {
+                queues.put_last(batch);
+            }
+        }
         for queue in &mut self.flows {
             queue.waiting_since = queue.is_waiting().then(|| queue.waiting_since.unwrap_or(now));
             if queue.waiting_since.is_some_and(|since| now - since > STARVED_AFTER) {
@@ -267,6 +286,10 @@ impl FairQueue {
 
     /// Lets `edit` take items out of every waiting batch.
     pub fn edit(&mut self, mut edit: impl FnMut(Route, &mut Vec<Item>)) {
+        self.resting.retain_mut(|(_, batch)| {
+            batch.edit(&mut edit);
+            !batch.items.is_empty()
+        });
         for queue in &mut self.flows {
             queue.urgent.edit(&mut edit);
             queue.copies.edit(&mut edit);

@@ -49,7 +49,7 @@ pub use lease::LeaseTerms;
 pub use table::SlotTable;
 pub use topology::{Endpoint, NodeId, Port};
 
-use sluice_protocol::{Behind, End, Failure, Item, JobId, Purpose, Time, TransferId};
+use sluice_protocol::{Behind, End, Failure, Item, JobId, Purpose, Symptom, Time, TransferId};
 
 /// A stream of transfers that is queued, and accounted for, as one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -142,6 +142,15 @@ impl Batch {
         self.failures == 0 && self.resume.is_none()
     }
 
+    /// Lets `edit` take items out, and returns their size. The rest then begins at its first byte.
+    fn edit(&mut self, edit: &mut impl FnMut(Route, &mut Vec<Item>)) -> u64 {
+        let count = self.items.len();
+        edit(self.route, &mut self.items);
+        self.resume.take_if(|_| self.items.len() != count);
+        let bytes = self.items.iter().map(Item::bytes).sum();
+        std::mem::replace(&mut self.bytes, bytes) - bytes
+    }
+
     /// The bytes that the receiver had when this try began.
     fn offset(&self) -> u64 {
         self.resume.map_or(0, |resume| resume.offset)
@@ -190,6 +199,26 @@ pub enum Outcome {
     Unreachable,
     /// This end could not read or write one of them.
     Failed(NodeId, Failure),
+}
+
+/// What is known of a worker whose disk has lately held transfers up.
+#[derive(Clone, Copy, Debug)]
+pub struct Stall {
+    /// When that began.
+    pub since: Time,
+    /// When it was last seen.
+    pub seen: Time,
+    /// The route of the transfer that it was seen in.
+    pub route: Route,
+    /// How it showed there.
+    pub symptom: Symptom,
+}
+
+impl Stall {
+    /// Whether it has only just been seen in one of this flow's transfers.
+    pub fn holds_up(&self, now: Time, flow: Flow) -> bool {
+        self.route.flow == flow && now - self.seen < crate::tuning::DISK_PATIENCE
+    }
 }
 
 /// Some reads from a worker's disk.

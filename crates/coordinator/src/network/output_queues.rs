@@ -78,9 +78,8 @@ impl OutputQueues {
         self.queue(batch.route, batch.bytes).push_front(batch);
     }
 
-    /// Sends the first batch between a route's ports to the end of its queue.
-    pub fn let_others_pass(&mut self, route: Route) {
-        self.batches.entry((route.from.port, route.to.port)).and_modify(|it| it.rotate_left(1));
+    pub fn put_last(&mut self, batch: Batch) {
+        self.queue(batch.route, batch.bytes).push_back(batch);
     }
 
     /// Whether a batch waits to go on with this transfer.
@@ -209,12 +208,7 @@ impl OutputQueues {
         let mut emptied = Vec::new();
         for (ports, queue) in &mut self.batches {
             queue.retain_mut(|batch| {
-                let count = batch.items.len();
-                edit(batch.route, &mut batch.items);
-                batch.resume.take_if(|_| batch.items.len() != count);
-                let withdrawn_bytes =
-                    batch.bytes - batch.items.iter().map(Item::bytes).sum::<u64>();
-                batch.bytes -= withdrawn_bytes;
+                let withdrawn_bytes = batch.edit(edit);
                 self.waiting_bytes -= withdrawn_bytes;
                 *self.backlogs.entry(ports.1).or_default() -= withdrawn_bytes;
                 !batch.items.is_empty()

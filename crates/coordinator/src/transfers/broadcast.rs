@@ -135,7 +135,7 @@ impl Broadcast {
                 && !workers.are_cut_off(now, from, to)
         };
         // A worker that sends slowly forwards only what no other could.
-        let is_slow = |id: NodeId| workers[id].sends_slowly();
+        let is_slow = |id: NodeId| workers[id].sends_slowly() || cluster.is_stalled(id);
         let sources = self.peers.keys().copied().filter(|id| self.has_all(*id) && !is_slow(*id));
         let sources = Vec::from_iter(sources);
         let should_send = |from, to| {

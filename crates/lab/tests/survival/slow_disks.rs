@@ -59,6 +59,7 @@ fn an_upload_goes_round_a_disk_that_cannot_read_or_cannot_sync() {
         file_of(&scenario, 800_000);
         scenario.inflict([fault]);
         goes_round(&scenario, "data put --block-size 50kB d file");
+        assert!(scenario.nodes().workers[0].symptom.is_some(), "`nodes` names the disk");
         scenario.kept_to_the_slots();
     }
 }

@@ -1,4 +1,4 @@
-//! Control messages that are long for their link cost time, and the cluster says so.
+//! Transfers and control messages that are long for their link cost time, and the cluster says so.
 
 use crate::scenario::{PORT_RATE, Scenario, until};
 use sluice_lab::{Fault, Node, Shape};
@@ -39,4 +39,18 @@ fn a_worker_whose_one_message_outlasts_the_session_timeout_is_not_dropped() {
     let began = std::time::Instant::now();
     assert_eq!(scenario.ok("data adopt --timeout 2s small small")["files"], 8000);
     assert!(began.elapsed() > sluice_protocol::SESSION_TIMEOUT, "the link was not slow");
+}
+
+#[test]
+fn a_job_ends_though_the_only_holder_of_its_input_has_a_crawling_link() {
+    let scenario = Scenario::begin(4, 1);
+    let folder = scenario.lab.input_dir(Node::Worker(1)).join("d");
+    let records = sluice_cohort::Records::generate(&folder, 1, 100_000, 1).unwrap();
+    scenario.ok("data adopt d d");
+    scenario.inflict([Fault::SlowLink(Node::Worker(1), Some(40_000 / 8))]);
+    scenario.ok("run sort data:d");
+    assert_eq!(scenario.status(1).report.remapped_bytes, 0);
+    scenario.inflict([Fault::SlowLink(Node::Worker(1), None)]);
+    scenario.ok("wait 1 -o out");
+    records.check(&scenario.path("out")).unwrap();
 }

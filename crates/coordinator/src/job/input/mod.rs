@@ -27,6 +27,7 @@ mod readers;
 mod recompute;
 mod reuse;
 pub(super) mod shares;
+mod stalls;
 mod start;
 pub(super) mod strata;
 mod twins;

@@ -321,6 +321,11 @@ impl Stage {
         self.reduce_failed(cx, worker, task, failure);
     }
 
+    /// The map outputs that a worker holds.
+    pub fn sources_on(&self, worker: NodeId) -> impl Iterator<Item = MapOutputId> {
+        self.sources.iter().filter(move |(_, holder, _)| *holder == Some(worker)).map(|(id, ..)| id)
+    }
+
     /// Gives up whatever is still needed and out of reach, and says whether there was any.
     pub fn give_up_what_is_lost(&mut self, cx: &mut Context, closed_waves: u32) -> bool {
         let sources = self.lost_sources(cx, closed_waves);

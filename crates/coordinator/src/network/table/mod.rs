@@ -52,8 +52,7 @@ pub struct SlotTable {
     /// The transfers whose ends keep their places for a batch that waits.
     suspended: FxHashMap<TransferId, Route>,
     cannot_resume: FxHashSet<NodeId>,
-    /// When each worker's disk last held a transfer up.
-    stalled: FxHashMap<NodeId, Time>,
+    stalled: FxHashMap<NodeId, Stall>,
 }
 
 struct Transfer {
@@ -491,7 +490,10 @@ impl SlotTable {
     pub fn slow_disk(&self, now: Time, flow: Flow) -> Option<NodeId> {
         let is_still = |it: &&Transfer| it.still_in_all(now) > self.lease.timeout;
         let of_flow = self.transfers.values().filter(|transfer| transfer.batch.route.flow == flow);
-        of_flow.filter(is_still).filter_map(|transfer| transfer.slow_disk(now, &self.lease)).min()
+        let waiting = of_flow.filter(is_still).filter_map(|it| it.slow_disk(now, &self.lease));
+        // Its transfer may have given way.
+        let stalled = self.stalled.iter().filter(|(_, it)| it.holds_up(now, flow));
+        waiting.chain(stalled.map(|(worker, _)| *worker)).min()
     }
 
     /// The pairs of ports between which bytes wait.

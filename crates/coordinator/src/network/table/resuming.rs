@@ -31,7 +31,7 @@ impl SlotTable {
         // A receiver whose disk is too slow breaks each try before it could be judged.
         let is_short = transfer.moved_bytes() < self.crawl_bytes(DISK_PATIENCE);
         if slow_disk == Some(route.to.node) && transfer.batch.resume.is_some() && is_short {
-            self.stalled.insert(route.to.node, now);
+            self.note_stall(now, route.to.node, id);
         }
         let mut batch = self.end_try(now, id);
         let is_excused = !is_at_fault || (client_disk.is_some() && resume.is_some());
@@ -73,9 +73,7 @@ impl SlotTable {
 
     /// Lets the ends forget the suspended transfers whose items no longer wait.
     pub(super) fn forget_unwanted(&mut self) {
-        let unwanted = self.suspended.extract_if(|id, route| {
-            !self.queue.queues(*route).is_some_and(|queues| queues.will_resume(*route, *id))
-        });
+        let unwanted = self.suspended.extract_if(|id, route| !self.queue.will_resume(*route, *id));
         self.actions.extend(unwanted.map(|(id, route)| Action::Abort(id, route)));
     }
 
@@ -86,7 +84,7 @@ impl SlotTable {
 
     /// Finds the transfers that a disk holds up. They give way if anything waits for them.
     pub(super) fn review_disks(&mut self, now: Time) {
-        self.stalled.retain(|_, seen| now - *seen < VERDICT_LASTS);
+        self.stalled.retain(|_, stall| now - stall.seen < VERDICT_LASTS);
         let crawl_rate = self.port_rate as f64 / CRAWL_FACTOR;
         let mut held_up = Vec::new();
         for (&id, transfer) in &mut self.transfers {
@@ -94,16 +92,43 @@ impl SlotTable {
             held_up.extend(transfer.held_up_by.map(|worker| (id, worker)));
         }
         for (id, worker) in held_up {
-            self.stalled.insert(worker, now);
+            self.note_stall(now, worker, id);
             if self.is_in_the_way(&self.transfers[&id]) {
-                let route = self.transfers[&id].batch.route;
-                route.flow.span(id).in_scope(|| tracing::debug!("giving way"));
-                self.try_again(now, id, false);
-                if let Some(queues) = self.queue.queues(route) {
-                    queues.let_others_pass(route);
-                }
+                self.give_way(now, id);
             }
         }
+    }
+
+    /// Suspends a transfer until others have had the chance to take its slot and its ports.
+    fn give_way(&mut self, now: Time, id: TransferId) {
+        let transfer = &self.transfers[&id];
+        let (mut resume, has_advanced) = (transfer.next_resume(now, id), transfer.has_advanced());
+        let mut batch = self.end_try(now, id);
+        batch.route.flow.span(id).in_scope(|| tracing::debug!("giving way"));
+        let until = self.grace_periods.last().map_or(now, |it| it.until) + SHORT_DISK_PATIENCE;
+        resume.iter_mut().for_each(|resume| resume.still += until - now);
+        batch.failures *= u32::from(!has_advanced);
+        self.suspended.insert(id, batch.route);
+        self.actions.push_back(Action::Suspend(id, batch.route));
+        self.queue.rest(Batch { resume, ..batch }, until);
+    }
+
+    fn note_stall(&mut self, now: Time, worker: NodeId, id: TransferId) {
+        let transfer = &self.transfers[&id];
+        let (route, seconds) = (transfer.batch.route, transfer.still_in_all(now).as_secs().max(1));
+        let symptom = if worker == route.from.node {
+            let (since, before) = transfer.watched.unwrap_or((now, 0));
+            let bytes = transfer.moved_bytes().saturating_sub(before);
+            Symptom::SlowReads { rate: bytes / (now - since).as_secs().max(1) }
+        } else {
+            Symptom::SlowSync { seconds }
+        };
+        let earlier = self.stalled.get(&worker).filter(|it| now - it.seen < STALL_GAP);
+        let since = earlier.map_or(now, |it| it.since);
+        if earlier.is_none() {
+            tracing::warn!(node = worker.0, %symptom, "a worker's disk holds a transfer up");
+        }
+        self.stalled.insert(worker, Stall { since, seen: now, route, symptom });
     }
 
     fn is_in_the_way(&self, Transfer { batch, phase, .. }: &Transfer) -> bool {
@@ -117,8 +142,20 @@ impl SlotTable {
     }
 
     /// The workers whose disks have lately held a transfer up.
-    pub fn stalled(&self) -> &FxHashMap<NodeId, Time> {
+    pub fn stalled(&self) -> &FxHashMap<NodeId, Stall> {
         &self.stalled
+    }
+
+    /// Hands back as [`Outcome::Gone`] all that has yet to cross on a route.
+    pub fn recall_route(&mut self, now: Time, chosen: Route) {
+        self.queue.edit(|route, items| {
+            if route == chosen {
+                self.actions.push_back(Action::Report(route, std::mem::take(items), Outcome::Gone));
+            }
+        });
+        let is_chosen =
+            |it: &Transfer| it.batch.route == chosen && !matches!(it.phase, Phase::Drained);
+        self.select(is_chosen).into_iter().for_each(|id| self.give_up(now, id, Outcome::Gone));
     }
 
     /// Hands back as [`Outcome::Gone`] the chosen items that wait, and the transfers that a disk

@@ -1,0 +1,37 @@
+//! Input and map outputs that a stalled worker is to send. Both can be had another way, if a worker
+//! with a sound disk has the input.
+
+use super::*;
+
+impl MapStage {
+    /// Whether all of a split can be read from workers that are not stalled.
+    fn has_sound_source(&self, cluster: &Cluster, split: &Split) -> bool {
+        let is_sound = |id: &NodeId| {
+            let worker = &cluster.workers()[*id];
+            worker.can_work(cluster.now()) && !worker.sends_slowly() && !cluster.is_stalled(*id)
+        };
+        let ranges = self.locality.holders(cluster.replicas(), split.file, &split.range);
+        ranges.iter().all(|(_, holders)| match holders {
+            Holders::Everyone => true,
+            Holders::Only(holders) => holders.iter().any(is_sound),
+        })
+    }
+
+    /// Whether a map output in use can be made again without a stalled worker.
+    pub fn can_be_made_elsewhere(&self, cluster: &Cluster, id: MapOutputId) -> bool {
+        let is_sound = |split| self.has_sound_source(cluster, split);
+        self.outputs.get(&id).is_some_and(|lineage| lineage.splits.iter().all(is_sound))
+    }
+
+    /// Whether a worker is fetching input that a stalled one may be sending, and that another could.
+    pub fn could_fetch_elsewhere(&self, cluster: &Cluster, route: Route) -> bool {
+        let is_held_up = |Attempt { worker, split, state, .. }: &Attempt| {
+            let ranges = || self.locality.holders(cluster.replicas(), split.file, &split.range);
+            *worker == route.to.node
+                && matches!(state, AttemptState::Fetching(_))
+                && ranges().iter().any(|(_, holders)| holders.contains(route.from.node))
+                && self.has_sound_source(cluster, split)
+        };
+        self.attempts.iter().any(|(_, attempt)| is_held_up(attempt))
+    }
+}
