@@ -10,8 +10,9 @@ for such reads after the rate is raised and the worker is restarted. So the disk
 
 **Tests.** `a_download_goes_round_a_disk_that_is_dead_or_crawls`, in which the dead disk holds the client's port in just this way.
 
-**Left.** The script moves on to the next worker before that debt is paid, so two disks of five can be dead at once. It still failed in two
-of its first eight runs after the fix. In the one that we traced, a block was asked again of one such disk, which happened only if its other
-holder was sick too. A holder that is sick but not stalled is now tried as well. If both disks are dead, the download has to wait.
+**Left.** The script moves on to the next worker before that debt is paid, so two disks of five can be dead at once. After the fix it
+passed twice and failed five times, on a heavily loaded machine. In the two failed downloads that we traced, both holders of a block could
+read nothing, so no engine could have ended them. The jobs that failed were not traced. The script should be replaced by one in which only
+one disk is bad at a time.
 
 **Cost.** None beyond those of these two fixes.
