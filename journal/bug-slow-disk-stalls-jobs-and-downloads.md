@@ -12,7 +12,8 @@ for such reads after the rate is raised and the worker is restarted. So the disk
 
 **Left.** The script moves on to the next worker before that debt is paid, so two disks of five can be dead at once. After the fix it
 passed twice and failed five times, on a heavily loaded machine. In the two failed downloads that we traced, both holders of a block could
-read nothing, so no engine could have ended them. The jobs that failed were not traced. The script should be replaced by one in which only
-one disk is bad at a time.
+read nothing, so no engine could have ended them. Those runs need a script in which only one disk is bad at a time. But one job over a
+data set stood still for 35 s beside a single dead disk, before it had asked for any transfer. It probably waited for a task on that disk,
+which is taken to hang only after 120 s. That is not fixed.
 
 **Cost.** None beyond those of these two fixes.
