@@ -9,6 +9,9 @@ part whose holder reached only a worker on its own machine was never made again.
 machines for the output. The others get no tasks, and what they made is made again. A part that cannot be copied from where it lies is made
 again elsewhere. If no crew will do, the status says "waiting for the network", and names a cut.
 
+**What failed.** At first a small job's broadcast could still wait for ever, because the one worker that reached both ends had no task of
+the job, and so was not asked to pass it on. The simulator's variation `lasting-cuts` found that in 6 of 10,000 seeds.
+
 **Test.** In `sim`, `a_job_over_shared_input_ends_though_no_worker_reaches_all`, `a_job_moves_to_the_side_that_has_its_input`,
 `a_job_with_input_on_both_sides_says_so_and_ends_soon_after_they_meet_again` and `a_part_is_made_again_if_its_holder_reaches_no_other_machine`.
 An older test demanded that some jobs over shared input wait for two halves to meet again. It now demands that none does, and the third of

@@ -44,6 +44,11 @@ impl Crew {
         !self.choice.remote.contains(&worker)
     }
 
+    /// A worker that reaches all of the crew, if some do not.
+    pub fn anchor(&self) -> Option<NodeId> {
+        self.choice.anchor
+    }
+
     pub fn obstacle(&self) -> Option<[NodeId; 2]> {
         self.choice.obstacle
     }
@@ -71,8 +76,6 @@ pub(super) fn review(cx: &mut Context, map: &MapStage) -> bool {
     }
     let choice = if has_cuts { choose(cx.cluster, cx.job, map) } else { Choice::default() };
     let has_changed = choice != crew.choice;
-    // A broadcast may have to pass through it.
-    choice.anchor.into_iter().for_each(|anchor| cx.enlist(anchor));
     cx.job.crew = Crew { choice, chosen: now, basis };
     has_changed
 }
@@ -95,7 +98,8 @@ fn choose(cluster: &Cluster, job: &JobCore, map: &MapStage) -> Choice {
     let remote = net.remote_from(&all);
     if usable.iter().filter(|id| !remote.contains(id)).count() * MAPPERS_PER_REDUCER >= usable.len()
     {
-        return Choice { remote, ..Choice::default() };
+        let anchor = usable.into_iter().find(|id| !remote.contains(id));
+        return Choice { anchor, remote, ..Choice::default() };
     }
 
     net.needs = map.holder_sets(cluster);

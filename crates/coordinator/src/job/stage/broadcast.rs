@@ -122,7 +122,10 @@ impl Stage {
         let mut is_allowed = advance(spread, cx);
         if is_allowed && spread.is_idle() {
             // Some worker cannot be reached by any holder, so all of the job's workers must help to
-            // pass the broadcast on.
+            // pass the broadcast on. The one that reaches all may have had no task yet.
+            if let Some(anchor) = cx.job.crew.anchor().filter(|id| cx.cluster.workers()[*id].up) {
+                cx.enlist(anchor);
+            }
             cx.job.workers.keys().for_each(|worker| spread.set_wants(*worker, true));
             is_allowed = advance(spread, cx);
         }
