@@ -156,8 +156,10 @@ fn a_transfer_of_many_blobs_is_not_given_up_while_each_is_synced_in_time() {
     }
     let abort = (OTHER, FromLeader::Transfer(TransferOrder::Abort(transfer)));
     for blob in PARTS {
-        rig.wait(100, Duration::from_secs(1));
-        rig.happen(Event::Received(OTHER, ToLeader::Kept(blob)));
+        for report in [ToLeader::Syncing(blob), ToLeader::Kept(blob)] {
+            rig.wait(100, Duration::from_secs(1));
+            rig.happen(Event::Received(OTHER, report));
+        }
     }
     assert!(!rig.sent.contains(&abort));
     rig.wait(130, Duration::from_secs(1));
