@@ -34,8 +34,15 @@ impl Cluster {
     /// Whether an allowed read by this user is on its way into the audit log.
     pub fn is_auditing_read_by(&self, user: &str) -> bool {
         let is_read = |it: &AuditEntry| it.user == user && it.action == Action::Read && it.allowed;
-        self.proposed()
-            .any(|it| matches!(it, Change::Audit(entries) if entries.iter().any(is_read)))
+        self.proposed_audit().any(is_read)
+    }
+
+    /// The entries that are on their way into the audit log.
+    pub fn proposed_audit(&self) -> impl Iterator<Item = &AuditEntry> {
+        self.proposed().flat_map(|change| match change {
+            Change::Audit(entries) => entries.as_slice(),
+            _ => &[],
+        })
     }
 
     fn with_facts<T>(&self, judge: impl FnOnce(&Facts) -> T) -> T {

@@ -224,7 +224,8 @@ impl Leader {
             }
             Request::Sharings => Reply::Sharings(caller.sharings(meta)),
             Request::Audit { last } => {
-                Reply::Audit(meta.audit.report(last, |entry| caller.may_see(entry)))
+                let coming = self.cluster.proposed_audit();
+                Reply::Audit(meta.audit.report(coming, last, |entry| caller.may_see(entry)))
             }
             Request::Purge => {
                 self.cluster.purge();

@@ -130,14 +130,21 @@ impl AuditLog {
         }
     }
 
-    /// The `last` entries of those that are `wanted`.
-    pub fn report(&self, last: u32, wanted: impl Fn(&AuditEntry) -> bool) -> AuditReport {
-        let mut found =
-            Vec::from_iter(self.pairs.values().flat_map(Pair::entries).filter(|it| wanted(&it.1)));
+    /// The `last` entries of those that are `wanted`. A refusal is sent before its entry is
+    /// committed, so the entries that are `coming` count too.
+    pub fn report<'a>(
+        &'a self,
+        coming: impl Iterator<Item = &'a AuditEntry>,
+        last: u32,
+        wanted: impl Fn(&AuditEntry) -> bool,
+    ) -> AuditReport {
+        let committed = self.pairs.values().flat_map(Pair::entries).map(|it| (it.0, &it.1));
+        let all = committed.chain((self.appended..).zip(coming));
+        let mut found = Vec::from_iter(all.filter(|it| wanted(it.1)));
         found.sort_by_key(|(number, _)| *number);
         let latest = &found[found.len().saturating_sub(last as usize)..];
         AuditReport {
-            entries: latest.iter().map(|(_, entry)| entry.clone()).collect(),
+            entries: latest.iter().map(|(_, entry)| (*entry).clone()).collect(),
             dropped: self.dropped,
         }
     }

@@ -579,3 +579,11 @@ fn a_full_audit_log_of_different_entries_takes_more_at_little_cost() {
     let (filling, replacing) = (processor_ns(0..50_000), processor_ns(50_000..100_000));
     assert!(replacing < 20 * filling + 1_000_000_000, "{replacing} ns, against {filling}");
 }
+
+#[test]
+fn a_refusal_that_was_sent_is_in_the_next_report_however_slow_the_commit() {
+    let mut scenario = scenario();
+    scenario
+        .without_commits(Event::Received(BOB, ToLeader::Request(0, Request::Fetch(vec![GENOME]))));
+    assert_eq!(scenario.audit(BOB), ["bob Read data:genome false"]);
+}
