@@ -24,6 +24,12 @@ pub fn max_processes() -> u64 {
     (least / 2 / (threads + 2)).max(MIN_PROCESSES)
 }
 
+/// Where the kernel refuses a command more. A script that ignores that would give a short answer, so
+/// this lies well above the number at which the command is stopped.
+pub fn process_ceiling() -> u64 {
+    max_processes() * 3 / 2
+}
+
 /// Whether the kernel counts the processes of a sandbox apart from the others of its user, as it has
 /// since Linux 5.14. If not, a limit would count the worker's too.
 pub fn counts_processes_apart() -> bool {

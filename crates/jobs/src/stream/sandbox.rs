@@ -55,8 +55,10 @@ const INIT: &str = r#"set -o pipefail; echo; read && /bin/bash -o pipefail -c "$
 
 /// What a command sees of this machine, besides the system's programs.
 pub struct Mounts<'a> {
-    /// Its working folder, the only place on disk where it can write.
+    /// Its working folder.
     pub home: &'a Path,
+    /// Appears at `/dev/shm`, and is the only other place where it can write.
+    pub shared_memory: &'a Path,
     /// Appears read-only at [`SHIPPED`].
     pub shipped: &'a Path,
     /// Files and folders to hide even if they lie among the system's programs.
@@ -83,7 +85,7 @@ impl Sandbox {
         bwrap.args(["--seccomp", &filter.as_raw_fd().to_string()]);
         // Only within the sandbox does this count its own processes alone.
         let init = match limits::counts_processes_apart() {
-            true => format!("ulimit -u {} 2>/dev/null; {INIT}", limits::max_processes()),
+            true => format!("ulimit -u {} 2>/dev/null; {INIT}", limits::process_ceiling()),
             false => INIT.into(),
         };
         bwrap.args(["--", "/bin/bash", "-c", &init, command]).envs([variable]);
@@ -175,11 +177,8 @@ fn bubblewrap(mounts: &Mounts<'_>) -> Command {
     bwrap.arg("--ro-bind").arg(mounts.shipped).arg(SHIPPED);
     bwrap.arg("--bind").arg(mounts.home).arg("/tmp");
     // What it put in a tmpfs would be memory that belongs to no process.
-    bwrap.args(["--dev", "/dev", "--bind"]).arg(mounts.home).args([
-        "/dev/shm",
-        "--remount-ro",
-        "/dev",
-    ]);
+    bwrap.args(["--dev", "/dev", "--bind"]).arg(mounts.shared_memory).arg("/dev/shm");
+    bwrap.args(["--remount-ro", "/dev"]);
     // Under a worker that runs as root, the command would own the kernel's settings in /proc.
     bwrap.args(["--proc", "/proc", "--remount-ro", "/proc", "--remount-ro", "/"]);
     bwrap

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 const CHUNK_BYTES: usize = 64 << 10;
 /// How much of the end of standard error goes into a failure.
 const STDERR_TAIL_BYTES: usize = 2 << 10;
-const COUNT_PROCESSES_EVERY: Duration = Duration::from_millis(500);
+const COUNT_PROCESSES_EVERY: Duration = Duration::from_millis(20);
 
 /// What all of a job's commands share.
 pub struct Launcher {
@@ -35,7 +35,11 @@ impl Launcher {
         workspace: &Workspace,
     ) -> Result<Script> {
         let folder = TempFolder::create("script-", &workspace.folder)?;
-        let (home, shipped) = (folder.path(), self.shipped.path());
+        let (home, shared_memory) = (&folder.path().join("tmp"), &folder.path().join("shm"));
+        for mount in [home, shared_memory] {
+            std::fs::create_dir(mount).map_err(disk(mount))?;
+        }
+        let shipped = self.shipped.path();
         for file in shipped.read_dir().map_err(disk(shipped))? {
             file.and_then(|file| {
                 let name = file.file_name();
@@ -44,7 +48,7 @@ impl Launcher {
             .map_err(disk(home))?;
         }
         let room = Room::of(&workspace.folder);
-        let mounts = Mounts { home, shipped, hidden: &self.secrets };
+        let mounts = Mounts { home, shared_memory, shipped, hidden: &self.secrets };
         // Another try may find a worker that can make a sandbox, or this one may recover.
         let sandbox = Sandbox::start(command, variable, &mounts).map_err(|error| {
             Failure::Retryable(format!(
@@ -133,7 +137,7 @@ impl Script {
             if self.room.is_short() {
                 return Err(io::ErrorKind::StorageFull.into());
             }
-            // The kernel does not hold root to a limit on processes. One more is bubblewrap's own.
+            // One more is bubblewrap's own.
             if counted.elapsed() >= COUNT_PROCESSES_EVERY {
                 counted = Instant::now();
                 if self.sandbox.processes(max_processes + 2) > max_processes + 1 {
@@ -154,6 +158,7 @@ impl Script {
             // own disk.
             let is_over = !running && stdout.is_none();
             let left = self.timeout.checked_sub(idle).ok_or(io::ErrorKind::TimedOut)?;
+            let look_after = self.room.look_every().min(COUNT_PROCESSES_EVERY);
             let waiting_since = Instant::now();
             let [writable, printed, has_stderr, exited] = wait_for(
                 [
@@ -162,7 +167,7 @@ impl Script {
                     stderr.as_ref().map(|pipe| (pipe.as_fd(), PollFlags::IN)),
                     running.then(|| (exit.as_fd(), PollFlags::IN)),
                 ],
-                if is_over { Duration::ZERO } else { left.min(self.room.look_every()) },
+                if is_over { Duration::ZERO } else { left.min(look_after) },
             )?;
             idle =
                 if writable || printed { Duration::ZERO } else { idle + waiting_since.elapsed() };

@@ -250,6 +250,12 @@ fn a_command_has_no_keyring_and_no_memory_that_is_a_file() {
     let keyctl = if cfg!(target_arch = "aarch64") { 219 } else { 250 };
     let ask = format!("perl -e 'syscall({keyctl}, 0, -3, 1); print $! + 0, qq(\\n)'");
     assert_eq!(printed(&with_one_line(), &ask), "38\n", "that is ENOSYS");
-    let write = "touch /dev/x 2>/dev/null && echo written; touch /dev/shm/y && ls";
-    assert_eq!(printed(&with_one_line(), write), "y\n");
+    let write = "touch /dev/x 2>/dev/null && echo written; stat -c %d /tmp /dev/shm | uniq | wc -l";
+    assert_eq!(printed(&with_one_line(), write), "1\n", "both are on one disk");
+}
+
+#[test]
+fn a_file_in_shared_memory_is_not_the_one_of_that_name_in_the_folder() {
+    let mapper = "cat >lines; tr o O <lines >/dev/shm/lines; cat /dev/shm/lines lines";
+    assert_eq!(printed(&with_one_line(), mapper), "One line\none line\n");
 }

@@ -104,7 +104,7 @@ fn a_program_is_stopped_before_it_fills_the_disk() {
 fn a_program_gets_only_a_share_of_the_processes() {
     let sandbox = Sandbox::new();
     sandbox.write("line", "word\n");
-    // With a limit of 20,000, no machine gives one program 3,500. Root's is stopped, and another's is refused more.
+    // With a limit of 20,000, no machine gives one program 3,500. It is stopped, or refused more first.
     sandbox.write("greedy", "#!/usr/bin/perl\nfor (1..3500) { $pid = fork // exit 1; $pid or close(STDOUT), sleep(60), exit } sleep 3");
     let run = "run stream --cluster= --file greedy --mapper greedy -o out line";
     let said = sandbox.shell(&format!("prlimit --nproc=20000 {SLUICE} {run} 2>&1 || true"));
@@ -112,4 +112,24 @@ fn a_program_gets_only_a_share_of_the_processes() {
         said.contains("processes and threads that it may") || said.contains("status 1"),
         "{said}"
     );
+}
+
+#[test]
+fn a_program_that_ignores_a_refused_process_gives_no_short_answer() {
+    let sandbox = Sandbox::new();
+    sandbox.write("line", "word\n");
+    let helpers =
+        "for (1..3500) { $pid = fork // next; $pid or sleep(30), print(qq($_\\n)), exit }";
+    sandbox.write("careless", format!("#!/usr/bin/perl\n{helpers} 1 while wait > 0"));
+    // The kernel refuses root nothing.
+    let as_user = match sandbox.shell("id -u").trim() {
+        "0" => "setpriv --reuid 65534 --regid 65534 --clear-groups",
+        _ => "",
+    };
+    let run = "run stream --cluster= --file careless --mapper careless -o out line";
+    let said = sandbox.shell(&format!(
+        "cp {SLUICE} program && chmod -R a+rwX . &&
+         HOME=$PWD TMPDIR=$PWD prlimit --nproc=20000 {as_user} ./program {run} 2>&1 || true"
+    ));
+    assert!(said.contains("processes and threads that it may"), "{said}");
 }

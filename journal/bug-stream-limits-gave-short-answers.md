@@ -1,0 +1,19 @@
+# The new limits on stream programs gave short answers
+
+**How it showed.** An independent check of the limits, before their release, found two jobs that had been right and now succeeded
+with too little. Under a worker that was not root, a mapper that started 600 helpers and did not look at the result of `fork` printed
+57 records. A mapper that filtered `lines` into `/dev/shm/lines` printed none.
+
+**Cause.** The kernel's limit on processes was the one at which a command is stopped. So the count never passed it, and only the script
+learned of the refusal. And `/dev/shm` was the command's own folder, so two files of one name were one file.
+
+**Fix.** The kernel's limit is one and a half times the command's share, and the processes are counted 50 times a second. `/dev/shm` is
+a folder of its own.
+
+**Tests.** `a_program_that_ignores_a_refused_process_gives_no_short_answer` and
+`a_file_in_shared_memory_is_not_the_one_of_that_name_in_the_folder`.
+
+**Cost.** Between two counts, all commands together can have three quarters of the worker's processes, and not half.
+
+**Left.** A command that goes from its share to the kernel's limit and back between two counts is refused a process unseen. Without a
+cgroup, the kernel keeps no record of that. Its script gets the error, as on any machine that has run out of processes.
