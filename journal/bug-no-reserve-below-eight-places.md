@@ -7,3 +7,7 @@
 **Fix.** It is rounded up, for the queue too.
 
 **Test.** `a_cluster_of_few_places_keeps_one_for_another_analyst`.
+
+Two tests had the old rule built in, since they run with fewer than eight places. The torture test's judge now allows the reserve,
+and in return refuses any one user more than the limit; a forgery shows each half. `the_queue_is_bounded_and_analysts_take_turns_in_it`
+now fills both reserves, and frees the places one at a time to see who takes each.

@@ -165,20 +165,29 @@ fn the_queue_is_bounded_and_analysts_take_turns_in_it() {
     let (_host, site, _) =
         begin(Shape::new(3, 2, 50 * MBIT), &["--max-running=1", "--max-queued=4"]);
     to_workers(&site, Fault::Pause);
-    for (user, priority) in [("ada", 0), ("ada", 1), ("ada", 5), ("bob", -1), ("bob", -1)] {
+    // Bob's first job takes the one place in reserve, and Cy's the one in the queue's.
+    let jobs =
+        [("ada", 0), ("ada", 1), ("ada", 5), ("bob", -1), ("bob", -1), ("bob", -1), ("cy", -9)];
+    for (user, priority) in jobs {
         site.ok(&format!("submit sort --user {user} --priority {priority} records/*"));
     }
-    assert_eq!(site.ok("status 5")["state"], "queued");
+    let is_running = |job: &u64| site.ok(&format!("status {job}"))["state"] != "queued";
+    assert_eq!(Vec::from_iter((1..=7).filter(is_running)), [1, 4]);
     let refusal = site.exits(3, "submit sort records/*", "queue is full");
     assert!(
         refusal["error_kind"] == "busy" && refusal["retry_after_s"].as_f64() >= Some(1.0),
         "{refusal}"
     );
 
+    // Places are freed one at a time. Ada's priorities order her own jobs, and take nothing from others.
+    for (ended, next) in [(1, 7), (4, 3), (7, 5), (3, 2), (5, 6)] {
+        assert!(!is_running(&next), "job {next} began before job {ended} ended");
+        site.ok(&format!("cancel {ended}"));
+        assert!(is_running(&next), "job {next} did not follow job {ended}");
+    }
     to_workers(&site, Fault::Resume);
-    // Ada's priorities order her own jobs, and take nothing from Bob.
-    assert_eq!(commit_order(&site, [1, 2, 3, 4, 5]), [1, 4, 3, 5, 2]);
-    assert_eq!(site.ok("run sort records/*")["job"], 6);
+    commit_order(&site, [2, 6]);
+    assert_eq!(site.ok("run sort records/*")["job"], 8);
 }
 
 #[test]

@@ -239,7 +239,10 @@ impl Jobs {
             job.handle(cluster, |stages, cx| stages.worker_joined(cx, worker));
         }
         for holdings in holdings {
-            if self.running.len() < with_reserve(cluster.settings().max_running) {
+            let user_of = |job: &JobId| cluster.meta().jobs.get(job).map(|it| &it.spec.user);
+            let own =
+                self.running.keys().filter(|it| user_of(it) == user_of(&holdings.job)).count();
+            if has_place(own, self.running.len(), cluster.settings().max_running) {
                 self.start(cluster, holdings.job);
             }
             match self.running.get_mut(&holdings.job) {

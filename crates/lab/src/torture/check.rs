@@ -190,7 +190,13 @@ impl<'a> Checker<'a> {
         if let Some((&id, _)) = due.find(|(id, _)| !listed.contains(id)) {
             self.blame("P2", call, format_args!("job {id} is forgotten"));
         }
-        if jobs.iter().filter(|job| job.state == JobState::Running).count() > self.limits.running {
+        // The places beyond the limit are a reserve, of which no user may add to a full hand.
+        let running = || jobs.iter().filter(|job| job.state == JobState::Running);
+        let of_one = |user: &str| running().filter(|it| it.user == user).count();
+        let limit = self.limits.running;
+        if running().count() > limit + limit.div_ceil(8)
+            || running().any(|it| of_one(&it.user) > limit)
+        {
             self.blame("P5", call, "more jobs run than are allowed to");
         }
     }

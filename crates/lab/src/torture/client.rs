@@ -136,11 +136,12 @@ fn understand(ask: &Ask, exit: Option<i32>, text: &str) -> Answer {
     answer.unwrap_or_else(|error| Answer::Nonsense(format!("{error}: {text:.300}")))
 }
 
-fn job(JobStatus { job, state, message, output, report, .. }: JobStatus) -> Job {
+fn job(JobStatus { job, user, state, message, output, report, .. }: JobStatus) -> Job {
     Job {
         id: job,
         state,
         message,
+        user,
         has_output: output.is_some(),
         remapped_bytes: report.remapped_bytes,
         reused_bytes: report.reused_bytes,

@@ -15,6 +15,7 @@ fn job(id: u64, state: JobState) -> Job {
         id: JobId(id),
         state,
         message: None,
+        user: "ada".into(),
         has_output: state == Committed,
         remapped_bytes: 0,
         reused_bytes: 0,
@@ -116,6 +117,10 @@ fn every_lie_is_caught() {
     });
     caught("P5: more jobs run", |it| {
         it.calls[3].answer = Answer::Jobs(vec![job(2, Running), job(3, Running)])
+    });
+    caught("P5: more jobs run", |it| {
+        let of_another = |id: u64| Job { user: id.to_string(), ..job(id, Running) };
+        it.calls[3].answer = Answer::Jobs((2..5).map(of_another).collect())
     });
     caught("P6: answered", |it| it.silences.push(Silence { span: 2.9..3.9, promise: "P6" }));
     caught("files are left", |it| it.remains.leftovers.push("run".into()));

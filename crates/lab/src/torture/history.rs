@@ -158,6 +158,7 @@ impl Answer {
 #[derive(Clone, Debug, Serialize)]
 pub struct Job {
     pub id: JobId,
+    pub user: String,
     pub state: JobState,
     pub message: Option<String>,
     pub has_output: bool,
