@@ -10,7 +10,7 @@ export RUSTUP_TOOLCHAIN := $(PINNED)
 endif
 endif
 
-.PHONY: build build-tests demo dist golden test test-deploy lint setup
+.PHONY: build build-tests demo dist golden test test-deploy test-known-issues lint setup
 
 build:
 	@scripts/setup.sh build
@@ -30,6 +30,10 @@ build-tests:
 
 test: setup build-tests
 	scripts/test.sh
+
+# The tests that are expected to fail. This fails if one of them passes.
+test-known-issues: setup build-tests
+	known-issues/run
 
 # Apart from `test`, because installing Debian's Slurm also enables its services.
 test-deploy: build-tests

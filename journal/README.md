@@ -101,6 +101,12 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Upgrades, packages and the pinned toolchain](upgrades-and-packages.md)
 - [Where the tests' time went](time-of-the-tests.md)
 
+**Bugs and checks**
+- [Every bug of the last round](bugs.md), with its cause, its fix and its test
+- [Checking the promises](checking-the-promises.md)
+- [Tests that were made strict again](strict-tests.md)
+- [Everything that deletes a file](what-deletes-files.md)
+
 ## Former names
 
 Older entries use names that the code has since given up for the field's own.

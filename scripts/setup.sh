@@ -16,7 +16,7 @@ to_test=(
     python3:python3 /usr/share/doc/python3-venv:python3-venv
     ip:iproute2 tc:iproute2 nft:nftables ethtool:ethtool tcpdump:tcpdump unshare:util-linux
     javac:openjdk-17-jdk-headless mvn:maven
-    bwrap:bubblewrap curl:curl chromium:chromium chromedriver:chromium-driver
+    bwrap:bubblewrap jq:jq strace:strace curl:curl chromium:chromium chromedriver:chromium-driver
 )
 to_package=(python3:python3 /usr/share/doc/python3-venv:python3-venv objdump:binutils dpkg-deb:dpkg)
 to_deploy=(curl:curl ip:iproute2 unshare:util-linux slurmctld:slurmctld slurmd:slurmd sbatch:slurm-client munged:munge systemd-analyze:systemd pgrep:procps)

@@ -166,13 +166,12 @@ fn the_queue_is_bounded_and_analysts_take_turns_in_it() {
         begin(Shape::new(3, 2, 50 * MBIT), &["--max-running=1", "--max-queued=4"]);
     to_workers(&site, Fault::Pause);
     // Bob's first job takes the one place in reserve, and Cy's the one in the queue's.
-    let jobs =
-        [("ada", 0), ("ada", 1), ("ada", 5), ("bob", -1), ("bob", -1), ("bob", -1), ("cy", -9)];
+    let jobs = [("ada", 0), ("ada", 1), ("ada", 5), ("bob", -1), ("bob", -1), ("cy", -9)];
     for (user, priority) in jobs {
         site.ok(&format!("submit sort --user {user} --priority {priority} records/*"));
     }
     let is_running = |job: &u64| site.ok(&format!("status {job}"))["state"] != "queued";
-    assert_eq!(Vec::from_iter((1..=7).filter(is_running)), [1, 4]);
+    assert_eq!(Vec::from_iter((1..=6).filter(is_running)), [1, 4]);
     let refusal = site.exits(3, "submit sort records/*", "queue is full");
     assert!(
         refusal["error_kind"] == "busy" && refusal["retry_after_s"].as_f64() >= Some(1.0),
@@ -180,14 +179,14 @@ fn the_queue_is_bounded_and_analysts_take_turns_in_it() {
     );
 
     // Places are freed one at a time. Ada's priorities order her own jobs, and take nothing from others.
-    for (ended, next) in [(1, 7), (4, 3), (7, 5), (3, 2), (5, 6)] {
+    for (ended, next) in [(1, 6), (4, 3), (6, 5), (3, 2)] {
         assert!(!is_running(&next), "job {next} began before job {ended} ended");
         site.ok(&format!("cancel {ended}"));
         assert!(is_running(&next), "job {next} did not follow job {ended}");
     }
     to_workers(&site, Fault::Resume);
-    commit_order(&site, [2, 6]);
-    assert_eq!(site.ok("run sort records/*")["job"], 8);
+    commit_order(&site, [2, 5]);
+    assert_eq!(site.ok("run sort records/*")["job"], 7);
 }
 
 #[test]

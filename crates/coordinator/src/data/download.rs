@@ -65,7 +65,11 @@ impl Download {
             return None;
         }
         let holders = cluster.replicas().holder_names(*blob, cluster.workers());
-        let reason = format!("no worker that is up holds blob {blob}; start one of {holders:?}");
+        let advice = match holders.is_empty() {
+            true => "if none is down, every copy is lost or damaged".into(),
+            false => format!("start one of {holders:?}"),
+        };
+        let reason = format!("no worker that is up holds blob {blob}; {advice}");
         Some(Err(Refusal::unavailable(reason, timeout)))
     }
 }
