@@ -248,6 +248,14 @@ async fn a_session_that_does_not_read_is_dropped() {
     status(&mut cluster.operator().await).await;
 }
 
+/// An analyst's first frame must be short, so this opens a session before it begins the longest.
+fn start_of_a_huge_frame() -> Vec<u8> {
+    let version = encoding::Versions::SUPPORTED.newest;
+    let hello = encoding::encode(version, &Opening::Session(hello())).unwrap();
+    let [of_hello, of_next] = [hello.len(), MAX_FRAME_BYTES].map(|it| (it as u32).to_le_bytes());
+    [&sluice_wire::GREETING[..], &of_hello, &hello, &of_next].concat()
+}
+
 #[tokio::test]
 async fn unfinished_huge_frames_share_one_budget() {
     const CALLERS: usize = 8;
@@ -256,13 +264,13 @@ async fn unfinished_huge_frames_share_one_budget() {
     let (mut kept, almost_all) = (Vec::new(), vec![0; MAX_FRAME_BYTES - 1]);
     for _ in 0..CALLERS {
         let mut stream = ada.connect(&cluster.addresses[0], Role::Scheduler).await.unwrap();
-        stream.write_all(&sluice_wire::GREETING).await.unwrap();
-        stream.write_u32_le(MAX_FRAME_BYTES as u32).await.unwrap();
+        stream.write_all(&start_of_a_huge_frame()).await.unwrap();
         stream.read_exact(&mut [0; sluice_wire::GREETING.len()]).await.unwrap();
         if stream.write_all(&almost_all).await.is_ok() {
             kept.push(stream);
         }
     }
+    assert!(!kept.is_empty(), "no huge frame was begun");
     assert!(kept.len() < CALLERS, "half a gigabyte was taken in");
     status(&mut cluster.operator().await).await;
 }
@@ -313,8 +321,7 @@ async fn one_analysts_unfinished_frames_leave_room_for_anothers_large_request() 
     let (mallory, mut kept) = (cluster.credential(Role::Client, "mallory"), Vec::new());
     for sent_bytes in [MAX_FRAME_BYTES - 1; 4] {
         let mut stream = mallory.connect(&cluster.addresses[0], Role::Scheduler).await.unwrap();
-        stream.write_all(&sluice_wire::GREETING).await.unwrap();
-        stream.write_u32_le(MAX_FRAME_BYTES as u32).await.unwrap();
+        stream.write_all(&start_of_a_huge_frame()).await.unwrap();
         let _ = stream.write_all(&vec![0; sent_bytes]).await;
         kept.push(stream);
     }
