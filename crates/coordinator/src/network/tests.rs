@@ -395,6 +395,23 @@ fn a_transfer_that_gets_further_with_each_try_is_resumed_and_never_handed_back()
 }
 
 #[test]
+fn a_transfer_that_breaks_before_each_report_is_resumed_for_as_long_as_it_gets_further() {
+    let mut scenario = Scenario::with_slots(1);
+    scenario.want(1, 0, 1);
+    for nth in 0..9 {
+        scenario.received_bytes += 1000;
+        scenario.sender_says(nth, TransferEvent::Broken("reset".into()));
+        while scenario.granted.len() == nth + 1 {
+            assert_eq!(scenario.outcomes, []);
+            scenario.pass(Duration::from_millis(50));
+        }
+    }
+    assert!(scenario.resumed_at.iter().copied().eq((2..=9).map(|nth| nth * 1000)));
+    scenario.pass(Duration::from_secs(20));
+    assert_eq!(scenario.outcomes, [Outcome::Unreachable], "tries that add nothing still count");
+}
+
+#[test]
 fn a_suspended_transfer_is_aborted_once_it_is_unwanted_and_an_old_clients_at_once() {
     let endings: [fn(&mut Scenario); 3] = [
         |it| it.table.close(it.now, Flow::Job(JobId(1))),

@@ -273,6 +273,11 @@ impl SlotTable {
             (TransferEvent::Progress(bytes), Phase::Connecting) => {
                 if let Some(resume) = &mut transfer.batch.resume {
                     resume.offset = bytes.min(transfer.batch.bytes);
+                    // The last try got further than it had time to say.
+                    if resume.offset > resume.reached {
+                        (resume.reached, resume.still) = (resume.offset, Duration::ZERO);
+                        transfer.batch.failures = 0;
+                    }
                 }
             }
             (TransferEvent::Progress(bytes), Phase::Granted { received_bytes, progressed, .. })

@@ -207,8 +207,10 @@ impl Transfer {
     fn next_resume(&self, now: Time, id: TransferId) -> Option<Resume> {
         let earlier = self.batch.resume;
         let has_waited = self.disk_wait.or(self.client_wait).is_some();
-        let has_begun = earlier.is_some() || self.moved_bytes() > 0 || has_waited;
         let is_granted = matches!(self.phase, Phase::Granted { .. });
+        // Tries that keep breaking before their first report may have moved megabytes.
+        let may_have_moved = self.moved_bytes() > 0 || (is_granted && self.batch.failures > 0);
+        let has_begun = earlier.is_some() || may_have_moved || has_waited;
         let reached = self.batch.offset() + self.moved_bytes();
         (has_begun && !matches!(self.phase, Phase::Drained)).then(|| Resume {
             of: id,
