@@ -7,13 +7,13 @@ with too little. Under a worker that was not root, a mapper that started 600 hel
 **Cause.** The kernel's limit on processes was the one at which a command is stopped. So the count never passed it, and only the script
 learned of the refusal. And `/dev/shm` was the command's own folder, so two files of one name were one file.
 
-**Fix.** The kernel's limit is one and a half times the command's share, and the processes are counted 50 times a second. `/dev/shm` is
-a folder of its own.
+**Fix.** The processes are counted 50 times a second, and the kernel's limit lies above the command's share by an eighth of all that the
+worker may have. A first try left only half a share between them, which 600 helpers of 30 ms crossed unseen. `/dev/shm` is a folder of its own.
 
 **Tests.** `a_program_that_ignores_a_refused_process_gives_no_short_answer` and
 `a_file_in_shared_memory_is_not_the_one_of_that_name_in_the_folder`.
 
-**Cost.** Between two counts, all commands together can have three quarters of the worker's processes, and not half.
+**Cost.** Between two counts, commands can have more than their shares. The counting takes time for each thread.
 
 **Left.** A command that goes from its share to the kernel's limit and back between two counts is refused a process unseen. Without a
 cgroup, the kernel keeps no record of that. Its script gets the error, as on any machine that has run out of processes.

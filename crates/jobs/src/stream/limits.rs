@@ -11,6 +11,12 @@ const MIN_PROCESSES: u64 = 8;
 /// The processes and threads that one command may have: so many that the commands of all threads
 /// together leave the worker half of what it may have.
 pub fn max_processes() -> u64 {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from) as u64;
+    (workers_processes() / 2 / (threads + 2)).max(MIN_PROCESSES)
+}
+
+/// The least of the limits of this user, of the cgroups and of the kernel.
+fn workers_processes() -> u64 {
     let read = |path: &Path| fs::read_to_string(path).ok()?.trim().parse::<u64>().ok();
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
@@ -19,15 +25,13 @@ pub fn max_processes() -> u64 {
         .map(|it| Path::new("/sys/fs/cgroup").join(it).join("pids.max"));
     let of_kernel = ["pid_max", "threads-max"].map(|it| Path::new("/proc/sys/kernel").join(it));
     let limits = of_groups.chain(of_kernel).filter_map(|path| read(&path));
-    let least = limits.chain(getrlimit(Resource::Nproc).current).min().unwrap_or(32_768);
-    let threads = std::thread::available_parallelism().map_or(1, usize::from) as u64;
-    (least / 2 / (threads + 2)).max(MIN_PROCESSES)
+    limits.chain(getrlimit(Resource::Nproc).current).min().unwrap_or(32_768)
 }
 
 /// Where the kernel refuses a command more. A script that ignores that would give a short answer, so
-/// this lies well above the number at which the command is stopped.
+/// it is counted and stopped long before it gets here.
 pub fn process_ceiling() -> u64 {
-    max_processes() * 3 / 2
+    max_processes() + workers_processes() / 8
 }
 
 /// Whether the kernel counts the processes of a sandbox apart from the others of its user, as it has
