@@ -10,10 +10,18 @@ for such reads after the rate is raised and the worker is restarted. So the disk
 
 **Tests.** `a_download_goes_round_a_disk_that_is_dead_or_crawls`, in which the dead disk holds the client's port in just this way.
 
-**Left.** The script moves on to the next worker before that debt is paid, so two disks of five can be dead at once. After the fix it
-passed twice and failed five times, on a heavily loaded machine. In the two failed downloads that we traced, both holders of a block could
-read nothing, so no engine could have ended them. Those runs need a script in which only one disk is bad at a time. But one job over a
-data set stood still for 35 s beside a single dead disk, before it had asked for any transfer. It probably waited for a task on that disk,
-which is taken to hang only after 120 s. That is not fixed.
+**A second cause.** A job that builds on an earlier output reduces each partition on a holder of its part. If all that the job asked of a dead
+disk was such a part, no map or transfer showed the disk to be bad, and the reduce was taken to hang only after 120 s. Now the part's
+other holder tries too, after 5 s and the time that a crawling disk would need, and the job prefers other workers from then on. A partition
+moves once at most for this reason. `a_job_goes_round_a_dead_disk_that_holds_parts_of_its_base` shows it.
 
-**Cost.** None beyond those of these two fixes.
+**A bug of the lab.** The script moves on to the next worker before the lab's debt is paid, so two disks of five were dead at once, though
+it had set both back to 1 MB/s. Where they were both holders of a block, no engine could have ended the download. Setting a read rate now
+clears the debt. That also takes the dead disk out of the script, which is left with its slow syncs. The two tests above are the stricter
+check, since each keeps one disk dead throughout.
+
+**Left.** These come from reading the code, and were not reproduced. A disk that dies after it has offered its kept runs, and before it has
+flushed them, is waited for until the flush times out after 120 s. And while a job has no finished map, a straggler is raced only after
+about forty times as long as its split should take. Both cost time, and not the answer.
+
+**Cost.** A reduce on a base that is only slow, or that waits for a thread, may be done twice, and its segments then cross the switch again.

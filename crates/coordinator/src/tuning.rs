@@ -313,6 +313,9 @@ pub const STALL_GAP: Duration = Duration::from_secs(15);
 /// Once a disk has held transfers up for this long, the map outputs on it are made again elsewhere.
 /// That can make finished parts stale, so it is not done for a hiccup.
 pub const REMAP_AFTER: Duration = Duration::from_secs(30);
+/// A task that reads a part of a base has this long, besides what a crawling disk would need for its
+/// input. Then the part's other holder tries too.
+pub const BASE_READ_PATIENCE: Duration = Duration::from_secs(5);
 /// How often one job goes round stalled senders, each time avoiding the worker for twice as long.
 pub const MAX_DETOURS: u32 = 3;
 /// The first time lasts no longer than this.

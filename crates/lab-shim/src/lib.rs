@@ -41,7 +41,7 @@ pub struct Knobs {
     /// How much has been read at a limited speed.
     pub read_bytes: AtomicI64,
     /// The monotonic time at which all reads so far are paid for.
-    paid_until_ns: AtomicI64,
+    pub paid_until_ns: AtomicI64,
     /// The node's folder, which holds `disk` and `input`, padded with zeros.
     pub folder: [u8; FOLDER_BYTES],
 }

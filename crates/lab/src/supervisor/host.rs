@@ -204,7 +204,9 @@ impl Host {
         self.set_knob(
             offset_of!(Knobs, read_bytes_per_s),
             rate.map_or(0, |rate| rate.max(1)).try_into()?,
-        )
+        )?;
+        // Later reads must not queue behind what was charged at the old rate.
+        self.set_knob(offset_of!(Knobs, paid_until_ns), 0)
     }
 
     /// Writes a field of the shim's [`Knobs`], which the node's processes have mapped.

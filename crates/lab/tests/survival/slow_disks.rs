@@ -85,3 +85,17 @@ fn a_job_goes_on_without_a_reducer_whose_disk_begins_to_crawl() {
     scenario.inflict([Fault::ReadRate(Node::Worker(1), None)]);
     scenario.ends_well(&records);
 }
+
+#[test]
+fn a_job_goes_round_a_dead_disk_that_holds_parts_of_its_base() {
+    let scenario = Scenario::begin(3, 2);
+    let shape = sluice_cohort::Shape::as_delivered(2_000_000, 6, 1);
+    let cohort = sluice_cohort::Cohort::generate(&scenario.path("cohort"), shape).unwrap();
+    let files = Vec::from_iter(cohort.files.iter().map(|it| it.display().to_string()));
+    scenario.ok(&format!("data put set {}", files.join(" ")));
+    let run = format!("run variants --reference {} data:set", cohort.reference.display());
+    scenario.ok(&format!("{run} --reducers 6"));
+    scenario.inflict([Fault::ReadRate(Node::Worker(0), Some(1))]);
+    goes_round(&scenario, &format!("{run} --stages 2 -o out"));
+    cohort.truth.check(&scenario.path("out/variants.vcf.gz")).unwrap();
+}

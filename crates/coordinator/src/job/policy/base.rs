@@ -3,7 +3,7 @@
 //! The base's parts are far larger than what is added to them, so the work goes to where they lie.
 
 use super::partitioning::staging;
-use super::placement::ReduceView;
+use super::placement::{ReduceView, can_all_be_sent};
 use crate::cluster::Cluster;
 use crate::job::base::Base;
 use crate::meta::bases::FileKeys;
@@ -12,6 +12,7 @@ use crate::tuning::*;
 use rustc_hash::FxHashMap;
 use sluice_protocol::*;
 use std::cmp::Reverse;
+use std::time::Duration;
 
 /// The plan that builds on the best base, if there is one and the user has left the choice open.
 ///
@@ -87,11 +88,39 @@ pub(in crate::job) fn place(
         let part = &base.parts()[partition as usize];
         let cost = |id: &NodeId| {
             let bytes = loads.get(id).map_or(first_bytes, |load| *load) + part.bytes as f64;
-            (cluster.workers()[*id].is_sick(), (bytes / speeds[id.0 as usize] * 1e9) as u64)
+            (is_unwell(view, *id), (bytes / speeds[id.0 as usize] * 1e9) as u64)
         };
         let reader = readers(cluster, &job.program, part).min_by_key(cost)?;
         *loads.entry(reader).or_default() += part.bytes as f64;
         Some((partition, reader))
     };
     partitions.into_iter().filter_map(deal).collect()
+}
+
+fn is_unwell(view: &ReduceView, id: NodeId) -> bool {
+    view.cluster.workers()[id].is_sick() || view.cluster.is_stalled(id) || view.job.seems_hung(id)
+}
+
+/// How much longer a partition waits for its reducer, if another reader of its base's part could
+/// take over.
+///
+/// A disk that has stopped shows in no map and no transfer, if all that is asked of it is a base. So
+/// the reduce itself is timed. It may merely be long, and therefore a partition moves only once for
+/// this reason, and the first result is used.
+pub(in crate::job) fn patience(view: &ReduceView, partition: Partition) -> Option<Duration> {
+    let (ReduceView { cluster, job, .. }, entry) = (*view, &view.partitions[partition]);
+    let part = job.base.as_ref()?.parts().get(partition as usize)?;
+    let reducer = entry.reducer.filter(|_| entry.attempts.excluded.is_none())?;
+    let is_fit = |id: NodeId| id != reducer && !is_unwell(view, id) && job.crew.can_reduce(id);
+    if !readers(cluster, &job.program, part).any(is_fit) || !can_all_be_sent(view, partition) {
+        return None;
+    }
+    if job.seems_hung(reducer) {
+        return Some(Duration::ZERO);
+    }
+    let heard = entry.attempts.running()?.1.max(job.workers.get(&reducer)?.last_progress);
+    let bytes = part.bytes.saturating_add(entry.bytes);
+    let crawl_s = bytes as f64 * CRAWL_FACTOR / cluster.settings().port_rate.max(1) as f64;
+    let crawl = Duration::from_secs_f64(crawl_s.min(MIN_TASK_TIMEOUT.as_secs_f64()));
+    Some((BASE_READ_PATIENCE + crawl).saturating_sub(cluster.now() - heard))
 }

@@ -185,10 +185,16 @@ pub(in crate::job) fn replacement(
 /// Whether a partition's reducer is sick, and another could be sent all of its segments. Mapping
 /// input again would usually cost more than waiting does.
 fn should_leave_sick_reducer(view: &ReduceView, partition: Partition) -> bool {
+    let is_sick = |id: NodeId| view.cluster.workers()[id].is_sick();
+    view.partitions[partition].reducer.is_some_and(is_sick) && can_all_be_sent(view, partition)
+}
+
+/// Whether each of a partition's segments is still on a mapper that is within reach.
+pub(super) fn can_all_be_sent(view: &ReduceView, partition: Partition) -> bool {
     let (entry, workers) = (&view.partitions[partition], view.cluster.workers());
     let can_be_sent = |segment: &SegmentEntry| {
         let holder = view.outputs.holder(segment.map_output);
         holder.is_some_and(|it| !workers.is_out_of_reach(view.cluster.now(), it))
     };
-    entry.reducer.is_some_and(|it| workers[it].is_sick()) && entry.segments.iter().all(can_be_sent)
+    entry.segments.iter().all(can_be_sent)
 }
