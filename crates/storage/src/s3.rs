@@ -323,6 +323,7 @@ impl Object {
         };
         answer.map_err(|error| match (explain(&self.url(), &error), error) {
             (failure, _) if !self.is_input => failure,
+            (Failure::Retryable(why), error) if is_rejected(&error) => Failure::Unreadable(why),
             (Failure::Retryable(why), _) => Failure::Outage(why),
             (failure, Error::Precondition { .. } | Error::InvalidPath { .. }) => failure,
             (failure, _) => Failure::Unreadable(failure.to_string()),
@@ -346,6 +347,13 @@ fn explain(url: &str, error: &Error) -> Failure {
         )),
         _ => Failure::Retryable(format!("{url}: {cause}; check the AWS settings")),
     }
+}
+
+/// Whether S3 has answered that the token is bad or the region wrong, for which it has no 403.
+fn is_rejected(error: &Error) -> bool {
+    let said = error.to_string();
+    (said.contains("status code: 400 ") && !said.contains("RequestTimeout"))
+        || said.contains("Received redirect without LOCATION")
 }
 
 /// The body of an S3 error can repeat the request, session token and all, and a URL's query holds

@@ -363,6 +363,41 @@ fn an_object_has_its_whole_name_on_one_machine_too() {
 }
 
 #[test]
+fn a_key_that_s3_does_not_take_for_reading_fails_the_job_at_once() {
+    // A session's token has expired, or the key may look at an object but not decrypt it.
+    for (refused, status) in [("", "400 Bad Request"), ("GET", "403 Forbidden")] {
+        let mut sandbox = Sandbox::new();
+        let server = Server::start(&mut sandbox);
+        s3(&sandbox, "seq 1000 >text; s3 /a -T text; s3 /b -T text; s3 /c -T text");
+        let (listener, port) = (TcpListener::bind("127.0.0.1:0").unwrap(), server.ports[6]);
+        sandbox.set("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
+        thread::spawn(move || {
+            for mut client in listener.incoming().flatten() {
+                let mut server = TcpStream::connect(("127.0.0.1", port)).unwrap();
+                let mut back = (server.try_clone().unwrap(), client.try_clone().unwrap());
+                thread::spawn(move || std::io::copy(&mut back.0, &mut back.1));
+                thread::spawn(move || {
+                    let mut request = [0; 1 << 16];
+                    while let Ok(bytes @ 1..) = client.read(&mut request) {
+                        let _ = match request.starts_with(refused.as_bytes()) {
+                            true => {
+                                write!(client, "HTTP/1.1 {status}\r\nContent-Length: 0\r\n\r\n")
+                            }
+                            false => server.write_all(&request[..bytes]),
+                        };
+                    }
+                });
+            }
+        });
+        sandbox.up("--schedulers 1 --workers 2 --threads 1");
+        sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{port}"));
+        sandbox.ok("submit wordcount s3://lab/a s3://lab/b s3://lab/c");
+        until("the job has failed", || sandbox.status(1).state.is_final());
+        sandbox.fails("wait 1", "check the AWS");
+    }
+}
+
+#[test]
 fn a_job_waits_while_its_input_on_s3_is_out_of_reach() {
     let mut sandbox = Sandbox::new();
     let server = Server::start(&mut sandbox);

@@ -85,8 +85,14 @@ impl Runner<'_> {
         let mut failures = Vec::new();
         for &InputCheck { file, ref name, file_bytes, content, ref source } in files {
             self.executor()?;
-            let checked = Input::open(self.worker, self.job, source, file_bytes)
-                .and_then(|input| self.read::<()>((file, content), name, &input, Call::Check));
+            let checked =
+                Input::open(self.worker, self.job, source, file_bytes).and_then(|input| {
+                    // A key may be good for looking at an object, and not for reading it.
+                    if matches!(source, Source::Plain(it) if sluice_storage::is_s3(&it.path)) {
+                        input.read_at(file_bytes.saturating_sub(1), &mut [0], None)?;
+                    }
+                    self.read::<()>((file, content), name, &input, Call::Check)
+                });
             failures.extend(checked.err().map(|failure| (file, failure)));
         }
         Ok(Product::Checked(failures))
