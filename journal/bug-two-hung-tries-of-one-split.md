@@ -6,8 +6,10 @@
 
 **Fix.** A rival is replaced, on a worker that has not tried yet, after 120 s or twice as long as the first attempt had run when it began.
 That also holds for one that is still fetching. The first attempt is kept, so a split that is merely long still ends. A worker whose map
-hung is quarantined, and is the last to be given a partition until it ends a task.
+hung is quarantined, and is the last to be given a partition until it ends a task. An independent check found that
+this still hung with only two workers. If there is no third, the rival is now begun afresh where it was.
 
-**Test.** `a_split_is_raced_again_if_its_rivals_hang_too` in `sim`.
+**Test.** `a_split_is_raced_again_if_its_rivals_hang_too` and
+`a_split_is_raced_again_though_both_of_the_only_two_workers_have_a_hung_try` in `sim`.
 
 **Cost.** None without faults, except that the rival of a very long split may be begun again a few times.

@@ -151,3 +151,18 @@ fn a_split_is_raced_again_if_its_rivals_hang_too() {
         world.commits_within(ms(3_600_000), client, &format!("seed {seed}"));
     }
 }
+
+#[test]
+fn a_split_is_raced_again_though_both_of_the_only_two_workers_have_a_hung_try() {
+    for seed in 0..10 {
+        let mut world = cluster(seed);
+        world.checker.input = vec![40_000];
+        (0..WORKERS).for_each(|node| world.worker(node).speed = 1e-3);
+        (2..WORKERS).for_each(|node| world.kill(node));
+        let client = world.submit("ada", 0);
+        world.run(ms(200_000), |_| false);
+        // The tries that have begun stay as slow as they were.
+        (0..2).for_each(|node| world.worker(node).speed = 50e6);
+        world.commits_within(ms(3_600_000), client, &format!("seed {seed}"));
+    }
+}

@@ -211,10 +211,13 @@ impl MapStage {
 
     // Faults.
 
-    /// Gives up flushes that seem to hang, and attempts on workers that cannot reach the others.
+    /// Gives up flushes and rivals that seem to hang, and attempts on workers that cannot reach the others.
     pub fn reconcile(&mut self, cx: &mut Context) {
         for id in policy::speculation::timed_out_flushes(&self.view(cx.job, cx.cluster)) {
             cx.note_hang(self.attempts[id].worker, "a flush has timed out");
+            self.abandon(cx, id);
+        }
+        for id in policy::speculation::irreplaceable_rivals(&self.view(cx.job, cx.cluster)) {
             self.abandon(cx, id);
         }
         let is_apart = |id: NodeId| !cx.cluster.workers()[id].can_send() || cx.job.crew.shuns(id);

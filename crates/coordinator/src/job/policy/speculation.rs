@@ -193,7 +193,7 @@ fn groups_worth_moving<'a>(view: &MapView<'a>) -> Vec<(usize, &'a [NodeId], f64)
 fn racer(view: &MapView, attempt: &Attempt, thread_speed: f64, idle: &[Idle]) -> Option<usize> {
     let since = attempt.mapping_since()?;
     if let Some(rival) = attempt.rival {
-        return next_racer(view, attempt, since, view.attempts[rival].worker, idle);
+        return next_racer(view, attempt, view.attempts[rival].worker, idle);
     }
     let (bytes, age_s) = (weight(&attempt.split), (view.now() - since).as_secs_f64());
     // An attempt that may never end is raced under any strategy, and even if its input has to move.
@@ -223,19 +223,29 @@ fn racer(view: &MapView, attempt: &Attempt, thread_speed: f64, idle: &[Idle]) ->
     })
 }
 
-/// The idle worker that should take the place of an attempt's rival, which seems to hang too.
+/// Whether an attempt's rival seems to hang too.
 ///
 /// The split may merely be long. So the first attempt is never given up, and each rival has several
 /// times as long as had passed before it began.
-fn next_racer(
-    view: &MapView,
-    attempt: &Attempt,
-    since: Time,
-    rival: NodeId,
-    idle: &[Idle],
-) -> Option<usize> {
-    let (_, raced) = *attempt.raced_by.last()?;
-    if view.now() - raced < MIN_TASK_TIMEOUT.max((raced - since) * RIVAL_TIMEOUT_FACTOR) {
+fn rival_hangs(view: &MapView, attempt: &Attempt) -> bool {
+    attempt.mapping_since().zip(attempt.raced_by.last()).is_some_and(|(since, &(_, raced))| {
+        view.now() - raced >= MIN_TASK_TIMEOUT.max((raced - since) * RIVAL_TIMEOUT_FACTOR)
+    })
+}
+
+/// The rivals that seem to hang, and whose place no third worker can take. They are begun afresh.
+pub(in crate::job) fn irreplaceable_rivals(view: &MapView) -> Vec<AttemptId> {
+    let hung = view.attempts.iter().filter(|(_, it)| rival_hangs(view, it));
+    let rivals = hung.filter_map(|(_, it)| {
+        let pair = [it.worker, view.attempts[it.rival?].worker];
+        it.rival.filter(|_| helpers(view).all(|id| pair.contains(&id)))
+    });
+    rivals.collect()
+}
+
+/// The idle worker that should take the place of an attempt's rival.
+fn next_racer(view: &MapView, attempt: &Attempt, rival: NodeId, idle: &[Idle]) -> Option<usize> {
+    if !rival_hangs(view, attempt) {
         return None;
     }
     let others = (0..idle.len()).filter(|at| ![attempt.worker, rival].contains(&idle[*at].worker));
