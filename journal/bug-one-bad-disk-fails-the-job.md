@@ -10,8 +10,8 @@ once. If only one other worker is left, the bad one maps nothing for a while but
 **Test.** `a_job_outlives_a_disk_that_has_damaged_a_hundred_map_outputs`.
 `a_job_whose_segments_are_always_corrupt_fails_and_says_why` relied on the limit: its job now gets through. So it has
 every segment corrupt, and a timeout of a minute.
-The first of these tests also passes without the fix, since the simulated job does not reach the old limit. That the fix
-works was seen with real processes and a disk that flips bits.
+The first of these tests does not reach the old limit, so it counts the damaged segments that are found: 9, against over 50
+if a blamed worker's outputs are kept. The fix was also seen to work with real processes and a disk that flips bits.
 
 **Cost.** Sound outputs of a blamed worker are made again. If all disks are bad, the job fails only after
 `--input-timeout`.

@@ -17,6 +17,13 @@ pub const MAX_PAUSE_DOUBLINGS: u32 = 4;
 pub const MAX_DAMAGE_PAUSE: Duration = Duration::from_secs(600);
 /// A path is taken to be wrong if so many workers are refused it, and none has read it or is trying.
 pub const ENOUGH_REFUSALS: usize = 32;
+/// How much later than a worker that restarts its mounts may be, without a path being taken for wrong.
+pub const LATE_MOUNT: Duration = Duration::from_secs(10);
+/// A task that has run for half of `--input-timeout`, but within these bounds, shows that what the job
+/// waited for is back. If the job gets no further, that is believed only so often.
+pub const MIN_RESPITE: Duration = Duration::from_secs(5);
+pub const MAX_RESPITE: Duration = Duration::from_secs(30);
+pub const MAX_RELAPSES: u32 = 8;
 /// A task's failure does not count if its worker leaves within this time.
 pub const DYING_TIME: Duration = Duration::from_secs(5);
 /// A job does not give up before it has found so often that something is missing.

@@ -495,6 +495,80 @@ fn outages_of_the_storage_fail_a_job_only_if_one_lasts_for_the_whole_timeout() {
     }
 }
 
+/// A cluster whose job is one split, which takes over three times as long as a job may wait.
+fn with_one_long_split(seed: u64) -> World {
+    let mut world = impatient(cluster(seed));
+    world.checker.input = vec![40_000];
+    (0..WORKERS).for_each(|node| *world.worker(node) = Worker::new(200.0, 1));
+    world
+}
+
+#[test]
+fn two_outages_during_one_long_split_do_not_count_as_one() {
+    for seed in 0..6 {
+        let mut world = with_one_long_split(seed);
+        let client = world.submit("ada", 0);
+        for _ in 0..3 {
+            world.run(ms(100_000), |_| false);
+            let outage = Failure::Outage("503".into());
+            (0..WORKERS).for_each(|node| world.worker(node).refuses = Some(outage.clone()));
+            (0..WORKERS).for_each(|node| world.restart(node, ms(100)));
+            world.run(ms(10_000), |_| false);
+            (0..WORKERS).for_each(|node| world.worker(node).refuses = None);
+        }
+        world.commits_within(ms(1_200_000), client, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_long_split_that_always_ends_in_a_read_error_is_not_tried_for_ever() {
+    let mut world = with_one_long_split(0);
+    world.workload.poison = Some((JobId(1), u64::MAX));
+    world.fail_tasks_on(0..WORKERS, Some(Failure::Outage("EIO".into())));
+    let client = world.submit("ada", 0);
+    assert!(world.answers_within(ms(10_000_000), &[client]), "it tries for ever");
+    assert!(world.status(client).message.as_ref().is_some_and(|why| why.contains("EIO")));
+}
+
+#[test]
+fn a_wrong_path_fails_a_job_at_once_however_many_files_it_has() {
+    for files in [1, 3, 8, 40, 500] {
+        let mut world = cluster(files as u64);
+        world.checker.input = vec![40_000; files];
+        world.workload.poison = Some((JobId(1), u64::MAX));
+        let missing = Failure::Unreadable("no such file".into());
+        (0..WORKERS).for_each(|node| world.worker(node).refuses = Some(missing.clone()));
+        world.run(ms(10_000), |_| false);
+        let client = world.submit("ada", 0);
+        assert!(world.answers_within(ms(2000), &[client]), "{files} files");
+        assert_eq!(world.status(client).message.as_deref(), Some("no such file"));
+    }
+}
+
+#[test]
+fn workers_that_are_back_before_their_mounts_do_not_make_a_new_job_fail() {
+    for seed in 0..6 {
+        let mut world = cluster(seed);
+        world.checker.input = vec![40_000];
+        world.run(ms(10_000), |_| false);
+        let missing = Failure::Unreadable("no such file".into());
+        // Either all of them restart, or all but the two that never have the mount.
+        let unmounted = if seed % 2 == 0 { 0..WORKERS } else { 0..2 };
+        unmounted.for_each(|node| world.worker(node).refuses = Some(missing.clone()));
+        match seed % 2 {
+            0 => (0..WORKERS).for_each(|node| world.restart(node, ms(100))),
+            _ => (2..WORKERS).for_each(|node| world.restart(node, ms(40_000))),
+        }
+        world.run(ms(4000), |_| false);
+        let client = world.submit("ada", 0);
+        world.run(ms(3000), |_| false);
+        if seed % 2 == 0 {
+            (0..WORKERS).for_each(|node| world.worker(node).refuses = None);
+        }
+        world.commits_within(ms(600_000), client, &format!("seed {seed}"));
+    }
+}
+
 #[test]
 fn a_task_that_is_killed_just_before_its_worker_loses_no_try() {
     for seed in 0..10 {
@@ -527,6 +601,8 @@ fn a_job_outlives_a_disk_that_has_damaged_a_hundred_map_outputs() {
         let client = world.add_client("ada", Request::Submit(spec));
         world.worker(seed as usize).corrupts_all = true;
         world.commits_within(ms(3_600_000), client, &format!("seed {seed}"));
+        let found = world.marks.0["reduce found a segment damaged"];
+        assert!(found <= 20, "seed {seed}: {found} were found one by one");
     }
 }
 

@@ -105,6 +105,8 @@ pub(crate) struct Worker {
     pub health: Health,
     /// What all of its maps and reduces end with.
     pub failure: Option<Failure>,
+    /// What its maps and checks end with at once, since it cannot open the input.
+    pub refuses: Option<Failure>,
     /// Whether no segment can be read from its disk.
     pub corrupts_all: bool,
     /// Whether all of its guesses at a first record are wrong.
@@ -437,7 +439,10 @@ impl World {
 
     /// A check takes no time.
     fn check_input(&mut self, node: usize, key: TaskKey, files: &[InputCheck]) {
-        let failure = |file: &InputCheck| Some((file.file, self.stale_mount(node, &file.source)?));
+        let refusal = self.worker(node).refuses.clone();
+        let failure = |file: &InputCheck| {
+            Some((file.file, refusal.clone().or_else(|| self.stale_mount(node, &file.source))?))
+        };
         let failures = files.iter().filter_map(failure).collect();
         self.worker(node).state.finish(key, Ok(Product::Checked(failures)));
     }
@@ -470,6 +475,11 @@ impl World {
     }
 
     fn start_map(&mut self, node: usize, key: TaskKey, task: MapTask) {
+        if let Some(refusal) = self.worker(node).refuses.clone() {
+            return self.after(Duration::from_millis(1), move |world| {
+                world.finish(node, key, |_| Err(refusal));
+            });
+        }
         let (workload, now, noise) = (self.workload, self.now, self.rng.random_range(0.95..1.05));
         let (worker, Range { start, end }) = (self.worker(node), task.split.range.clone());
         let slowdown = if worker.slow_until > now { 20.0 } else { 1.0 };

@@ -28,6 +28,7 @@ pub(crate) struct WorkerInfo {
     pub up: bool,
     /// When it last came or went.
     pub since: Option<Time>,
+    pub has_ever_left: bool,
     pub draining: bool,
     pub(super) health: WorkerHealth,
     pub threads: u32,
@@ -134,6 +135,7 @@ impl WorkerRegistry {
             address: String::new(),
             up: false,
             since: None,
+            has_ever_left: false,
             draining: false,
             health: WorkerHealth::default(),
             threads: 1,
@@ -178,7 +180,7 @@ impl WorkerRegistry {
     }
 
     pub fn leave(&mut self, now: Time, id: NodeId) {
-        (self[id].up, self[id].since) = (false, Some(now));
+        (self[id].up, self[id].since, self[id].has_ever_left) = (false, Some(now), true);
         self[id].health.forget_symptom();
     }
 

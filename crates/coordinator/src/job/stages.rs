@@ -342,6 +342,7 @@ impl Stages {
             cx.set_seems_hung(worker, false);
             cx.job.waits.end(Need::Attachment);
         }
+        cx.job.waits.task_ended(worker);
         match &event {
             TaskEvent::Mapped(_) => cx.job.waits.end(Need::Map),
             TaskEvent::Flushed(_) => cx.job.waits.end(Need::Flush),

@@ -2,9 +2,12 @@
 //!
 //! Each need has a clock of its own, which stops when the need is met or the job gets further than it
 //! ever was. A job gives up only when one of them has run for the whole of `--input-timeout`.
+//!
+//! A task may take longer than that. So one that has long been running without a failure gives the job a
+//! *respite*, after which the clocks begin again.
 
 use crate::network::NodeId;
-use crate::tuning::{MIN_SETBACKS, WAIT_LAPSES};
+use crate::tuning::*;
 use sluice_protocol::{Partition, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -29,8 +32,8 @@ pub(super) enum Need {
 
 impl Need {
     /// Whether it is known only from the failures of tasks and transfers.
-    fn is_step(self) -> bool {
-        matches!(self, Need::Map | Need::Flush | Need::Partition(_) | Need::Copy)
+    fn is_of_tasks(self) -> bool {
+        matches!(self, Need::Attachment | Need::Map | Need::Flush | Need::Partition(_) | Need::Copy)
     }
 }
 
@@ -42,34 +45,49 @@ struct Wait {
     reports: u32,
     /// The workers on which the step has failed.
     failed_on: BTreeSet<NodeId>,
+    /// Whether it has a respite, and how many have ended.
+    has_respite: bool,
+    relapses: u32,
 }
 
 impl Wait {
     /// Whether the job goes on elsewhere, given the workers that are running its tasks.
     fn is_worked_around(&self, need: Need, busy: &BTreeSet<NodeId>) -> bool {
-        (need.is_step() || need == Need::Attachment) && !busy.is_subset(&self.failed_on)
+        self.has_respite || need.is_of_tasks() && !busy.is_subset(&self.failed_on)
     }
 }
 
 #[derive(Default)]
-pub(super) struct Waits(BTreeMap<Need, Wait>);
+pub(super) struct Waits {
+    all: BTreeMap<Need, Wait>,
+    /// Since when each worker has been running tasks of which none has ended.
+    working: BTreeMap<NodeId, Time>,
+}
 
 impl Waits {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.all.is_empty()
     }
 
     pub fn report(&mut self, need: Need, reason: String, failed_on: Option<NodeId>, now: Time) {
-        let wait = self.0.entry(need).or_insert_with(|| {
-            let (reason, failed_on) = Default::default();
-            Wait { reason, since: now, reported: now, reports: 0, failed_on }
+        if self.is_empty() {
+            self.working.clear();
+        }
+        failed_on.into_iter().for_each(|worker| self.task_ended(worker));
+        let wait = self.all.entry(need).or_insert_with(|| {
+            let (reason, failed_on, reports, has_respite, relapses) = Default::default();
+            Wait { reason, since: now, reported: now, reports, failed_on, has_respite, relapses }
         });
         (wait.reason, wait.reported, wait.reports) = (reason, now, wait.reports.saturating_add(1));
         wait.failed_on.extend(failed_on);
     }
 
     pub fn end(&mut self, need: Need) {
-        self.0.remove(&need);
+        self.all.remove(&need);
+    }
+
+    pub fn task_ended(&mut self, worker: NodeId) {
+        self.working.remove(&worker);
     }
 
     /// Returns why the job should give up, if it should.
@@ -81,12 +99,22 @@ impl Waits {
     ) -> Option<String> {
         // These are reported again and again for as long as they hold.
         let lapses = |need: &Need| matches!(need, Need::Worker | Need::Room);
-        self.0.retain(|need, wait| !lapses(need) || now - wait.reported < WAIT_LAPSES);
-        for (need, wait) in &mut self.0 {
+        self.all.retain(|need, wait| !lapses(need) || now - wait.reported < WAIT_LAPSES);
+        self.working.retain(|worker, _| busy.contains(worker));
+        busy.iter().for_each(|worker| _ = self.working.entry(*worker).or_insert(now));
+        let long = (timeout / 2).clamp(MIN_RESPITE, MAX_RESPITE);
+        let is_going_on = self.working.values().any(|since| now - *since > long);
+        for (need, wait) in &mut self.all {
+            let has_respite = is_going_on && need.is_of_tasks() && wait.relapses < MAX_RELAPSES;
+            wait.relapses += u32::from(wait.has_respite && !has_respite);
+            wait.has_respite = has_respite;
+            if has_respite {
+                wait.since = now;
+            }
             if wait.is_worked_around(*need, busy) {
                 // Only a later report can show that the work elsewhere has not helped.
                 wait.reports = wait.reports.min(MIN_SETBACKS - 1);
-            } else if wait.reported - wait.since > timeout && wait.reports >= MIN_SETBACKS {
+            } else if wait.reported > wait.since + timeout && wait.reports >= MIN_SETBACKS {
                 return Some(format!("gave up after {timeout:?} of {}", wait.reason));
             }
         }
@@ -99,6 +127,6 @@ impl Waits {
             let is_stale = **need == Need::Attachment && now - wait.reported >= WAIT_LAPSES;
             !is_stale && !wait.is_worked_around(**need, busy)
         };
-        self.0.iter().find(holds).map(|(_, wait)| &wait.reason)
+        self.all.iter().find(holds).map(|(_, wait)| &wait.reason)
     }
 }

@@ -59,6 +59,20 @@ impl InputChecks {
         // If all of a file is being mapped, a check would tell no sooner.
         let is_due = |file: &u32| self.waiting.remove(file) && !input.is_claimed(*file);
         let files = Vec::from_iter(std::iter::from_fn(next).filter(is_due).take(FILES_PER_CHECK));
+        self.start(worker, files, locality, replicas)
+    }
+
+    /// Has a worker check these files, unless it is checking others.
+    pub fn start(
+        &mut self,
+        worker: NodeId,
+        files: Vec<u32>,
+        locality: &InputLocality,
+        replicas: &Replicas,
+    ) -> Vec<InputCheck> {
+        if self.running.contains_key(&worker) {
+            return Vec::new();
+        }
         let check = |&file: &u32| InputCheck {
             file,
             name: locality.file(file).name.clone(),
