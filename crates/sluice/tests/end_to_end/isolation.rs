@@ -56,7 +56,7 @@ fn what_a_task_leaves_in_its_folder_does_not_keep_its_worker_from_starting() {
     let sandbox = small_cluster_in_memory();
     sandbox.write("litter", format!("{LITTER}sleep 600"));
     sandbox.ok("submit stream --file litter --mapper litter line");
-    let littered = "find cluster -maxdepth 5 -name 'script-*' -perm 0 2>/dev/null || true";
+    let littered = "find cluster -maxdepth 6 -path '*/script-*/tmp' -perm 0 2>/dev/null || true";
     until("the mapper has littered", || !sandbox.shell(littered).is_empty());
     sandbox.signal("worker", Signal::KILL);
     sandbox.ok("cancel 1");
