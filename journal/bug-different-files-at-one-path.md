@@ -5,8 +5,9 @@
 
 **Cause.** Nothing but the length and that time can be compared between machines without reading.
 
-**Fix.** A worker that maps a part of a shared file first hashes sixteen pieces of 64 KiB, spread over all of it, once in each job.
-That is the whole of a file of up to 1 MiB. The hash goes with the run, also when that is kept, and the leader fails the job if a file
+**Fix.** A worker that maps a part of a shared file first hashes sixteen pieces of 8 to 64 KiB, spread over all of it, once in each job.
+That is the whole of a file of up to 128 KiB. Pieces of 64 KiB for every file made a small second night read two thirds of its input.
+The hash goes with the run, also when that is kept, and the leader fails the job if a file
 has two.
 
 **Test.** `own_copies::different_files_of_one_path_and_length_and_time_are_not_mixed`.

@@ -11,3 +11,5 @@ folder so too.
 **Test.** `options_wait_in_a_folder_that_no_other_user_can_enter`.
 
 **Cost.** None.
+
+A shipped file that the client unpacks was also open to all for a moment, though inside that private folder. It is now made with its final mode.

@@ -43,6 +43,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A kept run that did not join up failed its job](bug-kept-run-that-does-not-join.md)
 - [A killed client's uploads stayed on S3 for ever](bug-killed-client-leaves-s3-upload.md)
 - [A large piece of an index hung a delivery](bug-large-index-piece-hangs-delivery.md)
+- [A late mount failed a job that had only just begun](bug-late-mount-fails-a-new-job.md)
 - [A leader that no worker could reach led for ever](bug-leader-cut-from-workers.md)
 - [A leader whose clock said 1970 refused everyone](bug-leader-clock-1970-stops-cluster.md)
 - [A living link of 40 kbit/s looked dead](bug-crawling-holder-remaps-for-ever.md)
@@ -88,6 +89,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A worker's first start deleted its user's files](bug-worker-start-deletes-user-files.md)
 - [A write through a mapping outlived the caches](bug-mapped-write-outlives-the-caches.md)
 - [A wrong guess was counted at each return of its worker](bug-wrong-guess-returns-with-its-worker.md)
+- [A wrong path was waited for, if the job had several files](bug-wrong-path-of-several-files-waits.md)
 - [An adopted file that rotted was counted as it was](bug-adopted-file-rots-unnoticed.md)
 - [An adoption discarded the copies of an uploaded file](bug-adopt-discards-uploaded-copies.md)
 - [An adoption took the name of another's reference](bug-adoption-takes-anothers-reference-name.md)
@@ -134,6 +136,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [One worker without the reference held a job up](bug-reducer-without-the-reference.md)
 - [One wrong clock deleted outputs](bug-one-wrong-clock-deletes-outputs.md)
 - [Packet sizes could confirm a guess at another user's names](bug-compression-leaks-names.md)
+- [Quick resets hid a transfer's progress](bug-quick-resets-hide-progress.md)
 - [Reads of storage outlived their slot](bug-storage-reads-outlive-their-slot.md)
 - [Regions skipped CRAM slices that had their reads](bug-cram-regions-skip-later-slices.md)
 - [Requests just under the limit on memory dropped every worker](bug-swelling-requests-drop-the-workers.md)
@@ -145,12 +148,14 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Slow syncs stopped repair and uploads](bug-slow-syncs-stop-repair.md)
 - [Small faults in the operator's commands](bug-operators-small-faults.md)
 - [Small jobs kept repair from starting](bug-repair-starved-by-small-jobs.md)
+- [Some wrong keys for S3 were waited for](bug-wrong-s3-key-waits.md)
 - [The audit log called a read refused](bug-audit-calls-a-read-refused.md)
 - [The audit report could lack a refusal that had just been sent](bug-audit-report-lacks-the-last-refusal.md)
 - [The chunks of an upload to S3 differed in length](bug-s3-chunks-differ-in-length.md)
 - [The holder of the last adopted copy was shown as drained](bug-drained-with-last-adopted-copy.md)
 - [The new limits on stream programs gave short answers](bug-stream-limits-gave-short-answers.md)
 - [The repeat of an adopting edit was refused](bug-repeated-adopting-edit-is-refused.md)
+- [The report did not name a disk that the job had gone round](bug-report-names-no-disk-that-was-gone-round.md)
 - [The token of a lax adoption confirmed a strict one](bug-token-confirms-a-lax-adoption.md)
 - [The upload of a reference was given up for good](bug-reference-upload-is-given-up.md)
 - [There was no reserve below eight places](bug-no-reserve-below-eight-places.md)
@@ -158,6 +163,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Two machines that joined with fresh copies failed a job](bug-late-copies-fail-a-job.md)
 - [Two passing read errors failed a job](bug-late-mount-on-two-workers.md)
 - [Two short outages counted as one long one](bug-two-short-outages-count-as-one-long.md)
+- [Two short outages during one long split counted as one](bug-two-outages-during-one-long-split.md)
 - [Waiting loans wedged the leader](bug-waiting-loans-wedge-the-leader.md)
 - [With both ends paused, a slow link outlasted the margin](bug-both-ends-paused-on-a-slow-link.md)
 - [Workers could not rejoin after mapping a file of many samples](bug-many-samples-many-splits-lock-workers-out.md)

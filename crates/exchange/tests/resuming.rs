@@ -57,11 +57,19 @@ async fn a_transfer_that_a_pause_in_writing_broke_goes_on_where_it_was() {
 }
 
 #[tokio::test]
+#[allow(clippy::await_holding_lock, reason = "that is how the disk hangs")]
 async fn a_transfer_that_is_suspended_again_and_again_arrives_whole() {
     let items = Vec::from_iter((0..12).map(|number| blob(number, 333_333 * number)));
     let mut nodes = [Node::new(), Node::with(reporting_every(1))];
-    let mut offsets = Vec::new();
-    for id in (1..).map(TransferId) {
+    // The later tries end wherever chance has it, which on a busy machine may be before any byte or
+    // after all. So the first is held up part of the way.
+    let store = nodes[1].store.clone();
+    let hung = store.stall.lock();
+    let mut offsets = vec![begin(&mut nodes, ID, &items).await];
+    while !matches!(nodes[1].next().await, (_, Progress(1..))) {}
+    suspend(&mut nodes, ID);
+    drop(hung);
+    for id in (ID.0 + 1..).map(TransferId) {
         offsets.push(begin(&mut nodes, id, &items).await);
         for _ in 0..id.0 {
             tokio::task::yield_now().await;

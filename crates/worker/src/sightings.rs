@@ -20,9 +20,11 @@ use std::time::{Duration, SystemTime};
 
 /// A `ctime` that lies further ahead than this is of a clock that cannot be compared with ours.
 const MAX_SKEW: Duration = Duration::from_secs(60);
-/// A glance takes in so many pieces of this length, and so all of a file of up to 1 MiB.
+/// A glance takes in so many pieces. Every worker reads them, so they come to a sixteenth of the file,
+/// but to at least 128 KiB and at most 1 MiB.
 const PIECES: u64 = 16;
-const PIECE_BYTES: u64 = 64 << 10;
+const MIN_PIECE_BYTES: u64 = 8 << 10;
+const MAX_PIECE_BYTES: u64 = 64 << 10;
 
 pub struct Sightings {
     /// When the job's first worker was told of it, by this machine's clock.
@@ -58,7 +60,8 @@ impl Sightings {
         if let Some(glance) = lock(&self.glances).get(&path) {
             return Ok(*glance);
         }
-        let length = bytes.div_ceil(PIECES).min(PIECE_BYTES);
+        let length = (bytes / PIECES / 16).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
+        let length = length.min(bytes.div_ceil(PIECES));
         let (mut pieces, last) = (vec![0; (PIECES * length) as usize], bytes - length);
         for (number, piece) in (0..).zip(pieces.chunks_mut(length.max(1) as usize)) {
             file.read_exact_at(last.min(number * last.div_ceil(PIECES - 1)), piece)?;

@@ -323,6 +323,12 @@ impl Cluster {
         self.settings.port_rate as f64 / SLOW_PORT_FACTOR
     }
 
+    /// What to tell users of a worker. A job goes round a disk on which a transfer has stalled, and can
+    /// end before that disk has been judged in any other way.
+    pub fn symptom_of(&self, worker: NodeId) -> Option<Symptom> {
+        self.workers[worker].symptom().or(self.table.stalled().get(&worker).map(|it| it.symptom))
+    }
+
     /// Brings every worker's symptom up to date. Returns those whose kind of symptom has changed.
     pub fn review_health(&mut self) -> Vec<NodeId> {
         // A send that waits while the worker maps may only be queued behind the map's reads.

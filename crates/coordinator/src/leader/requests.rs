@@ -491,7 +491,7 @@ impl Leader {
             stored_bytes: cluster.replicas().held_by(id).map(|(_, bytes)| bytes).sum(),
             set_aside_blobs: cluster.set_aside(id).count() as u64,
             free_bytes: worker.free_bytes,
-            symptom: worker.symptom().or(cluster.table().stalled().get(&id).map(|it| it.symptom)),
+            symptom: cluster.symptom_of(id),
         });
         let mut workers: Vec<_> = workers.collect();
         workers.sort_by(|a, b| a.name.cmp(&b.name));

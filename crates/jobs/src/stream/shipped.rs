@@ -6,7 +6,8 @@ use sluice_mapreduce::{Failure, Result, TempFolder, disk};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Read;
-use std::os::unix::fs::PermissionsExt;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 /// Every worker holds the options in memory, outside its budget.
@@ -56,9 +57,8 @@ impl Shipped {
             }
             let contents = BASE64_STANDARD.decode(contents).map_err(|_| invalid())?;
             let path = folder.path().join(name);
-            fs::write(&path, contents)
-                .and_then(|()| fs::set_permissions(&path, fs::Permissions::from_mode(0o700)))
-                .map_err(disk(&path))?;
+            let file = fs::File::options().write(true).create_new(true).mode(0o700).open(&path);
+            file.and_then(|mut file| file.write_all(&contents)).map_err(disk(&path))?;
         }
         Ok(folder)
     }

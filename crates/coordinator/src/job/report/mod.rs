@@ -244,8 +244,9 @@ fn last_wave_s(waves: &[WaveReport], all_crossing_s: f64, now_s: f64) -> f64 {
 
 /// The first few of the job's workers that are sick.
 fn sick_workers(job: &RunningJob, cluster: &Cluster) -> Vec<SickWorker> {
-    let workers = job.core.workers.keys().map(|id| &cluster.workers()[*id]);
-    let sick = workers.filter_map(|it| Some((it.symptom()?, it))).take(MAX_SICK_WORKERS);
+    let workers = job.core.workers.keys();
+    let sick = workers.filter_map(|id| Some((cluster.symptom_of(*id)?, &cluster.workers()[*id])));
+    let sick = sick.take(MAX_SICK_WORKERS);
     sick.map(|(symptom, it)| SickWorker { worker: it.name.clone(), symptom }).collect()
 }
 
