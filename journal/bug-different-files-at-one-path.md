@@ -6,7 +6,8 @@
 **Cause.** Nothing but the length and that time can be compared between machines without reading.
 
 **Fix.** A worker that maps a part of a shared file first hashes sixteen pieces of 8 to 64 KiB, spread over all of it, once in each job.
-That is the whole of a file of up to 128 KiB. Pieces of 64 KiB for every file made a small second night read two thirds of its input.
+That is the whole of a file of up to 1 MiB, and a sixteenth of a longer one, between 128 KiB and 1 MiB. A sample of 1 MiB of every
+file would see more of those under 16 MiB, but made a small second night read two thirds of its input.
 The hash goes with the run, also when that is kept, and the leader fails the job if a file
 has two.
 

@@ -17,8 +17,9 @@ moves once at most for this reason. `a_job_goes_round_a_dead_disk_that_holds_par
 
 **A bug of the lab.** The script moves on to the next worker before the lab's debt is paid, so two disks of five were dead at once, though
 it had set both back to 1 MB/s. Where they were both holders of a block, no engine could have ended the download. Setting a read rate now
-clears the debt. That also takes the dead disk out of the script, which is left with its slow syncs. The two tests above are the stricter
-check, since each keeps one disk dead throughout.
+clears the debt. That also takes the dead disk out of the script, which is left with its slow syncs. The two tests above keep one disk dead
+throughout, which the script does not. But they allow 120 s where it allows 35 s, so that they do not need a quiet machine. The script is
+unchanged, and holds with the old lab and the new.
 
 **Left.** These come from reading the code, and were not reproduced. A disk that dies after it has offered its kept runs, and before it has
 flushed them, is waited for until the flush times out after 120 s. And while a job has no finished map, a straggler is raced only after

@@ -80,6 +80,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A stream program filled the table of processes](bug-stream-fills-the-process-table.md)
 - [A stream program read the worker's keyring](bug-stream-program-reads-workers-keyring.md)
 - [A survivor that had lagged deleted confirmed blobs](bug-lagging-survivor-sweeps-confirmed-blobs.md)
+- [A test of resuming failed by chance](bug-test-of-resuming-fails-by-chance.md)
 - [A token ignored `--reuse none`](bug-token-ignores-reuse-none.md)
 - [A worker replaced a user's file named `withdrawals`](bug-worker-replaces-a-file-named-withdrawals.md)
 - [A worker that kept restarting was given its lost work again](bug-crash-looping-worker.md)

@@ -5,6 +5,7 @@ mod rig;
 use rig::*;
 use sluice_protocol::TransferEvent::*;
 use sluice_protocol::*;
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -62,14 +63,25 @@ async fn a_transfer_that_is_suspended_again_and_again_arrives_whole() {
     let items = Vec::from_iter((0..12).map(|number| blob(number, 333_333 * number)));
     let mut nodes = [Node::new(), Node::with(reporting_every(1))];
     // The later tries end wherever chance has it, which on a busy machine may be before any byte or
-    // after all. So the first is held up part of the way.
-    let store = nodes[1].store.clone();
-    let hung = store.stall.lock();
-    let mut offsets = vec![begin(&mut nodes, ID, &items).await];
-    while !matches!(nodes[1].next().await, (_, Progress(1..))) {}
-    suspend(&mut nodes, ID);
-    drop(hung);
-    for id in (ID.0 + 1..).map(TransferId) {
+    // after all. So the disk holds the first ones up, until two have begun at different places.
+    let (store, mut ids) = (nodes[1].store.clone(), (1..).map(TransferId));
+    let mut offsets = Vec::new();
+    while BTreeSet::from_iter(&offsets).len() < 3 {
+        let id = ids.next().unwrap();
+        let offset = begin(&mut nodes, id, &items).await;
+        let _hung = store.stall.lock();
+        loop {
+            match nodes[1].next().await {
+                (of, Progress(bytes)) if of == id && bytes > offset => break,
+                (of, WaitingForDisk) if of == id => break,
+                _ => {}
+            }
+        }
+        suspend(&mut nodes, id);
+        offsets.push(offset);
+        assert!(offsets.len() < 10_000, "the tries get no further than {offset}");
+    }
+    for id in ids {
         offsets.push(begin(&mut nodes, id, &items).await);
         for _ in 0..id.0 {
             tokio::task::yield_now().await;

@@ -322,9 +322,9 @@ async fn one_analysts_unfinished_frames_leave_room_for_anothers_large_request() 
     for sent_bytes in [MAX_FRAME_BYTES - 1; 4] {
         let mut stream = mallory.connect(&cluster.addresses[0], Role::Scheduler).await.unwrap();
         stream.write_all(&start_of_a_huge_frame()).await.unwrap();
-        let _ = stream.write_all(&vec![0; sent_bytes]).await;
-        kept.push(stream);
+        kept.push((stream.write_all(&vec![0; sent_bytes]).await, stream));
     }
+    assert!(kept.iter().any(|(sent, _)| sent.is_ok()), "no frame reached the budget");
     let mut ada = dial(cluster.addresses.clone(), cluster.credential(Role::Client, "ada")).await;
     assert!(ask(&mut ada, Request::Dataset("x".repeat(32 << 20))).await.is_err());
 }

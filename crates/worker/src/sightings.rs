@@ -20,8 +20,8 @@ use std::time::{Duration, SystemTime};
 
 /// A `ctime` that lies further ahead than this is of a clock that cannot be compared with ours.
 const MAX_SKEW: Duration = Duration::from_secs(60);
-/// A glance takes in so many pieces. Every worker reads them, so they come to a sixteenth of the file,
-/// but to at least 128 KiB and at most 1 MiB.
+/// A glance takes in so many pieces, which cover all of a file of up to 1 MiB. Every worker reads them,
+/// so of a longer file they are a sixteenth, but at least 128 KiB and at most 1 MiB.
 const PIECES: u64 = 16;
 const MIN_PIECE_BYTES: u64 = 8 << 10;
 const MAX_PIECE_BYTES: u64 = 64 << 10;
@@ -60,8 +60,10 @@ impl Sightings {
         if let Some(glance) = lock(&self.glances).get(&path) {
             return Ok(*glance);
         }
-        let length = (bytes / PIECES / 16).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
-        let length = length.min(bytes.div_ceil(PIECES));
+        let length = match bytes.div_ceil(PIECES) {
+            all @ ..=MAX_PIECE_BYTES => all,
+            all => (all / 16).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES),
+        };
         let (mut pieces, last) = (vec![0; (PIECES * length) as usize], bytes - length);
         for (number, piece) in (0..).zip(pieces.chunks_mut(length.max(1) as usize)) {
             file.read_exact_at(last.min(number * last.div_ceil(PIECES - 1)), piece)?;

@@ -98,4 +98,5 @@ fn a_job_goes_round_a_dead_disk_that_holds_parts_of_its_base() {
     scenario.inflict([Fault::ReadRate(Node::Worker(0), Some(1))]);
     goes_round(&scenario, &format!("{run} --stages 2 -o out"));
     cohort.truth.check(&scenario.path("out/variants.vcf.gz")).unwrap();
+    scenario.kept_to_the_slots();
 }
