@@ -64,8 +64,9 @@ async fn a_transfer_that_is_suspended_again_and_again_arrives_whole() {
     let mut nodes = [Node::new(), Node::with(reporting_every(1))];
     // The later tries end wherever chance has it, which on a busy machine may be before any byte or
     // after all. So the disk holds the first ones up, until two have begun at different places.
-    let (store, mut ids) = (nodes[1].store.clone(), (1..).map(TransferId));
-    let mut offsets = Vec::new();
+    let (store, mut ids) = (nodes[1].store.clone(), (2..).map(TransferId));
+    let mut offsets = vec![begin(&mut nodes, ID, &items).await];
+    suspend(&mut nodes, ID);
     while BTreeSet::from_iter(&offsets).len() < 3 {
         let id = ids.next().unwrap();
         let offset = begin(&mut nodes, id, &items).await;
@@ -81,9 +82,9 @@ async fn a_transfer_that_is_suspended_again_and_again_arrives_whole() {
         offsets.push(offset);
         assert!(offsets.len() < 10_000, "the tries get no further than {offset}");
     }
-    for id in ids {
+    for (yields, id) in (1..).zip(ids) {
         offsets.push(begin(&mut nodes, id, &items).await);
-        for _ in 0..id.0 {
+        for _ in 0..yields {
             tokio::task::yield_now().await;
         }
         let mut events = std::iter::from_fn(|| nodes[1].ups.try_recv().ok());
