@@ -40,6 +40,30 @@ It was not run again on the later commit.
 `partition` held, but jobs are slow in it: about 30 were made, where other runs of that length make 160. It has only eight workers, and
 does not clear the known bugs with partitions.
 
+## The repeat after the fixes
+
+An independent check repeated all nine runs on commit 77b4846e, "Name a stalled disk in the report, scale a glance to its file, and take
+chance out of a test of resuming", with the new seed 99000. Each run was made once, with the same checker and limits as above, on a
+machine that was busy with other work. **All nine held.** The recounted peak was never above the three slots.
+
+| Run | Seed | Fault commands | Calls | Jobs | Folders compared | Transfers | Verdict |
+|---|---|---|---|---|---|---|---|
+| `rollback` | 99001 | 236 | 2,360 | 271 | 483 | 5,119 | held |
+| `restore`, five schedulers | 99002 | 256 | 2,362 | 282 | 504 | 5,063 | held |
+| `plain` | 99003 | 251 | 1,321 | 130 | 369 | 5,379 | held |
+| `nightly` | 99004 | 251 | 1,744 | 168 | 459 | 5,579 | held |
+| `waves` | 99005 | 45 | 2,875 | 13 | 32 | 1,579 | held |
+| `delivery` | 99006 | 92 | 483 | 13 | 29 | 699 | held |
+| `disk` | 99007 | 13 | 2,249 | 267 | 868 | 10,158 | held |
+| `partition` | 99008 | 12 | 2,202 | 259 | 834 | 9,509 | held |
+| Total | | 1,156 | 15,596 | 1,403 | 3,578 | 43,085 | |
+
+In the ninth run, 18 cuts of the power (seed 99009) lost nothing of 172 confirmations.
+
+`disk`, which broke B10 and L9 before, now held: no call stood for 90 s behind the stalling disk. `partition` made 259 jobs, where it had
+made 31, though with another seed and on a less loaded machine. Each is one run with one lasting fault and eight workers, so neither clears
+the [known issues](../known-issues) with slow disks and partitions. Later commits are not covered.
+
 ## What these runs do not show
 
 They judge only the promises for which the list names "the check" or "the power cuts". The others rest on the project's own tests, and
