@@ -62,7 +62,17 @@ In the ninth run, 18 cuts of the power (seed 99009) lost nothing of 172 confirma
 
 `disk`, which broke B10 and L9 before, now held: no call stood for 90 s behind the stalling disk. `partition` made 259 jobs, where it had
 made 31, though with another seed and on a less loaded machine. Each is one run with one lasting fault and eight workers, so neither clears
-the [known issues](../known-issues) with slow disks and partitions. Later commits are not covered.
+the [known issues](../known-issues) with slow disks and partitions.
+
+The check was repeated on commit f70678ff, "Compare small files whole again, tighten three tests, and list what a review found", with the
+seed 100000, each run once and with the same limits. **Seven runs held, none was broken, and two tested next to nothing.** `rollback`,
+`restore`, `plain`, `nightly`, `disk` and `partition` held, with 1,028 fault commands, 12,690 calls, 1,436 jobs, 3,732 folders compared and
+41,846 transfers between them. The recounted peak was never above the three slots. 18 cuts of the power lost nothing of 165 confirmations.
+
+`waves` and `delivery` were also judged to hold, but do not count. The S3 server that they need was not installed in that checkout, and
+the wait for it used up the time for their load. Each made only 12 calls and one job, that of the final audit. The judge accepts such a
+run, so read the counts as well as the verdict. For aimed faults and delivery to S3, the last evidence is that of 77b4846e. Commits after
+f70678ff are not covered.
 
 ## What these runs do not show
 
