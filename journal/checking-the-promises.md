@@ -71,8 +71,8 @@ seed 100000, each run once and with the same limits. **Seven runs held, none was
 
 `waves` and `delivery` were also judged to hold, but do not count. The S3 server that they need was not installed in that checkout, and
 the wait for it used up the time for their load. Each made only 12 calls and one job, that of the final audit. The judge accepts such a
-run, so read the counts as well as the verdict. For aimed faults and delivery to S3, the last evidence is that of 77b4846e. Commits after
-f70678ff are not covered.
+run, so read the counts as well as the verdict. The authors of the fixes then made those two runs with the server in place, with the same
+programs and seeds. Both held, with 113 fault commands, 3,104 calls, 22 jobs and 1,742 transfers. Later commits change one test and documents.
 
 ## What these runs do not show
 
