@@ -74,6 +74,9 @@ pub struct Host {
     pub folder: PathBuf,
     /// Where to keep what is costly to make, for later jobs on this machine.
     pub cache: Option<Cache>,
+    /// On a worker, where to keep what is cheap to make, but whose source may be gone when the worker
+    /// has restarted. It is apart, so that it pushes nothing costly out.
+    pub small_cache: Option<Cache>,
     /// On a worker, the files that the job named in [`Job::on_demand`].
     pub on_demand: Vec<OnDemand>,
     /// On a worker, a folder that all of the job's executors share, and that is removed when it ends.

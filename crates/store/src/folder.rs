@@ -14,11 +14,12 @@ const FORMAT: u32 = 1;
 const FORMAT_PREFIX: &str = "format-";
 
 /// The folders in which a worker deletes files, and the files that it replaces.
-const OWN_NAMES: [&str; 11] = [
+const OWN_NAMES: [&str; 12] = [
     "blobs",
     "scratch",
     "kept",
     "cache",
+    "small-cache",
     "chunk-hashes",
     "damaged",
     "mismatched",

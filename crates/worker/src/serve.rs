@@ -145,6 +145,7 @@ impl Node {
             allow_programs: config.allow_stream,
             folder: store.scratch().to_owned(),
             cache: Some(cache),
+            small_cache: Cache::open(&config.dir.join("small-cache")).ok(),
             on_demand: Vec::new(),
         };
         let pool = Pool::new(budget, config.executor_arguments.clone());

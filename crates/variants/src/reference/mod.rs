@@ -90,13 +90,10 @@ impl Reference {
         // A pin does not outlast its worker, but this note that the job could read the file does.
         let wanted = host.on_demand.iter().find(|it| it.hash == hash);
         let job = host.common_folder.as_ref().and_then(|it| it.file_stem());
-        let note =
-            cache.zip(wanted.zip(job).map(|(it, job)| format!("{job:?} read {}", it.dataset)));
+        let note = wanted.zip(job).map(|(it, job)| format!("{job:?} read {}", it.dataset));
         let failure = match Reference::of_opened(&|| host.open_to_read(path), cache) {
             Ok(found) if found.hash == hash => {
-                if let (Some((cache, key)), Storage::File(_)) = (note, &found.packed.storage) {
-                    cache.remember(&key, hash)?;
-                }
+                note.map_or(Ok(()), |note| found.keep(&note, host))?;
                 return Ok(found);
             }
             Ok(_) => Failure::Fatal(format!(
@@ -106,9 +103,26 @@ impl Reference {
             Err(failure @ Failure::NotShared(_)) => return Err(host.ask_for(hash, failure)),
             Err(failure) => failure,
         };
-        match note.and_then(|(cache, key)| cache.recall(&key)).filter(|it| it.0 == hash) {
-            Some((_, file)) => Reference::new(path, hash, Storage::File(file), cache),
+        let mut caches = cache.into_iter().chain(&host.small_cache);
+        let kept =
+            caches.find_map(|it| Some((it, it.recall(note.as_ref()?).filter(|it| it.0 == hash)?)));
+        match kept {
+            Some((cache, (_, file))) => {
+                Reference::new(path, hash, Storage::File(file), Some(cache))
+            }
             None => Err(host.ask_for(hash, failure)),
+        }
+    }
+
+    /// Makes the packed form outlast the worker's process, under this note.
+    fn keep(&self, note: &str, host: &Host) -> Result<()> {
+        match (&self.packed.storage, &host.cache, &host.small_cache) {
+            (Storage::File(_), Some(cache), _) => cache.remember(note, self.hash),
+            (Storage::Memory(bytes), _, Some(cache)) => {
+                cache.insert(&mut |out| out.write_all(bytes).map_err(disk(&self.path)))?;
+                cache.remember(note, self.hash)
+            }
+            _ => Ok(()),
         }
     }
 
@@ -328,6 +342,31 @@ mod tests {
         assert_eq!(open(), Ok(4));
         fs::write(path("it.fa"), ">second\nA\n").unwrap();
         assert_eq!(open(), Ok(4));
+    }
+
+    #[test]
+    fn a_job_keeps_a_small_reference_though_its_worker_restarts() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name: &str| folder.path().canonicalize().unwrap().join(name);
+        fs::write(path("it.fa"), ">first\nACGT\n").unwrap();
+        let hash = Reference::of_fasta(&path("it.fa"), None).unwrap().hash();
+        // Each start of a worker gives the job a new folder.
+        let open = |job_folder: &str| {
+            fs::create_dir(path(job_folder)).unwrap();
+            let host = Host {
+                roots: vec![path("")],
+                common_folder: Some(path(job_folder)),
+                cache: Some(Cache::open(&path("cache")).unwrap()),
+                small_cache: Some(Cache::open(&path("small-cache")).unwrap()),
+                on_demand: vec![sluice_mapreduce::OnDemand { hash, dataset: "hers".into() }],
+                ..Host::default()
+            };
+            Reference::open(&path("it.fa"), hash, &host).map(|it| it.bases())
+        };
+        assert_eq!(open("1.a"), Ok(4));
+        fs::write(path("it.fa"), ">second\nA\n").unwrap();
+        assert_eq!(open("1.b"), Ok(4));
+        assert!(matches!(open("2.c"), Err(Failure::LacksFile(..))), "another job never read it");
     }
 
     #[test]
