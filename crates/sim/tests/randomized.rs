@@ -1,4 +1,5 @@
-//! Ten thousand randomized runs of each [`Variation`]. To replay one with every event shown:
+//! Ten thousand randomized runs of each [`Variation`]. `FIRST_SEED` and `SEEDS` choose others. To
+//! replay one with every event shown:
 //!
 //! ```text
 //! VARIATION=edge-cases SEED=17 cargo test --release -p sluice-sim --test randomized replays -- --nocapture
@@ -16,7 +17,8 @@ fn setting(name: &str) -> Option<u64> {
 
 /// Runs every seed, and insists that each of the `rare` things happened in some.
 fn check_all_seeds(variation: Variation, rare: &[&str]) {
-    let seeds = 0..setting("SEEDS").unwrap_or(10_000);
+    let first = setting("FIRST_SEED").unwrap_or(0);
+    let seeds = first..first + setting("SEEDS").unwrap_or(10_000);
     let runs: Vec<_> = seeds
         .into_par_iter()
         .map(|seed| (seed, std::panic::catch_unwind(|| run_with_faults(variation, seed))))
