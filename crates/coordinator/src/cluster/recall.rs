@@ -45,7 +45,7 @@ impl Cluster {
             let other_receiver = || sound.iter().any(|it| could_take(workers, *it, item, holders));
             let (from, to) = (is_stalled(from.node), is_stalled(to.node));
             let is_replaceable = match purpose {
-                Purpose::Download => from && other_sender(),
+                Purpose::Download | Purpose::RemoteRead => from && other_sender(),
                 // The client can send a block again.
                 Purpose::Upload => (from && other_sender()) || ((from || to) && other_receiver()),
                 Purpose::Repair | Purpose::OutputCopy => {

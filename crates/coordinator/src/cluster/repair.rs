@@ -127,7 +127,9 @@ impl Cluster {
                         || worker.since.is_some_and(|left| now - left < REPAIR_GRACE)
                         || arriving.is_some_and(|first| worker.since < Some(first)))
             };
-            if self.replicas.is_safe(blob, workers) {
+            if self.replicas.is_relayed(blob) && self.replicas.is_safe(blob, workers) {
+                self.repair.review_soon(now);
+            } else if self.replicas.is_safe(blob, workers) {
                 let wanted = self.replicas.wanted_copies(blob);
                 let most = usize::from(wanted) + SPARE_COPIES;
                 let staying: Vec<_> =

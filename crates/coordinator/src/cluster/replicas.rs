@@ -61,6 +61,8 @@ struct Blob {
     dataset: Option<Arc<str>>,
     /// The worker that its latest copy is on its way to.
     copying: Option<NodeId>,
+    /// The flow for which it has been copied across a cut. While that lasts, no copy is surplus.
+    relayed_for: Option<Flow>,
     /// The size of the compressed form that its reducer holds, until a copy of it has failed.
     compressed_bytes: Option<u64>,
     renderer: Option<Renderer>,
@@ -160,6 +162,10 @@ impl Replicas {
         self.blobs.get(&blob).is_some_and(|blob| blob.copying.is_some())
     }
 
+    pub(super) fn is_relayed(&self, blob: BlobId) -> bool {
+        self.blobs.get(&blob).is_some_and(|blob| blob.relayed_for.is_some())
+    }
+
     /// The blobs that a flow keeps, in ascending order.
     pub fn kept_for(&self, flow: Flow) -> Vec<BlobId> {
         let kept = self.blobs.iter().filter(|(_, blob)| blob.owner == Some(Owner::Flow(flow)));
@@ -179,11 +185,13 @@ impl Replicas {
         self.placed_bytes.remove(&flow);
         self.copies_by_flow.remove(&flow);
         self.recalls.remove(&flow);
-        for (id, blob) in
-            self.blobs.iter_mut().filter(|(_, blob)| blob.owner == Some(Owner::Flow(flow)))
-        {
-            blob.owner = None;
-            self.unowned.insert(*id);
+        for (id, blob) in &mut self.blobs {
+            if blob.owner.take_if(|owner| *owner == Owner::Flow(flow)).is_some() {
+                self.unowned.insert(*id);
+            }
+            if blob.relayed_for.take_if(|it| *it == flow).is_some() {
+                blob.copying = None;
+            }
         }
     }
 
@@ -444,6 +452,33 @@ impl Cluster {
         let Some(from) = self.choose_sender(&holders, to) else { return false };
         self.want(flow, purpose, from, to, item);
         self.replicas.blobs.entry(id).or_default().copying = Some(to);
+        true
+    }
+
+    /// Sees to it that some worker which reaches `reader` has a blob of a data set. Returns false if
+    /// none has, and none can be sent it.
+    pub fn relay(&mut self, id: BlobId, flow: Flow, reader: NodeId) -> bool {
+        let (workers, now, stalled) = (&self.workers, self.now, self.table.stalled());
+        let reaches =
+            |from: NodeId, to| workers[from].can_send() && !workers.are_cut_off(now, from, to);
+        let holders = self.replicas.holders(id).to_vec();
+        let is_served = |to: NodeId| holders.iter().any(|from| reaches(*from, to));
+        if is_served(reader) || self.replicas.is_copying(id) {
+            return true;
+        }
+        let Some(item) = self.replicas.catalog_item(id) else { return false };
+        let between = workers.schedulable(now).filter(|(via, worker)| {
+            worker.free_bytes > item.bytes() && is_served(*via) && reaches(*via, reader)
+        });
+        let to = between.min_by_key(|(via, worker)| {
+            (worker.is_sick() || stalled.contains_key(via), self.rng.random::<u32>())
+        });
+        let Some((to, _)) = to else { return false };
+        let Some(from) = self.choose_sender(&holders, to) else { return false };
+        self.want(flow, Purpose::RemoteRead, from, to, item);
+        let blob = self.replicas.blobs.entry(id).or_default();
+        (blob.copying, blob.relayed_for) = (Some(to), Some(flow));
+        self.repair.review_soon(now);
         true
     }
 

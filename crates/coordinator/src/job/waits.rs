@@ -19,7 +19,7 @@ pub(super) enum Need {
     Worker,
     /// A file that the job's code needs.
     Attachment,
-    /// Room for a further copy of a part.
+    /// Room for a further copy of a part, or of a block that has to be relayed.
     Room,
     // Steps that keep failing through no fault of the job. Each need is met when its step succeeds.
     Map,

@@ -26,7 +26,7 @@ pub(in crate::job) struct Attempt {
 #[derive(Clone, Debug, PartialEq)]
 pub(in crate::job) enum AttemptState {
     /// These ranges are on their way to its worker. If there are none, that worker cannot reach some
-    /// holder, and the attempt waits for a thread of one that can.
+    /// holder, and the attempt waits for a thread of one that can, or for blocks to be relayed.
     Fetching(Vec<Range<u64>>),
     /// It has been mapping since this time.
     Mapping(Time),

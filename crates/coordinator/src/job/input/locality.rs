@@ -4,7 +4,7 @@ use super::coverage::non_empty;
 use crate::cluster::Cluster;
 use crate::cluster::replicas::Replicas;
 use crate::network::NodeId;
-use sluice_protocol::{Block, ContentHash, ContentId, DataFile, Location, Source, Split};
+use sluice_protocol::{BlobId, Block, ContentHash, ContentId, DataFile, Location, Source, Split};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -232,6 +232,12 @@ impl InputLocality {
             return vec![(need.clone(), Holders::only(replicas.holders(block.blob).to_vec()))];
         }
         self.holders(replicas, split.file, need)
+    }
+
+    /// The blobs that these ranges of a file are in, if it was uploaded.
+    pub fn blobs(&self, file: u32, ranges: &[Range<u64>]) -> BTreeSet<BlobId> {
+        let Location::Blocks(blocks) = &self.file(file).location else { return BTreeSet::new() };
+        ranges.iter().flat_map(|range| overlapping(blocks, range)).map(|it| it.blob).collect()
     }
 
     /// What a worker has of these ranges of a file.

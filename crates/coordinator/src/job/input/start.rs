@@ -82,7 +82,9 @@ impl MapStage {
         let view = self.view(cx.job, cx.cluster);
         if !policy::fetching::can_fetch(&view, &split, &needs, worker) {
             let all = [&self.attempts[id].needs[..], &needs].concat();
-            if policy::fetching::fetchers(&view, &self.attempts[id], &all).next().is_some() {
+            let has_fetcher =
+                policy::fetching::fetchers(&view, &self.attempts[id], &all).next().is_some();
+            if has_fetcher || self.relay(cx, id, &all) {
                 let state = AttemptState::Fetching(Vec::new());
                 return self.attempts.update_running(id, |it| (it.needs, it.state) = (all, state));
             }
@@ -124,10 +126,11 @@ impl MapStage {
             // With one split more than it has threads, two workers cannot wait for each other.
             let excess =
                 |id: &NodeId| i64::from(workers[*id].mapping) - i64::from(workers[*id].threads);
-            match fetchers.min_by_key(excess) {
+            match fetchers.min_by_key(excess).map(|worker| (worker, excess(&worker))) {
+                None if self.relay(cx, id, &self.attempts[id].needs) => {}
                 None => self.abandon(cx, id),
-                Some(worker) if excess(&worker) > 0 => {}
-                Some(worker) => {
+                Some((_, 1..)) => {}
+                Some((worker, _)) => {
                     let (mut attempt, again) =
                         (self.remove(cx, id), AttemptId(cx.cluster.fresh_id()));
                     cx.cluster.send(attempt.worker, FromLeader::Abandon(cx.job.id, id));
@@ -137,6 +140,30 @@ impl MapStage {
                 }
             }
         }
+    }
+
+    /// No one worker reaches all the blocks of these ranges. So those that the crew's anchor cannot
+    /// reach are copied to workers that it can. Says whether the attempt should wait for that.
+    fn relay(&self, cx: &mut Context, id: AttemptId, needs: &[Range<u64>]) -> bool {
+        let (attempt, view) = (&self.attempts[id], self.view(cx.job, cx.cluster));
+        let can_map = |anchor: &NodeId| {
+            policy::fetching::fetchers(&view, attempt, &[]).any(|it| it == *anchor)
+        };
+        let Some(anchor) = cx.job.crew.anchor().filter(can_map) else { return false };
+        let (file, flow) = (attempt.split.file, cx.job.flow());
+        let blobs = self.locality.blobs(file, needs);
+        let Some(stuck) = blobs.iter().find(|blob| !cx.cluster.relay(**blob, flow, anchor)) else {
+            return !blobs.is_empty();
+        };
+        let (workers, name) = (cx.cluster.workers(), &self.locality.file(file).name);
+        if cx.cluster.replicas().holders(*stuck).iter().any(|it| workers[*it].can_send()) {
+            let reason = format!(
+                "waiting for the network: no worker reaches all blocks of {name}, and none can \
+                 pass them on"
+            );
+            cx.wait_for(Need::Room, reason);
+        }
+        false
     }
 
     /// Notes which ranges an attempt still waits for, and starts it if there are none.
