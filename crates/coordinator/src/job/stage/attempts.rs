@@ -20,8 +20,10 @@ pub(in crate::job) struct ReduceAttempts {
     pub is_copy_held: bool,
     /// How many have failed on each machine, whoever was to blame.
     pub failed_on: BTreeMap<Port, u32>,
-    /// A worker on which they keep failing.
+    /// The worker that the partition was last taken from, for failing or for being late.
     pub excluded: Option<NodeId>,
+    /// Whether it has ever been taken from one for failing.
+    pub has_failed_a_reducer: bool,
     /// How often the partition's segments could not get through to each worker. The worker registry
     /// forgets such things sooner than a partition can try every worker, so without this it would
     /// go round the same few for ever.

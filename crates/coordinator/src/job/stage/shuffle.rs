@@ -203,13 +203,17 @@ impl Stage {
         }
     }
 
+    /// Takes a partition from a reducer on which it keeps failing, or has timed out.
     pub(super) fn move_away(&mut self, cx: &mut Context, partition: Partition) {
-        let reducer = self.partitions[partition].reducer;
-        if std::mem::replace(&mut self.partitions.attempts_mut(partition).excluded, reducer)
-            .is_some()
-        {
+        let attempts = self.partitions.attempts_mut(partition);
+        if std::mem::replace(&mut attempts.has_failed_a_reducer, true) {
             cx.give_up_base("two holders of a part have failed to reduce it");
         }
+        self.prefer_another(cx, partition);
+    }
+
+    fn prefer_another(&mut self, cx: &mut Context, partition: Partition) {
+        self.partitions.attempts_mut(partition).excluded = self.partitions[partition].reducer;
         self.place(cx, partition, None);
     }
 
@@ -252,7 +256,7 @@ impl Stage {
                 if left.is_zero() {
                     cx.set_seems_hung(reducer, true);
                     tracing::warn!(partition, "a part of the base is read by its other holder too");
-                    self.move_away(cx, partition);
+                    self.prefer_another(cx, partition);
                 }
             }
         }
