@@ -21,8 +21,6 @@ clears the debt. That also takes the dead disk out of the script, which is left 
 throughout, which the script does not. But they allow 120 s where it allows 35 s, so that they do not need a quiet machine. The script is
 unchanged, and holds with the old lab and the new.
 
-**Left.** These come from reading the code, and were not reproduced. A disk that dies after it has offered its kept runs, and before it has
-flushed them, is waited for until the flush times out after 120 s. And while a job has no finished map, a straggler is raced only after
-about forty times as long as its split should take. Both cost time, and not the answer.
+[Three more waits of this kind](bug-disk-dies-under-a-flush.md) were found by reading the code, and have been fixed since.
 
 **Cost.** A reduce on a base that is only slow, or that waits for a thread, may be done twice, and its segments then cross the switch again.

@@ -19,6 +19,9 @@ pub const MAX_DAMAGE_PAUSE: Duration = Duration::from_secs(600);
 pub const ENOUGH_REFUSALS: usize = 32;
 /// How much later than a worker that restarts its mounts may be, without a path being taken for wrong.
 pub const LATE_MOUNT: Duration = Duration::from_secs(10);
+/// The same for one that comes from an earlier leader. All machines may have restarted, and the file
+/// servers with them.
+pub const LATE_MOUNT_AFTER_ELECTION: Duration = Duration::from_secs(60);
 /// A task that has run for half of `--input-timeout`, but within these bounds, shows that what the job
 /// waited for is back. If the job gets no further, that is believed only so often.
 pub const MIN_RESPITE: Duration = Duration::from_secs(5);
@@ -277,6 +280,8 @@ pub const MIN_OVERDUE: Duration = Duration::from_secs(2);
 pub const MARGINS_BYTES: f64 = 150e3;
 /// Before any split is done, an attempt is taken to have this fraction of its age left.
 pub const UNTIMED_AGE_DIVISOR: f64 = 20.0;
+/// That ends when it has been overdue for so many seconds.
+pub const UNTIMED_PATIENCE_S: f64 = 10.0;
 /// A mapper that asks for more of its file gets at least this much.
 pub const MIN_REMOTE_RANGE_BYTES: u64 = 256 << 10;
 /// It may ask this often. Each range is as large as all before it, so no record needs more.
@@ -323,6 +328,9 @@ pub const REMAP_AFTER: Duration = Duration::from_secs(30);
 /// A task that reads a part of a base has this long, besides what a crawling disk would need for its
 /// input. Then the part's other holder tries too.
 pub const BASE_READ_PATIENCE: Duration = Duration::from_secs(5);
+/// A flush or a stage's map that alone holds a job up has this long, besides the time that its input
+/// would take to map again.
+pub const SILENT_DISK_PATIENCE: Duration = Duration::from_secs(10);
 /// How often one job goes round stalled senders, each time avoiding the worker for twice as long.
 pub const MAX_DETOURS: u32 = 3;
 /// The first time lasts no longer than this.

@@ -1,6 +1,7 @@
 //! Situations that a randomized run never reaches, since its faults are all temporary and its jobs
 //! are few.
 
+mod dead_disks;
 mod routes;
 
 use crate::client::{Client, shared_files, spec};
@@ -566,6 +567,47 @@ fn workers_that_are_back_before_their_mounts_do_not_make_a_new_job_fail() {
             (0..WORKERS).for_each(|node| world.worker(node).refuses = None);
         }
         world.commits_within(ms(600_000), client, &format!("seed {seed}"));
+    }
+}
+
+/// The new leader has seen no worker leave.
+#[test]
+fn late_mounts_do_not_make_a_job_fail_after_the_whole_cluster_has_restarted() {
+    for seed in 0..9 {
+        let mut world = cluster(seed);
+        world.checker.input = vec![40_000];
+        world.run(ms(10_000), |_| false);
+        let missing = Failure::Unreadable("no such file".into());
+        (0..WORKERS).for_each(|node| world.worker(node).refuses = Some(missing.clone()));
+        // In the last case, two workers are back long before the others.
+        let (mounted, others_back) =
+            [(3000, 100), (45_000, 100), (200_000, 190_000)][seed as usize % 3];
+        world.depose(LeaderFault::Killed, ms(2000));
+        (0..WORKERS).for_each(|it| world.restart(it, ms(if it < 2 { 100 } else { others_back })));
+        world.run(ms(5000), |_| false);
+        let client = world.submit("ada", 0);
+        world.run(ms(mounted), |_| false);
+        (0..WORKERS).for_each(|node| world.worker(node).refuses = None);
+        world.commits_within(ms(600_000), client, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_wrong_path_fails_a_job_at_once_in_a_new_cluster_and_a_while_after_a_restart() {
+    for has_restarted in [false, true] {
+        let mut world = cluster(0);
+        world.workload.poison = Some((JobId(1), u64::MAX));
+        let missing = Failure::Unreadable("no such file".into());
+        (0..WORKERS).for_each(|node| world.worker(node).refuses = Some(missing.clone()));
+        world.run(ms(3000), |_| false);
+        if has_restarted {
+            world.depose(LeaderFault::Killed, ms(2000));
+            (0..WORKERS).for_each(|node| world.restart(node, ms(100)));
+            world.run(ms(70_000), |_| false);
+        }
+        let client = world.submit("ada", 0);
+        assert!(world.answers_within(ms(2000), &[client]), "after a restart: {has_restarted}");
+        assert_eq!(world.status(client).message.as_deref(), Some("no such file"));
     }
 }
 

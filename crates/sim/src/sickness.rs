@@ -22,7 +22,7 @@ pub struct Sickness {
 #[derive(Default)]
 pub(crate) struct Health {
     port_slowdown: Option<f64>,
-    sync: Duration,
+    pub sync: Duration,
     pub read_rate: Option<f64>,
     /// If set, it reads whatever it sends, segments too, at so many bytes a second.
     pub send_rate: Option<f64>,
@@ -56,7 +56,7 @@ impl World {
         self.report_syncs(slow_sync, self.now + ms(2000));
     }
 
-    fn report_syncs(&mut self, node: usize, sync_began: Time) {
+    pub fn report_syncs(&mut self, node: usize, sync_began: Time) {
         self.on(node, ms(1000), move |world| {
             let took = (world.now - sync_began).min(world.worker(node).health.sync);
             if took >= ms(1000) {

@@ -151,6 +151,7 @@ impl Cluster {
 
     fn worker_joined(&mut self, node: NodeId, machine: &str, inventory: &Inventory) {
         self.note_arrival(node);
+        self.expect_mounts(node);
         self.adopted.worker_joined(node);
         self.workers.join(self.now, node, machine, inventory);
         self.recall_health(node);

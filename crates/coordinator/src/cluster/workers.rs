@@ -28,7 +28,8 @@ pub(crate) struct WorkerInfo {
     pub up: bool,
     /// When it last came or went.
     pub since: Option<Time>,
-    pub has_ever_left: bool,
+    /// Until then it may lack its mounts only because it is restarting.
+    pub mounts_due: Time,
     pub draining: bool,
     pub(super) health: WorkerHealth,
     pub threads: u32,
@@ -135,7 +136,7 @@ impl WorkerRegistry {
             address: String::new(),
             up: false,
             since: None,
-            has_ever_left: false,
+            mounts_due: Time(0),
             draining: false,
             health: WorkerHealth::default(),
             threads: 1,
@@ -180,7 +181,8 @@ impl WorkerRegistry {
     }
 
     pub fn leave(&mut self, now: Time, id: NodeId) {
-        (self[id].up, self[id].since, self[id].has_ever_left) = (false, Some(now), true);
+        (self[id].up, self[id].since) = (false, Some(now));
+        self[id].mounts_due = self[id].mounts_due.max(now + LATE_MOUNT);
         self[id].health.forget_symptom();
     }
 
@@ -270,6 +272,26 @@ impl Cluster {
     /// The cluster goes from idle to busy, so its workers are expected from now on.
     pub fn expect_workers(&mut self) {
         self.workers.wanted_since = self.now;
+    }
+
+    /// Gives a worker that is about to join time for its mounts, unless it is new to the cluster.
+    pub(super) fn expect_mounts(&mut self, id: NodeId) {
+        let worker = &mut self.workers[id];
+        let grace = match worker.since {
+            Some(_) => LATE_MOUNT,
+            None if self.meta.workers.contains(&worker.name) => LATE_MOUNT_AFTER_ELECTION,
+            None => return,
+        };
+        worker.mounts_due = worker.mounts_due.max(self.now + grace);
+    }
+
+    /// How many of the cluster's workers this leader has yet to see, if it is younger than `span`.
+    pub fn unseen_within(&self, span: Duration) -> usize {
+        let is_unseen = |name: &&String| {
+            self.workers.find(name).is_none_or(|id| self.workers[id].since.is_none())
+        };
+        let staying = self.meta.workers.difference(&self.meta.draining);
+        if self.now - self.began < span { staying.filter(is_unseen).count() } else { 0 }
     }
 
     /// How long after one worker the next is well overdue.

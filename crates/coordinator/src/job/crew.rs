@@ -6,6 +6,8 @@
 //!
 //! The other workers are *shunned*. They still serve input, but get no tasks, and whatever of theirs
 //! is still needed is made again. If no crew will do, nobody is shunned and the job waits.
+//!
+//! A worker whose disk seems dead is shunned too, for a while, whatever the state of the network.
 
 use super::context::{Context, JobCore};
 use super::input::MapStage;
@@ -14,14 +16,16 @@ use crate::network::NodeId;
 use crate::tuning::*;
 use sluice_protocol::{DEFAULT_COPIES, Time};
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct Crew {
     choice: Choice,
     /// When it was chosen, and what it was chosen from.
     chosen: Time,
-    basis: (u64, Vec<(bool, bool, usize)>),
+    basis: ([u64; 2], Vec<(bool, bool, usize)>),
+    /// The workers whose disks seem dead, and until when they are shunned.
+    avoided: BTreeMap<NodeId, Time>,
 }
 
 #[derive(Default, PartialEq)]
@@ -36,12 +40,20 @@ struct Choice {
 
 impl Crew {
     pub fn shuns(&self, worker: NodeId) -> bool {
-        self.choice.shunned.contains(&worker)
+        self.choice.shunned.contains(&worker) || self.avoided.contains_key(&worker)
+    }
+
+    pub fn shuns_any(&self) -> bool {
+        !self.choice.shunned.is_empty() || !self.avoided.is_empty()
+    }
+
+    pub fn avoid(&mut self, worker: NodeId, until: Time) {
+        self.avoided.insert(worker, until);
     }
 
     /// Whether all of the job's mappers can send to a worker.
     pub fn can_reduce(&self, worker: NodeId) -> bool {
-        !self.choice.remote.contains(&worker)
+        !self.choice.remote.contains(&worker) && !self.avoided.contains_key(&worker)
     }
 
     /// A worker that reaches all of the crew, if some do not.
@@ -56,6 +68,13 @@ impl Crew {
 
 /// Chooses the crew again if the network or the workers have changed. Says whether it is another.
 pub(super) fn review(cx: &mut Context, map: &MapStage) -> bool {
+    let (now, workers) = (cx.cluster.now(), cx.cluster.workers());
+    // The disk of one that has left may be replaced before it returns.
+    let over = cx.job.crew.avoided.extract_if(.., |id, until| *until <= now || !workers[*id].up);
+    (over.count() > 0) | review_choice(cx, map)
+}
+
+fn review_choice(cx: &mut Context, map: &MapStage) -> bool {
     let (now, workers, crew) = (cx.now(), cx.cluster.workers(), &cx.job.crew);
     let has_cuts = workers.ids().any(|id| workers.cut_off_from(now, id).next().is_some());
     let is_due = now - crew.chosen > CUT_OFF_FOR;
@@ -68,21 +87,24 @@ pub(super) fn review(cx: &mut Context, map: &MapStage) -> bool {
         let is_usable = is_usable(cx.cluster, cx.job, id);
         (workers[id].is_in_touch(), is_usable, workers.failing_links(now, id))
     };
-    let basis =
-        (cx.cluster.links_version(), workers.ids().filter(|_| has_cuts).map(state).collect());
+    let versions = [cx.cluster.links_version(), map.readers_version()];
+    let basis = (versions, workers.ids().filter(|_| has_cuts).map(state).collect());
     if basis == crew.basis && !(has_cuts && is_due) {
         cx.job.crew.chosen = if has_cuts { crew.chosen } else { now };
         return false;
     }
     let choice = if has_cuts { choose(cx.cluster, cx.job, map) } else { Choice::default() };
     let has_changed = choice != crew.choice;
-    cx.job.crew = Crew { choice, chosen: now, basis };
+    let crew = &mut cx.job.crew;
+    (crew.choice, crew.chosen, crew.basis) = (choice, now, basis);
     has_changed
 }
 
 fn is_usable(cluster: &Cluster, job: &JobCore, id: NodeId) -> bool {
     let worker = &cluster.workers()[id];
-    worker.is_schedulable(cluster.now()) && worker.can_run(&job.program)
+    worker.is_schedulable(cluster.now())
+        && worker.can_run(&job.program)
+        && !job.crew.avoided.contains_key(&id)
 }
 
 fn choose(cluster: &Cluster, job: &JobCore, map: &MapStage) -> Choice {
@@ -106,6 +128,7 @@ fn choose(cluster: &Cluster, job: &JobCore, map: &MapStage) -> Choice {
     net.needs
         .insert(workers.ids().filter(|id| cluster.has_attachments(*id, &job.program)).collect());
     net.needs.retain(|holders| holders.iter().any(|id| workers[*id].can_send()));
+    net.readers = map.reader_sets(&usable);
     net.machines = workers.machines(usable.iter().copied());
     net.machines = net.machines.min(job.spec.copies.max(DEFAULT_COPIES).into());
     let mut anchors = usable.clone();
@@ -151,6 +174,8 @@ struct Network<'a> {
     /// The job needs something from one worker of each of these lists, and so many machines.
     needs: BTreeSet<Vec<NodeId>>,
     machines: u32,
+    /// One of each of these has to be in the crew itself, since shared input is not passed on.
+    readers: BTreeSet<Vec<NodeId>>,
 }
 
 impl<'a> Network<'a> {
@@ -158,7 +183,8 @@ impl<'a> Network<'a> {
         let workers = cluster.workers();
         let cuts = workers.ids().map(|id| mask(cluster, workers.cut_off_from(cluster.now(), id)));
         let usable = workers.ids().map(|id| is_usable(cluster, job, id)).collect();
-        Network { cluster, cuts: cuts.collect(), usable, needs: BTreeSet::new(), machines: 0 }
+        let (needs, machines, readers) = Default::default();
+        Network { cluster, cuts: cuts.collect(), usable, needs, machines, readers }
     }
 
     fn is_cut(&self, a: NodeId, b: NodeId) -> bool {
@@ -185,7 +211,9 @@ impl<'a> Network<'a> {
             workers[*holder].can_send() && self.usable_of(crew).any(|id| !self.is_cut(*holder, id))
         };
         let serving = mask(self.cluster, workers.ids().filter(serves));
+        let members = mask(self.cluster, self.usable_of(crew));
         workers.machines(self.usable_of(crew)) >= self.machines
+            && self.readers.iter().all(|readers| has_any(&members, readers))
             && self.needs.iter().all(|holders| has_any(&serving, holders))
     }
 

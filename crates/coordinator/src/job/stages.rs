@@ -43,6 +43,9 @@ pub(super) struct Stages {
     /// How often the job has gone round a stalled sender: for remote reads by their ends, and for the
     /// rest in all. There is a limit, so that it also ends where every disk is slow.
     detours: BTreeMap<Option<[NodeId; 2]>, u32>,
+    /// When a task last ended, and how often the job has done without a worker that ended none.
+    last_news: Time,
+    silences: u32,
 }
 
 impl Stages {
@@ -59,6 +62,8 @@ impl Stages {
             check_waves_at: Time(0),
             held: None,
             detours: BTreeMap::new(),
+            last_news: Time(0),
+            silences: 0,
         }
     }
 
@@ -252,15 +257,64 @@ impl Stages {
                     if now - since > REMAP_AFTER && self.can_do_without(cx.cluster, worker) =>
                 {
                     cx.trace_fault(worker, "its disk keeps holding transfers up");
-                    // If it came back before its work was made again, it would be waited for anew.
-                    let span = VERDICT_LASTS + Duration::from_secs_f64(cx.elapsed_s());
-                    cx.cluster.write_off(worker, span.min(MAX_WRITE_OFF) * (1 << detours));
+                    let span = write_off_span(cx, detours);
+                    cx.cluster.write_off(worker, span);
                     cx.reconcile_in(Duration::ZERO);
                     true
                 }
                 _ => false,
             };
             self.detours.extend(is_detour.then_some((key, detours + 1)));
+        }
+    }
+
+    /// Does without a worker whose disk seems to have died under a flush or a stage's map.
+    ///
+    /// No other worker can race those. So once the job waits for nothing else, it waits for about as
+    /// long as it would take to map that worker's input again, and then does that.
+    fn go_round_silent_worker(&mut self, cx: &mut Context) {
+        let stage_maps = self.list.iter().flat_map(Stage::running_maps).map(|it| (it.1, it.2));
+        let tasks = Vec::from_iter(self.map.flushing(cx.job).chain(stage_maps));
+        let Some(began) = tasks.iter().map(|(_, began)| *began).max() else { return };
+        let (now, workers, job) = (cx.now(), cx.cluster.workers(), &*cx.job);
+        let silent = BTreeSet::from_iter(tasks.iter().map(|(worker, _)| *worker));
+        let usable = workers.schedulable_for(now, &job.program).map(|(id, _)| id);
+        let others = usable.filter(|id| !silent.contains(id) && job.crew.can_reduce(*id));
+        if self.silences >= MAX_DETOURS
+            || others.count() < silent.len()
+            || self.busy_workers() != silent
+        {
+            return;
+        }
+        let shunned = workers.ids().filter(|id| job.crew.shuns(*id));
+        let suspects = Vec::from_iter(silent.iter().copied().chain(shunned));
+        let speeds = workers.speeds(job.kind());
+        let patience = |worker: NodeId| {
+            let sources = self.list.iter().take(1).flat_map(|stage| stage.sources_on(worker));
+            let bytes = self.map.bytes_to_redo(cx.cluster, worker, sources, &suspects)?;
+            let redo_s = bytes as f64 / speeds[worker.0 as usize].max(1.0);
+            let redo = Duration::try_from_secs_f64(redo_s).ok()?;
+            let it = job.workers.get(&worker)?;
+            let next_report =
+                (it.last_progress > it.joined).then(|| it.last_progress + 2 * PROGRESS_INTERVAL);
+            let heard = began.max(self.last_news).max(next_report.unwrap_or(began));
+            let span = redo.saturating_add(SILENT_DISK_PATIENCE * (1 << self.silences));
+            Some((span.saturating_add(heard - now).saturating_sub(now - heard), worker))
+        };
+        match silent.iter().copied().filter_map(patience).min() {
+            None => {}
+            Some((left, _)) if !left.is_zero() => cx.reconcile_in(left.min(STALL_CHECK_INTERVAL)),
+            Some((_, worker)) => {
+                cx.trace_fault(
+                    worker,
+                    "its tasks have stopped, so others make again what it holds",
+                );
+                let until = now + write_off_span(cx, self.silences);
+                cx.job.crew.avoid(worker, until);
+                cx.set_seems_hung(worker, true);
+                self.silences += 1;
+                self.map.replan_soon();
+            }
         }
     }
 
@@ -285,6 +339,7 @@ impl Stages {
 
     /// Goes over every task, and sets right whatever a fault has upset.
     fn reconcile(&mut self, cx: &mut Context) {
+        self.go_round_silent_worker(cx);
         self.map.reconcile(cx);
         for worker in std::mem::take(&mut cx.job.faults.doubted) {
             self.list.iter_mut().for_each(|stage| stage.give_up_outputs_of(cx, worker));
@@ -339,6 +394,7 @@ impl Stages {
             cx.cluster.audit_input(cx.job.id, None);
         }
         if !matches!(event, TaskEvent::Checked(_) | TaskEvent::Failed(..)) {
+            self.last_news = cx.now();
             cx.set_seems_hung(worker, false);
             cx.job.waits.end(Need::Attachment);
         }
@@ -556,6 +612,13 @@ impl Stages {
             );
         }
     }
+}
+
+/// How long to do without a worker, after so many earlier detours. If it came back before its work
+/// was made again, it would be waited for anew.
+fn write_off_span(cx: &Context, detours: u32) -> Duration {
+    let span = VERDICT_LASTS + Duration::from_secs_f64(cx.elapsed_s());
+    span.min(MAX_WRITE_OFF) * (1 << detours)
 }
 
 /// Draws the conclusions from a failure that are the same for every task and transfer.

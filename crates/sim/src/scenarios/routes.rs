@@ -10,7 +10,7 @@ impl World {
         self.transfers.blocked_pairs.extend(cuts);
     }
 
-    fn spec_of(&mut self, client: usize) -> &mut JobSpec {
+    pub(super) fn spec_of(&mut self, client: usize) -> &mut JobSpec {
         let Request::Submit(spec) = &mut self.client_mut(client).script[0] else { unreachable!() };
         spec
     }
@@ -73,6 +73,30 @@ fn a_job_moves_to_the_side_that_has_its_input() {
 }
 
 #[test]
+fn a_job_moves_to_the_side_that_has_its_mount() {
+    for (seed, mut world) in both_plans(24) {
+        let failure = [Failure::Unreadable, Failure::Outage][seed as usize % 2]("no mount".into());
+        (0..6).for_each(|node| world.worker(node).refuses = Some(failure.clone()));
+        world.cut_for_good(WORKERS, |a, b| (a < 6) != (b < 6));
+        if seed % 4 < 2 {
+            // The leader learns of the cut from an earlier job.
+            let uploader = world.add_client("ada", put("more"));
+            assert_eq!(world.refusal(uploader), None);
+        }
+        if seed % 3 == 0 {
+            // For a while, nobody can read the input.
+            (6..WORKERS)
+                .for_each(|node| world.worker(node).refuses = Some(Failure::Outage("503".into())));
+            world.after(ms(30_000), |world| {
+                (6..WORKERS).for_each(|it| world.worker(it).refuses = None)
+            });
+        }
+        let client = world.submit("ada", 0);
+        world.commits_within(ms(120_000), client, &format!("seed {seed}"));
+    }
+}
+
+#[test]
 fn a_job_with_input_on_both_sides_says_so_and_ends_soon_after_they_meet_again() {
     for (seed, mut world) in both_plans(20) {
         world.checker.input = vec![150_000; WORKERS];
@@ -96,6 +120,23 @@ fn a_file_that_cannot_be_split_goes_to_the_worker_that_reaches_all_of_its_blocks
         assert_eq!(world.refusal(uploader), None);
         world.start(0);
         world.cut_for_good(WORKERS, |a, b| a != 0 && in_different_halves(a, b));
+        let client = world.submit("ada", 0);
+        world.spec_of(client).inputs = vec![Input::Dataset("reads".into())];
+        world.commits_within(ms(120_000), client, &format!("seed {seed}"));
+    }
+}
+
+/// The workers stand in a ring, and each reaches only its two neighbours.
+#[test]
+fn a_file_that_cannot_be_split_is_mapped_though_no_worker_reaches_all_of_its_blocks() {
+    for seed in 0..20 {
+        let mut world = cluster(seed);
+        world.workload.unsplittable_file = Some(0);
+        (5..WORKERS).for_each(|node| world.kill(node));
+        let upload = crate::client::put("reads", vec![("f0".into(), 1_200_000)], 12_000);
+        let uploader = world.add_client("ada", upload);
+        assert_eq!(world.refusal(uploader), None);
+        world.cut_for_good(5, |a, b| [2, 3].contains(&(b - a)));
         let client = world.submit("ada", 0);
         world.spec_of(client).inputs = vec![Input::Dataset("reads".into())];
         world.commits_within(ms(120_000), client, &format!("seed {seed}"));

@@ -146,7 +146,7 @@ impl MapStage {
     pub fn checked(&mut self, cx: &mut Context, worker: NodeId, failures: Vec<(u32, Failure)>) {
         let asked = self.checks.finish(worker);
         let is_read = |file: &&u32| failures.iter().all(|(failed, _)| failed != *file);
-        asked.iter().filter(is_read).for_each(|file| self.readers.has_read(*file));
+        asked.iter().filter(is_read).for_each(|file| self.readers.has_read(*file, worker));
         for (file, failure) in failures.into_iter().filter(|(file, _)| asked.contains(file)) {
             match failure {
                 Failure::Input(reason) => {
@@ -165,6 +165,7 @@ impl MapStage {
                     cx.setback(Need::Map, worker, &failure);
                     self.checks.repeat(file);
                 }
+                Failure::Outage(_) => self.readers.note_verdict(file, worker, false),
                 _ => {}
             }
         }

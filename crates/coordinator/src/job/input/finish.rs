@@ -15,7 +15,7 @@ impl MapStage {
             return self.abandon(cx, id);
         }
         cx.job.faults.has_mapped(worker);
-        self.readers.has_read(split.file);
+        self.readers.has_read(split.file, worker);
         let age = attempt.mapping_since().map(|since| cx.now() - since);
         let lost = self.input.lost(split);
         if let Some(lost) = lost.filter(|lost| lost.boundaries != mapped.boundaries) {

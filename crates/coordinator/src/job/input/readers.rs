@@ -3,9 +3,11 @@
 //! That is no fault of the job, so the worker pauses and tries again, and others go on meanwhile. The
 //! one exception is a wrong path or key, which shows as a file on shared storage that no worker has
 //! ever read, and that every worker is refused. To find that out, all are asked to check such a file.
+//!
+//! Under a partition the job's [crew](crate::job::crew) has to include a worker that can read each
+//! file. So while none of the crew is known to, the others are asked to check it too.
 
 use super::*;
-use crate::cluster::workers::WorkerInfo;
 use crate::job::blame::Backoff;
 
 #[derive(Default)]
@@ -14,6 +16,10 @@ pub(super) struct Readers {
     read: BTreeSet<u32>,
     /// The workers that were refused each of the others.
     refused: BTreeMap<u32, Refusals>,
+    /// For each file on shared storage that some worker could not read, whether each worker could when
+    /// it last tried. The number grows whenever one of these changes.
+    verdicts: BTreeMap<u32, BTreeMap<NodeId, bool>>,
+    version: u64,
     /// When each worker was last asked to check one of those.
     asked: BTreeMap<NodeId, Time>,
     /// The workers that have left during the job, and so may be back before their mounts.
@@ -31,19 +37,21 @@ struct Refusals {
 }
 
 impl Readers {
-    pub fn has_read(&mut self, file: u32) {
+    pub fn has_read(&mut self, file: u32, worker: NodeId) {
         self.read.insert(file);
         self.refused.remove(&file);
+        self.note_verdict(file, worker, true);
+    }
+
+    pub fn note_verdict(&mut self, file: u32, worker: NodeId, can_read: bool) {
+        if let Some(verdicts) = self.verdicts.get_mut(&file) {
+            self.version += u64::from(verdicts.insert(worker, can_read) != Some(can_read));
+        }
     }
 
     pub fn worker_left(&mut self, worker: NodeId) {
         self.restarted.insert(worker);
     }
-}
-
-/// Whether a worker has only just left or come back.
-fn is_restarting(worker: &WorkerInfo, now: Time) -> bool {
-    worker.has_ever_left && worker.since.is_some_and(|since| now - since < LATE_MOUNT)
 }
 
 impl MapStage {
@@ -67,14 +75,56 @@ impl MapStage {
                 && (it.up || it.since.is_some_and(|since| now - since < timeout))
         }));
         let are_all = others.is_empty()
-            && away.len() < by.len()
-            && !away.iter().any(|it| is_restarting(it, now));
+            && away.len() + cx.cluster.unseen_within(timeout) < by.len()
+            && away.iter().all(|it| now >= it.mounts_due);
         let are_enough = by.len() >= ENOUGH_REFUSALS
             && self.attempts.iter().all(|(_, it)| it.split.file != file);
         if by.len() > 1 && (are_all || are_enough) {
             return cx.job.fail(reason.clone());
         }
-        for worker in others {
+        self.ask_to_check(cx, others, &[file]);
+    }
+
+    /// Under a partition, finds out who can read the files that the crew cannot.
+    fn look_beyond_crew(&mut self, cx: &mut Context) {
+        let crew = &cx.job.crew;
+        if !crew.shuns_any() && crew.obstacle().is_none() {
+            return;
+        }
+        let witnesses = self.witnesses(cx);
+        let is_in_doubt = |(file, verdicts): &(&u32, &BTreeMap<NodeId, bool>)| {
+            let reads = |id: &NodeId| !crew.shuns(*id) && verdicts.get(id) == Some(&true);
+            match crew.obstacle() {
+                Some(_) => verdicts.values().any(|can_read| !can_read),
+                None => !self.input.is_claimed(**file) && !witnesses.iter().any(reads),
+            }
+        };
+        let files = self.readers.verdicts.iter().filter(is_in_doubt).map(|(file, _)| *file);
+        let files = Vec::from_iter(files.take(FILES_PER_CHECK));
+        self.ask_to_check(cx, witnesses, &files);
+    }
+
+    /// Grows whenever [`MapStage::reader_sets`] may have changed.
+    pub fn readers_version(&self) -> u64 {
+        self.readers.version
+    }
+
+    /// Lists of workers, each of which has all that may be able to read some of the shared input. A
+    /// file that none is known to read has no list, since no choice of workers would help.
+    pub fn reader_sets(&self, usable: &[NodeId]) -> BTreeSet<Vec<NodeId>> {
+        let trusted = || usable.iter().copied().filter(|id| !self.locality.is_excluded(*id));
+        let readers = |verdicts: &BTreeMap<NodeId, bool>| {
+            let may_read = trusted().filter(|id| verdicts.get(id) != Some(&false));
+            trusted().any(|id| verdicts.get(&id) == Some(&true)).then(|| may_read.collect())
+        };
+        let all = Some(Vec::from_iter(trusted())).filter(|all| !all.is_empty());
+        self.readers.verdicts.values().filter_map(readers).chain(all).collect()
+    }
+
+    /// Has those of these workers check the files that have not just been asked.
+    fn ask_to_check(&mut self, cx: &mut Context, workers: Vec<NodeId>, files: &[u32]) {
+        let now = cx.now();
+        for worker in workers {
             let is_due = self.readers.asked.get(&worker).is_none_or(|at| now - *at > FIRST_PAUSE)
                 && cx.job.is_running()
                 && cx.cluster.has_attachments(worker, &cx.job.program);
@@ -82,7 +132,7 @@ impl MapStage {
                 continue;
             }
             let check =
-                self.checks.start(worker, vec![file], &self.locality, cx.cluster.replicas());
+                self.checks.start(worker, files.to_vec(), &self.locality, cx.cluster.replicas());
             if !check.is_empty() {
                 self.readers.asked.insert(worker, now);
                 cx.enlist(worker);
@@ -107,13 +157,15 @@ impl MapStage {
             }
             return;
         }
+        readers.verdicts.entry(file).or_default();
+        readers.note_verdict(file, worker, false);
         cx.job.faults.bench(worker, now);
         self.shares.replan_soon();
         // An earlier leader may have seen the file read.
         if matches!(why, Failure::Unreadable(_))
             && !readers.read.contains(&file)
             && !readers.restarted.contains(&worker)
-            && !is_restarting(&cx.cluster.workers()[worker], now)
+            && now >= cx.cluster.workers()[worker].mounts_due
             && !cx.job.is_inherited
         {
             let refused = readers.refused.entry(file).or_default();
@@ -125,6 +177,7 @@ impl MapStage {
     /// Ends the pauses that are over, and notes if no worker is left that is trusted with the input.
     pub fn review_readers(&mut self, cx: &mut Context) {
         self.look_into_refusals(cx);
+        self.look_beyond_crew(cx);
         let (now, workers) = (cx.now(), cx.cluster.workers());
         if cx.job.faults.review_bench(now) {
             self.shares.replan_soon();

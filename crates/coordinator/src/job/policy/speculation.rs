@@ -199,9 +199,11 @@ fn racer(view: &MapView, attempt: &Attempt, thread_speed: f64, idle: &[Idle]) ->
     // An attempt that may never end is raced under any strategy, and even if its input has to move.
     let may_hang = may_hang(attempt, view.now());
     // One that is late is taken to need as long again as it is late. Before any split is done,
-    // nothing can be called late for a long while.
-    let left_s = match view.measured.input_bytes > 0 || may_hang {
-        true => (bytes / thread_speed - age_s).abs(),
+    // its speed is a guess, and the job's code may still be starting.
+    let expected_s = bytes / thread_speed;
+    let is_far_overdue = age_s > UNTIMED_PATIENCE_S + OVERDUE_FACTOR * expected_s;
+    let left_s = match view.measured.input_bytes > 0 || may_hang || is_far_overdue {
+        true => (expected_s - age_s).abs(),
         false => age_s / UNTIMED_AGE_DIVISOR,
     };
     if left_s <= MIN_GAIN_S || (!may_hang && !view.strategy().races_stragglers()) {

@@ -222,8 +222,13 @@ impl Stage {
         }
     }
 
-    /// Gives up the stage maps that seem to hang.
+    /// Gives up the stage maps that seem to hang, and those of workers that the job does without.
     pub fn time_out_maps(&mut self, cx: &mut Context) {
+        for (id, worker, _) in self.running_maps() {
+            if cx.job.crew.shuns(worker) {
+                self.drop_task(cx, id);
+            }
+        }
         let mut running = self.running_maps();
         running.retain(|(_, worker, began)| cx.has_timed_out(*worker, *began));
         for (id, worker, _) in running {

@@ -1,0 +1,87 @@
+//! What can be made again is not waited for, though its worker still sends heartbeats.
+
+use super::*;
+
+/// A task on a worker of this speed never ends, and reports no progress.
+const DEAD: f64 = 1e-3;
+
+#[test]
+fn a_disk_that_dies_after_it_has_offered_its_kept_runs_is_not_waited_for() {
+    for (seed, mut world) in both_plans(24) {
+        world.workload.keep_limit = u64::MAX;
+        world.checker.input.iter_mut().zip(0..).for_each(|(bytes, file)| *bytes += file);
+        world.run(ms(5000), |_| false);
+        let first = world.submit("ada", 0);
+        world.commits_within(ms(60_000), first, "the first night");
+        let (second, node) = (world.submit("ada", 0), seed as usize % WORKERS);
+        // A flush that has begun still ends, so with stages it may be their maps that hang.
+        let is_time = |world: &World| {
+            let state = &world.nodes[node].worker.as_ref().expect("it is a worker").state;
+            let job = state.job(JobId(2)).ok();
+            match seed % 3 == 0 && world.workload.staged.is_some() {
+                true => job.is_some_and(|job| job.map_outputs().next().is_some()),
+                false => job.is_some(),
+            }
+        };
+        assert!(world.run(ms(10_000), is_time), "seed {seed}");
+        // Its offer is under way, and takes no longer for this.
+        world.run(ms(1), |_| false);
+        (world.worker(node).speed, world.worker(node).health.sync) = (DEAD, ms(36_000_000));
+        world.report_syncs(node, world.now);
+        world.commits_within(ms(40_000), second, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_straggler_is_soon_raced_though_no_split_of_its_job_is_done() {
+    for seed in 0..10 {
+        let mut world = cluster(seed);
+        (0..WORKERS).for_each(|node| world.worker(node).speed = 20e3);
+        world.run(ms(5000), |_| false);
+        // This tells the leader that a split takes a few seconds.
+        let first = world.submit("ada", 0);
+        world.commits_within(ms(600_000), first, "the first job");
+        world.checker.input = vec![30_000];
+        (0..WORKERS).for_each(|node| world.worker(node).speed = DEAD);
+        let second = world.submit("ada", 0);
+        let is_mapping = |world: &World, node: usize| {
+            let mut jobs = world.nodes[node].worker.iter().flat_map(|it| it.state.jobs());
+            jobs.any(|(_, job)| !job.busy_attempts().is_empty())
+        };
+        assert!(world.run(ms(5000), |world| (0..WORKERS).any(|node| is_mapping(world, node))));
+        // The try that has begun stays as slow as it was.
+        (0..WORKERS).for_each(|node| world.worker(node).speed = 20e3);
+        world.commits_within(ms(40_000), second, &format!("seed {seed}"));
+    }
+}
+
+/// Both holders of the base hang. A partition leaves the first on a mere suspicion, and the second
+/// when it has timed out. By then the first has been mended.
+#[test]
+fn a_base_is_not_given_up_for_one_suspicion_and_one_timeout() {
+    for seed in 0..10 {
+        let mut world = staged_cluster(seed);
+        (2..WORKERS).for_each(|node| world.kill(node));
+        for night in 0..2 {
+            let client = world.submit("ada", 0);
+            let spec = world.spec_of(client);
+            (spec.series, spec.reducers) =
+                (Some(ContentHash::default()), (night == 0).then_some(2));
+            for (input, file) in spec.inputs.iter_mut().zip(0..) {
+                let Input::File(input) = input else { continue };
+                input.name = format!("f{file}.{} s{file}", if file == 0 { night } else { 0 });
+            }
+            if night == 1 {
+                (2..WORKERS).for_each(|node| world.start(node));
+                (0..2).for_each(|node| world.worker(node).health.sync = ms(36_000_000));
+                world.run(ms(60_000), |_| false);
+                let mended = seed as usize % 2;
+                world.worker(mended).health.sync = Duration::ZERO;
+                world.restart(mended, ms(100));
+            }
+            world.commits_within(ms(3_600_000), client, &format!("seed {seed}"));
+        }
+        assert!(world.marks.0.contains_key("a part was built on a base"), "seed {seed}");
+        assert!(!world.marks.0.contains_key("a base was given up"), "seed {seed}");
+    }
+}
