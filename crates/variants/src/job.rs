@@ -1,5 +1,6 @@
 //! The job as the engine sees it.
 
+use crate::count::mates;
 use crate::input::{self, HeaderCache};
 use crate::pileup::{Allele, Pileup};
 use crate::reference::{Contig, LazyReference, Reference};
@@ -77,11 +78,18 @@ impl Job for Counting {
     }
 
     fn combine(&self, key: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {
+        if Key::pileup_of_claims(key).is_some() {
+            value.extend_from_slice(other);
+            return Ok(());
+        }
         let combine = if Key::is_pileup(key) { pileup::combine } else { pileup::combine_strands };
         combine(value, other).ok_or_else(undecodable)
     }
 
     fn compact(&self, key: &[u8], value: &mut Vec<u8>) -> Result<()> {
+        if Key::pileup_of_claims(key).is_some() {
+            return mates::compact(value);
+        }
         if Key::is_pileup(key) { pileup::compact(value).ok_or_else(undecodable) } else { Ok(()) }
     }
 
@@ -165,7 +173,7 @@ impl SkewSplitter for Counting {
             }
         };
         options.prepared.0.sites.in_window(window).for_each(&mut expect_row);
-        if options.only_sites {
+        if options.only_sites || Key::pileup_of_claims(key).is_some() {
             return Ok(());
         }
         // Partition bounds are chosen when few samples have been seen. Where errors come within one
@@ -205,6 +213,15 @@ impl SkewSplitter for Counting {
         let offsets = |index: usize| {
             window.offsets_between(index.checked_sub(1).and_then(bound), bound(index))
         };
+        if Key::pileup_of_claims(key).is_some() {
+            for range in 0..=bounds.len() {
+                let claims = mates::share(value, &offsets(range))?;
+                if !claims.is_empty() {
+                    share(range, &claims);
+                }
+            }
+            return Ok(());
+        }
         let (mut pileup, mut coded) = (Pileup::default(), Vec::new());
         pileup.decode(value).ok_or_else(undecodable)?;
         for (range, pileup) in pileup.shares((0..=bounds.len()).map(offsets)).enumerate() {

@@ -166,6 +166,9 @@ pub struct Key;
 impl Key {
     /// Follows the window if an allele does. It sorts after any name, since UTF-8 never has it.
     const LONG_INDEL: u8 = 0xff;
+    /// Follows the sample if a read's name does. No sample's name has it, so claims sort directly
+    /// after their pileup.
+    const CLAIMS: u8 = 0;
     const INSERTION: u8 = 0;
     const DELETION: u8 = 1;
 
@@ -190,6 +193,25 @@ impl Key {
         key.extend(sample);
     }
 
+    /// Replaces `key` with that of the [claims](crate::count::mates) of a sample's reads of one name.
+    pub fn write_claims(window: Window, sample: &[u8], name: &[u8], key: &mut Vec<u8>) {
+        Key::write(window, None, sample, key);
+        key.push(Key::CLAIMS);
+        key.extend(name);
+    }
+
+    /// For a key of claims, that of the pileup which they follow.
+    pub fn pileup_of_claims(key: &[u8]) -> Option<&[u8]> {
+        let rest = key.get(KEY_BYTES..).filter(|_| Key::is_pileup(key))?;
+        Some(&key[..KEY_BYTES + memchr::memchr(Key::CLAIMS, rest)?])
+    }
+
+    /// The sample in a pileup's key.
+    pub fn sample_of_pileup(key: &[u8]) -> Result<&str> {
+        key.get(KEY_BYTES..).and_then(|it| str::from_utf8(it).ok()).ok_or_else(undecodable)
+    }
+
+    /// Whether the key is a pileup's, or that of claims on one.
     pub fn is_pileup(key: &[u8]) -> bool {
         key.get(KEY_BYTES) != Some(&Key::LONG_INDEL)
     }

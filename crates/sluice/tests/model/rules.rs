@@ -100,6 +100,8 @@ pub fn count(
 ) -> (Table, BTreeMap<String, u64>) {
     let mut samples = BTreeMap::<String, Pileup>::new();
     let mut counters = BTreeMap::new();
+    // The reads that count, by their sample, their contig and their name.
+    let mut templates = BTreeMap::<_, Vec<&Read>>::new();
     for file in files {
         for sample in declared_samples(file, options) {
             samples.entry(sample).or_default();
@@ -112,13 +114,18 @@ pub fn count(
             let counter = match placed_on(contig, read, reference, options) {
                 Ok(contig) => {
                     let sample = sample_of(file, read.group.as_deref(), options);
-                    samples.entry(sample).or_default().add(read, contig, reference, options);
+                    templates.entry((sample, contig, &read.name)).or_default().push(read);
                     "reads_counted"
                 }
                 Err(dropped) => dropped,
             };
             *counters.entry(counter.to_owned()).or_default() += 1;
         }
+    }
+
+    for ((sample, contig, _), reads) in templates {
+        let pileup = samples.entry(sample).or_default();
+        reads.iter().for_each(|read| pileup.add(read, &reads, contig, reference, options));
     }
 
     let seen = samples.values().flat_map(|pileup| pileup.alleles.keys());
@@ -233,8 +240,24 @@ fn placed_on(
 }
 
 /// Whether `--count-mates-once` leaves this position of a read to its mate.
-fn is_left_to_mate(read: &Read, position: usize) -> bool {
-    let Some(mate) = read.mate_position_on_same_contig else { return false };
+fn is_left_to_mate(read: &Read, namesakes: &[&Read], position: usize, options: &Options) -> bool {
+    let Some((is_later, cut)) = side_and_cut(read) else { return false };
+    let counts_there = |mate: &&Read| {
+        let Some((mate_is_later, its_cut)) = side_and_cut(mate) else { return false };
+        let span: usize =
+            mate.cigar.iter().filter(|it| "MDN=X".contains(it.1)).map(|it| it.0).sum();
+        mate_is_later != is_later
+            && mate_is_later == (position >= its_cut)
+            && (mate.position..mate.position + span).contains(&position)
+            && mate.mate_position_on_same_contig <= Some(position)
+            && (!mate.bases.is_empty() || options.min_baseq == 0)
+    };
+    is_later != (position >= cut) && namesakes.iter().any(counts_there)
+}
+
+/// Whether a read is the later of a proper pair, and where that one's half begins.
+fn side_and_cut(read: &Read) -> Option<(bool, usize)> {
+    let mate = read.mate_position_on_same_contig?;
     let is_proper = read.flags & PAIRED_AND_PROPER == PAIRED_AND_PROPER
         && read.flags & (SECONDARY_OR_SUPPLEMENTARY | MATE_UNMAPPED) == 0;
     let is_only = |flag| read.flags & (FIRST_OF_PAIR | SECOND_OF_PAIR) == flag;
@@ -244,11 +267,7 @@ fn is_left_to_mate(read: &Read, position: usize) -> bool {
     if read.template_length <= 600 {
         cut = cut.max(read.position.min(mate) + read.template_length / 2);
     }
-    let is_in_mate = read.mate_cigar.as_ref().is_none_or(|cigar| {
-        let span = cigar.iter().filter(|it| "MDN=X".contains(it.1)).map(|it| it.0).sum::<usize>();
-        position < mate + span
-    });
-    is_proper && is_in_mate && (is_earlier && position >= cut || is_later && position < cut)
+    (is_proper && (is_earlier || is_later)).then_some((is_later, cut))
 }
 
 // What does a read show?
@@ -334,12 +353,20 @@ struct Pileup {
 }
 
 impl Pileup {
-    fn add(&mut self, read: &Read, contig: usize, reference: &[Contig], options: &Options) {
+    /// `namesakes` are the sample's reads of the same name that count on this contig.
+    fn add(
+        &mut self,
+        read: &Read,
+        namesakes: &[&Read],
+        contig: usize,
+        reference: &[Contig],
+        options: &Options,
+    ) {
         let strand = usize::from(read.flags & REVERSE != 0);
         for Entry { position, quality, kind } in entries(read) {
             if quality < options.min_baseq
                 || options.exclude_spliced && matches!(kind, Kind::Skipped)
-                || options.count_mates_once && is_left_to_mate(read, position)
+                || options.count_mates_once && is_left_to_mate(read, namesakes, position, options)
             {
                 continue;
             }

@@ -16,6 +16,7 @@ pub struct ReadGroup {
 
 #[derive(Clone)]
 pub struct Read {
+    pub name: String,
     pub flags: u16,
     pub contig: String,
     pub position: usize,
@@ -25,8 +26,6 @@ pub struct Read {
     pub mate_position_on_same_contig: Option<usize>,
     /// `TLEN`, without its sign.
     pub template_length: usize,
-    /// The mate's CIGAR, from the `MC` tag.
-    pub mate_cigar: Option<Vec<(usize, char)>>,
     /// Empty without `SEQ`.
     pub bases: Vec<char>,
     /// Empty without `QUAL`.
@@ -50,7 +49,7 @@ impl Read {
         // A star stands for a field that is left out.
         let fields = Vec::from_iter(line.split('\t').map(|it| if it == "*" { "" } else { it }));
         let [
-            _,
+            name,
             flags,
             contig,
             position,
@@ -68,12 +67,12 @@ impl Read {
         };
         let has_mate_nearby = (mate_contig == "=" || mate_contig == contig) && mate != "0";
         Read {
+            name: name.into(),
             flags: flags.parse().unwrap(),
             contig: contig.into(),
             position: position.parse().unwrap(),
             mapq: mapq.parse().unwrap(),
             cigar: parse_cigar(cigar),
-            mate_cigar: tag(line, "MC:Z:").as_deref().map(parse_cigar),
             mate_position_on_same_contig: has_mate_nearby.then(|| mate.parse().unwrap()),
             template_length: length.trim_start_matches('-').parse().unwrap(),
             bases: bases.chars().collect(),

@@ -18,6 +18,9 @@ const BYTES_PER_WINDOW: u64 = 2048;
 const MIN_BYTES: usize = 256 << 10;
 const MAX_BYTES: usize = 256 << 20;
 
+/// Stands for the share of a read that counts whole.
+const WHOLE: Range<u32> = 0..u32::MAX;
+
 /// A read is fetched from memory while so many before it are counted.
 const PREFETCHED_READS: usize = 8;
 
@@ -65,11 +68,11 @@ impl<'a> Backlog<'a> {
         read: &Read<'_>,
         (contig, position): (u32, u32),
         sample: u32,
-        left_to_mate: Range<u32>,
+        share: Option<Range<u32>>,
     ) -> Result<()> {
         // A read that fills a window gains nothing by waiting.
         if read.length + read.cigar.len() > WIDTH as usize {
-            return kernel.add(read, (contig, position), sample, left_to_mate);
+            return kernel.add(read, (contig, position), sample, share);
         }
         if self.reads.capacity() == 0 {
             self.reads.reserve_exact(self.max_bytes + 4 * WIDTH as usize + 2 * LANES);
@@ -77,7 +80,7 @@ impl<'a> Backlog<'a> {
         let window = self.reference.number_of(Window::of(contig, position));
         self.order.push(window << 32 | self.reads.len() as u64);
 
-        let Range { start, end } = left_to_mate;
+        let Range { start, end } = share.unwrap_or(WHOLE);
         let (flags, length, operations) =
             (read.flags.into(), read.length as u32, read.cigar.len() as u32);
         let numbers = [contig, position, sample, flags, start, end, length, operations];
@@ -128,9 +131,13 @@ impl<'a> Backlog<'a> {
                 packed,
                 qualities: self.qualities.as_flattened(),
                 group: None,
-                mate_cigar: None,
             };
-            kernel.add(&read, (contig, position), sample, start..end)?;
+            kernel.add(
+                &read,
+                (contig, position),
+                sample,
+                Some(start..end).filter(|it| *it != WHOLE),
+            )?;
         }
         self.reads.clear();
         self.order.clear();

@@ -65,13 +65,13 @@ impl<'a> Kernel<'a> {
     }
 
     /// Counts a read that has a [`Read::span`] and begins at `position` of the reference's
-    /// `contig`, except at the positions that it [leaves to its mate](Read::left_to_mate).
+    /// `contig`, or only its `share` of the positions from there on.
     pub fn add(
         &mut self,
         read: &Read<'_>,
         (contig, position): (u32, u32),
         sample: u32,
-        left_to_mate: Range<u32>,
+        share: Option<Range<u32>>,
     ) -> Result<()> {
         if read.length == 0 && self.min_baseq > 0 {
             return Ok(());
@@ -80,15 +80,14 @@ impl<'a> Kernel<'a> {
         let threshold = read.threshold(self.min_baseq);
         let strand = usize::from(read.flags & REVERSE != 0);
         let placed = Placed { read, contig, sample, strand, threshold };
-        if !left_to_mate.is_empty() {
-            let shares = [position..left_to_mate.start, left_to_mate.end..u32::MAX];
-            for share in shares.into_iter().filter(|share| !share.is_empty()) {
-                read.tidy_cigar(&mut self.cigar);
-                clip_cigar(&mut self.cigar, share.start - position);
-                truncate_cigar(&mut self.cigar, share.end - share.start);
-                self.follow_cigar::<false>(&placed, share.start, share.end)?;
+        if let Some(share) = share {
+            if share.is_empty() {
+                return Ok(());
             }
-            return Ok(());
+            read.tidy_cigar(&mut self.cigar);
+            clip_cigar(&mut self.cigar, share.start - position);
+            truncate_cigar(&mut self.cigar, share.end - share.start);
+            return self.follow_cigar::<false>(&placed, share.start, share.end);
         }
         read.tidy_cigar(&mut self.cigar);
         if threshold == 0 || !Projection::suits(read, &self.cigar) {
@@ -350,7 +349,7 @@ fn low_quality_run<'q>(
 }
 
 /// `positions`, divided at the edges of windows.
-fn split_at_windows(
+pub fn split_at_windows(
     contig: u32,
     mut positions: Range<u32>,
 ) -> impl Iterator<Item = (Window, Range<usize>)> {

@@ -5,6 +5,7 @@ mod backlog;
 mod builder;
 mod compare;
 mod kernel;
+pub mod mates;
 mod order;
 mod projection;
 mod read;
@@ -26,6 +27,7 @@ use kernel::Kernel;
 use order::ReadOrder;
 use sluice_mapreduce::{Cautions, Emit, Failure, InputSplit, Result};
 use std::fmt::Display;
+use std::ops::Range;
 
 /// More would weigh on every report of a map output.
 const MAX_MARKED_GROUPS: usize = 1024;
@@ -128,18 +130,18 @@ impl<'a> Counter<'a> {
                         );
                     }
                     let sample = self.sample_of(read).map_err(bad)?;
-                    let once = self.options.pileup.count_mates_once;
-                    let left = once.then(|| read.left_to_mate()).flatten().unwrap_or_default();
+                    let positions = position..position + span as u32;
+                    let share = self.share_with_mate(read, (contig, positions), sample)?;
                     if self.order.is_ascending() {
                         self.kernel.builders.advance(Window::of(contig, position))?;
-                        self.kernel.add(read, (contig, position), sample, left)?;
+                        self.kernel.add(read, (contig, position), sample, share)?;
                     } else {
                         self.backlog.add(
                             &mut self.kernel,
                             read,
                             (contig, position),
                             sample,
-                            left,
+                            share,
                         )?;
                     }
                     Outcome::Counted
@@ -150,6 +152,23 @@ impl<'a> Counter<'a> {
         };
         self.outcomes[outcome as usize] += 1;
         Ok(())
+    }
+
+    /// The positions at which a read counts whatever its mate does, unless those are all.
+    #[inline]
+    fn share_with_mate(
+        &mut self,
+        read: &Read<'_>,
+        place: (u32, Range<u32>),
+        sample: u32,
+    ) -> Result<Option<Range<u32>>> {
+        let options = &self.options.pileup;
+        // No entry of a read without `SEQ` reaches any least quality.
+        let applies = options.count_mates_once && (read.length > 0 || options.min_baseq == 0);
+        let Some(halves) = applies.then(|| read.halves()).flatten() else { return Ok(None) };
+        let sample = &self.header.samples.names[sample as usize];
+        mates::emit(read, place, &halves, sample, self.kernel.builders.out)?;
+        Ok(Some(halves.own))
     }
 
     #[inline]

@@ -47,8 +47,6 @@ pub struct Read<'a> {
     pub qualities: &'a [u8],
     /// The `RG` tag.
     pub group: Option<&'a [u8]>,
-    /// The `MC` tag, which is the mate's CIGAR as text. It may be left out as `mate` may.
-    pub mate_cigar: Option<&'a [u8]>,
 }
 
 #[derive(Clone, Copy)]
@@ -57,6 +55,15 @@ pub struct Mate {
     pub position: u32,
     /// `TLEN`, without its sign.
     pub template_length: u32,
+}
+
+/// How a read of a pair divides the positions from its start on.
+pub struct Halves {
+    pub is_later: bool,
+    pub own: Range<u32>,
+    /// The read counts here only where its mate does not.
+    pub mates: Range<u32>,
+    pub mate_position: u32,
 }
 
 /// The kinds of CIGAR operation that differ in how they count.
@@ -109,14 +116,11 @@ impl<'a> Read<'a> {
         Ok(span)
     }
 
-    /// The positions that the read leaves to its mate if mates are counted once, none of them
-    /// before its start. Of a proper pair, the mate that begins first counts up to the template's
-    /// middle, and the other from there on, so that neither strand is favoured. If they begin
-    /// together, the second of the pair takes the first half. But a read that knows where its mate
-    /// ends leaves it nothing beyond that.
-    ///
-    /// Both mates find the same cut from their own records, so they need not be in one split.
-    pub fn left_to_mate(&self) -> Option<Range<u32>> {
+    /// The read's half and its mate's, if mates are counted once. Of a proper pair, the mate that
+    /// begins first has the positions up to the template's middle, and the other those from there
+    /// on, so that neither strand is favoured. If they begin together, the second of the pair takes
+    /// the first half. Both mates find the same cut from their own records.
+    pub fn halves(&self) -> Option<Halves> {
         let ((_, position), mate) = self.place.zip(self.mate)?;
         if self.flags & (PROPER_PAIR | MATE_UNMAPPED | SECONDARY | SUPPLEMENTARY) != PROPER_PAIR {
             return None;
@@ -124,15 +128,14 @@ impl<'a> Read<'a> {
         let length = Some(mate.template_length).filter(|length| *length <= MAX_HALVED_TEMPLATE);
         let middle = position.min(mate.position) + length.unwrap_or(0) / 2;
         let cut = middle.max(position).max(mate.position);
-        let span = self.mate_cigar.and_then(span_of_text).unwrap_or(u32::MAX);
-        let mate_end = mate.position.saturating_add(span);
-        match (position.cmp(&mate.position), self.flags & (FIRST_OF_PAIR | SECOND_OF_PAIR)) {
-            (Ordering::Less, _) | (Ordering::Equal, SECOND_OF_PAIR) => Some(cut..mate_end),
-            (Ordering::Greater, _) | (Ordering::Equal, FIRST_OF_PAIR) => {
-                Some(position..cut.min(mate_end))
-            }
-            (Ordering::Equal, _) => None,
-        }
+        let (before, after) = (position..cut, cut..u32::MAX);
+        let (is_later, own, mates) =
+            match (position.cmp(&mate.position), self.flags & (FIRST_OF_PAIR | SECOND_OF_PAIR)) {
+                (Ordering::Less, _) | (Ordering::Equal, SECOND_OF_PAIR) => (false, before, after),
+                (Ordering::Greater, _) | (Ordering::Equal, FIRST_OF_PAIR) => (true, after, before),
+                (Ordering::Equal, _) => return None,
+            };
+        Some(Halves { is_later, own, mates, mate_position: mate.position })
     }
 
     /// Replaces `tidy` with the CIGAR less padding and empty operations, and with equal neighbours
@@ -171,16 +174,6 @@ impl<'a> Read<'a> {
             false => 0,
         }
     }
-}
-
-/// How many positions a CIGAR spans that is written as in SAM, if it is one.
-fn span_of_text(cigar: &[u8]) -> Option<u32> {
-    let spans = cigar.split_inclusive(|byte| !byte.is_ascii_digit()).map(|operation| {
-        let (letter, digits) = operation.split_last().filter(|it| OPERATIONS.contains(it.0))?;
-        let length = str::from_utf8(digits).ok()?.parse::<u32>().ok()?;
-        Some(if b"MDN=X".contains(letter) { length } else { 0 })
-    });
-    spans.reduce(|sum, span| sum?.checked_add(span?))?
 }
 
 pub fn code_at(packed: &[u8], index: usize) -> u8 {

@@ -78,7 +78,6 @@ pub fn parse(bytes: &[u8]) -> Result<Read<'_>, &'static str> {
         packed: &bytes[packed..],
         qualities: &bytes[qualities..],
         group: None,
-        mate_cigar: None,
     };
     let mut tags = &bytes[tags..fixed.record_bytes()];
     while !tags.is_empty() {
@@ -89,7 +88,6 @@ pub fn parse(bytes: &[u8]) -> Result<Read<'_>, &'static str> {
             .ok_or(BAD_TAGS)?;
         match (&[first, second, kind], value) {
             (b"RGZ", [group @ .., 0]) if read.group.is_none() => read.group = Some(group),
-            (b"MCZ", [cigar @ .., 0]) => read.mate_cigar = Some(cigar),
             (b"CGB", _) => read.take_long_cigar(long_cigar(value)),
             _ => {}
         }

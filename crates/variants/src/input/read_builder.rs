@@ -68,7 +68,6 @@ impl ReadBuilder {
             packed: &self.packed,
             qualities: &self.qualities,
             group: None,
-            mate_cigar: None,
         };
         read.take_long_cigar(&self.long_cigar);
         read

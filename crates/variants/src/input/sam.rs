@@ -148,13 +148,12 @@ fn parse<'a>(
     }
     builder.encode_from(0);
 
-    let (mut group, mut mate_cigar) = (None, None);
+    let mut group = None;
     for tag in fields {
         if !matches!(tag, [_, _, b':', _, b':', ..]) {
             return Err("its tags are malformed");
         }
         group = group.or(tag.strip_prefix(b"RG:Z:"));
-        mate_cigar = tag.strip_prefix(b"MC:Z:").or(mate_cigar);
         if let Some([b'I' | b'i', b',', operations @ ..]) = tag.strip_prefix(b"CG:B:") {
             let operation = |digits| {
                 let word = number(digits).or_else(|| number(digits).map(i32::cast_unsigned));
@@ -171,7 +170,6 @@ fn parse<'a>(
         place: contig.zip(position.checked_sub(1)),
         mate,
         group,
-        mate_cigar,
         ..builder.finish()
     })
 }

@@ -143,13 +143,15 @@ impl Variants {
     /// A hash of all that decides the rows and their counts, except how each file's samples are named
     /// and what its index skips, which are its premises.
     /// There is none if samples can earn a row together, because an earlier output lacks the few reads
-    /// that each has for a new allele.
+    /// that each has for a new allele. Nor is there if mates are counted once, which leaves the stages
+    /// nothing to save.
     pub(crate) fn series(&self) -> Option<ContentHash> {
         let Variants { pileup, thresholds, only_sites, prepared, .. } = self;
         let Prepared { reference, regions, sites, sheet: _, index_chunks: _ } = &prepared.0;
         let all = (pileup, thresholds, only_sites, reference, regions, sites);
         let bytes = postcard::to_stdvec(&all).expect("a vector can grow");
-        thresholds.min_cohort_alt_reads.is_none().then(|| ContentHash::of(&bytes))
+        (thresholds.min_cohort_alt_reads.is_none() && !pileup.count_mates_once)
+            .then(|| ContentHash::of(&bytes))
     }
 
     /// What the options ask for that can be judged only when all files and samples are known.
@@ -196,7 +198,7 @@ impl Variants {
 impl JobFactory for Variants {
     const NAME: &'static str = "variants";
     const ABOUT: &'static str = "Count the reads that support each allele in each sample";
-    const REVISION: u32 = 3;
+    const REVISION: u32 = 4;
     const EXTENSIONS: &'static [&'static str] = &["bam", "cram", "sam"];
     const PREPARATION: &'static str = "the reference";
 

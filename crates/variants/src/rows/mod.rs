@@ -16,6 +16,7 @@ pub use candidates::{Candidates, Row};
 pub use spill_buffer::SpillBuffer;
 
 use crate::Variants;
+use crate::count::mates::Paired;
 use crate::lookahead::Lookahead;
 use crate::output::{Grid, PartWriter};
 use crate::pileup::{Allele, Lookup, Pileup};
@@ -32,6 +33,13 @@ pub fn reduce(
     records: &mut dyn Records,
     out: &mut dyn Write,
 ) -> Result<()> {
+    let mut paired;
+    let records: &mut dyn Records = if options.pileup.count_mates_once {
+        paired = Paired::new(&options.pileup, reference, partition, records);
+        &mut paired
+    } else {
+        records
+    };
     let mut part = PartWriter::new(options, reference, partition, out)?;
     let mut candidates = Candidates::new(options, partition);
     let (mut pileups, mut pileup) = (SpillBuffer::new(partition.workspace), Pileup::default());

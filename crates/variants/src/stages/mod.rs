@@ -9,6 +9,9 @@
 //!   them up and writes the rows.
 //!
 //! A job that builds on an earlier one's output, its [`base`], sends far less in both.
+//!
+//! If mates are counted once, no worker knows its counts before the [claims](crate::count::mates) of
+//! all have met. Stage 0 then finds nothing, and stage 1 is the one-round plan's shuffle.
 
 mod allele_list;
 mod alleles;
@@ -19,6 +22,7 @@ mod range_coder;
 mod site_counts;
 
 use crate::job::Counting;
+use crate::rows;
 use sluice_mapreduce::{Append, ContentHash, PartitionContext, Records, Result, Staged, Staging};
 use std::io::Write;
 
@@ -40,6 +44,13 @@ impl Staged for Counting {
         out: &mut dyn Append,
     ) -> Result<()> {
         match stage {
+            0 if self.options.pileup.count_mates_once => Ok(()),
+            _ if self.options.pileup.count_mates_once => {
+                while let Some((key, value)) = records.next()? {
+                    out.append(key, value)?;
+                }
+                Ok(())
+            }
             0 => alleles::map(&self.options, self.reference()?, partition, records, out),
             _ => answers::map(self.reference()?, partition, records, broadcast, out),
         }
@@ -53,6 +64,10 @@ impl Staged for Counting {
         _broadcast: &mut dyn Records,
         out: &mut dyn Append,
     ) -> Result<()> {
+        if self.options.pileup.count_mates_once {
+            // This asks every worker for all that it has.
+            return out.append(b"all", &[]);
+        }
         alleles::reduce(&self.options, self.reference()?, partition, records, out)
     }
 
@@ -63,6 +78,9 @@ impl Staged for Counting {
         broadcast: &mut dyn Records,
         out: &mut dyn Write,
     ) -> Result<()> {
+        if self.options.pileup.count_mates_once {
+            return rows::reduce(&self.options, self.reference()?, partition, records, out);
+        }
         answers::finish(&self.options, self.reference()?, partition, records, broadcast, out)
     }
 }

@@ -106,6 +106,8 @@ fn awkward_pairs_follow_the_written_rule() {
         let mut fields = Vec::from_iter(line.split('\t').map(String::from));
         if !line.starts_with('@') && fields[2] != "*" {
             let rng = &mut awkward.rng;
+            // Reads that share a name are mates wherever their fields let them be.
+            fields[0] = format!("r{}", rng.random_range(0..3));
             let more = [0x43, 0x43, 0x83, 0x83, 0x3, 0x41, 0x4b].choose(rng).unwrap();
             fields[1] = (fields[1].parse::<u16>().unwrap() | more).to_string();
             fields[6] = ["=", "=", "=", "long", "tiny"].choose(rng).unwrap().to_string();
@@ -127,6 +129,57 @@ fn awkward_pairs_follow_the_written_rule() {
     }
 }
 
+/// Mates are clipped to any length and have no `MC` tag, and some are filtered out or missing.
+#[test]
+fn a_read_gives_up_nothing_that_its_mate_does_not_count() {
+    let mut bench = bench!();
+    let (mut rng, genome) = (StdRng::seed_from_u64(2), "ACGGT".repeat(1400));
+    bench.write("ref.fa", format!(">chr\n{genome}\n"));
+    let patient = genome.replace("CGG", "CAG");
+    let (mut sam, mut depths) = ("@SQ\tSN:chr\tLN:7000\n".to_owned(), vec![0; genome.len()]);
+    for number in 0..1500 {
+        let first = rng.random_range(0..6600);
+        let mates = [first, first + rng.random_range(0..120)]
+            .map(|start| start..start + rng.random_range(20..=150));
+        let length = (mates[0].end.max(mates[1].end) - first) as i32;
+        let mut covered = std::collections::BTreeSet::new();
+        for (own, (flags, length)) in [(99, length), (147, -length)].into_iter().enumerate() {
+            let (flags, mapq) = match rng.random_range(0..12) {
+                0 => continue,
+                1 => (flags | 0x400, 60),
+                2 => (flags, 5),
+                _ => (flags, 60),
+            };
+            covered.extend(mates[own].clone().filter(|_| flags < 0x400 && mapq == 60));
+            let (start, mate) = (mates[own].start + 1, mates[1 - own].start + 1);
+            let bases = &patient[mates[own].clone()];
+            let cigar = format!("{}M", bases.len());
+            writeln!(
+                sam,
+                "r{number}\t{flags}\tchr\t{start}\t{mapq}\t{cigar}\t=\t{mate}\t{length}\t{bases}\t*"
+            )
+            .unwrap();
+        }
+        covered.into_iter().for_each(|at| depths[at] += 1);
+    }
+    let snvs = depths.iter().enumerate().filter(|(at, depth)| at % 5 == 2 && **depth > 0);
+    let expected = String::from_iter(snvs.map(|(at, it)| format!("{} {it} 0,{it}\n", at + 1)));
+    bench.bam("s.bam", &sam);
+    bench.shell(
+        "mkdir 1 2; samtools view -f READ1 -o 1/s.bam -U 2/s.bam s.bam; samtools sort -o t.bam s.bam
+         samtools view -T ref.fa -O cram,seqs_per_slice=101 -o s.cram t.bam
+         samtools view -T ref.fa -O cram,seqs_per_slice=101,lossy_names=1 -o lossy.cram t.bam",
+    );
+    bench.split_bytes = Some(5000);
+    let inputs: [&[&str]; 5] =
+        [&["draft.sam"], &["t.bam"], &["1/s.bam", "2/s.bam"], &["s.cram"], &["lossy.cram"]];
+    for files in inputs {
+        bench.run(&format!("{ONCE} --min-mapq 10"), files).unwrap();
+        let found = bench.shell("bcftools query -f '%POS [%DP %AD]\n' out/variants.vcf.gz");
+        assert_same_lines(found.lines(), expected.lines());
+    }
+}
+
 /// The differences that `docs/counting.md` lists. Each pair has mates at 1 and 3 of `ACGTACGT`, and
 /// its second half begins at 4.
 #[test]
@@ -138,8 +191,8 @@ fn samtools_differs_where_the_documents_say() {
         (60, "4M", "GTAC", "IIII", 4, 1, 1),
         (60, "4M", "GTAC", "I#II", 4, 0, 1),
         (60, "4M", "GAAC", "I5II", 4, 1, 1),
-        (5, "4M", "GTAC", "IIII", 4, 0, 1),
-        (60, "2M", "GT", "II", 6, 0, 1),
+        (5, "4M", "GTAC", "IIII", 4, 1, 1),
+        (60, "2M", "GT", "II", 6, 1, 1),
     ];
     for (mapq, cigar, bases, qualities, position, ours, theirs) in cases {
         let first = "r\t99\tone\t1\t60\t6M\t=\t3\t6\tACGTAC\tIIIIII\n";

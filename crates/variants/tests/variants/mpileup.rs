@@ -164,6 +164,36 @@ fn tidy(cigar: &str) -> String {
     if text.is_empty() { "*".into() } else { text }
 }
 
+/// A read of a proper pair that passes the filters.
+struct Paired<'a> {
+    name: &'a str,
+    contig: &'a str,
+    is_later: bool,
+    cut: u64,
+    /// What it spans of its own half, from where it says that its mate begins.
+    own: std::ops::Range<u64>,
+}
+
+impl Paired<'_> {
+    fn parse(line: &str, rules: Rules) -> Option<Paired<'_>> {
+        let fields = Vec::from_iter(line.split('\t'));
+        let [flags, start, mapq, mate, length] =
+            [1, 3, 4, 7, 8].map(|field| fields[field].parse::<i64>().unwrap().unsigned_abs());
+        let passes = flags & (u64::from(rules.exclude_flags) | 0x90f) == 0x3
+            && mapq >= rules.min_mapq.into()
+            && ["=", fields[2]].contains(&fields[6])
+            && (fields[9] != "*" || rules.min_baseq == 0)
+            && (start != mate || [0x40, 0x80].contains(&(flags & 0xc0)));
+        let operations = fields[5].split_inclusive(|letter: char| !letter.is_ascii_digit());
+        let spans = operations.filter_map(|it| it.strip_suffix(['M', 'D', 'N', '=', 'X']));
+        let end = start + spans.map(|digits| digits.parse::<u64>().unwrap()).sum::<u64>();
+        let is_later = start > mate || start == mate && flags & 0xc0 == 0x40;
+        let cut = start.max(mate).max(start.min(mate) + if length <= 600 { length / 2 } else { 0 });
+        let own = if is_later { cut..end } else { mate..end.min(cut) };
+        passes.then_some(Paired { name: fields[0], contig: fields[2], is_later, cut, own })
+    }
+}
+
 fn pile_up(
     bench: &Bench,
     rules: Rules,
@@ -174,12 +204,16 @@ fn pile_up(
         contigs.iter().map(|(name, length)| format!("@SQ\tSN:{name}\tLN:{length}\n")).collect();
     bench.write("sample.sam", header + reads);
     let Rules { exclude_flags, min_mapq, min_baseq, .. } = rules;
-    // mpileup cannot print TLEN, but it can print a tag.
+    let pairs = Vec::from_iter(reads.lines().filter_map(|line| Paired::parse(line, rules)));
+    let mut by_name = BTreeMap::<_, Vec<_>>::new();
+    pairs.iter().for_each(|read| by_name.entry(read.name).or_default().push(read));
+    // mpileup cannot print which read an entry is of, but it can print a tag.
     let text = bench.shell(&format!(
-        "awk '!/^@/ {{ $0 = $0 \"\\tXL:i:\" $9 }} 1' sample.sam | samtools sort -u |
+        "awk '!/^@/ {{ $0 = $0 \"\\tXL:i:\" reads++ }} 1' sample.sam | samtools sort -u |
          samtools mpileup -B -A -x -d 0 --no-output-ends -f ref.fa \
-         --ff {exclude_flags} -q {min_mapq} -Q {min_baseq} --output-extra FLAG,POS,RNEXT,PNEXT,XL -"
+         --ff {exclude_flags} -q {min_mapq} -Q {min_baseq} --output-extra XL -"
     ));
+    let lines = Vec::from_iter(reads.lines());
     let entry = |line: &str| {
         let fields: Vec<_> = line.split('\t').collect();
         let locus = (
@@ -187,21 +221,17 @@ fn pile_up(
             fields[1].parse().unwrap(),
         );
         let depth = fields[3].parse().unwrap();
-        let [flags, starts, mate_contigs, mate_starts, lengths] =
-            [6, 7, 8, 9, 10].map(|field| Vec::from_iter(fields[field].split(',')));
+        let numbers = Vec::from_iter(fields[6].split(','));
         let counts = |entry: usize, symbol: char| {
-            let number = |list: &[&str]| list[entry].parse::<i64>().unwrap().unsigned_abs();
             let is_left_to_mate = || {
-                let (flags, start, mate) = (number(&flags), number(&starts), number(&mate_starts));
-                let half = if number(&lengths) <= 600 { number(&lengths) / 2 } else { 0 };
-                let (yields, yields_at_a_tie) =
-                    match locus.1 < start.max(mate).max(start.min(mate) + half) {
-                        true => (start > mate, 0x40),
-                        false => (start < mate, 0x80),
+                let line = lines[numbers[entry].parse::<usize>().unwrap()];
+                Paired::parse(line, rules).is_some_and(|read| {
+                    let keeps = |mate: &&Paired<'_>| {
+                        (mate.contig, mate.is_later) == (read.contig, !read.is_later)
+                            && mate.own.contains(&locus.1)
                     };
-                flags & 0x90b == 0x3
-                    && mate_contigs[entry] == fields[0]
-                    && (yields || start == mate && flags & 0xc0 == yields_at_a_tie)
+                    read.is_later != (locus.1 >= read.cut) && by_name[read.name].iter().any(keeps)
+                })
             };
             !(rules.exclude_spliced && "<>".contains(symbol)
                 || rules.count_mates_once && is_left_to_mate())

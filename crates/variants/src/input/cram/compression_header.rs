@@ -5,15 +5,15 @@ use super::encoding::Encoding;
 use crate::reference::code;
 use rustc_hash::FxHashMap;
 
-/// The tags that counting needs, the first of them only if mates are counted once.
-static NEEDED_TAGS: [[u8; 3]; 3] = [*b"MCZ", *b"RGZ", *b"CGB"];
+/// The tags that counting needs.
+pub const NEEDED_TAGS: [[u8; 3]; 2] = [*b"RGZ", *b"CGB"];
 
 pub struct CompressionHeader {
     pub preserves_names: bool,
-    /// The tags that counting needs.
-    pub needed_tags: &'static [[u8; 3]],
-    /// Whether read names and the other tags share no block with what counting needs. If so, they
-    /// are not decoded.
+    /// Whether read names are decoded. They are needed to find mates.
+    pub reads_names: bool,
+    /// Whether the other tags, and read names that are not needed, share no block with what counting
+    /// needs. If so, they are not decoded.
     pub skips_extras: bool,
     pub positions_are_deltas: bool,
     /// The code of the read's base, indexed by that of the reference's and the substitution code.
@@ -49,10 +49,9 @@ impl CompressionHeader {
     }
 
     pub fn parse(bytes: &[u8], counts_mates_once: bool) -> Option<CompressionHeader> {
-        let needed_tags = &NEEDED_TAGS[usize::from(!counts_mates_once)..];
         let mut compression = CompressionHeader {
             preserves_names: true,
-            needed_tags,
+            reads_names: true,
             skips_extras: false,
             positions_are_deltas: true,
             substitution_matrix: [[code(b'N'); 4]; 16],
@@ -80,8 +79,8 @@ impl CompressionHeader {
         let tags =
             entries(&mut cursor, |map| Some(Key::Tag(*map.itf8()?.to_be_bytes().last_chunk()?)))?;
         let is_extra = |key: &Key| {
-            matches!(key, Key::Series([b'R', b'N']))
-                || matches!(key, Key::Tag(tag) if !needed_tags.contains(tag))
+            matches!(key, Key::Series([b'R', b'N']) if !counts_mates_once)
+                || matches!(key, Key::Tag(tag) if !NEEDED_TAGS.contains(tag))
         };
         let (extras, needed): (Vec<_>, _) =
             series.into_iter().chain(tags).partition(|entry| is_extra(&entry.0));
@@ -93,7 +92,7 @@ impl CompressionHeader {
             apart &= compression.insert(key, encoding)?.avoids(needed_blocks);
         }
         if apart {
-            compression.skips_extras = true;
+            (compression.skips_extras, compression.reads_names) = (true, counts_mates_once);
             compression.blocks.truncate(needed_blocks);
         }
         Some(compression)

@@ -10,7 +10,7 @@ use crate::count::{MATE_REVERSE, MATE_UNMAPPED, Mate, PAIRED, REVERSE, UNMAPPED}
 pub const DERIVED_FLAGS: u16 = PAIRED | MATE_UNMAPPED | MATE_REVERSE;
 
 /// The memory that finding the mates takes for each record of a slice.
-pub const BYTES_PER_RECORD: usize = 72;
+pub const BYTES_PER_RECORD: usize = 80;
 
 /// What a record says about its mate.
 #[derive(Clone, Copy, Default)]
@@ -39,6 +39,8 @@ pub struct FromMate {
     pub mate: Option<Mate>,
     /// Some of the [`DERIVED_FLAGS`].
     pub flags: u16,
+    /// The first of the records that it is linked with, if there are any.
+    pub template: Option<u32>,
 }
 
 /// Takes each record of a slice with its flags. Returns `None` if a link leads out of the slice.
@@ -77,6 +79,10 @@ pub fn find(records: &[(Option<Place>, MateLink, u16)]) -> Option<Vec<FromMate>>
         let mate = Mate { position: other.start, template_length: end - start };
         (other.contig == place.contig).then_some(mate)
     };
-    let both = |index| FromMate { mate: mate(index), flags: linked(index).map_or(0, flags) };
+    let both = |index| FromMate {
+        mate: mate(index),
+        flags: linked(index).map_or(0, flags),
+        template: linked(index).map(|_| first[index] as u32),
+    };
     Some((0..records.len()).map(both).collect())
 }

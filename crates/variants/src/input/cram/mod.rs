@@ -24,7 +24,7 @@ use container::{AlignmentSpan, Block, Container, Cursor, MULTI_REFERENCE, Slice}
 use encoding::Streams;
 use mates::{DERIVED_FLAGS, FromMate};
 use md5::{Digest, Md5};
-use records::RecordDecoder;
+use records::{NO_NAME, RecordDecoder};
 use rustc_hash::FxHashSet;
 use sluice_mapreduce::{Emit, Failure, RecordBoundaries, Result};
 use std::ops::Range;
@@ -212,7 +212,7 @@ impl ContainerReader<'_> {
         if slices.iter().map(|slice| slice.span.records).sum::<usize>() != container.span.records {
             return Err(corrupt());
         }
-        for slice in &slices {
+        for (number, slice) in slices.iter().enumerate() {
             if !self.is_in_regions(&slice.span) {
                 continue;
             }
@@ -247,7 +247,7 @@ impl ContainerReader<'_> {
                 false => Vec::new(),
             };
             let embedded_reference = block(slice.embedded_reference);
-            self.count_slice(file, offset, slice, records(), &mates, embedded_reference)?;
+            self.count_slice(file, (offset, number), slice, records(), &mates, embedded_reference)?;
             self.contents = contents;
         }
         Ok(container.bytes())
@@ -269,7 +269,7 @@ impl ContainerReader<'_> {
     fn count_slice(
         &mut self,
         file: &SplitReader<'_>,
-        offset: u64,
+        (offset, number): (u64, usize),
         slice: &Slice<'_>,
         mut records: RecordDecoder<'_>,
         mates: &[FromMate],
@@ -327,8 +327,14 @@ impl ContainerReader<'_> {
             let Some(mut read) = records.next(&mut bases) else {
                 return Err(failure.unwrap_or_else(|| corrupt(file, offset)));
             };
-            if let Some(FromMate { mate, flags }) = mates.get(index) {
+            let made_up_name;
+            if let Some(FromMate { mate, flags, template }) = mates.get(index) {
                 (read.mate, read.flags) = (*mate, read.flags | flags);
+                // A writer may drop the names of mates that it has linked.
+                if let Some(template) = template.filter(|_| read.name == NO_NAME) {
+                    made_up_name = format!("{}:{offset}:{number}:{template}", file.split.name);
+                    read.name = made_up_name.as_bytes();
+                }
             }
             self.counter.add(&read, &place)?;
         }

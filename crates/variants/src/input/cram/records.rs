@@ -1,6 +1,6 @@
 //! Decodes a slice's records one at a time, taking from the reference only the bases under each.
 
-use super::compression_header::CompressionHeader;
+use super::compression_header::{CompressionHeader, NEEDED_TAGS};
 use super::container::{AlignmentSpan, MULTI_REFERENCE};
 use super::encoding::Streams;
 use super::mates::{self, FromMate, MateLink, Place};
@@ -15,6 +15,9 @@ const HAS_QUALITIES: i32 = 1;
 const DETACHED: i32 = 2;
 const MATE_DOWNSTREAM: i32 = 4;
 const UNKNOWN_BASES: i32 = 8;
+
+/// The name of a read that has none.
+pub const NO_NAME: &[u8] = b"*";
 
 /// If a read stores the qualities of only some bases, samtools gives the others this one.
 const DEFAULT_QUALITY: u8 = 30;
@@ -35,9 +38,9 @@ pub struct RecordDecoder<'a> {
     /// What the previous record says about its mate.
     mate: MateLink,
     builder: ReadBuilder,
-    /// The values of its `RG` and `MC` tags, which are empty if it has none.
+    /// Its `RG` tag and its name, which are empty if it has none or they are not decoded.
     group: Vec<u8>,
-    mate_cigar: Vec<u8>,
+    name: Vec<u8>,
     unused: Vec<u8>,
 }
 
@@ -49,7 +52,7 @@ impl<'a> RecordDecoder<'a> {
         span: &AlignmentSpan,
     ) -> RecordDecoder<'a> {
         let (contig, position) = (span.contig, span.start);
-        let (mate, builder, group, mate_cigar, unused) = Default::default();
+        let (mate, builder, group, name, unused) = Default::default();
         RecordDecoder {
             compression,
             header,
@@ -59,7 +62,7 @@ impl<'a> RecordDecoder<'a> {
             mate,
             builder,
             group,
-            mate_cigar,
+            name,
             unused,
         }
     }
@@ -122,8 +125,8 @@ impl<'a> RecordDecoder<'a> {
             Ok(number) => Some(&self.header.read_groups.get(number)?.id[..]),
             Err(_) => None,
         };
-        let mate_cigar = self.mate_cigar.strip_suffix(b"\0");
-        Some(Read { flags, mapq, place, group, mate_cigar, ..self.builder.finish() })
+        let name = if self.name.is_empty() { NO_NAME } else { &self.name };
+        Some(Read { name, flags, mapq, place, group, ..self.builder.finish() })
     }
 
     /// Decodes all `count` records of the slice, only to find what each one takes from its mate.
@@ -148,19 +151,19 @@ impl<'a> RecordDecoder<'a> {
         mates::find(&(0..count).map(record).collect::<Option<Vec<_>>>()?)
     }
 
-    /// Skips the read's name, notes where its mate is, and returns the BAM flags that describe the
+    /// Reads the read's name, notes where its mate is, and returns the BAM flags that describe the
     /// mate.
     fn name_and_mate(&mut self, cram_flags: i32) -> Option<u16> {
         let (compression, mut flags) = (self.compression, 0);
-        self.unused.clear();
-        if compression.preserves_names && !compression.skips_extras {
-            compression.series(b"RN").array(&mut self.streams, &mut self.unused)?;
+        self.name.clear();
+        if compression.preserves_names && compression.reads_names {
+            compression.series(b"RN").array(&mut self.streams, &mut self.name)?;
         }
         if cram_flags & DETACHED != 0 {
             let mate = self.int(b"MF")? as u16;
             flags = (mate & 1) << 5 | (mate & 2) << 2;
-            if !compression.preserves_names && !compression.skips_extras {
-                compression.series(b"RN").array(&mut self.streams, &mut self.unused)?;
+            if !compression.preserves_names && compression.reads_names {
+                compression.series(b"RN").array(&mut self.streams, &mut self.name)?;
             }
             let [contig, position, template_length] =
                 [self.int(b"NS")?, self.int(b"NP")?, self.int(b"TS")?];
@@ -178,12 +181,10 @@ impl<'a> RecordDecoder<'a> {
         let compression = self.compression;
         let list = compression.tag_dictionary.get(self.size(b"TL")?)?;
         self.group.clear();
-        self.mate_cigar.clear();
-        let is_read = |tag: &&_| !compression.skips_extras || compression.needed_tags.contains(tag);
+        let is_read = |tag: &&_| !compression.skips_extras || NEEDED_TAGS.contains(tag);
         for tag in list.iter().filter(is_read) {
             let value = match tag {
                 b"RGZ" if self.group.is_empty() => &mut self.group,
-                b"MCZ" => &mut self.mate_cigar,
                 _ => &mut self.unused,
             };
             value.clear();
