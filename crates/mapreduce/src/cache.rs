@@ -18,7 +18,7 @@ use sluice_protocol::{ContentHash, ContentHasher};
 use std::cmp::Reverse;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -33,6 +33,9 @@ const TOUCH_INTERVAL: Duration = Duration::from_secs(3600);
 /// Notes of format 1 may be of a source that was written through a mapping afterwards.
 const NOTE_FORMAT: u32 = 2;
 const LOCK: &str = "lock";
+/// A sparse table of the hashes of what has been proved. Each has one slot, which a later one may take.
+const PROOFS: &str = "proofs";
+const PROOF_SLOTS: u32 = 1 << 20;
 /// How the name of a file begins while it is being written.
 const DRAFT: &str = ".sluice-draft-";
 
@@ -113,12 +116,8 @@ impl Cache {
         (path, source): (&Path, &File),
         make: Make<'_>,
     ) -> Result<(ContentHash, File)> {
-        let stamp = || {
-            let it = source.metadata().map_err(disk(path))?;
-            let times = [it.mtime(), it.mtime_nsec(), it.ctime(), it.ctime_nsec()];
-            Ok((it.dev(), it.ino(), it.len(), times))
-        };
-        let before @ (.., [.., changed_ns]) = stamp()?;
+        let stamp = || stamp_of(source).map_err(disk(path));
+        let before = stamp()?;
         let key = format!("{:?}", (NOTE_FORMAT, recipe, path, before));
         if let Some(found) = self.recall(&key) {
             return Ok(found);
@@ -127,10 +126,7 @@ impl Cache {
         if let Some(found) = self.recall(&key) {
             return Ok(found);
         }
-        let can_remember = shows_next_write_once_synced(source);
-        // A write within the same tick of the file system's clock would leave the stamp as it is.
-        // Some file systems count in whole seconds, or in twos.
-        std::thread::sleep(Duration::from_millis(if changed_ns == 0 { 2000 } else { 20 }));
+        let can_remember = settle(source, &before);
         let (hash, file) = self.insert(make)?;
         if stamp()? != before {
             let path = path.display();
@@ -140,6 +136,29 @@ impl Cache {
             self.remember(&key, hash)?;
         }
         Ok((hash, file))
+    }
+
+    /// Whether `claim` is true of `source`. Once `prove` has found that it is, it is not called again
+    /// while the source is untouched.
+    pub fn prove_once(&self, claim: &str, source: &File, prove: impl FnOnce() -> bool) -> bool {
+        let Ok(before) = stamp_of(source) else { return false };
+        let ContentHash(key) = ContentHash::of(format!("{:?}", (claim, before)).as_bytes());
+        let slot = u32::from_le_bytes(key.as_chunks().0[0]) % PROOF_SLOTS;
+        let (at, mut found) = (u64::from(slot) * key.len() as u64, ContentHash::default().0);
+        let mut options = File::options();
+        let proofs = options.read(true).write(true).create(true).open(self.0.join(PROOFS)).ok();
+        if proofs
+            .as_ref()
+            .is_some_and(|it| it.read_exact_at(&mut found, at).is_ok() && found == key)
+        {
+            return true;
+        }
+        let can_remember = settle(source, &before);
+        let holds = prove() && stamp_of(source).is_ok_and(|after| after == before);
+        if let Some(proofs) = proofs.filter(|_| holds && can_remember) {
+            let _ = proofs.write_all_at(&key, at);
+        }
+        holds
     }
 
     /// Where the file with this hash lies, if it is here.
@@ -189,6 +208,23 @@ impl Cache {
     }
 }
 
+/// A file's device, inode and length, and the times of its last write and its last change.
+type Stamp = (u64, u64, u64, [i64; 4]);
+
+fn stamp_of(file: &File) -> io::Result<Stamp> {
+    let it = file.metadata()?;
+    Ok((it.dev(), it.ino(), it.len(), [it.mtime(), it.mtime_nsec(), it.ctime(), it.ctime_nsec()]))
+}
+
+/// Sees to it that the next write will change a file's stamp, and says whether that could be done.
+fn settle(file: &File, (.., [.., changed_ns]): &Stamp) -> bool {
+    let shows_next_write = shows_next_write_once_synced(file);
+    // A write within the same tick of the file system's clock would leave the stamp as it is.
+    // Some file systems count in whole seconds, or in twos.
+    std::thread::sleep(Duration::from_millis(if *changed_ns == 0 { 2000 } else { 20 }));
+    shows_next_write
+}
+
 fn user_id() -> u32 {
     rustix::process::geteuid().as_raw()
 }
@@ -222,7 +258,7 @@ impl Write for HashingWriter<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::os::unix::fs::{FileExt, PermissionsExt};
+    use std::os::unix::fs::PermissionsExt;
 
     #[test]
     fn a_source_is_read_once_and_again_after_a_change_that_keeps_its_length_and_time() {
@@ -252,6 +288,18 @@ mod tests {
 
         cache.remove(ContentHash::of(b"new"));
         assert_eq!(derive(), (ContentHash::of(b"new"), 3));
+    }
+
+    #[test]
+    fn a_proof_is_remembered_only_if_it_held_and_only_for_that_claim_and_content() {
+        let folder = tempfile::tempdir().unwrap();
+        let (cache, path) = (Cache::open(folder.path()).unwrap(), folder.path().join("source"));
+        let source = File::create(&path).unwrap();
+        let holds = |claim, outcome| cache.prove_once(claim, &source, || outcome);
+        assert!(!holds("a", false) && !holds("a", false) && holds("a", true));
+        assert!(holds("a", false) && !holds("b", false));
+        assert!(!cache.prove_once("b", &source, || fs::write(&path, "").is_ok()));
+        assert!(!holds("a", false) && !holds("b", false));
     }
 
     #[test]

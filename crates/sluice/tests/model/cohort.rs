@@ -422,6 +422,20 @@ impl Draft {
         Draft { text: lines[..header.midpoint(lines.len())].concat(), ..self.clone() }
     }
 
+    /// The same twice, uncompressed so that all offsets agree, but in the second one read has another's
+    /// place. That one cannot be indexed.
+    pub fn before_and_after_a_move(&self, rng: &mut StdRng) -> (Draft, Draft) {
+        let mut lines = Vec::from_iter(self.text.lines().map(|it| Vec::from_iter(it.split('\t'))));
+        let is_placed = |at: &usize| !lines[*at][0].starts_with('@') && lines[*at][2] != "*";
+        let placed = Vec::from_iter((0..lines.len()).filter(is_placed));
+        if let Some((&moved, &other)) = placed.choose(rng).zip(placed.choose(rng)) {
+            (lines[moved][2], lines[moved][3]) = (lines[other][2], lines[other][3]);
+        }
+        let text = lines.iter().map(|fields| fields.join("\t") + "\n").collect();
+        let before = Draft { convert: "--no-PG -u".into(), ..self.clone() };
+        (before.clone(), Draft { text, is_indexed: false, ..before })
+    }
+
     /// Turns every `A` of a third of the reads into a `C`, and the reverse. Unless the file is
     /// compressed, it keeps its length.
     pub fn miscall(&mut self, rng: &mut StdRng) {

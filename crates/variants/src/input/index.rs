@@ -105,15 +105,8 @@ impl Index {
     /// An index says in two ways where these are: by its bins, and by the first read that reaches
     /// each place. Both are followed, so that damage to one of them loses no read.
     pub fn query(&self, places: &Range<Place>) -> Vec<Range<u64>> {
-        let first_from = |place: Place| {
-            let chunk = self.chunks.get(self.fronts.partition_point(|front| *front < place));
-            chunk.map(|chunk| chunk.offsets.start).or(self.end).unwrap_or(0)
-        };
-        let (contig, end) = (places.start.0, first_from(places.end));
-        let before = &self.reaches[..self.reaches.partition_point(|it| it.0 <= places.start)];
-        let mut reaches = before.iter().rev().take_while(|it| it.0.0 == contig).map(|it| it.1);
-        let mut next_reach = || reaches.next().unwrap_or_else(|| first_from((contig, 0))).min(end);
-        let (start, earliest) = (next_reach(), next_reach());
+        let end = self.first_from(places.end);
+        let [start, earliest] = self.reaches_before(places.start).map(|reach| reach.min(end));
 
         let chunk = |number: &usize| &self.chunks[*number];
         let in_bins = self.levels.iter().flat_map(|level| {
@@ -123,6 +116,37 @@ impl Index {
         let in_bins = in_bins.map(|chunk| chunk.offsets.start..chunk.offsets.end.min(end));
         let in_bins = in_bins.filter(|offsets| offsets.start < start && offsets.end > earliest);
         in_bins.chain(std::iter::once(start..end)).collect()
+    }
+
+    /// Where the reads begin that start at this place or later, at the latest.
+    fn first_from(&self, place: Place) -> u64 {
+        let chunk = self.chunks.get(self.fronts.partition_point(|front| *front < place));
+        chunk.map(|chunk| chunk.offsets.start).or(self.end).unwrap_or(0)
+    }
+
+    /// The last two offsets of which the index says that no earlier read reaches this place.
+    fn reaches_before(&self, place: Place) -> [u64; 2] {
+        let before = &self.reaches[..self.reaches.partition_point(|it| it.0 <= place)];
+        let mut reaches = before.iter().rev().take_while(|it| it.0.0 == place.0).map(|it| it.1);
+        [(); 2].map(|()| reaches.next().unwrap_or_else(|| self.first_from((place.0, 0))))
+    }
+
+    /// Whether every [query](Index::query) that overlaps a read finds it at this offset. Both ends of
+    /// a query's last stretch ascend with its places, so the read's two ends decide.
+    pub fn finds(&self, offset: u64, (contig, start): Place, span: u64) -> bool {
+        let [reach, _] = self.reaches_before((contig, start + span.max(1) - 1));
+        reach.max(self.first_from((contig, 0))) <= offset
+            && offset < self.first_from((contig, start + 1))
+    }
+
+    /// The offsets at which a query's stretches may begin, ascending.
+    pub fn starts(&self) -> Vec<u64> {
+        let chunks = self.chunks.iter().map(|chunk| chunk.offsets.start);
+        let mut starts =
+            Vec::from_iter(chunks.chain(self.reaches.iter().map(|it| it.1)).chain(self.end));
+        starts.sort_unstable();
+        starts.dedup();
+        starts
     }
 
     /// Where the last chunk that begins before this offset does.

@@ -1,8 +1,9 @@
 //! Uses a BAM file's index to find the chunks that can hold reads of the job's regions.
 //!
 //! A mapper sees only its one file, so the client consults the indexes and sends the answer along.
-//! This only saves reading. Nothing ties an index to its file, so it is believed only as far as the
-//! file bears it out, and a file whose index is missing, damaged, older or doubtful is read whole.
+//! This only saves reading. Nothing ties an index to its file, so it is believed only once every
+//! read of the file has borne it out. That proof is remembered while both stay as they are. A file whose
+//! index is missing, damaged, older or unproved is read whole.
 
 use super::bam::read_header;
 use super::bam_record::{self, FIXED_BYTES, FixedFields};
@@ -11,23 +12,29 @@ use super::index::{Chunk, Index, Place};
 use super::split_guesser::first_record;
 use super::split_reader::SplitReader;
 use crate::bgzf::{Unzipped, virtual_offset};
+use crate::count::{Read as AlignedRead, UNMAPPED};
 use crate::reference::Reference;
 use crate::selection::{Region, Regions};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Failure, InputSplit, ReadAt, Result, Workspace};
+use sluice_mapreduce::{Cache, ContentHash, Failure, InputSplit, ReadAt, Result, Workspace};
 use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::io::{BufRead, BufReader, Read};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 /// These limit the client's work for each index, and the size of the job's options.
 const MAX_QUERIES: usize = 4096;
 const MAX_CHUNKS: usize = 200_000;
 const MAX_INDEX_BYTES: u64 = 256 << 20;
 const MAX_RECORD_BYTES: usize = 32 << 20;
+/// After so long, the client begins no more proofs. The workers read the other files faster than it would.
+const PROVING_TIME: Duration = Duration::from_secs(60);
+/// The proof for a smaller file takes less time than it does to remember one.
+const MIN_REMEMBERED_BYTES: u64 = 4 << 20;
 /// How many reads, spread over the file, are compared with what the index says of them.
 const SPOT_CHECKS: usize = 16;
 /// How many reads in a row are looked at where those without a place begin.
@@ -51,8 +58,12 @@ impl IndexChunks {
             }
         }
         let max_chunks = (MAX_CHUNKS / files.len().max(1)).max(1);
+        let proofs = &Proofs { cache: Cache::of_user(), deadline: Instant::now() + PROVING_TIME };
         let planned = files.par_iter().filter_map(|path| {
-            Some((path.to_str()?.to_owned(), query_index(path, &regions, reference, max_chunks)?))
+            Some((
+                path.to_str()?.to_owned(),
+                query_index(path, &regions, reference, max_chunks, proofs)?,
+            ))
         });
         IndexChunks(planned.collect())
     }
@@ -98,6 +109,7 @@ fn query_index(
     regions: &Regions,
     reference: &Reference,
     max_chunks: usize,
+    proofs: &Proofs,
 ) -> Option<(u64, Vec<Range<u64>>)> {
     let file = LocalFile(File::open(path).ok()?);
     let metadata = file.0.metadata().ok()?;
@@ -107,6 +119,7 @@ fn query_index(
         InputSplit { range: 0..0, ..InputSplit::whole("", &file, metadata.len(), workspace) };
     let mut reader = BgzfReader::new(SplitReader::new(&split));
     let (_, contigs) = read_header(&mut reader).ok()?;
+    let claim = format!("every read is found by the index {}", ContentHash::of(&index));
     let index = Index::parse(&index, contigs.len())?;
 
     let mut wanted = Vec::new();
@@ -120,7 +133,23 @@ fn query_index(
     let chunks = merged(wanted.iter().flat_map(|it| index.query(it)).collect(), max_chunks);
     let mut reads = Reads { first: reader.position(), reader, contigs: contigs.len() };
     reads.spot_check(&index)?;
-    Some((metadata.len(), reads.check_gaps(&index, &wanted, chunks)?))
+    let chunks = reads.check_gaps(&index, &wanted, chunks)?;
+
+    let whole = InputSplit::whole("", &file, metadata.len(), workspace);
+    let mut reads = Reads { reader: BgzfReader::new(SplitReader::new(&whole)), ..reads };
+    reads.reader.file.reads_ahead = true;
+    let mut prove = || Instant::now() < proofs.deadline && reads.prove(&index).is_some();
+    let is_proved = match proofs.cache.as_ref().filter(|_| metadata.len() >= MIN_REMEMBERED_BYTES) {
+        Some(cache) => cache.prove_once(&claim, &file.0, prove),
+        None => prove(),
+    };
+    is_proved.then_some((metadata.len(), chunks))
+}
+
+/// Where proofs are remembered, and until when new ones may begin.
+struct Proofs {
+    cache: Option<Cache>,
+    deadline: Instant,
 }
 
 /// The inflated bytes of a file's index. A file that was moved or copied into place can keep an old
@@ -142,6 +171,7 @@ fn read_index(path: &Path, file: &Metadata) -> Option<Vec<u8>> {
 }
 
 /// A BAM file's reads, against which its index is checked. Each check returns `None` if it fails.
+/// Only [`Reads::prove`] is sure. The others turn most wrong indexes away at little cost.
 struct Reads<'a> {
     reader: BgzfReader<'a>,
     /// Where the first one begins.
@@ -160,11 +190,43 @@ impl Reads<'_> {
         if !reader.fill(FIXED_BYTES).ok()? {
             return reader.buffered().is_empty().then_some(END);
         }
-        let fixed = FixedFields(reader.buffered().first_chunk()?);
+        let place = self.take()?.place;
+        Some(place.map_or(UNPLACED, |(contig, position)| (contig, position.into())))
+    }
+
+    fn take(&mut self) -> Option<AlignedRead<'_>> {
+        self.reader.fill(FIXED_BYTES).ok()?;
+        let fixed = FixedFields(self.reader.buffered().first_chunk()?);
         fixed.check(self.contigs).ok()?;
         let bytes = Some(fixed.record_bytes()).filter(|bytes| *bytes <= MAX_RECORD_BYTES)?;
-        let read = bam_record::parse(reader.take(bytes).ok()?).ok()?;
-        Some(read.place.map_or(UNPLACED, |(contig, position)| (contig, position.into())))
+        bam_record::parse(self.reader.take(bytes).ok()?).ok()
+    }
+
+    /// Reads the whole file. Checks that the index finds each read, and leads only to where reads begin.
+    fn prove(&mut self, index: &Index) -> Option<()> {
+        let (mut starts, mut aliases) = (index.starts().into_iter().peekable(), Vec::new());
+        self.reader.seek(self.first).ok()?;
+        loop {
+            // Empty blocks may lie between one read's end and the next one's start.
+            let end = self.reader.position();
+            let has_more = self.reader.fill(1).ok()?;
+            let offset = self.reader.position();
+            while let Some(start) = starts.next_if(|start| *start <= offset) {
+                aliases.extend((start != end && start != offset).then_some((start, end)));
+            }
+            if !has_more {
+                break;
+            }
+            let read = self.take()?;
+            let span = read.span().ok()?;
+            if let Some((contig, start)) = read.place.filter(|_| read.flags & UNMAPPED == 0) {
+                index.finds(offset, (contig, start.into()), span).then_some(())?;
+            }
+        }
+        // Some writers give a block's end where we give the next one's start.
+        let is_alias =
+            |(alias, offset)| self.reader.seek(alias).is_ok() && self.reader.position() == offset;
+        (starts.next().is_none() && aliases.into_iter().all(is_alias)).then_some(())
     }
 
     /// Checks that some reads lie where the index says, and that none with a place lies beyond

@@ -37,6 +37,39 @@ fn an_index_of_other_reads_is_ignored_even_if_it_is_newer_than_the_file() {
     }
 }
 
+/// The two files differ in the length of one intron, or in one read's place. The larger pair is of a size
+/// whose proofs are remembered.
+#[test]
+fn an_index_that_is_wrong_about_a_single_read_is_ignored() {
+    let bench = bench!();
+    bench.write("ref.fa", format!(">c\n{}\n", "A".repeat(400_000)));
+    let reads = || {
+        let output = bench.run("--min-alt-reads 1 --regions c:350001-350001", &["s.bam"]).unwrap();
+        output.accumulators.counters["reads_counted"]
+    };
+    for step in [20, 4] {
+        let write = |odd: &str| {
+            let line = |at| match at {
+                50_001 => format!("r\t0\tc\t{odd}\t*\t0\t0\tAC\t*\n"),
+                _ => format!("r\t0\tc\t{at}\t60\t1M0N0M1S\t*\t0\t0\tAC\t*\n"),
+            };
+            let lines = String::from_iter((1..400_000).step_by(step).map(line));
+            bench.write("draft.sam", format!("@SQ\tSN:c\tLN:400000\n{lines}"));
+            bench.shell("samtools view --no-PG -u draft.sam > s.bam");
+        };
+        for odd in ["50001\t60\t1M299999N1M", "350001\t60\t1M10N1M"] {
+            for kind in ["bai", "csi"] {
+                write("50001\t60\t1M10N1M");
+                bench.shell(&format!("rm -f s.bam.*; samtools index -{} s.bam", &kind[..1]));
+                assert_eq!(reads(), 1);
+                write(odd);
+                bench.shell(&format!("touch s.bam.{kind}"));
+                assert_eq!(reads(), 2, "{odd} with a {kind}");
+            }
+        }
+    }
+}
+
 #[test]
 fn an_index_of_the_unplaced_reads_with_which_a_file_begins_is_ignored() {
     let bench = bench!();

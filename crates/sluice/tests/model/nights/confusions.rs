@@ -109,7 +109,8 @@ impl Study<'_> {
         self.sandbox.ok(&format!("data rm {second}"));
     }
 
-    /// Adds a BAM file whose index is of other reads or of the first half, and is the newer of the two.
+    /// Adds a BAM file whose index is of other reads, of the first half or wrong about one read, and is the
+    /// newer of the two.
     fn spoil_an_index(&mut self) {
         let stem = self.new_stem();
         let mut indexed = || loop {
@@ -119,8 +120,9 @@ impl Study<'_> {
             }
         };
         let (draft, unrelated) = (indexed(), indexed());
-        let (name, other) =
-            (format!("{stem}.bam"), pick(&mut self.rng, &[draft.half(), unrelated]));
+        let moved = draft.before_and_after_a_move(&mut self.rng);
+        let choices = [(draft.half(), draft.clone()), (unrelated, draft), moved];
+        let (name, (other, draft)) = (format!("{stem}.bam"), pick(&mut self.rng, &choices));
         let reads = draft.write(self.sandbox, "case/reads", &name);
         other.write(self.sandbox, "case", "other.bam");
         self.sandbox.shell(&format!("cp case/other.bam.bai case/reads/{name}.bai"));
@@ -133,7 +135,7 @@ impl Study<'_> {
         self.tally.add("stale indexes", true);
         if self.rng.random() {
             self.count();
-            let mend = pick(&mut self.rng, &["samtools index -b @", "rm @.bai"]);
+            let mend = pick(&mut self.rng, &["samtools index -b @ || rm -f @.bai", "rm @.bai"]);
             self.sandbox.shell(&mend.replace('@', &format!("case/reads/{name}")));
             self.tell(&format!("`{mend}`"));
         }
