@@ -39,7 +39,7 @@ fn awkward_reads_count_as_in_bam(seed: u64, command: &str, release: &str, encodi
     bench.shell(&format!("grep -Ev 'unused|unknown' s.sam | samtools {command} -O bam -o s.bam"));
     if write_cram(&bench, release, encoding) {
         // If a read without SEQ ends on Ns of the reference, htsjdk does not store its end. The
-        // bases of such a read have quality 0, so only `--min-baseq 0` could tell.
+        // bases of such a read have quality 0, so only `--min-baseq 0` is refused.
         assert_cram_counts_as_bam(&bench, "--min-alt-reads 1 --min-baseq 1 --exclude-flags 4");
         bench.split_bytes = Some(3000);
         assert_cram_counts_as_bam(&bench, "--min-alt-reads 1");
@@ -82,6 +82,22 @@ fn a_secondary_read_without_seq_counts_by_its_cigar() {
     for release in ["2.24.1", "4.3.0", "5.0.2"] {
         if write_cram(&bench, release, "default 100 1") {
             assert_cram_counts_as_bam(&bench, "--min-alt-reads 1 --min-baseq 0 --exclude-flags 4");
+        }
+    }
+}
+
+#[test]
+fn a_read_without_seq_that_may_have_been_shortened_is_refused_where_it_would_count() {
+    let bench = bench!();
+    bench.write("ref.fa", ">c\nAAAAAAAANNNNAAAA\n");
+    // They end on `N`s, lie wholly on them, and pass the contig's end.
+    for read in ["256 c 3 10M * *", "256 c 9 2S3M * *", "256 c 13 9M * *"] {
+        let reads = sam_lines(&["0 c 1 16M CCCCCCCCCCCCCCCC *", read]);
+        bench.bam("s.bam", &format!("@SQ\tSN:c\tLN:16\n{reads}"));
+        if write_cram(&bench, "4.3.0", "default 100 1") {
+            bench.refuses("--min-baseq 0 --exclude-flags 4", &["s.cram"], &["s.cram", "shortened"]);
+            assert_cram_counts_as_bam(&bench, "--min-alt-reads 1 --min-baseq 0");
+            assert_cram_counts_as_bam(&bench, "--min-alt-reads 1 --min-baseq 1 --exclude-flags 4");
         }
     }
 }

@@ -15,7 +15,7 @@ mod records;
 use super::as_uncertain_boundary;
 use super::header::Header;
 use super::split_reader::{RESTORE_ADVICE, SplitReader};
-use crate::count::Counter;
+use crate::count::{Counter, OPERATIONS, Read, UNMAPPED};
 use crate::job::Counting;
 use crate::reference::{Reference, code};
 use codecs::Decompressor;
@@ -324,7 +324,7 @@ impl ContainerReader<'_> {
                 out.resize(length, code(b'N'));
                 Some(())
             };
-            let Some(mut read) = records.next(&mut bases) else {
+            let Some((mut read, has_length)) = records.next(&mut bases) else {
                 return Err(failure.unwrap_or_else(|| corrupt(file, offset)));
             };
             let made_up_name;
@@ -336,9 +336,40 @@ impl ContainerReader<'_> {
                     read.name = made_up_name.as_bytes();
                 }
             }
+            if !has_length && self.may_be_shortened(&read)? {
+                return Err(file.bad_input(
+                    place,
+                    "a read without SEQ ends at an N of the reference or at its contig's end, where \
+                     its writer may have shortened it",
+                    "give --min-baseq 1, which leaves such reads out, or the BAM that the file was made of",
+                ));
+            }
             self.counter.add(&read, &place)?;
         }
         Ok(())
+    }
+
+    /// htsjdk gives a read without `SEQ` no length, and stores its `N`s only where the reference has
+    /// something else. So what it has on `N`s at its end is lost, which matters only if its entries count.
+    #[cold]
+    fn may_be_shortened(&mut self, read: &Read<'_>) -> Result<bool> {
+        let options = &self.job.options.pileup;
+        let counts = options.min_baseq == 0
+            && read.flags & (options.exclude_flags | UNMAPPED) == 0
+            && read.mapq >= options.min_mapq;
+        let last = read.cigar.iter().map(|word| u32::from_le_bytes(*word)).rfind(|it| it / 16 > 0);
+        let is_clipped = last.is_some_and(|word| b"SH".contains(&OPERATIONS[word as usize % 16]));
+        let (Some((contig, position)), Ok(span)) = (read.place, read.span()) else {
+            return Ok(false);
+        };
+        let contig = self.reference.contig_id(&self.header.contigs[contig as usize].name);
+        // A clip that nothing comes before may be the one at the read's start.
+        let Some(contig) = contig.filter(|_| counts && !(is_clipped && span > 0)) else {
+            return Ok(false);
+        };
+        let mut next = Vec::new();
+        self.counter.pages().append(contig, u64::from(position) + span, 1, &mut next)?;
+        Ok(next == [code(b'N')])
     }
 
     fn agrees_with_reference(&self, slice: &Slice<'_>) -> Result<bool> {

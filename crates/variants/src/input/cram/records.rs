@@ -83,7 +83,8 @@ impl<'a> RecordDecoder<'a> {
     }
 
     /// Every series must be read, in the standard's order, since several may share a stream.
-    pub fn next(&mut self, bases: &mut impl ReferenceBases) -> Option<Read<'_>> {
+    /// Also says whether the record stores its length, without which its end is only inferred.
+    pub fn next(&mut self, bases: &mut impl ReferenceBases) -> Option<(Read<'_>, bool)> {
         let (mut flags, cram_flags) = (self.int(b"BF")? as u16, self.int(b"CF")?);
         let contig = if self.contig == MULTI_REFERENCE { self.int(b"RI")? } else { self.contig };
         (-1..self.header.contigs.len() as i32).contains(&contig).then_some(())?;
@@ -126,7 +127,7 @@ impl<'a> RecordDecoder<'a> {
             Err(_) => None,
         };
         let name = if self.name.is_empty() { NO_NAME } else { &self.name };
-        Some(Read { name, flags, mapq, place, group, ..self.builder.finish() })
+        Some((Read { name, flags, mapq, place, group, ..self.builder.finish() }, length > 0))
     }
 
     /// Decodes all `count` records of the slice, only to find what each one takes from its mate.
@@ -136,7 +137,7 @@ impl<'a> RecordDecoder<'a> {
             Some(())
         };
         let record = |_| {
-            let read = self.next(&mut any_bases)?;
+            let (read, _) = self.next(&mut any_bases)?;
             // A read that contradicts itself fails when it is counted.
             let span = read.span().unwrap_or(0).max(1) as u32;
             let place = read.place.filter(|_| read.flags & UNMAPPED == 0);
