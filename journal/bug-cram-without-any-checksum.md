@@ -12,4 +12,4 @@ refused. The wrong reference cannot be detected, and a warning would leave the w
 `M5`, and the test of a bare sparse file writes one contig in each slice.
 
 **Cost.** Sound files are refused too if their header has no `M5`, as htsjdk allows, until `samtools reheader` adds them. A
-slice of several contigs under a false `M5` still passes: the file holds nothing else to check.
+slice of several contigs under a false `M5` still passes: [the file holds nothing else to check](bug-cram-under-a-false-m5.md).

@@ -13,4 +13,4 @@ member is a BGZF block that holds text. The split reader of `kmers` applies the 
 `damage_is_rejected_by_name_wherever_the_splits_fall`.
 
 **Cost.** A whole file from a writer that leaves the marker out is refused. Plain gzip that is cut between members, and a cut
-file with a whole one appended, cannot be told from whole ones.
+file with a whole one appended, [cannot be told from whole ones](bug-cuts-that-leave-a-valid-file.md).

@@ -1,16 +1,27 @@
 # Mates that did not overlap lost bases
 
 **How it showed.** With `--count-mates-once`, a pair of 50 and 150 bases in a fragment of 220 was cut at the middle, and an
-SNV in every fragment had no row.
+SNV in every fragment had no row. A read whose mate was filtered out or missing lost its other half likewise.
 
-**Cause.** A read gave its mate half of the fragment without asking whether the mate reached there.
+**Cause.** A read gave its mate half of the fragment without asking whether the mate reached there, or counted at all. A first fix
+asked the `MC` tag. Many aligners write none, and no tag says whether the mate is in the input.
 
-**Fix.** A read with an `MC` tag gives up only positions before its mate's end. So the earlier mate also counts again beyond
-a later one that it contains. Each read still decides alone, and CRAM uses only the tag, so the format and the splits change
-nothing.
+**Fix.** The mates meet. A mapper adds a read's own half to the pileup as before. It also emits *claims*, keyed by the window, the
+sample and the read's name: which positions the read keeps, and the read itself if it reaches into the mate's half. Wherever claims of
+one key are merged, what one mate keeps is taken out of what the other offers. That step gives the same result in any order and any
+number of times, so most offers end in the mapper's own combiner. The reducer counts what is left with the mappers' kernel
+(`count/mates.rs`). `MC` is no longer read. CRAM's names are now decoded, and mates that a writer linked without names are paired by the link.
 
-**Test.** `a_mate_gives_up_only_the_positions_that_the_other_spans`, and the plain model, whose pairs now have `MC` on
-neither, one or both mates.
+We did not refuse files without `MC`, since they are ordinary and that would not have helped a filtered mate. Pairing within a split
+would have made the counts depend on the splits.
 
-**Cost.** Counts with this option change where mates are of unequal length. Without `MC`, or if the mate is filtered out,
-bases are still lost: one record does not tell, and only a shuffle of the reads by name could.
+**Test.** `a_read_gives_up_nothing_that_its_mate_does_not_count` compares the depth with the positions that each fragment covers, in SAM, BAM,
+CRAM with and without names, and with the mates in two files. The plain model and the comparison with samtools now look the mate up. Two lines of
+`samtools_differs_where_the_documents_say` asserted the lost base, and now assert samtools' count.
+
+**Cost.** Only jobs with this option pay. A record for each pair is shuffled and kept, two stages save nothing, and there is no base.
+A spliced read has a record in each window of its intron. On one machine, 295 MB of sorted BAM took 4.3 s of CPU in place of 2.6 s (one run each, on a busy machine).
+`variants` is at revision 4, so the first night reads everything.
+
+**Left.** Mates whose names differ are not a pair, as in samtools, and both count. Where both span a position, the one whose half it is
+decides, even if its base there is below `--min-baseq`. That is the documented rule.

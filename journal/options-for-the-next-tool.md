@@ -19,6 +19,8 @@ built the last two.
 | Stop the earlier mate where the later one begins | Needs only `FLAG` and `PNEXT`, and was our first rule. But the later mate is nearly always the reverse, so it biased the strands. |
 | **Cut the pair in the middle of its template** | Needs `TLEN` too, which both mates have. Each keeps its better half. |
 
+Pairs have since been [brought together by name](bug-mates-that-do-not-overlap-lose-bases.md) after all, since a rule for single records loses bases.
+
 We had thought that a cut in the middle needs `MC`. It does only if it must never lose a base: with mates of one length, the template's
 middle is the overlap's middle. We measured both rules on 150-base reads of 230-base fragments, aligned by bwa, at 1,064 alleles:
 
