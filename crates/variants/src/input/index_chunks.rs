@@ -138,10 +138,10 @@ fn query_index(
     let whole = InputSplit::whole("", &file, metadata.len(), workspace);
     let mut reads = Reads { reader: BgzfReader::new(SplitReader::new(&whole)), ..reads };
     reads.reader.file.reads_ahead = true;
-    let mut prove = || Instant::now() < proofs.deadline && reads.prove(&index).is_some();
+    let prove = (Instant::now() < proofs.deadline).then_some(|| reads.prove(&index).is_some());
     let is_proved = match proofs.cache.as_ref().filter(|_| metadata.len() >= MIN_REMEMBERED_BYTES) {
         Some(cache) => cache.prove_once(&claim, &file.0, prove),
-        None => prove(),
+        None => prove.is_some_and(|mut prove| prove()),
     };
     is_proved.then_some((metadata.len(), chunks))
 }
