@@ -15,5 +15,5 @@ worker may have. A first try left only half a share between them, which 600 help
 
 **Cost.** Between two counts, commands can have more than their shares. The counting takes time for each thread.
 
-**Left.** A command that goes from its share to the kernel's limit and back between two counts is refused a process unseen. Without a
-cgroup, the kernel keeps no record of that. Its script gets the error, as on any machine that has run out of processes.
+That left a command which went from its share to the kernel's limit and back between two counts, and several that reached the worker's
+limit together. [A tracer](bug-stream-program-refused-a-process-unseen.md) now sees both.

@@ -70,6 +70,8 @@ pub struct Host {
     pub private: Vec<PathBuf>,
     /// Whether the job may start other programs.
     pub allow_programs: bool,
+    /// On a worker, what it has for all of its tasks. Such programs are held to shares of that.
+    pub budget: Option<HostBudget>,
     /// A folder of the job's own, which is removed when it ends.
     pub folder: PathBuf,
     /// Where to keep what is costly to make, for later jobs on this machine.
@@ -82,6 +84,15 @@ pub struct Host {
     /// On a worker, a folder that all of the job's executors share, and that is removed when it ends.
     /// The stem of its name stays the same when the worker restarts.
     pub common_folder: Option<PathBuf>,
+}
+
+/// What a worker has for its tasks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HostBudget {
+    /// Its `--memory`.
+    pub memory_bytes: u64,
+    /// How many tasks it runs at once.
+    pub tasks: usize,
 }
 
 impl Host {

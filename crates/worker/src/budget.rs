@@ -4,6 +4,7 @@
 use crate::run_queues::SPARE_THREADS;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
+use sluice_mapreduce::HostBudget;
 
 const MIB: u64 = 1 << 20;
 const MIN_BYTES: u64 = 32 * MIB;
@@ -43,6 +44,11 @@ impl Budget {
     /// What all tasks may hold together.
     pub fn pool_bytes(&self) -> usize {
         self.task_bytes * (self.threads + SPARE_THREADS)
+    }
+
+    /// What a job is told of it.
+    pub fn for_host(&self) -> HostBudget {
+        HostBudget { memory_bytes: self.memory_bytes, tasks: self.threads + SPARE_THREADS }
     }
 
     /// An executor that asks for more than this crashes. The limit is for a task that has run wild,

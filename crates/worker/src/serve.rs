@@ -143,6 +143,7 @@ impl Node {
                 .cloned()
                 .collect(),
             allow_programs: config.allow_stream,
+            budget: Some(budget.for_host()),
             folder: store.scratch().to_owned(),
             cache: Some(cache),
             small_cache: Cache::open(&config.dir.join("small-cache")).ok(),

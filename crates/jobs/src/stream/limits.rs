@@ -1,18 +1,46 @@
 //! What a user's command may take of its machine. None of these limits needs root or a cgroup.
 
 use rustix::process::{Resource, getrlimit};
+use sluice_mapreduce::Host;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// A shell and a short pipeline need so many processes.
 const MIN_PROCESSES: u64 = 8;
+/// An interpreter needs so much, however little its worker has.
+const MIN_MEMORY_BYTES: u64 = 256 << 20;
 
-/// The processes and threads that one command may have: so many that the commands of all threads
-/// together leave the worker half of what it may have.
-pub fn max_processes() -> u64 {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from) as u64;
-    (workers_processes() / 2 / (threads + 2)).max(MIN_PROCESSES)
+/// What one command may have.
+#[derive(Clone, Copy)]
+pub struct Shares {
+    /// Processes and threads: so many that all commands together leave the worker half of its own.
+    pub processes: u64,
+    /// Where the kernel refuses more. Only a command that is not traced can get there.
+    pub process_ceiling: u64,
+    /// On her own machine, a user's commands may take all of it.
+    pub memory: Option<MemoryShare>,
+}
+
+#[derive(Clone, Copy)]
+pub struct MemoryShare {
+    pub most: u64,
+    /// If all commands took the most, that could be more than the machine has.
+    pub when_short: u64,
+}
+
+impl Shares {
+    pub fn on(host: &Host) -> Shares {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let commands = host.budget.map_or(0, |it| it.tasks).max(cores + 2) as u64;
+        let all = workers_processes();
+        let processes = (all / 2 / commands).max(MIN_PROCESSES);
+        let memory = host.budget.map(|it| MemoryShare {
+            most: it.memory_bytes.max(MIN_MEMORY_BYTES),
+            when_short: (it.memory_bytes / it.tasks as u64).max(MIN_MEMORY_BYTES),
+        });
+        Shares { processes, process_ceiling: processes + all / 8, memory }
+    }
 }
 
 /// The least of the limits of this user, of the cgroups and of the kernel.
@@ -26,12 +54,6 @@ fn workers_processes() -> u64 {
     let of_kernel = ["pid_max", "threads-max"].map(|it| Path::new("/proc/sys/kernel").join(it));
     let limits = of_groups.chain(of_kernel).filter_map(|path| read(&path));
     limits.chain(getrlimit(Resource::Nproc).current).min().unwrap_or(32_768)
-}
-
-/// Where the kernel refuses a command more. A script that ignores that would give a short answer, so
-/// it is counted and stopped long before it gets here.
-pub fn process_ceiling() -> u64 {
-    max_processes() + workers_processes() / 8
 }
 
 /// Whether the kernel counts the processes of a sandbox apart from the others of its user, as it has
@@ -83,23 +105,36 @@ fn free_bytes(folder: &Path) -> u64 {
 }
 
 /// A seccomp filter under which the calls of the kernel's keyrings do not exist. Keys belong to a
-/// user and not to a namespace, so nothing else keeps a command from the worker's.
-pub fn without_keyrings() -> Vec<u8> {
+/// user and not to a namespace, so nothing else keeps a command from the worker's. If the
+/// command `is_traced`, each call that starts a process or a thread stops for the tracer.
+pub fn filter(is_traced: bool) -> Vec<u8> {
     const LOAD: u16 = 0x20;
     const AND: u16 = 0x54;
     const IF_EQUAL: u16 = 0x15;
     const RETURN: u16 = 0x06;
     const ALLOW: u32 = 0x7fff_0000;
     const NO_SUCH_CALL: u32 = 0x0005_0000 | 38;
+    const TRACE: u32 = 0x7ff0_0000;
     const X32_BIT: u32 = 0x4000_0000;
-    // The number of `add_key` on x86-64, i386, AArch64 and ARM. `request_key` and `keyctl` follow it.
-    const FIRST_CALLS: [(u32, u32); 4] =
-        [(0xc000_003e, 248), (0x4000_0003, 286), (0xc000_00b7, 217), (0x4000_0028, 309)];
+    // For x86-64, i386, AArch64 and ARM: the number of `add_key`, which `request_key` and `keyctl`
+    // follow, and those of `clone`, `clone3`, `fork` and `vfork` where they are traced.
+    const CALLS: [(u32, u32, &[u32]); 4] = [
+        (0xc000_003e, 248, &[56, 435, 57, 58]),
+        (0x4000_0003, 286, &[120, 435, 2, 190]),
+        (0xc000_00b7, 217, &[]),
+        (0x4000_0028, 309, &[]),
+    ];
     let mut program = vec![(LOAD, 0, 0, 4)];
-    for (architecture, first) in FIRST_CALLS {
-        program.extend([(IF_EQUAL, 0, 7, architecture), (LOAD, 0, 0, 0), (AND, 0, 0, !X32_BIT)]);
-        program.extend([0, 1, 2].map(|next| (IF_EQUAL, 3 - next, 0, first + u32::from(next))));
-        program.extend([(RETURN, 0, 0, ALLOW), (RETURN, 0, 0, NO_SUCH_CALL)]);
+    for (architecture, add_key, starting) in CALLS {
+        let keys = (add_key..add_key + 3).map(|call| (call, NO_SUCH_CALL));
+        let starting = starting.iter().filter(|_| is_traced).map(|call| (*call, TRACE));
+        let mut rules = vec![(LOAD, 0, 0, 0), (AND, 0, 0, !X32_BIT)];
+        for (call, action) in keys.chain(starting) {
+            rules.extend([(IF_EQUAL, 0, 1, call), (RETURN, 0, 0, action)]);
+        }
+        rules.push((RETURN, 0, 0, ALLOW));
+        program.push((IF_EQUAL, 0, rules.len() as u8, architecture));
+        program.extend(rules);
     }
     program.push((RETURN, 0, 0, ALLOW));
     let bytes = |(code, if_so, if_not, value): (u16, u8, u8, u32)| {

@@ -5,11 +5,16 @@
 //! reducer reads a partition's records, sorted, and prints the part. All of them run
 //! in a [sandbox].
 
+mod interrupted;
 mod limits;
+mod memory;
 mod sandbox;
 mod script;
 mod shipped;
+mod tracer;
+mod watch;
 
+use limits::Shares;
 use script::Launcher;
 use serde::{Deserialize, Serialize};
 use shipped::Shipped;
@@ -73,6 +78,7 @@ impl JobFactory for Stream {
                 .chain(host.roots.iter().filter(|root| root.parent().is_some()))
                 .cloned()
                 .collect(),
+            shares: Shares::on(host),
             timeout: Duration::from_secs(self.hang_timeout.into()),
         };
         Ok(Box::new(Streaming {

@@ -1,27 +1,24 @@
 //! One run of a user's command: one thread writes its input, reads its output and watches for a
 //! hang. Afterwards the command is killed with everything that it started.
 
-use super::limits::{Room, max_processes};
+use super::limits::{Room, Shares};
 use super::sandbox::{Mounts, SHIPPED, Sandbox};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use sluice_mapreduce::{Failure, Result, TempFolder, Workspace, disk, unwritable};
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::Child;
 use std::time::{Duration, Instant};
 
 const CHUNK_BYTES: usize = 64 << 10;
 /// How much of the end of standard error goes into a failure.
 const STDERR_TAIL_BYTES: usize = 2 << 10;
-const COUNT_PROCESSES_EVERY: Duration = Duration::from_millis(20);
 
 /// What all of a job's commands share.
 pub struct Launcher {
     pub shipped: TempFolder,
     pub secrets: Vec<PathBuf>,
+    pub shares: Shares,
     pub timeout: Duration,
 }
 
@@ -50,10 +47,11 @@ impl Launcher {
         let room = Room::of(&workspace.folder);
         let mounts = Mounts { home, shared_memory, shipped, hidden: &self.secrets };
         // Another try may find a worker that can make a sandbox, or this one may recover.
-        let sandbox = Sandbox::start(command, variable, &mounts).map_err(|error| {
+        let sandbox = Sandbox::start(command, variable, &mounts, self.shares).map_err(|error| {
             Failure::Retryable(format!(
                 "{who} was not run, because this machine cannot make a sandbox for it ({error}); \
-                 `stream` needs bubblewrap 0.8 or later, and permission to make user namespaces"
+                 `stream` needs bubblewrap 0.8 or later, and permission to make user namespaces \
+                 and to trace its own children"
             ))
         })?;
         Ok(Script { who, sandbox, timeout: self.timeout, stderr_tail: Vec::new(), room, folder })
@@ -78,15 +76,14 @@ impl Script {
         feed: impl FnMut(&mut Vec<u8>) -> Result<bool>,
         out: &mut dyn Write,
     ) -> Result<()> {
-        let what = match self.pump(feed, out).map_err(io::Error::downcast) {
+        let outcome = self.pump(feed, out).map_err(io::Error::downcast);
+        let what = match outcome {
+            _ if let Some(verdict) = self.sandbox.watch.verdict() => verdict.into(),
             Ok(0) => return Ok(()),
             Ok(status) => format!("failed with status {status}"),
             Err(Ok(failure)) => return Err(failure),
             Err(Err(error)) if error.kind() == io::ErrorKind::StorageFull => {
                 return Err(self.make_room());
-            }
-            Err(Err(error)) if error.kind() == io::ErrorKind::QuotaExceeded => {
-                format!("had more than the {} processes and threads that it may", max_processes())
             }
             Err(Err(error)) if error.kind() == io::ErrorKind::TimedOut => {
                 format!(
@@ -123,28 +120,15 @@ impl Script {
         mut feed: impl FnMut(&mut Vec<u8>) -> Result<bool>,
         out: &mut dyn Write,
     ) -> io::Result<i32> {
-        let exit = pidfd_open(Pid::from_child(&self.sandbox.child), PidfdFlags::empty())?;
-        self.sandbox
-            .child
-            .stdin
-            .iter()
-            .try_for_each(|pipe| rustix::io::ioctl_fionbio(pipe, true))?;
+        self.sandbox.stdin.iter().try_for_each(|pipe| rustix::io::ioctl_fionbio(pipe, true))?;
         let (mut input, mut sent, mut more_input) = (Vec::new(), 0, true);
         let mut chunk = vec![0; CHUNK_BYTES];
         let (mut running, mut idle) = (true, Duration::ZERO);
-        let (mut counted, max_processes) = (Instant::now(), max_processes());
         loop {
             if self.room.is_short() {
                 return Err(io::ErrorKind::StorageFull.into());
             }
-            // One more is bubblewrap's own.
-            if counted.elapsed() >= COUNT_PROCESSES_EVERY {
-                counted = Instant::now();
-                if self.sandbox.processes(max_processes + 2) > max_processes + 1 {
-                    return Err(io::ErrorKind::QuotaExceeded.into());
-                }
-            }
-            let Child { stdin, stdout, stderr, .. } = &mut self.sandbox.child;
+            let Sandbox { stdin, stdout, stderr, watch, .. } = &mut self.sandbox;
             if stdin.is_some() && sent == input.len() {
                 input.clear();
                 sent = 0;
@@ -158,16 +142,15 @@ impl Script {
             // own disk.
             let is_over = !running && stdout.is_none();
             let left = self.timeout.checked_sub(idle).ok_or(io::ErrorKind::TimedOut)?;
-            let look_after = self.room.look_every().min(COUNT_PROCESSES_EVERY);
             let waiting_since = Instant::now();
             let [writable, printed, has_stderr, exited] = wait_for(
                 [
                     stdin.as_ref().map(|pipe| (pipe.as_fd(), PollFlags::OUT)),
                     stdout.as_ref().map(|pipe| (pipe.as_fd(), PollFlags::IN)),
                     stderr.as_ref().map(|pipe| (pipe.as_fd(), PollFlags::IN)),
-                    running.then(|| (exit.as_fd(), PollFlags::IN)),
+                    running.then(|| (watch.exit.as_fd(), PollFlags::IN)),
                 ],
-                if is_over { Duration::ZERO } else { left.min(look_after) },
+                if is_over { Duration::ZERO } else { left.min(self.room.look_every()) },
             )?;
             idle =
                 if writable || printed { Duration::ZERO } else { idle + waiting_since.elapsed() };
@@ -193,8 +176,7 @@ impl Script {
                 self.stderr_tail.drain(..self.stderr_tail.len().saturating_sub(STDERR_TAIL_BYTES));
             }
             if is_over {
-                let status = self.sandbox.child.wait()?;
-                return Ok(status.code().unwrap_or(128 + status.signal().unwrap_or(0)));
+                return self.sandbox.wait();
             }
         }
     }

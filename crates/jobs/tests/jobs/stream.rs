@@ -1,7 +1,7 @@
 //! `stream`: the user's programs against the same ones in a pipeline, and what they may not do.
 
 use crate::fixture::{Fixture, WHOLE};
-use sluice_mapreduce::{Failure, Program};
+use sluice_mapreduce::{Failure, HostBudget, Program};
 use std::net::TcpListener;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
@@ -258,4 +258,101 @@ fn a_command_has_no_keyring_and_no_memory_that_is_a_file() {
 fn a_file_in_shared_memory_is_not_the_one_of_that_name_in_the_folder() {
     let mapper = "cat >lines; tr o O <lines >/dev/shm/lines; cat /dev/shm/lines lines";
     assert_eq!(printed(&with_one_line(), mapper), "One line\none line\n");
+}
+
+/// Runs a mapper under `python3 -u`, which does not look at how much a write has taken.
+fn python(fixture: &Fixture, program: &str) -> Result<String, String> {
+    let file =
+        fixture.write("program.py", format!("import ctypes, mmap, os, sys, time\n{program}"));
+    let options = ["stream", "--file", &file, "--mapper", "python3 -u program.py"];
+    let printed = fixture.run(&options, &["input"], WHOLE).map_err(|why| why.to_string())?;
+    Ok(String::from_utf8(printed).unwrap())
+}
+
+/// As on a worker that leaves each command the least there is: 8 processes and 256 MiB.
+fn with_least_shares() -> Fixture {
+    let mut fixture = with_one_line();
+    fixture.host.budget = Some(HostBudget { memory_bytes: 64 << 20, tasks: 1 << 30 });
+    fixture
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_command_is_stopped_at_its_share_of_processes_however_briefly_it_passes_it() {
+    let fixture = with_least_shares();
+    let helpers = |at_once: u32, times: u32| {
+        let start = format!("for _ in range({at_once}): os.fork() or os._exit(0)");
+        let wait = format!("for _ in range({at_once}): os.wait()");
+        python(&fixture, &format!("for _ in range({times}):\n {start}\n {wait}\nprint('done')"))
+    };
+    assert_eq!(helpers(3, 300).unwrap(), "done\n");
+    for _ in 0..10 {
+        assert!(helpers(7, 1).unwrap_err().contains("the 8 processes and threads that it may"));
+    }
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_process_cannot_leave_the_count() {
+    let untraced = "ctypes.CDLL(None).syscall(56, 0x800011, 0, 0, 0, 0) or os._exit(0)";
+    assert!(python(&with_one_line(), untraced).unwrap_err().contains("cannot be traced"));
+}
+
+#[test]
+fn the_end_of_a_child_cuts_no_call_of_its_parent_short() {
+    // Children end all the while that the parent waits for a slow reader, and then for nothing.
+    let program = "import select, socket
+def children():
+    for n in range(20): os.fork() or (time.sleep(n / 50), os._exit(0))
+data = os.urandom(1 << 20)
+pieces = [data[:5], b'', data[5:300_000], data[300_000:]]
+for ends, write in [(os.pipe, lambda to: os.write(to, data)), (os.pipe, lambda to: os.writev(to, pieces)),
+        (lambda: [it.detach() for it in socket.socketpair()], lambda to: socket.socket(fileno=os.dup(to)).send(data))]:
+    source, to = ends()
+    if not (reader := os.fork()):
+        os.close(to); got = b''
+        while more := os.read(source, 1 << 15): got += more; time.sleep(0.01)
+        os._exit(got != data)
+    children(); written = write(to); os.close(to)
+    print(written, os.waitpid(reader, 0)[1])
+children()
+print(ctypes.CDLL(None).epoll_wait((it := select.epoll()).fileno(), bytes(12), 1, 500))";
+    let printed = python(&with_one_line(), program).unwrap();
+    assert_eq!(printed, format!("0\n{}", "1048576 0\n".repeat(3)));
+}
+
+#[test]
+fn signals_reach_a_command_as_they_would_anywhere() {
+    let mapper = "trap 'echo caught' USR1; kill -USR1 $$; sleep 600 & kill -STOP $!
+        until grep -qi '^State:.t' /proc/$!/status; do :; done; kill $!; kill -CONT $!; wait $!; echo $?";
+    assert_eq!(printed(&with_one_line(), mapper), "143\ncaught\n");
+}
+
+#[test]
+fn a_command_that_holds_too_much_memory_fails_although_it_ignores_all_errors() {
+    let fixture = with_least_shares();
+    for hold in [
+        "if not os.fork(): held = b'x' * (320 << 20); time.sleep(20); os._exit(0)",
+        "for _ in range(3): os.fork() or (b'x' * (110 << 20), time.sleep(20), os._exit(0))",
+        "held = mmap.mmap(-1, 320 << 20)\nfor _ in range(320): held.write(bytes(1 << 20))",
+        "held = os.memfd_create('')\nfor _ in range(320): os.write(held, bytes(1 << 20))",
+        "c = ctypes.CDLL(None); c.shmat.restype = ctypes.c_void_p
+for _ in range(10):
+    at = ctypes.c_void_p(c.shmat(c.shmget(0, 32 << 20, 0o600), None, 0))
+    ctypes.memset(at, 1, 32 << 20); c.shmdt(at)",
+        "ctypes.CDLL(None).prctl(15, b'\\xff'); ctypes.CDLL(None).prctl(4, 0); held = b'x' * (320 << 20)",
+    ] {
+        let outcome = python(&fixture, &format!("{hold}\ntime.sleep(20); print('short')"));
+        assert!(outcome.is_err_and(|why| why.contains("of memory that it may")), "{hold}");
+    }
+}
+
+#[test]
+fn memory_that_is_shared_or_only_reserved_does_not_count_against_a_command() {
+    let program = "reserved = mmap.mmap(-1, 1 << 30, mmap.MAP_PRIVATE); table = b'x' * (150 << 20)
+for _ in range(3): os.fork() or (time.sleep(1), os._exit(0))
+for _ in range(3): os.wait()
+for _ in range(200): os.waitpid(os.posix_spawn('/bin/true', ['true'], {}), 0)
+print('done')";
+    assert_eq!(python(&with_least_shares(), program).unwrap(), "done\n");
 }
