@@ -74,7 +74,7 @@ impl Exports {
         let (number, tokens, threads) = (order.number, self.tokens.clone(), self.threads.clone());
         let token = lock(&tokens).entry(number).or_default().clone();
         let (weight, renderings) = (self.weight(&order.step), self.renderings.clone());
-        let spare = self.spare.of(&order.user);
+        let (spare, thread_count) = (self.spare.of(&order.user), self.thread_count as usize);
         tokio::spawn(async move {
             let permit = tokio::select! {
                 permit = threads.acquire_many_owned(weight) => permit,
@@ -82,9 +82,13 @@ impl Exports {
             };
             let (sender, ended) = tokio::sync::oneshot::channel();
             let runner = worker.clone();
+            // The steps share the cores, twice over since they also wait for storage. If each had a
+            // thread for every core, a large machine would run out of threads.
+            let steps = lock(&tokens).len().max(1);
+            let share = (2 * thread_count / steps).clamp(1, thread_count);
             let spawned = std::thread::Builder::new().name("export".into()).spawn(move || {
                 yield_to_sockets();
-                let result = catching_panics(|| run(&runner, &renderings, &order, &token));
+                let result = catching_panics(|| run(&runner, &renderings, &order, &token, share));
                 drop((permit, sender.send(result)));
             });
             let result = match (spawned, ended.await) {
@@ -139,6 +143,7 @@ fn run(
     renderings: &Renderings,
     order: &ExportOrder,
     token: &CancelToken,
+    threads: usize,
 ) -> Result<Exported> {
     token.check()?;
     let ExportOrder { number, setup, step, blob, hash, .. } = order;
@@ -147,7 +152,7 @@ fn run(
         let ExportSetup { kind, revision, .. } = &**setup;
         return Err(Failure::Fatal(format!("this worker lacks revision {revision} of `{kind}`")));
     }
-    let confined = FormatInExecutor { local: &*format, setup, worker, token };
+    let confined = FormatInExecutor { local: &*format, setup, worker, token, threads };
     let format = if format.is_verbatim() { &*format } else { &confined };
     let key = RenderingKey::new(*blob, *hash, setup);
     let blob = Blob::open(&worker.store, *blob, *hash)?;

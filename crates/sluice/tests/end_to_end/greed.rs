@@ -194,3 +194,32 @@ sleep 240 & echo $! >HERE/pid.new; mv HERE/pid.new HERE/pid; wait"#;
         !fs::read_to_string(&status).is_ok_and(|it| it.contains("State:\tS"))
     });
 }
+
+#[test]
+fn renderings_that_run_side_by_side_share_the_threads() {
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --workers 2 --threads 6");
+    // As above, this takes many minutes as Parquet.
+    let groups = String::from_iter((0..100_000).map(|it| format!("@RG\tID:{it}\tSM:{it}\n")));
+    let read = "r\t0\tc\t1\t60\t2M3000000D2M\t*\t0\t0\tACGT\tIIII\tRG:Z:0\n".repeat(3);
+    sandbox.write("ref.fa", ">c\nACGTACGTAC\n");
+    sandbox.write("in.sam", format!("@SQ\tSN:c\tLN:10\n{groups}{read}"));
+    for _ in 0..6 {
+        sandbox.ok("run variants --reference ref.fa --format parquet in.sam");
+    }
+    sandbox.signal("worker-2", sluice::local_cluster::Signal::KILL);
+    let _clients =
+        Vec::from_iter((1..=6).map(|it| sandbox.start(&format!("fetch {it} -o out-{it}"))));
+    let of_threads = |pid: &str, file: &str| {
+        let all = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        String::from_iter(all.flat_map(|it| fs::read_to_string(it.path().join(file))))
+    };
+    let rendering = || {
+        let executors = of_threads(&worker_pids(&sandbox)[0], "children");
+        let counts =
+            executors.split(' ').map(|it| of_threads(it, "comm").matches("render").count());
+        Vec::from_iter(counts.filter(|count| *count > 0))
+    };
+    until("all six are at it", || rendering().len() == 6);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert!(rendering().iter().sum::<usize>() < 30, "{:?}", rendering());
+}

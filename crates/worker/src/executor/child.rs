@@ -56,8 +56,8 @@ pub fn run_executor(registry: &Registry) -> io::Result<()> {
             }
             Order::Close { job } => _ = jobs.remove::<PathBuf>(&job),
             Order::Call { job, call } => jobs[&job].call(*call, &worker),
-            Order::Format { kind, format, call, part_bytes } => worker.answer(|| {
-                let pool = rayon::ThreadPoolBuilder::new().num_threads(budget.threads);
+            Order::Format { kind, format, call, part_bytes, threads } => worker.answer(|| {
+                let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
                 pool.thread_name(|_| "render".into()).build_global().map_err(|error| {
                     Failure::Retryable(format!("cannot start the threads that render: {error}"))
                 })?;

@@ -16,6 +16,8 @@ pub struct FormatInExecutor<'a> {
     pub setup: &'a ExportSetup,
     pub worker: &'a Worker,
     pub token: &'a CancelToken,
+    /// How many threads the format may use.
+    pub threads: usize,
 }
 
 impl FormatInExecutor<'_> {
@@ -33,7 +35,9 @@ impl FormatInExecutor<'_> {
         };
         let run = |mut executor: Executor| {
             let pid = executor.pid();
-            self.token.killing(pid, || executor.run_format(self.setup, call, part.bytes, services))
+            self.token.killing(pid, || {
+                executor.run_format(self.setup, call, part.bytes, self.threads, services)
+            })
         };
         self.worker.pool.new_executor().and_then(run).map_err(io::Error::other)
     }

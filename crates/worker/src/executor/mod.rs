@@ -73,6 +73,7 @@ enum Order {
         format: String,
         call: FormatCall,
         part_bytes: u64,
+        threads: usize,
     },
 }
 

@@ -132,9 +132,11 @@ impl Executor {
         ExportSetup { kind, format, .. }: &ExportSetup,
         call: FormatCall,
         part_bytes: u64,
+        threads: usize,
         services: Services<'_>,
     ) -> Result<Vec<u8>> {
-        self.send(&Order::Format { kind: kind.clone(), format: format.clone(), call, part_bytes })?;
+        let (kind, format) = (kind.clone(), format.clone());
+        self.send(&Order::Format { kind, format, call, part_bytes, threads })?;
         self.serve(services)
     }
 
