@@ -91,7 +91,11 @@ impl Scheduler {
         let listener = network.block_on(async { security.listen(address) })?;
         if let Some(address) = config.http {
             let listener = network.block_on(async { security.listen(address) })?;
-            let web = web::Web { scheduler: handle.clone(), security: security.clone() };
+            let web = web::Web {
+                scheduler: handle.clone(),
+                security: security.clone(),
+                pacing: Default::default(),
+            };
             network.spawn(sluice_web::serve_by_credential(listener, security.clone(), web));
         }
         let callers = Arc::<stranded::Callers>::default();

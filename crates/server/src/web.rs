@@ -2,9 +2,10 @@
 //! does, so any of them can be asked, and a caller need not notice a change of leader.
 
 use crate::Handle;
+use crate::pacing::Pacing;
 use sluice_protocol::{FromLeader, Refusal, Reply, Request};
 use sluice_web::{Backend, SchedulerHealth};
-use sluice_wire::{Identity, MAX_FRAME_BYTES, Opening, Role, Security, framed};
+use sluice_wire::{Identity, MAX_FRAME_BYTES, Opening, Role, Security, framed, now};
 use std::io;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -15,6 +16,8 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Web {
     pub scheduler: Handle,
     pub security: Security,
+    /// Apart from that of the sessions, so that a busy page does not delay its user's heartbeats.
+    pub pacing: Pacing,
 }
 
 impl Backend for Web {
@@ -29,6 +32,13 @@ impl Backend for Web {
             let reason = format!("the leader at {leader} does not answer ({error})");
             Err(Refusal::unavailable(reason, Duration::from_secs(1)))
         })
+    }
+
+    fn charge(&self, caller: &Identity, work: Duration) -> Duration {
+        match caller.role {
+            Role::Client => self.pacing.charge(now(), &caller.name, work),
+            _ => Duration::ZERO,
+        }
     }
 
     fn health(&self) -> Option<SchedulerHealth> {

@@ -23,6 +23,7 @@ pub use verdict::TimeRow;
 
 use sluice_protocol::{Refusal, Reply, Request};
 use sluice_wire::Identity;
+use std::time::Duration;
 
 /// What the routes send their requests to.
 pub trait Backend: Send + Sync + 'static {
@@ -32,6 +33,11 @@ pub trait Backend: Send + Sync + 'static {
         caller: &Identity,
         request: Request,
     ) -> impl Future<Output = Result<Reply, Refusal>> + Send;
+
+    /// Charges a caller for work that this process does, and returns how long she has to wait.
+    fn charge(&self, _caller: &Identity, _work: Duration) -> Duration {
+        Duration::ZERO
+    }
 
     /// The health of this process, if it is a scheduler.
     fn health(&self) -> Option<SchedulerHealth>;

@@ -1,15 +1,17 @@
 //! Connections, and who is behind each.
 //!
 //! Only the health checks are open to all. Callers without a credential share a bounded pool of
-//! connections, in which a new one evicts an old one. Each credential has an allowance of its own.
+//! connections, in which a new one evicts an old one. Each credential has an allowance of its own,
+//! and its requests are slowed down if they are too many or their answers too long.
 
 use crate::{Backend, api, page};
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::{HeaderName, HeaderValue, StatusCode, header};
-use axum::middleware::{Next, from_fn, map_response};
+use axum::middleware::{Next, from_fn, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use hyper::body::Body;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -19,7 +21,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tower_service::Service;
 
 const MAX_UNAUTHENTICATED: usize = 256;
@@ -28,13 +30,31 @@ const MAX_HEADER_BYTES: usize = 32 << 10;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Without this limit, a caller that never reads its answer would keep its connection for ever.
 const MAX_CONNECTION_AGE: Duration = Duration::from_secs(600);
+/// Estimates of the work. A request may need a handshake, and another if it is passed to the leader.
+const PER_REQUEST: Duration = Duration::from_millis(1);
+const PER_BYTE_OF_ANSWER: Duration = Duration::from_nanos(5);
 
 /// Serves a scheduler's web port. Callers are who their credentials say; in plain text, all are
 /// operators.
 pub async fn serve_by_credential(listener: TcpListener, security: Security, backend: impl Backend) {
     let backend = Arc::new(backend);
     let health = Router::new().route("/healthz", get("ok\n")).route("/readyz", get(readiness));
-    serve(listener, security, health.with_state(backend.clone()).merge(guarded(backend))).await;
+    let routes = health.with_state(backend.clone()).merge(guarded(backend.clone()));
+    serve(listener, security, routes.layer(from_fn_with_state(backend, pace))).await;
+}
+
+async fn pace<B: Backend>(State(backend): State<Arc<B>>, request: Request, next: Next) -> Response {
+    let Some(caller) = request.extensions().get::<Identity>().cloned() else {
+        return next.run(request).await;
+    };
+    let pause = backend.charge(&caller, PER_REQUEST);
+    if !pause.is_zero() {
+        sleep(pause).await;
+    }
+    let response = next.run(request).await;
+    let bytes = response.body().size_hint().lower();
+    backend.charge(&caller, PER_BYTE_OF_ANSWER * u32::try_from(bytes).unwrap_or(u32::MAX));
+    response
 }
 
 /// Serves the same on loopback, below `/SECRET/` and nowhere else. The backend acts with its own

@@ -131,3 +131,13 @@ fn the_verdict_outlives_the_leader_and_a_lone_scheduler_is_healthy_but_not_ready
     assert_eq!(curl(&sandbox, follower, "", "GET /healthz").0, 200);
     assert_eq!(curl(&sandbox, follower, "operator", "GET /api/v1/jobs").0, 503);
 }
+
+#[test]
+fn an_analysts_flood_of_requests_is_slowed_down() {
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --workers 2 --threads 1");
+    sandbox.ok("credentials issue cluster/credentials --user ada");
+    // Each counts for a millisecond. She has 700 of those at once, and then 200 a second.
+    let began = std::time::Instant::now();
+    assert_eq!(curl(&sandbox, 0, "client-ada", "GET /nowhere?[1-1700]").0, 404);
+    assert!(began.elapsed().as_secs() >= 4, "{:?}", began.elapsed());
+}
