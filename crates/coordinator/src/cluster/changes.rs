@@ -82,6 +82,7 @@ impl Cluster {
     }
 
     fn append(&mut self, change: Change, request_id: Option<RequestId>) {
+        self.quotas.proposes(&change);
         self.commands.push_back(Command::Propose(change.clone()));
         self.proposed.push_back((change, request_id));
     }

@@ -6,7 +6,9 @@
 //!   The estimate is made from sizes. The server measures what the request really took, and passes
 //!   that in, so no kind of request can escape. Bytes that enter the log or a reply are charged too,
 //!   which bounds how fast the log and the send queues grow.
-//! - **Space.** The metadata of a user's unfinished jobs and data sets has a fixed limit.
+//! - **Space.** The metadata of a user's unfinished jobs and data sets has a fixed limit. And
+//!   nobody may add to hers while she has more than is left for all. So the log is never full, and
+//!   those who have little are the last to be refused.
 //!
 //! Operators are exempt. No quota limits a user's share of the workers or of the switch.
 
@@ -21,6 +23,11 @@ use sluice_protocol::*;
 use std::time::Duration;
 
 const MAX_METADATA_BYTES: u64 = 256 << 20;
+/// What all metadata may take, encoded. With one more request and with 640 entries of the log, it fits
+/// the 1 GiB that schedulers can send to each other.
+const ALL_METADATA_BYTES: u64 = 640 << 20;
+/// Measuring all metadata takes time, and is needed only to see what has been removed.
+const MEASURE_AT_MOST_EVERY: Duration = Duration::from_secs(10);
 /// Enough to share each of the jobs that are remembered with a few users or groups.
 const MAX_SHARES_BYTES: u64 = 512 << 10;
 /// Each job and data set counts for at least this, which keeps the listings short.
@@ -37,6 +44,8 @@ pub(super) struct Quotas {
     users: FxHashMap<String, Usage>,
     /// What has been charged since the present event began.
     estimated: Duration,
+    /// When all metadata was last measured, and its size then, with all that has been proposed since.
+    stored: Option<(Time, u64)>,
 }
 
 #[derive(Default)]
@@ -64,6 +73,13 @@ impl Quotas {
         let usage = self.users.entry(user.to_owned()).or_default();
         usage.paid_off = usage.paid_off.max(now) + work * TIME_SHARE;
         self.estimated += work;
+    }
+
+    /// Counts a change as if it added all of its bytes to the metadata, and removed none.
+    pub fn proposes(&mut self, change: &Change) {
+        if let Some((_, bytes)) = &mut self.stored {
+            *bytes += size_of(change);
+        }
     }
 
     /// Counts a machine that the leader has not heard of, unless the user has named too many.
@@ -99,7 +115,35 @@ impl Cluster {
         }
         let verdict = footprint.check(&state.name);
         self.charge(client, cost_of_items(footprint.files));
-        verdict
+        verdict.and_then(|()| self.check_room_of(client))
+    }
+
+    /// [`Cluster::check_room`] for a session's user, if that is an analyst.
+    pub fn check_room_of(&mut self, client: NodeId) -> Result<(), Refusal> {
+        let analyst = self.sessions.get(&client).filter(|state| state.role == Role::Client);
+        analyst.map(|state| state.name.clone()).map_or(Ok(()), |user| self.check_room(&user))
+    }
+
+    /// Refuses an analyst who has more metadata than is left for everybody. Adoptions ask again before
+    /// they add their files, whose number nobody knew when they began.
+    pub fn check_room(&mut self, user: &str) -> Result<(), Refusal> {
+        let is_ample = |stored: u64| stored <= ALL_METADATA_BYTES - MAX_METADATA_BYTES;
+        let usable = (self.quotas.stored)
+            .filter(|(at, bytes)| is_ample(*bytes) || self.now - *at < MEASURE_AT_MOST_EVERY);
+        let (at, stored) = usable.unwrap_or_else(|| {
+            (self.now, size_of(&self.meta) + self.proposed().map(size_of).sum::<u64>())
+        });
+        self.quotas.stored = Some((at, stored));
+        let left = ALL_METADATA_BYTES.saturating_sub(stored);
+        if is_ample(stored) || Footprint::of(&self.meta, user).bytes < left {
+            return Ok(());
+        }
+        let problem = format!(
+            "the schedulers have room for only {} more metadata, and {user} has more than that; \
+             wait for jobs to end, or remove data sets with `sluice data rm`",
+            show_bytes(left)
+        );
+        Err(Refusal::overloaded(problem, Duration::from_secs(60)))
     }
 
     /// Charges work to the quota of a session's user, if that is an analyst.

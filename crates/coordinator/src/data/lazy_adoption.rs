@@ -236,8 +236,15 @@ impl Search {
                 files - found.len() < FILES_PER_LISTED_STEP
             };
             let listings = Listings::from_iter(self.listings.extract_if(.., fits));
+            let (caller, is_growing) = (owner(entry, adoption), entry.is_growing());
             if entry.dataset.files.is_empty() && listings.values().any(|it| !it.is_empty()) {
-                cluster.audit_listing(&owner(entry, adoption), &adoption.folder.clone(), true);
+                cluster.audit_listing(&caller, &adoption.folder.clone(), true);
+            }
+            if is_growing
+                && !caller.is_operator
+                && let Err(refusal) = cluster.check_room(&caller.user)
+            {
+                return propose(cluster, failure(self.dataset, refusal.reason));
             }
             propose(cluster, AdoptionStep::Listed(self.dataset, listings));
         }

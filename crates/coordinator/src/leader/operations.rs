@@ -119,11 +119,14 @@ impl Leader {
         }
     }
 
-    pub(super) fn finish_operation(&mut self, request_id: RequestId, finish: OperationResult) {
+    pub(super) fn finish_operation(&mut self, request_id: RequestId, mut finish: OperationResult) {
         let (cluster, job) = (&mut self.cluster, self.tries.jobs.remove(&request_id));
         match self.operations.remove(&request_id) {
             Some(Operation::Upload(upload)) => cluster.suspend_upload(&upload.pending),
             Some(Operation::Export(export)) => export.stop(cluster),
+            Some(Operation::Adoption(_)) if matches!(finish, Ok(Success::Change(_))) => {
+                finish = cluster.check_room_of(request_id.0).and(finish);
+            }
             _ => {}
         }
         let reply = match finish {

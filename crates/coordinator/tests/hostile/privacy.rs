@@ -551,6 +551,33 @@ fn the_names_that_a_lazy_adoption_keeps_count_towards_the_quota() {
 }
 
 #[test]
+fn several_analysts_together_cannot_fill_the_log_or_shut_out_one_who_has_little() {
+    let mut scenario = Scenario::new();
+    let only = Arc::new((0..250).map(|it| format!("{it:04000}")).collect());
+    let options = AdoptOptions { only, is_lazy: true, ..AdoptOptions::default() };
+    let mut adopt = |user: u64, number: u64| {
+        let (session, name) = (SessionId(100 + user), format!("user-{user}"));
+        scenario.now = scenario.now + Duration::from_secs(1);
+        if number == 0 {
+            let with = vec![Principal::User(name.clone())];
+            let resource = Resource::Folder("/reads".into());
+            scenario.happen(Event::Applied(Change::Share(Sharing { resource, with })));
+            scenario.happen(Event::Opened(session, hello(&name, "desk", None), Role::Client));
+        }
+        let request = adoption(&format!("{name}-{number}"), options.clone());
+        scenario.ask(session, request).expect("a lazy adoption is answered at once")
+    };
+    let mut megabytes = 0;
+    for user in 0..5 {
+        let refused = (0..).find_map(|number| Some((number, adopt(user, number).err()?))).unwrap();
+        assert!(refused.0 > 0 && refused.1.reason.contains("metadata"), "{refused:?}");
+        megabytes += refused.0;
+    }
+    assert!((600..700).contains(&megabytes), "{megabytes}");
+    adopt(5, 0).unwrap();
+}
+
+#[test]
 fn a_request_is_charged_what_it_was_measured_to_take() {
     let mut scenario = scenario();
     scenario.ok(BOB, Request::Datasets);
