@@ -9,9 +9,16 @@ after the slot had gone to another.
 the connection. If both stay silent, the wait ends after 15 s more, which is enough for a 750th of a fast port's rate.
 A first try waited for 30 s. With one slot that outlasted the patience of a client, and `ends_that_lose_the_schedulers_but_not_each_other_stop_by_themselves` failed.
 
-**Test.** `a_slot_is_held_while_both_ends_are_silent_but_not_for_ever` in `coordinator`.
+That left a new leader, which knows nothing of earlier transfers. But each transfer has a worker at one end at least, and a worker is in two at most. So a new leader now keeps
+two slots empty for each registered worker, until that has joined it or for 15 s beyond its usual wait. A worker that joins has reset its old connections.
+The wait also [no longer ends when only the receiver is heard](bug-crawling-port-outlasts-the-margin.md).
 
-**Cost.** If both ends of a transfer freeze, lose power or are cut off from the leader, one slot is idle for up to 15 s more.
+**Test.** `a_slot_is_held_while_its_sender_is_silent_but_not_for_ever` and `a_new_leader_holds_two_slots_for_each_worker_until_it_has_joined_but_not_for_ever` in `coordinator`,
+and `ends_that_are_paused_on_a_slow_link_keep_their_slot_under_a_new_leader` in `survival`, which read a peak of 2 before.
 
-**Left.** A still slower link, and a new leader, which knows nothing of earlier transfers and would have to keep every slot empty for 15 s.
-At most the sender's buffer crosses late, which is 20 ms of the port's rate and at least 32 kB.
+**Cost.** If a sender freezes, loses power or is cut off from the leader, one slot is idle for up to 15 s more. After each election, so are two slots for each worker that is
+missing, even if it has long been dead. With few slots or many missing workers, nothing moves for that time.
+
+**Left.** A still slower link, which [cannot be told from a dead machine](bug-crawling-port-outlasts-the-margin.md). Nor does a new leader wait for a client, since nobody
+keeps a list of those. If a client's receiver runs, it resets the connection, so only the queue of a crawling port is left to cross. At most the sender's buffer crosses late,
+which is 20 ms of the port's rate and at least 32 kB.

@@ -1,12 +1,37 @@
-# A crawling port empties its queue after the margin (open)
+# A crawling port emptied its queue after the margin
 
 **How it showed.** A sender's port fell from 20 Mbit/s to 10 kbit/s. Nothing was paused. Single packets that it had queued crossed the
 switch after the slot had gone to another.
 
-**Cause.** A reset discards what the socket holds, but not what the port has queued. That is at most the sender's buffer, which is
-20 ms of the port's rate and at least 32 kB. It crosses at the crawling rate.
+**Cause.** A reset discards what the socket holds, but not what the port has queued. That crosses at the crawling rate, and the margin allows
+only for the nominal one. We had thought that neither end could tell such a link from a dead one. But the sender's kernel can: it counts a packet
+against its socket until the packet has left the machine.
 
-**Not fixed.** At 10 kbit/s a packet takes 1.2 s, and the sender's kernel gives up after 0.75 s. So when the transfer breaks, neither end can tell this
-link from a dead one, and both are running and have reset their sockets. No bounded wait covers every rate. To cover this one, every transfer
-that times out would keep its slot for 40 s, unless the receiver has seen the sender's reset come through the queue. That needs a receiver that keeps
-its socket past the lease, and a new report, and it would make each try across a partition as slow. It was not built.
+**Fix.** A slot is now *held* beyond its grace period until the sender's machine is known to be quiet (`network/table/holds.rs`).
+
+- A sender resets a broken connection without closing the socket, and reads that count (`exchange/src/port_queue.rs`). While it is not zero, the sender
+  says so five times a second with the new event `Queued`, to whichever leader it has. It says the same during a transfer, if the queue would outlast the margin at
+  the rate of the last 200 ms.
+- If the reports stop, as when the sender is killed, the slot is held for as long as the last amount needs at 500 bytes a second, and for 30 s at most.
+- A sender that is silent cannot report, so its slot is held until it is heard, or for 15 s. Before, that needed both ends to be silent.
+  The same now goes for a borrower, and for a worker that uses storage behind the switch.
+
+A hold keeps no ports. A sound link gives no report, so a sender that is killed or reset on one still frees its slot in about 2 s.
+
+**Test.** The four that begin with `a_crawling_port` in `survival`, in which the sender runs, is paused, is killed or loses its leader. Each read a peak of 2 before.
+In `coordinator`, `a_slot_is_held_while_its_senders_port_has_packets_queued_but_not_for_ever` and its neighbours. `sluice-lab torture --slowness` mixes crawling links with other faults.
+
+**Cost.** A sender that is paused, cut off or without power idles one slot for up to 15 s more. A crawling port idles one for up to 120 s, or 30 s if it is a
+client's. A client that lies can do the same, and its user is charged for that time. Protocol 5 has one more event, which a client of version 4 does not send.
+
+**Left.** Three cases cannot be closed. In each, at most one socket's buffer crosses late, which is 20 ms of the port's rate and at least 32 kB.
+
+1. *The sender dies within about 400 ms of the fall of its port* (`known-issues/sender-dies-as-its-port-crawls`). The leader and the receiver see what they
+   see when a sender dies on a sound link: bytes at full rate, and then a reset. That slot is promised back in about 2 s.
+2. *The sender is silent, and its link needs longer than the hold* (`known-issues/silent-sender-outlasts-the-hold`). Until its next packet comes, that machine looks like
+   one that has lost power, whose slot must come back at some time. Whatever time is chosen, a slower link outlasts it. The same goes for a queue in a device beyond
+   the sender's machine, which looks like a cut link.
+3. *The sender is storage or stock Spark* (`known-issues/storage-sends-on-to-a-paused-reader`). It knows of no lease and reports nothing, and a reader that is paused cannot
+   reset the connection. This is the second case with the reader in the sender's place. Spark has no script of its own.
+
+Nothing can be done in the sender's kernel instead. Without privileges a process can neither take packets out of a port's queue, nor give them a time after which they are dropped.

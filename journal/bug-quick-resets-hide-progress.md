@@ -13,6 +13,4 @@ says how much it has, and if that is more than was known, the count of failures 
 
 **Cost.** The bytes of the first such try are sent again.
 
-**Left.** This comes from reading the code, and was not reproduced. A transfer that must start over forgets how far it had come, so the same
-bytes count as progress again. If it is reset for ever while its receiver lags by more than the sender keeps, as behind a buffering proxy,
-it is never given up. Keeping the furthest offset across a new start would end that.
+**Left.** A transfer [could start over for ever](bug-transfer-starts-over-for-ever.md), which has since been fixed.

@@ -303,9 +303,18 @@ pub const SLOW_THREAD: f64 = 0.6;
 
 /// After this many tries in a row that got no further, the owner is told to find another way.
 pub const MAX_TRANSFER_TRIES: u32 = 3;
-/// How much longer a broken transfer keeps its slot if both of its ends are silent. A socket's
-/// buffer holds 20 ms of a port's rate, so this is enough for a link with a 750th of that rate.
-pub const SILENT_ENDS_HOLD: Duration = Duration::from_secs(15);
+/// A transfer that must start over has got further than before if it gained one part in so many.
+pub const RESTART_GAIN_DIVISOR: u64 = 16;
+/// How much longer a broken transfer keeps its slot if its sender is silent. A socket's buffer
+/// holds 20 ms of a port's rate, so this is enough for a link with a 750th of that rate.
+pub const SILENT_SENDER_HOLD: Duration = Duration::from_secs(15);
+/// If a sender says that its port has packets queued and then says no more, they are taken to leave
+/// at this many bytes a second...
+pub const CRAWLING_PORT_RATE: u64 = 500;
+/// ...and within this time. A client is not believed for longer, however often it says so.
+pub const QUEUE_HOLD: Duration = Duration::from_secs(30);
+/// A worker is believed for this long. A port that takes longer is stuck, and sends nothing.
+pub const WORKER_QUEUE_HOLD: Duration = Duration::from_secs(120);
 /// A pair that could not even connect is left alone for this long.
 pub const CONNECT_BACKOFF: Duration = Duration::from_millis(250);
 /// A disk that holds a transfer still for longer than this is failing, and not merely slow.

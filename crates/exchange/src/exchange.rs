@@ -1,6 +1,7 @@
 //! The table of this node's transfers, and the leader's orders that change it.
 //!
 //! A transfer belongs to the session that prepared it: it reports to no other, and ends with it.
+//! Only what it has left in the port's queue is the next session's business too.
 
 use crate::ItemStore;
 use crate::channel::Channel;
@@ -12,7 +13,9 @@ use crate::reports::Reports;
 use crate::socket::open_window;
 use crate::stream::SharedStream;
 use crate::transfer::{ConnectMode, Transfer};
-use sluice_protocol::{End, PeerId, Prepare, SocketLimits, Ticket, TransferId, TransferOrder};
+use sluice_protocol::{
+    End, PeerId, Prepare, SocketLimits, Ticket, TransferEvent, TransferId, TransferOrder,
+};
 use sluice_wire::{Security, Uplink};
 use socket2::{SockRef, Socket};
 use std::collections::HashMap;
@@ -253,6 +256,13 @@ impl Table {
         if kept.len() < within_file_limit(MAX_INCOMING) {
             let table = self.clone();
             kept.spawn(async move { connect::answer_kept(channel, peer, &table).await });
+        }
+    }
+
+    /// Reports to the present session, whichever one prepared the transfer.
+    pub fn tell_any_leader(&self, transfer: TransferId, event: TransferEvent) {
+        if let Some(attachment) = &*self.lock() {
+            attachment.reports.send(transfer, event);
         }
     }
 

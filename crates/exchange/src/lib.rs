@@ -22,6 +22,7 @@
 //! | `hand_off` | how a node passes a slot along a transfer chain |
 //! | `reports` | what the leader is told, and when |
 //! | `socket` | the socket, which cannot be read or written without a `Grant` |
+//! | `port_queue` | what a crawling port has yet to send, even after a reset |
 //! | `stream` | what each end keeps from one try to the next |
 //! | `packing` | items, as a stream of bytes |
 //! | `disk` | the threads that make blocking calls, away from the socket |
@@ -36,6 +37,7 @@ mod item_store;
 mod lease;
 mod packing;
 mod pool;
+mod port_queue;
 mod reports;
 mod socket;
 mod stream;

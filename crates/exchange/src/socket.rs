@@ -6,7 +6,8 @@
 //!
 //! If either end is running when the lease ends, it resets the connection. If both are paused, the
 //! sender's kernel sends what it holds. If those bytes are not taken, it gives up after the user
-//! timeout of the [`SocketLimits`].
+//! timeout of the [`SocketLimits`]. What the port has queued is sent in any case: see
+//! [`crate::port_queue`].
 //!
 //! A sender that is paused between reading the clock and writing finds its socket shut when it
 //! wakes: see [`crate::fence`].
@@ -18,6 +19,7 @@ use socket2::{SockRef, Socket};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 /// The handshake has promised the sender a window of 64 kB, and a smaller buffer would drop what
@@ -138,6 +140,11 @@ impl DataSocket {
     pub fn idle(mut self) -> DataSocket {
         self.0.shrink();
         self
+    }
+
+    /// The socket, for its counters.
+    pub fn tcp(&self) -> &TcpStream {
+        self.0.tcp()
     }
 
     pub fn into_channel(self) -> Channel {

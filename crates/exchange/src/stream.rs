@@ -75,9 +75,9 @@ impl Recent {
         self.end
     }
 
-    /// Whether a chunk waits that no try has begun to write.
-    pub fn has_news(&self) -> bool {
-        self.offered < self.end
+    /// The size of the chunks that no try has begun to write.
+    pub fn new_bytes(&self) -> u64 {
+        self.end - self.offered
     }
 
     /// Whether a receiver may have got the bytes before `offset` from here, and can get the rest.

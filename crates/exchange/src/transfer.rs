@@ -11,6 +11,7 @@ use crate::hand_off::HandOff;
 use crate::lease::{Grant, PendingGrant};
 use crate::packing::packed_bytes;
 use crate::pool::ConnectionPool;
+use crate::port_queue::Watched;
 use crate::reports::Reports;
 use crate::socket::{DataSocket, max_lag_bytes};
 use crate::stream::{Inflow, Outflow, SharedStream, Stream};
@@ -43,6 +44,10 @@ const MIN_PROGRESS_EVERY: Duration = Duration::from_millis(1);
 /// link moves some that are whole.
 const CAUTIOUS_BYTES: u64 = 64 << 10;
 const SHORT_RECORD_BYTES: usize = 1 << 10;
+
+/// A sender that has waited this long for its slot reads up to so much ahead.
+const READ_AHEAD_AFTER: Duration = Duration::from_millis(500);
+const READ_AHEAD_BYTES: u64 = 16 << 20;
 
 /// How this end gets its connection.
 pub(crate) enum ConnectMode {
@@ -96,12 +101,16 @@ impl Transfer {
         let outflow = stream.outflow.get_or_insert_with(|| Outflow::new(self.store.clone(), items));
         let mut samples = self.report_timer();
         let preparing = async {
-            if !outflow.recent.has_news() {
+            if outflow.recent.new_bytes() == 0 {
                 self.report_local_error_first(self.read_on(outflow, &mut samples)).await?;
             }
-            self.await_turn_to_send(mode, &lease).await
+            tokio::select! {
+                biased;
+                turn = self.await_turn_to_send(mode, &lease) => turn,
+                Err(error) = self.report_local_error_first(self.read_ahead(outflow)) => Err(error),
+            }
         };
-        let Some((mut socket, grant)) = self.unless_skipped(preparing).await? else {
+        let Some((socket, grant)) = self.unless_skipped(preparing).await? else {
             stream.outflow = None;
             return Ok(());
         };
@@ -112,7 +121,8 @@ impl Transfer {
             sleep(ABORT_TIMEOUT).await;
             return Ok(());
         };
-        let sending = async {
+        let mut socket = Watched::new(socket, self.id, self.table.clone(), self.socket_limits);
+        let sending = socket.with(async |socket| {
             let (mut offset, lag_bytes) = (first, max_lag_bytes(&self.socket_limits));
             while offset < outflow.recent.end() || self.read_on(outflow, &mut samples).await? {
                 let Outflow { disk, recent } = &mut *outflow;
@@ -133,12 +143,13 @@ impl Transfer {
                 offset += bytes.len() as u64;
             }
             Ok(())
-        };
+        });
         grant.run_until_expiry(self.report_local_error_first(sending)).await?;
         // The kernel may still hold bytes, so the lease applies until the receipt comes. If the
         // connection breaks instead, only the receiver knows whether they all came; but if this
         // kernel gives up on them, the receiver is never told.
-        let receipt = grant.run_until_expiry(async { Ok(socket.await_receipt().await) }).await;
+        let receipt = socket.with(async |socket| Ok(socket.await_receipt().await));
+        let receipt = grant.run_until_expiry(receipt).await;
         let has_receipt = match receipt {
             Ok(Err(error)) if error.kind() == ErrorKind::TimedOut => return Err(error.into()),
             receipt => matches!(receipt, Ok(Ok(()))),
@@ -146,15 +157,30 @@ impl Transfer {
         stream.outflow.take_if(|_| has_receipt);
         // A client that hangs up early, or lies, leaves bytes in the switch. Its slot then waits
         // for the lease to run out.
-        if !socket.is_acknowledged()? {
-            return Ok(());
-        }
+        let Some(socket) = socket.if_acknowledged() else { return Ok(()) };
         self.hand_off.pass(self.id);
         if is_download {
             drop(socket);
             self.tell(TransferEvent::Sent);
         } else if let Some(peer) = self.peer.filter(|_| has_receipt) {
             self.pool.put(peer, socket.idle());
+        }
+        Ok(())
+    }
+
+    /// Uses a long wait for a slot to read on, so that a slow disk holds the slot for less time.
+    /// Cancelling loses nothing.
+    async fn read_ahead(
+        &self,
+        Outflow { disk, recent }: &mut Outflow,
+    ) -> Result<(), TransferError> {
+        sleep(READ_AHEAD_AFTER).await;
+        while recent.new_bytes() < READ_AHEAD_BYTES {
+            if disk.is_idle() && disk.wants_more() {
+                disk.submit(disk.fit(Vec::new()))?;
+            }
+            let Some(chunk) = disk.collect().await? else { break };
+            recent.push(chunk);
         }
         Ok(())
     }

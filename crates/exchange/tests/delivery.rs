@@ -240,3 +240,17 @@ async fn a_transfer_that_is_cut_short_keeps_nothing() {
     receiver.broken().await;
     assert!(receiver.has_exactly(&[]));
 }
+
+#[tokio::test]
+async fn a_sender_reads_ahead_while_it_waits_for_a_slot_but_only_so_far() {
+    let items = Vec::from_iter((0..20).map(|number| blob(number, 1 << 20)));
+    let sender = Node::new();
+    sender.prepare(ID, End::Sender, None, &items);
+    let mut stream = call(&sender, ID, TICKET).await;
+    until(|| sender.store.opened.load(SeqCst) >= 16).await;
+    assert!(stream.is_silent().await && sender.store.opened.load(SeqCst) <= 17);
+    sender.grant(ID, far_future());
+    let mut bytes = vec![0; packed(&items).len()];
+    stream.read_exact(&mut bytes).await.unwrap();
+    assert!(bytes == packed(&items));
+}

@@ -242,4 +242,9 @@ pub enum TransferEvent {
     /// The sender cannot go on from where the receiver is.
     #[serde(with = "since::Variant::<5>")]
     CannotResume(()),
+    /// The sender's port crawls, and its queue holds about so many of the transfer's bytes, which
+    /// no reset can call back. The sender repeats this as often as a receiver reports progress,
+    /// even after the transfer or its session has ended, until it has said 0.
+    #[serde(with = "since::Variant::<5>")]
+    Queued(u64),
 }

@@ -157,6 +157,7 @@ impl Cluster {
         self.recall_health(node);
         let name = &self.workers[node].name;
         tracing::info!(worker = name, node = node.0, "worker joined");
+        self.table.worker_joined(self.now, name);
         if !self.meta.workers.contains(name) {
             self.propose(Change::RegisterWorker(name.clone()), None);
         }
@@ -200,10 +201,10 @@ impl Cluster {
         Some(node)
     }
 
-    /// Tells the slot table which ends of broken transfers may be paused.
+    /// Tells the slot table which senders of broken transfers may be paused.
     pub(super) fn note_silence(&mut self) {
         let Cluster { now, table, sessions, fell_silent, .. } = self;
-        fell_silent.retain(|_, heard| *now - *heard < 2 * SILENT_ENDS_HOLD);
+        fell_silent.retain(|_, heard| *now - *heard < 2 * SILENT_SENDER_HOLD);
         table.note_silence(*now, |node| {
             sessions.get(&node).map(|state| &state.last_heard).or(fell_silent.get(&node)).copied()
         });

@@ -13,7 +13,8 @@
 //! A slot becomes free in only two ways: the receiver says that it has the last byte, or the lease
 //! and its margin run out (see [`LeaseTerms`]). If a granted transfer ends for any other reason,
 //! such as an error, a dead node or a cancelled job, some kernel may still be sending. Its slot is
-//! held for a *grace period*, until the lease and the margin are over.
+//! held for a *grace period*, until the lease and the margin are over. It is held for longer if
+//! the sender is silent, or says that its port has yet to send what it had queued (`table::holds`).
 //!
 //! # Clients are not trusted
 //!
@@ -134,6 +135,16 @@ struct Batch {
     bytes: u64,
     failures: u32,
     resume: Option<Resume>,
+    restarts: Restarts,
+}
+
+/// What is remembered of a batch that has had to begin again at its first byte.
+#[derive(Clone, Copy, Debug, Default)]
+struct Restarts {
+    /// The furthest that it had got before any of them.
+    furthest: u64,
+    /// How many in a row came no further on than that.
+    in_vain: u32,
 }
 
 impl Batch {

@@ -70,6 +70,7 @@ impl OutputQueues {
                 bytes,
                 failures: 0,
                 resume: None,
+                restarts: Default::default(),
             }),
         }
     }

@@ -122,6 +122,29 @@ impl Scenario {
         }
     }
 
+    /// Lets time pass until there has been a grant after the `nth`, and nothing is handed back.
+    fn await_grant_after(&mut self, nth: usize) {
+        let began = self.now;
+        while self.granted.len() == nth + 1 {
+            assert_eq!(self.outcomes, []);
+            assert!(self.now - began < Duration::from_secs(10), "there was no further grant");
+            self.pass(Duration::from_millis(50));
+        }
+    }
+
+    /// The whole seconds, rounded up, until the second grant. `meanwhile` is told before each tick
+    /// how many have passed.
+    fn seconds_until_refilled(&mut self, mut meanwhile: impl FnMut(&mut Scenario, u64)) -> u64 {
+        let began = self.now;
+        while self.granted.len() == 1 {
+            let seconds = (self.now - began).as_secs();
+            assert!(seconds < 600, "the slot is held for ever");
+            meanwhile(self, seconds);
+            self.pass(Duration::from_millis(50));
+        }
+        (self.now - began).as_secs() + 1
+    }
+
     fn sender_says(&mut self, nth: usize, event: TransferEvent) {
         let (id, route) = self.granted[nth];
         self.table.handle_event(self.now, route.from.node, id, event);
@@ -271,9 +294,9 @@ fn a_dead_nodes_slot_is_held_for_the_lease_and_the_margin() {
 }
 
 #[test]
-fn a_slot_is_held_while_both_ends_are_silent_but_not_for_ever() {
+fn a_slot_is_held_while_its_sender_is_silent_but_not_for_ever() {
     // For how many seconds the sender and the receiver are silent, and when the slot is free.
-    for (silent_s, free_s) in [([0, 99], 3), ([99, 0], 3), ([99, 10], 11), ([99, 99], 18)] {
+    for (silent_s, free_s) in [([0, 99], 3), ([99, 0], 18), ([10, 99], 11), ([99, 99], 18)] {
         let mut scenario = Scenario::with_slots(1);
         (0..2).for_each(|pair| scenario.want(1, pair, 10 + pair));
         let (began, tick) = (scenario.now, Duration::from_millis(50));
@@ -289,6 +312,71 @@ fn a_slot_is_held_while_both_ends_are_silent_but_not_for_ever() {
             }
         }
         assert_eq!((scenario.now - began).as_secs() + 1, free_s, "{silent_s:?}");
+    }
+}
+
+#[test]
+fn a_slot_is_held_while_its_senders_port_has_packets_queued_but_not_for_ever() {
+    // The sender, for how many seconds it speaks of 2.5 kB, whether it then says that they have left,
+    // and when the slot is free.
+    for (sender, queued_s, says_so, free_s) in [
+        (0, 0, true, 3),
+        (0, 40, true, 41),
+        (0, 10, false, 16),
+        (0, 999, false, 123),
+        (CLIENT, 999, false, 33),
+    ] {
+        let mut scenario = Scenario::with_slots(1);
+        [(sender, 10), (1, 11)].into_iter().for_each(|(from, to)| scenario.want(1, from, to));
+        scenario.sender_says(0, TransferEvent::Broken("timed out".into()));
+        let mut has_more_to_say = says_so;
+        let seconds = scenario.seconds_until_refilled(|scenario, seconds| {
+            if seconds < queued_s {
+                scenario.sender_says(0, TransferEvent::Queued(2500));
+            } else if std::mem::take(&mut has_more_to_say) {
+                scenario.sender_says(0, TransferEvent::Queued(0));
+            }
+        });
+        assert_eq!(seconds, free_s, "{sender} for {queued_s} s");
+    }
+}
+
+#[test]
+fn nobody_but_its_sender_can_hold_a_slot_or_free_it() {
+    for (senders_bytes, others_bytes, free_s) in [(0, 4500, 3), (4500, 0, 10)] {
+        let mut scenario = Scenario::with_slots(1);
+        [(0, CLIENT), (1, 11)].into_iter().for_each(|(from, to)| scenario.want(1, from, to));
+        scenario.sender_says(0, TransferEvent::Queued(senders_bytes));
+        scenario.table.node_left(scenario.now, NodeId(0));
+        let lie = |it: &mut Scenario, _| it.receiver_says(0, TransferEvent::Queued(others_bytes));
+        assert_eq!(scenario.seconds_until_refilled(lie), free_s);
+    }
+}
+
+#[test]
+fn a_new_leader_holds_two_slots_for_each_worker_until_it_has_joined_but_not_for_ever() {
+    let mut scenario = Scenario::just_elected(5);
+    scenario.table.await_workers(["prompt", "late", "dead"].map(String::from));
+    scenario.table.worker_joined(scenario.now, "prompt");
+    let mut usable_after = |seconds, joins| {
+        scenario.table.worker_joined(scenario.now, joins);
+        scenario.pass(Duration::from_secs(seconds));
+        5 - scenario.table.counts().busy
+    };
+    assert_eq!([(9, ""), (7, "late"), (2, "")].map(|(s, joins)| usable_after(s, joins)), [1, 3, 5]);
+}
+
+#[test]
+fn a_new_leader_holds_a_slot_for_what_is_queued_of_an_earlier_leaders_transfer() {
+    let mut scenario = Scenario::just_elected(1);
+    scenario.table = SlotTable::new(Box::new(Slotted), 1, RATE, 100, Time(0));
+    scenario.table.open(Flow::Job(JobId(1)), "ann", 0);
+    scenario.want(1, 1, 11);
+    for (seconds, bytes, grants) in [(5, 9000, 0), (5, 9000, 0), (1, 0, 1)] {
+        let queued = TransferEvent::Queued(bytes);
+        scenario.table.handle_event(scenario.now, NodeId(0), TransferId(7), queued);
+        scenario.pass(Duration::from_secs(seconds));
+        assert_eq!(scenario.granted.len(), grants);
     }
 }
 
@@ -383,10 +471,7 @@ fn a_transfer_that_gets_further_with_each_try_is_resumed_and_never_handed_back()
         scenario.sender_says(nth, TransferEvent::Broken("timed out".into()));
         scenario.pass(lease.length + lease.margin - Duration::from_millis(150));
         assert_eq!(scenario.granted.len(), nth + 1, "its slot has the usual grace period");
-        while scenario.granted.len() == nth + 1 {
-            assert_eq!(scenario.outcomes, []);
-            scenario.pass(Duration::from_millis(50));
-        }
+        scenario.await_grant_after(nth);
     }
     assert!(scenario.resumed_at.iter().copied().eq((1..=9).map(|nth| nth * 1000)));
     assert_eq!(scenario.aborted, []);
@@ -401,14 +486,33 @@ fn a_transfer_that_breaks_before_each_report_is_resumed_for_as_long_as_it_gets_f
     for nth in 0..9 {
         scenario.received_bytes += 1000;
         scenario.sender_says(nth, TransferEvent::Broken("reset".into()));
-        while scenario.granted.len() == nth + 1 {
-            assert_eq!(scenario.outcomes, []);
-            scenario.pass(Duration::from_millis(50));
-        }
+        scenario.await_grant_after(nth);
     }
     assert!(scenario.resumed_at.iter().copied().eq((2..=9).map(|nth| nth * 1000)));
     scenario.pass(Duration::from_secs(20));
     assert_eq!(scenario.outcomes, [Outcome::Unreachable], "tries that add nothing still count");
+}
+
+#[test]
+fn a_transfer_starts_over_only_for_as_long_as_it_gets_further() {
+    // How much further each start gets, and after how many the transfer is handed back.
+    for (gain_bytes, handed_back_after) in [(0, Some(4)), (10, Some(4)), (RATE / 12, None)] {
+        let mut scenario = Scenario::with_slots(1);
+        scenario.want(1, 0, 1);
+        let last_start = (1..=9).find(|start| {
+            let nth = scenario.granted.len() - 1;
+            scenario.received_bytes = RATE / 8 + start * gain_bytes;
+            scenario.receiver_says(nth, TransferEvent::Progress(scenario.received_bytes));
+            scenario.sender_says(nth, TransferEvent::Broken("reset".into()));
+            scenario.await_grant_after(nth);
+            scenario.sender_says(nth + 1, TransferEvent::CannotResume(()));
+            if scenario.outcomes.is_empty() {
+                scenario.await_grant_after(nth + 1);
+            }
+            scenario.outcomes == [Outcome::Unreachable]
+        });
+        assert_eq!(last_start, handed_back_after);
+    }
 }
 
 #[test]

@@ -27,8 +27,9 @@ impl SlotTable {
                 self.queue.charge_user(*user, overtime_bytes.min(bytes_in(since_last_tick)));
             }
         }
-        for grace in self.grace_periods.iter().filter(|it| it.route.involves_client()) {
-            self.queue.charge_user(grace.user, bytes_in(since_last_tick));
+        let of_clients = self.grace_periods.iter().filter(|it| it.route.involves_client());
+        for user in of_clients.map(|grace| grace.user).chain(self.holds.payers()) {
+            self.queue.charge_user(user, bytes_in(since_last_tick));
         }
     }
 

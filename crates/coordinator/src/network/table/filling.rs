@@ -95,7 +95,7 @@ impl SlotTable {
         let ends = !may_go_on
             || route.to.node.is_client()
             || route.is_loan()
-            || self.chains.len() > self.slots as usize
+            || self.wanted_slots() > self.slots as usize
             || self.queue.must_yield(route, at, full_out, full_in, is_ready);
         if ends { None } else { self.queue.take_behind(route, at, other_full) }
     }

@@ -2,8 +2,8 @@
 
 mod clients;
 mod filling;
+mod holds;
 mod resuming;
-mod silence;
 mod timing;
 
 use super::chain::{ChainId, TransferChain, lasts_ms};
@@ -30,6 +30,8 @@ pub struct SlotTable {
     confirmed: Option<Time>,
     /// The time of the last tick.
     ticked: Time,
+    /// Transfers with lower numbers are an earlier leader's.
+    first_id: u64,
     next_id: u64,
     queue: FairQueue,
     transfers: FxHashMap<TransferId, Transfer>,
@@ -39,6 +41,7 @@ pub struct SlotTable {
     /// The chains that may have room for another transfer.
     growing: Vec<ChainId>,
     grace_periods: Vec<GracePeriod>,
+    holds: holds::Holds,
     connecting: usize,
     out_of: PortUse,
     into: PortUse,
@@ -88,8 +91,8 @@ struct GracePeriod {
     route: Route,
     until: Time,
     chain: Option<ChainId>,
-    /// Whether it goes on beyond `until`, because neither end is known to have reset the connection.
-    is_in_doubt: bool,
+    /// Whether the sender has not been heard since the end of the lease.
+    is_sender_silent: bool,
 }
 
 impl SlotTable {
@@ -111,6 +114,7 @@ impl SlotTable {
             opens: now + earlier.length + earlier.margin,
             confirmed: None,
             ticked: now,
+            first_id,
             next_id: first_id,
             queue: FairQueue::new(port_rate),
             transfers: FxHashMap::default(),
@@ -118,6 +122,7 @@ impl SlotTable {
             chains: FxHashMap::default(),
             growing: Vec::new(),
             grace_periods: Vec::new(),
+            holds: Default::default(),
             connecting: 0,
             out_of: PortUse::default(),
             into: PortUse::default(),
@@ -215,8 +220,10 @@ impl SlotTable {
 
     /// A node reports on a transfer.
     pub fn handle_event(&mut self, now: Time, node: NodeId, id: TransferId, event: TransferEvent) {
-        if event == TransferEvent::Sent {
-            return self.download_sent(now, node, id);
+        match event {
+            TransferEvent::Sent => return self.download_sent(now, node, id),
+            TransferEvent::Queued(bytes) => return self.note_queue(now, node, id, bytes),
+            _ => {}
         }
         let Some(transfer) = self.transfers.get_mut(&id).filter(|transfer| transfer.needs(node))
         else {
@@ -304,7 +311,7 @@ impl SlotTable {
                     route,
                     until,
                     chain: Some(chain),
-                    is_in_doubt: false,
+                    is_sender_silent: false,
                 });
             }
             (TransferEvent::Drained, Phase::Granted { .. }) => self.drained(now, id),
@@ -381,7 +388,8 @@ impl SlotTable {
     pub fn tick(&mut self, now: Time) {
         self.charge_overtime(now);
         self.queue.tick(now);
-        self.end_grace_periods(|grace| grace.until <= now && !grace.is_in_doubt);
+        self.review_holds(now);
+        self.end_grace_periods(|grace| grace.until <= now);
         for id in self.loans_to_preempt(now) {
             self.retry(now, id, "the loan was preempted for another user");
         }
@@ -451,8 +459,13 @@ impl SlotTable {
         TransferCounts {
             connecting: self.connecting,
             ready: self.ready.len(),
-            busy: self.chains.len(),
+            busy: self.wanted_slots().min(self.chains.len().max(self.slots as usize)),
         }
+    }
+
+    /// The slots that are in use or held, which may be more than there are.
+    fn wanted_slots(&self) -> usize {
+        self.chains.len() + self.holds.slots()
     }
 
     /// Whether a slot is idle with nothing on its way to it.
@@ -561,7 +574,7 @@ impl SlotTable {
                 route,
                 until: now + CONNECT_BACKOFF,
                 chain: None,
-                is_in_doubt: false,
+                is_sender_silent: false,
             }),
             Phase::Granted { chain, until, .. } => Some(GracePeriod {
                 transfer: id,
@@ -569,7 +582,7 @@ impl SlotTable {
                 route,
                 until: until + self.lease.margin,
                 chain: Some(chain),
-                is_in_doubt: false,
+                is_sender_silent: false,
             }),
             Phase::Drained => None,
         });

@@ -62,12 +62,22 @@ impl SlotTable {
         self.actions.push_back(Action::Report(route, batch.items, outcome));
     }
 
-    /// The sender no longer has the bytes that the receiver lacks, so both begin again.
+    /// The sender no longer has the bytes that the receiver lacks, so both begin again. The same
+    /// bytes then count as progress once more, so these new starts have a limit of their own.
     pub(super) fn start_over(&mut self, now: Time, id: TransferId) {
         let batch = self.abort(now, id);
-        let failures = batch.failures.max(1);
-        if let Some(queues) = self.queue.queues(batch.route) {
-            queues.put_back(Batch { resume: None, failures, ..batch });
+        let (Restarts { furthest, in_vain }, reached) = (batch.restarts, batch.offset());
+        // A few bytes more than last time are chance.
+        let has_advanced = reached > furthest + batch.bytes / RESTART_GAIN_DIVISOR;
+        let restarts = Restarts {
+            furthest: furthest.max(reached),
+            in_vain: if has_advanced { 0 } else { in_vain + 1 },
+        };
+        if restarts.in_vain >= MAX_TRANSFER_TRIES {
+            self.actions.push_back(Action::Report(batch.route, batch.items, Outcome::Unreachable));
+        } else if let Some(queues) = self.queue.queues(batch.route) {
+            let failures = batch.failures.max(1);
+            queues.put_back(Batch { resume: None, failures, restarts, ..batch });
         }
     }
 
