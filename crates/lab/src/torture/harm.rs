@@ -48,6 +48,12 @@ pub enum Harm {
     /// The only scheduler of the last quorum that is still up has forgotten what that quorum
     /// committed.
     Amnesia,
+    /// A sender's port falls so low that one packet takes up to a lease.
+    CrawlingLink,
+    /// The same, and the sender is paused, so that it cannot say so.
+    PauseCrawlingSender,
+    /// A worker's reads all but stop, and each of its syncs takes seconds.
+    StallingDisk,
 }
 
 impl Harm {
@@ -71,6 +77,16 @@ impl Harm {
         deck
     }
 
+    /// The deck of a run that is about slowness. It kills no sender: of a port that begins to crawl
+    /// just as its process dies, nobody can know (`known-issues/sender-dies-as-its-port-crawls`).
+    pub fn slow_deck() -> Vec<Harm> {
+        use {Harm::*, Whom::*};
+        let mut deck = [CrawlingLink, StallingDisk].repeat(5);
+        deck.extend([PauseCrawlingSender, PauseBothEnds, Kill(Leader)].repeat(2));
+        deck.extend([Pause(Leader), Pause(Worker), Loss(Worker), SlowReads, CutPair]);
+        deck
+    }
+
     pub fn loses_data(self) -> bool {
         matches!(self, Harm::Wipe(_) | Harm::RollBack(_) | Harm::FlipBit(_) | Harm::LoseMachine)
     }
@@ -79,7 +95,11 @@ impl Harm {
     /// time.
     pub fn goes_with(self, other: Harm) -> bool {
         let comes_alone = |harm| matches!(harm, Harm::LoseQuorum | Harm::Amnesia);
-        !(comes_alone(self) || comes_alone(other) || (self.loses_data() && other.loses_data()))
+        // A client that is paused on a crawling link is unknown to a new leader.
+        let are_both = |one, another| [[one, another], [another, one]].contains(&[self, other]);
+        let clash = are_both(Harm::CrawlingLink, Harm::PauseBothEnds)
+            || (self.loses_data() && other.loses_data());
+        !(comes_alone(self) || comes_alone(other) || clash)
     }
 
     pub fn whom(self) -> Whom {

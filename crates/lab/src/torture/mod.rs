@@ -72,6 +72,9 @@ pub struct Options {
     /// what others have left
     #[arg(long, default_value_t = 0)]
     nightly: u16,
+    /// Deal mostly stalling disks and crawling links, in place of the usual faults
+    #[arg(long)]
+    slowness: bool,
     /// The room that each worker has for the pileups of earlier jobs
     #[arg(long, default_value = "1GB", value_parser = parse_bytes, value_name = "SIZE")]
     keep_limit: u64,
@@ -100,7 +103,8 @@ struct Arena {
     scratch: PathBuf,
     timeout: Duration,
     jobs_begun: AtomicUsize,
-    has_nights: bool,
+    /// The harms of this run, before they are shuffled.
+    deck: Vec<Harm>,
     nights_begun: AtomicUsize,
     /// When the last fault ended, and when the audit began.
     calm: OnceLock<Instant>,
@@ -207,7 +211,11 @@ impl Options {
     }
 
     fn faults(&self) -> usize {
-        self.faults.unwrap_or_else(|| Harm::deck(self.nightly > 0).len())
+        self.faults.unwrap_or_else(|| self.deck().len())
+    }
+
+    fn deck(&self) -> Vec<Harm> {
+        if self.slowness { Harm::slow_deck() } else { Harm::deck(self.nightly > 0) }
     }
 
     fn running(&self) -> usize {
@@ -252,7 +260,7 @@ impl Options {
             scratch: scratch.into(),
             timeout: self.timeout,
             jobs_begun: AtomicUsize::new(0),
-            has_nights: self.nightly > 0,
+            deck: self.deck(),
             nights_begun: AtomicUsize::new(0),
             calm: OnceLock::new(),
             audit: OnceLock::new(),

@@ -62,6 +62,7 @@ impl<'a> Nemesis<'a> {
             self.pause(match harm {
                 // Until their slot has gone to another, the ends can do no harm.
                 Harm::PauseBothEnds | Harm::CutBothEndsFromSchedulers => 4.0..6.0,
+                Harm::CrawlingLink | Harm::PauseCrawlingSender | Harm::StallingDisk => 5.0..9.0,
                 _ if hand.is_empty() => 0.3..5.0,
                 _ => 0.0..1.5,
             });
@@ -84,7 +85,7 @@ impl<'a> Nemesis<'a> {
 
     fn deal(&mut self) -> Vec<Harm> {
         if self.deck.is_empty() {
-            self.deck = Harm::deck(self.arena.has_nights);
+            self.deck = self.arena.deck.clone();
             self.deck.shuffle(&mut self.random);
         }
         let (mut hand, size) = (Vec::<Harm>::new(), self.random.random_range(1..=4).min(3));
@@ -200,6 +201,29 @@ impl<'a> Nemesis<'a> {
                 (
                     vec![SlowLink(sender, Some(PORT_RATE / 10)), Kill(sender)],
                     vec![SlowLink(sender, None)],
+                )
+            }
+            Harm::CrawlingLink | Harm::PauseCrawlingSender => {
+                // A new leader knows nothing of clients, so the one that is paused is a worker.
+                let [sender, _] = match harm {
+                    Harm::CrawlingLink => self.ends_of_a_long_transfer()?,
+                    _ => self.latest_pair()?,
+                };
+                let rate = self.random.random_range(10_000..80_000) / 8;
+                let (mut now, mut later) =
+                    pair(SlowLink(sender, Some(rate)), SlowLink(sender, None));
+                if harm == Harm::PauseCrawlingSender {
+                    now.push(Pause(sender));
+                    later.push(Resume(sender));
+                }
+                (now, later)
+            }
+            Harm::StallingDisk => {
+                let delay = Duration::from_secs(self.random.random_range(3..10));
+                let usual_rate = lab.shape().machine(node).read_rate;
+                (
+                    vec![ReadRate(node, Some(3000)), SlowSync(node, delay)],
+                    vec![ReadRate(node, usual_rate), SlowSync(node, Duration::ZERO)],
                 )
             }
             Harm::CutPair => {

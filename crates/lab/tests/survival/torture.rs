@@ -38,6 +38,18 @@ fn a_short_torture_breaks_no_promise_while_cohorts_are_counted_night_after_night
     }
 }
 
+#[test]
+fn a_short_torture_breaks_no_promise_while_disks_stall_and_links_crawl() {
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_sluice-lab"));
+    lab.args(["torture", "--json", "--slowness"]);
+    let figures: Value = serde_json::from_str(&sluice_testing::printed_by(&mut lab)).unwrap();
+    assert_eq!(figures["violations"], 0);
+    assert_eq!(figures["peak_transfers"], figures["slots"], "the switch was never full");
+    for kind in ["crawlinglink", "stallingdisk"] {
+        assert!(figures["faults_by_kind"][kind].as_u64() > Some(1), "too few {kind}: {figures}");
+    }
+}
+
 /// `scripts/mutation-tests.sh` takes too long to run here, but its patches must not go out of date.
 #[test]
 fn every_mutation_still_applies() {
