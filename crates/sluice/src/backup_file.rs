@@ -3,9 +3,14 @@
 use anyhow::{Result, bail, ensure};
 use sluice_coordinator::MetaState;
 use sluice_protocol::ContentHash;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+/// How long another command's backup to the same file is waited for.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Writes `backup` durably and in one step, to the file that `path` leads to. If an earlier backup
 /// there may know more, that is kept under another name, which is returned.
@@ -19,7 +24,7 @@ pub fn save(path: &Path, backup: &[u8]) -> Result<Option<PathBuf>> {
     let Some(path) = path.canonicalize().ok().filter(|real| real.is_file()) else {
         bail!(ONLY_FILES)
     };
-    let (mut file, mut old) = (File::open(&path)?, Vec::new());
+    let (mut file, mut old) = (open_locked(&path)?, Vec::new());
     (&file).take(1024).read_to_end(&mut old)?;
     ensure!(
         old.is_empty() || MetaState::begins_backup(&old),
@@ -46,6 +51,24 @@ pub fn save(path: &Path, backup: &[u8]) -> Result<Option<PathBuf>> {
     Ok(kept)
 }
 
+/// Opens the earlier backup so that no other command replaces it before it is closed. Otherwise a
+/// command that is paused after it has compared could replace a newer backup.
+fn open_locked(path: &Path) -> Result<File> {
+    let began = Instant::now();
+    while began.elapsed() < LOCK_TIMEOUT {
+        // NFS locks only a file that is open for writing.
+        let file =
+            File::options().read(true).write(true).open(path).or_else(|_| File::open(path))?;
+        // Some file systems have no locks, and a backup must still be made there.
+        let is_taken = matches!(file.try_lock(), Err(TryLockError::WouldBlock));
+        if !is_taken && file.metadata()?.ino() == path.metadata()?.ino() {
+            return Ok(file);
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    bail!("another command is writing a backup to it; end that one, or choose another name")
+}
+
 fn write(path: &Path, content: &[u8], replaces: bool) -> io::Result<()> {
     let folder = path.parent().unwrap_or(path);
     let mut file = tempfile::NamedTempFile::new_in(folder)?;
@@ -53,4 +76,21 @@ fn write(path: &Path, content: &[u8], replaces: bool) -> io::Result<()> {
     file.as_file().sync_all()?;
     if replaces { file.persist(path) } else { file.persist_noclobber(path) }?;
     File::open(folder)?.sync_all()
+}
+
+#[cfg(test)]
+#[test]
+fn a_backup_judges_the_file_that_another_command_has_just_put_there() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup");
+    let of_the_other = File::create(&path).unwrap();
+    of_the_other.lock().unwrap();
+    std::thread::scope(|scope| {
+        let saving = scope.spawn(|| save(&path, b"older"));
+        std::thread::sleep(Duration::from_millis(500));
+        write(&path, b"newer", true).unwrap();
+        drop(of_the_other);
+        saving.join().unwrap().unwrap_err();
+    });
+    assert_eq!(fs::read(&path).unwrap(), b"newer");
 }
