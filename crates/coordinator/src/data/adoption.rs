@@ -14,7 +14,9 @@ use crate::cluster::workers::WorkerInfo;
 use crate::cluster::{Cluster, RequestId};
 use crate::meta::duplicates::check_distinct;
 use crate::meta::limits::size_of;
-use crate::meta::{Absences, AdoptionState, AdoptionStep, Change, Entry, LazyAdoption, MadeEdit};
+use crate::meta::{
+    Absences, AdoptionState, AdoptionStep, Change, Entry, LazyAdoption, MadeEdit, identity,
+};
 use crate::network::NodeId;
 use crate::tuning::*;
 use sluice_protocol::*;
@@ -371,6 +373,8 @@ impl Adoption {
             (is_same && found_again == self.found.len())
                 .then_some(())
                 .ok_or(earlier.edit_conflict())
+        } else if earlier.edits() > 0 && self.has_found_first_files(cluster, earlier) {
+            Ok(())
         } else if found_again < self.found.len() || !files.iter().all(is_as_adopted) {
             Err(earlier.token_conflict())
         } else if found_again == 0 {
@@ -380,6 +384,13 @@ impl Adoption {
         } else {
             Ok(())
         }
+    }
+
+    /// Whether the workers found just the files that a data set had before its edits.
+    fn has_found_first_files(&self, cluster: &Cluster, earlier: &Entry) -> bool {
+        let found = self.join(cluster).unwrap_or_default();
+        !found.is_empty()
+            && identity(found.iter().map(|it| (&it.name, it.identity()))) == earlier.first_files()
     }
 
     /// Refuses to go on without a file that the request names.

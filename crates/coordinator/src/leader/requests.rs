@@ -151,10 +151,8 @@ impl Leader {
                     meta.entry(&dataset.name)?.displaced_by(&edit, contents())?;
                     dataset
                 } else if let Some(earlier) = meta.added_by(&name, &token)? {
-                    let first = earlier.making.map_or(earlier.identity, |it| it.files);
-                    if identity(contents()) != first
+                    if identity(contents()) != earlier.first_files()
                         || copies != earlier.dataset.copies
-                        || self.still_in(&name, &files).len() < files.len()
                     {
                         return Err(earlier.token_conflict());
                     }

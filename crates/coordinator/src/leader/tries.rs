@@ -87,7 +87,7 @@ impl Leader {
     }
 
     /// Those of an upload's files that a data set still has.
-    pub(super) fn still_in<'a>(&'a self, name: &str, files: &[UploadFile]) -> Vec<&'a DataFile> {
+    fn still_in<'a>(&'a self, name: &str, files: &[UploadFile]) -> Vec<&'a DataFile> {
         let asked = BTreeMap::from_iter(files.iter().map(|file| (&file.name, Some(file.hash))));
         let present = self.cluster.meta().datasets.get(name).into_iter();
         let present = present.flat_map(|entry| &entry.dataset.files);

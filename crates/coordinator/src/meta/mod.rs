@@ -505,7 +505,7 @@ impl MetaState {
             }
             Change::Add { dataset, token, .. } => match self.added_by(&dataset.name, token)? {
                 Some(entry)
-                    if entry.identity != dataset_identity(dataset)
+                    if entry.first_files() != dataset_identity(dataset)
                         || entry.dataset.copies != dataset.copies
                         || is_stored(&entry.dataset) != is_stored(dataset) =>
                 {

@@ -173,10 +173,15 @@ pub(crate) struct Making {
     /// The command that made it.
     nonce: Nonce,
     /// The identity of the files that it had then.
-    pub files: ContentHash,
+    files: ContentHash,
 }
 
 impl Entry {
+    /// The identity of the files that it was made with, whatever edits have come since.
+    pub fn first_files(&self) -> ContentHash {
+        self.making.map_or(self.identity, |it| it.files)
+    }
+
     /// Tells it from any earlier or later data set of its name. An edit does not change it.
     pub fn id(&self) -> String {
         let token = if let super::Origin::Client { token } = &self.origin { token } else { "" };

@@ -151,3 +151,24 @@ fn an_edits_token_does_not_edit_a_later_data_set_of_the_same_name() {
     sandbox.fails("data drop text a --token t", "an earlier data set");
     assert_eq!(words(&sandbox), "a b ");
 }
+
+#[test]
+fn a_request_that_made_a_data_set_is_confirmed_again_after_edits_and_undoes_none() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    for (name, word) in [("in/a", "a"), ("in/b", "b"), ("in/c", "c"), ("newer/c", "C")] {
+        sandbox.write(name, word);
+    }
+    let adopt = format!("data adopt text {} --token once", sandbox.path("in").display());
+    for make in ["data put text in/a in/b in/c --token once", &adopt] {
+        sandbox.ok(make);
+        for (edit, left) in [("drop text b", "a c "), ("add text newer/c --replace", "C a ")] {
+            sandbox.ok(&format!("data {edit}"));
+            sandbox.ok(make);
+            assert_eq!(words(&sandbox), left);
+        }
+        sandbox.write("in/b", "other");
+        sandbox.fails(make, "this token");
+        sandbox.write("in/b", "b");
+        sandbox.ok("data rm text");
+    }
+}
