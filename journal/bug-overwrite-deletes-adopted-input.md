@@ -6,7 +6,7 @@ did a job on a data set that was adopted earlier.
 **Cause.** The option deleted whatever was in the folder, except for paths that it found on the command line.
 
 **Fix.** The rule is turned round: only files that Sluice delivered are replaced. Each has a mark, a hash of its name,
-length and ends, in an extended attribute, or else in a hidden list. The folder is checked before the work, before the
+length and content, in an extended attribute, or else in a hidden list. The folder is checked before the work, before the
 exchange, and after it, when a stranger makes it be exchanged back. An earlier output can itself be adopted, so the
 client also asks the leader for the paths of adopted files. Names alone would not do, since another tool also writes
 `variants.vcf.gz`, and `data get` writes any name. A list in every output would have changed what `diff -r` and other

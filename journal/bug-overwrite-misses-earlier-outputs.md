@@ -16,6 +16,5 @@ says if anyone has adopted a file there. The mark also covers the first and last
 `overwrite_replaces_nothing_but_what_sluice_delivered` and `overwrite_works_night_after_night_without_extended_attributes`.
 
 **Cost.** A job has a new field, which counts towards the quota. An analyst can test a guess at a folder in which someone has
-adopted files. An edit that keeps the length and both ends of a larger file is not noticed: to hash all of it would pass the whole
-output through the client, and the time of writing is changed by workflow managers. Of inputs on S3 an output still keeps 4 KiB of
-prefixes. Another user's adoption is known only under the folder's real path, and not under a second mount.
+adopted files. [An edit in the middle of a file](bug-overwrite-replaces-an-edited-file.md) and
+[three more kinds of input](bug-overwrite-misses-input-under-other-names.md) were covered later.

@@ -15,7 +15,5 @@ is renewed, and is taken over and released conditionally.
 another delivery has won.
 
 **Cost.** `_SUCCESS` is no longer empty, and publishing takes a dozen more requests. Of two deliveries at once with
-`--overwrite`, the later now fails instead of taking its turn. One gap is left, because an ETag stands for content: a
-deletion that is held up for over a minute still hits if the winner has written the very bytes of the old object under
-that name. That concerns only objects that the loser's own output does not replace, and those that it removes after a
-failure of its own.
+`--overwrite`, the later now fails instead of taking its turn. One gap was left, because an ETag stands for content:
+[a late deletion could hit the same bytes](bug-s3-late-deletion-hits-the-same-bytes.md).

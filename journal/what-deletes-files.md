@@ -7,11 +7,11 @@ Paths are below `crates/`.
 | where | what it destroys | why that is Sluice's own |
 |---|---|---|
 | `client/src/destination.rs`, publishing | the folder at `-o` | It is empty, or every file has its mark and none is input. That is checked again after the exchange. |
-| `client/src/destination.rs`, dropping | the hidden folder | It was made under a new name. It is kept if a user's folder could not be moved back out. |
+| `client/src/destination.rs`, dropping | the hidden folder | It was made under a new name. It is kept if it has come to hold a user's file. |
 | `client/src/{delivery,export,download}.rs`, `mapreduce/src/{output,run}.rs`, `mapreduce/src/local/` | parts, runs and indexes | They lie in that hidden folder, or in a job's folder on a worker. |
 | `client/src/attachments.rs`, `jobs/src/stream/shipped.rs` | options and shipped files | They lie in a new private folder. |
 | `client/src/s3_input.rs` | a cached copy of the wrong length | Its folder is named by a hash, below `sluice/s3` in the cache. |
-| `client/src/s3_output.rs` | objects under the prefix | Each has its mark, and is deleted by its ETag. Scratch folders have names of 128 random bits. |
+| `client/src/s3_output.rs` | objects under the prefix | Each has its mark, and is deleted by its ETag, in a request that expires (`s3_deletion.rs`). Scratch folders have names of 128 random bits. |
 | `client/src/s3_claim.rs` | `_PUBLISHING` | It is changed only by its ETag: by its holder, or with `--overwrite` after a minute without renewal. |
 | `storage/src/sink.rs` | ranges of a staged file, and fragments | The client made the file under a secret name, or put a ticket for the upload. |
 | `storage/src/renderings.rs` | renderings | This process made them under new names. |
@@ -30,7 +30,7 @@ Paths are below `crates/`.
 | `consensus/src/disk.rs` | the draft of a log | It has a name of its own in the scheduler's folder. A damaged log is renamed, and kept. |
 | `consensus/src/disk.rs`, `keep_copy` | the copy that was kept at the previous catching up | That was a log of the same history. One of another history gets a new number, and is never overwritten. |
 | `server/src/lib.rs` | nothing | It no longer truncates `lock`. |
-| `sluice/src/backup_file.rs` | an earlier backup | The new one continues it, or else it is kept under another name. |
+| `sluice/src/backup_file.rs` | an earlier backup | The new one continues it, or else it is kept under another name. It is locked meanwhile. |
 | `sluice/src/credentials.rs` | a revoked credential's file | Its serial number is the one that this authority's cluster has just revoked. |
 | `sluice/src/setup.rs`, `sluice/src/local_cluster/layout.rs` | nothing | They write settings into a folder that was empty. |
 | `sluice/src/local_cluster/mod.rs` | a local cluster, and its record | `down` removes the names that `up` made. A failed `up` removes only a cluster that it has just made. |

@@ -61,8 +61,7 @@ impl Client {
         if !destination.may_replace() {
             return Ok(());
         }
-        let path = destination.path().to_string_lossy().into_owned();
-        destination.spare(self.input_paths(job, path).await?)
+        destination.spare(self.input_paths(job, destination).await?)
     }
 
     /// Fetches a piece of a job's output, in the same format as the whole. The workers cut it out,
@@ -342,7 +341,7 @@ impl Delivery {
 }
 
 /// The job whose output has this name.
-fn job_of(name: &str) -> Option<JobId> {
+pub(crate) fn job_of(name: &str) -> Option<JobId> {
     name.strip_prefix("job-")?.parse().ok().map(JobId)
 }
 

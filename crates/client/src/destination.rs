@@ -10,6 +10,7 @@
 //! can be entered but not listed, and holds one folder with a random name. The files in that are
 //! open to everyone until they are published, but only the workers are told where they are.
 
+use crate::LocalFile;
 use crate::error::{Error, Result, at};
 use crate::export::blocking;
 use crate::marks::{self, not_ours};
@@ -18,7 +19,7 @@ use rayon::prelude::*;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use sluice_mapreduce::{Host, remove_tree};
-use sluice_protocol::{STAGING_PREFIX, Secret, Target, UploadAs};
+use sluice_protocol::{FileStamp, STAGING_PREFIX, Secret, Target, UploadAs};
 use sluice_storage::{Object, is_s3};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
@@ -39,8 +40,8 @@ pub struct Destination {
 
 impl Destination {
     /// Checks that output could be published at `path`, so that no work is done in vain. Leaves
-    /// nothing.
-    pub fn new(path: &Path, overwrite: bool) -> Result<Destination> {
+    /// nothing. An earlier output that is to be overwritten is read in full.
+    pub async fn new(path: &Path, overwrite: bool) -> Result<Destination> {
         let given = path.to_owned();
         let path = match is_s3(path) {
             true => Object::parse(crate::input::text(path)?)?.url().into(),
@@ -48,7 +49,7 @@ impl Destination {
         };
         let destination = Destination { path, given, overwrite, through_client: false };
         destination.stage()?.s3.as_ref().map(S3Output::try_writing).transpose()?;
-        Ok(destination)
+        blocking(move || destination.check_old_folder().map(|()| destination)).await
     }
 
     /// The folder's absolute path, or the prefix's URL.
@@ -84,7 +85,18 @@ impl Destination {
         }
     }
 
-    /// The same for all files below a folder, which may be relative to a root of the workers.
+    /// The files that publishing would delete, as the cluster may know them under another path.
+    pub(crate) fn doomed_files(&self) -> Vec<FileStamp> {
+        let stamp = |path: PathBuf| {
+            let found =
+                path.symlink_metadata().ok().filter(|it| it.is_file() && it.nlink() == 1)?;
+            LocalFile::new(path, &found).stamp()
+        };
+        let paths = if is_s3(&self.path) { None } else { walk(&self.path).ok() };
+        paths.into_iter().flatten().filter_map(stamp).collect()
+    }
+
+    /// Like [`Destination::spare`], for all files below a folder, which may be relative to a root of the workers.
     pub fn spare_all_below(&self, folder: &Path) -> Result<()> {
         self.spare([folder])?;
         let inode = |path: &Path| path.metadata().map(|it| (it.dev(), it.ino())).ok();
@@ -104,6 +116,14 @@ impl Destination {
             false => input.to_string_lossy(),
         };
         self.refuse(format!("holds {what}, which is input; choose another folder"))
+    }
+
+    /// Refuses if the folder that would be replaced holds something that is not Sluice's.
+    fn check_old_folder(&self) -> Result<()> {
+        match self.may_replace() && !is_s3(&self.path) {
+            true => self.check_marks(marks::first_unmarked_in_use(&self.path)),
+            false => Ok(()),
+        }
     }
 
     /// Refuses if a search of the folder has found something that is not Sluice's.
@@ -138,7 +158,6 @@ impl Destination {
             {
                 return Err(self.occupied());
             }
-            self.check_marks(marks::first_unmarked_in_use(&self.path))?;
         }
         self.stage_in(beside, None)
     }
@@ -185,7 +204,7 @@ pub struct StagingFolder {
     /// How much has been written to each file that was made for the workers.
     lengths: BTreeMap<String, u64>,
     s3: Option<S3Output>,
-    /// Whether it holds a folder of the user's that could not be put back.
+    /// Whether it holds files of the user's that could not be put back.
     is_kept: bool,
 }
 
@@ -266,6 +285,7 @@ impl StagingFolder {
     ) -> Result<()> {
         let (folder, opened) = (self.folder(), std::mem::take(&mut self.opened));
         let (lengths, is_local) = (std::mem::take(&mut self.lengths), self.s3.is_none());
+        let destination = self.destination.clone();
         let filled = blocking(move || {
             for (path, permissions) in opened {
                 fs::set_permissions(&path, permissions).map_err(at(&path))?;
@@ -282,6 +302,7 @@ impl StagingFolder {
             if is_local {
                 paths.extend(marks::mark(&folder, &paths).map_err(at(&folder))?);
                 sync_all(&paths).map_err(at(&folder))?;
+                destination.check_old_folder()?;
             }
             Ok(paths)
         });
@@ -340,13 +361,16 @@ impl StagingFolder {
 
     /// Puts the output in the place of the folder at `path`, which goes with the staging folder.
     fn replace(&mut self, path: &Path) -> Result<()> {
-        self.destination.check_marks(marks::first_unmarked_in_use(path))?;
         self.exchange(path).map_err(at(path))?;
-        // A file may have been added at the last moment. Under this name, no more can be.
+        // A file may have been added or edited since the last check. Under this name, none can be opened.
         self.destination.check_marks(marks::first_unmarked(&self.folder())).or_else(|refusal| {
             let restored = self.exchange(path);
-            self.is_kept = restored.is_err();
-            restored.map_err(at(&self.folder())).and(Err(refusal))
+            // The check takes time, in which someone may have added a file to the new output too.
+            let unmarked = || marks::first_unmarked(&self.folder());
+            self.is_kept = restored.is_err() || !matches!(unmarked(), Ok(None));
+            restored.map_err(at(&self.folder()))?;
+            let kept = format!("{refusal}; see also what is kept in {}", self.folder().display());
+            Err(if self.is_kept { Error::Local(kept) } else { refusal })
         })
     }
 
@@ -369,6 +393,8 @@ impl StagingFolder {
 impl Drop for StagingFolder {
     fn drop(&mut self) {
         if self.is_kept {
+            // This also keeps a delivery to the folder above from taking it for a leftover.
+            let _ = fs::write(self.root.join("README"), "This folder holds a user's own files.\n");
             return;
         }
         // After Ctrl-C, threads may still be making files here. The new name is one that they do
@@ -432,8 +458,8 @@ mod tests {
     async fn of_two_that_race_for_a_folder_only_the_first_is_published() {
         let parent = tempfile::tempdir().unwrap();
         let path = parent.path().join("out");
-        let [first, second] =
-            [(); 2].map(|()| Destination::new(&path, false).unwrap().stage().unwrap());
+        let destination = Destination::new(&path, false).await.unwrap();
+        let [first, second] = [(); 2].map(|()| destination.stage().unwrap());
         publish(first, "first").await.unwrap();
         assert!(publish(second, "second").await.unwrap_err().to_string().contains("--overwrite"));
         assert_eq!(
@@ -441,7 +467,9 @@ mod tests {
             (vec!["out".into()], vec!["first".into()])
         );
 
-        publish(Destination::new(&path, true).unwrap().stage().unwrap(), "third").await.unwrap();
+        publish(Destination::new(&path, true).await.unwrap().stage().unwrap(), "third")
+            .await
+            .unwrap();
         assert_eq!(
             (names(parent.path()), names(&path)),
             (vec!["out".into()], vec!["third".into()])
@@ -452,16 +480,44 @@ mod tests {
     async fn a_file_that_is_added_during_the_work_is_not_overwritten() {
         let parent = tempfile::tempdir().unwrap();
         let path = parent.path().join("out");
-        let staging = Destination::new(&path, true).unwrap().stage().unwrap();
+        let staging = Destination::new(&path, true).await.unwrap().stage().unwrap();
         fs::create_dir(&path).and_then(|()| fs::write(path.join("notes"), "")).unwrap();
         assert!(publish(staging, "part").await.unwrap_err().to_string().contains("out/notes"));
         assert_eq!(names(&path), ["notes"]);
     }
 
     #[tokio::test]
+    async fn a_file_that_is_edited_during_the_work_is_not_overwritten() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("out");
+        let stage = async || Destination::new(&path, true).await.unwrap().stage().unwrap();
+        let mut content = vec![0; 9 << 20];
+        let fill = |content| |it: &Path| fs::write(it.join("part"), content).map_err(disk(it));
+        stage().await.publish(fill(content.clone())).await.unwrap();
+        let staging = stage().await;
+        content[5 << 20] = 1;
+        fs::write(path.join("part"), &content).unwrap();
+        assert!(publish(staging, "part").await.unwrap_err().to_string().contains("out/part"));
+        assert!(fs::read(path.join("part")).unwrap() == content);
+    }
+
+    #[tokio::test]
+    async fn an_exchange_that_is_undone_loses_a_file_from_neither_folder() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("out");
+        let mut staging = Destination::new(&path, true).await.unwrap().stage().unwrap();
+        fs::create_dir(&path).and_then(|()| fs::write(path.join("before"), "")).unwrap();
+        let during = staging.folder().join("during");
+        fs::write(&during, "").unwrap();
+        assert!(staging.replace(&path).unwrap_err().to_string().contains("out/before"));
+        drop(staging);
+        assert!(names(&path) == ["before"] && during.exists());
+    }
+
+    #[tokio::test]
     async fn a_failure_leaves_not_even_the_folders_above() {
         let parent = tempfile::tempdir().unwrap();
-        let destination = Destination::new(&parent.path().join("a/b/out"), false).unwrap();
+        let destination = Destination::new(&parent.path().join("a/b/out"), false).await.unwrap();
         destination.stage().unwrap().publish(|_| Err(Failure::Indivisible)).await.unwrap_err();
         assert!(names(parent.path()).is_empty());
         publish(destination.stage().unwrap(), "part").await.unwrap();

@@ -1,7 +1,7 @@
 //! The files that a user names, checked before anything is asked of the cluster.
 
 use crate::error::{Error, Result, at};
-use sluice_protocol::{DataFile, FileId, Input, Location, PlainFile};
+use sluice_protocol::{DataFile, FileId, FileStamp, Input, Location, PlainFile};
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, Metadata};
 use std::os::unix::fs::MetadataExt;
@@ -49,7 +49,7 @@ impl LocalFile {
         list.collect()
     }
 
-    fn new(path: PathBuf, metadata: &Metadata) -> LocalFile {
+    pub(crate) fn new(path: PathBuf, metadata: &Metadata) -> LocalFile {
         let ns = |seconds: i64, ns| seconds.saturating_mul(1_000_000_000).saturating_add(ns);
         LocalFile {
             path,
@@ -58,6 +58,12 @@ impl LocalFile {
             changed_ns: ns(metadata.ctime(), metadata.ctime_nsec()),
             inode: (metadata.dev(), metadata.ino()),
         }
+    }
+
+    pub(crate) fn stamp(&self) -> Option<FileStamp> {
+        let LocalFile { bytes, modified_ns, changed_ns, .. } = *self;
+        let name = self.path.file_name()?.to_str()?.into();
+        Some(FileStamp { name, bytes, modified_ns, changed_ns })
     }
 
     /// Whether `now` shows that nothing at all has been done to the file since it was listed.

@@ -11,7 +11,7 @@
 //! # -> Result<(), sluice_client::Error> {
 //! use sluice_client::{Client, Contact, Destination};
 //!
-//! let destination = Destination::new("counts".as_ref(), false)?;
+//! let destination = Destination::new("counts".as_ref(), false).await?;
 //! let mut client = Client::new(&Contact::parse("my-cluster")?)?;
 //! let job = client.submit(&spec).await?.job;
 //! if let Some(output) = client.wait(job, None, None, |_| ()).await?.output {
@@ -34,6 +34,7 @@ mod input;
 mod marks;
 mod requests;
 mod s3_claim;
+mod s3_deletion;
 mod s3_input;
 mod s3_output;
 mod upload;

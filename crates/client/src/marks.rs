@@ -1,12 +1,16 @@
 //! Tells the files that Sluice has delivered to a folder from all others, so that `--overwrite`
 //! deletes nothing else.
 //!
-//! A file's mark is a hash of its name within the output, its length and its two ends. It is kept in an
-//! extended attribute, or on a file system without those in one hidden file of the output.
+//! A file's mark is a hash of its name within the output and its length, followed by a hash of all its
+//! bytes. Its times would not do: workflow managers touch their outputs, and programs set them back.
+//! The mark is kept in an extended attribute, or on a file system without those in one hidden file of
+//! the output.
 
+use rayon::prelude::*;
 use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, getxattr};
 use sluice_protocol::{ContentHash, STAGING_PREFIX};
-use std::collections::HashSet;
+use sluice_storage::{Object, is_s3};
+use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
@@ -16,60 +20,69 @@ use std::path::{Path, PathBuf};
 const ATTRIBUTE: &str = "user.sluice";
 /// Lists the marks that no attribute could take.
 const LIST: &str = ".delivered-by-sluice";
-/// How much of each end of a file goes into its mark. To read all would pass the whole output through
-/// the client, and the time of writing does not last: workflow managers touch their outputs.
-const END_BYTES: u64 = 64 << 10;
+/// The length of each half of a mark.
+const HALF: usize = 32;
+/// A file is hashed in pieces of this length, side by side.
+const PIECE_BYTES: u64 = 4 << 20;
 
 /// Marks these files of an output. Returns the list, if one had to be written.
 pub(crate) fn mark(folder: &Path, paths: &[PathBuf]) -> io::Result<Option<PathBuf>> {
-    let mut list = String::new();
-    for path in paths.iter().filter(|path| path.is_file()) {
+    let mark = |path: &PathBuf| {
         let file = File::open(path)?;
-        let mark = mark_of(path.strip_prefix(folder).unwrap_or(path), &file)?;
-        if fsetxattr(&file, ATTRIBUTE, mark.as_bytes(), XattrFlags::empty()).is_err() {
-            list += &(mark + "\n");
-        }
-    }
+        let name = path.strip_prefix(folder).unwrap_or(path);
+        let mark = first_half(name, &file)? + &second_half(&file)?;
+        let is_set = fsetxattr(&file, ATTRIBUTE, mark.as_bytes(), XattrFlags::empty()).is_ok();
+        Ok(if is_set { String::new() } else { mark + "\n" })
+    };
+    let files = paths.par_iter().filter(|path| path.is_file());
+    let list = files.map(mark).collect::<io::Result<String>>()?;
     // A data set may have a file of that name. It is then delivered without marks.
     let path = folder.join(LIST);
     (!list.is_empty() && !path.exists()).then(|| fs::write(&path, list).map(|()| path)).transpose()
 }
 
-fn mark_of(name: &Path, file: &File) -> io::Result<String> {
+/// This half tells most other files from Sluice's without reading them.
+fn first_half(name: &Path, file: &File) -> io::Result<String> {
+    let described = [&file.metadata()?.len().to_le_bytes(), name.as_os_str().as_bytes()].concat();
+    Ok(ContentHash::of(&described).to_string()[..HALF].into())
+}
+
+fn second_half(file: &File) -> io::Result<String> {
     let bytes = file.metadata()?.len();
-    let mut described = [&bytes.to_le_bytes(), name.as_os_str().as_bytes()].concat();
-    let mut end = vec![0; bytes.min(END_BYTES) as usize];
-    for offset in [0, bytes - end.len() as u64] {
-        file.read_exact_at(&mut end, offset)?;
-        described.extend(&end);
-    }
-    Ok(ContentHash::of(&described).to_string()[..32].into())
+    let hash = |buffer: &mut Vec<u8>, piece: u64| {
+        let offset = piece * PIECE_BYTES;
+        buffer.resize(PIECE_BYTES.min(bytes - offset) as usize, 0);
+        file.read_exact_at(buffer, offset).map(|()| ContentHash::of(buffer).0)
+    };
+    let pieces = (0..bytes.div_ceil(PIECE_BYTES)).into_par_iter().map_init(Vec::new, hash);
+    let hashes = pieces.collect::<io::Result<Vec<_>>>()?;
+    Ok(ContentHash::of(hashes.as_flattened()).to_string()[..HALF].into())
 }
 
-/// Of some files, one in each folder that Sluice may have delivered. No others can be overwritten.
+/// Of some files and objects, one in each folder that Sluice may have delivered. No others can be
+/// overwritten.
 pub fn delivered_among(paths: impl IntoIterator<Item: AsRef<Path>>) -> Vec<String> {
-    let mut folders = HashSet::new();
-    let may_be_marked = |path: &PathBuf| {
-        folders.insert(path.with_file_name(""))
-            && (getxattr(path, ATTRIBUTE, &mut [0; 32]).is_ok()
-                || path.ancestors().any(|folder| folder.join(LIST).exists()))
+    let real = |path: &Path| match is_s3(path) {
+        true => Some(path.to_owned()),
+        false => path.canonicalize().ok().filter(|path| path.is_file()),
     };
-    let real = paths.into_iter().filter_map(|path| path.as_ref().canonicalize().ok());
-    let marked = real.filter(|path| path.is_file()).filter(may_be_marked);
-    marked.filter_map(|path| path.into_os_string().into_string().ok()).collect()
+    let mut folders = HashSet::new();
+    let real = paths.into_iter().filter_map(|path| real(path.as_ref()));
+    let firsts = Vec::from_iter(real.filter(|path| folders.insert(path.with_file_name(""))));
+    let may_be_marked = |path: &String| match is_s3(path) {
+        true => Object::parse(path).and_then(|object| object.has_any_mark()).unwrap_or(true),
+        false => {
+            getxattr(path, ATTRIBUTE, &mut [0; 2 * HALF]).is_ok()
+                || Path::new(path).ancestors().any(|folder| folder.join(LIST).exists())
+        }
+    };
+    let firsts = firsts.into_par_iter().filter_map(|path| path.into_os_string().into_string().ok());
+    firsts.filter(may_be_marked).collect()
 }
 
-/// The name of something in `folder` that Sluice did not deliver there, if there is any.
+/// The name of something in `folder` that is not as Sluice delivered it there, if there is any.
 pub(crate) fn first_unmarked(folder: &Path) -> io::Result<Option<PathBuf>> {
-    let list = fs::read_to_string(folder.join(LIST)).unwrap_or_default();
-    let listed = HashSet::<&str>::from_iter(list.lines());
-    let is_marked = |name: &Path| {
-        let (file, mut found) = (File::open(folder.join(name))?, [0; 32]);
-        let mark = mark_of(name, &file)?;
-        let found = fgetxattr(&file, ATTRIBUTE, &mut found).map(|bytes| found[..bytes].to_vec());
-        io::Result::Ok(found.is_ok_and(|it| it == mark.as_bytes()) || listed.contains(&*mark))
-    };
-    let mut folders = vec![PathBuf::new()];
+    let (mut folders, mut files) = (vec![PathBuf::new()], Vec::new());
     while let Some(within) = folders.pop() {
         let mut entries = fs::read_dir(folder.join(&within))?.collect::<io::Result<Vec<_>>>()?;
         if entries.is_empty() && within != Path::new("") {
@@ -80,12 +93,32 @@ pub(crate) fn first_unmarked(folder: &Path) -> io::Result<Option<PathBuf>> {
             let (name, kind) = (within.join(entry.file_name()), entry.file_type()?);
             if kind.is_dir() {
                 folders.extend((!is_staging(&entry.path())).then_some(name));
-            } else if !kind.is_file() || (name != Path::new(LIST) && !is_marked(&name)?) {
+            } else if kind.is_file() {
+                files.push(name);
+            } else {
                 return Ok(Some(name));
             }
         }
     }
-    Ok(None)
+    let list = fs::read_to_string(folder.join(LIST)).unwrap_or_default();
+    let listed = BTreeSet::from_iter(list.lines());
+    let is_mark = |it: &&str| it.len() == 2 * HALF && it.bytes().all(|it| it.is_ascii_hexdigit());
+    if !listed.is_empty() && listed.iter().all(is_mark) {
+        files.retain(|name| name != Path::new(LIST));
+    }
+    let is_marked = |name: &Path| {
+        let (file, mut buffer) = (File::open(folder.join(name))?, [0; 2 * HALF]);
+        let first = first_half(name, &file)?;
+        let bytes = fgetxattr(&file, ATTRIBUTE, &mut buffer).unwrap_or(0);
+        let in_list = listed.range(first.as_str()..).next().copied();
+        let mut marks = str::from_utf8(&buffer[..bytes]).into_iter().chain(in_list);
+        match marks.find_map(|mark| mark.strip_prefix(&first)) {
+            Some(second) => io::Result::Ok(second == second_half(&file)?),
+            None => Ok(false),
+        }
+    };
+    let if_unmarked = |name: PathBuf| is_marked(&name).map(|it| (!it).then_some(name)).transpose();
+    files.into_par_iter().find_map_first(if_unmarked).transpose()
 }
 
 /// Whether this is the hidden folder that an interrupted delivery has left.
@@ -123,7 +156,8 @@ mod tests {
         let path = folder.path().join("part");
         fs::write(&path, "counts").unwrap();
         assert_eq!(first_unmarked(folder.path()).unwrap(), Some("part".into()));
-        let mark = mark_of("part".as_ref(), &File::open(&path).unwrap()).unwrap();
+        let file = File::open(&path).unwrap();
+        let mark = first_half("part".as_ref(), &file).unwrap() + &second_half(&file).unwrap();
         fs::write(folder.path().join(LIST), mark).unwrap();
         assert_eq!(first_unmarked(folder.path()).unwrap(), None);
     }

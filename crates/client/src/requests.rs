@@ -223,9 +223,11 @@ impl Client {
     pub(crate) async fn input_paths(
         &mut self,
         job: Option<JobId>,
-        destination: String,
+        destination: &crate::Destination,
     ) -> Result<Vec<String>> {
-        expect!(self.ask(Request::InputPaths((job, destination))).await?, Reply::Paths(paths) => paths)
+        let path = destination.path().to_string_lossy().into_owned();
+        let request = Request::InputPaths((job, path, destination.doomed_files()));
+        expect!(self.ask(request).await?, Reply::Paths(paths) => paths)
     }
 
     /// The credentials that have been revoked.

@@ -7,11 +7,16 @@
 //! A command may be paused at any point, and lose its claim. So each delivery records its uploads in
 //! its scratch folder, and whoever takes the claim discards those of all others: they can then write
 //! nothing. A command deletes only the very objects that it listed while it held the claim, by their
-//! ETags, and no two `_SUCCESS` have the same.
+//! ETags, and no two `_SUCCESS` have the same. Other objects may, so their deletions also
+//! [expire](crate::s3_deletion).
+//!
+//! An object is known as Sluice's by a mark in its metadata. Some tools keep the metadata of an object
+//! that they edit, so `_SUCCESS` also vouches for the ETag of each.
 
 use crate::error::{Error, Result};
 use crate::marks::not_ours;
 use crate::s3_claim::Claim;
+use crate::s3_deletion;
 use rayon::prelude::*;
 use sluice_protocol::{ContentHash, MultipartUpload, STAGING_PREFIX, Secret};
 use sluice_storage::{Object, ObjectInfo};
@@ -137,29 +142,30 @@ impl S3Output {
 
     /// Makes the output appear. The files in `first`, such as an index, appear before the others.
     pub fn publish(&mut self, first: &BTreeSet<String>) -> Result<()> {
-        for (name, upload) in self.begin_any(vec![SUCCESS.into()])? {
-            let unique = format!("{}\n", crate::new_token());
-            let written = sluice_storage::upload(unique.as_bytes(), unique.len() as u64, upload)?;
-            self.record(&name, written.chunks);
-        }
         let is_whole = |upload: &Upload| {
             !upload.etags.is_empty() && upload.etags.keys().zip(0..).all(|(it, due)| *it == due)
         };
         if let Some((name, _)) = self.uploads.iter().find(|(_, upload)| !is_whole(upload)) {
             return Err(Error::InvalidReply(format!("a chunk of {name} was never written")));
         }
+        let (_, success) = self.begin_any(vec![SUCCESS.into()])?.remove(0);
         let claim = Claim::take(self.prefix.join(CLAIM)?, self.overwrite)?.ok_or_else(|| {
             self.refuse(
                 "is being written by another command, or was when that died; choose another \
                  prefix, or pass --overwrite",
             )
         })?;
-        claim.hold(|| self.replace_objects(&claim, first))?;
+        claim.hold(|| self.replace_objects(&claim, first, success))?;
         self.uploads.clear();
         Ok(())
     }
 
-    fn replace_objects(&self, claim: &Claim, first: &BTreeSet<String>) -> Result<()> {
+    fn replace_objects(
+        &self,
+        claim: &Claim,
+        first: &BTreeSet<String>,
+        success: MultipartUpload,
+    ) -> Result<()> {
         let mut old = self.contents(self.overwrite)?;
         self.check_turn(claim)?;
         if !old.rivals.is_empty() {
@@ -171,24 +177,41 @@ impl S3Output {
         old.files.retain(|name, _| name == SUCCESS || !self.has(name));
         self.remove(claim, old.files)?;
 
-        let round =
-            |name: &String| if name == SUCCESS { 2 } else { (!first.contains(name)).into() };
-        let complete = |(_, Upload { object, id, etags }): (_, &Upload)| {
-            object.complete_upload(id, etags.values().cloned().collect())
-        };
-        let completed = (0..3).try_for_each(|now: u8| {
+        self.complete(claim, first, success).or_else(|error| {
             self.check_turn(claim)?;
-            Ok(self
-                .uploads
-                .par_iter()
-                .filter(|(name, _)| round(name) == now)
-                .try_for_each(complete)?)
-        });
-        completed.or_else(|error| {
-            self.check_turn(claim)?;
-            let _ = self.contents(true).and_then(|left| self.remove(claim, left.files));
+            // Otherwise an unanswered request could still make `_SUCCESS` appear.
+            let left = self.abort_uploads().and_then(|()| self.contents(true));
+            let _ = left.and_then(|left| self.remove(claim, left.files));
             Err(error)
         })
+    }
+
+    /// Makes the objects appear, and then `_SUCCESS`, whose first line is random.
+    fn complete(
+        &self,
+        claim: &Claim,
+        first: &BTreeSet<String>,
+        success: MultipartUpload,
+    ) -> Result<()> {
+        let complete = |(name, Upload { object, id, etags }): (&String, &Upload)| {
+            object.complete_upload(id, etags.values().cloned().collect())?;
+            Ok(voucher(name, &object.info()?) + "\n")
+        };
+        let mut text = crate::new_token() + "\n";
+        for is_first in [true, false] {
+            self.check_turn(claim)?;
+            let is_due = |name: &String| name != SUCCESS && first.contains(name) == is_first;
+            let due = self.uploads.par_iter().filter(|(name, _)| is_due(name));
+            text += &due.map(complete).collect::<Result<String>>()?;
+        }
+        let chunks = sluice_storage::upload(text.as_bytes(), text.len() as u64, success)?.chunks;
+        self.check_turn(claim)?;
+        let Upload { object, id, .. } = &self.uploads[SUCCESS];
+        Ok(object.complete_upload(id, chunks.into_iter().map(|(_, etag)| etag).collect())?)
+    }
+
+    fn abort_uploads(&self) -> Result<()> {
+        Ok(self.uploads.par_iter().try_for_each(|(_, it)| it.object.abort_upload(&it.id))?)
     }
 
     /// Fails if another command has ever taken the claim from this one, or discarded its uploads.
@@ -202,12 +225,11 @@ impl S3Output {
 
     /// Deletes objects that were listed under this claim, `_SUCCESS` first.
     fn remove(&self, claim: &Claim, mut files: BTreeMap<String, ObjectInfo>) -> Result<()> {
-        let delete = |seen: &ObjectInfo| {
+        if let Some(success) = files.remove(SUCCESS) {
             self.check_turn(claim)?;
-            Ok(Object::delete_unchanged(seen)?)
-        };
-        files.remove(SUCCESS).iter().try_for_each(delete)?;
-        files.par_iter().try_for_each(|(_, seen)| delete(seen))
+            Object::delete_unchanged(&success)?;
+        }
+        s3_deletion::delete(&self.scratch, files.into_values().collect(), || self.check_turn(claim))
     }
 
     /// Ends the delivery that has this scratch folder, whether its command is dead or not.
@@ -223,6 +245,7 @@ impl S3Output {
                 |(name, id): (String, _)| self.prefix.join(&name)?.abort_upload(&Secret(id));
             record.into_par_iter().try_for_each(abort)?;
         }
+        s3_deletion::wait_for(&self.scratch, urls)?;
         Ok(scratch.delete(urls.iter().cloned())?)
     }
 
@@ -250,8 +273,12 @@ impl S3Output {
             return Err(self
                 .refuse("is not empty; choose another prefix, or pass --overwrite to replace it"));
         }
+        let vouchers = contents.files.get(SUCCESS).map_or(Ok(BTreeSet::new()), read_vouchers)?;
         contents.files.par_iter().try_for_each(|(name, object)| {
-            match self.prefix.join(name)?.lacks_mark(&mark(name))? {
+            let is_edited = !vouchers.is_empty()
+                && name != SUCCESS
+                && !vouchers.contains(&voucher(name, object));
+            match is_edited || self.prefix.join(name)?.lacks_mark(&mark(name))? {
                 true => Err(self.refuse(&not_ours(&object.url))),
                 false => Ok(()),
             }
@@ -269,6 +296,20 @@ fn mark(name: &str) -> String {
     ContentHash::of(name.as_bytes()).to_string()
 }
 
+/// The line of `_SUCCESS` that stands for an object's content.
+fn voucher(name: &str, object: &ObjectInfo) -> String {
+    let described = format!("{} {name}", object.etag.as_deref().unwrap_or_default());
+    ContentHash::of(described.as_bytes()).to_string()
+}
+
+/// There are none if another command has replaced `_SUCCESS` since it was listed.
+fn read_vouchers(success: &ObjectInfo) -> Result<BTreeSet<String>> {
+    let found = Object::parse(&success.url)?.read_if_there()?;
+    let (_, text) = found.filter(|it| it.0.etag == success.etag).unzip();
+    let text = String::from_utf8(text.unwrap_or_default()).unwrap_or_default();
+    Ok(text.lines().skip(1).map(String::from).collect())
+}
+
 fn is_scratch(name: &str) -> bool {
     name.strip_prefix(STAGING_PREFIX).is_some_and(crate::is_token)
 }
@@ -277,12 +318,12 @@ impl Drop for S3Output {
     fn drop(&mut self) {
         // If S3 cannot be reached, the first failure ends this, and the records stay for the next
         // delivery.
-        let abort = |(_, upload): (_, &Upload)| upload.object.abort_upload(&upload.id);
-        if self.uploads.par_iter().try_for_each(abort).is_ok()
+        if self.abort_uploads().is_ok()
             && self.has_begun
             && let Ok(fragments) = self.scratch.list(MAX_OBJECTS)
         {
-            let _ = self.scratch.delete(fragments.into_iter().map(|fragment| fragment.url));
+            let urls = fragments.into_iter().map(|fragment| fragment.url);
+            let _ = self.scratch.delete(urls.filter(|url| s3_deletion::expiry(url).is_none()));
         }
     }
 }

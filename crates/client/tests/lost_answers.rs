@@ -145,7 +145,7 @@ async fn nothing_is_published_on_the_leaders_word_alone() {
         let (mut client, _) =
             leader(vec![Some(Ok(Reply::Dataset(dataset, None))), Some(Ok(Reply::Done))]).await;
         let parent = tempfile::tempdir().unwrap();
-        let destination = Destination::new(&parent.path().join("out"), false).unwrap();
+        let destination = Destination::new(&parent.path().join("out"), false).await.unwrap();
         let error = client.fetch("reads", &destination, &Registry::default()).await.unwrap_err();
         assert!(error.to_string().contains(complaint), "{error}");
         assert_eq!(parent.path().read_dir().unwrap().count(), 0);

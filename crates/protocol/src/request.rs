@@ -90,9 +90,23 @@ pub enum Request {
     /// List paths of files that the cluster reads where they lie, so that no delivery replaces them:
     /// the input of this job and of those that have yet to end, and the adopted files. The
     /// [`Reply::Paths`] has only what the caller may see, and of many files one in each folder. It has
-    /// the destination, which is the text, if a data set that she may not see has adopted a file there.
+    /// the destination, which is the text, if a file there is read by a data set or a job that she may
+    /// not see, or if one of the files that she describes is read under another path.
     #[serde(with = "since::Variant::<5>")]
-    InputPaths((Option<JobId>, String)),
+    InputPaths((Option<JobId>, String, Vec<FileStamp>)),
+}
+
+/// What a file looks like under every mount of its file system.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileStamp {
+    /// Its name, without any folder.
+    pub name: String,
+    /// Its length.
+    pub bytes: u64,
+    /// As in a [`PlainFile`](crate::PlainFile).
+    pub modified_ns: i64,
+    /// Likewise.
+    pub changed_ns: i64,
 }
 
 impl Request {

@@ -228,7 +228,7 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
             }
         }
         Command::Get { name, output } => {
-            let destination = output.required()?;
+            let destination = output.required().await?;
             client.fetch(&name, &destination, registry).await?;
             let folder = destination.path().to_string_lossy();
             Outcome::new(

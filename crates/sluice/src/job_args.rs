@@ -96,15 +96,15 @@ pub struct OutputArgs {
 }
 
 impl OutputArgs {
-    pub fn destination(&self) -> Result<Option<Destination>> {
+    pub async fn destination(&self) -> Result<Option<Destination>> {
         let Some(path) = &self.output else { return Ok(None) };
-        let mut destination = Destination::new(path, self.overwrite)?;
+        let mut destination = Destination::new(path, self.overwrite).await?;
         destination.through_client = self.download;
         Ok(Some(destination))
     }
 
-    pub fn required(&self) -> Result<Destination> {
-        self.destination()?.context("say where the output goes, with -o DIR")
+    pub async fn required(&self) -> Result<Destination> {
+        self.destination().await?.context("say where the output goes, with -o DIR")
     }
 }
 
@@ -185,9 +185,9 @@ impl Submission {
     }
 
     /// The further options of `run`, and its checked destination.
-    pub fn run_args(&self) -> Result<(RunArgs, Option<Destination>)> {
+    pub async fn run_args(&self) -> Result<(RunArgs, Option<Destination>)> {
         let run = RunArgs::from_arg_matches(&self.matches)?;
-        let destination = run.output.destination()?;
+        let destination = run.output.destination().await?;
         if let Some(destination) = &destination {
             let paths = self.paths();
             destination.spare(paths.filter(|path| path.exists() || sluice_client::is_s3(path)))?;

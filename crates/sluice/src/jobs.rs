@@ -22,7 +22,7 @@ pub async fn run(
     registry: &Registry,
     interrupts: &mut Interrupts,
 ) -> Result<Outcome> {
-    let (_, destination) = submission.run_args()?;
+    let (_, destination) = interrupts.or(submission.run_args()).await?;
     let (mut client, adoption) = (global.client()?, submission.adoption()?);
     if let Some(destination) = &destination {
         interrupts.or(client.spare_inputs(None, destination)).await?;
@@ -195,7 +195,7 @@ pub async fn wait(
     output: OutputArgs,
     registry: &Registry,
 ) -> Result<Outcome> {
-    let (mut client, destination) = (global.client()?, output.destination()?);
+    let (mut client, destination) = (global.client()?, output.destination().await?);
     if let Some(destination) = &destination {
         client.spare_inputs(Some(job), destination).await?;
     }
@@ -219,7 +219,7 @@ pub async fn fetch(
     PieceArgs { regions, samples }: PieceArgs,
     registry: &Registry,
 ) -> Result<Outcome> {
-    let (destination, selection) = (output.destination()?, Selection { regions, samples });
+    let (destination, selection) = (output.destination().await?, Selection { regions, samples });
     ensure!(destination.is_some() || !global.json, "with --json, name a folder with -o DIR");
     let mut client = global.client()?;
     let status = client.status(job).await?;

@@ -16,7 +16,7 @@ use std::time::Instant;
 
 pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome> {
     let started = Instant::now();
-    let (args, destination) = submission.run_args()?;
+    let (args, destination) = submission.run_args().await?;
     let destination = destination.context("say where the output goes, with -o DIR")?;
     let is_dataset = |input: &Input| matches!(input, Input::Dataset(_));
     if submission.adoption()?.is_some() || submission.inputs.iter().any(is_dataset) {

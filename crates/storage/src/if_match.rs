@@ -1,4 +1,4 @@
-//! Conditional deletes, which S3 has and its library lacks.
+//! What S3's library lacks: deletions that are conditional and expire, and patience with a long write.
 
 use crate::lease::UNDER_LEASE;
 use object_store::ClientOptions;
@@ -6,14 +6,49 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
 };
-use std::sync::OnceLock;
+use sluice_protocol::Secret;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+
+/// A request with a longer body may have timed out only because it was still being sent.
+const SHORT_BODY_BYTES: usize = 64 << 10;
 
 tokio::task_local! {
-    /// The ETag that an object must have if this task is to delete it.
-    pub static IF_MATCH: Option<String>;
+    /// Holds for the deletions that this task makes.
+    pub static CONDITION: Arc<Condition>;
 }
 
-/// Makes the usual HTTP clients, which also heed [`IF_MATCH`] and [`UNDER_LEASE`].
+/// What the store checks before it deletes an object.
+pub struct Condition {
+    /// The ETag that the object must have.
+    etag: Option<String>,
+    /// A presigned URL, which expires. It is used in place of a new signature.
+    url: Option<Secret>,
+    is_in_doubt: AtomicBool,
+}
+
+impl Condition {
+    pub fn new(etag: Option<String>, url: Option<Secret>) -> Arc<Condition> {
+        Arc::new(Condition { etag, url, is_in_doubt: false.into() })
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt.load(SeqCst)
+    }
+
+    fn apply(&self, request: &mut HttpRequest) -> Result<(), HttpError> {
+        if let Some(url) = &self.url {
+            *request.uri_mut() = url.0.parse().map_err(unsent)?;
+            request.headers_mut().clear();
+        }
+        if let Some(etag) = &self.etag {
+            request.headers_mut().insert("if-match", etag.parse().map_err(unsent)?);
+        }
+        Ok(())
+    }
+}
+
+/// Makes the usual HTTP clients, which also heed [`CONDITION`] and [`UNDER_LEASE`].
 #[derive(Debug)]
 pub struct Connector;
 
@@ -44,18 +79,40 @@ impl Service {
         let client = ReqwestConnector::default().connect(&options)?;
         Ok(self.unpooled.get_or_init(|| client))
     }
+
+    /// The wait for an answer is counted from the start of a request. So a long write that has timed
+    /// out is sent again, with no limit but that of the whole request.
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_long =
+            request.method() == "PUT" && request.body().content_length() > SHORT_BODY_BYTES;
+        let again = is_long.then(|| request.clone());
+        match (self.client().map_err(unsent)?.execute(request).await, again) {
+            (Err(error), Some(again)) if error.kind() == HttpErrorKind::Timeout => {
+                let options = self.options.clone().with_read_timeout_disabled();
+                let client = ReqwestConnector::default().connect(&options).map_err(unsent)?;
+                client.execute(again).await
+            }
+            (answer, _) => answer,
+        }
+    }
 }
 
 #[async_trait::async_trait]
 impl HttpService for Service {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if let Ok(Some(etag)) = IF_MATCH.try_with(Option::clone)
-            && request.method() == "DELETE"
-        {
-            let etag = etag.parse().map_err(|it| HttpError::new(HttpErrorKind::Unknown, it))?;
-            request.headers_mut().insert("if-match", etag);
-        }
-        let client = self.client().map_err(|it| HttpError::new(HttpErrorKind::Unknown, it))?;
-        client.execute(request).await
+        let condition = CONDITION.try_with(Arc::clone).ok();
+        let Some(condition) = condition.filter(|_| request.method() == "DELETE") else {
+            return self.send(request).await;
+        };
+        condition.apply(&mut request)?;
+        let answer = self.send(request).await;
+        // A gateway may answer with an error of its own, and still pass the request on.
+        let is_open = answer.as_ref().map_or(true, |it| it.status().is_server_error());
+        condition.is_in_doubt.fetch_or(is_open, SeqCst);
+        answer
     }
+}
+
+fn unsent(error: impl std::error::Error + Send + Sync + 'static) -> HttpError {
+    HttpError::new(HttpErrorKind::Unknown, error)
 }

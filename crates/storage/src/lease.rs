@@ -2,6 +2,7 @@
 
 use sluice_mapreduce::{Failure, Result};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::runtime::Builder;
 
@@ -15,12 +16,15 @@ tokio::task_local! {
 
 /// The time for which an access has its slot. By default it needs none.
 #[derive(Clone, Default)]
-pub struct Lease(Option<Arc<dyn Fn() -> Duration + Send + Sync>>);
+pub struct Lease {
+    left: Option<Arc<dyn Fn() -> Duration + Send + Sync>>,
+    is_for_s3: Arc<AtomicBool>,
+}
 
 impl Lease {
     /// A lease that asks `left` how long it still lasts.
     pub fn new(left: impl Fn() -> Duration + Send + Sync + 'static) -> Lease {
-        Lease(Some(Arc::new(left)))
+        Lease { left: Some(Arc::new(left)), ..Lease::default() }
     }
 
     /// Whether it has run out.
@@ -28,9 +32,14 @@ impl Lease {
         self.left().is_zero()
     }
 
+    /// Whether its access is a request to S3, which times out by itself if it hangs.
+    pub fn is_for_s3(&self) -> bool {
+        self.is_for_s3.load(Relaxed)
+    }
+
     /// The most that the next call to a file system may move. It fails if the lease has run out.
     pub fn next_piece_bytes(&self) -> Result<usize> {
-        match self.0 {
+        match self.left {
             None => Ok(usize::MAX),
             Some(_) if self.is_over() => Err(ran_out()),
             Some(_) => Ok(PIECE_BYTES),
@@ -38,12 +47,13 @@ impl Lease {
     }
 
     pub(crate) fn is_needed(&self) -> bool {
-        self.0.is_some()
+        self.left.is_some()
     }
 
     /// Runs a request until the lease ends. Its connection belongs to a runtime of its own on this
     /// thread, so after a pause it is closed before it can be read or written again.
     pub(crate) fn run<T>(&self, request: impl Future<Output = T>) -> Result<T> {
+        self.is_for_s3.store(true, Relaxed);
         let runtime = Builder::new_current_thread().event_interval(1).enable_all().build();
         let runtime = runtime.map_err(|it| Failure::Retryable(format!("cannot use S3: {it}")))?;
         let run_out = async {
@@ -63,7 +73,7 @@ impl Lease {
     }
 
     fn left(&self) -> Duration {
-        self.0.as_ref().map_or(Duration::MAX, |left| left())
+        self.left.as_ref().map_or(Duration::MAX, |left| left())
     }
 }
 

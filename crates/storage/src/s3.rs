@@ -1,10 +1,11 @@
 //! Objects on S3, through calls that block and errors that hold no secrets.
 
-use crate::if_match::IF_MATCH;
+use crate::if_match::{CONDITION, Condition};
 use crate::{Lease, aws_settings};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path as Key;
+use object_store::signer::{Method, Signer};
 use object_store::{
     Attribute, Attributes, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
     UpdateVersion,
@@ -15,6 +16,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, LazyLock, Mutex, PoisonError, mpsc};
+use std::time::{Duration, SystemTime};
 use tokio::runtime::{Builder, Runtime};
 
 const SCHEME: &str = "s3://";
@@ -25,9 +27,20 @@ const MAX_CACHED_BUCKETS: usize = 64;
 const MARK: Attribute = Attribute::Metadata(std::borrow::Cow::Borrowed("sluice"));
 
 /// S3, or in tests a stand-in.
-trait Bucket: ObjectStore + MultipartStore {}
+trait Bucket: ObjectStore + MultipartStore {
+    fn signer(&self) -> Option<&dyn Signer> {
+        None
+    }
+}
 
-impl<T: ObjectStore + MultipartStore> Bucket for T {}
+impl Bucket for object_store::aws::AmazonS3 {
+    fn signer(&self) -> Option<&dyn Signer> {
+        Some(self)
+    }
+}
+
+#[cfg(test)]
+impl Bucket for object_store::memory::InMemory {}
 
 static BUCKETS: Mutex<BTreeMap<String, Arc<dyn Bucket>>> = Mutex::new(BTreeMap::new());
 
@@ -235,12 +248,32 @@ impl Object {
         })
     }
 
+    /// Whether there is an object of this name that was begun with any mark.
+    pub fn has_any_mark(&self) -> Result<bool> {
+        let head = GetOptions::new().with_head(true);
+        self.call(async move |Object { store, key, .. }| match store.get_opts(&key, head).await {
+            Err(Error::NotFound { .. }) => Ok(false),
+            found => Ok(found?.attributes.get(&MARK).is_some()),
+        })
+    }
+
+    /// Writes the object, empty, and returns a time that the store's own clock has reached.
+    pub fn touch(&self) -> Result<SystemTime> {
+        self.write(Vec::new())?;
+        self.call(async |Object { store, key, .. }| {
+            Ok(store.head(&key).await?.last_modified.into())
+        })
+    }
+
     /// Deletes the object, unless it has changed since it was seen. S3 itself decides that, so it
     /// holds however late the request arrives.
     pub fn delete_unchanged(seen: &ObjectInfo) -> Result<()> {
-        let etag = seen.etag.clone();
-        Object::parse(&seen.url)?.call(async |Object { store, key, .. }| {
-            match IF_MATCH.scope(etag, store.delete(&key)).await {
+        Object::parse(&seen.url)?.delete_on(Condition::new(seen.etag.clone(), None))
+    }
+
+    fn delete_on(&self, condition: Arc<Condition>) -> Result<()> {
+        self.call(async |Object { store, key, .. }| {
+            match CONDITION.scope(condition, store.delete(&key)).await {
                 Err(Error::NotFound { .. } | Error::Precondition { .. }) => Ok(()),
                 deleted => deleted,
             }
@@ -331,6 +364,37 @@ impl Object {
     }
 }
 
+/// Like [`Object::delete_unchanged`], but the store also refuses it after a certain time.
+pub struct ExpiringDeletion {
+    object: Object,
+    condition: Arc<Condition>,
+    /// When it has expired, by the store's clock, however wrong this machine's may be.
+    pub expires: SystemTime,
+}
+
+impl ExpiringDeletion {
+    /// Signs the request, and does not send it.
+    pub fn sign(seen: &ObjectInfo, life: Duration) -> Result<ExpiringDeletion> {
+        let (object, before) = (Object::parse(&seen.url)?, SystemTime::now());
+        let url = object.call(async move |Object { store, key, .. }| {
+            let lacking = || Error::NotSupported { source: "it signs no requests".into() };
+            store.signer().ok_or_else(lacking)?.signed_url(Method::DELETE, &key, life).await
+        })?;
+        let condition = Condition::new(seen.etag.clone(), Some(Secret(url.into())));
+        Ok(ExpiringDeletion { object, condition, expires: SystemTime::now().max(before) + life })
+    }
+
+    /// Sends the request, several times if need be.
+    pub fn send(&self) -> Result<()> {
+        self.object.delete_on(self.condition.clone())
+    }
+
+    /// Whether the store has left a try unanswered, which might yet reach it.
+    pub fn is_in_doubt(&self) -> bool {
+        self.condition.is_in_doubt()
+    }
+}
+
 fn explain(url: &str, error: &Error) -> Failure {
     let cause = without_secrets(&error.to_string());
     match error {
@@ -380,7 +444,6 @@ mod tests {
     fn a_read_is_cut_off_when_its_lease_ends_and_goes_on_where_it_was() {
         use std::io::{BufRead, BufReader, Write};
         use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-        use std::time::Duration;
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         LazyLock::force(&RUNTIME);
         let store = object_store::aws::AmazonS3Builder::new()

@@ -28,6 +28,7 @@ pub struct StorageSlots {
 struct State {
     uplink: Option<Uplink>,
     last_number: u64,
+    renewals: u64,
     loans: BTreeMap<u64, OpenLoan>,
 }
 
@@ -36,6 +37,7 @@ struct OpenLoan {
     wake: mpsc::SyncSender<Lease>,
     /// When the lease ends. Once it has run out, no grant extends it.
     end: Option<Arc<Mutex<Time>>>,
+    lease: Lease,
     transfer: Option<TransferId>,
     is_granted: bool,
 }
@@ -90,9 +92,16 @@ impl StorageSlots {
 
     /// Tells the leader which accesses are still under way, so that it renews their leases.
     pub fn renew(&self) {
-        let state = lock(&self.state);
-        for transfer in state.loans.values().filter(|it| it.is_granted).flat_map(|it| it.transfer) {
+        let mut state = lock(&self.state);
+        state.renewals += 1;
+        for loan in state.loans.values().filter(|it| it.is_granted) {
+            let Some(transfer) = loan.transfer else { continue };
             state.tell(transfer, TransferEvent::WaitingForDisk);
+            // The leader ends a loan that shows no progress, as it would for a dead disk. A chunk
+            // for S3 would then be sent from its start for ever, and its bytes cannot be counted.
+            if loan.lease.is_for_s3() && !loan.lease.is_over() {
+                state.tell(transfer, TransferEvent::Progress(state.renewals));
+            }
         }
     }
 
@@ -103,7 +112,7 @@ impl StorageSlots {
         state.last_number += 1;
         let number = state.last_number;
         state.uplink.as_ref()?.send(ToLeader::BorrowForStorage { number, access, bytes });
-        state.loans.insert(number, OpenLoan { wake, end: None, transfer: None, is_granted: false });
+        state.loans.insert(number, OpenLoan::new(wake));
         drop(state);
         granted.recv().ok().map(|lease| (number, lease))
     }
@@ -153,6 +162,10 @@ impl Gate for StorageSlots {
 }
 
 impl OpenLoan {
+    fn new(wake: mpsc::SyncSender<Lease>) -> OpenLoan {
+        OpenLoan { wake, end: None, lease: Lease::default(), transfer: None, is_granted: false }
+    }
+
     /// Starts the lease, or extends one that is still running.
     fn grant(&mut self, until: Time) {
         if let Some(end) = &self.end {
@@ -162,7 +175,8 @@ impl OpenLoan {
             }
         } else {
             let end = self.end.insert(Arc::new(Mutex::new(until))).clone();
-            let _ = self.wake.try_send(Lease::new(move || *lock(&end) - now()));
+            self.lease = Lease::new(move || *lock(&end) - now());
+            let _ = self.wake.try_send(self.lease.clone());
         }
     }
 }
@@ -188,7 +202,7 @@ mod tests {
     fn a_lease_is_extended_while_it_runs_and_never_revived() {
         let granted = |first: Time| {
             let (wake, granted) = mpsc::sync_channel(1);
-            let mut loan = OpenLoan { wake, end: None, transfer: None, is_granted: true };
+            let mut loan = OpenLoan::new(wake);
             loan.grant(first);
             loan.grant(Time(u64::MAX));
             (granted.recv().unwrap(), *lock(&loan.end.unwrap()))

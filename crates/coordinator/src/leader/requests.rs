@@ -216,9 +216,9 @@ impl Leader {
             Request::Unshare(sharing) => return self.change(request_id, Change::Unshare(sharing)),
             Request::Revoke(all) => return self.change(request_id, Change::Revoke(all)),
             Request::Revoked => Reply::Revoked(meta.revoked()),
-            Request::InputPaths((job, destination)) => {
+            Request::InputPaths((job, destination, doomed)) => {
                 let may_see = |it: &Resource| caller.may(meta, Action::List, it);
-                Reply::Paths(meta.input_paths(job, &destination, may_see))
+                Reply::Paths(meta.input_paths(job, &destination, &doomed, may_see))
             }
             Request::Sharings => Reply::Sharings(caller.sharings(meta)),
             Request::Audit { last } => {

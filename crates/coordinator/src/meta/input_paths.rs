@@ -1,8 +1,8 @@
 //! Which files the cluster reads where they lie, so that `--overwrite` can spare them.
 
 use crate::meta::{MetaState, output_name};
-use sluice_protocol::{DataFile, Input, JobId, Location, Resource};
-use std::collections::BTreeSet;
+use sluice_protocol::{DataFile, FileStamp, Input, JobId, Location, PlainFile, Resource};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// How much an output keeps of its input's paths, besides those that its client knew as delivered.
 const REMEMBERED_BYTES: usize = 4 << 10;
@@ -14,49 +14,62 @@ impl MetaState {
         &self,
         job: Option<JobId>,
         destination: &str,
+        doomed: &[FileStamp],
         may_see: impl Fn(&Resource) -> bool,
     ) -> Vec<String> {
         let output = job.filter(|job| may_see(&Resource::Job(*job)));
         let output = output.and_then(|job| self.datasets.get(&output_name(job)));
         let mut sure = output.map_or(Vec::new(), |entry| entry.input_paths.clone());
-        let mut others = Vec::new();
+        let is_within =
+            |path: &str| path.strip_prefix(destination).is_some_and(|rest| rest.starts_with('/'));
+        let stamps = doomed.iter().map(|it| ((it.modified_ns, it.bytes, &*it.name), it.changed_ns));
+        let stamps = BTreeMap::from_iter(stamps);
+        // A copy can have its original's name, length and time of writing, but it was changed later.
+        let is_doomed = |(bytes, file): (u64, &PlainFile)| {
+            let name = file.path.rsplit('/').next().unwrap_or_default();
+            let changed_ns = stamps.get(&(file.modified_ns, bytes, name));
+            is_within(&file.path) || changed_ns.is_some_and(|it| file.changed_ns <= *it)
+        };
+        let (mut others, mut is_read) = (Vec::new(), false);
         for (id, record) in self.jobs.iter().filter(|(_, record)| record.end.is_none()) {
+            let (delivered, inputs) = (&record.spec.delivered_inputs, &record.spec.inputs);
+            is_read |= delivered.iter().any(|it| is_within(it)) || shared(inputs).any(is_doomed);
             if may_see(&Resource::Job(*id)) {
-                let delivered = &record.spec.delivered_inputs;
                 if Some(*id) == job {
                     sure.extend(delivered.iter().cloned());
                 }
                 others.extend(delivered.iter().map(String::as_str));
-                others.extend(shared(&record.spec.inputs));
+                others.extend(shared(inputs).map(|(_, file)| file.path.as_str()));
             }
         }
-        let is_doomed =
-            |path: &&str| path.strip_prefix(destination).is_some_and(|rest| rest.starts_with('/'));
-        let mut is_adopted_unseen = false;
         for (name, entry) in &self.datasets {
-            let copies = entry.dataset.files.iter().flat_map(DataFile::adopted_copies);
-            let mut paths = copies.map(|(_, copy)| copy.path.as_str());
-            match may_see(&Resource::in_catalog(name)) {
-                true => others.extend(paths),
-                false => is_adopted_unseen = is_adopted_unseen || paths.any(|it| is_doomed(&it)),
+            let is_seen = may_see(&Resource::in_catalog(name));
+            // An unfinished job still reads the files that an edit has taken out.
+            for file in entry.kept_files() {
+                for (_, copy) in file.adopted_copies() {
+                    is_read |= is_doomed((file.bytes, copy));
+                    others.extend(is_seen.then_some(copy.path.as_str()));
+                }
             }
         }
-        sure.extend(others.iter().copied().find(is_doomed).map(String::from));
-        // She learns nothing of that data set but that it has a file in the place that she named.
-        sure.extend(is_adopted_unseen.then(|| destination.to_owned()));
+        sure.extend(others.iter().find(|it| is_within(it)).map(|it| it.to_string()));
         sure.extend(some_of(others.into_iter(), REPLY_BYTES));
+        // Of what she may not see, she learns only that it has a file in the place that she named.
+        sure.extend(is_read.then(|| destination.to_owned()));
         sure
     }
 }
 
 /// What a job keeps of its inputs when it is committed.
 pub(super) fn to_remember(inputs: &[Input]) -> Vec<String> {
-    some_of(shared(inputs), REMEMBERED_BYTES)
+    some_of(shared(inputs).map(|(_, file)| file.path.as_str()), REMEMBERED_BYTES)
 }
 
-fn shared(inputs: &[Input]) -> impl Iterator<Item = &str> {
+fn shared(inputs: &[Input]) -> impl Iterator<Item = (u64, &PlainFile)> {
     inputs.iter().filter_map(|input| match input {
-        Input::File(DataFile { location: Location::Shared(file), .. }) => Some(file.path.as_str()),
+        Input::File(DataFile { location: Location::Shared(file), bytes, .. }) => {
+            Some((*bytes, file))
+        }
         _ => None,
     })
 }

@@ -50,6 +50,7 @@ fn overwrite_replaces_nothing_but_what_sluice_delivered() {
         ("echo mine >>out/part-00000.tsv", "part-00000.tsv"),
         ("printf mine 1<>out/part-00000.tsv", "part-00000.tsv"),
         ("cp -a out/part-00000.tsv out/monday.tsv", "monday.tsv"),
+        ("echo mine >out/.delivered-by-sluice", ".delivered-by-sluice"),
         ("ln -s ../text out/link", "link"),
         ("sluice run wordcount -o out/monday text", "monday/part-00000.tsv"),
         ("rm out/*; echo mine >out/variants.vcf.gz", "variants.vcf.gz"),
@@ -59,6 +60,25 @@ fn overwrite_replaces_nothing_but_what_sluice_delivered() {
         sandbox.fails("run wordcount -o out --overwrite text", &format!("holds out/{file}"));
         sandbox.shell(&format!("test -e out/{file}; rm -r out"));
     }
+}
+
+#[test]
+fn overwrite_spares_a_file_that_was_edited_in_the_middle_with_its_time_kept() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.shell("seq 100000 >text");
+    sandbox.ok("run wordcount --reducers 1 -o out text");
+    sandbox.ok("data put set text");
+    sandbox.shell(
+        "touch -r out/part-00000.tsv then
+        printf mine | dd of=out/part-00000.tsv bs=1 seek=400000 conv=notrunc status=none
+        touch -r then out/part-00000.tsv",
+    );
+    let runs = ["run wordcount text", "run wordcount text --cluster="];
+    for command in runs.into_iter().chain(["wait 1", "fetch 1", "data get set"]) {
+        sandbox.fails(&format!("{command} -o out --overwrite"), "holds out/part-00000.tsv");
+    }
+    sandbox.shell("grep -q mine out/part-00000.tsv");
+    assert_eq!(sandbox.job_count(), 1);
 }
 
 #[test]

@@ -172,3 +172,34 @@ fn overwrite_spares_an_output_that_another_user_has_adopted_and_names_nothing_of
     sandbox.ok(&format!("{EVE} data rm private"));
     sandbox.ok(&run);
 }
+
+#[test]
+fn overwrite_knows_another_users_adopted_file_under_a_second_mount_and_tells_it_from_a_copy() {
+    if !crate::sandbox::has_tool("unshare -rm true") {
+        return;
+    }
+    let sandbox = two_analysts();
+    let adopt = |name: &str| {
+        let folder = sandbox.path("eve").join(name);
+        sandbox.ok(&format!("{EVE} data adopt {name} {}", folder.display()))
+    };
+    let run = format!("sluice {ADA} run wordcount ada/text -o mount/counts --overwrite 2>&1");
+    let run = format!("mkdir -p mount; unshare -rm sh -c 'mount --bind eve mount; {run}'");
+    sandbox.shell(&format!("{run}; sleep 1; cp -a eve/counts eve/copy"));
+    adopt("copy");
+    sandbox.shell(&run);
+    adopt("counts");
+    let said = sandbox.shell(&format!("chmod 444 eve/counts/*; {run} || true"));
+    assert!(said.contains("holds a file, which is input"), "{said}");
+}
+
+#[test]
+fn overwrite_spares_the_input_of_another_users_unfinished_job() {
+    let sandbox = two_analysts();
+    sandbox.ok(&format!("{ADA} run wordcount ada/text -o eve/counts"));
+    sandbox.signal("worker", Signal::STOP);
+    sandbox.ok(&format!("{EVE} submit wordcount eve/counts/part-00000.tsv"));
+    let fetch = format!("{ADA} fetch 1 -o eve/counts --overwrite --timeout 10s");
+    sandbox.fails(&fetch, "holds a file, which is input");
+    sandbox.signal("worker", Signal::CONT);
+}

@@ -9,6 +9,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Command};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
+use std::time::Duration;
 
 const WEED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/python/bin/weed");
 const SECRET: &str = "a-secret-that-must-never-be-logged";
@@ -346,6 +347,111 @@ fn a_delivery_that_has_lost_its_claim_can_neither_write_nor_delete() {
         let left = s3(&sandbox, &format!("s3 /out{round}/_SUCCESS >&2; {left}"));
         assert_eq!(left, "winner\t1\nwinner\n", "{method} {object}");
     }
+}
+
+#[test]
+fn a_late_deletion_spares_the_winners_object_that_has_the_same_bytes() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.shell("echo winner >winner; head -c 1000 /dev/zero >records");
+    let endpoint = |port| format!("http://127.0.0.1:{port}");
+    let run = |job| format!("run {job} --overwrite -o s3://lab/out");
+    sandbox.ok(&run("wordcount winner"));
+    let words = ["DELETE".into(), "/out/part-00000.tsv".into()];
+    let (port, stalled, resume) = stalling(server.ports[6], words);
+    sandbox.set("AWS_ENDPOINT_URL", endpoint(port));
+    let loser = sandbox.start(&run("sort records"));
+    sandbox.set("AWS_ENDPOINT_URL", endpoint(server.ports[6]));
+    stalled.recv_timeout(sandbox.timeout).unwrap();
+    // Without its claim the winner comes as early as it ever could.
+    s3(&sandbox, "s3 /out/_PUBLISHING -X DELETE");
+    sandbox.ok(&run("wordcount winner"));
+    drop(resume);
+    loser.ends_with(1);
+    assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
+}
+
+#[test]
+fn overwrite_spares_an_object_that_was_edited_with_its_metadata_kept() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    sandbox.shell("echo word >text; printf 'mine\\t1\\n' >mine");
+    let run = "run wordcount text --overwrite -o s3://lab/out";
+    sandbox.ok(run);
+    s3(
+        &sandbox,
+        r#"mark=$(s3 /out/part-00000.tsv -I | grep -i ^x-amz-meta | tr -d '\r')
+        s3 /out/part-00000.tsv -T mine -H "${mark,,}""#,
+    );
+    sandbox.fails(run, "holds s3://lab/out/part-00000.tsv");
+    assert_eq!(s3(&sandbox, "s3 /out/part-00000.tsv"), "mine\t1\n");
+}
+
+#[test]
+fn a_later_delivery_spares_each_of_many_input_prefixes() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    sandbox.up("--schedulers 1 --workers 2 --threads 1");
+    let day = format!("s3://lab/days/{}", "x".repeat(200));
+    sandbox.shell(&format!(
+        "echo word >text
+        for day in $(seq 10 40); do sluice --cluster '' run wordcount -o {day}$day text; done"
+    ));
+    sandbox.ok("run wordcount s3://lab/days");
+    sandbox.fails(&format!("fetch 1 -o {day}40 --overwrite"), "which is input");
+}
+
+#[test]
+fn a_write_of_over_two_minutes_behind_the_switch_is_finished() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    sandbox.timeout = Duration::from_secs(600);
+    let server = Server::start(&mut sandbox);
+    // Each chunk that a worker sends is answered after 130 s.
+    let (listener, port) = (TcpListener::bind("127.0.0.1:0").unwrap(), server.ports[6]);
+    sandbox.set("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
+    thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            thread::spawn(move || {
+                let mut head = [0; 3];
+                client.read_exact(&mut head)?;
+                let mut server = TcpStream::connect(("127.0.0.1", port))?;
+                let mut back = (server.try_clone()?, client.try_clone()?);
+                thread::spawn(move || {
+                    thread::sleep(Duration::from_secs(if &head == b"PUT" { 130 } else { 0 }));
+                    std::io::copy(&mut back.0, &mut back.1)
+                });
+                std::io::copy(&mut head.chain(client), &mut server)
+            });
+        }
+    });
+    // The library's own wait for an answer is shortened, so that the test need not sit it out too.
+    sandbox.set("AWS_READ_TIMEOUT", "5s");
+    sandbox.up("--schedulers 1 --workers 2 --threads 1");
+    // The workers are restarted by a command, which gives them the sandbox's keys and endpoint.
+    sandbox.signal("worker", Signal::KILL);
+    until("the workers have left", || sandbox.workers_up() == 0);
+    sandbox.shell("sed -i '$a storage-behind-switch = true' cluster/worker-*.toml");
+    sandbox.ok("cluster up --dir cluster");
+    sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{port}"));
+    sandbox.set("AWS_READ_TIMEOUT", "2m");
+    sandbox.shell("seq 100000 >text");
+    sandbox.ok("run wordcount --reducers 1 text");
+    sandbox.ok("fetch 1 -o s3://lab/out");
+    assert_eq!(sandbox.moved(Purpose::Download), 0, "the client had to write it");
+    assert!(sandbox.moved(Purpose::Storage) > 0);
+    assert_eq!(s3(&sandbox, "s3 /out/part-00000.tsv | wc -l"), "100000\n");
 }
 
 #[test]

@@ -1,0 +1,21 @@
+# A late deletion on S3 hit the next delivery's object
+
+**How it showed.** A delivery's request to delete an old part was held up. Another delivery took the prefix over and wrote the same bytes under that name. The
+request then arrived, and `_SUCCESS` stood beside an output that lacked the part.
+
+**Cause.** The deletion was conditional on the ETag, and an ETag stands for content.
+
+**Fix.** There were three ways. The winner could vary its ETags, but a small object has only one way of being cut into chunks. The loser could first replace the
+object with random bytes, by an upload that the winner can abort, and delete those; but then an object would exist that is not whole. We took the third, a
+lease that the store enforces. Each deletion is presigned to expire after 20 s. The client then writes a notice of that time, checks its claim, and only then sends
+the requests. Whoever takes the claim later finds the notice, and waits until the store's own clock, which it reads from an object that it writes, has passed that time by 5 s.
+A client that had a try go unanswered waits likewise before it goes on. `client/src/s3_deletion.rs` has the argument.
+
+A sibling was found by reading: a client that failed to complete `_SUCCESS` deleted its objects while that request could still arrive. It now aborts its uploads first. That has no test.
+
+**Test.** `a_late_deletion_spares_the_winners_object_that_has_the_same_bytes`.
+
+**Cost.** Only when the old output has names that the new one lacks: a few more requests, and a wait of about 25 s after a deletion that was not answered. The claim is checked once for 256 deletions
+in place of once for each. A bucket whose policy forbids presigned requests refuses such an overwrite.
+
+**Left.** The store must refuse an expired request, and carry out one that it has accepted within 5 s of its expiry. A store that checks no signatures has the old gap.
