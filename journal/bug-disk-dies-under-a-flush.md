@@ -13,7 +13,7 @@ takes to map, it shuns that worker as under a partition. It does so only if othe
 twice the patience each time. Other jobs are not affected. A first straggler is raced after 10 s and four times its expected time. A suspicion
 is no longer counted as a failure.
 
-**Test.** The three tests of `scenarios::dead_disks` in `sim`.
+**Test.** The three tests of `scenarios::dead_disks` in `sim`. Its new variation `hung-worker` mixes a minute of such a hang with the other faults.
 
 **Cost.** A worker first reports progress after 20 to 40 s. So a sound flush that outlasts all other work by over 10 s, and takes longer than its
 maps did, can have its input mapped again.

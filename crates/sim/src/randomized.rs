@@ -76,6 +76,9 @@ pub enum Variation {
     /// The same, and some pairs of workers cannot reach each other for good. One
     /// worker reaches all.
     LastingCuts,
+    /// Several variations at once, and one worker's tasks hang until it is restarted a minute later.
+    /// Another may be without its shared storage for as long.
+    HungWorker,
 }
 
 /// Runs the cluster, the jobs and the faults that this seed determines.
@@ -179,6 +182,10 @@ pub fn run_with_faults(variation: Variation, seed: u64) -> Marks {
             mix(&mut world, workers);
             cut_for_good(&mut world, workers);
         }
+        Variation::HungWorker => {
+            mix(&mut world, workers);
+            hang_for_a_minute(&mut world, workers);
+        }
     }
     if matches!(variation, Variation::Attachments | Variation::Exports) && world.rng.random() {
         add_edge_cases(&mut world);
@@ -242,6 +249,20 @@ fn cut_for_good(world: &mut World, workers: usize) {
     let cuts = Vec::from_iter(pairs.map(|pair| (pair, Time(u64::MAX))));
     let delay = world.between(0, 20_000);
     world.after(delay, move |world| world.transfers.blocked_pairs.extend(cuts));
+}
+
+fn hang_for_a_minute(world: &mut World, workers: usize) {
+    let [hung, unmounted] = [(); 2].map(|()| world.rng.random_range(0..workers));
+    let (delay, speed) = (world.between(0, 30_000), world.worker(hung).speed);
+    world.after(delay, move |world| world.worker(hung).speed = 1e-3);
+    world.after(delay + ms(60_000), move |world| {
+        world.worker(hung).speed = speed;
+        world.restart(hung, ms(100));
+    });
+    if world.rng.random() {
+        world.worker(unmounted).refuses = Some(Failure::Outage("503".into()));
+        world.after(ms(60_000), move |world| world.worker(unmounted).refuses = None);
+    }
 }
 
 fn add_recomputation(world: &mut World, workers: usize) {

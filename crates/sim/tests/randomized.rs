@@ -98,6 +98,11 @@ fn every_job_ends_though_some_workers_never_reach_each_other() {
 }
 
 #[test]
+fn every_promise_holds_when_a_worker_hangs_for_a_minute() {
+    check_all_seeds(Variation::HungWorker, &["staged job committed", "kept run was reused"]);
+}
+
+#[test]
 fn every_promise_holds_when_jobs_have_stages() {
     check_all_seeds(
         Variation::Stages,
