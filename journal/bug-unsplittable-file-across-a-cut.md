@@ -9,6 +9,7 @@ nothing, and outlasted `--input-timeout`.
 all of the crew, so one hop is always enough. Repair leaves these copies alone until the job has ended. If no worker can take one, the status
 says so, and the job fails after `--input-timeout`.
 
-**Test.** `a_file_that_cannot_be_split_is_mapped_though_no_worker_reaches_all_of_its_blocks` in `sim`.
+**Test.** `a_file_that_cannot_be_split_is_mapped_though_no_worker_reaches_all_of_its_blocks` and
+`a_job_that_finds_no_room_to_relay_a_block_says_so_and_gives_up` in `sim`.
 
 **Cost.** Those blocks cross the switch twice, and each may keep one spare copy afterwards.

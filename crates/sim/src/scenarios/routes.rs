@@ -126,20 +126,39 @@ fn a_file_that_cannot_be_split_goes_to_the_worker_that_reaches_all_of_its_blocks
     }
 }
 
-/// The workers stand in a ring, and each reaches only its two neighbours.
+/// Uploads a file that cannot be split, and submits a job over it to five workers that stand in a ring.
+/// Each reaches only its two neighbours.
+fn submit_to_a_ring(world: &mut World) -> usize {
+    world.workload.unsplittable_file = Some(0);
+    (5..WORKERS).for_each(|node| world.kill(node));
+    let upload = crate::client::put("reads", vec![("f0".into(), 1_200_000)], 12_000);
+    let uploader = world.add_client("ada", upload);
+    assert_eq!(world.refusal(uploader), None);
+    world.cut_for_good(5, |a, b| [2, 3].contains(&(b - a)));
+    let client = world.submit("ada", 0);
+    world.spec_of(client).inputs = vec![Input::Dataset("reads".into())];
+    client
+}
+
 #[test]
 fn a_file_that_cannot_be_split_is_mapped_though_no_worker_reaches_all_of_its_blocks() {
     for seed in 0..20 {
         let mut world = cluster(seed);
-        world.workload.unsplittable_file = Some(0);
-        (5..WORKERS).for_each(|node| world.kill(node));
-        let upload = crate::client::put("reads", vec![("f0".into(), 1_200_000)], 12_000);
-        let uploader = world.add_client("ada", upload);
-        assert_eq!(world.refusal(uploader), None);
-        world.cut_for_good(5, |a, b| [2, 3].contains(&(b - a)));
-        let client = world.submit("ada", 0);
-        world.spec_of(client).inputs = vec![Input::Dataset("reads".into())];
+        let client = submit_to_a_ring(&mut world);
         world.commits_within(ms(120_000), client, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_job_that_finds_no_room_to_relay_a_block_says_so_and_gives_up() {
+    for seed in 0..5 {
+        let mut world = impatient(cluster(seed));
+        world.workload.poison = Some((JobId(1), u64::MAX));
+        let client = submit_to_a_ring(&mut world);
+        (0..WORKERS).for_each(|node| world.worker(node).used_bytes = FREE_BYTES - 1000);
+        assert!(world.answers_within(ms(180_000), &[client]), "seed {seed} waits for ever");
+        let message = world.status(client).message.clone().unwrap_or_default();
+        assert!(message.contains("waiting for the network"), "seed {seed}: {message}");
     }
 }
 

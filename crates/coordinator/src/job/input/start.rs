@@ -156,14 +156,16 @@ impl MapStage {
             return !blobs.is_empty();
         };
         let (workers, name) = (cx.cluster.workers(), &self.locality.file(file).name);
-        if cx.cluster.replicas().holders(*stuck).iter().any(|it| workers[*it].can_send()) {
+        let has_holder =
+            cx.cluster.replicas().holders(*stuck).iter().any(|it| workers[*it].can_send());
+        if has_holder {
             let reason = format!(
                 "waiting for the network: no worker reaches all blocks of {name}, and none can \
                  pass them on"
             );
             cx.wait_for(Need::Room, reason);
         }
-        false
+        has_holder
     }
 
     /// Notes which ranges an attempt still waits for, and starts it if there are none.
