@@ -131,7 +131,8 @@ def digest_of(vcf):
 
 
 def load(lab, jobs, options):
-    deadline, storage = lab.now() + options.seconds, bucket.Bucket(lab)
+    storage = bucket.Bucket(lab)
+    deadline = lab.now() + options.seconds
     # Schedulers suffer one fault at a time, and a task that is killed four times fails its job.
     one_at_a_time, ration = threading.Lock(), threading.Lock()
     unfinished = {}

@@ -40,8 +40,11 @@ class Bucket:
         server += [f"-{service}.port={port}" for service, port in ports]
         on_client = [lab.program, "exec", "--dir", lab.folder / "lab", "--node", "client-0", "--"]
         with open(folder / "log", "w") as log:
-            subprocess.Popen([*on_client, WEED, *server], cwd=folder, stdout=log, stderr=log)
-        lab.wait_until(lambda: self._request("", "-X", "PUT"))
+            weed = subprocess.Popen([*on_client, WEED, *server], cwd=folder, stdout=log, stderr=log)
+        is_over = lab.wait_until(lambda: weed.poll() is not None or self._request("", "-X", "PUT"))
+        if not is_over or weed.poll() is not None:
+            said = (folder / "log").read_text(errors="replace")[-1000:]
+            raise RuntimeError(f"the S3 server did not start (`make setup` installs it): {said}")
 
     def url(self, output: Path):
         return f"{ROOT}/{output.parent.name}"

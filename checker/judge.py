@@ -4,7 +4,7 @@ import math
 from collections import Counter, defaultdict
 
 from . import capture
-from .record import Answer, Call, Disks, Doubt, Edit, Fault, Intrusion, Lasting, Memory
+from .record import AUDIT, Answer, Call, Disks, Doubt, Edit, Fault, Intrusion, Lasting, Memory
 from .record import Outage, Panic, Record, Spared, Version
 
 PROMISES = []
@@ -332,14 +332,19 @@ def the_run_tested_something(record):
 def summary(record):
     jobs = {job["job"]: job for _, job in sightings(record)}.values()
     transfers = record.transfers()
+    faults = [fault.time for fault in record.all(Fault) if fault.hit]
+    # The audit alone has a job, a commit, a folder and faults, so these leave it out.
+    load = [it for it in record.calls("put", "submit", "run", "wait") if AUDIT not in it.words]
     return {
-        "faults": sum(fault.hit for fault in record.all(Fault)),
+        "faults": len(faults),
+        "faults under load": sum(any(it.start < at < it.end for it in load) for at in faults),
         "outages": len(record.all(Outage)),
         "calls": len(record.all(Call)),
         "jobs": len(jobs),
         "commits": sum(job["state"] == "committed" for job in jobs),
         "commits in stages": len(staged_commits(record)),
         "folders": sum(bool(call.digest) for call in record.all(Call)),
+        "folders of the load": sum(bool(call.digest) for call in load),
         "folders written by workers": sum(map(is_written_by_workers, record.all(Call))),
         "transfers": len(transfers),
         "peak": capture.peak(transfers),

@@ -137,10 +137,11 @@ class Lab:
         return call
 
     def wait_until(self, condition, every_s=0.5):
-        """Gives up silently, since the judge will see in the record what did not come true."""
+        """Returns whether it came true. If the cluster is to blame, the judge will see that too."""
         deadline = self.now() + TIMEOUT_S
-        while not condition() and self.now() < deadline:
+        while not (is_true := condition()) and self.now() < deadline:
             time.sleep(every_s)
+        return bool(is_true)
 
     def all_up(self, role):
         nodes = self.call("nodes").get(role, [])

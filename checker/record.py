@@ -10,6 +10,9 @@ from pathlib import Path
 
 from . import capture
 
+# The token of the job that ends every run, once the load and the faults are over.
+AUDIT = "audit"
+
 
 @dataclass
 class Setup:

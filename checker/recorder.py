@@ -8,7 +8,7 @@ from random import Random
 
 from . import clients, faults, history, owners, workloads
 from .lab import Lab
-from .record import Disks, Panic, Setup, Spared
+from .record import AUDIT, Disks, Panic, Setup, Spared
 
 EXTRAS = [*owners.STORIES, *history.WAYS, *faults.LASTING, "wrong-clock"]
 USERS = ["ada", "bob"]
@@ -211,7 +211,7 @@ def audit(lab, jobs):
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(lambda name: clients.read_back(lab, jobs, name), datasets()))
     # Adopted files cannot be downloaded, but a job can read them.
-    lab.insist("run", *jobs[0].job, "data:cohort", "--token", "audit", **jobs[0].fetching)
+    lab.insist("run", *jobs[0].job, "data:cohort", "--token", AUDIT, **jobs[0].fetching)
     lab.fault("restart", lab.workers[1])
 
     for name in datasets():

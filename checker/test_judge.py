@@ -44,6 +44,7 @@ HONEST = [
     call(0, "submit wordcount --token a", {"job": 1}, subject="words"),
     listing(2, job(1, "running") | IN_STAGES),
     call(4, "wait 1", COMMITTED, subject="words", digest="right"),
+    Fault(["kill", "worker-0"], 4.5, hit=True),
     call(6, "run variants --token b", FAILED | FAILURE, 1, subject="cut.bam"),
     Fault(["kill", "leader"], 10, hit=True),
     Outage("no quorum", 10, 20),
@@ -189,6 +190,21 @@ class Judge(unittest.TestCase):
         for extra in "lazy-adoption", "links", "overwrite", "users", "wrong-clock":
             events = [replace(HONEST[0], also=[extra]), *HONEST[1:]]
             self.assertIn("the_run_tested_something", judge.violations(Record(events, PACKETS)))
+
+    def test_a_run_that_had_only_its_audit_proves_nothing(self):
+        audited = COMMITTED | IN_STAGES
+        events = [
+            *HONEST[:2],
+            Fault(["kill", "leader"], 10, hit=True),
+            Outage("no quorum", 10, 20),
+            call(30, "run wordcount --token audit", audited, subject="words", digest="right"),
+            Fault(["restart", "worker-1"], 30.5, hit=True),
+            call(42, "nodes", {"busy_slots": 0}),
+            listing(44, COMMITTED),
+        ]
+        lacks = ["the run had no faults under load", "the run had no folders of the load"]
+        found = judge.violations(Record(events, PACKETS))
+        self.assertEqual(found, {"the_run_tested_something": lacks})
 
     def test_a_run_without_transfers_proves_nothing(self):
         self.assertIn("the_run_tested_something", judge.violations(Record(HONEST)))
