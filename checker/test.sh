@@ -12,12 +12,12 @@ fi
 
 scratch=$(mktemp --directory)
 
-# Containers often have no loop devices, so not even CI insists on this one.
 truncate --size=8M "$scratch/image"
 if mkfs.ext4 -q "$scratch/image" && unshare --mount mount -o loop "$scratch/image" "$scratch"; then
     python3 -m checker.power
 else
     echo "SKIPPED: the power cuts need root and loop devices" >&2
+    [[ ${CI:-} != true ]]
 fi
 
 check() {
@@ -28,4 +28,5 @@ check() {
 }
 check run --seconds 40
 check owners --seconds 30 --analysts 4 --also edits lazy-adoption links overwrite users rollback
+check partition --seconds 140 --analysts 4 --also lasting-partition
 rm -r "$scratch"
