@@ -19,4 +19,57 @@ Three tests had little slack.
   more, whose mean is 1.10, with the same limits.
 
 The test of a plan's shares keeps its larger input, and the meter's other tests still wait for their streams to overlap: both
-only set the scene. The switch's share of 0.2 in `diagnosis`, and the bound on what a wrong guess costs, were not looked at again.
+only set the scene.
+
+## An independent audit
+
+Someone who wrote none of them read every changed or removed line of a test from e0185c3 to 12c2300b, also in the modules' own tests,
+and commit 07e94a22. Lines that only follow a changed type are left out here.
+
+**Not as strict, and now mended.**
+
+| test | what had been lost |
+|---|---|
+| `scripted` in `worker` | Its leader passed over any news of a lost blob, which used to fail the test. It now accepts only the blob that the test has damaged. |
+| `an_index_saves_reading_and_changes_nothing` | It compared two fields of the accumulators. It compares all but the premises again. |
+
+**Loosened before e0185c3, and the first form still fails.** Both are about cost or the report, and not about an answer.
+
+| test | first form | now |
+|---|---|---|
+| `a_long_copy_of_the_output_is_charged_to_the_switch…` | The switch's share is over 0.3. It is 0.299, since the copy's end is charged to one worker. | The bound of 0.2 becomes 16 of the 20 s that the copy needs, which is a share of 0.286. |
+| `only_a_wrong_guess_and_its_neighbour_are_mapped_again…` | Two maps for each wrong guess. Three wrong guesses can cost seven, [by design](splitting-text.md). | Its bound for each split allowed four. It also has a bound on the total again, of three. |
+
+**Allowed more, because the documents now promise less.** These tests are exact for the new rules.
+
+| test | the new rule |
+|---|---|
+| The torture test's and the judge's limit on running jobs | The reserve is [rounded up](bug-no-reserve-below-eight-places.md). The torture test holds each user to the old limit, and so does the judge in runs with one user. |
+| Their audits purge after *most* schedulers were down at once. | Blobs are then [set aside](bug-lagging-survivor-sweeps-confirmed-blobs.md). Every run of the judge has such an outage, so none would notice a blob that is set aside needlessly. |
+| `htsjdk.rs` and `reference.rs` give their CRAM an `M5`, or one contig for each slice. | The old input is [refused](bug-cram-without-any-checksum.md), which `one_reading.rs` asserts. |
+| `lost_schedulers.rs` uploads a second file. | One file in two data sets is [refused](bug-adopted-file-counted-twice.md). The faults and assertions are the same. |
+
+**As strict, or stricter.**
+
+| test | why |
+|---|---|
+| `operating.rs`, the drain | It waits for the other holder to read its copy, and asserts once more that the only holder is not drained. |
+| `operating.rs`, the queue | It asserts which job begins after each one that ends, in place of the order of the commits. |
+| `scenarios.rs` | Two halves of a cluster must now finish in the 100 s after which the cut used to be mended. The job with corrupt segments has the same ten minutes and message, with a timeout of 60 s in place of a count that is gone. |
+| `randomized.rs` | Each job keeps its ten minutes, and their sum has a bound. |
+| The simulator's `consensus.rs`, `client.rs`, `first_night.rs` and `restore.rs` | Random wall clocks were added. The excuses for "this token" and for outputs after a rollback are gone. |
+| The simulator's `check.rs` and `attachments.rs` | They excuse orders of a leader of the lost history, and a deletion only if a copy remains. Before, all newer outputs were excused after a rollback. |
+| `diagnosis.rs`, the slow worker | It has one cause. |
+| `waves.rs` | The limits are the same, on a mean that has the old seeds and less noise. |
+| `meter.rs` | The lower bounds are the same. The upper ones grow only by packets that the kernel counts as resent. |
+| `frames.rs` | The secret is tried under three pairs of subjects. The fuzzer must meet all four kinds of opening, where there were three. |
+| `scripted/input.rs`, `scripted/sessions.rs` | One failure has a new name, and three tries have their own ids. |
+| The model | It needs mixed waves in one case of 20, compares counters whenever there are any, and asserts the refusal of each option that it then takes out. |
+| `dashboard.rs` | It reads the job's id from the reply. The check that ids are consecutive was incidental. |
+| `isolation.rs` | The folders and limits are the same. |
+| `network/tests.rs` | A transfer that waits for a disk now gives way to others. There is a test with others and one without, both with the timeout. |
+| `lost_answers.rs`, `shell.rs`, and the tests in `bases.rs`, `sink.rs` and `file_hashes.rs` | They assert more: the same removal is repeated, a huge frame was really begun, chunks have one length, and no chunk is read twice. |
+| `resuming.rs`, in 07e94a22 | It adds a try that ends before its first byte, and the yields count from one again. |
+
+The test of the sender's kernel limit is there, as `nor_does_it_hold_more_for_an_uneven_reader`. The cases of `checker.slow_disks` are
+still not in `make test`.

@@ -163,7 +163,8 @@ fn a_long_copy_of_the_output_is_charged_to_the_switch_and_the_maps_before_it_are
     let copying = run.account.parts.iter().filter(|part| part.step == Step::Copy);
     run.would_save(copying.map(|part| part.seconds).sum(), roomy());
     assert_eq!(run.largest(Cause::Switch).step, Step::Copy);
-    assert!(run.share(Cause::Switch) > 0.2 && run.share(Cause::Mapping) > 0.5);
+    // The copy needs 20 s of the switch. Its end, when slots are free, is charged to a worker.
+    assert!(run.seconds(Cause::Switch) > 0.8 * 20.0 && run.share(Cause::Mapping) > 0.5);
 }
 
 #[test]

@@ -149,8 +149,9 @@ fn an_index_saves_reading_and_changes_nothing() {
         for split_bytes in [None, Some(30_000)] {
             bench.split_bytes = split_bytes;
             // What an index skips is a premise, so only the premises may differ.
-            let found = bench.run(options, &["s.bam"]).unwrap().accumulators;
-            reports.push((found.counters, found.labels));
+            let mut found = bench.run(options, &["s.bam"]).unwrap().accumulators;
+            found.premises.clear();
+            reports.push(found);
             assert_same_lines(
                 bench.shell("bcftools view -H out/variants.vcf.gz").lines(),
                 expected.lines(),

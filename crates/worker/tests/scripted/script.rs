@@ -215,6 +215,7 @@ impl Call {
         });
         Leader {
             inventory: hello.worker.unwrap(),
+            may_lose: None,
             lost: Vec::new(),
             orders,
             reports,
@@ -226,6 +227,8 @@ impl Call {
 /// Dropping it hangs up.
 pub struct Leader {
     pub inventory: Inventory,
+    /// The blob that the test has damaged. News of any other loss fails the test.
+    pub may_lose: Option<BlobId>,
     pub lost: Vec<BlobId>,
     orders: mpsc::UnboundedSender<FromLeader>,
     reports: mpsc::UnboundedReceiver<ToLeader>,
@@ -246,7 +249,9 @@ impl Leader {
     async fn hear_of_work(&mut self) -> Option<ToLeader> {
         loop {
             match self.hear().await {
-                Some(ToLeader::LostBlob(blob)) => self.lost.push(blob),
+                Some(ToLeader::LostBlob(blob)) if self.may_lose == Some(blob) => {
+                    self.lost.push(blob)
+                }
                 other => return other,
             }
         }

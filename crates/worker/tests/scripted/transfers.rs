@@ -57,6 +57,7 @@ async fn a_blob_is_copied_but_a_damaged_one_is_dropped_instead() {
         from.transfer(&mut to, std::slice::from_ref(&item)).await;
     }
     flip_a_bit(&first.path("dir/blobs/20"));
+    from.may_lose = Some(BlobId(20));
     assert_eq!(from.fail_to_transfer(&to, item).await, Failure::LostBlob(BlobId(20)));
     assert!(second.blob(20) == text);
     drop(from);
@@ -71,6 +72,7 @@ async fn a_loss_is_reported_apart_from_its_reader_and_so_is_a_copy_that_reads_we
     let item = make_blob(&first, &mut from, "aa\ncc\n").await;
     let sound = fs::read(first.path("dir/blobs/20")).unwrap();
     flip_a_bit(&first.path("dir/blobs/20"));
+    from.may_lose = Some(BlobId(20));
     from.fail_to_transfer(&to, item).await;
     assert_eq!(from.lost, [BlobId(20)]);
     drop(from);
@@ -115,6 +117,7 @@ async fn a_mapper_reads_across_blobs_and_remote_ranges_and_asks_for_the_rest() {
     assert_eq!(mapper.blob(21), "aa\nbb\ncc\ndd\n");
 
     flip_a_bit(&mapper.path("dir/blobs/20"));
+    to.may_lose = Some(BlobId(20));
     assert_eq!(to.map(task(6)).await, Err(Failure::LostBlob(BlobId(20))));
     holder.task(1, "changed\n");
     let [item] = remote_range(0..3);

@@ -471,6 +471,7 @@ mod tests {
         for (wrong, spoils) in (0..512).flat_map(|bits| [(bits, false), (bits, true)]) {
             let wrong = Vec::from_iter((1..10).filter(|index| wrong >> (index - 1) & 1 == 1));
             let mended = mend(&wrong, spoils).concat();
+            assert!(mended.len() <= 3 * wrong.len(), "{wrong:?}: {mended:?}");
             for index in 1..10 {
                 let is_suspect = wrong.contains(&index) || wrong.contains(&(index - 1));
                 let times = mended.iter().filter(|it| **it == index).count();
