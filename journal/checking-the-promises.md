@@ -74,6 +74,49 @@ the wait for it used up the time for their load. Each made only 12 calls and one
 run, so read the counts as well as the verdict. The authors of the fixes then made those two runs with the server in place, with the same
 programs and seeds. Both held, with 113 fault commands, 3,104 calls, 22 jobs and 1,742 transfers. Later commits change one test and documents.
 
+## The repeat on 12c2300b
+
+Another independent check made each run once on commit 12c2300b, "Record what the fixes cost, and the last runs of the check", with the seed
+110000 and the same limits, on a busy machine. **All nine held.** The recounted peak was never above the three slots.
+
+| Run | Seed | Fault commands | Calls | Jobs | Folders compared | Transfers | Verdict |
+|---|---|---|---|---|---|---|---|
+| `rollback` | 110001 | 233 | 2,342 | 270 | 476 | 5,071 | held |
+| `restore`, five schedulers | 110002 | 254 | 2,649 | 316 | 565 | 5,688 | held |
+| `plain` | 110003 | 261 | 1,678 | 188 | 505 | 7,305 | held |
+| `nightly` | 110004 | 255 | 1,867 | 191 | 483 | 6,639 | held |
+| `waves` | 110005 | 52 | 3,020 | 11 | 24 | 1,461 | held |
+| `delivery` | 110006 | 76 | 227 | 13 | 28 | 548 | held |
+| `disk` | 110007 | 13 | 2,088 | 242 | 815 | 9,917 | held |
+| `partition` | 110008 | 12 | 2,224 | 274 | 865 | 10,117 | held |
+| Total | | 1,156 | 16,095 | 1,505 | 3,761 | 46,746 | |
+
+In the ninth run, 18 cuts of the power (seed 110009) lost nothing of 175 confirmations.
+
+It then probed by hand, in a lab, promises that these runs do not judge. A1, A4, A5, A6, A12, E2, J3, J8, O3 and O10 held while nodes were killed,
+paused and cut off. E3, E4, L2, L5, S2, S7, T5, X3, X4, X5, X7, X8, X9 and X11 held in one directed case each. A case is one way in, and no proof.
+
+**Five cases broke a promise on that commit,** and none was among its known issues.
+
+| promise | case |
+|---|---|
+| D12, O4 | `--overwrite` through a second mount replaced files that another user had adopted. |
+| A9, T3 | A job committed a mixture of two versions of its files, which had one length and time of writing. Their folder had been swapped under it, or they had been rewritten while the workers' clocks were an hour ahead. |
+| B1 | One worker had other bytes at the paths of small files, with the same lengths and times, and the job counted a mixture. |
+| R3 | Old pileups were used for another user's file on tmpfs, which had been written through a mapping. |
+| D13 | After a restart of the whole cluster, the removal of an output left its job's large options on the workers. |
+
+### What was mended in the check itself
+
+- A run whose S3 server does not start now ends with that error. The load's time begins once the server answers.
+- The judge refuses a run in which no fault met the load, or the load got no folder. A forged record that has only the final audit
+  passed before, and is caught now.
+- With `CI=true`, it is a failure if the power cuts cannot run, or if a known issue's script sets no scene in three tries. A Python script
+  that crashes has set none. In 93 runs of those scripts, with up to three runnable processes for each core, every one set its scene at the first try.
+- `make test` has the run with a lasting partition. It held in four more runs on the busy machine, in which no call took over 12 s.
+- The run with a stalling disk was repeated four times too, and **broke B10 and L9** in one, where an upload stood for 97 s. In another a
+  call took 76 s. That is [a bug](bug-upload-waits-for-a-large-sync.md), and `make test` can have this run only once it is fixed.
+
 ## What these runs do not show
 
 They judge only the promises for which the list names "the check" or "the power cuts". The others rest on the project's own tests, and
