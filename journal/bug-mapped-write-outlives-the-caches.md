@@ -14,3 +14,5 @@ A reference is always synced, except on tmpfs, since it is costly to pack again.
 **Test.** `kept::nothing_that_is_cached_hides_a_second_write_through_a_mapping`.
 
 **Cost.** Four system calls for each split, or one `fdatasync`. Each reference is packed once more.
+
+**Left.** `known-issues/mapped-write-to-anothers-file-on-tmpfs` shows the case of tmpfs.

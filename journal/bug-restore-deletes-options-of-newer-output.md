@@ -13,3 +13,5 @@ start. Such blobs stay until a purge.
 
 **Cost.** After a cold start, older attachments take room until `admin purge`, even when a user has removed their
 outputs: a lost job may have had the same options.
+
+**Left.** `known-issues/removed-data-stays-after-a-restart` shows that cost after a mere restart.

@@ -106,6 +106,10 @@ paused and cut off. E3, E4, L2, L5, S2, S7, T5, X3, X4, X5, X7, X8, X9 and X11 h
 | R3 | Old pileups were used for another user's file on tmpfs, which had been written through a mapping. |
 | D13 | After a restart of the whole cluster, the removal of an output left its job's large options on the workers. |
 
+Each of the simulator's 21 randomized tests was also run on 10,000 new seeds, from 1,100,000. **One run failed:** seed 1104372 of `expiry`. A leader that had just
+started after a rollback told the repeat of an upload that no worker had one of its blocks, though a worker that had yet to join did. Nothing was lost.
+`answer_again` does not wait for the workers to settle, as `confirm_again` does.
+
 ### What was mended in the check itself
 
 - A run whose S3 server does not start now ends with that error. The load's time begins once the server answers.
