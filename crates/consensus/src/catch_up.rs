@@ -31,7 +31,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
-use tokio::task::spawn_blocking;
 
 /// How long after it was asked for, or was last confirmed, a candidate may count a vote. An older vote has either
 /// been counted or has expired, so it no longer matters whether the voter remembers it.
@@ -122,6 +121,14 @@ pub async fn catch_up<S: State>(
                      {silent:?}"
                 ));
             }
+            if let Some(why) = why_predecessor_may_vote(config, &positions, store, peers) {
+                break 'attempt peers.missing().explain(&format!(
+                    "--presume-lost cannot be followed, because {why}. An earlier scheduler {} may \
+                     be running, and could make a second quorum with {:?}",
+                    config.id,
+                    Vec::from_iter(silent.keys())
+                ));
+            }
             if is_in_doubt {
                 let term = match doubt(config.id, &positions, peers).await {
                     Ok(term) => term,
@@ -153,12 +160,18 @@ pub async fn catch_up<S: State>(
                 peers.continuity.send_modify(|it| it.sound_since = it.sound_since.max(since));
             }
             if copy.is_some() {
-                keep_own_log(config, store, choice.standing(&own)).await?;
+                keep_own_log(store, choice.standing(&own)).await?;
             }
+            peers.prepare_to_vote();
             adopt(config, &positions, copy, store).await?;
+            // The peers must know of a replacement even if they are cut off from now on.
+            if peers.become_voter() {
+                let others = positions.keys().filter(|id| **id != config.id);
+                join_all(others.map(async |id| peers.client(*id).call(Call::Position).await)).await;
+            }
             store.set_claim(Claim { is_running: true, ..claim });
             peers.continuity.send_modify(|it| it.is_caught_up = true);
-            peers.keep_roster();
+            peers.keep_rosters();
             return Ok(has_heard_all);
         };
         if warned.map_or(started.elapsed() > VOTE_LIFETIME, |at| at.elapsed() > WARNING_INTERVAL) {
@@ -166,6 +179,31 @@ pub async fn catch_up<S: State>(
             warned = Some(Instant::now());
         }
         tokio::time::sleep(ASK_INTERVAL).await;
+    }
+}
+
+/// Why an earlier process of this member could still form a quorum, with members that have not been
+/// told of this one. It cannot if they are too few, or if this process has its file, and so its lock.
+fn why_predecessor_may_vote(
+    config: &Config,
+    positions: &Positions,
+    store: &LogStore,
+    peers: &Peers,
+) -> Option<&'static str> {
+    let has_log = store.read(RaftState::last).is_some_and(|last| last.index > 0);
+    let members = config.members.len();
+    let is_empty = |position: &LogPosition| position.last.is_none_or(|last| last.index == 0);
+    // A cluster that is founded or restored now has a history of its own.
+    let is_new = !has_log && positions.len() > members / 2 && positions.values().all(is_empty);
+    if is_new || members - positions.len() < members / 2 || positions.len() == members {
+        None
+    } else if !has_log {
+        Some("this folder has no log")
+    } else if peers.voter_is_elsewhere() {
+        Some("this folder is a copy, or older than the one that this scheduler last ran with")
+    } else {
+        Some("too few peers have answered to vouch for this folder")
+            .filter(|_| !peers.has_heard_a_quorum())
     }
 }
 
@@ -269,19 +307,11 @@ async fn fetch_best(
 
 /// Keeps this member's log as a file before it is replaced, unless it has no changes. One that may
 /// hold what no other log does is kept for good.
-async fn keep_own_log(config: &Config, store: &LogStore, standing: Standing) -> io::Result<()> {
+async fn keep_own_log(store: &LogStore, standing: Standing) -> io::Result<()> {
     if store.read(RaftState::last).is_none_or(|last| last.index == 0) {
         return Ok(());
     }
-    let (folder, for_good) = (config.folder.clone(), standing != Standing::Current);
-    let kept = spawn_blocking(move || disk::keep_copy(&folder, for_good)).await??;
-    if for_good {
-        tracing::warn!(
-            "this log is from before the cluster was last restored or started; it is kept as {}",
-            kept.display()
-        );
-    }
-    Ok(())
+    store.write(Write::KeepCopy { for_good: standing != Standing::Current }).await
 }
 
 async fn adopt(

@@ -20,8 +20,10 @@ use sluice_protocol::encoding::{self, Version};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::panic;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 const FILE: &str = "raft.redb";
 const DAMAGED_FILE: &str = "raft.redb.damaged";
@@ -97,17 +99,31 @@ impl Disk {
         }
     }
 
-    /// The roster that was last stored. Earlier releases stored none.
-    pub fn roster(&self) -> Roster {
-        let read = || get(&self.database.begin_read()?.open_table(VALUES)?, "roster");
-        read().unwrap_or_default()
+    /// What was last stored about the members' processes. Earlier releases stored nothing.
+    pub fn processes(&self) -> StoredProcesses {
+        fn read<T: DeserializeOwned>(database: &Database, name: &str) -> Result<T, redb::Error> {
+            get(&database.begin_read()?.open_table(VALUES)?, name)
+        }
+        let home = read::<Home>(&self.database, "home");
+        StoredProcesses {
+            roster: read(&self.database, "roster").unwrap_or_default(),
+            voters: read(&self.database, "voters").unwrap_or_default(),
+            is_copy: home.is_ok_and(|home| home_of(&self.path).ok() != Some(home)),
+        }
     }
 
     /// Makes all of these writes durable, or none.
     pub fn sync<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) -> io::Result<()> {
         let commit = || -> Result<(), redb::Error> {
             let transaction = self.database.begin_write()?;
-            writes.into_iter().try_for_each(|write| record(&transaction, write))?;
+            for write in writes {
+                match write {
+                    Write::Home => set(&transaction, "home", &home_of(&self.path)?)?,
+                    // The file still has the last commit, whatever this transaction has done.
+                    Write::KeepCopy { for_good } => keep_copy(&self.path, *for_good)?,
+                    _ => record(&transaction, write)?,
+                }
+            }
             transaction.commit()?;
             Ok(self.database.begin_write()?.commit()?)
         };
@@ -117,23 +133,44 @@ impl Disk {
     }
 }
 
-/// Copies the file in `folder`, to which nothing is being written, and returns where the copy is.
-/// One that is kept for good is never overwritten.
-pub fn keep_copy(folder: &Path, for_good: bool) -> io::Result<PathBuf> {
-    let mut kept = folder.join(PREVIOUS_FILE);
+/// What a file says about the members' processes.
+pub struct StoredProcesses {
+    pub roster: Roster,
+    /// Like the roster, but only of processes that had caught up.
+    pub voters: Roster,
+    /// Whether this is not the file with which its member last caught up, but a copy of it.
+    pub is_copy: bool,
+}
+
+/// A file's inode and its time of birth, neither of which a copy has.
+type Home = (u64, Option<SystemTime>);
+
+fn home_of(path: &Path) -> io::Result<Home> {
+    fs::metadata(path).map(|file| (file.ino(), file.created().ok()))
+}
+
+/// Copies the file. A copy that is kept for good is never overwritten.
+fn keep_copy(path: &Path, for_good: bool) -> io::Result<()> {
+    let mut kept = path.with_file_name(PREVIOUS_FILE);
     for number in (1..).take_while(|_| for_good) {
-        kept = folder.join(format!("{FILE}.replaced-{number}"));
+        kept = path.with_file_name(format!("{FILE}.replaced-{number}"));
         if !kept.try_exists()? {
             break;
         }
     }
-    let draft = folder.join(FILE).with_extension("copy");
-    fs::copy(folder.join(FILE), &draft)
-        .and_then(|_| File::open(&draft)?.sync_all())
-        .and_then(|()| fs::rename(&draft, &kept))
-        .and_then(|()| File::open(folder)?.sync_all())
-        .map_err(|error| io::Error::other(format!("cannot write {}: {error}", kept.display())))?;
-    Ok(kept)
+    let draft = path.with_extension("copy");
+    fs::copy(path, &draft)?;
+    File::open(&draft)?.sync_all()?;
+    fs::rename(&draft, &kept)?;
+    File::open(path.with_file_name("."))?.sync_all()?;
+    if for_good {
+        tracing::warn!(
+            "the cluster has gone on without this log, which may hold what no other does; it is \
+             kept as {}",
+            kept.display()
+        );
+    }
+    Ok(())
 }
 
 fn is_damage(error: &redb::Error) -> bool {
@@ -196,6 +233,8 @@ fn record(transaction: &WriteTransaction, write: &Write) -> Result<(), redb::Err
     match write {
         Write::Vote(vote) => set(transaction, "vote", &Some(vote)),
         Write::Roster(roster) => set(transaction, "roster", roster),
+        Write::Voters(voters) => set(transaction, "voters", voters),
+        Write::Home | Write::KeepCopy { .. } => Ok(()),
         Write::Snapshot(snapshot) => set(transaction, "snapshot", &Some(snapshot)),
         Write::Append(entries) => {
             let mut log = transaction.open_table(LOG)?;

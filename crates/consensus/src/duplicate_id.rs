@@ -12,6 +12,10 @@
 //! [`Roster`]. Once a process has caught up, every quorum thus has a member that refuses all of its
 //! predecessors.
 //!
+//! `--presume-lost` lets a process do without some of those members. That is safe only if its
+//! predecessor is known to be dead, so it must have taken over the very file with which the latest
+//! *voter* of its id caught up. The voters are a second roster, which a process enters only then.
+//!
 //! A restart is never refused, whatever the process has forgotten and however late its
 //! predecessor's last messages arrive.
 

@@ -7,7 +7,7 @@ use crate::leader_term::{self, LeaderTerm, Raft};
 use crate::peers::{Call, Card, Greeting, MAX_CALL_BYTES, Peers, Progress, Reply};
 use crate::raft::{self, Snapshot};
 use crate::state_machine::StateMachine;
-use crate::store::LogStore;
+use crate::store::{LogStore, Write};
 use crate::{MemberId, State};
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
@@ -52,6 +52,7 @@ pub struct Config {
     /// How peers are called.
     pub security: Security,
     /// Members not to wait for at the start. If this disk is old, what only they remember is lost.
+    /// That is refused if an earlier process of this member could be running elsewhere.
     pub presume_lost: BTreeSet<MemberId>,
     /// The versions that this member speaks and reads.
     pub versions: Versions,
@@ -105,9 +106,10 @@ impl<S: State> Member<S> {
                 "scheduler {unknown} is not among the peers, {ids:?}"
             )));
         }
-        let ((store, roster), config) = (LogStore::open(&config.folder, &ids)?, Arc::new(config));
+        let ((store, processes), config) =
+            (LogStore::open(&config.folder, &ids)?, Arc::new(config));
         let (peers, machine) = (
-            Peers::new(config.clone(), store.clone(), roster),
+            Peers::new(config.clone(), store.clone(), processes),
             StateMachine::new(store.clone(), config.versions),
         );
         Ok(Member {
@@ -124,7 +126,7 @@ impl<S: State> Member<S> {
     /// The first call starts Raft on the current runtime. An error, such as a failed disk or
     /// another process with this id, is fatal.
     pub async fn next_term(&self) -> io::Result<(LeaderTerm<S>, S)> {
-        self.peers.unless_duplicate(self.await_election()).await
+        self.peers.unless_stopped(self.await_election()).await
     }
 
     async fn await_election(&self) -> io::Result<(LeaderTerm<S>, S)> {
@@ -247,7 +249,7 @@ impl<S: State> Member<S> {
         };
         loop {
             let arrival = async { timeout(IDLE_TIMEOUT, receiver.recv_or_progress()).await? };
-            let Some((card, call)) = self.peers.unless_duplicate(arrival).await? else {
+            let Some((card, call)) = self.peers.unless_stopped(arrival).await? else {
                 let bytes = receiver.unfinished_bytes() as u64;
                 send(Reply::Progress(Progress::Receiving(bytes))).await?;
                 continue;
@@ -268,7 +270,7 @@ impl<S: State> Member<S> {
                         self.reply(caller.from, &card, call).await.map_err(io::Error::other)
                     };
                     let (mut reply, began) =
-                        (pin!(self.peers.unless_duplicate(reply)), std::time::Instant::now());
+                        (pin!(self.peers.unless_stopped(reply)), std::time::Instant::now());
                     loop {
                         match timeout(PROGRESS_INTERVAL, &mut reply).await {
                             Ok(Ok(reply)) => break reply,
@@ -317,6 +319,16 @@ impl<S: State> Member<S> {
             }
             (Call::Append(request), _) if is_doubted(&request.vote) => Reply::CatchingUp,
             (Call::Snapshot(vote, ..), _) if is_doubted(&vote) => Reply::CatchingUp,
+            (Call::Append(it), _)
+                if self.store.is_contradicted(&it.vote, it.prev_log_id, &it.entries) =>
+            {
+                self.give_way_to(from).await?
+            }
+            (Call::Snapshot(vote, meta, _), _)
+                if self.store.is_contradicted(&vote, meta.last_log_id, &[]) =>
+            {
+                self.give_way_to(from).await?
+            }
             (Call::PreVote(request), Some(raft)) => Reply::Vote(raft.pre_vote(request).await?),
             (Call::Vote(request), Some(raft)) => Reply::Vote(raft.vote(request).await?),
             (Call::Append(request), Some(raft)) => {
@@ -329,9 +341,27 @@ impl<S: State> Member<S> {
                     (_, Err(AppendError::HigherVote(vote))) => Reply::HigherVote(vote),
                 }
             }
-            (Call::Snapshot(vote, meta, snapshot), Some(raft)) => Reply::Installed(
-                raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?.vote,
-            ),
+            (Call::Snapshot(vote, meta, snapshot), Some(raft)) => {
+                // A snapshot does not show where the logs have parted, if they have.
+                if self.peers.has_missed_a_start(card) {
+                    self.store.write(Write::KeepCopy { for_good: true }).await?;
+                }
+                let snapshot = Snapshot { meta, snapshot };
+                Reply::Installed(raft.install_full_snapshot(vote, snapshot).await?.vote)
+            }
         })
+    }
+
+    /// Keeps this log and stops, because the leader's has parted from it. The next process catches
+    /// up like any other.
+    async fn give_way_to(&self, leader: MemberId) -> io::Result<Reply> {
+        self.store.write(Write::KeepCopy { for_good: true }).await?;
+        self.peers.stop(format!(
+            "scheduler {leader} leads without changes that this one has committed, so the \
+             schedulers have gone on separately. This log is kept in {}. See that only one process \
+             runs with each id, and start this one again",
+            self.config.folder.display()
+        ));
+        Ok(Reply::CatchingUp)
     }
 }

@@ -7,10 +7,11 @@
 //! reports its [`Progress`] instead, and a call fails only when those reports stop.
 
 use crate::catch_up::LogPosition;
+use crate::disk::StoredProcesses;
 use crate::duplicate_id::{ProcessHistory, ProcessId, Roster, Verdict};
 use crate::history::origins_differ;
 use crate::raft::{LogId, SnapshotMeta, Types, Vote};
-use crate::store::{LogStore, RaftState};
+use crate::store::{LogStore, RaftState, Write};
 use crate::{Config, MemberId, pace};
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -22,7 +23,7 @@ use sluice_protocol::units::show_bytes;
 use sluice_wire::{Opening, Receiver, Role, Sender, framed_with};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use tokio::sync::SetOnce;
@@ -57,8 +58,12 @@ pub struct Greeting {
 pub struct Card {
     /// The [origin](crate::History::origin) of its log, as far as it is known to be committed.
     origin: Vec<u128>,
+    /// How many [starts](crate::History::starts) that history has.
+    starts: usize,
     /// It is itself the latest process of its member here.
     roster: Roster,
+    /// The latest process of each member that has caught up.
+    voters: Roster,
     /// Whether its number in the roster can no longer be raised.
     is_fixed: bool,
     /// How long its disk took over its latest write.
@@ -149,12 +154,15 @@ pub struct Peers {
     /// started, and so on back. `Term::MAX` until there is one.
     pub running_since: Arc<AtomicU64>,
     pub continuity: Arc<tokio::sync::watch::Sender<crate::continuity::Continuity>>,
-    /// The peer that has reported this process as a duplicate. From then on this process neither
-    /// calls nor answers.
-    reported_by: Arc<SetOnce<MemberId>>,
+    /// Why this process must stop. From then on it neither calls nor answers.
+    stopped: Arc<SetOnce<String>>,
     peers: Arc<Mutex<BTreeMap<MemberId, Peer>>>,
     /// The roster, and whether this process's number in it is fixed.
     roster: Arc<Mutex<(Roster, bool)>>,
+    /// Locked after the roster.
+    voters: Arc<Mutex<Roster>>,
+    /// Whether the latest voter with this id is known to have used another file than this process.
+    voter_is_elsewhere: Arc<AtomicBool>,
     /// How many nodes reach this member but not the leader.
     pub stranded: Arc<AtomicU32>,
 }
@@ -190,7 +198,8 @@ impl Peer {
 }
 
 impl Peers {
-    pub fn new(config: Arc<Config>, store: LogStore, mut roster: Roster) -> Peers {
+    pub fn new(config: Arc<Config>, store: LogStore, stored: StoredProcesses) -> Peers {
+        let StoredProcesses { mut roster, voters, is_copy } = stored;
         let process = ProcessId::random();
         roster.begin(config.id, process);
         let peer = |at: &String| Peer {
@@ -212,9 +221,11 @@ impl Peers {
             process,
             running_since: Arc::new(AtomicU64::new(u64::MAX)),
             continuity: Arc::default(),
-            reported_by: Arc::default(),
+            stopped: Arc::default(),
             peers: Arc::new(Mutex::new(peers)),
             roster: Arc::new(Mutex::new((roster, false))),
+            voters: Arc::new(Mutex::new(voters)),
+            voter_is_elsewhere: Arc::new(is_copy.into()),
             stranded: Arc::default(),
         }
     }
@@ -222,7 +233,17 @@ impl Peers {
     pub fn card(&self) -> Card {
         let (roster, is_fixed) = self.roster().clone();
         let (sync_time, stranded) = (self.store.sync_time(), self.stranded.load(Relaxed));
-        Card { origin: self.origin(), roster, is_fixed, sync_time, stranded }
+        let (origin, starts, voters) = (self.origin(), self.starts(), self.voters().clone());
+        Card { origin, starts, roster, voters, is_fixed, sync_time, stranded }
+    }
+
+    fn starts(&self) -> usize {
+        self.store.read_claimed(|_, claim| claim.committed.starts.len()).unwrap_or_default()
+    }
+
+    /// Whether this card's sender has seen a start that this member has missed.
+    pub fn has_missed_a_start(&self, card: &Card) -> bool {
+        card.starts > self.starts()
     }
 
     fn origin(&self) -> Vec<u128> {
@@ -246,8 +267,37 @@ impl Peers {
         *is_fixed
     }
 
-    pub fn keep_roster(&self) {
-        self.store.keep_roster(self.roster().0.clone());
+    pub fn keep_rosters(&self) {
+        let (roster, _) = &*self.roster();
+        self.store.write_later(Write::Roster(roster.clone()));
+        self.store.write_later(Write::Voters(self.voters().clone()));
+    }
+
+    /// Stores that this process is its member's voter. The peers are not told until
+    /// [`become_voter`](Self::become_voter), so that they never know of one that this disk does not.
+    pub fn prepare_to_vote(&self) {
+        let (roster, _) = &*self.roster();
+        let mut voters = self.voters().clone();
+        voters.learn(roster, self.config.id);
+        self.store.write_later(Write::Voters(voters));
+        self.store.write_later(Write::Home);
+    }
+
+    /// Returns whether it takes the place of a voter that used another file.
+    pub fn become_voter(&self) -> bool {
+        let (roster, _) = &*self.roster();
+        self.voters().learn(roster, self.config.id);
+        self.voter_is_elsewhere()
+    }
+
+    pub fn voter_is_elsewhere(&self) -> bool {
+        self.voter_is_elsewhere.load(Relaxed)
+    }
+
+    /// Whether the members that this process has heard make a quorum with it.
+    pub fn has_heard_a_quorum(&self) -> bool {
+        let peers = self.peers();
+        peers.values().filter(|peer| peer.version.is_some()).count() >= peers.len() / 2
     }
 
     /// Raises this process's number above any that a peer knows, if it still may.
@@ -266,14 +316,21 @@ impl Peers {
         self.overtake(card);
         let (me, is_foreign) = (self.config.id, self.is_foreign(card));
         let is_running = self.store.read_claimed(|_, claim| claim.is_running) == Some(true);
-        let (roster, _) = &mut *self.roster();
+        let mut rosters = (self.roster(), self.voters());
+        let (roster, voters) = (&mut rosters.0.0, &mut *rosters.1);
         if !is_foreign && card.roster.outranks(roster, me) {
             self.note_reported_duplicate(from);
         }
+        if !is_foreign && card.voters.outranks(voters, me) {
+            self.voter_is_elsewhere.store(true, Relaxed);
+        }
         let told_of = |id: &&MemberId| **id != me && (**id == from || !is_foreign);
         let told_of = self.config.members.keys().filter(told_of);
-        if told_of.filter(|id| roster.learn(&card.roster, **id)).count() > 0 && is_running {
-            self.store.keep_roster(roster.clone());
+        let is_news =
+            |id: &&MemberId| roster.learn(&card.roster, **id) | voters.learn(&card.voters, **id);
+        if told_of.filter(is_news).count() > 0 && is_running {
+            drop(rosters);
+            self.keep_rosters();
         }
     }
 
@@ -408,21 +465,26 @@ impl Peers {
     }
 
     pub fn note_reported_duplicate(&self, peer: MemberId) {
-        _ = self.reported_by.set(peer);
+        self.stop(format!(
+            "scheduler {peer} knows another process with the id {}; see that only one runs, or \
+             check --id",
+            self.config.id
+        ));
     }
 
-    /// Does some work, unless this process is reported as a duplicate first.
-    pub async fn unless_duplicate<T>(
+    /// Ends this process's part in the cluster, for good.
+    pub fn stop(&self, why: String) {
+        _ = self.stopped.set(why);
+    }
+
+    /// Does some work, unless this process is stopped first.
+    pub async fn unless_stopped<T>(
         &self,
         work: impl Future<Output = io::Result<T>>,
     ) -> io::Result<T> {
         tokio::select! {
             biased;
-            reported_by = self.reported_by.wait() => Err(io::Error::other(format!(
-                "scheduler {reported_by} knows another process with the id {}; see that only one \
-                 runs, or check --id",
-                self.config.id
-            ))),
+            why = self.stopped.wait() => Err(io::Error::other(why.clone())),
             done = work => done,
         }
     }
@@ -493,6 +555,10 @@ impl Peers {
         self.roster.lock().expect("nothing panics while holding the roster")
     }
 
+    fn voters(&self) -> MutexGuard<'_, Roster> {
+        self.voters.lock().expect("nothing panics while holding the voters")
+    }
+
     fn peers(&self) -> MutexGuard<'_, BTreeMap<MemberId, Peer>> {
         self.peers.lock().expect("nothing panics while holding the peers")
     }
@@ -523,7 +589,7 @@ impl PeerClient {
     pub async fn call(&mut self, call: Call) -> io::Result<Reply> {
         let fresh_to =
             self.connection.is_none().then(|| self.peers.with_peer(self.to, |c| c.address.clone()));
-        let reply = self.peers.clone().unless_duplicate(self.exchange(call)).await;
+        let reply = self.peers.clone().unless_stopped(self.exchange(call)).await;
         if let (Err(_), Some(address)) = (&reply, fresh_to) {
             self.peers.try_other_address(self.to, &address);
         }

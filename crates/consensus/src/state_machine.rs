@@ -170,7 +170,7 @@ impl<S: State> RaftStateMachine<Types> for StateMachine<S> {
             self.run_blocking(|machine| {
                 let mut applied = machine.lock();
                 applied.apply(entry, machine.versions)?;
-                machine.store.note_committed(applied.state.history());
+                machine.store.note_committed(applied.meta.last_log_id, applied.state.history());
                 Ok(())
             })
             .await?;
@@ -189,7 +189,7 @@ impl<S: State> RaftStateMachine<Types> for StateMachine<S> {
         let (meta, snapshot) = (meta.clone(), (meta.clone(), bytes.clone()));
         self.run_blocking(move |machine| {
             let applied = Applied::<S>::from_snapshot(meta, &bytes, machine.versions)?;
-            machine.store.note_committed(applied.state.history());
+            machine.store.note_committed(applied.meta.last_log_id, applied.state.history());
             *machine.lock() = applied;
             Ok(())
         })

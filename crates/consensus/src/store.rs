@@ -5,7 +5,7 @@
 //! dead member.
 
 use crate::MemberId;
-use crate::disk::Disk;
+use crate::disk::{Disk, StoredProcesses};
 use crate::duplicate_id::Roster;
 use crate::history::{Claim, History};
 use crate::raft::{CHUNK_BYTES, Entry, LogId, SnapshotMeta, Types, Vote};
@@ -41,6 +41,13 @@ pub enum Write {
     Snapshot((SnapshotMeta, Bytes)),
     Replace(Box<RaftState>),
     Roster(Roster),
+    Voters(Roster),
+    /// Notes which file this is, so that a copy of it can be told from it.
+    Home,
+    /// Keeps a copy of the file, as it is before the writes that follow.
+    KeepCopy {
+        for_good: bool,
+    },
 }
 
 impl RaftState {
@@ -70,7 +77,7 @@ impl RaftState {
             }
             Write::Snapshot(snapshot) => self.snapshot = Some(snapshot.clone()),
             Write::Replace(state) => *self = RaftState::clone(state),
-            Write::Roster(_) => {}
+            Write::Roster(_) | Write::Voters(_) | Write::Home | Write::KeepCopy { .. } => {}
         }
     }
 }
@@ -84,6 +91,8 @@ struct Inner {
     state: RaftState,
     /// The history of `state`, except while that is being worked out or the state is replaced.
     claim: Option<Claim>,
+    /// The last entry that this process has applied.
+    applied: Option<LogId>,
     voted_at: Instant,
     /// How long the latest batch of writes took.
     sync_micros: Arc<AtomicU64>,
@@ -103,17 +112,27 @@ impl Drop for JoinOnDrop {
 }
 
 impl LogStore {
-    pub fn open(folder: &Path, members: &BTreeSet<MemberId>) -> io::Result<(LogStore, Roster)> {
+    pub fn open(
+        folder: &Path,
+        members: &BTreeSet<MemberId>,
+    ) -> io::Result<(LogStore, StoredProcesses)> {
         let (disk, state) = Disk::open(folder, members)?;
         let (queue, writes) = mpsc::channel();
-        let (roster, sync_micros) = (disk.roster(), Arc::<AtomicU64>::default());
+        let (processes, sync_micros) = (disk.processes(), Arc::<AtomicU64>::default());
         let measured = sync_micros.clone();
         let write = move || write_behind(disk, writes, &measured);
         let _writer =
             JoinOnDrop(Some(thread::Builder::new().name("raft-disk".into()).spawn(write)?));
-        let inner =
-            Inner { state, claim: None, voted_at: Instant::now(), sync_micros, queue, _writer };
-        Ok((LogStore(Arc::new(Mutex::new(inner))), roster))
+        let inner = Inner {
+            state,
+            claim: None,
+            applied: None,
+            voted_at: Instant::now(),
+            sync_micros,
+            queue,
+            _writer,
+        };
+        Ok((LogStore(Arc::new(Mutex::new(inner))), processes))
     }
 
     /// Reads the state together with its history, if that is known.
@@ -126,19 +145,41 @@ impl LogStore {
         self.lock().claim = Some(claim);
     }
 
-    /// Notes a history that is known to be committed. A member that applies its log again after a
-    /// start passes through earlier ones.
-    pub fn note_committed(&self, history: History) {
-        if let Some(claim) = &mut self.lock().claim
+    /// Notes an entry that has been applied, and the history that is thus known to be committed. A
+    /// member that applies its log again after a start passes through earlier ones.
+    pub fn note_committed(&self, applied: Option<LogId>, history: History) {
+        let mut inner = self.lock();
+        inner.applied = applied;
+        if let Some(claim) = &mut inner.claim
             && history.continues(&claim.committed)
         {
             claim.committed = history;
         }
     }
 
-    /// Stores the roster, without waiting for the disk. A failure shows at the next write.
-    pub fn keep_roster(&self, roster: Roster) {
-        _ = self.submit(Write::Roster(roster), Box::new(drop));
+    /// Whether a leader whose log has the entry `last`, and then these `entries`, lacks something that
+    /// this member has applied. Raft rules that out, unless two processes have voted with one id or
+    /// most disks have forgotten, and would then leave the members with different states.
+    pub fn is_contradicted(&self, leader: &Vote, last: Option<LogId>, entries: &[Entry]) -> bool {
+        let Inner { state, applied, .. } = &*self.lock();
+        let is_current = state.vote.is_some_and(|it| it.leader_id.term <= leader.leader_id.term);
+        let Some(applied) = applied.filter(|_| is_current) else { return false };
+        let bytes = |entry: &Entry| match &entry.payload {
+            EntryPayload::Normal(chunk) => Some(chunk.bytes.clone()),
+            _ => None,
+        };
+        let entries = entries.iter().map(|entry| (entry.log_id, Some(entry)));
+        let theirs = last.map(|id| (id, None)).into_iter().chain(entries);
+        theirs.filter(|(id, _)| id.index <= applied.index).any(|(id, entry)| {
+            state.log.get(&id.index).map_or(id > applied, |ours| {
+                ours.log_id != id || entry.is_some_and(|it| bytes(it) != bytes(ours))
+            })
+        })
+    }
+
+    /// Queues a write, without waiting for the disk. A failure shows at the next write.
+    pub fn write_later(&self, write: Write) {
+        _ = self.submit(write, Box::new(drop));
     }
 
     /// How long the disk took over its latest write.

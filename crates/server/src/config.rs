@@ -56,8 +56,8 @@ pub struct Config {
     /// How long a job's output is kept, such as 7d
     #[arg(long, value_name = "TIME", value_parser = sluice_protocol::units::parse_lifetime)]
     pub keep_outputs: Option<Duration>,
-    /// Start without hearing from these schedulers. If this disk was emptied or rolled back,
-    /// commits can be lost
+    /// Start without hearing from these schedulers. It is for a scheduler with its own folder. If
+    /// that was rolled back, commits can be lost
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     pub presume_lost: Vec<MemberId>,
     /// If the schedulers' folders are empty, carry on from this file of `sluice admin backup`

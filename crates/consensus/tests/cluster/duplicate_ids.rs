@@ -1,7 +1,9 @@
 //! Two processes with one id.
 
-use crate::rig::{Cluster, Running, eventually};
-use sluice_consensus::MemberId;
+use crate::rig::{A_WHILE, Cluster, Running, eventually};
+use sluice_consensus::{Config, MemberId};
+use std::fs;
+use std::thread::sleep;
 
 /// Starts a second process as a member, with an empty disk, on a machine that no cut affects.
 fn duplicate_of(cluster: &Cluster, id: MemberId) -> Running {
@@ -62,4 +64,74 @@ fn a_member_that_was_replaced_is_refused_by_peers_that_have_restarted_since() {
     cluster.await_caught_up();
     cluster.cut_off(&[informed]);
     assert!(eventually("the old one stops", || cluster.failure(old)).contains("another process"));
+}
+
+/// Starts a second process as `id`, which reaches only `witness` and presumes the third member lost.
+/// It must not vote, since the first process and the third member may be a quorum.
+fn is_refused_the_override(
+    cluster: &Cluster,
+    [lost, witness, id]: [MemberId; 3],
+    adjust: impl FnOnce(&mut Config),
+) {
+    cluster.cut_off(&[witness]);
+    let new = cluster.launch(id, |config, address| {
+        let nowhere = "127.0.0.1:1".to_owned();
+        config.members =
+            [(lost, nowhere), (witness, cluster.address(witness)), (id, address.to_string())]
+                .into();
+        config.presume_lost = [lost].into();
+        adjust(config);
+    });
+    sleep(2 * A_WHILE);
+    assert!(!new.member.status().caught_up && !cluster.leaders().contains_key(&witness));
+}
+
+#[test]
+fn a_replacement_cannot_presume_lost_those_with_whom_its_predecessor_has_a_quorum() {
+    let cluster = Cluster::started(3);
+    cluster.commit("before");
+    is_refused_the_override(&cluster, cluster.roles(), |it| _ = it.folder.set_extension("empty"));
+}
+
+#[test]
+fn nor_can_a_copy_of_the_folder_of_a_member_that_runs() {
+    let cluster = Cluster::started(3);
+    cluster.commit("before");
+    let roles @ [_, _, id] = cluster.roles();
+    let copy = cluster.copy_running_disk(id);
+    is_refused_the_override(&cluster, roles, |config| {
+        config.folder.set_extension("copy");
+        fs::create_dir(&config.folder).unwrap();
+        fs::write(config.folder.join("raft.redb"), copy).unwrap();
+    });
+}
+
+#[test]
+fn nor_can_the_folder_of_a_member_that_has_been_replaced() {
+    let mut cluster = Cluster::started(3);
+    cluster.commit("before");
+    let roles @ [_, _, id] = cluster.roles();
+    eventually("it has a log", || {
+        cluster.member(id).read_local(|it| it.has("before")).then_some(())
+    });
+    cluster.kill(id);
+    cluster.start_with(id, |config, _| _ = config.folder.set_extension("new"));
+    cluster.await_caught_up();
+    is_refused_the_override(&cluster, roles, |_| {});
+}
+
+#[test]
+fn a_member_with_its_own_folder_may_presume_another_lost_after_it_has_waited_in_vain() {
+    let mut cluster = Cluster::started(3);
+    cluster.commit("before");
+    let [_, waiting, lost] = cluster.roles();
+    cluster.kill(lost);
+    cluster.commit("without it");
+    cluster.kill(waiting);
+    cluster.start(waiting);
+    sleep(A_WHILE / 5);
+    cluster.kill(waiting);
+    cluster.start_with(waiting, |config, _| config.presume_lost = [lost].into());
+    cluster.commit("after");
+    assert_eq!(cluster.diary(), ["before", "without it", "after"]);
 }

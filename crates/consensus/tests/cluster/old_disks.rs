@@ -8,10 +8,16 @@ use std::thread::sleep;
 /// Commits "precious" on two of three members, stops all, and rolls one of the two back. Returns
 /// the member that still has it, the one that forgot it, and the one that never saw it.
 fn one_copy_left() -> (Cluster, [MemberId; 3]) {
+    one_copy_left_after(Cluster::back_up)
+}
+
+fn one_copy_left_after(
+    back_up: impl FnOnce(&mut Cluster, MemberId) -> Vec<u8>,
+) -> (Cluster, [MemberId; 3]) {
     let mut cluster = Cluster::started(3);
     cluster.commit("early");
     let [intact, forgetful, absent] = cluster.roles();
-    let backup = cluster.back_up(forgetful);
+    let backup = back_up(&mut cluster, forgetful);
     cluster.kill(absent);
     cluster.commit("precious");
     cluster.kill(intact);
@@ -34,10 +40,14 @@ fn a_rolled_back_disk_waits_for_the_last_copy_of_a_commit() {
     assert_eq!(cluster.diary(), ["early", "precious"]);
 }
 
-/// The same scenario with the wait turned off, which is plain Raft, and what the override risks.
+/// The same scenario with the wait turned off, which is plain Raft, and what the override risks. The
+/// disk goes back within the life of one process, so that no peer can tell.
 #[test]
 fn without_the_wait_a_rolled_back_disk_loses_a_commit() {
-    let (mut cluster, [intact, forgetful, absent]) = one_copy_left();
+    let (mut cluster, [intact, forgetful, absent]) = one_copy_left_after(|cluster, id| {
+        await_applied(cluster, id, "early");
+        cluster.copy_running_disk(id)
+    });
     for id in [forgetful, absent] {
         cluster.start_with(id, |config, _| config.presume_lost = [intact].into());
     }
@@ -191,16 +201,56 @@ fn a_leader_refills_a_follower_whose_log_went_back() {
     let mut cluster = Cluster::started(3);
     let [leader, wiped, other] = cluster.roles();
     cluster.kill(other);
+    cluster.commit("early");
+    let old = cluster.copy_running_disk(wiped);
     cluster.commit("before");
     cluster.kill(wiped);
-    fs::remove_file(cluster.disk(wiped)).unwrap();
-    // Only an override can cause this: the member can call nobody, and so starts with nothing.
+    fs::write(cluster.disk(wiped), old).unwrap();
+    // Only an override can cause this: the member can call nobody, and so copies no log.
     cluster.start_with(wiped, |config, _| {
         config.presume_lost = [leader, other].into();
         config.members.values_mut().for_each(|address| *address = "127.0.0.1:1".into());
     });
     cluster.commit("after");
-    assert_eq!(cluster.diary(), ["before", "after"]);
+    assert_eq!(cluster.diary(), ["early", "before", "after"]);
+    await_applied(&cluster, wiped, "before");
+}
+
+fn await_applied(cluster: &Cluster, id: MemberId, line: &str) {
+    eventually("a line is applied", || {
+        cluster.member(id).read_local(|it| it.has(line)).then_some(())
+    });
+}
+
+/// The override is misused: the member that is presumed lost runs, and alone has a commit.
+#[test]
+fn a_running_member_keeps_its_log_and_stops_if_the_leader_lacks_one_of_its_commits() {
+    let mut cluster = Cluster::started(3);
+    cluster.commit("early");
+    let [intact, forgetful, absent] = cluster.roles();
+    await_applied(&cluster, forgetful, "early");
+    await_applied(&cluster, absent, "early");
+    let old = cluster.copy_running_disk(forgetful);
+    cluster.kill(absent);
+    cluster.commit("precious");
+    await_applied(&cluster, intact, "precious");
+    cluster.kill(forgetful);
+    cluster.cut_off(&[intact]);
+    eventually("it gives up", || cluster.leaders().is_empty().then_some(()));
+    fs::write(cluster.disk(forgetful), old).unwrap();
+    for id in [forgetful, absent] {
+        cluster.start_with(id, |config, _| config.presume_lost = [intact].into());
+    }
+    cluster.commit("late");
+
+    cluster.cut_off(&[]);
+    assert!(eventually("it stops", || cluster.failure(intact)).contains("gone on separately"));
+    let kept = fs::read(cluster.disk(intact).with_extension("redb.replaced-1")).unwrap();
+    assert!(kept.windows(8).any(|bytes| bytes == b"precious"));
+    cluster.kill(intact);
+    cluster.start(intact);
+    await_applied(&cluster, intact, "late");
+    assert!(!cluster.member(intact).read_local(|it| it.has("precious")));
 }
 
 fn flip_a_bit_of(cluster: &Cluster, id: MemberId, text: &str) {

@@ -22,6 +22,12 @@ pub const A_WHILE: Duration = Duration::from_secs(5);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Diary(Vec<String>);
 
+impl Diary {
+    pub fn has(&self, line: &str) -> bool {
+        self.0.iter().any(|it| it == line)
+    }
+}
+
 impl State for Diary {
     type Change = String;
 
@@ -210,6 +216,15 @@ impl Cluster {
         self.start(id);
         self.await_caught_up();
         backup
+    }
+
+    /// Copies the disk of a member that runs, at a moment when it writes nothing.
+    pub fn copy_running_disk(&self, id: MemberId) -> Vec<u8> {
+        eventually("an idle disk", || {
+            let copy = fs::read(self.disk(id)).unwrap();
+            thread::sleep(Duration::from_millis(200));
+            (copy == fs::read(self.disk(id)).unwrap()).then_some(copy)
+        })
     }
 
     /// Stops all members, and takes their disks away.
