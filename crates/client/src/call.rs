@@ -196,9 +196,8 @@ impl Client {
             // A submitter is told of a full queue at once. Other reasons to postpone a request,
             // such as a worker that is restarting, pass quickly.
             let is_submission = matches!(request, Request::Submit(_));
-            let may_be_postponed = |refusal: &Refusal| {
-                !is_submission || (proviso.is_some() && refusal.code == RefusalCode::Unavailable)
-            };
+            let may_be_postponed =
+                |refusal: &Refusal| !is_submission || refusal.code == RefusalCode::Unavailable;
             let number = self.requests;
             let message = match in_doubt {
                 true => {

@@ -12,7 +12,9 @@
 
 use crate::MemberId;
 use crate::duplicate_id::Roster;
+use crate::room::{PatientFile, Room};
 use crate::store::{RaftState, Write};
+use redb::backends::FileBackend;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,6 +25,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::panic;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
 const FILE: &str = "raft.redb";
@@ -43,6 +46,7 @@ const VALUES: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
 pub struct Disk {
     database: Database,
     path: PathBuf,
+    pub room: Arc<Room>,
 }
 
 /// Where a damaged file is set aside. While one lies there, an empty log does not mean a new
@@ -55,13 +59,13 @@ impl Disk {
     /// Opens the file in `folder`. A missing one is made, and a damaged one is set aside for an
     /// empty one.
     pub fn open(folder: &Path, members: &BTreeSet<MemberId>) -> io::Result<(Disk, RaftState)> {
-        let path = folder.join(FILE);
+        let (path, room) = (folder.join(FILE), Room::new(folder));
         let failed = |error| io::Error::other(format!("cannot open {}: {error}", path.display()));
         if !path.try_exists()? {
             create(folder, members).map_err(failed)?;
         }
         // `redb` can panic on a damaged file, because it uses some bytes before it checks them.
-        let outcome = panic::catch_unwind(|| read(&path));
+        let outcome = panic::catch_unwind(|| read(&path, &room));
         match outcome.unwrap_or_else(|_| Err(redb::Error::Corrupted("it cannot be parsed".into())))
         {
             Ok(Contents::OtherFormat(format)) => {
@@ -80,7 +84,7 @@ impl Disk {
                 ))
             }
             Ok(Contents::Readable(database, stored, state)) if stored == *members => {
-                Ok((Disk { database, path }, *state))
+                Ok((Disk { database, path, room }, *state))
             }
             Ok(Contents::Readable(_, stored, _)) => Err(io::Error::other(format!(
                 "{} belongs to a cluster of schedulers {stored:?}, but --peers names {members:?}: \
@@ -91,9 +95,8 @@ impl Disk {
                 tracing::error!("{} is damaged, and is set aside: {error}", path.display());
                 fs::rename(&path, damaged_file(folder))?;
                 create(folder, members).map_err(failed)?;
-                let database = Database::builder().set_cache_size(CACHE_BYTES).open(&path);
-                let database = database.map_err(|error| failed(error.into()))?;
-                Ok((Disk { database, path }, RaftState::default()))
+                let database = open_database(&path, &room).map_err(failed)?;
+                Ok((Disk { database, path, room }, RaftState::default()))
             }
             Err(error) => Err(failed(error)),
         }
@@ -120,7 +123,9 @@ impl Disk {
                 match write {
                     Write::Home => set(&transaction, "home", &home_of(&self.path)?)?,
                     // The file still has the last commit, whatever this transaction has done.
-                    Write::KeepCopy { for_good } => keep_copy(&self.path, *for_good)?,
+                    Write::KeepCopy { for_good } => {
+                        self.room.insist(|| keep_copy(&self.path, *for_good))?
+                    }
                     _ => record(&transaction, write)?,
                 }
             }
@@ -159,8 +164,8 @@ fn keep_copy(path: &Path, for_good: bool) -> io::Result<()> {
         }
     }
     let draft = path.with_extension("copy");
-    fs::copy(path, &draft)?;
-    File::open(&draft)?.sync_all()?;
+    let copied = fs::copy(path, &draft).and_then(|_| File::open(&draft)?.sync_all());
+    copied.inspect_err(|_| _ = fs::remove_file(&draft))?;
     fs::rename(&draft, &kept)?;
     File::open(path.with_file_name("."))?.sync_all()?;
     if for_good {
@@ -204,11 +209,20 @@ enum Contents {
     OtherFormat(Version),
 }
 
-fn read(path: &Path) -> Result<Contents, redb::Error> {
-    let database = Database::builder()
+fn open_database(path: &Path, room: &Arc<Room>) -> Result<Database, redb::Error> {
+    let file = File::options().read(true).write(true).open(path)?;
+    // `redb` would make a new database of it.
+    if file.metadata()?.len() == 0 {
+        return Err(redb::Error::Corrupted("it is empty".into()));
+    }
+    Ok(Database::builder()
         .set_cache_size(CACHE_BYTES)
         .set_check_integrity_on_open(true)
-        .open(path)?;
+        .create_with_backend(PatientFile::new(FileBackend::new(file), room.clone()))?)
+}
+
+fn read(path: &Path, room: &Arc<Room>) -> Result<Contents, redb::Error> {
+    let database = open_database(path, room)?;
     let transaction = database.begin_read()?;
     let values = transaction.open_table(VALUES)?;
     let format =

@@ -1,8 +1,9 @@
 //! One term of leadership, which is the only way to read or change the state.
 //!
 //! A [`LeaderTerm`] begins once a quorum has confirmed the term and every earlier entry is applied.
-//! It ends when a later term is seen, when a proposal fails, or when no quorum has answered for
-//! [`QUORUM_TIMEOUT`]. It is never begun twice for one term, so the term can make ids unique.
+//! It ends when a later term is seen, when a proposal fails, when the disk has no room left, or when
+//! no quorum has answered for [`QUORUM_TIMEOUT`]. It is never begun twice for one term, so the term can
+//! make ids unique.
 
 use crate::State;
 use crate::peers::Peers;
@@ -116,6 +117,7 @@ impl<S: State> LeaderTerm<S> {
             let Err(end) = tokio::select! {
                 end = keep_confirming(&raft, term, &shared.confirm_now, reporter) => end,
                 end = keep_proposing(&raft, term, proposed, &shared, log_version) => end,
+                () = shared.peers.until_out_of_room() => Err(io::Error::other("its disk is full")),
             };
             end
         });

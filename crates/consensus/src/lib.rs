@@ -24,6 +24,7 @@ mod network;
 mod pace;
 mod peers;
 mod raft;
+mod room;
 mod state_machine;
 mod store;
 

@@ -185,7 +185,13 @@ impl<S: State> Member<S> {
         self.peers.stranded.store(nodes, Ordering::Relaxed);
     }
 
-    /// The follower that has reported the most such nodes, and how many.
+    /// A member whose disk is full, if that is this one or if no quorum has room. The log then lives
+    /// on a small reserve, which should be spent only on changes that make room.
+    pub fn short_of_room(&self) -> Option<MemberId> {
+        self.peers.short_of_room()
+    }
+
+    /// Of the followers that have room, the one that has reported the most such nodes, and how many.
     pub fn most_sought(&self) -> Option<(MemberId, u32)> {
         self.peers.most_sought()
     }
@@ -224,7 +230,8 @@ impl<S: State> Member<S> {
 
     /// What keeps this member from having a leader, supposing that it has none.
     pub fn why_no_leader(&self) -> NoLeader {
-        NoLeader { catching_up: !self.raft.initialized(), missing: self.peers.missing() }
+        let (missing, is_out_of_room) = (self.peers.missing(), self.store.room().is_waiting());
+        NoLeader { catching_up: !self.raft.initialized(), missing, is_out_of_room }
     }
 
     /// Answers a peer's calls until it hangs up. The caller has read [`Opening::Peer`] from it, and
@@ -310,6 +317,7 @@ impl<S: State> Member<S> {
             }
             (Call::State, _) => Reply::State(Box::new(self.store.read(Clone::clone))),
             (_, None) => Reply::CatchingUp,
+            _ if self.store.room().is_waiting() => Reply::CatchingUp,
             _ if self.peers.is_foreign(card) => {
                 Reply::Refused(history::advice(&[from, self.config.id]))
             }

@@ -70,6 +70,8 @@ pub struct Card {
     sync_time: Duration,
     /// See [`Peers::stranded`].
     stranded: u32,
+    /// Whether its disk is full, so that it lives on its [reserve](crate::room).
+    is_short: bool,
 }
 
 /// What one member asks of another.
@@ -180,9 +182,10 @@ struct Peer {
     /// The version last agreed with it, once it has been heard.
     version: Option<Version>,
     processes: ProcessHistory,
-    /// These two are from its latest [`Card`].
+    /// These three are from its latest [`Card`].
     sync_time: Duration,
     stranded: u32,
+    is_short: bool,
     /// The latest term in which it has voted for this member.
     voted_in: Option<u64>,
 }
@@ -212,6 +215,7 @@ impl Peers {
             processes: ProcessHistory::default(),
             sync_time: Duration::ZERO,
             stranded: 0,
+            is_short: false,
             voted_in: None,
         };
         let peers = config.members.iter().map(|(id, address)| (*id, peer(address))).collect();
@@ -234,7 +238,8 @@ impl Peers {
         let (roster, is_fixed) = self.roster().clone();
         let (sync_time, stranded) = (self.store.sync_time(), self.stranded.load(Relaxed));
         let (origin, starts, voters) = (self.origin(), self.starts(), self.voters().clone());
-        Card { origin, starts, roster, voters, is_fixed, sync_time, stranded }
+        let is_short = self.store.room().is_short();
+        Card { origin, starts, roster, voters, is_fixed, sync_time, stranded, is_short }
     }
 
     fn starts(&self) -> usize {
@@ -311,6 +316,7 @@ impl Peers {
     fn hear(&self, from: MemberId, card: &Card, version: Version) {
         self.with_peer(from, |peer| {
             (peer.sync_time, peer.stranded) = (card.sync_time, card.stranded);
+            peer.is_short = card.is_short;
             (peer.version, peer.unanswered_since) = (Some(version), None);
         });
         self.overtake(card);
@@ -350,11 +356,30 @@ impl Peers {
         self.peers().iter().filter(|(_, it)| it.voted_in >= Some(term)).map(|(id, _)| *id).collect()
     }
 
-    /// The follower that the most stranded nodes reach, and how many do.
+    /// Of the followers that have room, the one that the most stranded nodes reach, and how many do.
     pub fn most_sought(&self) -> Option<(MemberId, u32)> {
         let peers = self.peers();
-        let followers = peers.iter().filter(|(_, peer)| peer.follows());
+        let followers = peers.iter().filter(|(_, peer)| peer.follows() && !peer.is_short);
         followers.map(|(id, peer)| (*id, peer.stranded)).max_by_key(|(_, stranded)| *stranded)
+    }
+
+    /// A member whose disk is full, if that is this one or if no quorum has room.
+    pub fn short_of_room(&self) -> Option<MemberId> {
+        if self.store.room().is_short() {
+            return Some(self.config.id);
+        }
+        let peers = self.peers();
+        let with_room = peers.values().filter(|peer| peer.follows() && !peer.is_short).count();
+        let short = peers.iter().find(|(_, peer)| peer.is_short && !peer.is_missing());
+        short.map(|(id, _)| *id).filter(|_| with_room < peers.len() / 2)
+    }
+
+    /// Returns once a write of this member has to wait for room.
+    pub async fn until_out_of_room(&self) {
+        let room = self.store.room();
+        while !room.is_waiting() {
+            tokio::time::sleep(crate::room::RETRY_INTERVAL).await;
+        }
     }
 
     /// A client for one member, which connects when it is first used and again after any failure.

@@ -9,6 +9,7 @@ use crate::disk::{Disk, StoredProcesses};
 use crate::duplicate_id::Roster;
 use crate::history::{Claim, History};
 use crate::raft::{CHUNK_BYTES, Entry, LogId, SnapshotMeta, Types, Vote};
+use crate::room::{RETRY_INTERVAL, Room};
 use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};
@@ -100,14 +101,18 @@ struct Inner {
     /// snapshot.
     queue: mpsc::Sender<(Write, OnSynced)>,
     /// Comes after `queue`, which is dropped first and so ends the thread.
-    _writer: JoinOnDrop,
+    writer: Writer,
 }
 
-struct JoinOnDrop(Option<thread::JoinHandle<()>>);
+struct Writer {
+    thread: Option<thread::JoinHandle<()>>,
+    room: Arc<Room>,
+}
 
-impl Drop for JoinOnDrop {
+impl Drop for Writer {
     fn drop(&mut self) {
-        self.0.take().map(thread::JoinHandle::join);
+        self.room.close();
+        self.thread.take().map(thread::JoinHandle::join);
     }
 }
 
@@ -119,10 +124,10 @@ impl LogStore {
         let (disk, state) = Disk::open(folder, members)?;
         let (queue, writes) = mpsc::channel();
         let (processes, sync_micros) = (disk.processes(), Arc::<AtomicU64>::default());
-        let measured = sync_micros.clone();
+        let (measured, room) = (sync_micros.clone(), disk.room.clone());
         let write = move || write_behind(disk, writes, &measured);
-        let _writer =
-            JoinOnDrop(Some(thread::Builder::new().name("raft-disk".into()).spawn(write)?));
+        let thread = Some(thread::Builder::new().name("raft-disk".into()).spawn(write)?);
+        let writer = Writer { thread, room };
         let inner = Inner {
             state,
             claim: None,
@@ -130,7 +135,7 @@ impl LogStore {
             voted_at: Instant::now(),
             sync_micros,
             queue,
-            _writer,
+            writer,
         };
         Ok((LogStore(Arc::new(Mutex::new(inner))), processes))
     }
@@ -182,6 +187,10 @@ impl LogStore {
         _ = self.submit(write, Box::new(drop));
     }
 
+    pub fn room(&self) -> Arc<Room> {
+        self.lock().writer.room.clone()
+    }
+
     /// How long the disk took over its latest write.
     pub fn sync_time(&self) -> Duration {
         Duration::from_micros(self.lock().sync_micros.load(Relaxed))
@@ -229,12 +238,25 @@ impl LogStore {
 /// Syncs whatever has queued up, in one transaction. Stops at the first failure, so as to leave no
 /// gap.
 fn write_behind(disk: Disk, writes: mpsc::Receiver<(Write, OnSynced)>, sync_micros: &AtomicU64) {
-    while let Ok(first) = writes.recv() {
+    disk.room.refill();
+    loop {
+        let first = match writes.recv_timeout(RETRY_INTERVAL) {
+            Ok(first) => Some(first),
+            Err(mpsc::RecvTimeoutError::Timeout) => None,
+            Err(mpsc::RecvTimeoutError::Disconnected) => return,
+        };
+        if disk.room.is_short() {
+            disk.room.refill();
+        }
+        let Some(first) = first else { continue };
         let batch: Vec<_> = iter::once(first).chain(writes.try_iter()).collect();
-        let began = Instant::now();
+        let (began, waits) = (Instant::now(), disk.room.waits());
         let outcome =
             disk.sync(batch.iter().map(|(write, _)| write)).map_err(|error| error.to_string());
-        sync_micros.store(began.elapsed().as_micros() as u64, Relaxed);
+        // Elections are paced by this, and a wait for room says nothing about the next write.
+        if disk.room.waits() == waits {
+            sync_micros.store(began.elapsed().as_micros() as u64, Relaxed);
+        }
         for (_, on_synced) in batch {
             on_synced(outcome.clone().map_err(io::Error::other));
         }

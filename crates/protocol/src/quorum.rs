@@ -1,5 +1,6 @@
 //! Why the schedulers have no leader, and what an operator can do about it.
 
+use crate::encoding::since;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -11,11 +12,16 @@ pub struct NoLeader {
     pub catching_up: bool,
     /// The peers that do not answer it.
     pub missing: MissingSchedulers,
+    /// Whether it can store nothing until there is room on its disk.
+    #[serde(default, with = "since::OptionalField::<5>")]
+    pub is_out_of_room: bool,
 }
 
 impl fmt::Display for NoLeader {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(if self.catching_up {
+        f.write_str(if self.is_out_of_room {
+            "waits for room on its disk"
+        } else if self.catching_up {
             "has just started, and may not vote until it has compared logs with its peers"
         } else {
             "knows of no leader"

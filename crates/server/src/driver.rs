@@ -116,6 +116,7 @@ impl Driver {
                 self.send(id, FromLeader::SlowCommit(why.clone()));
             }
         }
+        self.leader.note_full_disk(self.scheduler.member.short_of_room());
         self.handle(Event::Tick);
     }
 

@@ -1,4 +1,5 @@
-//! Makes a leader give way if its workers cannot reach it, but can reach a follower.
+//! Makes a leader give way if its workers cannot reach it, but can reach a follower, or if its disk
+//! is full and a follower's is not.
 //!
 //! A follower sends a worker to the leader. One that keeps coming back is *stranded*. Followers
 //! count those and tell the leader, which hands over if one of them has more than it is reached by.
@@ -63,6 +64,13 @@ pub async fn watch(scheduler: Handle, callers: Arc<Callers>) {
         let (stranded, reached) = callers.count(Instant::now(), has_same_leader);
         last_leader = leader;
         scheduler.member.report_stranded(stranded);
+        if scheduler.leads()
+            && scheduler.member.short_of_room() == Some(scheduler.status().id)
+            && let Some((successor, _)) = scheduler.member.most_sought()
+        {
+            tracing::warn!("handing over to scheduler {successor}, whose disk has room");
+            scheduler.member.hand_over(successor).await;
+        }
         let better =
             scheduler.member.most_sought().filter(|it| scheduler.leads() && it.1 > reached);
         reviews = if better.is_some() { reviews + 1 } else { 0 };

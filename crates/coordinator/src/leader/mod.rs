@@ -72,6 +72,8 @@ pub struct Leader {
     next_housekeeping: Time,
     /// Whether work may be going on for which a right has been withdrawn.
     must_review_rights: bool,
+    /// The scheduler whose full disk leaves the log only a reserve.
+    full_disk: Option<u64>,
 }
 
 impl Leader {
@@ -93,6 +95,7 @@ impl Leader {
             loans: Loans::default(),
             backups: Backups::default(),
             must_review_rights: true,
+            full_disk: None,
         }
     }
 
@@ -120,6 +123,12 @@ impl Leader {
     /// the estimates have missed.
     pub fn charge_measured(&mut self, user: &str, took: Duration) {
         self.cluster.charge_measured(user, took);
+    }
+
+    /// Says which scheduler's full disk leaves the log only a reserve, if any. That is kept for
+    /// requests that can make room, so those that add something wait.
+    pub fn note_full_disk(&mut self, scheduler: Option<u64>) {
+        self.full_disk = scheduler;
     }
 
     /// The next command.

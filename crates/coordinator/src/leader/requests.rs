@@ -275,6 +275,15 @@ impl Leader {
         };
         self.cluster.charge(request_id.0, cost_of_request(request) + cost_of_items(items as u64));
         check_request(request)?;
+        if let Some(id) = self.full_disk
+            && let Request::Submit(_)
+            | Request::Put { .. }
+            | Request::Adopt { .. }
+            | Request::Share(_) = request
+        {
+            let why = format!("the disk of scheduler {id} is full; its operator must make room");
+            return Err(Refusal::unavailable(why, Duration::from_secs(1)));
+        }
         self.check_backlog(request_id, request)
     }
 

@@ -97,16 +97,7 @@ pub fn audit(client: Client) -> Result<Remains> {
 }
 
 fn crashes(Client { arena, .. }: Client) -> Result<Vec<String>> {
-    let filled = |node: Node| {
-        let history = arena.recorder.history();
-        let mut blows = history.blows.iter().filter(|blow| matches!(blow.harm, Harm::DiskFull(_)));
-        blows.any(|blow| blow.what[0].starts_with(&format!("{node}'s")))
-    };
-    // A scheduler whose disk is full exits, and says so.
-    let is_documented = |node, how: &str| {
-        matches!(node, Node::Scheduler(_)) && how.contains("No space left") && filled(node)
-    };
-    let exits = arena.lab.exits()?.into_iter().filter(|(node, how)| !is_documented(*node, how));
+    let exits = arena.lab.exits()?.into_iter();
     let mut crashes: Vec<_> = exits.map(|(node, how)| format!("{node} {how}")).collect();
     for node in arena.servers() {
         let log = std::fs::read(arena.lab.log(node))?;

@@ -12,6 +12,7 @@ mod documents;
 mod edits;
 mod faults;
 mod first_night;
+mod full_schedulers;
 mod greed;
 mod http_api;
 mod inputs;
