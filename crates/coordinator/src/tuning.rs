@@ -435,6 +435,8 @@ pub const DEPARTURES_LAST: Duration = Duration::from_secs(24 * 3600);
 
 /// How long after an election the workers are given to come and say what they hold.
 pub const SETTLE: Duration = Duration::from_secs(2);
+/// A worker that is running calls a leader again within this time, however long there has been none.
+pub const REJOIN_TIME: Duration = Duration::from_secs(4);
 /// If the last leader was only paused, its workers return late and all at once. That wave is taken
 /// to be over when none has come for this long.
 pub const QUIET_PERIOD: Duration = Duration::from_millis(750);

@@ -107,6 +107,38 @@ impl Cluster {
         count > 0
     }
 
+    /// Puts off a request whose right may have been withdrawn in a history that the log has lost. An
+    /// operator must be able to work without workers, so she waits only after a restore, and only as
+    /// long as a running worker may take to join.
+    pub fn check_rights_known(&self, id: RequestId, request: &Request) -> Result<(), Refusal> {
+        let is_early = self.meta.is_just_restored() && self.now - self.began < REJOIN_TIME;
+        let must_wait = || !self.caller(id).is_operator || is_early && *request != Request::Cluster;
+        if !self.meta.are_rights_in_doubt() || !must_wait() {
+            return Ok(());
+        }
+        let why = "the schedulers have started again, and wait for a worker to tell them which rights \
+                   have been withdrawn";
+        Err(Refusal::unavailable(why, std::time::Duration::from_millis(250)))
+    }
+
+    /// Ends the doubt about the rights once every worker has joined, or the others have had time to
+    /// follow the first. Whatever they knew has been withdrawn again by then.
+    pub fn settle_rights(&mut self) {
+        let is_pending =
+            |it: &Change| matches!(it, Change::RightsChecked(_) | Change::WithdrawAgain(_));
+        if !self.meta.are_rights_in_doubt() || self.proposed().any(is_pending) {
+            return;
+        }
+        let is_up = |name: &String| self.workers.find(name).is_some_and(|id| self.workers[id].up);
+        let first =
+            self.workers.iter().filter(|(_, it)| it.up).filter_map(|(_, it)| it.since).min();
+        if self.meta.workers.iter().all(is_up)
+            || first.is_some_and(|at| self.now - at > REJOIN_TIME)
+        {
+            self.propose(Change::RightsChecked(()), None);
+        }
+    }
+
     /// The id of the node that says hello. A worker always has the same, and a client a new one.
     pub fn identify(&mut self, hello: &Hello) -> NodeId {
         if hello.worker.is_some() {

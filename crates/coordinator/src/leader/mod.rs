@@ -158,6 +158,7 @@ impl Leader {
         if std::mem::take(&mut self.must_review_rights) {
             self.stop_work_without_rights();
         }
+        self.cluster.settle_rights();
         self.check_transfers();
         self.jobs.tick(&mut self.cluster);
         self.deliver_attachments();

@@ -284,6 +284,7 @@ impl Leader {
             let why = format!("the disk of scheduler {id} is full; its operator must make room");
             return Err(Refusal::unavailable(why, Duration::from_secs(1)));
         }
+        self.cluster.check_rights_known(request_id, request)?;
         self.check_backlog(request_id, request)
     }
 

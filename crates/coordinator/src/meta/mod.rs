@@ -268,6 +268,9 @@ pub enum Change {
     /// Takes away again those of these rights whose withdrawal the log has lost.
     #[serde(with = "since::Variant::<5>")]
     WithdrawAgain(Vec<Withdrawal>),
+    /// Since the latest [`Change::ColdStart`], the workers have shown what was withdrawn.
+    #[serde(with = "since::Variant::<5>")]
+    RightsChecked(()),
 }
 
 impl Change {
@@ -472,6 +475,7 @@ impl MetaState {
             Change::Revoke(all) => self.revoke(all),
             Change::Secret(secret) => self.set_secret(*secret),
             Change::WithdrawAgain(held) => self.withdraw_again(held),
+            Change::RightsChecked(()) => self.note_rights_checked(),
             Change::Share(sharing) => self.access.share(sharing),
             Change::Unshare(sharing) => self.unshare(sharing),
             Change::Audit(entries) => entries.iter().for_each(|it| self.audit.append(it.clone())),

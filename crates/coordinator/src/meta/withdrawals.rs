@@ -3,6 +3,8 @@
 //! Each is numbered, sealed and sent to every worker. A worker shows its copies whenever it joins.
 //! Any that the log has never seen are from a history that it has lost, and are made again before
 //! that worker is let in. One that it has seen is not, so a share that was given back stays.
+//!
+//! After a cold start, then, the rights are in doubt until the workers have joined, and analysts wait.
 
 use super::{Change, MetaState, hash_of};
 use rand::Rng;
@@ -18,7 +20,8 @@ pub(crate) struct Withdrawals {
     latest: Vec<Withdrawal>,
 }
 
-/// The highest number in each epoch.
+/// The highest number in each epoch. Epochs are below 2^63, and the complement of one is here once the
+/// workers have been heard in it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Seen(BTreeMap<u64, u64>);
 
@@ -71,6 +74,20 @@ impl MetaState {
     /// The change that gives the cluster its secret, unless it has one.
     pub fn missing_secret(&self, rng: &mut impl Rng) -> Option<Change> {
         self.withdrawals.secret.is_none().then(|| Change::Secret(rng.random()))
+    }
+
+    /// Whether a withdrawal may have been lost at the latest cold start, and not yet made again.
+    pub(crate) fn are_rights_in_doubt(&self) -> bool {
+        self.id_offset != 0 && !self.withdrawals.seen.0.contains_key(&!self.id_offset)
+    }
+
+    /// Whether the latest cold start is the one that followed a restore.
+    pub(crate) fn is_just_restored(&self) -> bool {
+        !self.restores.is_empty() && self.cold_starts.len() == 1
+    }
+
+    pub(super) fn note_rights_checked(&mut self) {
+        self.withdrawals.seen.0.insert(!self.id_offset, 0);
     }
 
     pub(super) fn set_secret(&mut self, secret: u128) {

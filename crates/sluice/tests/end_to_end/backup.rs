@@ -201,3 +201,37 @@ fn a_restore_gives_back_no_revoked_credential_and_no_withdrawn_share() {
     sandbox.fails(&eve, "revoked");
     sandbox.fails(&bob, "not shared");
 }
+
+#[test]
+fn until_a_worker_has_joined_a_restored_cluster_serves_only_operators() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2 --schedulers 1");
+    let [eve, bob, ada] = ["eve", "bob", "ada"].map(|user| {
+        sandbox.ok(&format!("credentials issue cluster/credentials --user {user}"));
+        sandbox.shell(&format!("cp cluster/credentials/client-{user}.pem {user}.pem"));
+        format!("--credential {user}.pem data ls secret")
+    });
+    sandbox.write("secret", "genome\n");
+    sandbox.ok("data put secret secret");
+    sandbox.ok("share data:secret eve bob ada");
+    sandbox.ok("admin backup before");
+    sandbox.ok("credentials revoke cluster/credentials client-eve");
+    let kept = || fs::read(sandbox.path("cluster/worker-1/withdrawals")).unwrap_or_default();
+    sandbox.ok("unshare data:secret bob");
+    until("the worker has stored both", || kept().windows(6).any(|it| it == b"secret"));
+
+    sandbox.signal("worker", Signal::KILL);
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.shell(
+        "rm -r cluster/scheduler-1; echo \"restore = '$PWD/before'\" >>cluster/scheduler-1.toml",
+    );
+    sandbox.cluster().start_node("scheduler-1").unwrap();
+    sandbox.ok("data ls secret");
+    for analyst in [&eve, &bob] {
+        sandbox.exits(3, &format!("{analyst} --timeout 2s"), "wait for a worker");
+    }
+    // The other worker stays away.
+    sandbox.cluster().start_node("worker-1").unwrap();
+    sandbox.ok(&ada);
+    sandbox.fails(&eve, "revoked");
+    sandbox.fails(&bob, "not shared");
+}
