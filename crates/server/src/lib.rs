@@ -19,6 +19,7 @@ mod listener;
 mod pacing;
 mod session;
 mod stranded;
+mod tunnel;
 mod web;
 
 pub use config::Config;

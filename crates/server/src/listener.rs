@@ -167,6 +167,17 @@ impl Listener {
                 sender.feed(&FromLeader::Reply(0, reply));
                 sender.flush_unless_stalled(OPENING_TIMEOUT).await
             }
+            Opening::Tunnel(()) => {
+                let Some(leader) = self.scheduler.other_leader() else { return Ok(()) };
+                // Its second socket counts too.
+                let sockets =
+                    if is_analyst { &self.analyst_connections } else { &self.node_sessions };
+                permits.push(permit(sockets)?);
+                if !is_analyst {
+                    permits.push(permit(sockets)?);
+                }
+                crate::tunnel::serve(&self.security, leader, receiver, sender).await
+            }
             Opening::Session(_) if !self.scheduler.leads() => {
                 timeout(SESSION_TIMEOUT, sender.send(&self.scheduler.redirection())).await?
             }

@@ -4,18 +4,25 @@
 //! timeout suits both. The dialer does not choose: it leaves a slow call open and keeps asking the
 //! other schedulers, and takes the first welcome. So a paused scheduler delays nobody, and a busy
 //! one is called only once.
+//!
+//! A client that a follower sends to a leader which it cannot reach asks that follower for a
+//! [tunnel](Opening::Tunnel). A worker does not: the leader gives way if most workers cannot reach it.
 
 use crate::session::Welcomed;
-use crate::{MAX_FRAME_BYTES, Role, Security, Sender, Session, at, compress, framed_with, now};
+use crate::{
+    MAX_FRAME_BYTES, Role, Security, Sender, Session, Stream, at, compress, framed_with,
+    into_socket, now,
+};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::encoding::{Version, Versions, encode, since};
 use sluice_protocol::{FromLeader, Hello, MissingSchedulers, NoLeader, Term, encoded_size};
 use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
-use tokio::net::lookup_host;
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -24,6 +31,10 @@ const HEAD_START: Duration = Duration::from_millis(100);
 
 /// While a call is open, how often the schedulers that have answered are asked again.
 const ASK_AGAIN: Duration = Duration::from_millis(400);
+
+/// A leader that has not greeted by then, and is still named by a follower, is called through that one.
+/// Followers stop naming a leader that is paused or dead sooner than this.
+const TUNNEL_AFTER: Duration = Duration::from_millis(1500);
 
 /// How long one search may take.
 const TIMEOUT: Duration = Duration::from_secs(6);
@@ -49,6 +60,11 @@ pub enum Opening {
     /// Only a worker may send these, so that it can join whatever it holds.
     #[serde(with = "since::Variant::<5>")]
     Page(Vec<u8>),
+    /// A client cannot reach the leader. If the follower can, it answers with a redirect. Both ends then
+    /// drop their TLS, the client sends one byte, and the follower carries all further ones to the leader
+    /// and back. So the client and the leader authenticate each other as on any other connection.
+    #[serde(with = "since::Variant::<5>")]
+    Tunnel(()),
 }
 
 /// Opens sessions with whichever scheduler leads, and never with an earlier leader than the last.
@@ -90,10 +106,14 @@ impl Dialer {
             if search.calls.is_empty() {
                 self.schedulers.iter().for_each(|address| search.ask(address));
             }
+            search.tunnel_if_due();
             let (address, answer) = tokio::select! {
                 biased;
                 call = search.calls.join_next() => match call {
-                    Some(call) => call?,
+                    Some(call) => match call? {
+                        (_, Ok(Answer::NoTunnel)) => continue,
+                        call => call,
+                    },
                     None => return Err(search.failure()),
                 },
                 () = sleep_until(deadline) => return Err(search.failure()),
@@ -106,6 +126,7 @@ impl Dialer {
             };
             search.open.remove(&address);
             search.missing.remove(&address);
+            search.redirects.remove(&address);
             match answer {
                 Ok(Answer::Welcome(welcomed)) if self.is_stale(&welcomed) => {
                     search.note(&address, "led in an earlier term");
@@ -118,6 +139,7 @@ impl Dialer {
                 Ok(Answer::Redirect(leader)) => {
                     search.note(&address, &format!("says that {leader} leads"));
                     search.ask(&leader);
+                    search.redirects.insert(address, (leader, Instant::now()));
                 }
                 Ok(Answer::NoLeader(why)) => {
                     search.note(&address, &why.to_string());
@@ -126,7 +148,7 @@ impl Dialer {
                 Ok(Answer::Goodbye(why)) => {
                     return Err(at(address, io::Error::new(ErrorKind::PermissionDenied, why)));
                 }
-                Ok(Answer::Alias) => {}
+                Ok(Answer::Alias | Answer::NoTunnel) => {}
                 Err(error) => search.record(address, error),
             }
         }
@@ -146,6 +168,8 @@ enum Answer {
     Goodbye(String),
     /// Not called: a call to the same scheduler is open under another name.
     Alias,
+    /// A tunnel was not needed, or did not help.
+    NoTunnel,
 }
 
 /// The calls of one [`Dialer::open`]. Dropping it hangs them up.
@@ -161,13 +185,37 @@ struct Search {
     problems: Vec<(String, io::Error)>,
     /// Whom the scheduler at each address last said that it cannot reach.
     missing: HashMap<String, MissingSchedulers>,
+    began: Instant,
+    /// The leader that each follower named in its latest answer, and when.
+    redirects: HashMap<String, (String, Instant)>,
+    /// The followers through which a leader has been called.
+    tunnelled: HashSet<String>,
 }
 
 impl Search {
     fn new(security: Security, hello: Hello) -> Search {
-        let caller = Arc::new(Caller { security, hello, connected: Mutex::default() });
-        let (calls, asked, open, problems, missing) = Default::default();
-        Search { caller, calls, asked, open, problems, missing }
+        let (connected, greeted) = Default::default();
+        let (caller, began) =
+            (Arc::new(Caller { security, hello, connected, greeted }), Instant::now());
+        let (calls, asked, open, problems, missing, redirects, tunnelled) = Default::default();
+        Search { caller, calls, asked, open, problems, missing, began, redirects, tunnelled }
+    }
+
+    /// Calls the leader through one more follower, if the direct call has failed or is overdue.
+    fn tunnel_if_due(&mut self) {
+        let is_due = |(follower, (_, named)): &(&String, &(String, Instant))| {
+            (self.calls.is_empty() || *named > self.began + TUNNEL_AFTER)
+                && !self.tunnelled.contains(*follower)
+        };
+        let due = self.redirects.iter().find(is_due).filter(|_| self.caller.hello.worker.is_none());
+        let Some((follower, (leader, _))) = due else { return };
+        let (caller, follower, leader) = (self.caller.clone(), follower.clone(), leader.clone());
+        self.tunnelled.insert(follower.clone());
+        self.calls.spawn(async move {
+            let answer = caller.call_through(&follower, &leader).await;
+            let is_final = |it: &Answer| matches!(it, Answer::Welcome(_) | Answer::Goodbye(_));
+            (leader, Ok(answer.ok().filter(is_final).unwrap_or(Answer::NoTunnel)))
+        });
     }
 
     fn ask(&mut self, address: &str) {
@@ -219,6 +267,8 @@ struct Caller {
     hello: Hello,
     /// Where calls are open. A leader that got two from one worker would drop the one that we took.
     connected: Mutex<HashSet<SocketAddr>>,
+    /// Where a scheduler has been reached.
+    greeted: Mutex<HashSet<SocketAddr>>,
 }
 
 impl Caller {
@@ -233,17 +283,51 @@ impl Caller {
             }
             connected.extend(&sockets);
         }
-        let answer = self.call(address).await;
+        let answer = async {
+            let stream = self.security.connect(address, Role::Scheduler).await?;
+            self.call(stream, address, &sockets).await
+        }
+        .await;
         connected().retain(|socket| !sockets.contains(socket));
         answer
     }
 
-    async fn call(&self, address: &str) -> io::Result<Answer> {
-        let stream = self.security.connect(address, Role::Scheduler).await?;
+    async fn call_through(&self, follower: &str, leader: &str) -> io::Result<Answer> {
+        let mut sockets = lookup_host(leader).await.into_iter().flatten();
+        if sockets.any(|socket| self.greeted().contains(&socket)) {
+            return Ok(Answer::NoTunnel);
+        }
+        let stream = self.security.connect_over(self.tunnel(follower), leader, Role::Scheduler);
+        self.call(stream.await?, leader, &[]).await
+    }
+
+    async fn tunnel(&self, follower: &str) -> io::Result<TcpStream> {
+        let stream = self.security.connect(follower, Role::Scheduler).await?;
+        let (mut receiver, mut sender) =
+            framed_with::<FromLeader, _>(Versions::OF_NODES, stream, MAX_FRAME_BYTES).await?;
+        sender.send(&Opening::Tunnel(())).await?;
+        receiver.recv().await?;
+        // A plain scheduler greets unasked, so the follower sends nothing on until this byte.
+        let mut socket = into_socket(receiver, sender);
+        socket.write_u8(0).await?;
+        Ok(socket)
+    }
+
+    fn greeted(&self) -> MutexGuard<'_, HashSet<SocketAddr>> {
+        self.greeted.lock().expect("nothing panics under this lock")
+    }
+
+    async fn call(
+        &self,
+        stream: Stream,
+        address: &str,
+        sockets: &[SocketAddr],
+    ) -> io::Result<Answer> {
         let (mut from_leader, mut to_leader) =
             framed_with(Versions::OF_NODES, stream, MAX_FRAME_BYTES)
                 .await
                 .map_err(|error| at(address, error))?;
+        self.greeted().extend(sockets);
         // If this fails, the read below says why: a refusal may be waiting there.
         let _ = send_hello(&mut to_leader, from_leader.version(), &self.hello).await;
         if self.hello.worker.is_some() {

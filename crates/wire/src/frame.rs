@@ -109,6 +109,12 @@ pub fn move_to_current_runtime<In, Out>(
     Ok((receiver, sender))
 }
 
+/// Ends the framing and the TLS of a connection, and returns its socket for another use. Nothing may
+/// be on its way in.
+pub fn into_socket<In, Out>(receiver: Receiver<In>, sender: Sender<Out>) -> tokio::net::TcpStream {
+    receiver.inbox.read.unsplit(sender.outbox.write).into_socket()
+}
+
 /// The incoming half of a connection. After an error it is of no further use.
 pub struct Receiver<In> {
     inbox: Inbox,

@@ -28,7 +28,7 @@ pub use authority::{Authority, DEFAULT_LIFETIME, describe_credential};
 pub use clock::{instant, now, thread_time};
 pub use dialer::{Dialer, Opening};
 pub use frame::{
-    GREETING, MAX_FRAME_BYTES, Receiver, Sender, compress, framed, framed_with,
+    GREETING, MAX_FRAME_BYTES, Receiver, Sender, compress, framed, framed_with, into_socket,
     move_to_current_runtime,
 };
 pub use identity::Identity;

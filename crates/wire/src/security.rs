@@ -140,8 +140,18 @@ impl Security {
     /// `PermissionDenied` if a retry cannot help. If it is our credential that is refused, the
     /// first read says so.
     pub async fn connect(&self, address: &str, expect: Role) -> io::Result<Stream> {
+        self.connect_over(self.open(address), address, expect).await
+    }
+
+    /// The same, over a socket that leads to that address in some other way.
+    pub(crate) async fn connect_over(
+        &self,
+        socket: impl Future<Output = io::Result<TcpStream>>,
+        address: &str,
+        expect: Role,
+    ) -> io::Result<Stream> {
         let call = async {
-            let tcp = self.open(address).await?;
+            let tcp = socket.await?;
             resend_promptly(&tcp);
             let Some(tls) = self.tls() else {
                 return Ok(Stream(Transport::Plain(tcp)));

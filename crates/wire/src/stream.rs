@@ -43,6 +43,16 @@ impl Stream {
         }
     }
 
+    pub(crate) fn into_socket(self) -> TcpStream {
+        match self.0 {
+            Transport::Plain(socket) => socket,
+            Transport::Tls(tls, _) => match *tls {
+                TlsStream::Client(tls) => tls.into_inner().0,
+                TlsStream::Server(tls) => tls.into_inner().0,
+            },
+        }
+    }
+
     fn socket(&mut self) -> &mut TcpStream {
         match &mut self.0 {
             Transport::Plain(socket) => socket,

@@ -86,6 +86,16 @@ fn a_leader_that_keeps_its_peers_and_loses_its_workers_gives_way() {
 }
 
 #[test]
+fn a_client_that_is_cut_off_from_every_leader_is_served_through_a_follower() {
+    let scenario = Scenario::begin(2, 1);
+    let records = scenario.records(1_000_000);
+    let (leader, other) = (scenario.lab.leader().unwrap(), vec![Node::Client(0)]);
+    scenario.inflict([Fault::Partition { side: vec![leader], other, one_way: false }]);
+    scenario.ok("submit sort --reducers 2 records/*");
+    scenario.ends_well(&records);
+}
+
+#[test]
 fn a_leader_whose_clock_falls_back_to_1970_refuses_nobody() {
     let scenario = Scenario::begin(2, 1);
     let second_day = SystemTime::UNIX_EPOCH + Duration::from_secs(86_400);
