@@ -7,7 +7,7 @@ follower.
 
 **Fix.** Followers count the workers that keep coming back to them, and tell the leader. It hands over to one that has
 more of those than it is reached by (`server/src/stranded.rs`). Clients are not counted, since an analyst could then
-force elections. So a client that alone is cut off from the leader still finds none.
+force elections. A client that alone is cut off from the leader [goes through a follower](bug-client-cut-from-the-leader.md).
 
 **Test.** `a_leader_that_keeps_its_peers_and_loses_its_workers_gives_way` in `survival`.
 

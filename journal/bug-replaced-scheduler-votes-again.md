@@ -8,8 +8,9 @@ partition, elected a leader there with its old log, and a confirmed data set was
 **Fix.** A starting process takes a number above all that its peers know for its id, and counts only answers that were
 given to that number. Every message carries the latest process of each member, and members store that roster. A process
 has told all peers but at most one of four before it votes, so every quorum has a member that refuses its predecessors.
-This also closes the ways in through a peer that never saw the newcomer. Two remain: `--presume-lost` waives exactly
-that condition, and a clone of a running machine has the same number and the same random id.
+This also closes the ways in through a peer that never saw the newcomer. Two remained: `--presume-lost` waived exactly
+that condition, and a clone of a running machine has the same number and the same random id. They have
+[their own page](bug-two-quorums-after-presume-lost.md).
 
 **Test.** `a_member_that_was_replaced_is_refused_by_peers_that_have_restarted_since` in `consensus`.
 

@@ -8,9 +8,8 @@ share had been withdrawn could download the data again.
 **Fix.** Each revocation and each withdrawn share or membership is numbered, sealed with a secret of the schedulers, and
 sent to every worker, which stores it. A worker shows them when it joins. If the log has never seen one, the leader
 makes it again, and lets that worker in only afterwards. The seal keeps a worker from inventing any, and the number
-keeps a share that was given back from being taken again. Until the first worker joins, the leader still answers
-requests for metadata by the restored rights. Waiting for workers instead would keep a cluster that has merely restarted
-from answering. A backup of an earlier release lacks the secret, so nothing is made again after restoring one.
+keeps a share that was given back from being taken again. The time before the first worker joins
+has [its own page](bug-revoked-credential-just-after-a-restore.md). A backup of an earlier release lacks the secret, so nothing is made again after restoring one.
 
 **Test.** `a_restore_gives_back_no_revoked_credential_and_no_withdrawn_share` in `end_to_end`, and the tests of
 `meta/withdrawals.rs`.
