@@ -169,6 +169,8 @@ impl LogStore {
         let Inner { state, applied, .. } = &*self.lock();
         let is_current = state.vote.is_some_and(|it| it.leader_id.term <= leader.leader_id.term);
         let Some(applied) = applied.filter(|_| is_current) else { return false };
+        // Just after a snapshot is installed, the log may still have entries that were never committed.
+        let is_applied = state.log.get(&applied.index).is_some_and(|it| it.log_id == applied);
         let bytes = |entry: &Entry| match &entry.payload {
             EntryPayload::Normal(chunk) => Some(chunk.bytes.clone()),
             _ => None,
@@ -176,7 +178,7 @@ impl LogStore {
         let entries = entries.iter().map(|entry| (entry.log_id, Some(entry)));
         let theirs = last.map(|id| (id, None)).into_iter().chain(entries);
         theirs.filter(|(id, _)| id.index <= applied.index).any(|(id, entry)| {
-            state.log.get(&id.index).map_or(id > applied, |ours| {
+            state.log.get(&id.index).filter(|_| is_applied).map_or(id > applied, |ours| {
                 ours.log_id != id || entry.is_some_and(|it| bytes(it) != bytes(ours))
             })
         })
