@@ -8,6 +8,9 @@
 worker has joined, or until 4 s after the first, by when every worker that runs has called. The log records that, so a later leader does
 not wait again. After a restore, operators wait too, except for `sluice nodes`, but only for the first 4 s of a term.
 
+The client used to give up a submission at the first temporary refusal. It now does so only for a full queue or quota, and otherwise waits.
+`a_full_queue_is_reported_at_once` played the full queue with a code that the leader never gives for one, and now uses the real one.
+
 **Test.** `until_a_worker_has_joined_a_restored_cluster_serves_only_operators` in `sluice`, and `restores` in `coordinator`.
 
 **Cost.** After most schedulers have restarted, analysts cannot list or submit anything until a worker is up, and wait 4 s more if any is missing.

@@ -92,8 +92,16 @@ async fn a_request_is_repeated_unchanged_until_it_is_answered() {
 }
 
 #[tokio::test]
+async fn a_submission_waits_for_what_the_leader_lacks() {
+    let refusal = Refusal::invalid("at last");
+    let (mut client, _) = leader(vec![later(), Some(Err(refusal.clone()))]).await;
+    assert!(matches!(client.submit(&spec()).await, Err(Error::Refused(it)) if it == refusal));
+}
+
+#[tokio::test]
 async fn a_full_queue_is_reported_at_once() {
-    let (mut client, heard) = leader(vec![later()]).await;
+    let full = Refusal::overloaded("the queue is full", Duration::from_millis(1));
+    let (mut client, heard) = leader(vec![Some(Err(full))]).await;
     assert!(matches!(
         client.submit(&spec()).await,
         Err(Error::Refused(Refusal { retry_after: Some(_), .. }))
