@@ -86,7 +86,7 @@ fn a_leader_that_keeps_its_peers_and_loses_its_workers_gives_way() {
 }
 
 #[test]
-fn a_client_that_is_cut_off_from_every_leader_is_served_through_a_follower() {
+fn a_client_that_is_cut_off_from_the_leader_is_served_through_a_follower() {
     let scenario = Scenario::begin(2, 1);
     let records = scenario.records(1_000_000);
     let (leader, other) = (scenario.lab.leader().unwrap(), vec![Node::Client(0)]);
