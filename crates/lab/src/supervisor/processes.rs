@@ -67,7 +67,7 @@ pub fn usage(pids: &[Pid]) -> Usage {
 }
 
 /// A thread that waits for a child to start is as good as stopped, and will not say so until the
-/// child wakes.
+/// child wakes. One that is traced, as a `stream` program is, stops in a state of its own.
 fn is_stopped(pid: Pid) -> bool {
     let mut threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     threads.all(|thread| {
@@ -75,7 +75,7 @@ fn is_stopped(pid: Pid) -> bool {
             fs::read_to_string(thread.path().join("wchan"))
                 .is_ok_and(|at| at.contains("clone") || at.contains("fork"))
         };
-        stat(&thread.path()).first().is_none_or(|state| state == "T" || state == "Z")
+        stat(&thread.path()).first().is_none_or(|state| ["T", "t", "Z"].contains(&&**state))
             || is_starting_a_child()
     })
 }
