@@ -25,3 +25,12 @@ A spliced read has a record in each window of its intron. On one machine, 295 MB
 
 **Left.** Mates whose names differ are not a pair, as in samtools, and both count. Where both span a position, the one whose half it is
 decides, even if its base there is below `--min-baseq`. That is the documented rule.
+Reads whose names were all replaced by one, such as `*`, are all each other's mates, so one whose own mate is missing may still lose bases.
+
+An independent check counted 36,000 pairs with long indels, introns, low qualities, and filtered, missing or scattered mates by a program of its own. A cluster gave the same
+table in one stage and two, in waves, with divided partitions, kept pileups, regions and a killed worker. A million pairs at one place, under one name or many, were counted rightly.
+It added `divided_windows_count_mates_once`, and found that [CRAM 3.1 was refused](bug-mates-need-the-codec-for-names.md).
+
+It also judged the changed tests to be as strict as before. The two lines of `samtools_differs_where_the_documents_say` still assert exact counts, which are now samtools' own.
+The two oracles still decide every entry, share no code with the job, and leave an entry out under the old conditions and one more. `awkward_pairs_follow_the_written_rule` has
+the same seed, size and comparisons. Only its reads have three names now, so that they meet; the new test has 1, 5 and 500.

@@ -8,8 +8,9 @@ use std::env;
 use std::error::Error;
 use std::path::PathBuf;
 
-const PORTABLE: [&str; 5] =
-    ["arith_dynamic", "pack", "rANS_static32x16pr", "rANS_static4x16pr", "rle"];
+/// Only the tests call the last, to encode names.
+const PORTABLE: [&str; 6] =
+    ["arith_dynamic", "pack", "rANS_static32x16pr", "rANS_static4x16pr", "rle", "tokenise_name3"];
 
 /// Each vector decoder, the instruction sets that it needs, and the macros that enable it.
 const X86_64: [(&str, &[&str], &[&str]); 3] = [

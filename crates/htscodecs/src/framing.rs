@@ -18,6 +18,7 @@ const TABLE_BYTES: usize = 1 << 20;
 pub fn check(codec: Codec, mut stream: &[u8], size: usize) -> Option<()> {
     let stated = match codec {
         Codec::Rans4x8 => u32::from_le_bytes(*stream.get(5..)?.first_chunk()?) as usize,
+        Codec::Names => u32::from_le_bytes(*stream.first_chunk()?) as usize,
         Codec::Fqzcomp => uint7(&mut stream)?,
         Codec::RansNx16 | Codec::Arithmetic => return check_flagged(codec, stream, size, false),
     };
@@ -66,7 +67,7 @@ fn check_flagged(codec: Codec, mut stream: &[u8], size: usize, is_stripe: bool) 
 }
 
 /// A variable-length integer: seven bits a byte, the highest first.
-fn uint7(stream: &mut &[u8]) -> Option<usize> {
+pub fn uint7(stream: &mut &[u8]) -> Option<usize> {
     let length = stream.iter().take(5).position(|byte| *byte < 0x80)? + 1;
     let bytes = stream.split_off(..length)?;
     Some(bytes.iter().fold(0, |value, byte| value << 7 | usize::from(byte & 0x7f)))

@@ -8,8 +8,11 @@
 
 mod framing;
 mod models;
+mod names;
 #[cfg(test)]
 mod tests;
+
+pub use names::NAME_BYTES_PER_BYTE;
 
 // The arithmetic codec calls bzip2.
 use bzip2_sys as _;
@@ -27,6 +30,8 @@ pub enum Codec {
     Arithmetic,
     /// The quality codec of CRAM 3.1.
     Fqzcomp,
+    /// The codec for read names of CRAM 3.1. A zero follows each name.
+    Names,
 }
 
 /// The memory that [`Codec::Fqzcomp`] takes for a stream of any size, until the [`Decoder`] is
@@ -75,7 +80,8 @@ impl Drop for Decoder {
 impl Decoder {
     /// Replaces `out` with the content of `stream`. Returns `None` if the stream is malformed, or
     /// if its content is not exactly `size` bytes long. The memory used is a small multiple of
-    /// `size`, and for [`Codec::Fqzcomp`] also [`FQZCOMP_MODEL_BYTES`].
+    /// `size`, and for [`Codec::Fqzcomp`] also [`FQZCOMP_MODEL_BYTES`]. That of
+    /// [`Codec::Names`] is bounded by [`NAME_BYTES_PER_BYTE`].
     pub fn decode(
         &mut self,
         codec: Codec,
@@ -93,6 +99,7 @@ impl Decoder {
         let mut decoded = size as c_uint;
         out.clear();
         match codec {
+            Codec::Names => names::decode(self, stream, size, out),
             Codec::RansNx16 | Codec::Arithmetic => {
                 let decode = match codec {
                     Codec::RansNx16 => rans_uncompress_to_4x16,

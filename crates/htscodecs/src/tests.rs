@@ -28,6 +28,14 @@ unsafe extern "C" {
         strategy: c_int,
         parameters: *mut u8,
     ) -> *mut u8;
+    fn tok3_encode_names(
+        input: *mut u8,
+        bytes: c_int,
+        level: c_int,
+        is_arithmetic: c_int,
+        size: *mut c_uint,
+        taken: *mut c_int,
+    ) -> *mut u8;
     fn rans_set_cpu(instruction_sets: c_int);
 }
 
@@ -48,6 +56,9 @@ fn encode(codec: Codec, flags: u8, content: &[u8]) -> Vec<u8> {
             Codec::Rans4x8 => rans_compress(input, bytes as c_uint, &mut size, flags),
             Codec::RansNx16 => rans_compress_4x16(input, bytes as c_uint, &mut size, flags),
             Codec::Arithmetic => arith_compress(input, bytes as c_uint, &mut size, flags),
+            Codec::Names => {
+                tok3_encode_names(input, bytes as c_int, flags, flags / 8, &mut size, null_mut())
+            }
             Codec::Fqzcomp => {
                 fqz_compress(3, &mut reads, input, bytes, &mut fqz_size, flags, null_mut())
             }
@@ -80,7 +91,32 @@ fn streams() -> Vec<(Codec, Vec<u8>, Vec<u8>)> {
             streams.push((codec, encode(codec, flags, &content), content));
         }
     }
+    for (level, count, style) in
+        [1, 3, 9].into_iter().flat_map(|level| (0..15).map(move |it| (level, it / 5, it % 5)))
+    {
+        let content = names(rng, [1, 7, 300][count], style);
+        streams.push((Codec::Names, encode(Codec::Names, level, &content), content));
+    }
     streams
+}
+
+/// Names as sequencers and archives give them, or in the last style any. Some come twice, as mates' do.
+fn names(rng: &mut StdRng, count: usize, style: usize) -> Vec<u8> {
+    let mut names = Vec::<String>::new();
+    for number in 0..count {
+        let [x, y] = [0; 2].map(|_| rng.random_range(0..3000));
+        let any = (0..=x % 30).map(|_| char::from(*b"00019aZ:/".choose(rng).unwrap()));
+        let new = [
+            format!("A00132:58:HFL2TDSXX:4:{}:{x}:{y}\0", 1101 + number / 50),
+            format!("SRR0621.{}\0", 90 + 3 * number),
+            format!("V3000L1C{:03}R{:09}/{}\0", number / 9, 7 * number, x % 2),
+            format!("{}\0", x % 10),
+            String::from_iter(any.chain(['\0'])),
+        ];
+        let earlier = names.choose(rng).filter(|_| y % 3 == 0);
+        names.push(earlier.unwrap_or(&new[style]).clone());
+    }
+    names.concat().into()
 }
 
 /// `FUZZ_CASES` sets how many mutants there are. `fuzz/htscodecs.sh` runs this under

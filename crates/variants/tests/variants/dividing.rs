@@ -2,6 +2,7 @@
 
 use crate::awkward::Awkward;
 use crate::bench::{Bench, assert_same_lines, bench};
+use crate::mates::awkward_pairs;
 use crate::mpileup::{DEFAULTS, Rules, check};
 use parquet::file::reader::SerializedFileReader;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
@@ -150,6 +151,24 @@ fn divided_windows_give_the_rows_of_samtools_and_an_index_that_finds_them() {
             );
             assert_same_lines(bench.shell(by_index).lines(), found.lines());
         }
+    }
+}
+
+/// With many names most reads find no mate, so the reducers count them, long indels and all.
+#[test]
+fn divided_windows_count_mates_once() {
+    for (seed, names, memory_bytes) in [(93, 1, 64 << 20), (94, 5, 64 << 10), (95, 500, 64 << 20)] {
+        let mut bench = bench!();
+        let mut awkward = Awkward::new(&bench, seed);
+        FILES.iter().for_each(|name| bench.bam(name, &awkward_pairs(&mut awkward, 1500, names)));
+        let rules = Rules { count_mates_once: true, min_alt_reads: 1, ..DEFAULTS };
+        let expected = check(&bench, rules, &FILES);
+        bench.memory_bytes = memory_bytes;
+        run_divided(&bench, &rules.options(), &mut awkward.rng);
+        assert_same_lines(
+            bench.shell("gzip -dc out/variants.vcf.gz").lines(),
+            expected.vcf.lines(),
+        );
     }
 }
 

@@ -88,26 +88,35 @@ fn neither_format_nor_order_nor_splits_change_the_counts() {
         ));
         ["s.bam", "s.sam", "s.cram"].into_iter().for_each(assert_same);
     }
-    bench.shell("cp sorted.bam s.bam");
-    if htsjdk::write_cram(&bench, "4.3.0", "default 101 2") {
+    // Version 3.1 has a codec for names.
+    for options in ["seqs_per_slice=500", "seqs_per_slice=500,archive", "lossy_names=1"] {
+        bench.shell(&format!(
+            "samtools view -T ref.fa -O cram,version=3.1,{options} -o s.cram sorted.bam"
+        ));
         assert_same("s.cram");
+    }
+    bench.shell("cp sorted.bam s.bam");
+    for (release, encoding) in
+        [("4.3.0", "default 101 2"), ("5.0.2", "NORMAL 500 1"), ("5.0.2", "ARCHIVE 500 1")]
+    {
+        if htsjdk::write_cram(&bench, release, encoding) {
+            assert_same("s.cram");
+        }
     }
     bench.shell("mkdir 1 2; samtools view -f READ1 -o 1/s.bam -U 2/s.bam sorted.bam");
     let apart = bench.run(ONCE, &["1/s.bam", "2/s.bam"]).unwrap();
     assert_same_lines(apart.vcf.lines(), expected.lines());
 }
 
-#[test]
-fn awkward_pairs_follow_the_written_rule() {
-    let mut bench = bench!();
-    let mut awkward = Awkward::new(&bench, 90);
+/// Awkward reads with so many names, and with any flags and fields of a pair.
+pub fn awkward_pairs(awkward: &mut Awkward, reads: usize, names: i32) -> String {
     let mut sam = String::new();
-    for line in awkward.sam(4000).lines() {
+    for line in awkward.sam(reads).lines() {
         let mut fields = Vec::from_iter(line.split('\t').map(String::from));
         if !line.starts_with('@') && fields[2] != "*" {
             let rng = &mut awkward.rng;
             // Reads that share a name are mates wherever their fields let them be.
-            fields[0] = format!("r{}", rng.random_range(0..3));
+            fields[0] = format!("r{}", rng.random_range(0..names));
             let more = [0x43, 0x43, 0x83, 0x83, 0x3, 0x41, 0x4b].choose(rng).unwrap();
             fields[1] = (fields[1].parse::<u16>().unwrap() | more).to_string();
             fields[6] = ["=", "=", "=", "long", "tiny"].choose(rng).unwrap().to_string();
@@ -119,6 +128,13 @@ fn awkward_pairs_follow_the_written_rule() {
         }
         sam += &(fields.join("\t") + "\n");
     }
+    sam
+}
+
+#[test]
+fn awkward_pairs_follow_the_written_rule() {
+    let mut bench = bench!();
+    let sam = awkward_pairs(&mut Awkward::new(&bench, 90), 4000, 3);
     bench.write("s.sam", &sam);
     bench.bam("s.bam", &sam);
     awkward::write_cram(&bench, "sort", "seqs_per_slice=300");

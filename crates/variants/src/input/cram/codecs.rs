@@ -1,17 +1,23 @@
-//! Decompresses a block, by any of CRAM's codecs but the one for read names.
+//! Decompresses a block, by any of CRAM's codecs.
 
 use super::container::Block;
-use sluice_htscodecs::{Codec, Decoder, FQZCOMP_MODEL_BYTES};
+use sluice_htscodecs::{Codec, Decoder, FQZCOMP_MODEL_BYTES, NAME_BYTES_PER_BYTE};
 use std::io::Read;
 
 /// The largest dictionary of the `xz` program is 64 MiB.
 const MAX_LZMA_KIB: u32 = 80 << 10;
 
 const FQZCOMP: u8 = 7;
+const NAMES: u8 = 8;
 
 /// About how much memory decompressing a block takes, besides the block and its content.
 pub fn working_bytes(block: &Block<'_>) -> usize {
-    block.data.len() + block.raw_bytes + usize::from(block.method == FQZCOMP) * FQZCOMP_MODEL_BYTES
+    let tables = match block.method {
+        FQZCOMP => FQZCOMP_MODEL_BYTES,
+        NAMES => NAME_BYTES_PER_BYTE * block.raw_bytes,
+        _ => 0,
+    };
+    block.data.len() + block.raw_bytes + tables
 }
 
 #[derive(Default)]
@@ -43,6 +49,7 @@ impl Decompressor {
             5 => decode(Codec::RansNx16, out)?,
             6 => decode(Codec::Arithmetic, out)?,
             FQZCOMP => decode(Codec::Fqzcomp, out)?,
+            NAMES => decode(Codec::Names, out)?,
             _ => return None,
         }
         (out.len() == raw_bytes).then_some(())
