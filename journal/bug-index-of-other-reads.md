@@ -19,7 +19,10 @@ in the user's cache under the index's hash and the file's device, inode, length,
 `no_changed_byte_of_an_index_loses_a_read_or_fails_the_job`. The plain model now puts a stale index beside each BAM that has
 no sound one, and moves single reads under an index.
 
-**Cost.** The first job with `--regions` reads each indexed file whole on the client, one thread to a file and outside the slots. It begins no proof
-after a minute, so the delay is at most that and the time of one file; the workers read the unproved files whole, and later jobs prove more of them.
+**Cost.** The first job with `--regions` reads each indexed file whole on the client, one thread to a file and outside the slots. It does so for
+[32 GiB at most](bug-proofs-by-the-clock-change-a-repeat.md), and the workers read the other files whole.
 One region of 295 MB of BAM took 2 s of CPU the first time, and 0.05 s after that, as before (one run each, on a busy machine).
 A file under 4 MiB, or on a file system that may hide a write, is proved by every job. A file that was changed after its index, even by `chmod`, is read whole.
+
+An independent check read the proof and the key under which it is remembered, and found no way to lose a read. Indexes from both of htsjdk's ways to write
+one were proved, and gave the rows of the whole file. It found [three faults](bug-proofs-by-the-clock-change-a-repeat.md) in how long the client may prove.

@@ -139,13 +139,8 @@ impl Cache {
     }
 
     /// Whether `claim` is true of `source`. Once `prove` has found that it is, it is not called again
-    /// while the source is untouched. Without it, only what is remembered holds.
-    pub fn prove_once(
-        &self,
-        claim: &str,
-        source: &File,
-        prove: Option<impl FnOnce() -> bool>,
-    ) -> bool {
+    /// while the source is untouched.
+    pub fn prove_once(&self, claim: &str, source: &File, prove: impl FnOnce() -> bool) -> bool {
         let Ok(before) = stamp_of(source) else { return false };
         let ContentHash(key) = ContentHash::of(format!("{:?}", (claim, before)).as_bytes());
         let slot = u32::from_le_bytes(key.as_chunks().0[0]) % PROOF_SLOTS;
@@ -158,7 +153,6 @@ impl Cache {
         {
             return true;
         }
-        let Some(prove) = prove else { return false };
         let can_remember = settle(source, &before);
         let holds = prove() && stamp_of(source).is_ok_and(|after| after == before);
         if let Some(proofs) = proofs.filter(|_| holds && can_remember) {
@@ -301,10 +295,10 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (cache, path) = (Cache::open(folder.path()).unwrap(), folder.path().join("source"));
         let source = File::create(&path).unwrap();
-        let holds = |claim, outcome| cache.prove_once(claim, &source, Some(|| outcome));
+        let holds = |claim, outcome| cache.prove_once(claim, &source, || outcome);
         assert!(!holds("a", false) && !holds("a", false) && holds("a", true));
         assert!(holds("a", false) && !holds("b", false));
-        assert!(!cache.prove_once("b", &source, Some(|| fs::write(&path, "").is_ok())));
+        assert!(!cache.prove_once("b", &source, || fs::write(&path, "").is_ok()));
         assert!(!holds("a", false) && !holds("b", false));
     }
 

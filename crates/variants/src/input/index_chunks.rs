@@ -24,15 +24,14 @@ use std::io::{BufRead, BufReader, Read};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 /// These limit the client's work for each index, and the size of the job's options.
 const MAX_QUERIES: usize = 4096;
 const MAX_CHUNKS: usize = 200_000;
 const MAX_INDEX_BYTES: u64 = 256 << 20;
 const MAX_RECORD_BYTES: usize = 32 << 20;
-/// After so long, the client begins no more proofs. The workers read the other files faster than it would.
-const PROVING_TIME: Duration = Duration::from_secs(60);
+/// The most that a client reads to prove one job's indexes. The workers read the rest faster than it would.
+const MAX_PROVED_BYTES: u64 = 32 << 30;
 /// The proof for a smaller file takes less time than it does to remember one.
 const MIN_REMEMBERED_BYTES: u64 = 4 << 20;
 /// How many reads, spread over the file, are compared with what the index says of them.
@@ -58,13 +57,21 @@ impl IndexChunks {
             }
         }
         let max_chunks = (MAX_CHUNKS / files.len().max(1)).max(1);
-        let proofs = &Proofs { cache: Cache::of_user(), deadline: Instant::now() + PROVING_TIME };
-        let planned = files.par_iter().filter_map(|path| {
-            Some((
-                path.to_str()?.to_owned(),
-                query_index(path, &regions, reference, max_chunks, proofs)?,
-            ))
-        });
+        // Proofs that are remembered count too, and no clock is asked. The chunks are among the job's
+        // options, which must be the same when a command is repeated with its token.
+        let (cache, mut bytes_left) = (Cache::of_user(), MAX_PROVED_BYTES);
+        let fits = |path: &&PathBuf| {
+            let file = path.metadata().ok().filter(|file| find_index(path, file).is_some());
+            let left = file.and_then(|file| bytes_left.checked_sub(file.len()));
+            left.inspect(|left| bytes_left = *left).is_some()
+        };
+        let planned =
+            Vec::from_iter(files.iter().filter(fits)).into_par_iter().filter_map(|path| {
+                Some((
+                    path.to_str()?.to_owned(),
+                    query_index(path, &regions, reference, max_chunks, cache.as_ref())?,
+                ))
+            });
         IndexChunks(planned.collect())
     }
 
@@ -109,17 +116,18 @@ fn query_index(
     regions: &Regions,
     reference: &Reference,
     max_chunks: usize,
-    proofs: &Proofs,
+    cache: Option<&Cache>,
 ) -> Option<(u64, Vec<Range<u64>>)> {
     let file = LocalFile(File::open(path).ok()?);
     let metadata = file.0.metadata().ok()?;
-    let index = read_index(path, &metadata)?;
+    let index = read_index(&find_index(path, &metadata)?)?;
     let workspace = &Workspace::new(PathBuf::new(), 0);
     let split =
         InputSplit { range: 0..0, ..InputSplit::whole("", &file, metadata.len(), workspace) };
     let mut reader = BgzfReader::new(SplitReader::new(&split));
     let (_, contigs) = read_header(&mut reader).ok()?;
-    let claim = format!("every read is found by the index {}", ContentHash::of(&index));
+    let (hash, bytes, first) = (ContentHash::of(&index), metadata.len(), reader.position());
+    let claim = format!("the index {hash} finds every read from offset {first} to byte {bytes}");
     let index = Index::parse(&index, contigs.len())?;
 
     let mut wanted = Vec::new();
@@ -131,37 +139,35 @@ fn query_index(
         wanted.extend(regions.unwrap_or(&whole).iter().map(places));
     }
     let chunks = merged(wanted.iter().flat_map(|it| index.query(it)).collect(), max_chunks);
-    let mut reads = Reads { first: reader.position(), reader, contigs: contigs.len() };
+    let mut reads = Reads { first, reader, contigs: contigs.len() };
     reads.spot_check(&index)?;
     let chunks = reads.check_gaps(&index, &wanted, chunks)?;
 
     let whole = InputSplit::whole("", &file, metadata.len(), workspace);
     let mut reads = Reads { reader: BgzfReader::new(SplitReader::new(&whole)), ..reads };
     reads.reader.file.reads_ahead = true;
-    let prove = (Instant::now() < proofs.deadline).then_some(|| reads.prove(&index).is_some());
-    let is_proved = match proofs.cache.as_ref().filter(|_| metadata.len() >= MIN_REMEMBERED_BYTES) {
+    let mut prove = || reads.prove(&index).is_some();
+    let is_proved = match cache.filter(|_| metadata.len() >= MIN_REMEMBERED_BYTES) {
         Some(cache) => cache.prove_once(&claim, &file.0, prove),
-        None => prove.is_some_and(|mut prove| prove()),
+        None => prove(),
     };
     is_proved.then_some((metadata.len(), chunks))
 }
 
-/// Where proofs are remembered, and until when new ones may begin.
-struct Proofs {
-    cache: Option<Cache>,
-    deadline: Instant,
-}
-
-/// The inflated bytes of a file's index. A file that was moved or copied into place can keep an old
+/// The index that lies beside a file and is not older. A file that was moved or copied into place can keep an old
 /// time of writing, so the times of the last change count too.
-fn read_index(path: &Path, file: &Metadata) -> Option<Vec<u8>> {
+fn find_index(path: &Path, file: &Metadata) -> Option<PathBuf> {
     let written = |it: &Metadata| (it.mtime(), it.mtime_nsec());
     let changed = |it: &Metadata| (it.ctime(), it.ctime_nsec());
     let is_fresh = |index: Metadata| {
         index.is_file() && written(&index) >= written(file) && changed(&index) >= changed(file)
     };
     let names = ["bai", "csi"].map(|it| [path.with_added_extension(it), path.with_extension(it)]);
-    let name = names.as_flattened().iter().find(|name| name.metadata().is_ok_and(is_fresh))?;
+    names.into_iter().flatten().find(|name| name.metadata().is_ok_and(is_fresh))
+}
+
+/// The inflated bytes of an index.
+fn read_index(name: &Path) -> Option<Vec<u8>> {
     let (mut index, mut bytes) = (BufReader::new(File::open(name).ok()?), Vec::new());
     let read = match index.fill_buf().ok()? {
         [0x1f, 0x8b, ..] => Unzipped::new(index).take(MAX_INDEX_BYTES).read_to_end(&mut bytes),

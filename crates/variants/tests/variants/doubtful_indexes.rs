@@ -83,6 +83,27 @@ fn an_index_of_the_unplaced_reads_with_which_a_file_begins_is_ignored() {
     assert_eq!(bench.run(OPTIONS, &["s.bam"]).unwrap().accumulators.counters["reads_counted"], 1);
 }
 
+/// Neither a clock nor what is remembered may decide, or a command's repeat would have other options than
+/// its first try. The large file is sparse.
+#[test]
+fn the_inputs_alone_decide_which_indexes_are_proved() {
+    let bench = bench!();
+    write_bam(&bench, "s.bam", &["a", "b"], 110);
+    let premises = |files: &[&str]| {
+        let job = bench.job_after(OPTIONS, files, || ()).unwrap();
+        bench.run_job(&*job, &["s.bam"]).unwrap().accumulators.premises
+    };
+    let whole = premises(&["s.bam"]);
+    bench.shell(
+        "samtools index s.bam; truncate -s 32G large.bam bare.bam; truncate -s 33G huge.bam
+         touch large.bam.bai huge.bam.bai",
+    );
+    let by_index = premises(&["s.bam", "large.bam"]);
+    assert_ne!(by_index, whole);
+    assert_eq!(premises(&["bare.bam", "huge.bam", "s.bam"]), by_index);
+    assert_eq!(premises(&["large.bam", "s.bam"]), whole);
+}
+
 #[test]
 fn no_changed_byte_of_an_index_loses_a_read_or_fails_the_job() {
     let bench = bench!();
