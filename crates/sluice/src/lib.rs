@@ -90,17 +90,27 @@ async fn run(
     registry: &Registry,
 ) -> Result<Outcome> {
     let interrupts = &mut Interrupts::catch()?;
-    let submission = || Submission::new(matches, registry);
+    // Packing a reference or proving an index can take minutes, in which Ctrl-C must be heard.
+    let submission = async || {
+        let (matches, registry) = (matches.clone(), registry.clone());
+        tokio::task::spawn_blocking(move || Submission::new(&matches, &registry)).await?
+    };
     match command {
         // These have more to do after Ctrl-C than to drop their work.
         Command::Run if global.has_cluster() => {
-            jobs::run(&global, submission()?, registry, interrupts).await
+            jobs::run(&global, interrupts.or(submission()).await?, registry, interrupts).await
         }
-        Command::Submit => jobs::submit(&global, submission()?, registry, interrupts).await,
+        Command::Submit => {
+            jobs::submit(&global, interrupts.or(submission()).await?, registry, interrupts).await
+        }
         Command::Cluster(command) => admin::cluster(command, interrupts).await,
 
-        Command::Run => interrupts.or(local_run::run(submission()?, registry)).await,
-        Command::Plan => interrupts.or(jobs::plan(&global, submission()?, registry)).await,
+        Command::Run => {
+            interrupts.or(async { local_run::run(submission().await?, registry).await }).await
+        }
+        Command::Plan => {
+            interrupts.or(async { jobs::plan(&global, submission().await?, registry).await }).await
+        }
         Command::Status { job } => interrupts.or(jobs::status(&global, job)).await,
         Command::Wait { job, output } => {
             interrupts.or(jobs::wait(&global, job, output, registry)).await
