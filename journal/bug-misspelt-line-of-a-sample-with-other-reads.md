@@ -5,10 +5,14 @@ another sample without a word.
 
 **Cause.** Only the sheet's samples were compared with the job's, and not its lines.
 
-**Fix.** Each map marks the read groups of its header. Before the commit, the job names the sheet's files and groups that it did not
+**Fix.** The map of a file's first split marks the read groups of its header. Before the commit, the job names the sheet's files and groups that it did not
 meet. It cannot refuse them, since a sheet may list lanes that are not in tonight's job, and such a line looks the same.
 
-**Test.** `a_misspelt_line_of_a_sheet_is_named_though_its_sample_has_other_reads`.
+At first a file of over 1,024 groups marked none, and turned the warning off for the whole job. It now marks those that the sheet names, and its kept pileups
+serve only a sheet that names the same ones.
 
-**Cost.** Version 5 has a few more fields, and a map output's report has up to nine bytes for each read group. A job with a file of over
-1,024 groups gets no warning about groups.
+**Test.** `a_misspelt_line_of_a_sheet_is_named_though_its_sample_has_other_reads` and
+`a_misspelt_line_of_a_sheet_is_named_however_many_read_groups_a_file_has`.
+
+**Cost.** Version 5 has a few more fields, and a map output's report has up to nine bytes for each read group. A file of over 1,024 groups
+is read again when the sheet begins or ceases to name one of them.

@@ -38,8 +38,6 @@ pub struct Roster {
 impl Cautions {
     /// The most that a client may send.
     pub const MAX_BYTES: usize = 32 << 20;
-    /// The mark of a file that has too many names to mark each, and so may have any.
-    pub const ANY_MARK: u64 = 0;
     const MAX_TEXTS: usize = 8;
     const MAX_QUOTED_LETTERS: usize = 400;
 
@@ -74,11 +72,9 @@ impl Cautions {
             warnings.extend(about(if_absent, listed.difference(labels)));
         }
         warnings.extend(about(&self.if_unmatched, unmatched.into_iter()));
-        if !marks.contains(&Cautions::ANY_MARK) {
-            let unmarked = self.marks.iter().filter(|(mark, _)| !marks.contains(mark));
-            let names = BTreeSet::from_iter(unmarked.map(|(_, name)| name));
-            warnings.extend(about(&self.if_unmarked, names.into_iter()));
-        }
+        let unmarked = self.marks.iter().filter(|(mark, _)| !marks.contains(mark));
+        let names = BTreeSet::from_iter(unmarked.map(|(_, name)| name));
+        warnings.extend(about(&self.if_unmarked, names.into_iter()));
         Ok(warnings)
     }
 

@@ -8,11 +8,14 @@
 use crate::Variants;
 use crate::input::{Header, ReadGroup, Samples};
 use crate::job::Counting;
-use crate::selection::SampleSheet;
+use crate::selection::{SampleSheet, checksum};
 use crate::window::{KEY_BYTES, WIDTH};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{ContentHash, Reusable};
 use std::borrow::Cow;
+
+/// More would weigh on the report of a map output, though few jobs ask for them.
+const MAX_MARKED_GROUPS: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 pub struct Note<'a> {
@@ -22,6 +25,8 @@ pub struct Note<'a> {
     /// Whether any of those has a group that the header does not list.
     saw_unlisted: bool,
     names: ContentHash,
+    /// A hash of the file's [`marks`].
+    marks: ContentHash,
     has_regions: bool,
     /// What the map skipped by an index. That moves its record boundaries, so its run joins up only
     /// with those that skipped exactly the same, even if another has all of its reads.
@@ -41,11 +46,22 @@ impl Note<'_> {
             saw_ungrouped,
             saw_unlisted,
             names: names_in_use(&header.samples, &header.read_groups, saw_ungrouped),
+            marks: hash(&marks(options, &header.read_groups)),
             has_regions: options.prepared.0.regions.is_some(),
             index_chunks: options.prepared.0.index_chunks.checksum(file),
         };
         postcard::to_stdvec(&note).expect("a vector can grow")
     }
+}
+
+/// The marks by which a job learns which of its sheet's read groups a file has. Those that the sheet does
+/// not name are marked too unless there are very many, since the run may be kept for another sheet.
+pub fn marks(options: &Variants, groups: &[ReadGroup]) -> Vec<u64> {
+    let sheet = options.prepared.0.sheet.as_ref();
+    let is_due = |id: &&[u8]| {
+        groups.len() <= MAX_MARKED_GROUPS || sheet.is_some_and(|it| it.names_group(id))
+    };
+    groups.iter().map(|group| &group.id[..]).filter(is_due).map(|id| checksum(&id)).collect()
 }
 
 /// A hash of every name that can be in a run's keys or labels.
@@ -65,8 +81,9 @@ impl Reusable for Counting {
 
     fn accepts(&self, file: &str, note: &[u8]) -> bool {
         let Ok(note) = postcard::from_bytes::<Note<'_>>(note) else { return false };
-        let Note { read_groups, saw_ungrouped, saw_unlisted, names, has_regions, index_chunks } =
-            note;
+        let Note {
+            read_groups, saw_ungrouped, saw_unlisted, names, has_regions, index_chunks, ..
+        } = note;
         let Ok(samples) = Samples::name(&self.options, file, &read_groups) else { return false };
         let prepared = &self.options.prepared.0;
         // Such a sample gets a column only if one of its reads lies in the job's regions.
@@ -74,6 +91,7 @@ impl Reusable for Counting {
         // Only the reads tell whether a line of the sheet is meant for such a group.
         let names_others = |sheet: &SampleSheet| sheet.names_other_groups_than(&read_groups);
         names == names_in_use(&samples, &read_groups, saw_ungrouped)
+            && note.marks == hash(&marks(&self.options, &read_groups))
             && !(saw_unlisted && prepared.sheet.as_ref().is_some_and(names_others))
             && !(has_undeclared && has_regions != prepared.regions.is_some())
             && index_chunks == prepared.index_chunks.checksum(file)

@@ -109,6 +109,43 @@ fn a_misspelt_line_of_a_sheet_is_named_though_its_sample_has_other_reads() {
     check();
 }
 
+/// The last sheet gives every group the sample that the first did, so only its marks tell the kept run
+/// from a new one.
+#[test]
+fn a_misspelt_line_of_a_sheet_is_named_however_many_read_groups_a_file_has() {
+    let sandbox = Sandbox::new();
+    write_lane(&sandbox, "lane1.sam");
+    sandbox.shell(
+        r"(grep ^@ lane1.sam; printf '@RG\tID:cell%s\tSM:one\n' $(seq 2000); grep -v ^@ lane1.sam) > cells.sam",
+    );
+    let warnings = |group: &str| {
+        sandbox.write("sheet", format!("sample,read_group\none,x\none,{group}\n"));
+        let job =
+            "run variants --reference ref.fa --sample-sheet sheet --overwrite -o out cells.sam";
+        sandbox.ok(job)["report"]["warnings"].to_string()
+    };
+    let check = || {
+        assert!(warnings("cel7").contains(": cel7"));
+        assert_eq!(warnings("cell7"), "[]");
+    };
+    check();
+    sandbox.up("--threads 1");
+    check();
+}
+
+/// The sheet is a pipe, which holds the preparation up as a large reference or an index's proof would.
+#[test]
+fn ctrl_c_is_heard_while_a_job_is_prepared() {
+    let sandbox = Sandbox::new();
+    write_lane(&sandbox, "lane1.sam");
+    sandbox.shell("mkfifo sheet");
+    let run =
+        sandbox.start("run variants --reference ref.fa --sample-sheet sheet -o out lane1.sam");
+    let _open = fs::File::options().write(true).open(sandbox.path("sheet")).unwrap();
+    run.press_ctrl_c();
+    run.ends_with(130);
+}
+
 #[test]
 fn kept_pileups_do_not_hide_a_group_that_only_the_reads_have() {
     let sandbox = Sandbox::new();

@@ -18,19 +18,16 @@ pub use read::{
 use crate::Variants;
 use crate::input::{Header, Samples};
 use crate::reference::{PageCache, Reference};
-use crate::reuse::Note;
+use crate::reuse::{Note, marks};
 use crate::selection::checksum;
 use crate::window::Window;
 use backlog::Backlog;
 use builder::PileupBuilders;
 use kernel::Kernel;
 use order::ReadOrder;
-use sluice_mapreduce::{Cautions, Emit, Failure, InputSplit, Result};
+use sluice_mapreduce::{Emit, Failure, InputSplit, Result};
 use std::fmt::Display;
 use std::ops::Range;
-
-/// More would weigh on every report of a map output.
-const MAX_MARKED_GROUPS: usize = 1024;
 
 /// Whether a read was counted, or why not.
 #[derive(Clone, Copy)]
@@ -75,6 +72,7 @@ impl<'a> Counter<'a> {
     ) -> Counter<'a> {
         if split.range.start == 0 {
             header.samples.declared().iter().for_each(|sample| out.label(sample));
+            marks(options, &header.read_groups).into_iter().for_each(|mark| out.mark(mark));
         }
         let memory_bytes = split.workspace.memory_bytes;
         let builders = PileupBuilders::new(&header.samples.names, out, memory_bytes / 3);
@@ -207,13 +205,6 @@ impl<'a> Counter<'a> {
         // A sample sheet grows every night, so each file says what the sheet has made of it.
         let Header { samples, read_groups, .. } = self.header;
         out.premise(checksum(&(samples.by_group(read_groups), samples.declared())));
-        // This is done without a sheet too, since the run may be kept for a job that has one.
-        match read_groups.len() {
-            ..=MAX_MARKED_GROUPS => {
-                read_groups.iter().for_each(|it| out.mark(checksum(&&it.id[..])))
-            }
-            _ => out.mark(Cautions::ANY_MARK),
-        }
         // A wrong index loses reads. Having none is a premise too, since it may have been deleted.
         out.premise(checksum(&self.options.prepared.0.index_chunks.checksum(self.file)));
         if self.saw_ungrouped {

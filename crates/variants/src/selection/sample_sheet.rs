@@ -89,6 +89,11 @@ impl SampleSheet {
         groups.map(Vec::as_slice).filter(|group| !group.is_empty())
     }
 
+    /// Whether a line names this read group without a file.
+    pub fn names_group(&self, group: &[u8]) -> bool {
+        self.0.get("").is_some_and(|groups| groups.contains_key(group))
+    }
+
     /// Says what is wrong, and what to do, if a line that is meant for this file misses its groups.
     pub fn check_groups(
         &self,
@@ -122,7 +127,7 @@ impl SampleSheet {
 
     /// Says what is wrong if a line names this group, which a read has but its header does not.
     pub fn check_unlisted(&self, group: &[u8]) -> std::result::Result<(), String> {
-        match self.0.get("").is_some_and(|groups| groups.contains_key(group)) {
+        match self.names_group(group) {
             false => Ok(()),
             true => Err(format!(
                 "the sample sheet names its read group {}, which the header lacks; \
