@@ -12,3 +12,6 @@ format, unless a sheet or `--pooled` settles it.
 **Test.** `a_repeated_read_group_never_gives_reads_to_another_sample`.
 
 **Cost.** Such a file from htsjdk, which was read rightly, is refused too.
+
+**Left.** The refusal. With the groups x, x and y, the number 1 is y from samtools and x from htsjdk. Only a guess at the writer, from the codecs that it happened to choose,
+could settle that, and a wrong guess gives reads to another person. `known-issues/sound-cram-with-a-repeated-read-group-is-refused` is expected to fail.

@@ -16,3 +16,5 @@ assembly has thousands. Nor can a reader demand that a slice of one contig vouch
 **Test.** `known-issues/cram-slice-of-several-contigs-under-a-false-m5` is expected to fail.
 
 **Left.** The bug, if the two references differ only where no slice of one contig lies. Write CRAM with `embed_ref=1` or `multi_seq_per_slice=0` to rule it out.
+
+An independent check agrees. `known-issues/sound-cram-without-m5-is-refused` makes two such equal files, under a header without `M5`.

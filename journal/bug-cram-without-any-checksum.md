@@ -13,3 +13,6 @@ refused. The wrong reference cannot be detected, and a warning would leave the w
 
 **Cost.** Sound files are refused too if their header has no `M5`, as htsjdk allows, until `samtools reheader` adds them. A
 slice of several contigs under a false `M5` still passes: [the file holds nothing else to check](bug-cram-under-a-false-m5.md).
+
+**Left.** That refusal cannot be lifted. Reads that agree with one reference and reads that agree with another of the same lengths give the same records, so a reader that
+answers the sound file also answers the other wrongly. `known-issues/sound-cram-without-m5-is-refused` shows that the two files are equal byte for byte, and is expected to fail.

@@ -19,3 +19,5 @@ end, FASTQ between records, gzip between members, and a reference that lost only
 `known-issues/sam-cut-at-the-end-of-a-line` and `known-issues/gzip-cut-between-members` are expected to fail.
 
 **Left.** The bug. BAM, CRAM and `bgzip` have end markers, and are refused if they are cut, unless the cut is just where two whole files were joined.
+
+An independent check read the argument and found no gap in it.

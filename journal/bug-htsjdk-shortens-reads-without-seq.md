@@ -16,3 +16,5 @@ the default flags leave out.
 
 **Left.** With another `--min-baseq` no count depends on these reads. One that lies wholly on `N`s has lost its CIGAR, and the report
 counts it as unmapped.
+
+An independent check read the fix. It refuses nothing under the default `--min-baseq`, and no record that stores its length.
