@@ -33,4 +33,5 @@ It added `divided_windows_count_mates_once`, and found that [CRAM 3.1 was refuse
 
 It also judged the changed tests to be as strict as before. The two lines of `samtools_differs_where_the_documents_say` still assert exact counts, which are now samtools' own.
 The two oracles still decide every entry, share no code with the job, and leave an entry out under the old conditions and one more. `awkward_pairs_follow_the_written_rule` has
-the same seed, size and comparisons. Only its reads have three names now, so that they meet; the new test has 1, 5 and 500.
+the same seed, size and comparisons. Only its reads have three names now, so that they meet; the new test has 1, 5 and 500. It showed one fault in the oracle of `mpileup.rs`, which took a read that begins past
+its contig's end for a mate, though samtools and the job both drop it.

@@ -168,6 +168,7 @@ fn tidy(cigar: &str) -> String {
 struct Paired<'a> {
     name: &'a str,
     contig: &'a str,
+    start: u64,
     is_later: bool,
     cut: u64,
     /// What it spans of its own half, from where it says that its mate begins.
@@ -190,7 +191,7 @@ impl Paired<'_> {
         let is_later = start > mate || start == mate && flags & 0xc0 == 0x40;
         let cut = start.max(mate).max(start.min(mate) + if length <= 600 { length / 2 } else { 0 });
         let own = if is_later { cut..end } else { mate..end.min(cut) };
-        passes.then_some(Paired { name: fields[0], contig: fields[2], is_later, cut, own })
+        passes.then_some(Paired { name: fields[0], contig: fields[2], start, is_later, cut, own })
     }
 }
 
@@ -204,7 +205,11 @@ fn pile_up(
         contigs.iter().map(|(name, length)| format!("@SQ\tSN:{name}\tLN:{length}\n")).collect();
     bench.write("sample.sam", header + reads);
     let Rules { exclude_flags, min_mapq, min_baseq, .. } = rules;
-    let pairs = Vec::from_iter(reads.lines().filter_map(|line| Paired::parse(line, rules)));
+    let mut pairs = Vec::from_iter(reads.lines().filter_map(|line| Paired::parse(line, rules)));
+    // samtools drops a read that begins past its contig's end, as we do, so it is nobody's mate.
+    pairs.retain(|read| {
+        contigs.iter().any(|it| it.0 == read.contig && read.start <= it.1.parse().unwrap())
+    });
     let mut by_name = BTreeMap::<_, Vec<_>>::new();
     pairs.iter().for_each(|read| by_name.entry(read.name).or_default().push(read));
     // mpileup cannot print which read an entry is of, but it can print a tag.
