@@ -10,6 +10,9 @@ export RUSTUP_TOOLCHAIN := $(PINNED)
 endif
 endif
 
+# No test may ask a cloud's metadata service for keys. See also .cargo/config.toml.
+export AWS_METADATA_ENDPOINT := http://127.0.0.1:1
+
 .PHONY: build build-tests demo dist golden test test-deploy test-known-issues lint setup
 
 build:

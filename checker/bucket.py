@@ -18,6 +18,7 @@ def configure():
         AWS_ENDPOINT_URL=f"http://10.3.0.1:{PORT}",
         AWS_ACCESS_KEY_ID=KEY,
         AWS_SECRET_ACCESS_KEY=SECRET,
+        AWS_METADATA_ENDPOINT="http://127.0.0.1:1",
     )
 
 

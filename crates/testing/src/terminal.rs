@@ -47,7 +47,8 @@ impl Terminal {
     }
 
     fn within(folder: TempDir, program: PathBuf) -> Terminal {
-        let environment = Vec::new();
+        // Without keys, a program would ask the cloud's metadata service for some.
+        let environment = vec![("AWS_METADATA_ENDPOINT", "http://127.0.0.1:1".into())];
         Terminal { program, launcher: None, timeout: HANG, folder, environment, user: None }
     }
 
@@ -90,6 +91,11 @@ impl Terminal {
     /// Sets a variable for all further commands.
     pub fn set(&mut self, name: &'static str, value: impl Into<String>) {
         self.environment.push((name, value.into()));
+    }
+
+    /// The variables that tell its commands how to reach S3. Of two with one name the later counts.
+    pub fn s3_settings(&self) -> Vec<(&'static str, String)> {
+        self.environment.iter().filter(|(name, _)| name.starts_with("AWS_")).cloned().collect()
     }
 
     fn command(&self, program: impl AsRef<OsStr>) -> Command {

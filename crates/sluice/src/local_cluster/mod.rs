@@ -32,6 +32,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub struct LocalCluster {
     #[serde(skip)]
     dir: PathBuf,
+    /// Variables for the nodes that it starts, beside those of this process.
+    #[serde(skip)]
+    pub environment: Vec<(&'static str, String)>,
     program: PathBuf,
     nodes: Vec<Node>,
 }
@@ -71,7 +74,7 @@ impl LocalCluster {
         let dir = dir.canonicalize()?;
         let names = layout::write(&dir, shape).inspect_err(|_| drop(fs::remove_dir_all(&dir)))?;
         let nodes = names.into_iter().map(|name| Node { name, process: None }).collect();
-        let cluster = LocalCluster { dir, program: program.into(), nodes };
+        let cluster = LocalCluster { dir, environment: Vec::new(), program: program.into(), nodes };
         cluster.record()?;
         Ok(cluster)
     }
@@ -206,6 +209,7 @@ impl LocalCluster {
         let mut command = Command::new(&self.program);
         command
             .current_dir(&self.dir)
+            .envs(self.environment.clone())
             .args([node.command(), "--config"])
             .arg(self.dir.join(format!("{name}.toml")));
         // These are about whichever cluster the user was a client of before.

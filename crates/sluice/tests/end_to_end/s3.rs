@@ -439,11 +439,7 @@ fn a_write_of_over_two_minutes_behind_the_switch_is_finished() {
     // The library's own wait for an answer is shortened, so that the test need not sit it out too.
     sandbox.set("AWS_READ_TIMEOUT", "5s");
     sandbox.up("--schedulers 1 --workers 2 --threads 1");
-    // The workers are restarted by a command, which gives them the sandbox's keys and endpoint.
-    sandbox.signal("worker", Signal::KILL);
-    until("the workers have left", || sandbox.workers_up() == 0);
-    sandbox.shell("sed -i '$a storage-behind-switch = true' cluster/worker-*.toml");
-    sandbox.ok("cluster up --dir cluster");
+    sandbox.reconfigure_workers("$a storage-behind-switch = true");
     sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{port}"));
     sandbox.set("AWS_READ_TIMEOUT", "2m");
     sandbox.shell("seq 100000 >text");
@@ -533,4 +529,21 @@ fn a_job_waits_while_its_input_on_s3_is_out_of_reach() {
     drop(closed);
     sandbox.ok("wait 1 -o out");
     assert_eq!(sandbox.parts("out"), b"word\t1000\n");
+}
+
+#[test]
+fn a_restarted_node_keeps_its_settings_for_s3_and_asks_no_cloud_for_keys() {
+    let mut sandbox = Sandbox::new();
+    sandbox.set("AWS_ACCESS_KEY_ID", "first");
+    sandbox.up("--schedulers 1 --workers 2 --threads 1");
+    sandbox.set("AWS_ACCESS_KEY_ID", "second");
+    sandbox.reconfigure_workers("");
+    let record = fs::read(sandbox.path("cluster/sluice-cluster.json")).unwrap();
+    let record: serde_json::Value = serde_json::from_slice(&record).unwrap();
+    for node in record["nodes"].as_array().unwrap() {
+        let variables = fs::read(format!("/proc/{}/environ", node["process"]["pid"])).unwrap();
+        for due in ["AWS_ACCESS_KEY_ID=first", "AWS_METADATA_ENDPOINT=http://127.0.0.1:1"] {
+            assert!(variables.split(|it| *it == 0).any(|it| it == due.as_bytes()), "{due}");
+        }
+    }
 }

@@ -11,13 +11,15 @@ use std::fs::{self, File};
 use std::io::Read;
 use std::ops::{Deref, DerefMut};
 use std::path::PathBuf;
+use std::sync::Mutex;
 
 pub use sluice_testing::{Running, has_tool, until};
 
 pub const VARIANTS: &str = "variants --reference cohort/reference.fa";
 pub const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/python/bin/python");
 
-pub struct Sandbox(Terminal);
+/// The second part is the settings for S3 with which the cluster was started.
+pub struct Sandbox(Terminal, Mutex<Vec<(&'static str, String)>>);
 
 impl Deref for Sandbox {
     type Target = Terminal;
@@ -45,11 +47,11 @@ impl Sandbox {
     }
 
     pub fn of(program: PathBuf) -> Sandbox {
-        Sandbox(Terminal::new(program))
+        Sandbox(Terminal::new(program), Mutex::default())
     }
 
     pub fn in_memory() -> Sandbox {
-        Sandbox(Terminal::in_memory(env!("CARGO_BIN_EXE_sluice").into()))
+        Sandbox(Terminal::in_memory(env!("CARGO_BIN_EXE_sluice").into()), Mutex::default())
     }
 
     pub fn unprivileged() -> Sandbox {
@@ -87,11 +89,15 @@ impl Sandbox {
     /// Starts a cluster. Unless told otherwise it has three schedulers, so killing two stops it.
     pub fn up(&self, options: &str) {
         let schedulers = if options.contains("--schedulers") { "" } else { "--schedulers 3" };
+        *self.1.lock().unwrap() = self.s3_settings();
         self.ok(&format!("cluster up --dir cluster {schedulers} {options}"));
     }
 
+    /// The nodes that this starts again get the keys and the endpoint for S3 that they had before.
     pub fn cluster(&self) -> LocalCluster {
-        LocalCluster::open(&self.path("cluster")).unwrap()
+        let mut cluster = LocalCluster::open(&self.path("cluster")).unwrap();
+        cluster.environment = [self.s3_settings(), self.1.lock().unwrap().clone()].concat();
+        cluster
     }
 
     pub fn job_count(&self) -> usize {
