@@ -12,5 +12,6 @@ that it proposes. It measures again only if that bound passes 384 MiB, and at mo
 **Test.** `several_analysts_together_cannot_fill_the_log_or_shut_out_one_who_has_little`.
 
 **Cost.** Below 384 MiB nobody is refused. By arithmetic, a data set of 60 TB in blocks of 256 MiB and its job count for 22 MB.
+A measurement stops the leader for as long as it takes to go through the metadata, which was not timed.
 
 **Left.** Operators are not refused. Neither are a job's end, an upload that has begun, and the further copies of a sealed adoption.
