@@ -1,20 +1,28 @@
 # Different files at one path were mixed
 
 **How it showed.** An independent check gave the machines different files with one path, length and time of writing. The job counted
-70% of one and 30% of the other, with status 0.
+70% of one and 30% of the other, with status 0. A first fix compared a sample of each file, and files of 16 MB that differed only
+between its pieces were still mixed.
 
-**Cause.** Nothing but the length and that time can be compared between machines without reading.
+**Cause.** Nothing but the length and that time was compared between machines, and then nothing but the sample.
 
-**Fix.** A worker that maps a part of a shared file first hashes sixteen pieces of 8 to 64 KiB, spread over all of it, once in each job.
-That is the whole of a file of up to 1 MiB, and a sixteenth of a longer one, between 128 KiB and 1 MiB. A sample of 1 MiB of every
-file would see more of those under 16 MiB, but made a small second night read two thirds of its input.
-The hash goes with the run, also when that is kept, and the leader fails the job if a file
-has two.
+**Fix.** Every run of a shared file carries a witness (`worker/src/witness.rs`). Its *view* is a hash of the file's inode, length and times,
+and of a name for its file system: the kind and the source of a network file system, or else the kernel's boot id and the device. So equal inode
+numbers on two machines' own disks are never one view. Runs of one view need nothing more, and nothing more is read.
 
-**Test.** `own_copies::different_files_of_one_path_and_length_and_time_are_not_mixed`.
+When the leader meets two views of a file (`coordinator/src/job/input/witnesses.rs`), it begins that file again, and from then on has
+workers hash all of each file that they map a part of. It takes a run only if its view or its hash is that of the file's first, and fails
+the job if two hashes differ. A worker hashes each view once, and kept runs keep the hash. This also covers storage behind the switch, and
+a whole file that is mapped again on another machine, for which no sample was taken.
 
-**Cost.** Up to 1 MiB more is read for each worker and file, and version 5 has two more fields.
+Hashing only what each split has read would not do: it shows nothing unless some machine reads all of its own copy as well.
 
-**What remains.** Larger files that differ only between the pieces still pass, and so does a file that only the client has
-otherwise. To prove them equal, every machine that reads a split would have to read the whole file, and the client too. That is what
-`data adopt` does, once.
+**Test.** `own_copies::large_files_that_differ_in_one_word_of_each_split_are_not_mixed` counted 11 of 15 words without the fix. The
+other tests of `own_copies` cover small files, equal copies and kept pileups.
+
+**Cost.** Where machines have copies of their own, or mount one file system under different names, each worker reads all of every file that
+it maps a part of. One such machine brings that on all workers of the job, and what was mapped before it was noticed may be mapped again.
+Version 5 has four more fields. A true shared file system is read less than with the sample.
+
+**Left.** The client's file is not read, so if only the client has another, the answer is that of the workers' file. The name of a network
+file system was tested on tables of mounts, and not on a real server.

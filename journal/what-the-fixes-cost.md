@@ -16,7 +16,7 @@ A first night now waits until every copy has been compared, so it reads its inpu
 cost, since one reading takes 25 s. The rest was not looked into.
 
 The second night's two seconds were not traced. A likely cause is that each worker [samples every shared file](bug-different-files-at-one-path.md)
-that it maps a part of. That sample has since been made smaller for files of 1 to 16 MiB, and the benchmark was not timed again.
+that it maps a part of. No sample is read any more, but the benchmark was not timed again on a quiet machine.
 
 The other benchmarks were not repeated. The figures elsewhere in these documents are from before the fixes. What each fix costs in
 availability, formats or protocol is on [its own page](bugs.md).

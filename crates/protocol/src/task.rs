@@ -83,13 +83,22 @@ pub struct Accumulators {
     /// this job's.
     #[serde(default, with = "since::Field::<5>")]
     pub has_foreign_counters: bool,
-    /// For a run of a part of a shared file, a hash of some pieces of all of that file. Runs that
-    /// differ in it were read from different files at one path. It is not [absorbed](Self::absorb).
+    /// For a run of a shared file, which file at that path it was read from. It is not
+    /// [absorbed](Self::absorb).
     #[serde(default, with = "since::Field::<5>")]
-    pub glance: Option<u64>,
+    pub witness: Option<Witness>,
     /// Hashes of names that the input has, for the job's [cautions](crate::Cautions::marks).
     #[serde(default, with = "since::Field::<5>")]
     pub marks: BTreeSet<u64>,
+}
+
+/// What shows that two runs of one path were read from the same bytes: either field, if it is equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    /// A hash of the file system's name, and of the file's inode, length and times.
+    pub view: u64,
+    /// The hash of all of the file, if the leader has asked for it.
+    pub hash: Option<ContentId>,
 }
 
 /// The [`Accumulators`] that are recorded for each file of an output. A file that gives a later job
@@ -193,6 +202,9 @@ pub struct MapTask {
     pub wants_trial: bool,
     /// How to keep its run for later jobs, if at all.
     pub keep: Option<crate::KeepAs>,
+    /// Whether the [`Witness`] of its run needs a hash.
+    #[serde(with = "since::Field::<5>")]
+    pub wants_hash: bool,
 }
 
 impl MapTask {
@@ -222,6 +234,9 @@ pub struct InputCheck {
     pub content: ContentId,
     /// Where to read its end.
     pub source: Source,
+    /// Whether the [`Witness`] of each kept run that is offered for it needs a hash.
+    #[serde(with = "since::Field::<5>")]
+    pub wants_hash: bool,
 }
 
 /// Which of two splits goes first on a worker.
@@ -306,9 +321,9 @@ pub struct FlushedSplit {
     pub labelling: Labelling,
     /// Whether it was not mapped, but taken from kept runs.
     pub is_reused: bool,
-    /// Its [`Accumulators::glance`].
+    /// Its [`Accumulators::witness`].
     #[serde(with = "since::Field::<5>")]
-    pub glance: Option<u64>,
+    pub witness: Option<Witness>,
 }
 
 /// The sorted records of one map output for one partition.

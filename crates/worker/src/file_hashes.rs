@@ -59,6 +59,10 @@ impl Stamp {
         self.inode.1
     }
 
+    pub fn device(&self) -> u64 {
+        self.inode.0
+    }
+
     /// Its `ctime`.
     pub fn changed(&self) -> SystemTime {
         SystemTime::UNIX_EPOCH + Duration::from_nanos(self.changed_ns.max(0) as u64)

@@ -158,10 +158,13 @@ impl Input {
         if let Backing::Plain(plain) = &self.backing { plain.finish_hashing() } else { None }
     }
 
-    /// See [`Sightings::glance`]. Storage behind the switch is the same for every worker.
-    pub fn glance(&self, seen: &Sightings) -> Result<Option<u64>> {
-        let Backing::Plain(plain) = &self.backing else { return Ok(None) };
-        seen.glance(plain, self.bytes).map(Some)
+    /// See [`Sightings::view`]. An object on S3 needs none, since every read names its ETag.
+    pub fn view(&self, seen: &Sightings) -> Option<u64> {
+        match &self.backing {
+            Backing::Plain(plain) => Some(plain.view(seen)),
+            Backing::Shared(shared) => shared.plain().map(|plain| plain.view(seen)),
+            Backing::Blobs { .. } => None,
+        }
     }
 
     pub fn bytes(&self) -> u64 {

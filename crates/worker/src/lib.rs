@@ -47,6 +47,7 @@ mod sync_timer;
 mod tasks;
 mod unproved;
 mod withdrawals;
+mod witness;
 mod worker;
 
 pub use config::Config;

@@ -163,6 +163,11 @@ impl Plain {
         Seen { file, inode: self.opened.inode() }
     }
 
+    /// See [`Sightings::view`].
+    pub fn view(&self, seen: &Sightings) -> u64 {
+        seen.view(self.opened)
+    }
+
     /// Whether any write from now on is sure to change the [`Plain::stamp`].
     pub fn would_show_changes(&self) -> bool {
         !file_hashes::is_recent(self.opened.changed_ns) && shows_next_write(&self.file)

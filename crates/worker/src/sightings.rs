@@ -6,38 +6,37 @@
 //! own at the same path. So a worker compares those with what it saw itself before. At first sight it
 //! can only ask whether the `ctime` is later than the job's first read, on any worker.
 //!
-//! Machines may also have had different files at that path all along. So each worker hashes some
-//! pieces of a file that it shares with others, and the leader compares those hashes.
+//! Machines may also have had different files at that path all along, which a [witness] shows.
 
 use crate::file_hashes::Stamp;
 use crate::lock;
-use crate::plain::{Plain, changed};
+use crate::plain::changed;
+use crate::witness::{self, ViewHashes};
 use sluice_mapreduce::Result;
-use sluice_protocol::{Failure, PlainFile, short_hash};
+use sluice_protocol::{Failure, PlainFile};
 use std::collections::HashMap;
 use std::sync::Mutex;
 use std::time::{Duration, SystemTime};
 
 /// A `ctime` that lies further ahead than this is of a clock that cannot be compared with ours.
 const MAX_SKEW: Duration = Duration::from_secs(60);
-/// A glance takes in so many pieces, which cover all of a file of up to 1 MiB. Every worker reads them,
-/// so of a longer file they are a sixteenth, but at least 128 KiB and at most 1 MiB.
-const PIECES: u64 = 16;
-const MIN_PIECE_BYTES: u64 = 8 << 10;
-const MAX_PIECE_BYTES: u64 = 64 << 10;
 
 pub struct Sightings {
     /// When the job's first worker was told of it, by this machine's clock.
     began: SystemTime,
     /// The inode and the `ctime` at each path.
     files: Mutex<HashMap<String, (u64, i64)>>,
-    glances: Mutex<HashMap<String, u64>>,
+    /// The name of the file system on each device.
+    file_systems: Mutex<HashMap<u64, String>>,
+    /// For the files that could be written without a trace, whose hashes must not outlive the job.
+    pub view_hashes: ViewHashes,
 }
 
 impl Sightings {
     pub fn new(age: Duration) -> Sightings {
         let began = SystemTime::now().checked_sub(age).unwrap_or(SystemTime::UNIX_EPOCH);
-        Sightings { began, files: Mutex::default(), glances: Mutex::default() }
+        let (files, file_systems, view_hashes) = Default::default();
+        Sightings { began, files, file_systems, view_hashes }
     }
 
     /// Fails if the job may have read another version of this file.
@@ -54,23 +53,12 @@ impl Sightings {
         Ok(())
     }
 
-    /// A hash of pieces that are spread evenly from the first byte of a file to its last.
-    pub fn glance(&self, file: &Plain, bytes: u64) -> Result<u64> {
-        let path = file.stamp().file.path;
-        if let Some(glance) = lock(&self.glances).get(&path) {
-            return Ok(*glance);
-        }
-        let length = match bytes.div_ceil(PIECES) {
-            all @ ..=MAX_PIECE_BYTES => all,
-            all => (all / 16).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES),
-        };
-        let (mut pieces, last) = (vec![0; (PIECES * length) as usize], bytes - length);
-        for (number, piece) in (0..).zip(pieces.chunks_mut(length.max(1) as usize)) {
-            file.read_exact_at(last.min(number * last.div_ceil(PIECES - 1)), piece)?;
-        }
-        let glance = short_hash(&pieces) as u64;
-        lock(&self.glances).insert(path, glance);
-        Ok(glance)
+    /// See [`witness::view`].
+    pub fn view(&self, file: Stamp) -> u64 {
+        let mut names = lock(&self.file_systems);
+        let name =
+            names.entry(file.device()).or_insert_with(|| witness::file_system(file.device()));
+        witness::view(name, file)
     }
 }
 

@@ -15,6 +15,7 @@ use crate::pool::{Pool, TaskThread};
 use crate::run_queues::{Queue, Ticket};
 use crate::state::{Effect, OpenJob, Task, Work, WorkerState};
 use crate::storage_slots::StorageSlots;
+use crate::witness::ViewHashes;
 use crate::{Config, lock, tasks};
 use sluice_mapreduce::{Host, LocalPool, Registry};
 use sluice_protocol::*;
@@ -36,6 +37,7 @@ pub struct Worker {
     pub host: Host,
     pub mounts: Mounts,
     pub hashes: FileHashes,
+    pub view_hashes: ViewHashes,
     /// See [`FileId::machine`].
     pub machine: u64,
     pub budget: Budget,
@@ -74,6 +76,7 @@ impl Worker {
             hashes: FileHashes::new(HashFolder::open(
                 store.scratch().with_file_name("chunk-hashes"),
             )),
+            view_hashes: ViewHashes::default(),
             machine: FileId::machine(&config.machine()),
             store,
             kept,

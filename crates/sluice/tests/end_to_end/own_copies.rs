@@ -1,6 +1,6 @@
 //! A site may put a copy of a shared file at the same path on each machine.
 
-use crate::sandbox::{Sandbox, has_tool, until};
+use crate::sandbox::{Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
 
 /// Starts workers 2 and 3 with `own` in place of `data`, and waits until they have joined.
@@ -45,4 +45,36 @@ fn different_files_of_one_path_and_length_and_time_are_not_mixed() {
     // On a busy machine, one kind of worker may map every split.
     let is_one_file = ["old\n", "new\n"].contains(&said.as_str());
     assert!(is_one_file || said.contains("data/text is not the same"), "{said}");
+}
+
+#[test]
+fn large_files_that_differ_in_one_word_of_each_split_are_not_mixed() {
+    let Some(sandbox) = first_worker_alone() else { return };
+    // No sixteen pieces of 64 KiB that are spread evenly over the file have any of these words.
+    let (old, words) = ("old\n".repeat(4_000_000), (0..15).map(|at| 4 * (at * 265_576 + 130_000)));
+    let mut new = old.clone();
+    words.for_each(|at| new.replace_range(at..at + 3, "new"));
+    sandbox.write("data/text", old);
+    sandbox.write("own/text", new);
+    let said = sandbox.shell(&format!(
+        "touch -r data/text own/text {START_OTHERS}
+        sluice run stream --mapper 'sleep 0.1; grep new || true' --reducer 'wc -l' --reducers 1 \
+            --split-size 500kB -o out data/text 2>said >&2 && cat out/part-* || cat said"
+    ));
+    let is_one_file = ["", "0", "15"].contains(&said.trim());
+    assert!(is_one_file || said.contains("data/text is not the same"), "{said}");
+}
+
+#[test]
+fn equal_copies_are_compared_and_their_kept_pileups_are_reused() {
+    let Some(sandbox) = first_worker_alone() else { return };
+    let expected = sandbox.cohort(6_000_000);
+    sandbox.shell(&format!(
+        "mv cohort/*.bam* data; cp -a data own {START_OTHERS}
+        for night in 1 2; do
+            sluice run {VARIANTS} --split-size 100kB -o night-$night data/*.bam || exit
+        done"
+    ));
+    assert!(sandbox.vcf("night-1") == expected && sandbox.vcf("night-2") == expected);
+    assert!(sandbox.status(2).report.reused_bytes > 0);
 }

@@ -160,7 +160,7 @@ impl<D: Disk> Flush<D> {
                 watermark,
                 labelling,
                 is_reused,
-                glance: accumulators.glance,
+                witness: accumulators.witness,
             });
             runs.push(run);
         }

@@ -77,6 +77,7 @@ impl Driver {
         let task = MapTask {
             wants_trial: false,
             is_unchecked: false,
+            wants_hash: false,
             attempt: AttemptId(attempt),
             split: Split { file: 0, range: attempt..attempt + 1 },
             name: String::new(),
@@ -468,7 +469,14 @@ impl Driver {
 
     fn offer(&mut self) {
         let (name, source) = (String::new(), Source::Blobs(Vec::new()));
-        let file = InputCheck { file: 0, name, file_bytes: 100, content: ContentId(0), source };
+        let file = InputCheck {
+            file: 0,
+            name,
+            file_bytes: 100,
+            content: ContentId(0),
+            source,
+            wants_hash: false,
+        };
         self.obey(FromLeader::FindKept(
             JOB,
             vec![KeptQuery { file, keys: vec![FILE], reread: Reread::default() }],

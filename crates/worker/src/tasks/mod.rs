@@ -83,7 +83,7 @@ struct Runner<'a> {
 impl Runner<'_> {
     fn check(&mut self, files: &[InputCheck]) -> Result<Product<Store>> {
         let mut failures = Vec::new();
-        for &InputCheck { file, ref name, file_bytes, content, ref source } in files {
+        for &InputCheck { file, ref name, file_bytes, content, ref source, .. } in files {
             self.executor()?;
             let checked =
                 Input::open(self.worker, self.job, source, file_bytes).and_then(|input| {
@@ -119,11 +119,10 @@ impl Runner<'_> {
             && shows_changes
             && self.worker.update(|state| state.keeps_runs());
         let keep = task.keep.filter(|_| can_keep);
-        let is_part = split.range != (0..file_bytes);
-        let glance = match source {
-            Source::Plain(_) if is_part => input.glance(&self.context.sightings)?,
-            _ => None,
-        };
+        let before = Instant::now();
+        let witness = self.witness(source, &input, shows_changes, task.wants_hash)?;
+        // Hashing says nothing of how fast the worker maps.
+        let began = began + before.elapsed();
         let call =
             |file| Call::Map { file, range: split.range.clone(), first, keep: keep.is_some() };
         let (result, reading, contents): (_, Duration, Option<_>) =
@@ -142,7 +141,7 @@ impl Runner<'_> {
         let MapResult { run, boundaries, mut accumulators, sample, skew_sample, watermark } =
             result;
         accumulators.premises.extend(premise_of(task, &input, shows_changes));
-        accumulators.glance = glance;
+        accumulators.witness = witness;
         let (run, elapsed) = (self.keep(run)?, began.elapsed());
         let took = elapsed.saturating_sub(self.thread.paused_for().saturating_sub(paused_before));
         let mapped = Mapped {
@@ -170,6 +169,23 @@ impl Runner<'_> {
             kept: Vec::from_iter(kept),
             is_reused: false,
         })))
+    }
+
+    /// Which file this worker has at the path of a shared one.
+    fn witness(
+        &mut self,
+        source: &Source,
+        input: &Input,
+        shows_changes: bool,
+        wants_hash: bool,
+    ) -> Result<Option<Witness>> {
+        let (worker, context) = (self.worker, self.context.clone());
+        let Source::Plain(_) = source else { return Ok(None) };
+        let Some(view) = input.view(&context.sightings) else { return Ok(None) };
+        let hashes =
+            if shows_changes { &worker.view_hashes } else { &context.sightings.view_hashes };
+        let hash = wants_hash.then(|| hashes.hash(view, input, || self.executor().map(drop)));
+        Ok(Some(Witness { view, hash: hash.transpose()? }))
     }
 
     /// Tries the job's stages on a run. If they fail, the planner does without them.

@@ -155,6 +155,7 @@ pub fn task_over(attempt: u64, path: &Path) -> MapTask {
     MapTask {
         wants_trial: false,
         is_unchecked: false,
+        wants_hash: false,
         attempt: AttemptId(attempt),
         split: Split { file: 0, range: 0..metadata.len() },
         name: "input".into(),

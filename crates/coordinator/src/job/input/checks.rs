@@ -79,6 +79,7 @@ impl InputChecks {
             file_bytes: locality.file(file).bytes,
             content: locality.identity(file).id(),
             source: locality.source(replicas, file, &[end_of(locality, file)], worker),
+            wants_hash: false,
         };
         let checks = files.iter().map(check).collect();
         if !files.is_empty() {

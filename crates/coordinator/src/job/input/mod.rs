@@ -31,6 +31,7 @@ mod stalls;
 mod start;
 pub(super) mod strata;
 mod twins;
+mod witnesses;
 
 pub(super) use outputs::MapEvent;
 
@@ -62,6 +63,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use strata::Strata;
 use twins::Twins;
+use witnesses::Witnesses;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) struct MapStage {
@@ -82,8 +84,7 @@ pub(super) struct MapStage {
     /// The same for those that are being recomputed, without the splits that already have been.
     lost: BTreeMap<MapOutputId, Lineage>,
     labels: Labels,
-    /// The [`FlushedSplit::glance`] of each file, and the worker that first told it.
-    glances: BTreeMap<u32, (u64, NodeId)>,
+    witnesses: Witnesses,
     /// Present until the plan is chosen.
     sample: Option<KeySample>,
     strata: Strata,
@@ -98,7 +99,7 @@ impl MapStage {
             input: InputCoverage::new(files.iter().map(|file| file.bytes)),
             order: InputOrder::new(files.iter().map(|file| file.bytes)),
             labels: Labels::default(),
-            glances: BTreeMap::new(),
+            witnesses: Witnesses::default(),
             checks: InputChecks::new(files.len()),
             locality: InputLocality::new(files, cluster),
             readers: Readers::default(),

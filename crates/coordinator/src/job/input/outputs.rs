@@ -149,10 +149,15 @@ impl MapStage {
             Some(lost) => replaces == Some(id) && lost.splits.len() == splits.len(),
             None => replaces.is_some() || !splits.iter().any(touches_lost),
         };
-        if !fits || !is_unmixed || !in_range || !agrees_with_lost || !are_distinct(&splits) {
-            return attempts.into_iter().for_each(|attempt| self.abandon(cx, attempt));
+        let is_sound = fits && is_unmixed && in_range && agrees_with_lost && are_distinct(&splits);
+        if !is_sound || !self.are_witnessed(cx, worker, &splits) {
+            for attempt in attempts {
+                if self.attempts.get(attempt).is_some() {
+                    self.abandon(cx, attempt);
+                }
+            }
+            return;
         }
-        splits.iter().for_each(|split| self.compare_glance(cx, worker, split));
         if attempts.len() < splits.len() {
             self.shares.invalidate();
         }
@@ -189,20 +194,6 @@ impl MapStage {
         files.into_iter().for_each(|file| self.verify(cx, file));
         if cx.job.base.is_some() && self.is_complete() {
             cx.compare_all_with_base(&self.labellings());
-        }
-    }
-
-    /// Fails the job if a split was read from another file than the others of its path.
-    fn compare_glance(&mut self, cx: &mut Context, worker: NodeId, flushed: &FlushedSplit) {
-        let (file, Some(glance)) = (flushed.split.file, flushed.glance) else { return };
-        let (first, witness) = *self.glances.entry(file).or_insert((glance, worker));
-        if glance != first {
-            let [one, other] = [witness, worker].map(|it| &cx.cluster.workers()[it].name);
-            let name = &self.locality.file(file).name;
-            cx.job.fail(format!(
-                "{name} is not the same as {one} and as {other} read it; give every machine the \
-                 same file, or if it has changed, submit the job again with --reuse none"
-            ));
         }
     }
 

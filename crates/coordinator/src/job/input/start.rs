@@ -192,6 +192,7 @@ impl MapStage {
             source,
             content: self.locality.identity(split.file).id(),
             first: self.input.known_start(split),
+            wants_hash: self.witnesses.wants_hash(split.file, split.range == (0..file.bytes)),
             likely_first: self.input.likely_start(split),
             wants_trial: (self.sample.as_ref()).is_some_and(|it| {
                 policy::partitioning::wants_trial(&self.view(cx.job, cx.cluster), it)
