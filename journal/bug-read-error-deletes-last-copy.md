@@ -7,7 +7,7 @@
 **Fix.** No read deletes anything. The file moves to `damaged/` and is read again after a second, and then at growing
 intervals of up to a minute. It counts again if it matches. It goes when the leader says that the blob has enough good
 copies (`DropDamaged`, which never touches a good copy) or that it is garbage. Two copies that are damaged in different
-chunks are both kept, but Sluice does not join them.
+chunks are both kept, and [joined](bug-copies-damaged-in-different-chunks.md).
 
 **Test.** `a_last_copy_that_fails_a_read_is_kept_and_counts_again_when_the_fault_has_passed`,
 `a_copy_that_fails_a_read_is_kept_and_counts_again_once_it_reads_well`, and the simulator's variation `failing-reads`.

@@ -477,6 +477,10 @@ pub const SPARE_COPIES: usize = 1;
 pub const REPAIRS_PER_SLOT: usize = 4;
 /// A copy that has failed is tried again after this long.
 pub const REPAIR_BACKOFF: Duration = Duration::from_millis(500);
+/// Damaged copies that could not be joined are tried again, since a read that failed may succeed. The
+/// wait doubles from the first of these up to the second.
+pub const JOIN_BACKOFF: Duration = Duration::from_secs(10);
+pub const MAX_JOIN_BACKOFF: Duration = Duration::from_secs(6 * 3600);
 /// A worker that was away for less than this has only restarted, and heralds no others.
 pub const SHORT_ABSENCE: Duration = Duration::from_secs(30);
 /// How often a worker looks at its adopted copies, and how often at those that are in doubt or that

@@ -42,6 +42,11 @@ impl ContentHash {
         blake3::hash(chunk).into()
     }
 
+    /// How long the hashes of the chunks of `bytes` of content are together.
+    pub fn chunk_hashes_bytes(bytes: u64) -> u64 {
+        bytes.div_ceil(HASH_CHUNK_BYTES as u64) * 32
+    }
+
     /// The hash of `bytes` of content whose chunks have these hashes, one after another.
     pub fn from_chunk_hashes(chunk_hashes: &[u8], bytes: u64) -> ContentHash {
         let mut root = blake3::Hasher::new();

@@ -62,6 +62,10 @@ pub enum Item {
     /// A part, from its reducer to another worker, in a compressed form of `bytes`. It is stored as
     /// a blob of `plain_bytes` if that matches `hash`.
     CompressedPart { job: JobId, blob: BlobId, bytes: u64, plain_bytes: u64, hash: ContentHash },
+    /// A damaged copy of the blob with this length and hash, after the hashes of its chunks. The
+    /// receiver joins it with its own, and stores the blob if the result matches the hash.
+    #[serde(with = "since::Variant::<5>")]
+    Remains((BlobId, u64, ContentHash)),
 }
 
 impl Item {
@@ -70,6 +74,7 @@ impl Item {
         match self {
             Item::Blob { blob, .. }
             | Item::Upload { blob, .. }
+            | Item::Remains((blob, ..))
             | Item::CompressedPart { blob, .. } => Some(*blob),
             _ => None,
         }
@@ -87,6 +92,9 @@ impl Item {
                 extents.iter().map(|extent| extent.end - extent.start).sum()
             }
             Item::RemoteRange { range, .. } => range.end - range.start,
+            Item::Remains((_, bytes, _)) => {
+                bytes.saturating_add(ContentHash::chunk_hashes_bytes(*bytes))
+            }
         }
     }
 }

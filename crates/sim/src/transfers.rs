@@ -298,7 +298,10 @@ impl World {
                     *content,
                     &Split { file: *file, range: range.clone() },
                 ),
-                Item::Upload { .. } | Item::Foreign { .. } | Item::Filler { .. } => None,
+                Item::Upload { .. }
+                | Item::Foreign { .. }
+                | Item::Filler { .. }
+                | Item::Remains(_) => None,
             }
         };
         match self.transfers.open[&id].items.iter().find_map(lacks) {
@@ -436,6 +439,8 @@ impl World {
                     self.report(node, ToLeader::Kept(blob));
                 }
                 Item::Filler { .. } => {}
+                // Here a blob has no chunks, and so all of a damaged copy is lost.
+                Item::Remains(_) => return Some(Failure::Retryable("it is not whole".into())),
                 Item::Segment { job, map_output, partition, .. } => {
                     if self.transfers.open[&id].corrupt.contains(&(map_output, partition)) {
                         self.marks.note("corrupt segment was sent");

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 
 /// How much a blob may grow between checks of the free space.
 pub const CHECK_ROOM_EVERY_BYTES: u64 = 4 << 20;
@@ -32,6 +32,14 @@ impl Draft {
     /// The file, which is to be filled by a [`checked::Writer`] with the blob's id as its label.
     pub fn path(&self) -> &Path {
         self.file.path()
+    }
+
+    pub(crate) fn file(&self) -> &File {
+        self.file.as_file()
+    }
+
+    pub(crate) fn into_path(self) -> TempPath {
+        self.file.into_temp_path()
     }
 
     /// Makes the blob durable, then visible.

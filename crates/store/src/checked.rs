@@ -18,12 +18,12 @@ use std::os::unix::fs::FileExt;
 
 /// The unit of verification. A read costs less than one of these extra at either end.
 pub const CHUNK_BYTES: usize = HASH_CHUNK_BYTES;
-const HASH_BYTES: usize = 32;
+pub(crate) const HASH_BYTES: usize = 32;
 const TRAILER_BYTES: usize = 8 + 4;
 /// The most that one system call moves, which bounds the buffer of a reader or a writer.
 const BATCH_BYTES: usize = 4 * CHUNK_BYTES;
 
-fn trailer(label: u64, bytes: u64, hash: ContentHash) -> Vec<u8> {
+pub(crate) fn trailer(label: u64, bytes: u64, hash: ContentHash) -> Vec<u8> {
     let checksum = crc32fast::hash(&[&label.to_le_bytes()[..], &hash.0].concat());
     [&bytes.to_le_bytes()[..], &checksum.to_le_bytes()].concat()
 }
@@ -111,7 +111,7 @@ impl Reader {
         file.read_exact_at(&mut found, trailer_at)?;
         let [length @ .., _, _, _, _] = found;
         let bytes = u64::from_le_bytes(length);
-        let hashes_bytes = bytes.div_ceil(CHUNK_BYTES as u64) * HASH_BYTES as u64;
+        let hashes_bytes = ContentHash::chunk_hashes_bytes(bytes);
         if bytes.checked_add(hashes_bytes) != Some(trailer_at) {
             return Err(damaged("its end is missing or damaged"));
         }

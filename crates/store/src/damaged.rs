@@ -12,6 +12,9 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use tempfile::TempPath;
+
+const JOINED_SUFFIX: &str = ".part";
 
 impl Store {
     /// Names what to call when a read has taken a blob off the list, or has put it back. Only the
@@ -87,7 +90,9 @@ impl Store {
             entries => entries?,
         };
         for entry in entries {
-            let Ok(id) = entry?.file_name().to_string_lossy().parse().map(BlobId) else { continue };
+            let name = entry?.file_name();
+            let id = name.to_string_lossy().trim_end_matches(JOINED_SUFFIX).parse();
+            let Ok(id) = id.map(BlobId) else { continue };
             lock(&self.0.damaged).insert(id);
             if self.contains(id) {
                 self.forget_damaged(id);
@@ -100,6 +105,21 @@ impl Store {
     pub(crate) fn forget_damaged(&self, id: BlobId) {
         if lock(&self.0.damaged).remove(&id) {
             unlink(&self.damaged_path(id));
+            unlink(&self.joined_path(id));
+        }
+    }
+
+    /// Keeps what a [`Joiner`](crate::Joiner) could not complete, as one more damaged copy.
+    pub(crate) fn keep_joined(&self, id: BlobId, joined: TempPath) {
+        let publishing = lock(&self.0.publishing);
+        _ = fs::create_dir(self.damaged_folder());
+        let is_new = !publishing.contains(&id)
+            && !self.contains(id)
+            && joined.persist(self.joined_path(id)).is_ok()
+            && lock(&self.0.damaged).insert(id);
+        drop(publishing);
+        if is_new {
+            self.announce(id);
         }
     }
 
@@ -120,7 +140,11 @@ impl Store {
         self.folder().with_file_name("damaged")
     }
 
-    fn damaged_path(&self, id: BlobId) -> PathBuf {
+    pub(crate) fn joined_path(&self, id: BlobId) -> PathBuf {
+        self.damaged_folder().join(format!("{id}{JOINED_SUFFIX}"))
+    }
+
+    pub(crate) fn damaged_path(&self, id: BlobId) -> PathBuf {
         self.damaged_folder().join(id.to_string())
     }
 }

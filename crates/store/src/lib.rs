@@ -7,6 +7,7 @@
 //! DIR/blobs/<id>        a blob, in the format of [`checked`]
 //! DIR/blobs/tmp-*       a blob being written; removed at the next start
 //! DIR/damaged/<id>      a blob that has failed a read, until it reads well or is replaced
+//! DIR/damaged/<id>.part the best that has been joined of several such copies
 //! DIR/mismatched/       intact blobs whose hash is not the catalog's, kept for an operator
 //! DIR/scratch/          never synced; the worker empties it after every start
 //! ```
@@ -19,9 +20,11 @@ mod blob;
 pub mod checked;
 mod damaged;
 mod folder;
+mod join;
 mod scrub;
 mod store;
 
 pub use blob::{Blob, BlobWriter, CHECK_ROOM_EVERY_BYTES, Draft};
+pub use join::{Joiner, Remains};
 pub use scrub::Scrub;
 pub use store::Store;

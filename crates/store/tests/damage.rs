@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use sluice_protocol::{BlobId, ContentHash, Failure};
 use sluice_store::checked::CHUNK_BYTES;
-use sluice_store::{Blob, BlobWriter, Scrub, Store};
+use sluice_store::{Blob, BlobWriter, Joiner, Remains, Scrub, Store};
 use std::cell::Cell;
 use std::fs;
 use std::path::PathBuf;
@@ -279,4 +279,60 @@ fn a_folder_has_one_process_and_one_cluster() {
     let disk = disk.restart();
     assert_eq!(disk.store.cluster(), Some(42));
     assert!(disk.store.join(42).is_ok() && disk.store.join(43).is_err());
+}
+
+/// Stores a blob of four chunks, damages it, and has that found.
+fn damaged_by(change: impl FnOnce(&mut Vec<u8>)) -> Disk {
+    let disk = Disk::new();
+    disk.put(ID, &content(JOINED));
+    disk.tamper(ID, change);
+    disk.assert_lost(ID);
+    disk
+}
+
+const JOINED: usize = 3 * CHUNK_BYTES + 5;
+
+fn join(from: &Disk, to: &Disk) -> Result<(), Failure> {
+    let mut sent = vec![0; JOINED + 4 * 32];
+    let remains = Remains::open(&from.store, ID, JOINED as u64)?;
+    (0..).step_by(7001).zip(sent.chunks_mut(7001)).for_each(|(at, it)| remains.read_at(at, it));
+    to.hash.set(from.hash.get());
+    let mut joiner = Joiner::create(&to.store, ID, JOINED as u64, to.hash.get())?;
+    sent.chunks(5003).try_for_each(|piece| joiner.append(piece))?;
+    joiner.commit()
+}
+
+fn flip(places: &[usize]) -> impl FnOnce(&mut Vec<u8>) {
+    move |raw| places.iter().for_each(|at| raw[*at] ^= 1)
+}
+
+#[test]
+fn copies_that_are_damaged_in_different_places_are_joined() {
+    let (hash_of, last) = (|chunk: usize| JOINED + 32 * chunk, JOINED - 1);
+    let pairs = [
+        (damaged_by(flip(&[0, last])), damaged_by(flip(&[CHUNK_BYTES]))),
+        (damaged_by(flip(&[0, hash_of(1)])), damaged_by(flip(&[CHUNK_BYTES, hash_of(0)]))),
+        (damaged_by(|raw| raw.truncate(CHUNK_BYTES + 9)), damaged_by(flip(&[0, hash_of(2)]))),
+        (damaged_by(flip(&[0, hash_of(2)])), damaged_by(|raw| raw.truncate(CHUNK_BYTES + 9))),
+        (damaged_by(|raw| raw.truncate(JOINED)), Disk::new()),
+    ];
+    for (from, to) in pairs {
+        assert_eq!(join(&from, &to), Ok(()));
+        assert!(to.store.damaged().is_empty());
+        assert!(to.restart().get(ID) == Ok(content(JOINED)));
+    }
+}
+
+#[test]
+fn a_join_that_fails_harms_no_copy_and_a_third_can_complete_it() {
+    let chunks = [0, CHUNK_BYTES, 2 * CHUNK_BYTES];
+    let [one, other, third] =
+        [[0, 1], [0, 2], [1, 2]].map(|bad| damaged_by(flip(&bad.map(|it| chunks[it]))));
+    let own = || fs::read(other.folder.path().join("damaged/7")).unwrap();
+    let before = own();
+    assert!(join(&one, &other).is_err() && !other.store.contains(ID) && own() == before);
+    let other = other.restart();
+    assert_eq!(join(&third, &other), Ok(()));
+    assert!(other.get(ID) == Ok(content(JOINED)));
+    assert_eq!(fs::read_dir(other.folder.path().join("damaged")).unwrap().count(), 0);
 }

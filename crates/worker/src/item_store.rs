@@ -10,7 +10,7 @@ use crate::worker::Worker;
 use sluice_exchange::{Incoming, ItemStore, Outgoing};
 use sluice_mapreduce::{Result, disk};
 use sluice_protocol::{BlobId, Failure, Item, JobId, MapOutputId, ToLeader};
-use sluice_store::{Blob, BlobWriter, checked};
+use sluice_store::{Blob, BlobWriter, Joiner, Remains, checked};
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
@@ -56,6 +56,10 @@ impl ItemStore for WorkerItemStore {
                     left: range.clone(),
                 }))
             }
+            Item::Remains((blob, bytes, _)) => Ok(Box::new(RemainsOut {
+                remains: Remains::open(&worker.store, blob, bytes)?,
+                offset: 0,
+            })),
             Item::Filler { .. } => Ok(Box::new(Filler)),
             Item::Upload { .. } => Err(Failure::Fatal("only a client can send an upload".into())),
             Item::Foreign { .. } => Err(Failure::Fatal("a worker has no part in a loan".into())),
@@ -87,6 +91,9 @@ impl ItemStore for WorkerItemStore {
             }
             Item::Blob { blob, hash, .. } | Item::Upload { blob, hash, .. } => {
                 Ok(blob_in(blob, hash)?)
+            }
+            Item::Remains((blob, bytes, hash)) => {
+                Ok(Box::new(RemainsIn(Joiner::create(&worker.store, blob, bytes, hash)?)))
             }
             Item::CompressedPart { blob, plain_bytes, hash, .. } => Ok(Box::new(CompressedPartIn(
                 Decompressor::new(plain_bytes)?,
@@ -193,6 +200,31 @@ impl Incoming for BlobIn {
         })?;
         self.worker.report(ToLeader::Kept(self.blob));
         Ok(())
+    }
+}
+
+struct RemainsOut {
+    remains: Remains,
+    offset: u64,
+}
+
+impl Outgoing for RemainsOut {
+    fn fill(&mut self, buffer: &mut [u8]) -> Result<()> {
+        self.remains.read_at(self.offset, buffer);
+        self.offset += buffer.len() as u64;
+        Ok(())
+    }
+}
+
+struct RemainsIn(Joiner);
+
+impl Incoming for RemainsIn {
+    fn take(&mut self, bytes: &[u8]) -> Result<()> {
+        self.0.append(bytes)
+    }
+
+    fn keep(self: Box<Self>) -> Result<()> {
+        self.0.commit()
     }
 }
 

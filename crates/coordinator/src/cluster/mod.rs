@@ -11,7 +11,7 @@
 //! | `flows` | what is asked of the slot table, and what comes of it |
 //! | [`workers`] | which workers are up, and how fast they are |
 //! | `health`, `reachability`, `links` | which workers to avoid |
-//! | [`replicas`], `repair`, `pending_uploads` | where each blob lies, and why it is kept |
+//! | [`replicas`], `repair`, `joins`, `pending_uploads` | where each blob lies, and why it is kept |
 //! | `adopted` | whether the copies of adopted files are still there |
 //! | `expiry` | how old the outputs are |
 //! | [`kept`] | which workers have kept runs of which files |
@@ -23,6 +23,7 @@ mod changes;
 mod expiry;
 mod flows;
 mod health;
+mod joins;
 pub(crate) mod kept;
 mod links;
 mod missing_files;
@@ -127,6 +128,7 @@ pub(crate) struct Cluster {
     links: links::Links,
     replicas: Replicas,
     repair: Repair,
+    joins: joins::Joins,
     adopted: adopted::AdoptedCopies,
     ages: expiry::Ages,
     kept: KeptFiles,
@@ -201,6 +203,7 @@ impl Cluster {
             links: Default::default(),
             replicas,
             repair: Repair::default(),
+            joins: Default::default(),
             adopted: Default::default(),
             ages: expiry::Ages::new(now),
             kept,

@@ -47,6 +47,7 @@ impl Cluster {
             self.review_copies();
         }
         self.start_repairs();
+        self.start_joins();
         if !self.replicas.moved.is_empty() && self.now - self.repair.recorded > RECORD_HOLDERS_EVERY
         {
             self.repair.recorded = self.now;

@@ -166,6 +166,14 @@ impl Replicas {
         self.blobs.get(&blob).is_some_and(|blob| blob.relayed_for.is_some())
     }
 
+    pub(super) fn is_copying_to(&self, blob: BlobId, to: NodeId) -> bool {
+        self.blobs.get(&blob).is_some_and(|blob| blob.copying == Some(to))
+    }
+
+    pub(super) fn note_copying(&mut self, blob: BlobId, to: NodeId) {
+        self.blobs.entry(blob).or_default().copying = Some(to);
+    }
+
     /// The blobs that a flow keeps, in ascending order.
     pub fn kept_for(&self, flow: Flow) -> Vec<BlobId> {
         let kept = self.blobs.iter().filter(|(_, blob)| blob.owner == Some(Owner::Flow(flow)));
@@ -257,6 +265,18 @@ impl Replicas {
     /// The blobs of which this worker may keep such a copy.
     pub fn damaged_on(&self, worker: NodeId) -> impl Iterator<Item = BlobId> {
         self.damaged.iter().filter(move |(_, it)| it.contains(&worker)).map(|(id, _)| *id)
+    }
+
+    pub(super) fn damaged_copies(&self, id: BlobId) -> usize {
+        self.damaged.get(&id).map_or(0, BTreeSet::len)
+    }
+
+    /// The blobs of which the workers that are up have only such copies, and who has those.
+    pub(super) fn only_damaged(&self, workers: &WorkerRegistry) -> Vec<(BlobId, Vec<NodeId>)> {
+        let is_up = |worker: &NodeId| workers[*worker].up;
+        let lost = self.damaged.iter().filter(|(id, _)| !self.holders(**id).iter().any(is_up));
+        let lost = lost.map(|(id, all)| (*id, Vec::from_iter(all.iter().copied().filter(is_up))));
+        lost.filter(|(_, up)| !up.is_empty()).collect()
     }
 
     pub fn add(&mut self, id: BlobId, worker: NodeId) {
@@ -451,7 +471,7 @@ impl Cluster {
         }
         let Some(from) = self.choose_sender(&holders, to) else { return false };
         self.want(flow, purpose, from, to, item);
-        self.replicas.blobs.entry(id).or_default().copying = Some(to);
+        self.replicas.note_copying(id, to);
         true
     }
 
@@ -496,7 +516,7 @@ impl Cluster {
         let to = self.choose_free_target(flow, purpose, item.bytes(), &holders, is_busy)?;
         let from = self.choose_sender(senders, to)?;
         self.want(flow, purpose, from, to, item);
-        self.replicas.blobs.entry(id).or_default().copying = Some(to);
+        self.replicas.note_copying(id, to);
         Some([from, to])
     }
 

@@ -511,7 +511,10 @@ impl Stages {
                 Item::Blob { blob, .. } | Item::CompressedPart { blob, .. } => {
                     self.list.last_mut().into_iter().for_each(|it| it.copy_moved(cx, blob, outcome))
                 }
-                Item::Upload { .. } | Item::Foreign { .. } | Item::Filler { .. } => {}
+                Item::Upload { .. }
+                | Item::Foreign { .. }
+                | Item::Filler { .. }
+                | Item::Remains(_) => {}
             }
         }
     }

@@ -43,6 +43,7 @@ pub fn number(item: &Item) -> u64 {
         Item::Blob { blob, .. } | Item::Upload { blob, .. } | Item::CompressedPart { blob, .. } => {
             blob.0
         }
+        Item::Remains((blob, ..)) => blob.0,
         Item::Segment { map_output, .. } => map_output.0,
         Item::RemoteRange { file, .. } => u64::from(*file),
         Item::Foreign { number, .. } => *number,

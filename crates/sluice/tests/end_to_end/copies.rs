@@ -34,6 +34,52 @@ fn a_last_copy_that_fails_a_read_is_kept_and_counts_again_when_the_fault_has_pas
     });
 }
 
+/// Flips a bit in each of these chunks of a copy.
+fn damage(copy: &std::path::Path, chunks: &[usize]) {
+    let mut raw = fs::read(copy).unwrap();
+    chunks.iter().for_each(|chunk| raw[chunk * 65_536 + 100] ^= 1);
+    fs::write(copy, raw).unwrap();
+}
+
+fn large_blobs(sandbox: &Sandbox) -> Vec<std::path::PathBuf> {
+    let is_large = |blob: &std::path::PathBuf| blob.metadata().is_ok_and(|it| it.len() > 500_000);
+    sandbox.blobs().into_iter().filter(is_large).collect()
+}
+
+/// Records that `sort` leaves as they are.
+fn numbers() -> String {
+    (0..7000).map(|number| format!("{number:010}{number:89}\n")).collect()
+}
+
+#[test]
+fn three_copies_of_an_upload_that_are_all_damaged_are_joined_for_a_job() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
+    sandbox.write("text", numbers());
+    sandbox.ok("data put cohort text --copies 3");
+    // No two of them have every chunk.
+    let blobs = large_blobs(&sandbox);
+    assert_eq!(blobs.len(), 3);
+    blobs.iter().zip([[1, 2], [1, 3], [2, 3]]).for_each(|(copy, chunks)| damage(copy, &chunks));
+    sandbox.ok("run sort -o out data:cohort");
+    assert!(sandbox.parts("out") == numbers().as_bytes());
+    until("it is repaired", || copies(&sandbox) == 3);
+    until("the damaged copies are gone", || {
+        sandbox.shell("find cluster -path '*/damaged/*'").is_empty()
+    });
+}
+
+#[test]
+fn two_copies_of_an_output_that_are_damaged_in_different_chunks_are_joined() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
+    sandbox.write("text", numbers());
+    sandbox.ok("run sort --reducers 1 text");
+    let blobs = large_blobs(&sandbox);
+    assert_eq!(blobs.len(), 2);
+    blobs.iter().zip([1, 5]).for_each(|(copy, chunk)| damage(copy, &[chunk]));
+    sandbox.ok("fetch 1 -o out");
+    assert!(sandbox.parts("out") == numbers().as_bytes());
+}
+
 #[test]
 fn an_adopted_copy_that_is_gone_or_changed_neither_counts_nor_lets_the_other_be_drained() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
