@@ -1,14 +1,31 @@
 # A worker whose root was not mounted answered that it had no files
 
-**How it showed.** With one root missing, or a bare mount point, adoptions succeeded without that worker's files.
+**How it showed.** With one root missing, or a bare mount point, adoptions succeeded without that worker's files. After a first fix, a
+mount point that was not in `/etc/fstab` still passed for an empty folder, and a folder whose files had all been deleted was refused as unmounted.
 
-**Cause.** A folder that was missing was taken for an empty one.
+**Cause.** A folder that was missing was taken for an empty one. Then the worker judged by the catalog alone, and remembered nothing of its own.
 
 **Fix.** The leader tells each worker in which folders the catalog has files of its own. `worker/src/mounts.rs` reports a root that is missing or is no longer a
 mount point, and a known folder that is missing or empty. That worker is absent: an eager adoption fails, a lazy one asks again
-until `--input-timeout`, and `--allow-absent` names it. An empty folder that `/etc/fstab` names and that is not mounted is reported too, and hidden files such as
-`.keep` do not keep a folder from being empty. Any other mount point that was never seen mounted looks like any empty folder.
+until `--input-timeout`, and `--allow-absent` names it. Hidden files such as `.keep` do not keep a folder from being empty.
 
-**Test.** `a_worker_whose_folder_is_not_mounted_is_absent`, `an_empty_folder_is_a_bare_mount_point_if_it_should_have_been_mounted_at_boot`.
+An empty folder that is not mounted is also reported if `/etc/fstab` or an enabled unit of systemd names it, or if the worker has ever seen it
+mounted, at a start or at a listing. The worker keeps that in the file `sluice-mounts`. For each folder in which it has listed files, it also keeps
+the folder's inode, its time of birth, its mount point and the name of one file. The very same folder is believed when it is empty, unless another file
+system below it had files. One whose file system is gone, together with that file, is reported even if something has been written into the bare mount point.
 
-**Cost.** A worker whose adopted files were all deleted, or whose disk was replaced, is absent for that folder until they are dropped from their data sets.
+**Test.** `a_worker_whose_folder_is_not_mounted_is_absent`, `a_folder_whose_files_were_deleted_is_empty_also_after_a_restart`,
+`a_mount_point_is_remembered_though_nothing_was_ever_adopted_from_it`, `a_file_that_was_written_into_a_bare_mount_point_does_not_hide_it` and
+`an_empty_folder_is_a_bare_mount_point_if_it_should_have_been_mounted_at_boot`.
+
+**Cost.** A worker whose folder was deleted or made anew, or whose disk was replaced, is absent for that folder until its files are dropped from their data sets. So is
+one that an earlier build listed and that is emptied before its next listing. The empty mount point of a retired disk must be removed.
+
+**Left.** No adoption can refuse a mount point that nothing on its machine names and that was never seen mounted. Take two clusters. In one, a
+worker has an empty folder because it has no input tonight. In the other, someone means to mount a disk on that folder by hand, and has not. Every file
+that a worker or the leader can read is the same in both, and so is the request. Any rule therefore gives both the same answer, and the first is ordinary use,
+which must be accepted. That other workers have a mount at that path does not tell them apart either, since machines are mixed.
+
+Only the user knows, and can say so by naming the files. `data adopt` and `run --adopt` name the workers that have no file of the data set, which is
+a warning and no fix; `submit` and `data adopt --lazy` end too early to do so. `known-issues/mount-point-never-seen-mounted` used to accept such a
+warning, and now asks for a refusal.

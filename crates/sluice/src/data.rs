@@ -275,7 +275,8 @@ async fn adopt(
     token: Option<String>,
 ) -> Outcome {
     let token = token.unwrap_or_else(new_token);
-    let may_leave_out = options.allow_absent;
+    let (may_leave_out, takes_all) =
+        (options.allow_absent, options.only.is_empty() && !options.is_lazy);
     if let Err(error) = client.adopt(name, folder, options, edit, &token).await {
         return Outcome::of_request(error.into(), &token);
     }
@@ -286,7 +287,30 @@ async fn adopt(
     let absent = summary.as_ref().map(|it| it.absent.clone()).unwrap_or_default();
     absent.warnings().iter().for_each(|it| say(format_args!("warning: {it}")));
     let workers = Vec::from_iter(absent.down.union(&absent.unmounted));
-    outcome_of(name, summary).with("workers_down", workers).with("absent", &absent)
+    let without =
+        if takes_all { name_workers_without_files(client, name).await } else { Vec::new() };
+    let outcome = outcome_of(name, summary).with("workers_without_files", without);
+    outcome.with("workers_down", workers).with("absent", &absent)
+}
+
+/// Names the workers that have none of an adopted data set's files. Only the user can know whether one
+/// of them lacks a disk that it was never seen with.
+pub async fn name_workers_without_files(client: &mut Client, name: &str) -> Vec<String> {
+    let (Ok((dataset, _)), Ok(cluster)) = (client.dataset(name).await, client.cluster().await)
+    else {
+        return Vec::new();
+    };
+    let copies = dataset.files.iter().flat_map(DataFile::adopted_copies);
+    let holders = BTreeSet::from_iter(copies.map(|(worker, _)| worker));
+    let without = cluster.workers.into_iter().filter(|it| it.up && !holders.contains(&it.name));
+    let without = Vec::from_iter(without.map(|it| it.name));
+    if !without.is_empty() {
+        say(format_args!(
+            "data:{name} has no file on {}; if it should have, see to the mounts there and adopt again",
+            without.join(", ")
+        ));
+    }
+    without
 }
 
 /// What a data set now holds. The request has succeeded, whether or not this can be learned.

@@ -29,6 +29,7 @@ pub async fn run(
     }
     let (spec, format) = submission.spec(&client.user, registry)?;
     let command = Command::new(adoption.clone().map(Proviso::Adopting));
+    let whole_folder = adoption.clone().filter(|it| it.options.only.is_empty());
     let by_workers = destination.as_ref().is_some_and(|it| !it.through_client);
     let to_render = (by_workers && !format.is_verbatim()).then(|| format.name());
     let job = match interrupts.or(submit_and_warn(&mut client, &command, &spec, adoption)).await {
@@ -46,7 +47,13 @@ pub async fn run(
         Err(error) => return Ok(Outcome::of_request(error, &spec.token)),
     };
     match interrupts.or(follow(&mut client, job, destination, to_render, registry)).await {
-        Ok(outcome) => Ok(outcome),
+        Ok(outcome) => {
+            if let Some(NewAdoption { name, .. }) = whole_folder.filter(|_| outcome.is_success()) {
+                client.timeout = CANCEL_TIMEOUT;
+                crate::data::name_workers_without_files(&mut client, &name).await;
+            }
+            Ok(outcome)
+        }
         Err(error) if error.is::<Interrupted>() => {
             Ok(withdraw(client, &command, &spec, Some(job), interrupts).await)
         }

@@ -38,6 +38,10 @@ impl Outcome {
         Outcome { warnings, ..self }
     }
 
+    pub fn is_success(&self) -> bool {
+        self.error.is_none()
+    }
+
     pub fn failing(self, error: impl Into<anyhow::Error>) -> Outcome {
         Outcome { error: Some(error.into()), ..self }
     }

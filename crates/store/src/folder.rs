@@ -14,7 +14,7 @@ const FORMAT: u32 = 1;
 const FORMAT_PREFIX: &str = "format-";
 
 /// The folders in which a worker deletes files, and the files that it replaces.
-const OWN_NAMES: [&str; 12] = [
+const OWN_NAMES: [&str; 13] = [
     "blobs",
     "scratch",
     "kept",
@@ -25,6 +25,7 @@ const OWN_NAMES: [&str; 12] = [
     "mismatched",
     "lock",
     "revoked.new",
+    "sluice-mounts",
     "withdrawals",
     "withdrawals.new",
 ];

@@ -98,10 +98,18 @@ impl Listing {
             let doubt = || worker.mounts.doubt(host, folder, top.as_deref(), known);
             // A mount may come or go during the walk.
             let (before, files) = (doubt(), top.as_ref().map(|top| walk(host, folder, top)));
-            if let Some(why) = before.or_else(doubt) {
+            let why = before.or_else(doubt);
+            let is_doubted = why.is_some();
+            if let Some(why) = why {
                 warning.send(ToLeader::Unmounted((number, why)));
             }
             let files = files.transpose()?.unwrap_or_default();
+            worker.mounts.remember(
+                host,
+                top.as_deref(),
+                if is_doubted { &[] } else { &files },
+                known,
+            );
             self.hash_all(files, &counter, &|| is_wanted.strong_count() > 0)
         };
         // It has a thread of its own, so that no number of listings holds up the disk's other work.

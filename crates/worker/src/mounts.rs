@@ -1,23 +1,111 @@
 //! Telling a folder that is not mounted from one that has no files.
 //!
 //! A file system that is not mounted leaves a missing or an empty folder, without any error. It can
-//! be told if it is a root, if `/etc/fstab` names it, or if the catalog has files of this worker's in it.
+//! be told if it is a root, if the machine is set up to mount it, if this worker has ever seen it
+//! mounted, or if the catalog has files of this worker's in it. But the very folder in which those files
+//! were listed is no bare mount point, and is believed when it is empty.
 
 use crate::lock;
+use serde::{Deserialize, Serialize};
 use sluice_mapreduce::Host;
-use std::collections::BTreeSet;
+use sluice_protocol::{FileId, FoundFile};
+use sluice_store::Store;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-/// The roots that have been seen to be mount points.
-#[derive(Default)]
-pub struct Mounts(Mutex<BTreeSet<PathBuf>>);
+/// Beyond so many, the folders in which the catalog has no files are forgotten.
+const MAX_FOLDERS: usize = 20_000;
+
+pub struct Mounts {
+    /// The roots that this process has seen to be mount points.
+    roots: Mutex<BTreeSet<PathBuf>>,
+    memory: Mutex<Memory>,
+    store: Store,
+}
+
+/// What outlives the process, since it is at a restart that mounts go missing.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Memory {
+    /// The mount points that have been seen under the roots.
+    points: BTreeSet<PathBuf>,
+    /// The folders in or below which files were listed, as they were at the last such listing.
+    folders: BTreeMap<PathBuf, Listed>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Listed {
+    /// Where its file system was mounted.
+    point: PathBuf,
+    identity: Identity,
+    /// One of those files.
+    file: PathBuf,
+}
+
+/// A folder's inode, and when that was made or else the number of its device.
+type Identity = (u64, Result<i64, u64>);
+
+fn identity(folder: &Path) -> Option<Identity> {
+    let FileId { inode, born_ns, device, .. } = FileId::of(0, &folder.metadata().ok()?);
+    Some((inode, born_ns.ok_or(device)))
+}
 
 impl Mounts {
-    pub fn of(host: &Host) -> Mounts {
-        Mounts(Mutex::new(host.roots.iter().filter(|it| is_mount_point(it)).cloned().collect()))
+    pub fn of(host: &Host, store: &Store) -> Mounts {
+        let roots =
+            Mutex::new(host.roots.iter().filter(|it| is_mount_point(it)).cloned().collect());
+        let saved = fs::read(memory_path(store)).unwrap_or_default();
+        let memory = Mutex::new(postcard::from_bytes(&saved).unwrap_or_default());
+        let mounts = Mounts { roots, memory, store: store.clone() };
+        mounts.remember(host, None, &[], &[]);
+        mounts
+    }
+
+    /// Notes what is mounted, and the folders of the `files` that a listing has found below `top`.
+    pub fn remember(&self, host: &Host, top: Option<&Path>, files: &[FoundFile], known: &[String]) {
+        let (mounted, mut folders) = (mounted(), BTreeMap::new());
+        for file in files.iter().map(|it| Path::new(&it.file.path)) {
+            // A link may lead out of `top`.
+            let above = file
+                .ancestors()
+                .skip(2)
+                .take_while(|it| top.is_some_and(|top| it.starts_with(top)));
+            for folder in file.parent().into_iter().chain(above) {
+                folders.entry(folder).or_insert_with(|| {
+                    let point = point_of(folder, &mounted)?.clone();
+                    Some(Listed { point, identity: identity(folder)?, file: file.into() })
+                });
+            }
+        }
+        let roots = host.roots.iter().filter(|it| !sluice_storage::is_s3(it));
+        let roots = Vec::from_iter(roots.map(|it| real_path(it)));
+        let is_under_root = |point: &&PathBuf| roots.iter().any(|root| point.starts_with(root));
+        let mut gone = &lock(&self.memory).points - &mounted;
+        gone.retain(|point| !point.exists() && point.parent().is_some_and(Path::exists));
+
+        let mut memory = lock(&self.memory);
+        let before = memory.clone();
+        memory.points.retain(|point| !gone.contains(point));
+        memory.points.extend(mounted.iter().filter(is_under_root).cloned());
+        if memory.folders.len() + folders.len() > MAX_FOLDERS {
+            let needed = BTreeSet::from_iter(known.iter().flat_map(|it| Path::new(it).ancestors()));
+            memory.folders.retain(|folder, _| needed.contains(folder.as_path()));
+        }
+        memory.folders.extend(folders.into_iter().filter_map(|(at, it)| Some((at.into(), it?))));
+        if *memory != before
+            && let Err(error) = self.save(&memory)
+        {
+            tracing::warn!(%error, "cannot store the list of mount points");
+        }
+    }
+
+    fn save(&self, memory: &Memory) -> io::Result<()> {
+        let mut draft = tempfile::NamedTempFile::new_in(self.store.scratch())?;
+        draft.write_all(&postcard::to_extend(memory, Vec::new()).map_err(io::Error::other)?)?;
+        Ok(draft.persist(memory_path(&self.store)).map(drop)?)
     }
 
     /// Why a listing of `folder` may lack files, if it may. It has found the folder or not, and the
@@ -30,9 +118,9 @@ impl Mounts {
         known: &[String],
     ) -> Option<String> {
         let known = || known.iter().map(Path::new);
-        let [wanted, mounted] = ["/etc/fstab", "/proc/self/mounts"]
-            .map(|it| fs::read_to_string(it).unwrap_or_default());
-        let bare = bare_mount_points(&wanted, &mounted);
+        let (memory, mounted) = (lock(&self.memory).clone(), mounted());
+        let wanted = wanted_points(Path::new("/etc"));
+        let bare = bare_mount_points(wanted.iter().chain(&memory.points), &mounted);
         let roots = host.roots.iter().filter(|it| !sluice_storage::is_s3(it));
         for root in roots {
             let (path, real, shown) = (root.join(folder), real_path(root), root.display());
@@ -49,11 +137,14 @@ impl Mounts {
                 None => place.starts_with(point),
             };
             if let Some(point) = bare.iter().find(hides_files) {
-                return Some(format!("{} is in /etc/fstab, but not mounted", point.display()));
+                return Some(format!(
+                    "{} is a mount point, but nothing is mounted there (if nothing is to be, remove that folder)",
+                    point.display()
+                ));
             }
             if is_mount_point(root) {
-                lock(&self.0).insert(root.clone());
-            } else if lock(&self.0).contains(root) {
+                lock(&self.roots).insert(root.clone());
+            } else if lock(&self.roots).contains(root) {
                 return Some(format!("its root {shown} is no longer mounted"));
             } else if !root.exists() {
                 return Some(format!("its root {shown} is missing"));
@@ -67,25 +158,85 @@ impl Mounts {
         let below = known().flat_map(|it| it.ancestors().take_while(|it| it.starts_with(found)));
         BTreeSet::from_iter(below)
             .into_iter()
-            .find(|it| is_empty(it))
-            .map(|it| had_files(it, "empty"))
+            .find_map(|folder| memory.doubt(folder, known(), &mounted))
     }
 }
 
-/// The empty folders on which the table `wanted` mounts something at boot, and `mounted` has nothing.
-fn bare_mount_points(wanted: &str, mounted: &str) -> Vec<PathBuf> {
-    fn points(table: &str) -> impl Iterator<Item = PathBuf> {
-        table.lines().filter_map(|line| {
-            let fields = Vec::from_iter(line.split_whitespace());
-            let [source, point, _, options, ..] = fields[..] else { return None };
-            let is_wanted = !source.starts_with('#') && options.split(',').all(|it| it != "noauto");
-            (is_wanted && point.starts_with('/')).then(|| point.replace("\\040", " ").into())
-        })
+impl Memory {
+    /// Why a folder may lack files, if some of the `known` ones are in or below it.
+    fn doubt<'a>(
+        &self,
+        folder: &Path,
+        mut known: impl Iterator<Item = &'a Path>,
+        mounted: &BTreeSet<PathBuf>,
+    ) -> Option<String> {
+        let then = self.folders.get(folder);
+        // A program may have written into the bare mount point.
+        if let Some(Listed { point, file, .. }) = then
+            && !(mounted.is_empty() || mounted.contains(point) || file.exists())
+        {
+            return Some(had_files(point, "no longer mounted"));
+        }
+        let was_emptied = |then: &Listed| {
+            let was_beside =
+                |it: &Path| self.folders.get(it).is_some_and(|it| it.point == then.point);
+            identity(folder) == Some(then.identity)
+                && known.all(|it| !it.starts_with(folder) || was_beside(it))
+        };
+        (is_empty(folder) && !then.is_some_and(was_emptied)).then(|| had_files(folder, "empty"))
     }
+}
+
+fn memory_path(store: &Store) -> PathBuf {
+    store.scratch().with_file_name("sluice-mounts")
+}
+
+/// The mount points in a table such as `/etc/fstab`, without those that are mounted only on demand.
+fn points(table: &Path) -> BTreeSet<PathBuf> {
+    let point = |line: &str| {
+        let fields = Vec::from_iter(line.split_whitespace());
+        let [source, point, _, options, ..] = fields[..] else { return None };
+        let is_wanted = !source.starts_with('#') && options.split(',').all(|it| it != "noauto");
+        (is_wanted && point.starts_with('/')).then(|| point.replace("\\040", " ").into())
+    };
+    String::from_utf8_lossy(&fs::read(table).unwrap_or_default())
+        .lines()
+        .filter_map(point)
+        .collect()
+}
+
+fn mounted() -> BTreeSet<PathBuf> {
+    points(Path::new("/proc/self/mounts"))
+}
+
+/// Where the file system that has a folder is mounted.
+fn point_of<'a>(folder: &Path, mounted: &'a BTreeSet<PathBuf>) -> Option<&'a PathBuf> {
+    folder.ancestors().find_map(|it| mounted.get(it))
+}
+
+/// Where the settings in `etc` have something mounted at boot: by `fstab`, or by a unit of systemd that
+/// is enabled.
+fn wanted_points(etc: &Path) -> BTreeSet<PathBuf> {
+    let inside =
+        |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    let is = |path: &Path, kinds: [&str; 2]| {
+        path.extension().is_some_and(|it| kinds.iter().any(|kind| it == *kind))
+    };
+    let enabled = inside(etc.join("systemd/system")).filter(|it| is(it, ["wants", "requires"]));
+    let units = enabled.flat_map(inside).filter(|it| is(it, ["mount", "automount"]));
+    let place =
+        |unit: String| unit.lines().find_map(|it| Some(it.trim().strip_prefix("Where=")?.into()));
+    units.flat_map(fs::read_to_string).filter_map(place).chain(points(&etc.join("fstab"))).collect()
+}
+
+/// Those of these mount points that are empty, and not among the `mounted`.
+fn bare_mount_points<'a>(
+    points: impl Iterator<Item = &'a PathBuf>,
+    mounted: &BTreeSet<PathBuf>,
+) -> Vec<PathBuf> {
     // What is mounted is not looked at, since it may hang.
-    let mounted = BTreeSet::from_iter(points(mounted));
     let is_unmounted = |point: &PathBuf| !mounted.is_empty() && !mounted.contains(point);
-    let real = points(wanted).filter(is_unmounted).map(|point| real_path(&point));
+    let real = points.filter(|it| is_unmounted(it)).map(|point| real_path(point));
     real.filter(|point| is_unmounted(point) && is_empty(point)).collect()
 }
 
@@ -130,7 +281,19 @@ mod tests {
              /dev/c {at}/spare xfs ro,noauto\n#/dev/d {at}/retired xfs defaults\n\
              /dev/e {at}/in-use xfs defaults\n/dev/f none swap sw\n"
         );
-        let mounted = format!("/dev/b {at}/mounted xfs rw 0 0\n");
-        assert_eq!(bare_mount_points(&wanted, &mounted), [top.join("bare one")]);
+        fs::write(top.join("fstab"), wanted).unwrap();
+        let bare = || bare_mount_points(wanted_points(&top).iter(), &[top.join("mounted")].into());
+        assert_eq!(bare(), [top.join("bare one")]);
+
+        let units = top.join("systemd/system");
+        fs::create_dir_all(units.join("local-fs.target.wants")).unwrap();
+        fs::write(units.join("spare.mount"), format!("[Mount]\nWhere={at}/spare\n")).unwrap();
+        assert_eq!(bare(), [top.join("bare one")], "the unit is not enabled");
+        std::os::unix::fs::symlink(
+            "../spare.mount",
+            units.join("local-fs.target.wants/spare.mount"),
+        )
+        .unwrap();
+        assert_eq!(bare(), [top.join("bare one"), top.join("spare")]);
     }
 }

@@ -146,6 +146,63 @@ fn a_worker_whose_folder_is_not_mounted_is_absent() {
 }
 
 #[test]
+fn a_folder_whose_files_were_deleted_is_empty_also_after_a_restart() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1, 2], "monday", "a");
+    lay(&sandbox, &[3], "run/monday-too", "b");
+    sandbox.ok("data adopt monday reads");
+    sandbox.shell("rm -r root-*/reads/*");
+    sandbox.reconfigure_workers("");
+    lay(&sandbox, &[1], "tuesday", "c");
+    let adopted = sandbox.ok("data adopt tuesday reads");
+    assert_eq!(adopted["workers_without_files"], json!(["worker-2", "worker-3"]));
+    let mut running = sandbox.start(&format!("{COUNT} --adopt reads"));
+    running.until_it_says("no file on worker-2, worker-3");
+    running.ends_with(0);
+    assert_eq!(sandbox.parts("out"), b"c\t1\n");
+}
+
+/// Runs a script while the third worker has `disk` mounted on its `reads`, and restarts it without.
+fn with_a_mount(sandbox: &Sandbox, script: &str) {
+    sandbox.shell(&format!(
+        r#"trap 'kill $(jobs -p)' EXIT; mkdir -p disk
+        bwrap --die-with-parent --dev-bind / / --bind disk "$PWD/root-3/reads" --chdir "$PWD/cluster" \
+            sluice worker --config worker-3.toml >mounted.log 2>&1 &
+        until grep -qs 'in session' mounted.log; do sleep 0.05; done; {script}"#
+    ));
+    until("it has left", || sandbox.workers_up() == 2);
+    sandbox.restart();
+}
+
+#[test]
+fn a_mount_point_is_remembered_though_nothing_was_ever_adopted_from_it() {
+    if !crate::sandbox::has_tool("bwrap --dev-bind / / true") {
+        return;
+    }
+    let sandbox = cluster_without(&[3]);
+    lay(&sandbox, &[1], "a", "a");
+    with_a_mount(&sandbox, "true");
+    sandbox.fails("data adopt reads reads", "worker-3");
+    sandbox.shell("rmdir root-3/reads");
+    sandbox.ok("data adopt reads reads");
+}
+
+#[test]
+fn a_file_that_was_written_into_a_bare_mount_point_does_not_hide_it() {
+    if !crate::sandbox::has_tool("bwrap --dev-bind / / true") {
+        return;
+    }
+    let sandbox = cluster_without(&[3]);
+    sandbox.write("disk/old", "a");
+    with_a_mount(&sandbox, "sluice data adopt before reads");
+    lay(&sandbox, &[3], "stray", "b");
+    (0..2).for_each(|_| _ = sandbox.fails("data adopt reads reads", "no longer mounted"));
+    // The disk is given up, and its files are moved.
+    sandbox.shell("cp disk/old root-3/reads");
+    assert_eq!(sandbox.ok("data adopt reads reads")["files"], 2);
+}
+
+#[test]
 fn a_first_night_compares_the_copies_of_living_workers_before_it_commits() {
     let sandbox = cluster_without(&[]);
     lay(&sandbox, &[1, 2], "text", "aaa ".repeat(100_000));
