@@ -13,6 +13,9 @@ catalog's length, so a copy that is cut short, or whose own hashes are damaged, 
 No damaged copy is written to. A result that is not whole is kept beside it, so that a third copy can complete it. After the holders, a
 worker without a copy is tried, since their disks may take no more writes. That also mends a last copy of which only the hashes are damaged.
 
+At first a join that fell short failed its transfer. The simulator's variation `failing-reads` found that a good copy in the same transfer was
+then stored and not counted. Now the transfer succeeds, and the receiver reports the blob only if it is whole.
+
 **Test.** `three_copies_of_an_upload_that_are_all_damaged_are_joined_for_a_job` and
 `two_copies_of_an_output_that_are_damaged_in_different_chunks_are_joined` in `sluice`; `copies_that_are_damaged_in_different_places_are_joined`
 and `a_join_that_fails_harms_no_copy_and_a_third_can_complete_it` in `store`.
@@ -21,4 +24,4 @@ and `a_join_that_fails_harms_no_copy_and_a_third_can_complete_it` in `store`.
 Until it is removed, it may take twice its room on each holder, and its room on one more worker.
 
 **Left.** A chunk of 64 KiB that is damaged in every copy is lost, even if different bytes of it are. Adopted files are their owner's, and are
-not joined. In the simulator a blob has no chunks, so every join there fails.
+not joined. In the simulator a blob has no chunks, so every join there falls short.

@@ -63,7 +63,8 @@ pub enum Item {
     /// a blob of `plain_bytes` if that matches `hash`.
     CompressedPart { job: JobId, blob: BlobId, bytes: u64, plain_bytes: u64, hash: ContentHash },
     /// A damaged copy of the blob with this length and hash, after the hashes of its chunks. The
-    /// receiver joins it with its own, and stores the blob if the result matches the hash.
+    /// receiver joins it with its own, and stores the blob if the result matches the hash. The
+    /// transfer succeeds either way, so the receiver tells of the blob by `FoundBlob`.
     #[serde(with = "since::Variant::<5>")]
     Remains((BlobId, u64, ContentHash)),
 }

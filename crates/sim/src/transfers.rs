@@ -440,7 +440,7 @@ impl World {
                 }
                 Item::Filler { .. } => {}
                 // Here a blob has no chunks, and so all of a damaged copy is lost.
-                Item::Remains(_) => return Some(Failure::Retryable("it is not whole".into())),
+                Item::Remains(_) => {}
                 Item::Segment { job, map_output, partition, .. } => {
                     if self.transfers.open[&id].corrupt.contains(&(map_output, partition)) {
                         self.marks.note("corrupt segment was sent");

@@ -224,7 +224,12 @@ impl Incoming for RemainsIn {
     }
 
     fn keep(self: Box<Self>) -> Result<()> {
-        self.0.commit()
+        // A join that falls short must not fail the good copies that share its transfer.
+        match self.0.commit() {
+            Err(Failure::Retryable(why)) => tracing::warn!(why, "a join has fallen short"),
+            other => other?,
+        }
+        Ok(())
     }
 }
 

@@ -168,9 +168,11 @@ impl Cluster {
             self.replicas.forget_recalls(route.flow, items);
         }
         let (to, is_for_worker) = (route.to.node, self.workers.is_worker(route.to.node));
-        for blob in items.iter().filter(|_| is_for_worker).filter_map(Item::blob) {
+        for item in items.iter().filter(|_| is_for_worker) {
+            let Some(blob) = item.blob() else { continue };
             self.replicas.copy_ended(blob, to);
             match outcome {
+                Outcome::Stored if matches!(item, Item::Remains(_)) => {}
                 Outcome::Stored => self.replicas.add(blob, to),
                 Outcome::Failed(..) => self.set_compressed_bytes(blob, None),
                 Outcome::Gone | Outcome::Unreachable => {}

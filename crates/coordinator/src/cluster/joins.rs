@@ -13,8 +13,7 @@ use std::collections::BTreeMap;
 pub(super) struct Joins {
     look_at: Time,
     tries: BTreeMap<BlobId, Tries>,
-    /// The blob that each worker was last sent. It has one at a time, so that one which cannot be
-    /// joined shares a transfer with none that can.
+    /// The blob that each worker is being sent. It has one at a time, to leave room for repair.
     receivers: BTreeMap<NodeId, BlobId>,
 }
 
