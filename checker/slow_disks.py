@@ -1,9 +1,9 @@
-"""Cases in which every worker's disk is slow. They take minutes, so `make test` omits them.
+"""Cases in which every worker's disk is slow. They run side by side, and mostly wait.
 
     python3 -m checker.slow_disks FOLDER [--programs DIR] [CASE...]
 
 Each prints its times beside its limit. journal/slow-disks.md says where the cases come from, and
-why some of them miss their limits.
+journal/bug-slow-disks-miss-their-limit.md how their limits are reckoned.
 """
 
 import argparse
@@ -12,11 +12,23 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from random import Random
 
 from .lab import Lab
 from .workloads import read_parts
+
+MOST_EXCUSED_S = 10
+
+
+def host_stalled_s():
+    """For how long programs on this host have had to wait for its processors or its real disks."""
+    try:
+        lines = [Path("/proc/pressure", kind).read_text().splitlines()[0] for kind in ("cpu", "io")]
+    except OSError:
+        return 0
+    return sum(int(line.split("total=")[1]) for line in lines) / 1e6
 
 
 class Sort:
@@ -29,7 +41,7 @@ class Sort:
         file = lab.folder / self.name
         file.write_bytes(b"".join(records))
         self.answer = lab.expect(self.name, b"".join(sorted(records)))
-        self.began = lab.now()
+        self.began, self.stalled_before_s = lab.now(), host_stalled_s()
         self.job = lab.insist("submit", "sort", file, *options).get("job")
 
     def finish(self, limit_s):
@@ -41,7 +53,10 @@ class Sort:
             call = self.lab.call("wait", self.job, kill_after_s=left_s, **options)
             times[step] = round(self.lab.now() - self.began, 1) if call.status == 0 else None
         assert call.digest in (None, self.answer.digest), f"{call} gave a wrong answer"
-        return times | {"met": call.status == 0 and times["downloaded_s"] <= limit_s}
+        # A busy host is not the engine's fault, but it excuses only seconds, and never a disk's round.
+        excused_s = round(min(host_stalled_s() - self.stalled_before_s, MOST_EXCUSED_S), 1)
+        met = call.status == 0 and times["downloaded_s"] <= limit_s + excused_s
+        return times | {"excused_s": excused_s, "met": met}
 
 
 def killed_seven_times(lab):
@@ -70,6 +85,22 @@ def overtaking(lab, small_limit_s=3, large_limit_s=150):
         return [*(Sort(lab, 60_000).finish(small_limit_s) for _ in range(3)), finishing.result()]
 
 
+def overtaking_uncached(lab, round_s):
+    """Each disk needs a round to map its quarter, one to copy its part and one to deliver it, and
+    half a round is allowed for the rest. A port receives one copy at a time, so if two happen to go
+    to one worker, that is another round."""
+    *small, large = overtaking(lab, large_limit_s=4.5 * round_s)
+    if large["met"] and max(large_parts(lab, worker) for worker in lab.workers) <= 2:
+        large["limit_s"] -= round_s
+        large["met"] = large["downloaded_s"] <= large["limit_s"] + large["excused_s"]
+    return [*small, large]
+
+
+def large_parts(lab, worker):
+    files = (lab.node_folder(worker) / "disk" / "blobs").rglob("*")
+    return sum(file.stat().st_size > 1_000_000 for file in files)
+
+
 def loss_while_copying(lab):
     """Wipes a reducer before its part is copied, and follows the blobs that have one copy."""
     large = Sort(lab, 30_000_000)
@@ -93,24 +124,26 @@ def copies(lab):
     return Counter(name for name in names if not name.startswith("draft"))
 
 
-# The story, the number of workers, and what their disks read in a second.
+# The story, the number of workers, what their disks read in a second, and further options of the lab.
 CASES = {
     "killed-10": (killed_seven_times, 4, "10kB/s"),
     "undisturbed-10": (undisturbed, 4, "10kB/s"),
-    "overtaking-100": (overtaking, 4, "100kB/s"),
-    "overtaking-150": (overtaking, 4, "150kB/s"),
+    "overtaking-100": (overtaking, 4, "100kB/s", "--cache-blobs"),
+    "overtaking-150": (overtaking, 4, "150kB/s", "--cache-blobs"),
+    "uncached-100": (partial(overtaking_uncached, round_s=75), 4, "100kB/s"),
+    "uncached-150": (partial(overtaking_uncached, round_s=50), 4, "150kB/s"),
     "overtaking-400": (overtaking, 4, "400kB/s"),
     "loss-100": (loss_while_copying, 12, "100kB/s"),
 }
 
 
 def run(case, options):
-    story, workers, rate = CASES[case]
+    story, workers, rate, *more = CASES[case]
     folder = options.folder.resolve() / case
     folder.mkdir(parents=True)
     lab = Lab(options.programs.resolve(), folder, workers, schedulers=3)
     shape = [f"--workers={workers}", "--slots=3", "--port-rate=20Mbit", f"--speeds={rate}"]
-    lab.command("up", *shape, "--keep-files")
+    lab.command("up", *shape, *more, "--keep-files")
     try:
         jobs = story(lab)
     finally:

@@ -29,4 +29,8 @@ check() {
 check run --seconds 40
 check owners --seconds 30 --analysts 4 --also edits lazy-adoption links overwrite users rollback
 check partition --seconds 140 --analysts 4 --also lasting-partition
+if ! python3 -m checker.slow_disks "$scratch/slow"; then
+    echo "The nodes' logs are in $scratch/slow" >&2
+    exit 1
+fi
 rm -r "$scratch"

@@ -32,6 +32,8 @@ pub const BURST_NS: i64 = 50_000_000;
 pub struct Knobs {
     /// Input read in a second. 0 is unlimited.
     pub read_bytes_per_s: AtomicI64,
+    /// Unless 0, blobs are read at no cost, as if from the page cache.
+    pub blobs_are_cached: AtomicI64,
     /// Unless 0, writes to the node's disk fail.
     pub disk_full: AtomicI64,
     /// Added to each sync.
@@ -72,7 +74,9 @@ impl Knobs {
         const SYSTEM: [&[u8]; 6] = [b"/proc/", b"/sys/", b"/dev/", b"/etc/", b"/usr/", b"/lib/"];
         const REFERENCE: [&[u8]; 5] = [b".fa", b".fasta", b".fna", b".fai", b".pem"];
         const SLOW: [&[u8]; 3] = [b"input/", b"disk/blobs/", b"disk/kept/"];
+        let is_cached = self.blobs_are_cached.load(Relaxed) != 0;
         let placed = match self.inside(path) {
+            Some(rest) if is_cached && rest.starts_with(b"disk/blobs/") => false,
             Some(rest) => SLOW.iter().any(|folder| rest.starts_with(folder)),
             None => path.starts_with(b"/") && !SYSTEM.iter().any(|folder| path.starts_with(folder)),
         };
@@ -91,6 +95,7 @@ mod tests {
         let (read_bytes_per_s, disk_full, sync_delay_ns) = (zero(), zero(), zero());
         Knobs {
             read_bytes_per_s,
+            blobs_are_cached: zero(),
             disk_full,
             sync_delay_ns,
             clock_offset_ns: zero(),
@@ -108,6 +113,13 @@ mod tests {
             now_ns = now_ns.max(knobs.charge(10_000, 1_000_000, now_ns)) + 3_000_000;
         }
         assert_eq!(now_ns, 110 * SECOND - BURST_NS + 3_000_000);
+    }
+
+    #[test]
+    fn a_cache_makes_only_blobs_quick() {
+        let knobs = Knobs { blobs_are_cached: 1.into(), ..knobs() };
+        assert!(!knobs.is_input(b"/lab/worker-1/disk/blobs/7"));
+        assert!(knobs.is_input(b"/lab/worker-1/input/a.bam") && knobs.is_input(b"/data/a.bam"));
     }
 
     #[test]

@@ -46,6 +46,8 @@ impl Default for Machine {
 pub struct Shape {
     /// The workers, by number.
     pub workers: Vec<Machine>,
+    /// Whether they read their blobs at no cost, as a machine does that has just written them.
+    pub caches_blobs: bool,
     /// How many schedulers there are.
     pub schedulers: usize,
     /// How many ports there are for clients.
@@ -94,6 +96,7 @@ impl Shape {
     pub fn new(workers: usize, slots: u32, port_rate: u64) -> Shape {
         Shape {
             workers: vec![Machine::default(); workers],
+            caches_blobs: false,
             schedulers: 3,
             clients: 8,
             slots,

@@ -50,6 +50,9 @@ pub struct Up {
     /// The read speed that 1 stands for [default with --speeds: 4MB/s; without: no limit]
     #[arg(long, help_heading = "Workers", value_name = "RATE", value_parser = parse_rate)]
     read_rate: Option<u64>,
+    /// Read blobs at no cost, as if they were still in the page cache
+    #[arg(long, help_heading = "Workers")]
+    cache_blobs: bool,
     /// Cores for each worker, dealt in turn, such as 0.5,1 (needs a writable cgroup)
     #[arg(long, help_heading = "Workers", value_name = "LIST", value_delimiter = ',')]
     cpu_shares: Vec<f64>,
@@ -202,6 +205,7 @@ impl Up {
         let usual = Shape::new(0, self.slots, self.port_rate);
         Shape {
             workers: (0..self.workers).map(machine).collect(),
+            caches_blobs: self.cache_blobs,
             schedulers: self.schedulers,
             clients: self.clients,
             core_buffer_bytes: self.core_buffer.unwrap_or(usual.core_buffer_bytes),

@@ -60,6 +60,7 @@ impl Host {
         knobs.set_len(size_of::<Knobs>() as u64)?;
         knobs.write_all_at(folder.as_os_str().as_bytes(), offset_of!(Knobs, folder) as u64)?;
         host.set_read_rate(machine.read_rate)?;
+        host.set_knob(offset_of!(Knobs, blobs_are_cached), host.shape.caches_blobs.into())?;
         Ok(host)
     }
 
