@@ -42,6 +42,11 @@ impl Destination {
     /// Checks that output could be published at `path`, so that no work is done in vain. Leaves
     /// nothing. An earlier output that is to be overwritten is read in full.
     pub async fn new(path: &Path, overwrite: bool) -> Result<Destination> {
+        Destination::unread(path, overwrite)?.read_old_output().await
+    }
+
+    /// The checks of [`Destination::new`] that come before [`Destination::read_old_output`].
+    pub fn unread(path: &Path, overwrite: bool) -> Result<Destination> {
         let given = path.to_owned();
         let path = match is_s3(path) {
             true => Object::parse(crate::input::text(path)?)?.url().into(),
@@ -49,7 +54,12 @@ impl Destination {
         };
         let destination = Destination { path, given, overwrite, through_client: false };
         destination.stage()?.s3.as_ref().map(S3Output::try_writing).transpose()?;
-        blocking(move || destination.check_old_folder().map(|()| destination)).await
+        Ok(destination)
+    }
+
+    /// Refuses if the folder that would be replaced is not an earlier output, which takes reading it.
+    pub async fn read_old_output(self) -> Result<Destination> {
+        blocking(move || self.check_old_folder().map(|()| self)).await
     }
 
     /// The folder's absolute path, or the prefix's URL.

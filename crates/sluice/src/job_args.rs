@@ -97,10 +97,20 @@ pub struct OutputArgs {
 
 impl OutputArgs {
     pub async fn destination(&self) -> Result<Option<Destination>> {
+        self.destination_if(|_| Ok(())).await
+    }
+
+    /// The same, with a further check. That comes before the folder is read, which takes long and can
+    /// only say that some file is not Sluice's.
+    async fn destination_if(
+        &self,
+        check: impl FnOnce(&Destination) -> Result<()>,
+    ) -> Result<Option<Destination>> {
         let Some(path) = &self.output else { return Ok(None) };
-        let mut destination = Destination::new(path, self.overwrite).await?;
+        let mut destination = Destination::unread(path, self.overwrite)?;
         destination.through_client = self.download;
-        Ok(Some(destination))
+        check(&destination)?;
+        Ok(Some(destination.read_old_output().await?))
     }
 
     pub async fn required(&self) -> Result<Destination> {
@@ -187,8 +197,7 @@ impl Submission {
     /// The further options of `run`, and its checked destination.
     pub async fn run_args(&self) -> Result<(RunArgs, Option<Destination>)> {
         let run = RunArgs::from_arg_matches(&self.matches)?;
-        let destination = run.output.destination().await?;
-        if let Some(destination) = &destination {
+        let spare_inputs = |destination: &Destination| {
             let paths = self.paths();
             destination.spare(paths.filter(|path| path.exists() || sluice_client::is_s3(path)))?;
             // A prefix on S3 stands for these.
@@ -203,7 +212,9 @@ impl Submission {
                     false => destination.spare(options.only.iter().map(|it| folder.join(it)))?,
                 }
             }
-        }
+            Ok(())
+        };
+        let destination = run.output.destination_if(spare_inputs).await?;
         Ok((run, destination))
     }
 
