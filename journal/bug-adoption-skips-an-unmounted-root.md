@@ -14,6 +14,10 @@ mounted, at a start or at a listing. The worker keeps that in the file `sluice-m
 the folder's inode, its time of birth, its mount point and the name of one file. The very same folder is believed when it is empty, unless another file
 system below it had files. One whose file system is gone, together with that file, is reported even if something has been written into the bare mount point.
 
+An independent attempt to break the fix found that one stray file hid a mount point that `/etc/fstab` names, if nothing had been listed there before. A mount point that
+is named must now be mounted, whatever it holds (`a_file_does_not_hide_a_mount_point_that_fstab_names_and_that_was_never_listed`), so a stale line there makes its worker absent.
+One that was only seen mounted, and has gained a file, is still believed: that is also how a disk is given up.
+
 **Test.** `a_worker_whose_folder_is_not_mounted_is_absent`, `a_folder_whose_files_were_deleted_is_empty_also_after_a_restart`,
 `a_mount_point_is_remembered_though_nothing_was_ever_adopted_from_it`, `a_file_that_was_written_into_a_bare_mount_point_does_not_hide_it` and
 `an_empty_folder_is_a_bare_mount_point_if_it_should_have_been_mounted_at_boot`.

@@ -142,6 +142,18 @@ impl Mounts {
                     point.display()
                 ));
             }
+            let is_missing = |point: &&PathBuf| {
+                (hides_files(point) || found.is_some_and(|found| found.starts_with(point)))
+                    && point.is_dir()
+                    && !is_mount_point(point)
+            };
+            // A program may have written into it, so it need not be empty.
+            if let Some(point) = unmounted(wanted.iter(), &mounted).iter().find(is_missing) {
+                return Some(format!(
+                    "{} is to be mounted at boot, but is not (if nothing is to be, take it out of /etc/fstab, or disable its unit)",
+                    point.display()
+                ));
+            }
             if is_mount_point(root) {
                 lock(&self.roots).insert(root.clone());
             } else if lock(&self.roots).contains(root) {
@@ -234,10 +246,18 @@ fn bare_mount_points<'a>(
     points: impl Iterator<Item = &'a PathBuf>,
     mounted: &BTreeSet<PathBuf>,
 ) -> Vec<PathBuf> {
+    unmounted(points, mounted).into_iter().filter(|point| is_empty(point)).collect()
+}
+
+/// The real paths of those that are not among the `mounted`. After a `chroot`, `/` may not be.
+fn unmounted<'a>(
+    points: impl Iterator<Item = &'a PathBuf>,
+    mounted: &BTreeSet<PathBuf>,
+) -> Vec<PathBuf> {
     // What is mounted is not looked at, since it may hang.
     let is_unmounted = |point: &PathBuf| !mounted.is_empty() && !mounted.contains(point);
     let real = points.filter(|it| is_unmounted(it)).map(|point| real_path(point));
-    real.filter(|point| is_unmounted(point) && is_empty(point)).collect()
+    real.filter(|point| is_unmounted(point) && point.parent().is_some()).collect()
 }
 
 fn had_files(folder: &Path, state: &str) -> String {

@@ -203,6 +203,28 @@ fn a_file_that_was_written_into_a_bare_mount_point_does_not_hide_it() {
 }
 
 #[test]
+fn a_file_does_not_hide_a_mount_point_that_fstab_names_and_that_was_never_listed() {
+    if !crate::sandbox::has_tool("bwrap --dev-bind / / --bind /etc/fstab /etc/fstab true") {
+        return;
+    }
+    let sandbox = cluster_without(&[3]);
+    lay(&sandbox, &[1], "a", "a");
+    lay(&sandbox, &[3], "stray", "b");
+    let said = sandbox.shell(
+        r#"trap 'kill $(jobs -p)' EXIT; touch fstab
+        bwrap --die-with-parent --dev-bind / / --bind fstab /etc/fstab --chdir "$PWD/cluster" \
+            sluice worker --config worker-3.toml >mounted.log 2>&1 &
+        until grep -qs 'in session' mounted.log; do sleep 0.05; done
+        for point in root-3/reads root-3; do
+            echo "/dev/disk $PWD/$point xfs nofail 0 0" >fstab
+            sluice data adopt reads reads 2>&1 && exit 1
+        done
+        : >fstab; sluice data adopt reads reads >&2"#,
+    );
+    assert_eq!(said.matches("is to be mounted at boot").count(), 2, "{said}");
+}
+
+#[test]
 fn a_first_night_compares_the_copies_of_living_workers_before_it_commits() {
     let sandbox = cluster_without(&[]);
     lay(&sandbox, &[1, 2], "text", "aaa ".repeat(100_000));
