@@ -13,6 +13,11 @@ endif
 # No test may ask a cloud's metadata service for keys. See also .cargo/config.toml.
 export AWS_METADATA_ENDPOINT := http://127.0.0.1:1
 
+# Nothing is cached of a file on tmpfs, so the tests of reuse need a disk.
+ifeq ($(shell stat -f -c %T "$${TMPDIR:-/tmp}" 2>/dev/null),tmpfs)
+export TMPDIR := /var/tmp
+endif
+
 .PHONY: build build-tests demo dist golden test test-deploy test-known-issues lint setup
 
 build:

@@ -7,12 +7,16 @@ used for ever.
 
 **Fix.** Before a file is read for a cache, `shows_next_write` asks for a read lease, which the kernel refuses while the file is
 open or mapped for writing. Nothing is then cached. Where leases tell nothing, as for another user's file or on NFS, it syncs the
-file, so that the next write faults. A mapping on another NFS client, or of another user's file on tmpfs, still cannot be seen.
+file, so that the next write faults. A reference is always synced, since it is costly to pack again.
 
-A reference is always synced, except on tmpfs, since it is costly to pack again.
+On tmpfs, ramfs and hugetlbfs nothing is cached. An independent check found that neither a lease nor a sync tells anything of another user's file there.
+An attempt to break the fix then found that a lease is of no use even to the owner: a mapping that is made later can read a page and then write it, and
+the `ctime` never moves.
 
-**Test.** `kept::nothing_that_is_cached_hides_a_second_write_through_a_mapping`.
+**Test.** `kept::nothing_that_is_cached_hides_a_second_write_through_a_mapping` and
+`kept::nothing_is_kept_of_a_file_on_tmpfs_since_a_later_mapping_can_write_it_unseen`.
 
-**Cost.** Four system calls for each split, or one `fdatasync`. Each reference is packed once more.
+**Cost.** Four system calls for each split, or one `fdatasync`. Each reference is packed once more. Input on tmpfs is read by every job, and a
+reference there is packed and an index proved each time.
 
-**Left.** `known-issues/mapped-write-to-anothers-file-on-tmpfs` shows the case of tmpfs.
+**Left.** A mapping on another NFS client cannot be seen until that client writes its pages back, nor one through an overlay whose upper layer is on tmpfs. Neither was tried.

@@ -2,7 +2,7 @@
 //!
 //! A write through a memory mapping moves the `ctime` only if it is the first to its page since that
 //! page was written to the disk. So nothing that is made from a file may be cached while a writer may
-//! hold such a page.
+//! hold such a page. On a file system in memory such a write need never move it, so nothing is cached.
 
 use std::fs::File;
 use std::io;
@@ -10,21 +10,22 @@ use std::os::fd::AsRawFd;
 
 /// The `fcntl` command that chooses the signal by which a lease's holder hears of a writer.
 const F_SETSIG: libc::c_int = 10;
-/// Its pages are never written to a disk, so a sync does not help there.
-const TMPFS: u32 = 0x0102_1994;
-/// The magic numbers of ext4, XFS, Btrfs, ZFS and tmpfs. A lease on a network file system tells
+/// The magic numbers of tmpfs, ramfs and hugetlbfs. A page that has been read through a mapping can be
+/// written there without a fault, even if the mapping is made later.
+const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
+/// The magic numbers of ext4, XFS, Btrfs and ZFS. A lease on a network file system tells
 /// nothing of writers.
-const LOCAL_FILE_SYSTEMS: [u32; 5] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, TMPFS];
+const LOCAL_FILE_SYSTEMS: [u32; 4] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1];
 
 /// Makes sure that the next write to a file moves its `ctime`, or returns false. Call it before the
 /// file, which must be open for reading only, is read.
 pub fn shows_next_write(file: &File) -> bool {
-    has_writer(file).map_or_else(|| sync(file), |has_writer| !has_writer)
+    has_writer(file).map_or_else(|| shows_next_write_once_synced(file), |has_writer| !has_writer)
 }
 
 /// The same for a file that is so costly to read that it is better synced than not cached.
 pub(crate) fn shows_next_write_once_synced(file: &File) -> bool {
-    if file_system(file) == Some(TMPFS) { shows_next_write(file) } else { sync(file) }
+    !file_system(file).is_some_and(|it| IN_MEMORY.contains(&it)) && sync(file)
 }
 
 /// A file system that is read-only has nothing to sync, and may refuse to.

@@ -365,6 +365,25 @@ fn a_path_that_leads_to_another_file_with_the_same_times_gives_that_files_counts
 }
 
 #[test]
+fn nothing_is_kept_of_a_file_on_tmpfs_since_a_later_mapping_can_write_it_unseen() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    write_reads(&sandbox, "cohort/s.sam", "", &[(7, "C", "")]);
+    sandbox.write("cohort/reference.fa", format!(">c\n{}\n", "A".repeat(10_000)));
+    let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let sam = memory.path().join("s.sam").display().to_string();
+    let count = format!("sluice run {VARIANTS} --overwrite -o counts {sam}");
+    let edit = "import mmap, sys
+with open(sys.argv[1], 'r+b') as file, mmap.mmap(file.fileno(), 0) as mapping:
+    mapping[:999] = mapping[:999].replace(b'C\\tI', b'G\\tI')";
+    sandbox.write("edit.py", edit);
+    sandbox.shell(&format!(
+        "cp cohort/s.sam {sam} && sleep 0.1 && {count} && python3 edit.py {sam} && {count}"
+    ));
+    let vcf = String::from_utf8(sandbox.vcf("counts")).unwrap();
+    assert!(vcf.contains("\t7\t.\tA\tG\t"), "{vcf}");
+}
+
+#[test]
 fn nothing_that_is_cached_hides_a_second_write_through_a_mapping() {
     let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
     write_reads(&sandbox, "cohort/s.sam", "", &[(7, "C", "")]);
