@@ -26,3 +26,6 @@ Version 5 has four more fields. A true shared file system is read less than with
 
 **Left.** The client's file is not read, so if only the client has another, the answer is that of the workers' file. The name of a network
 file system was tested on tables of mounts, and not on a real server.
+
+An independent attempt to break the fix found that files which are mapped whole were [still mixed](bug-whole-files-of-two-versions.md). By reading, it found that
+cloned disks have different views, since their kernels' boot ids differ, and that a kept run with the earlier sample cannot be decoded, and so is mapped again.

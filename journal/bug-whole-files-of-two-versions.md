@@ -1,13 +1,20 @@
-# A job counts whole files of two versions (open)
+**Fix.** The witness of each run now has its file's inode and `ctime`. While those are what the client listed, nothing more is done. Once a run has
+others, the job does not commit until one worker, the referee, has given its own witness of every shared file, and each agrees with the runs', by its view
+or by a hash of every byte (`coordinator/src/job/input/referee.rs`). So the output is what that one machine would count, whatever any clock says.
 
-**How it showed.** An independent check had a job commit a mixture of old and new files, which had one length and time of writing, in three
-ways. One worker had other files at their paths. Their folder was swapped under the job. They were rewritten in place while the workers'
-clocks were an hour ahead of the storage's.
+All workers are first asked about one file, so that the referee is one that sees the client's files if there is any. A file whose runs have no hash to compare is
+mapped again, and the referee is then asked again, since the files may have changed meanwhile. If the hashes differ, the job fails. A referee that leaves, is silent
+for 30 s or cannot read some file is followed by another. If none can read a file for `--input-timeout`, the job fails.
 
-**Cause.** Only workers that read the same file are compared, and a file that is mapped whole has one reader. At first sight a worker
-takes a file whose `ctime` is not the listed one for a copy of its own, unless that time lies within the job by its wall clock. To rename a folder moves
-no file's `ctime`. Nothing is compared with the client's file.
+The client does not hash its files, since that would pass all input through one machine, and through the switch without a slot.
 
-**Fix.** None yet. The client could list a hash of each file, or of some pieces, for a worker that finds another `ctime`.
+**Test.** In `own_copies`: `files_that_are_mapped_whole_are_held_to_those_that_the_client_listed`,
+`a_folder_that_is_swapped_under_a_job_is_not_counted_in_both_versions`, and for sound use `equal_copies_of_small_files_are_counted_though_no_worker_has_the_clients`.
+The check's three scripts showed the bug before, and now end with a failed job that names the file.
 
-**Test.** `known-issues/small-file-differs-on-a-worker` and `known-issues/shared-files-swapped-under-a-job`, which are expected to fail.
+**Cost.** None where all workers see the client's very files. Otherwise each worker opens one file more, for which the commit waits at most 30 s, and the referee opens
+all. Where workers have copies of their own, or a mount that numbers inodes differently on each machine, the referee also reads all of the input once, and files that were
+mapped before that was noticed are mapped again. Version 5 has two more messages and one more field.
+
+**Left.** If no worker that is up sees the client's files, the answer is that of one worker's. So a folder that is swapped after all who saw the old one have left
+can give the answer of the new files, though never a mixture. A referee that cannot read some of the files vouches only for the rest. The simulator's runs have no witnesses.

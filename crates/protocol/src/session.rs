@@ -157,6 +157,9 @@ pub enum ToLeader {
     /// The answer to [`FromLeader::Identify`]. A copy that cannot be opened has no id.
     #[serde(with = "since::Variant::<5>")]
     Identified((JobId, Vec<(u32, Option<FileId>)>)),
+    /// Some of the answers to [`FromLeader::Witness`]. One without any says that hashing goes on.
+    #[serde(with = "since::Variant::<5>")]
+    Witnessed((JobId, Vec<Testimony>)),
 }
 
 impl ToLeader {
@@ -282,6 +285,9 @@ pub enum FromLeader {
     /// Nobody waits for the [`FromLeader::List`] with this number any more.
     #[serde(with = "since::Variant::<5>")]
     StopList(u64),
+    /// Say which files lie at the paths of these shared files of an open job.
+    #[serde(with = "since::Variant::<5>")]
+    Witness((JobId, Vec<WitnessQuery>)),
 }
 
 /// What the catalog says of one worker's copy of an adopted file.

@@ -86,6 +86,9 @@ impl ToLeader {
             | ToLeader::Exported(_, Err(failure))
             | ToLeader::Transfer(_, TransferEvent::Failed(failure)) => failure.shorten(),
             ToLeader::Checked(_, failures) => failures.iter_mut().for_each(|it| it.1.shorten()),
+            ToLeader::Witnessed((_, all)) => {
+                all.iter_mut().filter_map(|it| it.1.as_mut().err()).for_each(Failure::shorten)
+            }
             ToLeader::Listed(_, Err(why)) | ToLeader::Transfer(_, TransferEvent::Broken(why)) => {
                 shorten(why)
             }
@@ -113,6 +116,7 @@ impl ToLeader {
                 send(ToLeader::Listed(number, Err(why + "; adopt its subfolders one at a time")))
             }
             ToLeader::Identified((job, ids)) => halves(ids, |it| ToLeader::Identified((job, it))),
+            ToLeader::Witnessed((job, all)) => halves(all, |it| ToLeader::Witnessed((job, it))),
             ToLeader::Unmounted((number, mut why)) => {
                 shorten(&mut why);
                 send(ToLeader::Unmounted((number, why)))
@@ -187,6 +191,7 @@ impl FromLeader {
             FromLeader::Revoked(serials) => halves(serials, FromLeader::Revoked),
             FromLeader::Hash(copies) => halves(copies, FromLeader::Hash),
             FromLeader::Identify((job, all)) => halves(all, |it| FromLeader::Identify((job, it))),
+            FromLeader::Witness((job, all)) => halves(all, |it| FromLeader::Witness((job, it))),
             FromLeader::HashNow(copies) => halves(copies, FromLeader::HashNow),
             FromLeader::DropKept(files, user) => {
                 halves(files, |files| FromLeader::DropKept(files, user.clone()))

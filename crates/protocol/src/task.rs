@@ -92,14 +92,32 @@ pub struct Accumulators {
     pub marks: BTreeSet<u64>,
 }
 
-/// What shows that two runs of one path were read from the same bytes: either field, if it is equal.
+/// What shows that two runs of one path were read from the same bytes: an equal view or an equal hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
     /// A hash of the file system's name, and of the file's inode, length and times.
     pub view: u64,
     /// The hash of all of the file, if the leader has asked for it.
     pub hash: Option<ContentId>,
+    /// The file's inode and `ctime`, which tell whether it is the one that the client listed.
+    pub stamp: (u64, i64),
 }
+
+/// Asks a worker for the [`Witness`] of what it has at the path of a shared file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WitnessQuery {
+    /// The file's number in the job's input.
+    pub file: u32,
+    /// The file as the client listed it.
+    pub listed: crate::PlainFile,
+    /// Its length.
+    pub bytes: u64,
+    /// If present, the witness needs a hash unless it has this view.
+    pub known_view: Option<u64>,
+}
+
+/// The number of a file, and what a worker found at its path.
+pub type Testimony = (u32, Result<Witness, Failure>);
 
 /// The [`Accumulators`] that are recorded for each file of an output. A file that gives a later job
 /// any other labels or premises has changed.

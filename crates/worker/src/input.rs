@@ -171,7 +171,7 @@ impl Input {
         self.bytes
     }
 
-    fn seen(&self) -> Option<Seen> {
+    pub fn seen(&self) -> Option<Seen> {
         match &self.backing {
             Backing::Plain(plain) => Some(plain.stamp()),
             Backing::Shared(shared) => Some(shared.stamp()),

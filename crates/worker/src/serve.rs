@@ -13,7 +13,7 @@ use crate::sync_timer::{self, SyncTimer};
 use crate::unproved::UnprovedCopies;
 use crate::withdrawals::Withdrawals;
 use crate::worker::Worker;
-use crate::{Config, look, speed};
+use crate::{Config, look, speed, witness};
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sluice_exchange::Exchange;
@@ -309,6 +309,10 @@ impl Node {
             FromLeader::Identify((job, paths)) => {
                 let (worker, uplink) = (worker.clone(), session.uplink());
                 spawn_blocking(move || look::identify(&worker, job, paths, &uplink));
+            }
+            FromLeader::Witness((job, queries)) => {
+                let (worker, uplink) = (worker.clone(), session.uplink());
+                spawn_blocking(move || witness::answer(&worker, job, queries, &uplink));
             }
             FromLeader::LookAt((number, copies)) => {
                 let (worker, uplink) = (worker.clone(), session.uplink());

@@ -3,17 +3,25 @@
 //! Machines may have different files at one path, with one length and time of writing. So each run
 //! names the [`view`] of the file that it was read from. Equal views are the very same file, and
 //! nothing more need be read. If the leader meets two views of one file, it has the workers hash all of
-//! it, which each does once for as long as its view stays the same.
+//! it, which each does once for as long as its view stays the same. The leader may also [ask](answer)
+//! for the witnesses of files that other workers have mapped.
 
 use crate::file_hashes::Stamp;
 use crate::input::Input;
 use crate::lock;
+use crate::sightings::Sightings;
+use crate::worker::Worker;
 use rustix::fs::{major, minor};
 use sluice_mapreduce::Result;
-use sluice_protocol::{ContentHasher, ContentId, HASH_CHUNK_BYTES, short_hash};
+use sluice_protocol::{
+    ContentHasher, ContentId, Failure, HASH_CHUNK_BYTES, JobId, Source, ToLeader, Witness,
+    WitnessQuery, short_hash,
+};
+use sluice_wire::Uplink;
 use std::collections::BTreeMap;
 use std::fs;
 use std::sync::{Arc, LazyLock, Mutex};
+use std::time::{Duration, Instant};
 
 /// The file systems that show the same files to every machine which mounts the same source.
 const SHARED_KINDS: [&str; 12] = [
@@ -33,6 +41,45 @@ const SHARED_KINDS: [&str; 12] = [
 /// Each takes 4 kB.
 const MAX_HASHES: usize = 10_000;
 const READ_BYTES: usize = 4 * HASH_CHUNK_BYTES;
+const ANSWER_EVERY: Duration = Duration::from_secs(1);
+
+/// The witness of an open file, if it is an ordinary one. `wants_hash` is given its view.
+pub fn of(
+    worker: &Worker,
+    seen: &Sightings,
+    input: &Input,
+    shows_changes: bool,
+    wants_hash: impl FnOnce(u64) -> bool,
+    go_on: impl FnMut() -> Result<()>,
+) -> Result<Option<Witness>> {
+    let Some((view, found)) = input.view(seen).zip(input.seen()) else { return Ok(None) };
+    let hashes = if shows_changes { &worker.view_hashes } else { &seen.view_hashes };
+    let hash = wants_hash(view).then(|| hashes.hash(view, input, go_on)).transpose()?;
+    Ok(Some(Witness { view, hash, stamp: (found.inode, found.file.changed_ns) }))
+}
+
+/// Tells a job what this worker has at the paths of its shared files. It stops if the job is closed.
+pub fn answer(worker: &Arc<Worker>, job: JobId, queries: Vec<WitnessQuery>, uplink: &Uplink) {
+    let (mut answers, mut sent_at) = (Vec::new(), Instant::now());
+    for WitnessQuery { file, listed, bytes, known_view } in queries {
+        let mut go_on = || {
+            if sent_at.elapsed() >= ANSWER_EVERY {
+                uplink.send(ToLeader::Witnessed((job, std::mem::take(&mut answers))));
+                sent_at = Instant::now();
+            }
+            worker.context(job)
+        };
+        let found = go_on().and_then(|context| {
+            let input = Input::open(worker, job, &Source::Plain(listed), bytes)?;
+            let wants_hash = |view| known_view.is_some_and(|known| known != view);
+            let (seen, shows_changes) = (&context.sightings, input.would_show_changes());
+            of(worker, seen, &input, shows_changes, wants_hash, || go_on().map(drop))?
+                .ok_or_else(|| Failure::Retryable("an object on S3 has no witness".into()))
+        });
+        answers.push((file, found));
+    }
+    uplink.send(ToLeader::Witnessed((job, answers)));
+}
 
 /// What names a file in one state, on the [file system](file_system) that has it.
 pub fn view(file_system: &str, file: Stamp) -> u64 {

@@ -324,6 +324,11 @@ impl RunningJob {
         self.handle(cluster, |stages, cx| stages.map.identified(cx, worker, ids));
     }
 
+    /// A worker says what it has at the paths of some shared files.
+    pub fn witnessed(&mut self, cluster: &mut Cluster, worker: NodeId, all: Vec<Testimony>) {
+        self.handle(cluster, |stages, cx| stages.map.witnessed(cx, worker, all));
+    }
+
     /// A worker says that its long tasks are making progress.
     pub fn note_progress(&mut self, cluster: &Cluster, worker: NodeId) {
         self.core.workers.entry(worker).and_modify(|it| it.last_progress = cluster.now());

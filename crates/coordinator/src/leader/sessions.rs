@@ -107,6 +107,9 @@ impl Leader {
             ToLeader::Identified((job, ids)) if is_worker => {
                 self.jobs.with(cluster, job, |job, cluster| job.identified(cluster, node, ids))
             }
+            ToLeader::Witnessed((job, all)) if is_worker => {
+                self.jobs.with(cluster, job, |job, cluster| job.witnessed(cluster, node, all))
+            }
             ToLeader::Progress(job) if is_worker => {
                 self.jobs.with(cluster, job, |job, cluster| job.note_progress(cluster, node))
             }

@@ -78,3 +78,52 @@ fn equal_copies_are_compared_and_their_kept_pileups_are_reused() {
     assert!(sandbox.vcf("night-1") == expected && sandbox.vcf("night-2") == expected);
     assert!(sandbox.status(2).report.reused_bytes > 0);
 }
+
+/// Writes forty files of one word each, and gives those in `own` the times of those in `data`.
+fn write_small_files(sandbox: &Sandbox, own_word: &str) {
+    for number in 0..40 {
+        sandbox.write(&format!("data/{number}.txt"), "old\n");
+        sandbox.write(&format!("own/{number}.txt"), own_word);
+    }
+    sandbox.shell("cd data; for name in *.txt; do touch -r $name ../own/$name; done");
+}
+
+const COUNT_SMALL_FILES: &str = "sluice run stream --mapper 'sleep 0.1; cat' --reducer 'uniq -c' \
+    --reducers 1 -o out data/*.txt 2>said >&2 && cat out/part-* || cat said";
+
+#[test]
+fn files_that_are_mapped_whole_are_held_to_those_that_the_client_listed() {
+    let Some(sandbox) = first_worker_alone() else { return };
+    write_small_files(&sandbox, "new\n");
+    let said = sandbox.shell(&format!("{START_OTHERS}; {COUNT_SMALL_FILES}"));
+    assert!(said.trim() == "40 old" || said.contains(".txt is not the same"), "{said}");
+}
+
+#[test]
+fn equal_copies_of_small_files_are_counted_though_no_worker_has_the_clients() {
+    let Some(sandbox) = first_worker_alone() else { return };
+    write_small_files(&sandbox, "old\n");
+    sandbox.signal("worker-1", Signal::KILL);
+    let each_its_own = START_OTHERS.replace("--bind own", "--bind own-$worker");
+    let script = format!("cp -a own own-2; cp -a own own-3 {each_its_own}; {COUNT_SMALL_FILES}");
+    assert_eq!(sandbox.shell(&script).trim(), "40 old");
+}
+
+#[test]
+fn a_folder_that_is_swapped_under_a_job_is_not_counted_in_both_versions() {
+    let Some(sandbox) = first_worker_alone() else { return };
+    write_small_files(&sandbox, "new\n");
+    sandbox.shell(
+        "sluice submit stream --mapper 'sleep 0.5; cat' --reducer uniq --reducers 1 data/*.txt",
+    );
+    until("a file is mapped", || sandbox.ok("status 1")["report"]["mapped_bytes"] != 0);
+    // The one worker that has seen the old files opens no more of them.
+    sandbox.ok("admin drain worker-1");
+    let others = START_OTHERS.replace("--bind own \"$PWD/data\"", "");
+    let said = sandbox.shell(&format!(
+        "sleep 3; mv data old; mv own data {others}
+        sluice wait 1 -o out 2>said >&2 && cat out/part-* || cat said"
+    ));
+    let is_refused = ["has changed", "is not the same"].iter().any(|it| said.contains(it));
+    assert!(is_refused || ["old\n", "new\n"].contains(&said.as_str()), "{said}");
+}

@@ -181,11 +181,8 @@ impl Runner<'_> {
     ) -> Result<Option<Witness>> {
         let (worker, context) = (self.worker, self.context.clone());
         let Source::Plain(_) = source else { return Ok(None) };
-        let Some(view) = input.view(&context.sightings) else { return Ok(None) };
-        let hashes =
-            if shows_changes { &worker.view_hashes } else { &context.sightings.view_hashes };
-        let hash = wants_hash.then(|| hashes.hash(view, input, || self.executor().map(drop)));
-        Ok(Some(Witness { view, hash: hash.transpose()? }))
+        let go_on = || self.executor().map(drop);
+        crate::witness::of(worker, &context.sightings, input, shows_changes, |_| wants_hash, go_on)
     }
 
     /// Tries the job's stages on a run. If they fail, the planner does without them.

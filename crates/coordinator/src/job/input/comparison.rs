@@ -34,6 +34,7 @@ impl MapStage {
     pub fn forget_questions_to(&mut self, worker: NodeId) {
         self.comparison.ordered.remove(&worker);
         self.twins.forget(worker);
+        self.referees.forget(worker);
     }
 
     /// Like [`MapStage::compare_copies`], but only now and then, and only once the input is mapped.
@@ -43,7 +44,7 @@ impl MapStage {
 
     /// Orders the hashes that are missing. Returns whether there is none left to wait for.
     pub fn compare_copies(&mut self, cx: &mut Context) -> bool {
-        self.comparison.awaited = self.tell_twins_apart(cx);
+        self.comparison.awaited = self.tell_twins_apart(cx).or(self.consult_referee(cx));
         let (now, workers) = (cx.now(), cx.cluster.workers());
         self.comparison.look_at = now + JUDGE_ADOPTION_EVERY;
         if !self.comparison.is_in_doubt {

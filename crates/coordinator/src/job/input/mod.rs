@@ -25,6 +25,7 @@ mod outputs;
 mod planning;
 mod readers;
 mod recompute;
+mod referee;
 mod reuse;
 pub(super) mod shares;
 mod stalls;
@@ -55,6 +56,7 @@ use outputs::{Labels, Lineage};
 use policy::partitioning::KeySample;
 use policy::speculation::Help;
 use readers::Readers;
+use referee::Referees;
 use reuse::KeptInput;
 use shares::{Piece, Shares};
 use sluice_protocol::*;
@@ -85,6 +87,7 @@ pub(super) struct MapStage {
     lost: BTreeMap<MapOutputId, Lineage>,
     labels: Labels,
     witnesses: Witnesses,
+    referees: Referees,
     /// Present until the plan is chosen.
     sample: Option<KeySample>,
     strata: Strata,
@@ -100,6 +103,7 @@ impl MapStage {
             order: InputOrder::new(files.iter().map(|file| file.bytes)),
             labels: Labels::default(),
             witnesses: Witnesses::default(),
+            referees: Referees::default(),
             checks: InputChecks::new(files.len()),
             locality: InputLocality::new(files, cluster),
             readers: Readers::default(),
