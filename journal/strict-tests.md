@@ -73,3 +73,14 @@ and commit 07e94a22. Lines that only follow a changed type are left out here.
 
 The test of the sender's kernel limit is there, as `nor_does_it_hold_more_for_an_uneven_reader`. The cases of `checker.slow_disks` are
 still not in `make test`.
+
+## A second look at the audit's own bounds
+
+Someone who wrote neither judged the two bounds that the audit had replaced. Both first forms were wrong, and both replacements were looser than need be.
+
+- **Two maps for each wrong guess** contradicts the test beside it. If splits 1, 3, 5, 7 and 9 guess wrong and spoil their ends, the leader sees nine broken
+  seams, as it does if all nine guess wrong. For those the other test demands that eight be mended at once, which here costs 13 maps. The test now has the exact
+  worst case: one map for each wrong guess, and two more for each gap between them only if they spoil their ends.
+- **The switch's share of 0.3** was written one commit before the account was first filled in. That form also took all that a small output saves, 23.8 s, for the
+  switch's. But the switch is full for only 16.75 s of the copy. For the last 7.4 s slots are free, and more of them would not help, so the account is right. The test
+  has its 0.3 again, for the time of the whole copy, beside the audit's 16 s for the switch.

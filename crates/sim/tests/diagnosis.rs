@@ -161,7 +161,9 @@ fn a_long_copy_of_the_output_is_charged_to_the_switch_and_the_maps_before_it_are
     let load = Load { output_bytes: 120e6, ..roomy().load };
     let run = Run::of(&NightlyJob { load, merge_speedup: 20.0, ..roomy() });
     let copying = run.account.parts.iter().filter(|part| part.step == Step::Copy);
-    run.would_save(copying.map(|part| part.seconds).sum(), roomy());
+    let copying_s: f64 = copying.map(|part| part.seconds).sum();
+    run.would_save(copying_s, roomy());
+    assert!(copying_s > 0.3 * run.result.wall_s);
     assert_eq!(run.largest(Cause::Switch).step, Step::Copy);
     // The copy needs 20 s of the switch. Its end, when slots are free, is charged to a worker.
     assert!(run.seconds(Cause::Switch) > 0.8 * 20.0 && run.share(Cause::Mapping) > 0.5);

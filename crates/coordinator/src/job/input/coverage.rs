@@ -471,7 +471,9 @@ mod tests {
         for (wrong, spoils) in (0..512).flat_map(|bits| [(bits, false), (bits, true)]) {
             let wrong = Vec::from_iter((1..10).filter(|index| wrong >> (index - 1) & 1 == 1));
             let mended = mend(&wrong, spoils).concat();
-            assert!(mended.len() <= 3 * wrong.len(), "{wrong:?}: {mended:?}");
+            // A sound split between two spoiled ones looks like a wrong one, and may cost two maps.
+            let between = if spoils { wrong.len().saturating_sub(1) } else { 0 };
+            assert!(mended.len() <= wrong.len() + 2 * between, "{wrong:?}: {mended:?}");
             for index in 1..10 {
                 let is_suspect = wrong.contains(&index) || wrong.contains(&(index - 1));
                 let times = mended.iter().filter(|it| **it == index).count();
