@@ -14,3 +14,8 @@ leave files out in silence. Memory has to end somewhere, so a user's own request
 `an_edits_token_is_known_after_thousands_of_others` and `a_flood_pushes_out_only_the_records_of_its_own_user`.
 
 **Cost.** Up to about 20 MB of metadata. A script that rebuilds a data set needs new tokens for its edits.
+
+**Left.** `a_token_is_known_however_much_its_user_has_asked_since` is expected to fail; with real processes the flood takes minutes.
+No fix is possible while tokens are free text. A memory of bounded size has the same state after two
+different sets of tokens, so for a token that is in only one of them it must either redo a repeat or refuse a new request. A Bloom filter does the second, more and
+more often and in the end always, and so does a full ledger that refuses. Tokens with a date would let old ones be refused, but scripts choose their own.

@@ -73,17 +73,27 @@ impl Leader {
     /// Tells a command what an earlier try has done. It must not be refused, so if it cannot be told
     /// now, its session is ended, and it remains in doubt.
     fn answer_again(&mut self, request_id: RequestId, request: &Request, job: Option<JobId>) {
+        let mut is_true = true;
         let verdict = self.cluster.check_time(request_id.0).and_then(|()| {
             self.cluster.charge(request_id.0, cost_of_request(request));
             if let Request::Put { name, files, .. } = request {
-                self.check_held(name, files)?;
+                self.check_held(name, files).inspect_err(|_| is_true = self.has_heard_all())?;
             }
             job.map_or(Ok(Reply::Done), |job| Ok(Reply::Job(Box::new(self.status(job)?))))
         });
         match (verdict, self.cluster.session(request_id.0)) {
-            (Err(why), Some(state)) => self.close_session(state.session, Some(why.reason)),
+            (Err(why), Some(state)) => {
+                self.close_session(state.session, is_true.then_some(why.reason))
+            }
             (reply, _) => self.cluster.reply(request_id, reply),
         }
+    }
+
+    /// Whether every worker has said what it holds. The catalog may lack the latest copies.
+    fn has_heard_all(&self) -> bool {
+        let (cluster, workers) = (&self.cluster, self.cluster.workers());
+        let is_up = |name: &String| workers.find(name).is_some_and(|id| workers[id].up);
+        cluster.is_settled() && cluster.meta().workers.iter().all(is_up)
     }
 
     /// Those of an upload's files that a data set still has.

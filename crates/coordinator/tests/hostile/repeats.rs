@@ -1,7 +1,7 @@
 //! Requests that come again, late or twice at once, and the schedulers' answers that come slowly.
 
 use super::*;
-use sluice_coordinator::Change;
+use sluice_coordinator::{Change, DatasetEdit, Requested};
 
 const SECOND_SESSION: SessionId = SessionId(8);
 
@@ -206,4 +206,60 @@ fn an_upload_is_not_given_up_while_its_client_waits_for_the_schedulers() {
         proposed.extend(scenario.hold(Event::Tick));
     }
     assert!(!proposed.iter().any(|change| matches!(change, Change::EndUpload(_))));
+}
+
+#[test]
+fn an_upload_is_not_called_lost_while_a_worker_that_may_have_it_is_yet_to_come() {
+    let (mut scenario, upload) = (Scenario::new(), put("reads", &[1], 1));
+    let hash = ContentHash::default();
+    let block = Block { blob: BlobId(500), hash, range: 0..1, holders: Vec::new() };
+    let files = vec![DataFile::new("0".into(), 1, Some(hash), Location::Blocks(vec![block]))];
+    let dataset = Dataset { name: "reads".into(), files, copies: DEFAULT_COPIES }.into();
+    let add = Change::Add { dataset, owner: "ada".into(), token: "".into(), absences: [].into() };
+    let requested = Requested { asker: Some(("ada".into(), 1)), changes: vec![add] };
+    scenario.commit(vec![Change::Requested(requested.into()), Change::RegisterWorker("w".into())]);
+    let mut sessions = (100..).map(SessionId);
+    let mut is_called_lost = |scenario: &mut Scenario| {
+        let (session, repeat) = (sessions.next().unwrap(), scenario.next_try(1, &upload, None));
+        scenario.happen(Event::Opened(session, hello("ada", "desk", None), Role::Client));
+        let commands = scenario.happen(Event::Received(session, repeat));
+        assert!(commands.contains(&Command::Close(session)), "{commands:?}");
+        commands.iter().any(|it| matches!(it, Command::Send(_, FromLeader::Goodbye(_))))
+    };
+    assert!(!is_called_lost(&mut scenario));
+    scenario.now = scenario.now + Duration::from_secs(60);
+    assert!(!is_called_lost(&mut scenario));
+    scenario.join(WORKER, "w:1", Vec::new());
+    scenario.now = scenario.now + Duration::from_secs(60);
+    assert!(is_called_lost(&mut scenario));
+}
+
+/// This is one of the README's known issues.
+#[test]
+#[should_panic = "one token made two edits"]
+fn a_token_is_known_however_much_its_user_has_asked_since() {
+    let mut scenario = Scenario::new();
+    scenario.make("first", &["a", "b"]);
+    scenario.attempt(1, &drop_file("once", "b"), None).unwrap();
+    scenario.attempt(2, &Request::Remove("reads".into()), None).unwrap();
+    scenario.make("second", &["a", "b"]);
+    assert!(scenario.attempt(3, &drop_file("once", "b"), None).is_err());
+
+    // An edit counts once more for every 16 copies, so these stand for 100,000 small ones.
+    let copy = |at: u32| ("w".into(), PlainFile { path: at.to_string(), ..PlainFile::default() });
+    let file = DataFile::new("a".into(), 1, None, Location::Adopted((0..8000).map(copy).collect()));
+    for token in 0..200 {
+        let edit = DatasetEdit {
+            added: Dataset { name: "reads".into(), files: vec![file.clone()], copies: 2 },
+            owner: "ada".into(),
+            edit: Edit { remove: Vec::new(), replace: true },
+            token: token.to_string(),
+            request: ContentHash::default(),
+            absences: [].into(),
+        };
+        let requested = Requested { asker: None, changes: vec![Change::Edit(edit.into())] };
+        scenario.commit(vec![Change::Requested(requested.into())]);
+    }
+    let repeat = scenario.attempt(4, &drop_file("once", "b"), None);
+    assert!(repeat.is_err(), "one token made two edits");
 }
