@@ -161,14 +161,39 @@ pub fn decode_within<T: DeserializeOwned>(
     let value = match value.and_then(|value| Ok((value, from.finalize()?))) {
         Ok((value, [])) => Ok(value),
         Ok((_, rest)) => Err(malformed(format_args!("{} stray bytes follow it", rest.len()))),
-        Err(_) if left.get() < 0 => Err(io::Error::new(
-            ErrorKind::InvalidData,
-            format!("the lists in a message would take over {max_bytes} bytes of memory"),
-        )),
+        Err(_) if left.get() < 0 => {
+            let head = postcard::from_bytes(bytes).ok();
+            Err(io::Error::new(ErrorKind::InvalidData, TooHeavy { max_bytes, head }))
+        }
         Err(error) => Err(malformed(error)),
     };
     (value, max_bytes - left.get().max(0) as usize)
 }
+
+/// The cause of the error with which [`decode_within`] gives up.
+#[derive(Debug)]
+pub struct TooHeavy {
+    max_bytes: usize,
+    /// The first two numbers of the message: if it is an enum, its variant and that one's first field.
+    head: Option<(u32, u64)>,
+}
+
+impl TooHeavy {
+    /// The first field of the message, if it was of the same variant as `like`.
+    pub(crate) fn number_if_like(&self, like: &impl Serialize) -> Option<u64> {
+        let like = encode(Versions::SUPPORTED.newest, like).ok()?;
+        let (variant, number) = self.head?;
+        (postcard::from_bytes::<u32>(&like).ok()? == variant).then_some(number)
+    }
+}
+
+impl fmt::Display for TooHeavy {
+    fn fmt(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(to, "the lists in a message would take over {} bytes of memory", self.max_bytes)
+    }
+}
+
+impl std::error::Error for TooHeavy {}
 
 fn malformed(why: impl fmt::Display) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, format!("a message is garbled: {why}"))

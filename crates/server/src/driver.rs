@@ -31,6 +31,8 @@ const EXPLANATION_INTERVAL: Duration = Duration::from_secs(5);
 #[allow(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum Arrival {
     Message(ToLeader),
+    /// The request of this number, which was too large to decode.
+    Refused(u64, sluice_protocol::Refusal),
     /// More of a long message.
     Progress,
     End,
@@ -89,6 +91,10 @@ impl Driver {
         match arrival {
             Arrival::Message(message) => self.received(id, message),
             Arrival::Progress => self.handle(Event::Receiving(id)),
+            Arrival::Refused(number, why) => {
+                self.handle(Event::Receiving(id));
+                self.send(id, FromLeader::Reply(number, Err(why)));
+            }
             Arrival::End => self.forget(id),
         }
     }

@@ -100,10 +100,15 @@ impl Link {
     ) -> io::Result<()> {
         while unanswered.load(Relaxed) <= MAX_UNANSWERED {
             let received = match &self.analyst {
-                Some((user, pacing)) => pacing.receive(user, &mut receiver).await?,
-                None => receiver.recv_or_progress().await?,
+                Some((user, pacing)) => pacing.receive(user, &mut receiver).await,
+                None => receiver.recv_or_progress().await,
             };
-            let Some(message) = received else {
+            if let Some((number, why)) = received.as_ref().err().and_then(ToLeader::refusal_after) {
+                unanswered.fetch_add(1, Relaxed);
+                self.pass_on(Arrival::Refused(number, why)).await;
+                continue;
+            }
+            let Some(message) = received? else {
                 self.pass_on(Arrival::Progress).await;
                 continue;
             };

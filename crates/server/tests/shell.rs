@@ -414,8 +414,13 @@ async fn an_analysts_request_is_not_decoded_beyond_a_limit_on_memory() {
 
     let mut eve = dial(cluster.addresses.clone(), cluster.credential(Role::Client, "eve")).await;
     let request = plan(vec![Input::Dataset(String::new()); 2 << 20]);
-    eve.uplink().send(ToLeader::Request(1, request));
-    assert!(eve.recv().await.is_err(), "it was decoded and answered");
+    let it = Try { number: 300, nonce: 1, request: request.clone(), proviso: None };
+    for (number, message) in [(1, ToLeader::Request(1, request)), (300, ToLeader::Try(it.into()))] {
+        eve.uplink().send(message);
+        let FromLeader::Reply(to, Err(refusal)) = eve.recv().await.unwrap() else { panic!() };
+        assert!(to == number && refusal.reason.contains("bytes of memory"), "{refusal}");
+    }
+    assert!(ask(&mut eve, Request::Jobs).await.is_ok());
 }
 
 #[tokio::test]

@@ -115,7 +115,8 @@ pub fn into_socket<In, Out>(receiver: Receiver<In>, sender: Sender<Out>) -> toki
     receiver.inbox.read.unsplit(sender.outbox.write).into_socket()
 }
 
-/// The incoming half of a connection. After an error it is of no further use.
+/// The incoming half of a connection. After an error it is of no further use, unless one message was
+/// merely [too heavy](sluice_protocol::encoding::TooHeavy).
 pub struct Receiver<In> {
     inbox: Inbox,
     max_frame_bytes: usize,
