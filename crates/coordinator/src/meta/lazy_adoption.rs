@@ -102,6 +102,11 @@ impl Entry {
         }
     }
 
+    /// What a job's fingerprint gains when one of these files has no more room to list it as a reader.
+    fn mark_for_readers(&self) -> Option<ContentHash> {
+        Some(hash_of(&self.id()))
+    }
+
     fn take_listings(&mut self, listings: &Listings) {
         let is_growing = self.is_growing();
         let Some(adoption) = self.adoption.as_mut() else { return };
@@ -298,12 +303,20 @@ impl MetaState {
         let read = copies.iter().filter_map(|(at, on)| Some((key(files.get(*at as usize)?), on)));
         let read = BTreeMap::from_iter(read);
         for name in dataset_names(&spec.inputs) {
-            for file in self.datasets.get_mut(name).into_iter().flat_map(Entry::kept_files_mut) {
+            let Some(entry) = self.datasets.get_mut(name) else { continue };
+            let (mark, mut displaced) = (entry.mark_for_readers(), BTreeSet::new());
+            for file in entry.kept_files_mut() {
                 let Some(worker) = read.get(&key(file)) else { continue };
                 let readers = &mut file.unproved.readers;
                 readers.retain(|(other, _)| *other != job);
                 readers.push((job, worker.to_string()));
-                readers.drain(..readers.len().saturating_sub(MAX_REMEMBERED_READERS));
+                let excess = readers.len().saturating_sub(MAX_REMEMBERED_READERS);
+                displaced.extend(readers.drain(..excess).map(|(job, _)| job));
+            }
+            for job in displaced {
+                let Some(record) = self.jobs.get_mut(&job) else { continue };
+                let marks = &mut record.fingerprint.datasets;
+                marks.extend((!marks.contains(&mark)).then_some(mark));
             }
         }
     }
@@ -315,7 +328,9 @@ impl MetaState {
         if entry.kept_files().all(|file| file.unproved.readers.is_empty()) {
             return;
         }
-        let may_gain_copies = entry.adoption.is_some();
+        let (may_gain_copies, mark) = (entry.adoption.is_some(), entry.mark_for_readers());
+        let marked = self.jobs.iter().filter(|it| it.1.fingerprint.datasets.contains(&mark));
+        let mut displaced = Vec::from_iter(marked.map(|(job, _)| *job));
         for file in entry.kept_files_mut() {
             let Some(difference) = file.difference() else {
                 if file.unproved.copies.is_empty() && !may_gain_copies {
@@ -323,14 +338,22 @@ impl MetaState {
                 }
                 continue;
             };
-            for (job, worker) in &file.unproved.readers {
-                if let Some((JobState::Committed, _, report)) =
-                    self.jobs.get_mut(job).and_then(|record| record.end.as_mut())
-                    && report.differing_files.len() < MAX_NOTED_DIFFERENCES
-                {
-                    let what = format!("{difference}, and this job read the copy on {worker}");
+            // Returns whether the job could be told of another.
+            let mut tell = |job: &JobId, which: std::fmt::Arguments| {
+                let end = self.jobs.get_mut(job).and_then(|record| record.end.as_mut());
+                let Some((JobState::Committed, _, report)) = end else { return false };
+                let has_room = report.differing_files.len() < MAX_NOTED_DIFFERENCES;
+                if has_room {
+                    let what = format!("{difference}, and this job {which}");
                     report.differing_files.insert(file.name.clone(), what);
                 }
+                has_room
+            };
+            if file.unproved.readers.len() >= MAX_REMEMBERED_READERS {
+                displaced.retain(|job| tell(job, format_args!("may have read either copy")));
+            }
+            for (job, worker) in &file.unproved.readers {
+                tell(job, format_args!("read the copy on {worker}"));
             }
         }
     }
@@ -397,6 +420,31 @@ mod tests {
         let late = AdoptionStep::Fail(meta.datasets["reads"].identity, "late".into());
         take(&mut meta, late);
         assert_eq!(meta, sealed());
+    }
+
+    #[test]
+    fn every_job_is_told_of_a_copy_that_differs_however_many_have_read_the_file() {
+        let (mut meta, last) = (sealed(), MAX_REMEMBERED_READERS as u64 + 2);
+        let spec = |job: JobId| {
+            let inputs = vec![Input::Dataset("reads".into())];
+            JobSpec::new(job.to_string(), Program::new("sort", ""), inputs)
+        };
+        for job in (1..=last).map(JobId) {
+            meta.apply(&Change::Submit { spec: spec(job).into(), unix_ms: 0 });
+            take(&mut meta, AdoptionStep::Read(job, vec![(0, "a".into())]));
+            meta.end(job, &crate::meta::Ending::Committed(vec![]), &JobReport::default(), 0, &None);
+        }
+        for worker in ["a", "b"] {
+            let (listed, found, bytes, has_other_bytes) = Default::default();
+            let (hash, id) = (ContentHash::of(worker.as_bytes()), Some(inode(1)));
+            let copy = HashedCopy { listed, found, bytes, hash, id, has_other_bytes };
+            take(&mut meta, AdoptionStep::Hashed(vec![(worker.into(), copy)]));
+        }
+        for (job, record) in &meta.jobs {
+            assert_eq!(record.end.as_ref().unwrap().2.differing_files.len(), 1, "job {job}");
+            assert_eq!(meta.repeated_job(&spec(*job)), Ok(Some(*job)));
+        }
+        assert_eq!(meta.jobs.len() as u64, last);
     }
 
     #[test]

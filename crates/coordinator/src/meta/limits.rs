@@ -28,7 +28,7 @@ const MAX_NAMED_FILES_BYTES: u64 = 1 << 20;
 pub(crate) const MAX_REMEMBERED_EDITS: usize = 1000;
 /// Each step of a lazy adoption goes over all of its files on the leader's thread.
 pub(crate) const MAX_LAZY_FILES: usize = 50_000;
-/// So many of the jobs that count a file before its copies are compared are told if those differ.
+/// Of so many jobs that count a file before its copies are compared, it is known which copy they read.
 pub(crate) const MAX_REMEMBERED_READERS: usize = 256;
 /// A job's report names at most so many files whose copies differ.
 pub(crate) const MAX_NOTED_DIFFERENCES: usize = 10;

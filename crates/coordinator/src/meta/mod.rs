@@ -102,7 +102,8 @@ pub(crate) struct JobRecord {
 pub(crate) struct Fingerprint {
     /// A hash of the program, the names of the data sets, and the shared files with their times.
     request: ContentHash,
-    /// The [`Entry::identity`] of each data set, unless there is none of its name.
+    /// The [`Entry::identity`] of each data set, unless there is none of its name. Any further ones
+    /// are not compared: each is an [`Entry::mark_for_readers`].
     datasets: Vec<Option<ContentHash>>,
 }
 

@@ -1,0 +1,12 @@
+# Only the last 256 jobs were told that a copy differs
+
+**How it showed.** An independent check found this limit in the documents, though every committed job is promised the warning.
+
+**Cause.** Each file lists its readers, and so must bound that list.
+
+**Fix.** A job that is pushed out of such a list keeps one mark for the whole data set, in its own record. If a file with a full list turns out to
+have copies that differ, the marked jobs are told that they may have read either.
+
+**Test.** `every_job_is_told_of_a_copy_that_differs_however_many_have_read_the_file`.
+
+**Cost.** 33 bytes for such a job. It can be warned of a file that was added after it ran. A report still names ten files at most.
