@@ -5,8 +5,10 @@ adoption had been refused, and the `sluice audit` that followed did not list it.
 
 **Cause.** A refusal takes no effect, so it is sent without waiting for its entry. A report had only committed entries.
 
-**Fix.** The report also lists the entries that the leader has proposed. They tell of things that have happened.
+**Fix.** At first the report also listed the entries that the leader had proposed. But if the leader was lost just then, an entry that had been
+listed was missing later, and so was that of a refusal that had been sent. Now the leader holds both replies until those entries are committed.
 
-**Test.** `a_refusal_that_was_sent_is_in_the_next_report_however_slow_the_commit`.
+**Test.** `no_refusal_is_sent_and_no_entry_listed_before_the_audit_log_has_it`. It replaces the test of the first fix, which expected a report
+while nothing was committed, and it still asserts that the report has the refusal.
 
-**Cost.** If the leader is lost at that moment, an entry that was listed may be missing later. Its request then took no effect.
+**Cost.** A refusal for want of rights takes one commit longer.

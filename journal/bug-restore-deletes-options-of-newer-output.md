@@ -11,7 +11,5 @@ start. Such blobs stay until a purge.
 
 **Test.** The simulator's variation `expiry` (`nothing_expires_early_or_is_deleted_on_a_guess`).
 
-**Cost.** After a cold start, older attachments take room until `admin purge`, even when a user has removed their
-outputs: a lost job may have had the same options.
-
-**Left.** `known-issues/removed-data-stays-after-a-restart` shows that cost after a mere restart.
+**Cost.** After a cold start, older attachments take room until `admin purge`, unless
+[a user removes their output](bug-removed-options-stay-after-a-restart.md).

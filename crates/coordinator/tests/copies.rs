@@ -23,9 +23,14 @@ struct Rig {
 
 impl Rig {
     fn new(keep_outputs: Option<Duration>) -> Rig {
+        Rig::with(keep_outputs, None)
+    }
+
+    /// The job may have had large options, in this blob.
+    fn with(keep_outputs: Option<Duration>, options: Option<BlobId>) -> Rig {
         let location = Location::Shared(PlainFile::default());
         let input = Input::File(DataFile::new("reads".into(), 1, None, location));
-        let spec = Arc::new(JobSpec::new("once", Program::new("sort", ""), vec![input]));
+        let mut spec = JobSpec::new("once", Program::new("sort", ""), vec![input]);
         let part = |blob: BlobId| {
             let block = Block { blob, hash: ContentHash::default(), range: 0..9, holders: vec![] };
             DataFile::new(blob.to_string(), 9, None, Location::Blocks(vec![block]))
@@ -33,10 +38,17 @@ impl Rig {
         let (job, ending, report) =
             (JobId(1), Ending::Committed(PARTS.map(part).into()), Box::default());
         let mut meta = MetaState::default();
+        if let Some(blob) = options {
+            let name = format!("{}options", Attachment::DATASET_PREFIX);
+            spec.program.attachments.push(Attachment::new(Attachment::OPTIONS, &name));
+            let dataset = Dataset { name, files: vec![part(blob)], copies: 2 }.into();
+            let (owner, token, absences) = Default::default();
+            meta.apply(&Change::Add { dataset, owner, token, absences });
+        }
         for change in [
             Change::Found(1),
             Change::Configure(Setting::KeepOutputs(keep_outputs)),
-            Change::Submit { spec, unix_ms: 0 },
+            Change::Submit { spec: Arc::new(spec), unix_ms: 0 },
             Change::End { job, ending, report, unix_ms: 0, provenance: None, profile: None },
         ] {
             meta.apply(&change);
@@ -92,6 +104,20 @@ impl Rig {
         }
     }
 
+    fn ask_as_operator(&mut self, request: Request) {
+        let (operator, name) = (SessionId(9), "root".to_owned());
+        let hello = Hello {
+            machine: name.clone(),
+            name,
+            cluster: None,
+            clock: self.now,
+            worker: None,
+            resumes: true,
+        };
+        self.happen(Event::Opened(operator, hello, Role::Operator));
+        self.happen(Event::Received(operator, ToLeader::Request(1, request)));
+    }
+
     fn has_deleted(&self) -> bool {
         self.sent.iter().any(|(_, it)| matches!(it, FromLeader::Delete(_)))
     }
@@ -126,18 +152,25 @@ fn an_output_from_before_a_cold_start_is_set_aside_when_it_expires() {
     rig.wait(200, DAY / 100);
     assert!(!rig.has_deleted());
 
-    let (operator, name) = (SessionId(9), "root".to_owned());
-    let hello = Hello {
-        machine: name.clone(),
-        name,
-        cluster: None,
-        clock: rig.now,
-        worker: None,
-        resumes: true,
-    };
-    rig.happen(Event::Opened(operator, hello, Role::Operator));
-    rig.happen(Event::Received(operator, ToLeader::Request(1, Request::Purge)));
+    rig.ask_as_operator(Request::Purge);
     assert!(rig.has_deleted(), "it has not expired");
+}
+
+#[test]
+fn options_from_before_a_cold_start_are_deleted_only_if_a_user_removes_their_output() {
+    const OPTIONS: BlobId = BlobId(9);
+    for is_removed in [true, false] {
+        let mut rig = Rig::with(Some(DAY), Some(OPTIONS));
+        let cold_start = rig.meta.next_step_to_serve(2, 2, None, &mut rand::rng()).unwrap();
+        rig.meta.apply(&cold_start);
+        rig.elect(Duration::ZERO);
+        rig.join(OTHER, vec![OPTIONS]);
+        if is_removed {
+            rig.ask_as_operator(Request::Remove("job-1".into()));
+        }
+        rig.wait(200, DAY / 100);
+        assert_eq!(rig.sent.contains(&(OTHER, FromLeader::Delete(vec![OPTIONS]))), is_removed);
+    }
 }
 
 #[test]

@@ -66,7 +66,9 @@ impl Cluster {
         }
         match (request_id, &change) {
             (None, _) | (_, Change::Audit(_)) => self.append(change, request_id),
-            (Some(id), Change::Edit(_)) => self.propose_together(vec![change], id),
+            (Some(id), Change::Edit(_) | Change::Remove(_)) => {
+                self.propose_together(vec![change], id)
+            }
             (Some(id), _) if self.tries.contains_key(&id) => {
                 self.propose_together(vec![change], id)
             }
@@ -153,6 +155,11 @@ impl Cluster {
             self.send(worker, sluice_protocol::FromLeader::Withdrawn(withdrawn.clone()));
         }
         change.parts().iter().for_each(|part| self.follow(part, request_id));
+        self.applied += 1;
+        while let Some((_, node, reply)) = self.held_replies.pop_front_if(|it| it.0 <= self.applied)
+        {
+            self.send(node, reply);
+        }
         (request_id, verdict)
     }
 

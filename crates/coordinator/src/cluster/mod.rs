@@ -142,6 +142,10 @@ pub(crate) struct Cluster {
     commands: VecDeque<Command>,
     /// Changes proposed and not yet applied, in order, and who waits for each.
     proposed: VecDeque<(Change, Option<RequestId>)>,
+    /// How many changes have been applied in this term.
+    applied: u64,
+    /// The replies that tell of entries for the audit log, each with what `applied` must reach first.
+    held_replies: VecDeque<(u64, NodeId, FromLeader)>,
     /// The commands that wait for their answers, by their latest tries.
     tries: std::collections::BTreeMap<RequestId, crate::meta::Asker>,
     /// Entries for the audit log about the request that is being handled. They are proposed before
@@ -215,6 +219,8 @@ impl Cluster {
             effort: Effort::default(),
             commands: VecDeque::new(),
             proposed: VecDeque::new(),
+            applied: 0,
+            held_replies: VecDeque::new(),
             tries: Default::default(),
             unaudited: Vec::new(),
         };

@@ -331,6 +331,23 @@ impl Cluster {
             Ok(reply) => self.charge(node, cost_of_bytes(size_of(reply))),
             Err(refusal) => shorten(&mut refusal.reason),
         }
-        self.send(node, FromLeader::Reply(number, reply));
+        let is_held = self.tells_of_proposed_audit(node, &reply);
+        let (due, reply) =
+            (self.applied + self.proposed.len() as u64, FromLeader::Reply(number, reply));
+        match is_held {
+            true => self.held_replies.push_back((due, node, reply)),
+            false => self.send(node, reply),
+        }
+    }
+
+    /// Whether a reply may show what the audit log would lack if this leader were lost now.
+    fn tells_of_proposed_audit(&self, node: NodeId, reply: &Result<Reply, Refusal>) -> bool {
+        match (reply, self.session(node)) {
+            (Ok(Reply::Audit(_)), _) => self.proposed_audit().next().is_some(),
+            (Err(Refusal { retry_after: None, .. }), Some(state)) => {
+                self.proposed_audit().any(|entry| !entry.allowed && entry.user == state.name)
+            }
+            _ => false,
+        }
     }
 }

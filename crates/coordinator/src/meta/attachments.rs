@@ -1,7 +1,7 @@
 //! Attachments in the catalog. Each is a hidden data set of one file, so it is on two machines and
 //! is repaired like any other, and only its name enters the log.
 
-use super::{MetaState, output_name};
+use super::{MetaState, Origin, output_name};
 use sluice_protocol::*;
 use std::collections::BTreeMap;
 
@@ -27,6 +27,25 @@ impl MetaState {
         match &self.datasets.get(dataset)?.dataset.files[..] {
             [DataFile { bytes, location: Location::Blocks(blocks), .. }] => Some((*bytes, blocks)),
             _ => None,
+        }
+    }
+
+    /// Removes a data set by a user's wish. If it is an output, that wish covers the attachments that
+    /// were uploaded for its token, so their blobs are deleted when they expire, however old they are.
+    /// It does not cover on-demand files, which the jobs of a lost history may share.
+    pub(super) fn remove_with_attachments(&mut self, name: &str) {
+        let attachments = match self.datasets.get(name).map(|entry| &entry.origin) {
+            Some(Origin::Job { program, .. }) => program.attachments.clone(),
+            _ => Vec::new(),
+        };
+        self.remove(name);
+        for Attachment { dataset: name, .. } in attachments {
+            if !name.starts_with(OnDemand::DATASET_PREFIX)
+                && !self.attachments_in_use().contains_key(name.as_str())
+                && let Some(dataset) = self.datasets.get(&name).map(|it| it.dataset.clone())
+            {
+                self.note_removed(&dataset.files);
+            }
         }
     }
 

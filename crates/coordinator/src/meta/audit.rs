@@ -130,8 +130,8 @@ impl AuditLog {
         }
     }
 
-    /// The `last` entries of those that are `wanted`. A refusal is sent before its entry is
-    /// committed, so the entries that are `coming` count too.
+    /// The `last` entries of those that are `wanted`. Those that are `coming` count too, since the
+    /// report is not sent before they are committed.
     pub fn report<'a>(
         &'a self,
         coming: impl Iterator<Item = &'a AuditEntry>,

@@ -224,6 +224,7 @@ impl MetaState {
         for change in &requested.changes {
             match change {
                 Change::Edit(edit) => self.edit_with_receipt(edit),
+                Change::Remove(name) => self.remove_with_attachments(name),
                 Change::Submit { spec, .. } if self.job_of(spec).is_none() => {
                     self.apply(change);
                     if let Some(job) = self.job_of(spec) {

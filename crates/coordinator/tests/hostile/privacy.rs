@@ -608,9 +608,21 @@ fn a_full_audit_log_of_different_entries_takes_more_at_little_cost() {
 }
 
 #[test]
-fn a_refusal_that_was_sent_is_in_the_next_report_however_slow_the_commit() {
+fn no_refusal_is_sent_and_no_entry_listed_before_the_audit_log_has_it() {
     let mut scenario = scenario();
-    scenario
-        .without_commits(Event::Received(BOB, ToLeader::Request(0, Request::Fetch(vec![GENOME]))));
+    let mut ask = |number, request| {
+        scenario.without_commits(Event::Received(BOB, ToLeader::Request(number, request)))
+    };
+    let commands = [ask(0, Request::Fetch(vec![GENOME])), ask(1, Request::Audit { last: 9 })];
+    let [Command::Propose(audit)] = &commands.concat()[..] else { panic!("{commands:?}") };
+    let commands = scenario.happen(Event::Applied(audit.clone()));
+    let [
+        Command::Send(BOB, FromLeader::Reply(0, Err(_))),
+        Command::Send(BOB, FromLeader::Reply(1, Ok(Reply::Audit(report)))),
+    ] = &commands[..]
+    else {
+        panic!("{commands:?}")
+    };
+    assert_eq!(report.entries.len(), 1);
     assert_eq!(scenario.audit(BOB), ["bob Read data:genome false"]);
 }
