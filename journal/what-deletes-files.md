@@ -31,6 +31,7 @@ Paths are below `crates/`.
 | `consensus/src/disk.rs`, `keep_copy` | the copy that was kept at the previous catching up | That was a log of the same history. One of another history gets a new number, and is never overwritten. |
 | `server/src/lib.rs` | nothing | It no longer truncates `lock`. |
 | `sluice/src/backup_file.rs` | an earlier backup | The new one continues it, or else it is kept under another name. It is locked meanwhile. |
+| `sluice/src/backup_file.rs` | the drafts of other backups to that file | Their names hold a hash of its name, and none was confirmed. |
 | `sluice/src/credentials.rs` | a revoked credential's file | Its serial number is the one that this authority's cluster has just revoked. |
 | `sluice/src/setup.rs`, `sluice/src/local_cluster/layout.rs` | nothing | They write settings into a folder that was empty. |
 | `sluice/src/local_cluster/mod.rs` | a local cluster, and its record | `down` removes the names that `up` made. A failed `up` removes only a cluster that it has just made. |

@@ -8,6 +8,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use tempfile::NamedTempFile;
 
 /// How long another command's backup to the same file is waited for.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -18,13 +19,15 @@ pub fn save(path: &Path, backup: &[u8]) -> Result<Option<PathBuf>> {
     const ONLY_FILES: &str = "a backup goes only to an ordinary file; make one, and send that on";
     ensure!(path != Path::new("-"), ONLY_FILES);
     if path.symlink_metadata().is_err() {
-        write(&std::path::absolute(path)?, backup, false)?;
+        write_new(&std::path::absolute(path)?, backup)?;
         return Ok(None);
     }
     let Some(path) = path.canonicalize().ok().filter(|real| real.is_file()) else {
         bail!(ONLY_FILES)
     };
-    let (mut file, mut old) = (open_locked(&path)?, Vec::new());
+    let _lock = open_locked(&path)?;
+    let draft = only_draft(&path)?;
+    let (mut file, mut old) = (File::open(&path)?, Vec::new());
     (&file).take(1024).read_to_end(&mut old)?;
     ensure!(
         old.is_empty() || MetaState::begins_backup(&old),
@@ -45,14 +48,42 @@ pub fn save(path: &Path, backup: &[u8]) -> Result<Option<PathBuf>> {
         PathBuf::from(name)
     });
     if let Some(kept) = kept.as_ref().filter(|kept| !fs::read(kept).is_ok_and(|it| it == old)) {
-        write(kept, &old, false)?;
+        write_new(kept, &old)?;
     }
-    write(&path, backup, true)?;
+    replace(&path, draft, backup)?;
     Ok(kept)
 }
 
-/// Opens the earlier backup so that no other command replaces it before it is closed. Otherwise a
-/// command that is paused after it has compared could replace a newer backup.
+/// Makes the file that is to replace `path`, and deletes those of all other commands, which can then
+/// replace nothing. So what is read afterwards stays there, even where locks do not work.
+fn only_draft(path: &Path) -> io::Result<NamedTempFile> {
+    let name = ContentHash::of(path.file_name().unwrap_or_default().as_encoded_bytes());
+    let prefix = format!(".sluice-backup-{:.16}-", name.to_string());
+    let draft = NamedTempFile::with_prefix_in(&prefix, folder_of(path))?;
+    for entry in fs::read_dir(folder_of(path))? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with(&prefix) && entry.path() != draft.path()
+        {
+            match fs::remove_file(entry.path()) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+    }
+    Ok(draft)
+}
+
+fn replace(path: &Path, draft: NamedTempFile, content: &[u8]) -> Result<()> {
+    match fill(draft, content)?.persist(path) {
+        Err(failed) if failed.error.kind() == io::ErrorKind::NotFound => {
+            bail!("another command has written a backup to it meanwhile; try again")
+        }
+        persisted => persisted?,
+    };
+    Ok(File::open(folder_of(path))?.sync_all()?)
+}
+
+/// Locks the earlier backup until it is closed, so that commands take turns and both succeed.
 fn open_locked(path: &Path) -> Result<File> {
     let began = Instant::now();
     while began.elapsed() < LOCK_TIMEOUT {
@@ -69,13 +100,18 @@ fn open_locked(path: &Path) -> Result<File> {
     bail!("another command is writing a backup to it; end that one, or choose another name")
 }
 
-fn write(path: &Path, content: &[u8], replaces: bool) -> io::Result<()> {
-    let folder = path.parent().unwrap_or(path);
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+fn write_new(path: &Path, content: &[u8]) -> io::Result<()> {
+    fill(NamedTempFile::new_in(folder_of(path))?, content)?.persist_noclobber(path)?;
+    File::open(folder_of(path))?.sync_all()
+}
+
+fn fill(mut file: NamedTempFile, content: &[u8]) -> io::Result<NamedTempFile> {
     file.write_all(content)?;
-    file.as_file().sync_all()?;
-    if replaces { file.persist(path) } else { file.persist_noclobber(path) }?;
-    File::open(folder)?.sync_all()
+    file.as_file().sync_all().map(|()| file)
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
 }
 
 #[cfg(test)]
@@ -88,9 +124,22 @@ fn a_backup_judges_the_file_that_another_command_has_just_put_there() {
     std::thread::scope(|scope| {
         let saving = scope.spawn(|| save(&path, b"older"));
         std::thread::sleep(Duration::from_millis(500));
-        write(&path, b"newer", true).unwrap();
+        replace(&path, only_draft(&path).unwrap(), b"newer").unwrap();
         drop(of_the_other);
         saving.join().unwrap().unwrap_err();
     });
     assert_eq!(fs::read(&path).unwrap(), b"newer");
+}
+
+#[cfg(test)]
+#[test]
+fn without_locks_a_paused_command_cannot_replace_the_backup_of_a_later_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup");
+    File::create(&path).unwrap();
+    let of_the_paused = only_draft(&path).unwrap();
+    save(&path, b"newer").unwrap();
+    replace(&path, of_the_paused, b"older").unwrap_err();
+    assert_eq!(fs::read(&path).unwrap(), b"newer");
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
 }
