@@ -15,7 +15,7 @@ use crate::cluster::{Cluster, RequestId};
 use crate::meta::duplicates::check_distinct;
 use crate::meta::limits::size_of;
 use crate::meta::{
-    Absences, AdoptionState, AdoptionStep, Change, Entry, LazyAdoption, MadeEdit, identity,
+    Absences, AdoptionState, AdoptionStep, Change, Entry, LazyAdoption, MadeEdit, identity, stamps,
 };
 use crate::network::NodeId;
 use crate::tuning::*;
@@ -388,6 +388,10 @@ impl Adoption {
 
     /// Whether the workers found just the files that a data set had before its edits.
     fn has_found_first_files(&self, cluster: &Cluster, earlier: &Entry) -> bool {
+        if self.options.is_lazy {
+            let found = self.found.values().flatten().map(|(_, it)| (&it.name, it.bytes, &it.file));
+            return !self.found.is_empty() && stamps(found) == earlier.first_files();
+        }
         let found = self.join(cluster).unwrap_or_default();
         !found.is_empty()
             && identity(found.iter().map(|it| (&it.name, it.identity()))) == earlier.first_files()

@@ -239,6 +239,7 @@ impl MetaState {
         else {
             return;
         };
+        entry.note_first_files();
         let files = &mut Arc::make_mut(&mut entry.dataset).files;
         let (removed, staying): (Vec<_>, Vec<_>) =
             files.drain(..).enumerate().partition(|(_, file)| displaced.contains(&file.name));

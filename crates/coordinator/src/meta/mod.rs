@@ -24,8 +24,8 @@ pub use edits::DatasetEdit;
 pub(crate) use lazy_adoption::{AdoptionState, Listings, Supposed};
 pub use lazy_adoption::{AdoptionStep, LazyAdoption};
 pub use profiles::Profiles;
-pub(crate) use receipts::MadeEdit;
 pub use receipts::{Asker, Requested};
+pub(crate) use receipts::{MadeEdit, stamps};
 pub use rereads::FilesReread;
 
 use crate::meta::access::{AccessLists, output_entry};

@@ -172,11 +172,29 @@ impl Receipts {
 pub(crate) struct Making {
     /// The command that made it.
     nonce: Nonce,
-    /// The identity of the files that it had then.
+    /// The identity of the files that it had then. A lazy adoption has none then, so its first edit
+    /// puts their [`stamps`] here.
     files: ContentHash,
 }
 
+/// Stands for copies as a lazy listing finds them, given their files' names and lengths.
+pub(crate) fn stamps<'a>(
+    copies: impl Iterator<Item = (&'a String, u64, &'a PlainFile)>,
+) -> ContentHash {
+    let marks = copies.map(|(name, bytes, copy)| mark(name, bytes, None, copy));
+    hash_of(&std::collections::BTreeSet::from_iter(marks))
+}
+
 impl Entry {
+    /// Notes what a lazy adoption has found, before an edit changes that.
+    pub(super) fn note_first_files(&mut self) {
+        let none = super::identity(std::iter::empty());
+        let Some(making) = self.making.as_mut().filter(|it| it.files == none) else { return };
+        making.files = stamps(self.dataset.files.iter().flat_map(|file| {
+            file.adopted_copies().map(|(_, copy)| (&file.name, file.bytes, copy))
+        }));
+    }
+
     /// The identity of the files that it was made with, whatever edits have come since.
     pub fn first_files(&self) -> ContentHash {
         self.making.map_or(self.identity, |it| it.files)

@@ -172,3 +172,22 @@ fn a_request_that_made_a_data_set_is_confirmed_again_after_edits_and_undoes_none
         sandbox.ok("data rm text");
     }
 }
+
+#[test]
+fn a_lazy_adoption_is_confirmed_again_after_edits_and_undoes_none() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    for (name, word) in [("in/a", "a"), ("in/b", "b"), ("in/c", "c"), ("newer/c", "C")] {
+        sandbox.write(name, word);
+    }
+    let folder = sandbox.path("in");
+    let adopt = format!("data adopt text {} --lazy --allow-absent --token once", folder.display());
+    sandbox.ok(&adopt);
+    assert_eq!(words(&sandbox), "a b c ");
+    for (edit, left) in [("drop text b", "a c "), ("add text newer/c --replace", "C a ")] {
+        sandbox.ok(&format!("data {edit}"));
+        sandbox.ok(&adopt);
+        assert_eq!(words(&sandbox), left);
+    }
+    sandbox.write("in/b", "other");
+    sandbox.fails(&adopt, "this token");
+}
