@@ -11,11 +11,13 @@ lease that the store enforces. Each deletion is presigned to expire after 20 s. 
 the requests. Whoever takes the claim later finds the notice, and waits until the store's own clock, which it reads from an object that it writes, has passed that time by 5 s.
 A client that had a try go unanswered waits likewise before it goes on. `client/src/s3_deletion.rs` has the argument.
 
-A sibling was found by reading: a client that failed to complete `_SUCCESS` deleted its objects while that request could still arrive. It now aborts its uploads first. That has no test.
+A sibling was found by reading: a client that failed to complete `_SUCCESS` deleted its objects while that request could still arrive. It now aborts its uploads first.
 
-**Test.** `a_late_deletion_spares_the_winners_object_that_has_the_same_bytes`.
+**Test.** `a_late_deletion_spares_the_winners_object_that_has_the_same_bytes` and `a_success_that_arrives_while_a_failed_delivery_clears_up_does_not_appear`.
 
 **Cost.** Only when the old output has names that the new one lacks: a few more requests, and a wait of about 25 s after a deletion that was not answered. The claim is checked once for 256 deletions
 in place of once for each. A bucket whose policy forbids presigned requests refuses such an overwrite.
 
 **Left.** The store must refuse an expired request, and carry out one that it has accepted within 5 s of its expiry. A store that checks no signatures has the old gap.
+
+An independent attempt to break the fix recorded the traffic. The server of the tests answers the late deletion with "Request has expired", where it carried out that of the old code.

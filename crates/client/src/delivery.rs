@@ -36,7 +36,7 @@ impl Client {
             dataset.files.iter().try_for_each(|file| staging.check_name(&file.name))?;
             let paths = dataset.files.iter().map(|file| below(&staging.folder(), &file.name));
             self.download(&dataset, &paths.collect::<Result<Vec<_>>>()?).await?;
-            return staging.publish(|_| Ok(())).await;
+            return self.publish(name, staging, |_| Ok(())).await;
         };
         match self.deliver(&dataset, &program, destination, registry).await {
             // A part's place was chosen by one machine's rendering, and no other can repeat it.
@@ -64,6 +64,17 @@ impl Client {
         destination.spare(self.input_paths(job, destination).await?)
     }
 
+    /// Publishes the data set of this name. What it replaces may have become input on the way.
+    async fn publish(
+        &mut self,
+        name: &str,
+        staging: StagingFolder,
+        fill: impl FnOnce(&std::path::Path) -> sluice_mapreduce::Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let destination = staging.destination().clone();
+        staging.publish_if(fill, self.spare_inputs(job_of(name), &destination)).await
+    }
+
     /// Fetches a piece of a job's output, in the same format as the whole. The workers cut it out,
     /// so that nothing else crosses the network.
     pub async fn fetch_piece(
@@ -76,7 +87,7 @@ impl Client {
         self.spare_inputs(job_of(name), destination).await?;
         let staging = destination.stage()?;
         let (output, parts) = self.select(name, selection, registry, staging.host()).await?;
-        staging.publish(move |folder| assemble(&*output.format, &parts, folder)).await
+        self.publish(name, staging, move |folder| assemble(&*output.format, &parts, folder)).await
     }
 
     /// Writes a piece of a job's output to `out`, once all of it has arrived in a temporary folder.
@@ -236,14 +247,14 @@ impl Delivery {
     /// Writes the parts that are left, adds the index and publishes.
     pub async fn finish(mut self, client: &mut Client) -> Result<()> {
         self.write(client, 0).await?;
-        let Delivery { output: Output { format, .. }, staging, pieces, .. } = self;
+        let Delivery { output: Output { format, dataset, .. }, staging, pieces, .. } = self;
         let write_index = move |folder: &std::path::Path| {
             let Layout::Joined { index, .. } = format.layout() else { return Ok(()) };
             let path = folder.join(index);
             let file = File::create(&path);
             file.and_then(|mut it| format.write_index(pieces, &mut it)).map_err(disk(&path))
         };
-        staging.publish(write_index).await
+        client.publish(&dataset.name, staging, write_index).await
     }
 
     /// Writes the output's parts that have not been written. About `more_parts` will follow them, and
@@ -341,7 +352,7 @@ impl Delivery {
 }
 
 /// The job whose output has this name.
-pub(crate) fn job_of(name: &str) -> Option<JobId> {
+fn job_of(name: &str) -> Option<JobId> {
     name.strip_prefix("job-")?.parse().ok().map(JobId)
 }
 

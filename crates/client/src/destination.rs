@@ -219,6 +219,10 @@ pub struct StagingFolder {
 }
 
 impl StagingFolder {
+    pub(crate) fn destination(&self) -> &Destination {
+        &self.destination
+    }
+
     /// The folder that will be published.
     pub fn folder(&self) -> PathBuf {
         self.secret.join("output")
@@ -290,8 +294,17 @@ impl StagingFolder {
     /// Lets `fill` finish the folder, on a thread that may block, and publishes it. If this future
     /// is dropped before it is ready, nothing is published, even though `fill` runs on.
     pub async fn publish(
+        self,
+        fill: impl FnOnce(&Path) -> sluice_mapreduce::Result<()> + Send + 'static,
+    ) -> Result<()> {
+        self.publish_if(fill, async { Ok(()) }).await
+    }
+
+    /// The same, unless `last_check` fails. That runs when all the slow work is done.
+    pub(crate) async fn publish_if(
         mut self,
         fill: impl FnOnce(&Path) -> sluice_mapreduce::Result<()> + Send + 'static,
+        last_check: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let (folder, opened) = (self.folder(), std::mem::take(&mut self.opened));
         let (lengths, is_local) = (std::mem::take(&mut self.lengths), self.s3.is_none());
@@ -318,13 +331,16 @@ impl StagingFolder {
         });
         let paths = filled.await?;
         match self.s3.take() {
-            Some(s3) => self.upload(s3, paths).await,
-            None => self.rename(),
+            Some(mut s3) => {
+                let indexes = self.upload(&mut s3, paths).await?;
+                last_check.await.and_then(|()| s3.publish(&indexes))
+            }
+            None => last_check.await.and_then(|()| self.rename()),
         }
     }
 
-    /// Adds the files that were made on this machine to those on S3, and publishes them all.
-    async fn upload(&self, mut s3: S3Output, paths: Vec<PathBuf>) -> Result<()> {
+    /// Adds the files that were made on this machine to those on S3, and names the indexes among them.
+    async fn upload(&self, s3: &mut S3Output, paths: Vec<PathBuf>) -> Result<BTreeSet<String>> {
         let folder = self.folder();
         let describe = |path: &PathBuf| {
             let name = crate::input::text(path.strip_prefix(&folder).unwrap_or(path))?;
@@ -342,7 +358,7 @@ impl StagingFolder {
         let mut indexes = BTreeSet::from_iter(sent.iter().map(|(name, _)| name.clone()));
         indexes.retain(|name| s3.has(&Path::new(name).with_extension("").to_string_lossy()));
         sent.into_iter().for_each(|(name, chunks)| s3.record(&name, chunks));
-        s3.publish(&indexes)
+        Ok(indexes)
     }
 
     fn rename(&mut self) -> Result<()> {

@@ -4,7 +4,7 @@
 //! commit, and only if the committed output begins with the very parts that were uploaded. Whatever
 //! goes wrong costs only time: the upload is discarded, and the output is fetched as usual.
 
-use crate::delivery::{Delivery, job_of};
+use crate::delivery::Delivery;
 use crate::error::Result;
 use crate::{Client, Destination, is_s3};
 use sluice_mapreduce::Registry;
@@ -65,11 +65,7 @@ impl<'a> EarlyUpload<'a> {
     /// Uploads the rest of the committed output that has this name, and publishes it. Returns whether
     /// that was done. If not, the output is yet to be [fetched](Client::fetch).
     pub async fn finish(self, client: &mut Client, name: &str) -> bool {
-        let Some((mut delivery, destination)) = self.delivery.zip(self.destination) else {
-            return false;
-        };
-        // Another job may have come to read the earlier output meanwhile.
-        let Ok(()) = client.spare_inputs(job_of(name), &destination).await else { return false };
+        let Some(mut delivery) = self.delivery else { return false };
         let Ok((committed, _)) = client.dataset(name).await else { return false };
         let hashes = |files: &[DataFile]| Vec::from_iter(files.iter().map(|file| file.hash));
         let all_but_last = committed.files.split_last().map_or(&[][..], |(_, others)| others);

@@ -142,7 +142,8 @@ pub(crate) fn first_unmarked_in_use(folder: &Path) -> io::Result<Option<PathBuf>
 pub(crate) fn not_ours(file: impl std::fmt::Display) -> String {
     format!(
         "holds {file}, which is not as Sluice delivered it, and --overwrite replaces only earlier \
-         output; move that away, or choose another place"
+         output that is unchanged and that this release has marked; move that away, or choose \
+         another place"
     )
 }
 

@@ -298,8 +298,9 @@ fn mark(name: &str) -> String {
 
 /// The line of `_SUCCESS` that stands for an object's content.
 fn voucher(name: &str, object: &ObjectInfo) -> String {
-    let described = format!("{} {name}", object.etag.as_deref().unwrap_or_default());
-    ContentHash::of(described.as_bytes()).to_string()
+    // Some stores quote an ETag in a header, but not in a listing.
+    let etag = object.etag.as_deref().unwrap_or_default().trim_matches('"');
+    ContentHash::of(format!("{etag} {name}").as_bytes()).to_string()
 }
 
 /// There are none if another command has replaced `_SUCCESS` since it was listed.

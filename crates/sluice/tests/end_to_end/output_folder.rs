@@ -1,7 +1,8 @@
 //! `-o DIR` appears whole or not at all, and is never overwritten unasked. Bad input leaves no
 //! output.
 
-use crate::sandbox::{Sandbox, VARIANTS, has_tool};
+use crate::sandbox::{Sandbox, VARIANTS, has_tool, until};
+use sluice::local_cluster::Signal;
 use std::fs;
 
 fn is_never_overwritten_unasked(sandbox: &Sandbox) {
@@ -220,4 +221,27 @@ fn bad_input_is_named_and_costs_neither_output_nor_a_worker() {
     assert_eq!(sandbox.workers_up(), 3);
     sandbox.ok(&format!("run {VARIANTS} -o out cohort/*.bam"));
     assert!(sandbox.vcf("out") == expected);
+}
+
+#[test]
+fn overwrite_spares_an_output_that_became_input_while_the_next_was_on_its_way() {
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --workers 3 --threads 1");
+    sandbox.shell("echo old >old; echo new >new");
+    sandbox.ok("run wordcount new");
+    sandbox.ok("data put text new");
+    sandbox.ok("run wordcount -o out old");
+    // A job that wants three copies cannot end then.
+    sandbox.ok("admin drain worker-3");
+    for (job, delivery) in (3..).zip(["fetch 1", "data get text"]) {
+        sandbox.signal("worker", Signal::STOP);
+        let mut delivery = sandbox.start(&format!("{delivery} -o out --overwrite"));
+        let made = "find .sluice-*/*/{job,output} -mindepth 1 2>/dev/null || true";
+        until("the delivery has begun", || !sandbox.shell(made).is_empty());
+        sandbox.ok("submit wordcount out/part-00000.tsv --copies 3");
+        sandbox.signal("worker", Signal::CONT);
+        let answer = delivery.ends();
+        assert!(answer["error"].to_string().contains("which is input"), "{answer}");
+        assert_eq!(sandbox.parts("out"), b"old\t1\n");
+        sandbox.ok(&format!("cancel {job}"));
+    }
 }

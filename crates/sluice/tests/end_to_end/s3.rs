@@ -115,15 +115,19 @@ fn compare(sandbox: &Sandbox, prefix: &str) {
     sandbox.shell("cmp <(tabix got.gz $(tabix -l got.gz)) <(zgrep -v '^#' dense/*.gz)");
 }
 
-/// Starts a job that cannot commit before `worker-3` is undrained, and waits for a chunk of `file`.
-fn uploading_before_its_commit(sandbox: &Sandbox, job: &str, file: &str) -> Running {
-    sandbox.ok("admin drain worker-3");
-    let run = sandbox.start(&format!("run {job} --copies 3 -o s3://lab/out"));
+fn until_a_chunk_is_uploaded(sandbox: &Sandbox, file: &str) {
     let chunks = format!(
         "id=$(s3 '?uploads=' | grep -oP '(?<=/{file}</Key><UploadId>)[^<]*') || exit 0
         s3 \"/out/{file}?uploadId=$id\""
     );
     until("a chunk is uploaded", || s3(sandbox, &chunks).contains("<ETag>"));
+}
+
+/// Starts a job that cannot commit before `worker-3` is undrained, and waits for a chunk of `file`.
+fn uploading_before_its_commit(sandbox: &Sandbox, job: &str, file: &str) -> Running {
+    sandbox.ok("admin drain worker-3");
+    let run = sandbox.start(&format!("run {job} --copies 3 -o s3://lab/out"));
+    until_a_chunk_is_uploaded(sandbox, file);
     let objects = s3(sandbox, "s3 '?list-type=2&prefix=out'");
     assert_eq!(objects.matches("<Key>").count(), objects.matches("<Key>out/.sluice-").count());
     run
@@ -372,6 +376,77 @@ fn a_late_deletion_spares_the_winners_object_that_has_the_same_bytes() {
     drop(resume);
     loser.ends_with(1);
     assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
+}
+
+#[test]
+fn a_success_that_arrives_while_a_failed_delivery_clears_up_does_not_appear() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.shell("echo word >text");
+    let (listener, port) = (TcpListener::bind("127.0.0.1:0").unwrap(), server.ports[6]);
+    sandbox.set("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
+    // A gateway answers the request for `_SUCCESS` with an error, and passes it on when the part goes.
+    let (held, (passed, was_passed)) = (Arc::new(Mutex::new(Vec::new())), mpsc::channel());
+    let pump = move |mut client: TcpStream| {
+        let mut server = TcpStream::connect(("127.0.0.1", port))?;
+        let mut back = (server.try_clone()?, client.try_clone()?);
+        thread::spawn(move || std::io::copy(&mut back.0, &mut back.1));
+        let mut buffer = [0; 1 << 16];
+        while let count @ 1.. = client.read(&mut buffer)? {
+            let mut request = buffer[..count].to_vec();
+            if request.starts_with(b"POST /lab/out/_SUCCESS?uploadId") {
+                while !request.ends_with(b"</CompleteMultipartUpload>") {
+                    client.read_exact(&mut buffer[..1])?;
+                    request.push(buffer[0]);
+                }
+                *held.lock().unwrap() = request;
+                client.write_all(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n")?;
+                continue;
+            }
+            if request.starts_with(b"DELETE /lab/out/part-00000.tsv?X-Amz") {
+                let mut late = TcpStream::connect(("127.0.0.1", port))?;
+                late.write_all(&held.lock().unwrap())?;
+                let _ = passed.send(late.read_exact(&mut buffer[..1]));
+            }
+            server.write_all(&request)?;
+        }
+        std::io::Result::Ok(())
+    };
+    thread::spawn(move || {
+        for (client, pump) in listener.incoming().flatten().zip(std::iter::repeat(pump)) {
+            thread::spawn(move || pump(client));
+        }
+    });
+    sandbox.fails("run wordcount text -o s3://lab/out", "_SUCCESS");
+    was_passed.try_recv().unwrap().unwrap();
+    sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{port}"));
+    assert_eq!(keys(&sandbox, "out"), [""; 0]);
+}
+
+#[test]
+fn an_early_upload_spares_an_output_that_a_job_has_come_to_read_meanwhile() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    sandbox.shell("echo old >old; seq 100000 >numbers");
+    sandbox.ok("run wordcount old -o s3://lab/out");
+    sandbox.up("--schedulers 1 --workers 3 --threads 2 --allow-stream");
+    // The job cannot commit before it has a worker for each copy.
+    sandbox.ok("admin drain worker-3");
+    let mut run =
+        sandbox.start("run wordcount --reducers 4 numbers --copies 3 -o s3://lab/out --overwrite");
+    until_a_chunk_is_uploaded(&sandbox, "part-00000.tsv");
+    sandbox.ok("submit stream --mapper 'sleep 3600' s3://lab/out");
+    sandbox.ok("admin undrain worker-3");
+    let answer = run.ends();
+    assert!(answer["error"].to_string().contains("which is input"), "{answer}");
+    assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
+    assert_eq!(s3(&sandbox, "s3 /out/part-00000.tsv"), "old\t1\n");
 }
 
 #[test]
