@@ -12,3 +12,5 @@ aborts them, and removes that folder.
 
 **Cost.** One write for each round of uploads. A client that is killed between beginning an upload and recording it
 leaves an empty one.
+
+`known-issues/killed-client-leaves-an-empty-s3-upload` shows the upload that was begun and not recorded. Only the store knows its id, and our S3 library cannot list uploads.

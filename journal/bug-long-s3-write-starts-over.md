@@ -14,3 +14,5 @@ write that has timed out is sent again with no limit but that of the whole reque
 **Cost.** A store that never answers can hold a slot for twelve minutes, and the write then fails. The first two minutes of such a slow chunk are wasted.
 
 **Left.** A chunk that takes over ten minutes fails with an error, unless `AWS_TIMEOUT` is raised.
+
+An independent review found no fault in the fix. It found that workers which a test restarted had lost their keys for S3; they now keep them, and no test can ask a cloud's metadata service.
