@@ -14,3 +14,5 @@ processes when their tracer ends.
 **Cost.** None beyond that of the tracing.
 
 **Left.** Where the sandbox is not traced, only the first of the two gaps is closed.
+
+An independent reader went through the fix and ran its test on an overloaded machine, and found no fault.

@@ -18,3 +18,5 @@ memfds and System V segments. Before it kills, it weighs again so that a page wh
 (`known-issues/stream-memory-that-no-process-maps`). Counting the size of each shared mapping would stop sound programs that only
 reserve. A program that makes itself undumpable hides its memfds from a worker that is not root. A program also grows unseen between two
 looks, and while its executor is paused for a small job.
+
+An independent reader found no fault in the weighing, and did not make a machine short either.

@@ -23,9 +23,9 @@ that failed with `EINTR` (`jobs/src/stream/interrupted.rs`).
 
 **Cost.** Each command takes two more threads, and each process that it starts waits a few times for the tracer. On an overloaded
 32-core machine, two runs of a mapper that starts 2,000 processes took 5.2 and 8.4 s, against 5.7 and 5.3 s. Sorting 8 million lines
-through `cat` took 2.0 and 2.1 s, against 1.6 and 1.9 s. A command cannot trace its own processes. None is run where `ptrace` is forbidden.
+through `cat` took 2.0 and 2.1 s, against 1.6 and 1.9 s. A command cannot trace its own processes.
 
-**Left.** The tracer knows only x86-64, since no other processor was at hand to test it on, and it cannot trace what a debugger has
-taken already. There the processes are counted as before (`known-issues/untraced-stream-program-refused-unseen`). By reading, a write
-can still return short if the program has 32 bits, or if another of its threads takes the ignored signal first. That harms only a
-program that does not check what it has written. A restarted `epoll_wait` begins its timeout again.
+**Left.** The tracer knows only x86-64, since no other processor was at hand to test it on. It cannot trace what a debugger has
+taken already, nor where `ptrace` is forbidden. There the processes are counted as before (`known-issues/untraced-stream-program-refused-unseen`).
+
+An independent attempt to break the fix found [three ways to lose data, a hang and a needless refusal](bug-tracing-cut-calls-short.md), which are fixed.

@@ -1,5 +1,6 @@
 //! What a user's command may take of its machine. None of these limits needs root or a cgroup.
 
+use super::calls::{CALLS, When, X32_BIT};
 use rustix::process::{Resource, getrlimit};
 use sluice_mapreduce::Host;
 use std::fs;
@@ -106,31 +107,44 @@ fn free_bytes(folder: &Path) -> u64 {
 
 /// A seccomp filter under which the calls of the kernel's keyrings do not exist. Keys belong to a
 /// user and not to a namespace, so nothing else keeps a command from the worker's. If the
-/// command `is_traced`, each call that starts a process or a thread stops for the tracer.
+/// command `is_traced`, the [`CALLS`] stop for the tracer.
 pub fn filter(is_traced: bool) -> Vec<u8> {
     const LOAD: u16 = 0x20;
     const AND: u16 = 0x54;
     const IF_EQUAL: u16 = 0x15;
+    const IF_ABOVE: u16 = 0x25;
+    const IF_ANY_BIT: u16 = 0x45;
     const RETURN: u16 = 0x06;
     const ALLOW: u32 = 0x7fff_0000;
     const NO_SUCH_CALL: u32 = 0x0005_0000 | 38;
     const TRACE: u32 = 0x7ff0_0000;
-    const X32_BIT: u32 = 0x4000_0000;
     // For x86-64, i386, AArch64 and ARM: the number of `add_key`, which `request_key` and `keyctl`
-    // follow, and those of `clone`, `clone3`, `fork` and `vfork` where they are traced.
-    const CALLS: [(u32, u32, &[u32]); 4] = [
-        (0xc000_003e, 248, &[56, 435, 57, 58]),
-        (0x4000_0003, 286, &[120, 435, 2, 190]),
-        (0xc000_00b7, 217, &[]),
-        (0x4000_0028, 309, &[]),
+    // follow, and which of the numbers in `CALLS` apply.
+    const ARCHITECTURES: [(u32, u32, Option<usize>); 4] = [
+        (0xc000_003e, 248, Some(0)),
+        (0x4000_0003, 286, Some(1)),
+        (0xc000_00b7, 217, None),
+        (0x4000_0028, 309, None),
     ];
+    let trace_if = |argument: u32, test, value| {
+        let load = (LOAD, 0, 0, 16 + 8 * argument);
+        vec![load, (test, 0, 1, value), (RETURN, 0, 0, TRACE), (RETURN, 0, 0, ALLOW)]
+    };
     let mut program = vec![(LOAD, 0, 0, 4)];
-    for (architecture, add_key, starting) in CALLS {
-        let keys = (add_key..add_key + 3).map(|call| (call, NO_SUCH_CALL));
-        let starting = starting.iter().filter(|_| is_traced).map(|call| (*call, TRACE));
+    for (architecture, add_key, column) in ARCHITECTURES {
+        let keys = (add_key..add_key + 3).map(|call| (call, vec![(RETURN, 0, 0, NO_SUCH_CALL)]));
+        let traced = CALLS.iter().filter(|_| is_traced).filter_map(|(numbers, when, _)| {
+            let action = match *when {
+                When::Always => vec![(RETURN, 0, 0, TRACE)],
+                When::Above(argument, value) => trace_if(argument, IF_ABOVE, value),
+                When::HasBit(argument, bit) => trace_if(argument, IF_ANY_BIT, bit),
+            };
+            Some((numbers[column?]?, action))
+        });
         let mut rules = vec![(LOAD, 0, 0, 0), (AND, 0, 0, !X32_BIT)];
-        for (call, action) in keys.chain(starting) {
-            rules.extend([(IF_EQUAL, 0, 1, call), (RETURN, 0, 0, action)]);
+        for (call, action) in keys.chain(traced) {
+            rules.push((IF_EQUAL, 0, action.len() as u8, call));
+            rules.extend(action);
         }
         rules.push((RETURN, 0, 0, ALLOW));
         program.push((IF_EQUAL, 0, rules.len() as u8, architecture));

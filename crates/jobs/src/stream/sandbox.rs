@@ -189,7 +189,7 @@ fn take_hold(
 ) -> io::Result<Arc<Watch>> {
     let pid = Pid::from_child(bwrap);
     let watch = Watch::new(pid.as_raw_pid(), pidfd_open(pid, PidfdFlags::empty())?, shares);
-    let is_traced = tracer::attach(pid.as_raw_pid())?;
+    let is_traced = tracer::attach(pid.as_raw_pid());
     // If bubblewrap has failed already, its own words say more than a broken pipe.
     let _ = (filter.write_all(&limits::filter(is_traced)))
         .and_then(|()| go.write_all(b"--unshare-user\0"));

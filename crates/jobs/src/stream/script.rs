@@ -50,8 +50,7 @@ impl Launcher {
         let sandbox = Sandbox::start(command, variable, &mounts, self.shares).map_err(|error| {
             Failure::Retryable(format!(
                 "{who} was not run, because this machine cannot make a sandbox for it ({error}); \
-                 `stream` needs bubblewrap 0.8 or later, and permission to make user namespaces \
-                 and to trace its own children"
+                 `stream` needs bubblewrap 0.8 or later, and permission to make user namespaces"
             ))
         })?;
         Ok(Script { who, sandbox, timeout: self.timeout, stderr_tail: Vec::new(), room, folder })

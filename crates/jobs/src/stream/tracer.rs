@@ -2,13 +2,14 @@
 //!
 //! The kernel tells only the caller that it has refused a process, and a script that ignores this
 //! gives a short answer. So the [filter](super::limits::filter) stops each call that starts a
-//! process or thread, and nothing else. The tracer counts before the call, and reads its result
+//! process or thread. The tracer counts before the call, and reads its result
 //! afterwards. When the tracing thread ends, in whatever way, the kernel kills all that it traced.
 //!
 //! A seccomp listener would be simpler, but a signal would then make `fork` fail with `EINTR`.
 //! Tracing has one effect of that kind too, which [`interrupted`](super::interrupted) undoes.
 
-use super::interrupted::{Registers, Write, after_signal};
+use super::calls::Kind;
+use super::interrupted::{Registers, Shield, Write, after_signal};
 use super::watch::Watch;
 use libc::{c_int, pid_t};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -17,13 +18,9 @@ use std::io;
 /// How a stop at the beginning or the end of a call is told from a signal.
 const AT_CALL: c_int = libc::SIGTRAP | 0x80;
 
-/// Begins to trace a child of this thread, and says whether it does. It does not under a debugger,
-/// which has taken the child already, nor on a processor whose registers it does not know.
-pub fn attach(child: pid_t) -> io::Result<bool> {
-    let status = std::fs::read_to_string(format!("/proc/{child}/status"))?;
-    if !cfg!(target_arch = "x86_64") || !status.contains("TracerPid:\t0\n") {
-        return Ok(false);
-    }
+/// Begins to trace a child of this thread, and says whether it does. It does not on a processor whose
+/// registers it does not know, where `ptrace` is forbidden, or if a debugger has taken the child.
+pub fn attach(child: pid_t) -> bool {
     let options = libc::PTRACE_O_EXITKILL
         | libc::PTRACE_O_TRACEFORK
         | libc::PTRACE_O_TRACEVFORK
@@ -32,16 +29,14 @@ pub fn attach(child: pid_t) -> io::Result<bool> {
         | libc::PTRACE_O_TRACESECCOMP
         | libc::PTRACE_O_TRACESYSGOOD;
     // SAFETY: this request takes no pointers.
-    match unsafe { libc::ptrace(libc::PTRACE_SEIZE, child, 0usize, options as usize) } {
-        0 => Ok(true),
-        _ => Err(io::Error::other(format!("ptrace: {}", io::Error::last_os_error()))),
-    }
+    let seize = || unsafe { libc::ptrace(libc::PTRACE_SEIZE, child, 0usize, options as usize) };
+    cfg!(target_arch = "x86_64") && seize() == 0
 }
 
 /// Serves the sandbox until `child` has ended, and returns its status as a shell would.
 pub fn follow(child: pid_t, watch: &Watch) -> io::Result<i32> {
-    let (starting, writing) = Default::default();
-    let mut tracer = Tracer { watch, at_most: 1, starting, writing };
+    let (starting, writing, shielded) = Default::default();
+    let mut tracer = Tracer { watch, at_most: 1, starting, writing, shielded };
     loop {
         // All events are taken at once, since the kernel would always report the youngest thread first.
         let mut events = vec![next_event(0)?];
@@ -53,6 +48,7 @@ pub fn follow(child: pid_t, watch: &Watch) -> io::Result<i32> {
             }
             tracer.starting.remove(&thread);
             tracer.writing.remove(&thread);
+            tracer.shielded.remove(&thread);
             let signal = libc::WIFSIGNALED(status).then(|| libc::WTERMSIG(status));
             if signal == Some(libc::SIGKILL) {
                 watch.one_was_killed();
@@ -83,27 +79,52 @@ struct Tracer<'a> {
     at_most: u64,
     /// The threads that are in a call which starts another.
     starting: FxHashSet<pid_t>,
-    /// The threads that are writing the rest of what a signal cut short.
+    /// The threads that are in a write which a signal may cut short.
     writing: FxHashMap<pid_t, Write>,
+    /// The threads that are in a shielded call, or about to make it again.
+    shielded: FxHashMap<pid_t, Shield>,
 }
 
 impl Tracer<'_> {
     fn stopped(&mut self, thread: pid_t, signal: c_int, event: c_int) {
         let (was_starting, mut write) =
             (self.starting.remove(&thread), self.writing.remove(&thread));
+        // A SIGCONT makes every thread report, without stopping it.
+        let is_for_tracer = signal == AT_CALL
+            || event == libc::PTRACE_EVENT_SECCOMP
+            || (event, signal) == (libc::PTRACE_EVENT_STOP, libc::SIGTRAP);
         // Any other stop comes between two calls, where the thread must be as it was. After an exec
         // the number is another thread's.
-        if let Some(write) = write.take_if(|_| signal != AT_CALL)
+        if let Some(write) = write.take_if(|_| !is_for_tracer)
             && event != libc::PTRACE_EVENT_EXEC
         {
             write.give_up(thread);
         }
+        if event != libc::PTRACE_EVENT_SECCOMP
+            && let Some(shield) = self.shielded.remove(&thread)
+            && event != libc::PTRACE_EVENT_EXEC
+        {
+            shield.lower(thread);
+        }
         let (mut request, mut deliver) = (libc::PTRACE_CONT, 0);
         match (event, signal) {
-            (libc::PTRACE_EVENT_SECCOMP, _) if !self.allows_one_more() => return,
+            (libc::PTRACE_EVENT_SECCOMP, _) if self.shielded.contains_key(&thread) => {
+                request = libc::PTRACE_SYSCALL
+            }
             (libc::PTRACE_EVENT_SECCOMP, _) => {
-                self.starting.insert(thread);
-                request = libc::PTRACE_SYSCALL;
+                let Some(registers) = Registers::of(thread) else { return };
+                match registers.kind() {
+                    Kind::Start if !self.allows_one_more() => return,
+                    Kind::Start => {
+                        self.starting.insert(thread);
+                        request = libc::PTRACE_SYSCALL;
+                    }
+                    Kind::Write => write = write.or(Some(Write::BEGUN)),
+                    Kind::Read if !registers.reads_a_device(thread) => {}
+                    Kind::Read | Kind::Other => {
+                        self.shielded.insert(thread, Shield::raise(thread, registers));
+                    }
+                }
             }
             (libc::PTRACE_EVENT_STOP, libc::SIGTRAP) => {}
             (libc::PTRACE_EVENT_STOP, _) => request = libc::PTRACE_LISTEN,

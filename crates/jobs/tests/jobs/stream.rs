@@ -322,6 +322,67 @@ print(ctypes.CDLL(None).epoll_wait((it := select.epoll()).fileno(), bytes(12), 1
 }
 
 #[test]
+fn no_write_is_cut_short_by_a_signal_that_another_thread_takes() {
+    // A thread that changes its mask takes a waiting signal before the thread that was woken for it.
+    let program = "import signal, threading
+def change_mask():
+    pause, nothing = ctypes.CDLL(None).pselect, bytes(128)
+    while True: pause(0, None, None, None, bytes(16), nothing)
+data = os.urandom(1 << 18)
+source, to = os.pipe()
+if not (reader := os.fork()):
+    os.close(to); got = b''
+    while more := os.read(source, 1 << 14): got += more; time.sleep(0.002)
+    os._exit(got != data * 20)
+for _ in range(4): threading.Thread(target=change_mask, daemon=True).start()
+for turn in range(20):
+    for n in range(8): os.fork() or (time.sleep(n / 300), os.kill(os.getppid(), signal.SIGWINCH), os._exit(0))
+    os.writev(to, [data[:5], data[5:]]) if turn % 2 else os.write(to, data)
+os.close(to); print(os.waitpid(reader, 0)[1]); os._exit(0)";
+    assert_eq!(python(&with_one_line(), program).unwrap(), "0\n");
+}
+
+#[test]
+fn the_end_of_a_child_leaves_no_other_call_half_done() {
+    let program = "import signal, socket
+def children():
+    for n in range(20): os.fork() or (time.sleep(n / 100), os._exit(0))
+def slowly(step):
+    near, far = socket.socketpair()
+    if not os.fork():
+        near.close()
+        try:
+            while step(far): time.sleep(0.01)
+        finally: os._exit(0)
+    children(); return near
+size, reads, sends = 1 << 20, lambda it: it.recv(1 << 15), lambda it: it.send(bytes(1 << 15))
+file = open('file', 'wb+'); file.truncate(size)
+print('sendmsg', slowly(reads).sendmsg([bytes(size)]) == size)
+print('sendfile', os.sendfile((it := slowly(reads)).fileno(), file.fileno(), 0, size) == size); it.close()
+print('recv', len(slowly(sends).recv(size, socket.MSG_WAITALL)) == size)
+children(); print('read', len(os.read(os.open('/dev/urandom', 0), 64 * size)) == 64 * size)
+signal.signal(signal.SIGALRM, lambda *_: None); signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)
+print('handled', (it := socket.socketpair())[0].sendmsg([bytes(8 * size)]) < 8 * size)
+signal.setitimer(signal.ITIMER_REAL, 0); print('mask', not signal.pthread_sigmask(signal.SIG_BLOCK, []))";
+    let printed = python(&with_one_line(), program).unwrap();
+    assert_eq!(printed.matches("True").count(), 6, "{printed}");
+}
+
+#[test]
+fn a_long_write_still_ends_early_where_it_would_anywhere() {
+    let program = "import signal
+data = bytes(1 << 22)
+source, to = os.pipe(); os.set_blocking(to, False)
+print(0 < os.write(to, data) < len(data))
+source, to = os.pipe(); signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)
+print(0 < os.write(to, data) < len(data)); signal.setitimer(signal.ITIMER_REAL, 0)
+source, to = os.pipe(); os.fork() or (os.read(source, 1), os._exit(0)); os.close(source)
+print(0 < os.write(to, data) < len(data))";
+    assert_eq!(python(&with_one_line(), program).unwrap(), "True\n".repeat(3));
+}
+
+#[test]
 fn signals_reach_a_command_as_they_would_anywhere() {
     let mapper = "trap 'echo caught' USR1; kill -USR1 $$; sleep 600 & kill -STOP $!
         until grep -qi '^State:.t' /proc/$!/status; do :; done; kill $!; kill -CONT $!; wait $!; echo $?";

@@ -153,6 +153,55 @@ fn a_process_that_the_kernel_refuses_for_any_reason_fails_the_program() {
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
+fn a_program_of_32_bits_loses_no_output_when_its_children_end() {
+    let sandbox = Sandbox::new();
+    sandbox.write("line", "word\n");
+    // Its calls are fork, nanosleep, exit, write and writev.
+    let source = r#"
+static int call(int number, int b, int c, int d) {
+    asm volatile("int $0x80" : "+a"(number) : "b"(b), "c"(c), "d"(d) : "memory");
+    return number;
+}
+static char data[1 << 20];
+void _start(void) {
+    for (int n = 1; n < 20; n++)
+        if (!call(2, 0, 0, 0)) call(162, (int)(int[]){0, n * 40000000}, 0, 0), call(1, 0, 0, 0);
+    call(4, 1, (int)data, sizeof data);
+    call(146, 1, (int)(int[]){(int)data, 5, (int)data + 5, sizeof data - 5}, 2);
+    call(1, 0, 0, 0);
+}"#;
+    sandbox.write("narrow.c", source);
+    let build = "cc -m32 -nostdlib -static -fno-pie -fno-stack-protector narrow.c -o narrow";
+    // Some kernels run no such program, and then none can lose output.
+    if sandbox.shell(&format!("{build} && ./narrow | wc -c")).trim() == "0" {
+        return;
+    }
+    let slow = "$n += $_, select undef, undef, undef, 0.01 while $_ = sysread STDIN, $got, 32768";
+    sandbox.write("slow", format!("#!/usr/bin/perl\n{slow}; print qq($n\\n)"));
+    sandbox.ok("run stream --file narrow --file slow --mapper narrow|slow -o out line");
+    assert_eq!(sandbox.shell("cat out/part-*"), "2097152\n");
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_program_runs_where_tracing_is_forbidden() {
+    let sandbox = Sandbox::new();
+    sandbox.write("line", "word\n");
+    // It runs its arguments under a seccomp filter that answers `ptrace` as Yama's scope 3 does.
+    let forbidding = "import ctypes, os, struct, sys
+rules = [(0x20, 0, 0, 0), (0x15, 0, 1, 101), (6, 0, 0, 0x50001), (6, 0, 0, 0x7fff0000)]
+rules = ctypes.create_string_buffer(b''.join(struct.pack('HBBI', *it) for it in rules))
+prctl = ctypes.CDLL(None).prctl
+assert prctl(38, 1, 0, 0, 0) == prctl(22, 2, struct.pack('HP', 4, ctypes.addressof(rules))) == 0
+os.execv(sys.argv[1], sys.argv[1:])";
+    sandbox.write("forbidding.py", forbidding);
+    let run = "run stream --cluster= --mapper 'cat | cat' -o out line";
+    sandbox.shell(&format!("python3 forbidding.py {SLUICE} {run}"));
+    assert_eq!(sandbox.shell("cat out/part-*"), "word\n");
+}
+
+#[test]
 fn a_program_is_held_to_its_workers_memory() {
     let sandbox = Sandbox::with_cluster(
         "--schedulers 1 --workers 2 --threads 1 --memory 64MiB --allow-stream",

@@ -1,0 +1,27 @@
+# Tracing cut a stream program's calls short
+
+**How it showed.** An independent attempt to break [the tracer](bug-stream-program-refused-a-process-unseen.md) ran programs whose children end
+while they wait in a call. A Python program with threads lost part of its writes in five runs of five, and a program of 32 bits wrote 256 KiB of
+2 MiB. `sendmsg`, `sendfile`, `recv` with `MSG_WAITALL` and a read of `/dev/urandom` returned half done. All those jobs succeeded. A program that
+ignores SIGPIPE, as Python does, spun for ever if its reader left during a write. And no command ran where `ptrace` is forbidden.
+
+**Cause.** An ignored signal wakes a traced thread. The tracer made up for that only when it saw the signal, which another thread may take
+first, and only for three calls of 64 bits. Each try to finish a write to a closed pipe brought another ignored signal.
+
+**Fix.** The filter stops every call that a signal can leave half done (`jobs/src/stream/calls.rs`). A write is followed to its end, whoever
+takes the signal. For the other calls the tracer blocks the ignored signals, so that they wake nobody. SIGPIPE and SIGXFSZ end a write.
+Where `ptrace` is forbidden, a command runs untraced, as it did before there was a tracer.
+
+A seccomp listener was considered again. `WAIT_KILLABLE_RECV` protects a `fork` only once the listener has received it, so a signal before that
+still makes it fail with `EINTR`. Tracing only process 1 would see none of its descendants' calls.
+
+**Test.** `no_write_is_cut_short_by_a_signal_that_another_thread_takes`, `the_end_of_a_child_leaves_no_other_call_half_done`,
+`a_long_write_still_ends_early_where_it_would_anywhere`, `a_program_of_32_bits_loses_no_output_when_its_children_end` and
+`a_program_runs_where_tracing_is_forbidden`. By hand, Go, Java, Python with threads and processes, samtools, `xargs -P`, `sort --parallel`, awk, and a
+pipeline that was stopped and continued 100 times printed the same inside the sandbox as outside.
+
+**Cost.** Each read or write of over 4 KiB waits for the tracer. On an overloaded 32-core machine, 20 million lines through `seq | cat | awk` took
+2.9 and 3.2 s, against 2.5 and 2.8 s. A device is the worst case: 2 GB from `/dev/zero` through three pipes took 21 and 23 s, against 1.5 and 1.6 s.
+
+**Left.** By reading, `epoll_wait` and the like can fail with `EINTR` if another thread takes the signal, and a SIGCONT can shorten one of the
+shielded calls although no stop came before it. Without a tracer, a stop and a SIGCONT do both. A restarted `epoll_wait` begins its timeout again.
