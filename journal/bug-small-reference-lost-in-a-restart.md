@@ -11,3 +11,6 @@ so that many small references cannot push out a genome.
 **Test.** `a_job_keeps_a_small_reference_though_its_worker_restarts` in `variants`.
 
 **Cost.** Each worker writes about 1 MB at most for each such job, and keeps 256 files at most.
+
+An independent attempt to break this found that [a copy that could not be saved failed its task](bug-small-cache-fails-tasks.md). It read that the
+folder is private to the worker, is bounded, and loses only files that are named as the cache names them.

@@ -119,8 +119,9 @@ impl Reference {
         match (&self.packed.storage, &host.cache, &host.small_cache) {
             (Storage::File(_), Some(cache), _) => cache.remember(note, self.hash),
             (Storage::Memory(bytes), _, Some(cache)) => {
-                cache.insert(&mut |out| out.write_all(bytes).map_err(disk(&self.path)))?;
-                cache.remember(note, self.hash)
+                let saved = cache.insert(&mut |out| out.write_all(bytes).map_err(disk(&self.path)));
+                // The task has all that it needs without this copy.
+                saved.and_then(|_| cache.remember(note, self.hash)).or(Ok(()))
             }
             _ => Ok(()),
         }
@@ -367,6 +368,17 @@ mod tests {
         fs::write(path("it.fa"), ">second\nA\n").unwrap();
         assert_eq!(open("1.b"), Ok(4));
         assert!(matches!(open("2.c"), Err(Failure::LacksFile(..))), "another job never read it");
+        fs::write(path("it.fa"), ">first\nACGT\n").unwrap();
+        let host = Host {
+            roots: vec![path("")],
+            common_folder: Some(path("2.c")),
+            small_cache: Some(Cache::open(&path("small-cache")).unwrap()),
+            on_demand: vec![sluice_mapreduce::OnDemand { hash, dataset: "hers".into() }],
+            ..Host::default()
+        };
+        fs::remove_dir_all(path("small-cache")).unwrap();
+        let opened = Reference::open(&path("it.fa"), hash, &host).map(|it| it.bases());
+        assert_eq!(opened, Ok(4), "a copy that cannot be saved fails no task");
     }
 
     #[test]
