@@ -13,4 +13,7 @@ away, for as long as `--input-timeout`. A worker that is new to the cluster gets
 `a_wrong_path_fails_a_job_at_once_in_a_new_cluster_and_a_while_after_a_restart` guards the other side.
 
 **Cost.** The leader cannot tell a restart from a mere election. After either, a wrong path takes up to 76 s to fail a job, though the status names it at
-once. If no worker can read a new job's input for longer than that, it cannot be told from a wrong path.
+once.
+
+An independent attempt to break this restarted real processes. Mounts that were 30 s late cost only time, and [those that were 100 s late](bug-very-late-mounts.md)
+failed the job. A misspelt path still fails at once, since the client looks for the file itself.

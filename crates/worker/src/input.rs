@@ -47,13 +47,17 @@ struct Open {
 
 impl Input {
     pub fn open(worker: &Arc<Worker>, job: JobId, source: &Source, bytes: u64) -> Result<Input> {
-        let host = || Ok(worker.context(job)?.host(&worker.host));
+        let host = || -> Result<Host> { Ok(worker.context(job)?.host(&worker.host)) };
         // Whoever may read a data set may read its adopted file, but not one that a link has since put
         // in its place.
         let host_with = |listed: &PlainFile| {
-            let mut host: Host = host()?;
+            let mut host = host()?;
             host.shared.iter_mut().for_each(|shared| shared.push(listed.path.clone().into()));
             Ok(host)
+        };
+        let excuse = |listed: &PlainFile, failure| match host() {
+            Ok(host) => worker.mounts.excuse(&host, &listed.path, failure),
+            Err(_) => failure,
         };
         let backing = match source {
             Source::Plain(listed)
@@ -61,20 +65,21 @@ impl Input {
                     || worker.storage_slots.is_behind_switch() =>
             {
                 let slots = worker.storage_slots.clone();
-                Backing::Shared(SharedInput::open(
-                    &host()?,
-                    &worker.context(job)?.sightings,
-                    slots,
-                    listed,
-                    bytes,
-                )?)
+                Backing::Shared(
+                    SharedInput::open(
+                        &host()?,
+                        &worker.context(job)?.sightings,
+                        slots,
+                        listed,
+                        bytes,
+                    )
+                    .map_err(|failure| excuse(listed, failure))?,
+                )
             }
-            Source::Plain(listed) => Backing::Plain(Plain::open(
-                &host()?,
-                &worker.context(job)?.sightings,
-                listed,
-                bytes,
-            )?),
+            Source::Plain(listed) => Backing::Plain(
+                Plain::open(&host()?, &worker.context(job)?.sightings, listed, bytes)
+                    .map_err(|failure| excuse(listed, failure))?,
+            ),
             Source::Adopted(listed, hash) => Backing::Plain(match hash {
                 Some(hash) => {
                     Plain::open_adopted(&host_with(listed)?, &worker.hashes, listed, bytes, *hash)

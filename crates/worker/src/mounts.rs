@@ -8,7 +8,7 @@
 use crate::lock;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::Host;
-use sluice_protocol::{FileId, FoundFile};
+use sluice_protocol::{Failure, FileId, FoundFile};
 use sluice_store::Store;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -171,6 +171,24 @@ impl Mounts {
         BTreeSet::from_iter(below)
             .into_iter()
             .find_map(|folder| memory.doubt(folder, known(), &mounted))
+    }
+
+    /// Turns the refusal of a shared file into an outage, if the storage that should have it is not
+    /// there. The job's client has seen the file, so an empty root is no sign of a wrong path.
+    pub fn excuse(&self, host: &Host, file: &str, failure: Failure) -> Failure {
+        let path = Path::new(file);
+        if !matches!(failure, Failure::Unreadable(_))
+            || !path.is_absolute()
+            || !host.is_missing(path)
+        {
+            return failure;
+        }
+        let is_bare =
+            |root: &&PathBuf| real_path(path).starts_with(real_path(root)) && is_empty(root);
+        let bare_root = || host.roots.iter().find(is_bare);
+        self.doubt(host, file, None, &[])
+            .or_else(|| bare_root().map(|root| format!("its root {} is empty", root.display())))
+            .map_or(failure, |why| Failure::Outage(format!("{file} is not there, and {why}")))
     }
 }
 

@@ -36,6 +36,24 @@ async fn a_job_reads_under_the_roots_but_never_the_workers_own_files() {
 }
 
 #[tokio::test]
+async fn input_under_an_empty_or_missing_root_is_late_and_no_wrong_path() {
+    let rig = Rig::start().await;
+    let mut leader = rig.session().await;
+    let (root, file) = (rig.path("dir/inside"), rig.path("dir/inside/data"));
+    fs::create_dir(&root).unwrap();
+    fs::write(&file, "fig\n").unwrap();
+    let [first, second, third] = [1, 2, 3].map(|attempt| task_over(attempt, &file));
+    fs::rename(&file, root.join("other")).unwrap();
+    assert!(matches!(leader.map(first).await, Err(Failure::Unreadable(_))));
+    fs::remove_file(root.join("other")).unwrap();
+    let result = leader.map(second).await;
+    assert!(matches!(&result, Err(Failure::Outage(why)) if why.contains("empty")), "{result:?}");
+    fs::remove_dir(&root).unwrap();
+    let result = leader.map(third).await;
+    assert!(matches!(&result, Err(Failure::Outage(why)) if why.contains("missing")), "{result:?}");
+}
+
+#[tokio::test]
 async fn input_that_changes_before_or_during_a_map_is_fatal() {
     let rig = Rig::start().await;
     let (mut leader, gate) = (rig.session().await, Gate::new(rig.root.path()));
