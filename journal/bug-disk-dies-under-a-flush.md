@@ -17,3 +17,6 @@ is no longer counted as a failure.
 
 **Cost.** A worker first reports progress after 20 to 40 s. So a sound flush that outlasts all other work by over 10 s, and takes longer than its
 maps did, can have its input mapped again.
+
+An independent attempt to break this found that [the only worker with the mount could be shunned](bug-only-reader-avoided.md), and fixed
+[the wait for a reduce that hangs](bug-hung-reduce-is-waited-for.md).

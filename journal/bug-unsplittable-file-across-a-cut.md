@@ -13,3 +13,7 @@ says so, and the job fails after `--input-timeout`.
 `a_job_that_finds_no_room_to_relay_a_block_says_so_and_gives_up` in `sim`.
 
 **Cost.** Those blocks cross the switch twice, and each may keep one spare copy afterwards.
+
+An independent attempt to break this used real processes in such a ring. While blocks were being relayed, it restarted the leader, restarted three workers,
+wiped one, drained one, cancelled and resubmitted the job, and tried to remove the data set. Each time the answer was right, the slots were never exceeded, and the
+copies went with their data set.

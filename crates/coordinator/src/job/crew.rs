@@ -17,6 +17,7 @@ use crate::tuning::*;
 use sluice_protocol::{DEFAULT_COPIES, Time};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 #[derive(Default)]
 pub(super) struct Crew {
@@ -24,8 +25,8 @@ pub(super) struct Crew {
     /// When it was chosen, and what it was chosen from.
     chosen: Time,
     basis: ([u64; 2], Vec<(bool, bool, usize)>),
-    /// The workers whose disks seem dead, and until when they are shunned.
-    avoided: BTreeMap<NodeId, Time>,
+    /// The workers whose disks seem dead, and when they are shunned.
+    avoided: BTreeMap<NodeId, Range<Time>>,
 }
 
 #[derive(Default, PartialEq)]
@@ -47,8 +48,18 @@ impl Crew {
         !self.choice.shunned.is_empty() || !self.avoided.is_empty()
     }
 
-    pub fn avoid(&mut self, worker: NodeId, until: Time) {
-        self.avoided.insert(worker, until);
+    pub fn avoid(&mut self, worker: NodeId, span: Range<Time>) {
+        self.avoided.insert(worker, span);
+    }
+
+    /// When the latest of those workers began to be avoided, if any is.
+    pub fn avoids_since(&self) -> Option<Time> {
+        self.avoided.values().map(|span| span.start).max()
+    }
+
+    /// Has the next review take them all back.
+    pub fn stop_avoiding(&mut self) {
+        self.avoided.values_mut().for_each(|span| span.end = span.start);
     }
 
     /// Whether all of the job's mappers can send to a worker.
@@ -70,7 +81,7 @@ impl Crew {
 pub(super) fn review(cx: &mut Context, map: &MapStage) -> bool {
     let (now, workers) = (cx.cluster.now(), cx.cluster.workers());
     // The disk of one that has left may be replaced before it returns.
-    let over = cx.job.crew.avoided.extract_if(.., |id, until| *until <= now || !workers[*id].up);
+    let over = cx.job.crew.avoided.extract_if(.., |id, span| span.end <= now || !workers[*id].up);
     (over.count() > 0) | review_choice(cx, map)
 }
 

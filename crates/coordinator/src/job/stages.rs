@@ -208,6 +208,13 @@ impl Stages {
 
     pub fn tick(&mut self, cx: &mut Context) {
         let now = cx.now();
+        // The others may lack the mount or the reference that a silent worker has.
+        if cx.job.crew.avoids_since().is_some_and(|since| now - since > FIRST_PAUSE)
+            && !cx.job.waits.is_empty()
+            && cx.job.waits.reason(now, &self.busy_workers()).is_some()
+        {
+            cx.job.crew.stop_avoiding();
+        }
         if crew::review(cx, &self.map) {
             self.map.replan_soon();
             cx.reconcile_in(Duration::ZERO);
@@ -310,7 +317,7 @@ impl Stages {
                     "its tasks have stopped, so others make again what it holds",
                 );
                 let until = now + write_off_span(cx, self.silences);
-                cx.job.crew.avoid(worker, until);
+                cx.job.crew.avoid(worker, now..until);
                 cx.set_seems_hung(worker, true);
                 self.silences += 1;
                 self.map.replan_soon();

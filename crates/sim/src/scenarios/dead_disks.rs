@@ -85,3 +85,40 @@ fn a_base_is_not_given_up_for_one_suspicion_and_one_timeout() {
         assert!(!world.marks.0.contains_key("a base was given up"), "seed {seed}");
     }
 }
+
+/// Its stage maps are sound, but outlast the job's patience. No other worker has the mount.
+#[test]
+fn a_job_goes_back_to_a_silent_worker_if_no_other_can_do_its_work() {
+    for seed in 0..6 {
+        let mut world = impatient(staged_cluster(seed));
+        world.workload.staged.iter_mut().for_each(|work| work.speedups.last_map = 3e-4);
+        let failure = [Failure::Unreadable, Failure::Outage][seed as usize % 2]("no mount".into());
+        (1..WORKERS).for_each(|node| world.worker(node).refuses = Some(failure.clone()));
+        let client = world.submit("ada", 0);
+        world.commits_within(ms(600_000), client, &format!("seed {seed}"));
+    }
+}
+
+/// The job is old by then, so the timeout of its tasks has grown to most of an hour.
+#[test]
+fn a_reduce_that_hangs_is_soon_tried_elsewhere_though_its_disk_still_syncs() {
+    for seed in 0..8 {
+        let mut world = cluster(seed);
+        (0..WORKERS).for_each(|node| world.worker(node).speed = 200.0);
+        let client = world.submit("ada", 0);
+        let is_mapped = |world: &World| {
+            let splits = world.checker.map_outputs.values().flat_map(|output| &output.splits);
+            splits.map(|it| it.split.bytes()).sum::<u64>() >= world.checker.input.iter().sum()
+        };
+        assert!(world.run(ms(3_600_000), is_mapped), "seed {seed}");
+        let is_reducer = |world: &World, node: usize| {
+            let state = &world.nodes[node].worker.as_ref().expect("it is a worker").state;
+            state.job(JobId(1)).is_ok_and(|job| job.received().next().is_some())
+        };
+        (0..WORKERS).for_each(|node| world.worker(node).speed = 50e6);
+        assert!(world.run(ms(3_600_000), |world| (0..WORKERS).any(|it| is_reducer(world, it))));
+        let reducer = (0..WORKERS).find(|it| is_reducer(&world, *it)).expect("one has a segment");
+        world.worker(reducer).speed = DEAD;
+        world.commits_within(ms(90_000), client, &format!("seed {seed}"));
+    }
+}

@@ -97,7 +97,7 @@ pub(in crate::job) fn place(
     partitions.into_iter().filter_map(deal).collect()
 }
 
-fn is_unwell(view: &ReduceView, id: NodeId) -> bool {
+pub(super) fn is_unwell(view: &ReduceView, id: NodeId) -> bool {
     view.cluster.workers()[id].is_sick() || view.cluster.is_stalled(id) || view.job.seems_hung(id)
 }
 
@@ -107,7 +107,7 @@ fn is_unwell(view: &ReduceView, id: NodeId) -> bool {
 /// A disk that has stopped shows in no map and no transfer, if all that is asked of it is a base. So
 /// the reduce itself is timed. It may merely be long, and therefore a partition moves only once for
 /// this reason, and the first result is used.
-pub(in crate::job) fn patience(view: &ReduceView, partition: Partition) -> Option<Duration> {
+pub(super) fn patience(view: &ReduceView, partition: Partition) -> Option<Duration> {
     let (ReduceView { cluster, job, .. }, entry) = (*view, &view.partitions[partition]);
     let part = job.base.as_ref()?.parts().get(partition as usize)?;
     let reducer = entry.reducer.filter(|_| entry.attempts.excluded.is_none())?;

@@ -12,6 +12,7 @@ use crate::tuning::*;
 use sluice_protocol::{JobPlan, Partition};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::time::Duration;
 
 /// A reduce stage and its cluster, as a decision may see them.
 #[derive(Clone, Copy)]
@@ -187,6 +188,24 @@ pub(in crate::job) fn replacement(
 fn should_leave_sick_reducer(view: &ReduceView, partition: Partition) -> bool {
     let is_sick = |id: NodeId| view.cluster.workers()[id].is_sick();
     view.partitions[partition].reducer.is_some_and(is_sick) && can_all_be_sent(view, partition)
+}
+
+/// How much longer a partition waits for its reducer, if another worker could take over.
+///
+/// A reduce that gets on is soon reported to. One that is not may merely be waiting for something, and
+/// therefore a partition moves only once for this reason, and the first result is used.
+pub(in crate::job) fn patience(view: &ReduceView, partition: Partition) -> Option<Duration> {
+    let (ReduceView { cluster, job, .. }, entry) = (*view, &view.partitions[partition]);
+    if job.base.is_some() {
+        return base::patience(view, partition);
+    }
+    let reducer = entry.reducer.filter(|_| entry.attempts.excluded.is_none())?;
+    let heard = entry.attempts.running()?.1.max(job.workers.get(&reducer)?.last_progress);
+    let is_fit = |id| id != reducer && !base::is_unwell(view, id) && job.crew.can_reduce(id);
+    let mut others = cluster.workers().schedulable_for(cluster.now(), &job.program);
+    let is_late = cluster.now() - heard > SILENT_REDUCE_PATIENCE;
+    (is_late && others.any(|(id, _)| is_fit(id)) && can_all_be_sent(view, partition))
+        .then_some(Duration::ZERO)
 }
 
 /// Whether each of a partition's segments is still on a mapper that is within reach.

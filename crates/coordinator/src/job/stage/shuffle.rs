@@ -249,13 +249,13 @@ impl Stage {
             {
                 self.place(cx, partition, None);
             } else if self.wants_reduce(cx.cluster, partition)
-                && let Some(left) = base::patience(&self.view(cx.job, cx.cluster), partition)
+                && let Some(left) = placement::patience(&self.view(cx.job, cx.cluster), partition)
             {
                 // The worker's other partitions are judged then too.
                 cx.reconcile_in(left);
                 if left.is_zero() {
                     cx.set_seems_hung(reducer, true);
-                    tracing::warn!(partition, "a part of the base is read by its other holder too");
+                    tracing::warn!(partition, "a reduce is late, and is tried elsewhere too");
                     self.prefer_another(cx, partition);
                 }
             }
