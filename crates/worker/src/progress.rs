@@ -4,6 +4,7 @@
 
 use crate::executor::process_tree;
 use rustix::process::Pid;
+use sluice_mapreduce::WATCH_THREAD;
 use std::fs;
 use std::time::{Duration, Instant};
 
@@ -27,12 +28,19 @@ impl Usage {
         let sum = |text: &str, first, count| -> u64 {
             text.split_whitespace().skip(first).take(count).flat_map(str::parse::<u64>).sum()
         };
+        let ticks = |stat: &str, count| stat.rsplit_once(')').map_or(0, |it| sum(it.1, 11, count));
         let mut usage = Usage::default();
         for pid in process_tree(executor) {
             let read = |name| fs::read_to_string(format!("/proc/{pid}/{name}")).unwrap_or_default();
-            let ticks = read("stat").rsplit_once(')').map_or(0, |(_, rest)| sum(rest, 11, 4));
-            usage.cpu_s += ticks as f64 / TICKS_PER_S;
+            usage.cpu_s += ticks(&read("stat"), 4) as f64 / TICKS_PER_S;
             usage.io_bytes += sum(&read("io"), 0, 4);
+        }
+        for thread in fs::read_dir(format!("/proc/{executor}/task")).into_iter().flatten().flatten()
+        {
+            let stat = fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+            if stat.contains(&format!(" ({WATCH_THREAD}) ")) {
+                usage.cpu_s -= ticks(&stat, 2) as f64 / TICKS_PER_S;
+            }
         }
         usage
     }
@@ -64,6 +72,8 @@ impl ProgressMeter {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::io::Read;
+    use std::process::{Command, Stdio};
 
     /// For how many minutes, up to a day, a task that does so much in each is said to advance.
     fn minutes_of_progress(cpu_s: f64, io_bytes: u64) -> usize {
@@ -73,6 +83,21 @@ mod tests {
             meter.has_advanced(usage, began + Duration::from_mins(minute))
         };
         (0..1440).take_while(advances).count()
+    }
+
+    #[test]
+    fn the_time_of_a_thread_that_only_watches_is_not_counted() {
+        let script = r#"printf %s "$0" >/proc/$$/comm
+            until read -ra stat </proc/$$/stat; ((stat[13] + stat[14] >= 20)); do :; done; echo; read"#;
+        for (name, counts) in [("task", true), (WATCH_THREAD, false)] {
+            let mut command = Command::new("bash");
+            command.args(["-c", script, name]).stdin(Stdio::piped()).stdout(Stdio::piped());
+            let mut child = command.spawn().unwrap();
+            child.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+            let cpu_s = Usage::of(Pid::from_child(&child)).cpu_s;
+            child.wait().unwrap();
+            assert_eq!(cpu_s > 0.1, counts, "{name}: {cpu_s} s");
+        }
     }
 
     #[test]

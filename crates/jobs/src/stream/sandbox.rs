@@ -167,7 +167,9 @@ impl Sandbox {
         let segments = pidfd_getfd(&init, SEGMENTS_FD, PidfdGetfdFlags::empty()).ok();
         let _ = watch.init.set(init);
         let scale = Scale::new(segments.map(Into::into));
-        thread::Builder::new().name("watch".into()).spawn(move || watch.run(scale))?;
+        thread::Builder::new()
+            .name(sluice_mapreduce::WATCH_THREAD.into())
+            .spawn(move || watch.run(scale))?;
         stdin.write_all(b"\n")
     }
 }
