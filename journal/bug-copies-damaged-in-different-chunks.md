@@ -25,3 +25,7 @@ Until it is removed, it may take twice its room on each holder, and its room on 
 
 **Left.** A chunk of 64 KiB that is damaged in every copy is lost, even if different bytes of it are. Adopted files are their owner's, and are
 not joined. In the simulator a blob has no chunks, so every join there falls short.
+
+An independent attempt to break the fix damaged both copies of ten blocks. The file was fetched whole although all nodes were killed three times during the joins, and also with two of three
+workers' folders made immutable. A removal during the joins left nothing. Read errors were not tried. Joining took about a second for each block: with 96 blocks and immutable folders, the fetch
+had not ended after 150 s, though joins went on. Both tests in `sluice` had not ended after 100 s with the old program, and both in `store` fail if the receiver ignores its own copy.

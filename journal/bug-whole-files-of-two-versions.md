@@ -10,7 +10,8 @@ The client does not hash its files, since that would pass all input through one 
 
 **Test.** In `own_copies`: `files_that_are_mapped_whole_are_held_to_those_that_the_client_listed`,
 `a_folder_that_is_swapped_under_a_job_is_not_counted_in_both_versions`, and for sound use `equal_copies_of_small_files_are_counted_though_no_worker_has_the_clients`.
-The check's three scripts showed the bug before, and now end with a failed job that names the file.
+The check's three scripts showed the bug before, and now end with a failed job that names the file. With equal and with differing copies on three workers, jobs also
+ended rightly while the schedulers were paused in turn, the one worker with the client's files was killed or paused, or another's copies were deleted.
 
 **Cost.** None where all workers see the client's very files. Otherwise each worker opens one file more, for which the commit waits at most 30 s, and the referee opens
 all. Where workers have copies of their own, or a mount that numbers inodes differently on each machine, the referee also reads all of the input once, and files that were
