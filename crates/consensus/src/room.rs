@@ -122,18 +122,30 @@ impl Room {
 pub struct PatientFile<File> {
     file: File,
     room: Arc<Room>,
-    /// What has been written since the last sync, and where. A sync that fails may have thrown any of
-    /// it away, and the next would not say so. So all of it is written again first.
+    /// What has been written since the last sync, and where.
     unsynced: Mutex<Vec<(u64, Vec<u8>)>>,
 }
 
-impl<File> PatientFile<File> {
+impl<File: StorageBackend> PatientFile<File> {
     pub fn new(file: File, room: Arc<Room>) -> PatientFile<File> {
         PatientFile { file, room, unsynced: Mutex::default() }
     }
 
     fn unsynced(&self) -> MutexGuard<'_, Vec<(u64, Vec<u8>)>> {
         self.unsynced.lock().expect("nothing panics while holding the unsynced writes")
+    }
+
+    /// Repeats a call until there is room for it. One that fails may have thrown away any unsynced
+    /// write, and no later call would say so: a sync does that, and on NFS a write does too. So all of
+    /// them are made again first.
+    fn insist(&self, call: impl Fn() -> Result<(), BackendError>) -> Result<(), BackendError> {
+        let (unsynced, mut has_failed) = (self.unsynced(), false);
+        Ok(self.room.insist(|| {
+            if std::mem::replace(&mut has_failed, true) {
+                unsynced.iter().try_for_each(|(offset, bytes)| self.file.write(*offset, bytes))?;
+            }
+            Ok(call()?)
+        })?)
     }
 }
 
@@ -147,7 +159,7 @@ impl<File: StorageBackend> StorageBackend for PatientFile<File> {
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
-        self.room.insist(|| Ok(self.file.set_len(len)?))?;
+        self.insist(|| self.file.set_len(len))?;
         for (offset, bytes) in self.unsynced().iter_mut() {
             bytes.truncate(len.saturating_sub(*offset) as usize);
         }
@@ -155,18 +167,15 @@ impl<File: StorageBackend> StorageBackend for PatientFile<File> {
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        self.insist(|| self.file.write(offset, data))?;
         self.unsynced().push((offset, data.to_vec()));
-        Ok(self.room.insist(|| Ok(self.file.write(offset, data)?))?)
+        Ok(())
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        let (unsynced, mut has_failed) = (std::mem::take(&mut *self.unsynced()), false);
-        Ok(self.room.insist(|| {
-            if std::mem::replace(&mut has_failed, true) {
-                unsynced.iter().try_for_each(|(offset, bytes)| self.file.write(*offset, bytes))?;
-            }
-            Ok(self.file.sync_data()?)
-        })?)
+        self.insist(|| self.file.sync_data())?;
+        self.unsynced().clear();
+        Ok(())
     }
 
     fn close(&self) -> Result<(), BackendError> {
@@ -190,12 +199,23 @@ impl<File: StorageBackend> StorageBackend for PatientFile<File> {
 mod tests {
     use super::*;
 
-    /// Like Linux, it forgets the writes that a sync has failed to store. The first sync fails.
+    /// Like Linux, it forgets the unsynced writes when a call fails. Only one does.
     #[derive(Debug, Default)]
     struct Forgetful {
         cached: Mutex<Vec<u8>>,
         stored: Mutex<Vec<u8>>,
-        has_room: AtomicBool,
+        calls: AtomicU64,
+        failing_call: u64,
+    }
+
+    impl Forgetful {
+        fn call(&self) -> io::Result<()> {
+            if self.calls.fetch_add(1, Relaxed) != self.failing_call {
+                return Ok(());
+            }
+            self.cached.lock().unwrap().clear();
+            Err(ErrorKind::StorageFull.into())
+        }
     }
 
     impl StorageBackend for Forgetful {
@@ -212,25 +232,26 @@ mod tests {
         }
 
         fn write(&self, _: u64, data: &[u8]) -> Result<(), BackendError> {
+            self.call()?;
             self.cached.lock().unwrap().extend(data);
             Ok(())
         }
 
         fn sync_data(&self) -> Result<(), BackendError> {
-            let cached = std::mem::take(&mut *self.cached.lock().unwrap());
-            if !self.has_room.swap(true, Relaxed) {
-                return Err(io::Error::from(ErrorKind::StorageFull).into());
-            }
-            self.stored.lock().unwrap().extend(cached);
+            self.call()?;
+            self.stored.lock().unwrap().append(&mut self.cached.lock().unwrap());
             Ok(())
         }
     }
 
     #[test]
-    fn what_a_failed_sync_has_thrown_away_is_written_again() {
-        let folder = tempfile::tempdir().unwrap();
-        let file = PatientFile::new(Forgetful::default(), Room::new(folder.path()));
-        file.write(0, b"pre").and(file.write(3, b"cious")).and(file.sync_data()).unwrap();
-        assert_eq!(*file.file.stored.lock().unwrap(), b"precious");
+    fn what_a_failed_write_or_sync_has_thrown_away_is_written_again() {
+        for failing_call in 0..3 {
+            let (folder, file) = (tempfile::tempdir().unwrap(), Forgetful::default());
+            let file =
+                PatientFile::new(Forgetful { failing_call, ..file }, Room::new(folder.path()));
+            file.write(0, b"pre").and(file.write(3, b"cious")).and(file.sync_data()).unwrap();
+            assert_eq!(*file.file.stored.lock().unwrap(), b"precious", "call {failing_call}");
+        }
     }
 }
