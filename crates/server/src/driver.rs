@@ -122,7 +122,6 @@ impl Driver {
                 self.send(id, FromLeader::SlowCommit(why.clone()));
             }
         }
-        self.leader.note_full_disk(self.scheduler.member.short_of_room());
         self.handle(Event::Tick);
     }
 
@@ -132,6 +131,7 @@ impl Driver {
 
     pub fn confirmed(&mut self, asked: Time) {
         self.handle(Event::Quorum(asked));
+        self.leader.note_full_disk(self.scheduler.member.short_of_room());
         let confirmed = self.held.partition_point(|(arrived, ..)| *arrived < asked);
         for (_, id, event) in self.held.drain(..confirmed).collect::<Vec<_>>() {
             if let Some(session) = self.sessions.get_mut(&id) {

@@ -41,6 +41,8 @@ impl SmallDisks {
         sandbox.restart();
         sandbox.write("text", "word");
         sandbox.ok("data put old text");
+        // The log's file shrinks now and then. That must not be enough to make a reserve whole again.
+        sandbox.shell("truncate --no-create --size '<2M' cluster/scheduler-?/reserve");
         SmallDisks(sandbox)
     }
 
@@ -66,7 +68,7 @@ impl SmallDisks {
     }
 
     fn make_room(&self) {
-        self.0.shell("rm -f cluster/scheduler-?/filler");
+        self.0.shell("rm -f cluster/scheduler-?/filler*");
     }
 }
 
@@ -121,7 +123,8 @@ fn a_leader_whose_disk_is_full_hands_over_and_takes_part_again_when_there_is_roo
     let full = sandbox.leader();
     disks.fill_until(&full, "is full");
     until("another leads", || sandbox.leader() != full);
-    sandbox.shell(&format!("truncate -s 0 cluster/{full}/reserve"));
+    // If the reserve's room were freed, the scheduler might take it back first.
+    sandbox.shell(&format!("mv cluster/{full}/reserve cluster/{full}/filler-2"));
     disks.fill_until(&full, "takes no part until there is room");
     sandbox.write("more", "word");
     sandbox.ok("data put during more");
