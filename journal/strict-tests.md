@@ -84,3 +84,20 @@ Someone who wrote neither judged the two bounds that the audit had replaced. Bot
 - **The switch's share of 0.3** was written one commit before the account was first filled in. That form also took all that a small output saves, 23.8 s, for the
   switch's. But the switch is full for only 16.75 s of the copy. For the last 7.4 s slots are free, and more of them would not help, so the account is right. The test
   has its 0.3 again, for the time of the whole copy, beside the audit's 16 s for the switch.
+
+## The schedulers' tests, after 12c2300b
+
+Someone who did not change these has judged them.
+
+| test | verdict |
+|---|---|
+| `without_the_wait_a_rolled_back_disk_loses_a_commit` | As strict. It is the control of the test before it, and asserts the same loss. Its old disk is now refused the flag, which `nor_can_the_folder_of_a_member_that_has_been_replaced` asserts. |
+| `a_leader_refills_a_follower_whose_log_went_back` | As strict. The log goes back by a commit and no longer to nothing, which cannot happen under a leader any more. It also asserts that the follower applies what it had lost. |
+| `a_full_queue_is_reported_at_once` | As strict. It uses the code that `job/queue.rs` gives, and the other code has its own test. |
+| The torture test's audit | Stricter. It excuses no exit at all. |
+| The lab's wait for a paused process | Sound, and no assertion. A traced process never shows `T`. It also shows `t` while its tracer looks at it, but then the signal is pending and it runs none of its own code before it stops. |
+
+`an_analysts_request_is_not_decoded_beyond_a_limit_on_memory` failed on a busy machine, and twice in two runs on one core with fourteen busy loops. It made its
+half a million inputs after it had opened its session, on the thread that sends the heartbeats, so the leader hung up after 3 s. On that core the leader also
+needs over 3 s for the request, so the test hung up in its turn. It now makes the request first, waits through silence, and tries again if the leader hangs up, as a client does.
+The requests and the assertions are the same. With that it passed twice in two runs on that core.

@@ -407,14 +407,43 @@ async fn an_analysts_request_is_not_decoded_beyond_a_limit_on_memory() {
         let location = Location::Shared(PlainFile { path: path.clone(), ..PlainFile::default() });
         Input::File(DataFile::new(path, 1, None, location))
     };
-    let mut ada = dial(cluster.addresses.clone(), cluster.credential(Role::Client, "ada")).await;
-    // One more than a job may have, so that it is decoded but need not be planned.
-    let refusal = ask(&mut ada, plan((0..500_001).map(file).collect())).await.unwrap_err();
+    // This takes no silence for an end, since a busy machine may need long to decode so much.
+    let try_once = async |user: &str, request| -> std::io::Result<FromLeader> {
+        let security = cluster.credential(Role::Client, user);
+        let stream = security.connect(&cluster.addresses[0], Role::Scheduler).await?;
+        let (mut downs, mut sender) = framed::<FromLeader, _>(stream, MAX_FRAME_BYTES).await?;
+        sender.send(&Opening::Session(hello())).await?;
+        downs.recv().await?;
+        let (mut sender, message) = (sender.retype(), ToLeader::Request(1, request));
+        sender.send(&message).await?;
+        let answer = async {
+            loop {
+                sender.send(&ToLeader::Heartbeat { clock: now(), free_bytes: 0 }).await?;
+                match timeout(HEARTBEAT_INTERVAL, downs.recv()).await {
+                    Err(_) | Ok(Ok(FromLeader::Heartbeat)) => {}
+                    Ok(answer) => return answer,
+                }
+            }
+        };
+        timeout(FOR_EVER, answer).await.unwrap()
+    };
+    // The leader may take the session for a silent one meanwhile. A client then tries again.
+    let began = Instant::now();
+    let answer = loop {
+        // A user who has been charged for an earlier try could be refused for that.
+        let user = format!("ada-{}", began.elapsed().as_millis());
+        // One more than a job may have, so that it is decoded but need not be planned.
+        match try_once(&user, plan((0..500_001).map(file).collect())).await {
+            Ok(answer) => break answer,
+            Err(error) => assert!(began.elapsed() < FOR_EVER, "it is never decoded: {error}"),
+        }
+    };
+    let FromLeader::Reply(1, Err(refusal)) = answer else { panic!("it is not refused") };
     assert!(refusal.reason.contains("500000 files at most"), "{refusal}");
 
-    let mut eve = dial(cluster.addresses.clone(), cluster.credential(Role::Client, "eve")).await;
     let request = plan(vec![Input::Dataset(String::new()); 2 << 20]);
     let it = Try { number: 300, nonce: 1, request: request.clone(), proviso: None };
+    let mut eve = dial(cluster.addresses.clone(), cluster.credential(Role::Client, "eve")).await;
     for (number, message) in [(1, ToLeader::Request(1, request)), (300, ToLeader::Try(it.into()))] {
         eve.uplink().send(message);
         let FromLeader::Reply(to, Err(refusal)) = eve.recv().await.unwrap() else { panic!() };
