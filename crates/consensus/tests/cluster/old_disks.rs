@@ -222,9 +222,9 @@ fn await_applied(cluster: &Cluster, id: MemberId, line: &str) {
     });
 }
 
-/// The override is misused: the member that is presumed lost runs, and alone has a commit.
-#[test]
-fn a_running_member_keeps_its_log_and_stops_if_the_leader_lacks_one_of_its_commits() {
+/// The override is misused: the member that is presumed lost runs, and alone has a commit. Returns
+/// that member, which is still cut off.
+fn gone_on_without_a_commit() -> (Cluster, MemberId) {
     let mut cluster = Cluster::started(3);
     cluster.commit("early");
     let [intact, forgetful, absent] = cluster.roles();
@@ -242,7 +242,12 @@ fn a_running_member_keeps_its_log_and_stops_if_the_leader_lacks_one_of_its_commi
         cluster.start_with(id, |config, _| config.presume_lost = [intact].into());
     }
     cluster.commit("late");
+    (cluster, intact)
+}
 
+#[test]
+fn a_running_member_keeps_its_log_and_stops_if_the_leader_lacks_one_of_its_commits() {
+    let (mut cluster, intact) = gone_on_without_a_commit();
     cluster.cut_off(&[]);
     assert!(eventually("it stops", || cluster.failure(intact)).contains("gone on separately"));
     let kept = fs::read(cluster.disk(intact).with_extension("redb.replaced-1")).unwrap();
@@ -251,6 +256,18 @@ fn a_running_member_keeps_its_log_and_stops_if_the_leader_lacks_one_of_its_commi
     cluster.start(intact);
     await_applied(&cluster, intact, "late");
     assert!(!cluster.member(intact).read_local(|it| it.has("precious")));
+}
+
+#[test]
+fn a_running_member_keeps_its_log_before_it_takes_a_snapshot_from_beyond_a_start() {
+    let (cluster, intact) = gone_on_without_a_commit();
+    cluster.commit("start 1");
+    // So many more entries than the log keeps that it is compacted twice.
+    (0..1200).for_each(|line| cluster.commit(&line.to_string()));
+    cluster.cut_off(&[]);
+    await_applied(&cluster, intact, "late");
+    let kept = fs::read(cluster.disk(intact).with_extension("redb.replaced-1")).unwrap();
+    assert!(kept.windows(8).any(|bytes| bytes == b"precious"));
 }
 
 fn flip_a_bit_of(cluster: &Cluster, id: MemberId, text: &str) {
