@@ -19,3 +19,7 @@ The client used to give up a submission at the first temporary refusal. It now d
 then know only the backup, which is the same whether or not she was revoked later, so they could refuse her only by refusing every operator.
 After a rollback, which they cannot tell from a restart, she is not made to wait for workers that run either. By the same argument, if
 only workers that missed a revocation are up, it is made again only when another joins.
+
+An independent review read every way in to the leader's requests, and found that the HTTP API and lazy adoptions pass the same check. It saw `restores` and
+`a_submission_waits_for_what_the_leader_lacks` fail without their fixes. It found one more cost: Prometheus has an analyst's credential, so the leader's
+`/metrics` fails until a worker is up, and the alert `SluiceHasNoLeader` fires. An alarm is due then, so only its text has changed.

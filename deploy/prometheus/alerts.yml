@@ -7,7 +7,7 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: No scheduler leads, so nothing runs. `sluice nodes` says which ones to start.
+          summary: No scheduler leads, or no worker has joined since they restarted, so nothing runs. An operator's `sluice nodes` says what to start.
       - alert: SluiceSchedulerIsDown
         expr: sluice_schedulers{state="down"} > 0
         for: 10m
