@@ -16,3 +16,10 @@ has [its own page](bug-revoked-credential-just-after-a-restore.md). A backup of 
 
 **Cost.** A worker's hello grows by about 60 bytes for each withdrawal, up to 1 MB. Beyond that, the owner who has the
 most loses her older half. A share that was withdrawn and given back since the backup stays withdrawn after a restore.
+
+**Left.** Two scripts show what is still given back. We did not try to fix either.
+
+- `known-issues/withdrawn-share-returns-with-an-old-backup`. A backup without the secret cannot tell a worker's true copy from an invented one, so
+  believing the workers would let any one of them revoke every credential.
+- `known-issues/oldest-of-many-withdrawals-is-forgotten`. A fix could replace the forgotten half by one record that withdraws all of that owner's
+  shares, which needs a new kind of record. It would not do for revocations.

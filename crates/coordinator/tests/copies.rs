@@ -156,6 +156,20 @@ fn an_output_from_before_a_cold_start_is_set_aside_when_it_expires() {
     assert!(rig.has_deleted(), "it has not expired");
 }
 
+/// This is expected to fail: see the README's known issues. A scheduler that is cloned while it runs
+/// gives two leaders a quorum each, and neither of them makes a cold start.
+#[test]
+#[should_panic = "a confirmed output is deleted"]
+fn an_output_that_was_committed_with_the_vote_of_a_clone_is_set_aside() {
+    let mut rig = Rig::new(None);
+    // The other side has the log as it was before the job.
+    rig.meta = MetaState::default();
+    rig.meta.apply(&Change::Found(1));
+    rig.elect(Duration::ZERO);
+    rig.wait(100, Duration::from_secs(1));
+    assert!(!rig.has_deleted(), "a confirmed output is deleted");
+}
+
 #[test]
 fn options_from_before_a_cold_start_are_deleted_only_if_a_user_removes_their_output() {
     const OPTIONS: BlobId = BlobId(9);
