@@ -15,3 +15,7 @@ that it proposes. It measures again only if that bound passes 384 MiB, and at mo
 A measurement stops the leader for as long as it takes to go through the metadata, which was not timed.
 
 **Left.** Operators are not refused. Neither are a job's end, an upload that has begun, and the further copies of a sealed adoption.
+
+An independent attempt to break the fix had an operator take all the room while an analyst's adoption waited for its listing. The adoption
+failed with the reason, both could still remove data sets, and she was served again 10 s later
+(`an_adoption_adds_no_files_once_the_room_has_gone_and_a_removal_brings_it_back`).

@@ -578,6 +578,46 @@ fn several_analysts_together_cannot_fill_the_log_or_shut_out_one_who_has_little(
 }
 
 #[test]
+fn an_adoption_adds_no_files_once_the_room_has_gone_and_a_removal_brings_it_back() {
+    let mut scenario = scenario();
+    let resource = Resource::Folder("/reads".into());
+    scenario.happen(Event::Applied(Change::Share(sharing(resource, "ada"))));
+    let lazy = AdoptOptions { is_lazy: true, allow_absent: true, ..AdoptOptions::default() };
+    let request = ToLeader::Request(77, adoption("reads", lazy.clone()));
+    let mut commands = scenario.happen(Event::Received(ADA, request));
+    commands.extend(scenario.happen(Event::Tick));
+    let listing = commands.iter().find_map(|it| match it {
+        Command::Send(WORKER, FromLeader::List(number, ..)) => Some(*number),
+        _ => None,
+    });
+
+    // An operator is never refused, and takes all that there is.
+    let only = Arc::new((0..250).map(|it| format!("{it:04000}")).collect());
+    for number in 0..680 {
+        let options = AdoptOptions { only: Arc::clone(&only), ..lazy.clone() };
+        scenario.ok(OPERATOR, adoption(&format!("large-{number}"), options));
+    }
+    let file = PlainFile { path: "/reads/a".into(), ..PlainFile::default() };
+    let found = FoundFile { name: "a".into(), bytes: 1, hash: Default::default(), file, id: None };
+    scenario.happen(Event::Received(WORKER, ToLeader::Listed(listing.unwrap(), Ok(vec![found]))));
+    scenario.happen(Event::Tick);
+    let Reply::Dataset(reads, _) = scenario.ok(ADA, Request::Dataset("reads".into())) else {
+        unreachable!()
+    };
+    assert!(reads.files.is_empty());
+    let catalog = format!("{:?}", scenario.ok(ADA, Request::Datasets));
+    assert!(catalog.contains("have room for only"), "{catalog}");
+
+    assert!(scenario.code(ADA, adoption("again", lazy.clone())).is_some());
+    assert_eq!(scenario.code(ADA, Request::Remove("reads".into())), None);
+    for number in 0..20 {
+        scenario.ok(OPERATOR, Request::Remove(format!("large-{number}")));
+    }
+    scenario.now = scenario.now + Duration::from_secs(10);
+    scenario.ok(ADA, adoption("again", lazy));
+}
+
+#[test]
 fn a_request_is_charged_what_it_was_measured_to_take() {
     let mut scenario = scenario();
     scenario.ok(BOB, Request::Datasets);
