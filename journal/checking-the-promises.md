@@ -119,7 +119,7 @@ started after a rollback told the repeat of an upload that no worker had one of 
   that crashes has set none. In 93 runs of those scripts, with up to three runnable processes for each core, every one set its scene at the first try.
 - `make test` has the run with a lasting partition. It held in four more runs on the busy machine, in which no call took over 12 s.
 - The run with a stalling disk was repeated four times too, and **broke B10 and L9** in one, where an upload stood for 97 s. In another a
-  call took 76 s. That is [a bug](bug-upload-waits-for-a-large-sync.md), and `make test` can have this run only once it is fixed.
+  call took 76 s. That was [a bug](bug-upload-waits-for-a-large-sync.md). It has been fixed, and `make test` now has this run.
 
 ## What these runs do not show
 

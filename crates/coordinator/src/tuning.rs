@@ -323,6 +323,9 @@ pub const DISK_TIMEOUT: Duration = Duration::from_secs(120);
 /// the port's rate. Write-back pauses are shorter, and a busy disk that is sound is faster.
 pub const DISK_PATIENCE: Duration = Duration::from_secs(4);
 pub const CRAWL_FACTOR: f64 = 128.0;
+/// By that measure a large transfer's sync could take minutes. It gets no more than this, besides
+/// the patience and the time that its bytes need at the port's rate.
+pub const LONG_SYNC: Duration = Duration::from_secs(15);
 /// A transfer that has given way, and whose disk is still not ready, keeps its ports for this long.
 pub const SHORT_DISK_PATIENCE: Duration = Duration::from_millis(500);
 /// After a try that moved less than this, the ends have so many times as long to connect. The

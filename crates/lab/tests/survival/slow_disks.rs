@@ -1,6 +1,6 @@
 //! Disks that are slow cost time, and are not taken for broken links.
 
-use crate::scenario::{Scenario, until};
+use crate::scenario::{PORT_RATE, Scenario, until};
 use sluice_lab::{Fault, Node};
 use std::fs;
 use std::time::{Duration, Instant};
@@ -62,6 +62,15 @@ fn an_upload_goes_round_a_disk_that_cannot_read_or_cannot_sync() {
         assert!(scenario.nodes().workers[0].symptom.is_some(), "`nodes` names the disk");
         scenario.kept_to_the_slots();
     }
+}
+
+#[test]
+fn an_upload_of_large_blocks_goes_round_a_disk_that_cannot_sync() {
+    let scenario = Scenario::begin(3, 1);
+    file_of(&scenario, 6 * PORT_RATE);
+    scenario.inflict([Fault::SlowSync(Node::Worker(0), Duration::from_secs(3600))]);
+    goes_round(&scenario, &format!("data put --block-size {PORT_RATE} d file"));
+    scenario.kept_to_the_slots();
 }
 
 #[test]

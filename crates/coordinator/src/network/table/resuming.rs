@@ -95,10 +95,9 @@ impl SlotTable {
     /// Finds the transfers that a disk holds up. They give way if anything waits for them.
     pub(super) fn review_disks(&mut self, now: Time) {
         self.stalled.retain(|_, stall| now - stall.seen < VERDICT_LASTS);
-        let crawl_rate = self.port_rate as f64 / CRAWL_FACTOR;
         let mut held_up = Vec::new();
         for (&id, transfer) in &mut self.transfers {
-            transfer.review_disk(now, &self.lease, crawl_rate);
+            transfer.review_disk(now, &self.lease, self.port_rate as f64);
             held_up.extend(transfer.held_up_by.map(|worker| (id, worker)));
         }
         for (id, worker) in held_up {
@@ -242,8 +241,8 @@ impl Transfer {
     }
 
     /// Judges whether a worker's disk has let the transfer do no more than crawl for a while.
-    fn review_disk(&mut self, now: Time, lease: &LeaseTerms, crawl_rate: f64) {
-        let route = self.batch.route;
+    fn review_disk(&mut self, now: Time, lease: &LeaseTerms, port_rate: f64) {
+        let (route, crawl_rate) = (self.batch.route, port_rate / CRAWL_FACTOR);
         let worker = self.slow_disk(now, lease).filter(|it| !route.is_loan() && !it.is_client());
         let moved_bytes = self.moved_bytes();
         let is_held_up = match self.phase {
@@ -253,8 +252,9 @@ impl Transfer {
             }
             Phase::Drained => {
                 let still = self.still_for(now).min(now - self.synced);
-                still.saturating_sub(DISK_PATIENCE).as_secs_f64() * crawl_rate
-                    > self.batch.bytes as f64
+                let port_s = self.batch.bytes as f64 / port_rate;
+                let allowed_s = (port_s * CRAWL_FACTOR).min(port_s + LONG_SYNC.as_secs_f64());
+                still.saturating_sub(DISK_PATIENCE).as_secs_f64() > allowed_s
             }
             // It is still waiting for what it gave way for.
             Phase::Connecting if self.batch.resume.is_some_and(|it| it.held_up_by == worker) => {
