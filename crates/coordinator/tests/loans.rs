@@ -152,6 +152,28 @@ fn endless_loans_keep_an_idle_switch_and_are_preempted_for_another_user() {
 }
 
 #[test]
+fn endless_loans_are_preempted_though_one_slot_of_the_full_switch_is_only_held() {
+    let mut scenario = Scenario::new(3, &["mallory", "mallory", "silent", "bo"]);
+    (0..3).for_each(|borrower| scenario.borrow(borrower, 0, &format!("far{borrower}")));
+    scenario.alive.retain(|borrower| *borrower != 2);
+    (0..6).for_each(|_| scenario.pretend(|borrower| borrower < 2));
+    scenario.borrow(3, 0, "elsewhere");
+    (0..3).for_each(|_| scenario.pretend(|borrower| borrower < 2));
+    assert!(scenario.holders().contains(&3), "{:?}", scenario.holders());
+}
+
+#[test]
+fn a_borrower_cannot_keep_a_slot_by_saying_that_its_port_crawls() {
+    let mut scenario = Scenario::new(1, &["mallory", "bo"]);
+    [(0, "a"), (1, "b")].into_iter().for_each(|(to, from)| scenario.borrow(to, 0, from));
+    for event in [TransferEvent::Queued(u64::MAX), TransferEvent::Broken("timed out".into())] {
+        scenario.say(0, ToLeader::Transfer(scenario.granted[0].1, event));
+    }
+    scenario.pass(Duration::from_secs(3));
+    assert_eq!(scenario.holders(), [0, 1]);
+}
+
+#[test]
 fn loans_that_take_two_ports_in_turn_do_not_starve_a_user_who_needs_both() {
     let mut scenario = Scenario::new(9, &["mallory", "mallory", "bo"]);
     // Bo's port is also that of one of Mallory's sessions.

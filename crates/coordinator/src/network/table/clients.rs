@@ -49,7 +49,7 @@ impl SlotTable {
             *held.entry(it.user).or_default() += usize::from(is_granted(it));
         }
         let equal_share = self.slots as usize / held.len();
-        let is_full = self.chains.len() >= self.slots as usize;
+        let is_full = self.wanted_slots() >= self.slots as usize;
         let is_in_the_way = |id: &TransferId| {
             let Transfer { batch, user, .. } = &self.transfers[id];
             self.queue.is_wanted_by_others(*user, batch.route)

@@ -35,6 +35,8 @@ struct Hold {
     since: Time,
     /// It lasts at least until then, so that a sender that wakes has time to look at its port.
     until: Time,
+    /// From then on it does not matter what the sender says of its port.
+    believed_until: Time,
 }
 
 impl Holds {
@@ -91,8 +93,16 @@ impl SlotTable {
     pub(super) fn note_queue(&mut self, now: Time, sender: NodeId, id: TransferId, bytes: u64) {
         let needs = Duration::from_millis(lasts_ms(bytes, CRAWLING_PORT_RATE)).min(QUEUE_HOLD);
         self.holds.empty_by.insert(sender, now + needs + self.lease.margin);
-        if id.0 < self.first_id && now < self.opens + longest_hold(sender) {
-            self.holds.add(Hold { sender, port: None, payer: None, since: self.opens, until: now });
+        let (since, believed_until) = (self.opens, self.opens + longest_hold(sender));
+        if id.0 < self.first_id && now < believed_until {
+            self.holds.add(Hold {
+                sender,
+                port: None,
+                payer: None,
+                since,
+                until: now,
+                believed_until,
+            });
         }
     }
 
@@ -100,20 +110,22 @@ impl SlotTable {
     pub(super) fn review_holds(&mut self, now: Time) {
         for grace in self.grace_periods.iter().filter(|it| it.until <= now && it.chain.is_some()) {
             let Endpoint { node: sender, port } = grace.route.from;
+            // A borrower does not watch the sender's port, so its word could only be a lie.
+            let belief = if grace.route.is_loan() { Duration::ZERO } else { longest_hold(sender) };
             self.holds.add(Hold {
                 sender,
                 port: Some(port),
                 payer: sender.is_client().then_some(grace.user),
                 since: grace.until,
                 until: if grace.is_sender_silent { now + self.lease.margin } else { now },
+                believed_until: grace.until + belief,
             });
         }
         let Holds { held, empty_by, awaited } = &mut self.holds;
         empty_by.retain(|_, time| now < *time);
         awaited.retain(|_, until| now < *until);
         held.retain(|it| {
-            let is_believed = now < it.since + longest_hold(it.sender);
-            now < it.until || (is_believed && empty_by.contains_key(&it.sender))
+            now < it.until || (now < it.believed_until && empty_by.contains_key(&it.sender))
         });
     }
 }
