@@ -19,17 +19,6 @@ from random import Random
 from .lab import Lab
 from .workloads import read_parts
 
-MOST_EXCUSED_S = 10
-
-
-def host_stalled_s():
-    """For how long programs on this host have had to wait for its processors or its real disks."""
-    try:
-        lines = [Path("/proc/pressure", kind).read_text().splitlines()[0] for kind in ("cpu", "io")]
-    except OSError:
-        return 0
-    return sum(int(line.split("total=")[1]) for line in lines) / 1e6
-
 
 class Sort:
     """A `sort` of random records, which is submitted at once."""
@@ -41,7 +30,7 @@ class Sort:
         file = lab.folder / self.name
         file.write_bytes(b"".join(records))
         self.answer = lab.expect(self.name, b"".join(sorted(records)))
-        self.began, self.stalled_before_s = lab.now(), host_stalled_s()
+        self.began = lab.now()
         self.job = lab.insist("submit", "sort", file, *options).get("job")
 
     def finish(self, limit_s):
@@ -53,10 +42,7 @@ class Sort:
             call = self.lab.call("wait", self.job, kill_after_s=left_s, **options)
             times[step] = round(self.lab.now() - self.began, 1) if call.status == 0 else None
         assert call.digest in (None, self.answer.digest), f"{call} gave a wrong answer"
-        # A busy host is not the engine's fault, but it excuses only seconds, and never a disk's round.
-        excused_s = round(min(host_stalled_s() - self.stalled_before_s, MOST_EXCUSED_S), 1)
-        met = call.status == 0 and times["downloaded_s"] <= limit_s + excused_s
-        return times | {"excused_s": excused_s, "met": met}
+        return times | {"met": call.status == 0 and times["downloaded_s"] <= limit_s}
 
 
 def killed_seven_times(lab):
@@ -92,7 +78,7 @@ def overtaking_uncached(lab, round_s):
     *small, large = overtaking(lab, large_limit_s=4.5 * round_s)
     if large["met"] and max(large_parts(lab, worker) for worker in lab.workers) <= 2:
         large["limit_s"] -= round_s
-        large["met"] = large["downloaded_s"] <= large["limit_s"] + large["excused_s"]
+        large["met"] = large["downloaded_s"] <= large["limit_s"]
     return [*small, large]
 
 

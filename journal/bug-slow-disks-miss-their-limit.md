@@ -16,8 +16,13 @@ The two cases with the limit that could not be met are each replaced by two. `ov
 (`up --cache-blobs`). That alone would hide the engine's round. So `uncached-150` and `uncached-100` keep the old lab and the small jobs' 3 s, and give the large job three and a half rounds,
 which the old engine misses. They allow one more round if two of the four copies go to one worker. All other cases and labs charge as before.
 
-So that a busy host fails no case, each limit is extended by the time for which the host's own programs had to wait for its processors or its disks meanwhile, and by 10 s at most.
-On a quiet host that is next to nothing.
+**An independent check of these changes.**
+
+- *The replacement stands.* Three charged reads take all of the 150 s, so the old cases were wrong. Their limits are kept with a cache, and `uncached-150` is missed by the old engine's 211 s and
+  met by this one's 157 s. It is `uncached-150` that guards the fix: with the cache the job takes 58 s. The old lab's 150 s is still not met, and cannot be.
+- *One change was undone.* Each limit had been extended by up to 10 s of the host's own stalls. On a busy host that made 13 s of the small jobs' 3 s, and the bug that those jobs once showed took 10 to 11 s.
+  All eight cases met their plain limits at a load of 60 to 100 on 32 cores.
+- *`make test` omits `uncached-100`.* Its small jobs need 2.7 to 2.9 s as a rule, and one in 45 took 3.1 s at a load of 125. Its limits are kept for those who run it. In `uncached-150` the same jobs take 1.5 s.
 
 **Test.** `checker.slow_disks`, which `make test` now runs, and `a_sender_reads_ahead_while_it_waits_for_a_slot_but_only_so_far` in `exchange`.
 
