@@ -22,3 +22,9 @@ missing, even if it has long been dead. With few slots or many missing workers, 
 **Left.** A still slower link, which [cannot be told from a dead machine](bug-crawling-port-outlasts-the-margin.md). Nor does a new leader wait for a client, since nobody
 keeps a list of those. If a client's receiver runs, it resets the connection, so only the queue of a crawling port is left to cross. At most the sender's buffer crosses late,
 which is 20 ms of the port's rate and at least 32 kB.
+
+**An independent check.** The renamed test expects a hold for a silent sender alone, where the old one expected 2 s. That is stricter about the slots, and a cost in time that is recorded above.
+A sender or a borrower that is killed still frees its slot in about 2 s, and the tests of that are unchanged.
+The check showed the gap for clients with real processes (`known-issues/paused-client-is-unknown-to-a-new-leader`). It is not impossible to close: the worker that was receiving could tell the next leader
+to hold a slot. But that worker resets the connection first, and so cannot tell a paused client from a sound one. Each upload under way at an election would idle a slot for 15 s. This was not built.
+A client that runs on its crawling link kept its slot when the leader was paused, and when it was cut off.

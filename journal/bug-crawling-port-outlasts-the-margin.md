@@ -35,3 +35,6 @@ client's. A client that lies can do the same, and its user is charged for that t
    reset the connection. This is the second case with the reader in the sender's place. Spark has no script of its own.
 
 Nothing can be done in the sender's kernel instead. Without privileges a process can neither take packets out of a port's queue, nor give them a time after which they are dropped.
+
+**An independent check** found [two abuses by borrowers](bug-borrower-abuses-held-slots.md), which are fixed. It accepts the second and third arguments. The first holds for a port that lets small packets pass its queue,
+as the lab's does. Where the reset waits behind the data, a receiver could notice that it is late, and nothing makes use of that. If the end of the session waits there too, the sender is silent, and its slot is held.
