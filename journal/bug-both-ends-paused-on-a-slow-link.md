@@ -28,3 +28,4 @@ A sender or a borrower that is killed still frees its slot in about 2 s, and the
 The check showed the gap for clients with real processes (`known-issues/paused-client-is-unknown-to-a-new-leader`). It is not impossible to close: the worker that was receiving could tell the next leader
 to hold a slot. But that worker resets the connection first, and so cannot tell a paused client from a sound one. Each upload under way at an election would idle a slot for 15 s. This was not built.
 A client that runs on its crawling link kept its slot when the leader was paused, and when it was cut off.
+With four slots and two dead workers, a small upload just after the leader's death took 19 s. The cluster never forgets a worker's name, so retired workers add to this for good.
