@@ -407,49 +407,58 @@ async fn an_analysts_request_is_not_decoded_beyond_a_limit_on_memory() {
         let location = Location::Shared(PlainFile { path: path.clone(), ..PlainFile::default() });
         Input::File(DataFile::new(path, 1, None, location))
     };
-    // This takes no silence for an end, since a busy machine may need long to decode so much.
-    let try_once = async |user: &str, request| -> std::io::Result<FromLeader> {
-        let security = cluster.credential(Role::Client, user);
-        let stream = security.connect(&cluster.addresses[0], Role::Scheduler).await?;
-        let (mut downs, mut sender) = framed::<FromLeader, _>(stream, MAX_FRAME_BYTES).await?;
-        sender.send(&Opening::Session(hello())).await?;
-        downs.recv().await?;
-        let (mut sender, message) = (sender.retype(), ToLeader::Request(1, request));
-        sender.send(&message).await?;
-        let answer = async {
-            loop {
-                sender.send(&ToLeader::Heartbeat { clock: now(), free_bytes: 0 }).await?;
-                match timeout(HEARTBEAT_INTERVAL, downs.recv()).await {
-                    Err(_) | Ok(Ok(FromLeader::Heartbeat)) => {}
-                    Ok(answer) => return answer,
-                }
-            }
-        };
-        timeout(FOR_EVER, answer).await.unwrap()
-    };
-    // The leader may take the session for a silent one meanwhile. A client then tries again.
-    let began = Instant::now();
-    let answer = loop {
-        // A user who has been charged for an earlier try could be refused for that.
-        let user = format!("ada-{}", began.elapsed().as_millis());
-        // One more than a job may have, so that it is decoded but need not be planned.
-        match try_once(&user, plan((0..500_001).map(file).collect())).await {
-            Ok(answer) => break answer,
-            Err(error) => assert!(began.elapsed() < FOR_EVER, "it is never decoded: {error}"),
-        }
-    };
-    let FromLeader::Reply(1, Err(refusal)) = answer else { panic!("it is not refused") };
+    // One more than a job may have, so that it is decoded but need not be planned.
+    let largest = ToLeader::Request(1, plan((0..500_001).map(file).collect()));
+    let answers = answers_in_one_session(&cluster, &[largest]).await;
+    let [FromLeader::Reply(1, Err(refusal))] = &answers[..] else { panic!("it is not refused") };
     assert!(refusal.reason.contains("500000 files at most"), "{refusal}");
 
     let request = plan(vec![Input::Dataset(String::new()); 2 << 20]);
     let it = Try { number: 300, nonce: 1, request: request.clone(), proviso: None };
-    let mut eve = dial(cluster.addresses.clone(), cluster.credential(Role::Client, "eve")).await;
-    for (number, message) in [(1, ToLeader::Request(1, request)), (300, ToLeader::Try(it.into()))] {
-        eve.uplink().send(message);
-        let FromLeader::Reply(to, Err(refusal)) = eve.recv().await.unwrap() else { panic!() };
+    let messages = [
+        ToLeader::Request(1, request),
+        ToLeader::Try(it.into()),
+        ToLeader::Request(1, Request::Jobs),
+    ];
+    let answers = answers_in_one_session(&cluster, &messages).await;
+    for (number, answer) in [1, 300].iter().zip(&answers) {
+        let FromLeader::Reply(to, Err(refusal)) = answer else { panic!("it is not refused") };
         assert!(to == number && refusal.reason.contains("bytes of memory"), "{refusal}");
     }
-    assert!(ask(&mut eve, Request::Jobs).await.is_ok());
+    assert!(matches!(answers[2], FromLeader::Reply(1, Ok(_))));
+}
+
+/// Sends an analyst's messages, each when the last is answered. A busy machine may need long to decode
+/// one. So this waits through silence, and begins again, as a client does, if the leader hangs up.
+async fn answers_in_one_session(cluster: &Cluster, messages: &[ToLeader]) -> Vec<FromLeader> {
+    let try_as = async |user: String| -> std::io::Result<Vec<FromLeader>> {
+        let security = cluster.credential(Role::Client, &user);
+        let stream = security.connect(&cluster.addresses[0], Role::Scheduler).await?;
+        let (mut downs, mut sender) = framed::<FromLeader, _>(stream, MAX_FRAME_BYTES).await?;
+        sender.send(&Opening::Session(hello())).await?;
+        downs.recv().await?;
+        let (mut sender, mut answers) = (sender.retype(), Vec::new());
+        for message in messages {
+            sender.send(message).await?;
+            answers.push(loop {
+                sender.send(&ToLeader::Heartbeat { clock: now(), free_bytes: 0 }).await?;
+                match timeout(HEARTBEAT_INTERVAL, downs.recv()).await {
+                    Err(_) | Ok(Ok(FromLeader::Heartbeat)) => {}
+                    Ok(answer) => break answer?,
+                }
+            });
+        }
+        Ok(answers)
+    };
+    let keep_trying = async {
+        loop {
+            // A user who has been charged for an earlier try could be refused for that.
+            if let Ok(answers) = try_as(format!("ada-{}", rand::random::<u64>())).await {
+                return answers;
+            }
+        }
+    };
+    timeout(FOR_EVER, keep_trying).await.expect("every session has ended without the answers")
 }
 
 #[tokio::test]
