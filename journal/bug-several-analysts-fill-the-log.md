@@ -16,6 +16,11 @@ A measurement stops the leader for as long as it takes to go through the metadat
 
 **Left.** Operators are not refused. Neither are a job's end, an upload that has begun, and the further copies of a sealed adoption.
 
+Several analysts can still keep another's jobs out until somebody removes data sets, which breaks L13. Six who add a megabyte at a time shut out
+one who has 30 MB (`several_analysts_together_cannot_shut_out_one_who_has_a_large_cohort`, which is expected to fail). By reading, about three
+with the largest requests shut out everyone, since a request is not judged by its own size. No fix was tried. Judging that size would raise the number,
+but the room is finite and credentials are not, so only a share for each credential, fixed when it is issued, would end it.
+
 An independent attempt to break the fix had an operator take all the room while an analyst's adoption waited for its listing. The adoption
 failed with the reason, both could still remove data sets, and she was served again 10 s later
 (`an_adoption_adds_no_files_once_the_room_has_gone_and_a_removal_brings_it_back`).

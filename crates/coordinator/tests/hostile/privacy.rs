@@ -577,6 +577,34 @@ fn several_analysts_together_cannot_fill_the_log_or_shut_out_one_who_has_little(
     adopt(5, 0).unwrap();
 }
 
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the others keep her job from running"]
+fn several_analysts_together_cannot_shut_out_one_who_has_a_large_cohort() {
+    let mut scenario = scenario();
+    let only = Arc::new((0..250).map(|it| format!("{it:04000}")).collect());
+    let options = AdoptOptions { only, is_lazy: true, ..AdoptOptions::default() };
+    // Each adoption takes a megabyte. The first user makes 30, and the others as many as they may.
+    for user in 0..7 {
+        let (session, name) = (SessionId(100 + user), format!("user-{user}"));
+        let folder = sharing(Resource::Folder("/".into()), &name);
+        scenario.happen(Event::Applied(Change::Share(folder)));
+        scenario.happen(Event::Opened(session, hello(&name, "desk", None), Role::Client));
+        let is_accepted = |number: &u64| {
+            scenario.now = scenario.now + Duration::from_secs(1);
+            let request = adoption(&format!("{name}-{number}"), options.clone());
+            scenario.code(session, request).is_none()
+        };
+        assert!((0..if user == 0 { 30 } else { 300 }).take_while(is_accepted).count() > 0);
+    }
+    scenario.now = scenario.now + Duration::from_secs(3600);
+    let answer = scenario.ask(SessionId(100), Request::Submit(spec(1))).unwrap();
+    if let Err(refusal) = answer {
+        assert!(refusal.reason.contains("have room for only"), "{refusal}");
+        panic!("the others keep her job from running");
+    }
+}
+
 #[test]
 fn an_adoption_adds_no_files_once_the_room_has_gone_and_a_removal_brings_it_back() {
     let mut scenario = scenario();
