@@ -23,5 +23,12 @@ pipeline that was stopped and continued 100 times printed the same inside the sa
 **Cost.** Each read or write of over 4 KiB waits for the tracer. On an overloaded 32-core machine, 20 million lines through `seq | cat | awk` took
 2.9 and 3.2 s, against 2.5 and 2.8 s. A device is the worst case: 2 GB from `/dev/zero` through three pipes took 21 and 23 s, against 1.5 and 1.6 s.
 
-**Left.** By reading, `epoll_wait` and the like can fail with `EINTR` if another thread takes the signal, and a SIGCONT can shorten one of the
-shielded calls although no stop came before it. Without a tracer, a stop and a SIGCONT do both. A restarted `epoll_wait` begins its timeout again.
+**Waits.** A second reader showed that `epoll_wait` still failed with `EINTR` in a thread that was woken for an ignored signal which another took.
+The filter now stops such waits too, and one that ends so is restarted unless a handler runs in its thread. Blocking would not do, since
+`epoll_pwait` brings its own mask. Each wait that may sleep costs two stops, which was not timed. The tests are
+`no_wait_fails_for_an_ignored_signal_that_another_thread_takes` and `a_handler_still_ends_a_wait_also_if_only_the_wait_lets_it_run`.
+
+**Left.** A SIGCONT wakes every traced thread, whatever its mask, so it shortens a shielded call although no stop came before it
+(`known-issues/lone-sigcont-shortens-a-traced-call`). Without a tracer, a stop and a SIGCONT do that. Each such call would have to be finished
+as a write is, which was not tried. By reading, a restarted wait begins its timeout again, so ignored signals put that off for as long as they
+keep coming, and a call on a socket that has a timeout can fail with `EINTR` if another thread takes the signal.

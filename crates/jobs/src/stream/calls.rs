@@ -1,5 +1,5 @@
 //! The calls that the [filter](super::limits::filter) stops for the [tracer](super::tracer): those that
-//! start a process or a thread, and those that a signal can leave half done.
+//! start a process or a thread, and those that a signal can leave half done or make fail.
 
 use {Kind::*, When::*};
 
@@ -17,6 +17,8 @@ pub enum Kind {
     Read,
     /// It is [shielded](super::interrupted::Shield).
     Other,
+    /// It is [restarted](super::interrupted::after_call) if it fails with `EINTR`.
+    Wait,
 }
 
 /// Arguments are numbered from 0.
@@ -28,7 +30,7 @@ pub enum When {
 }
 
 /// Each with its number on x86-64 and on i386.
-pub const CALLS: [([Option<u32>; 2], When, Kind); 21] = [
+pub const CALLS: [([Option<u32>; 2], When, Kind); 28] = [
     ([Some(56), Some(120)], Always, Start),         // clone
     ([Some(435), Some(435)], Always, Start),        // clone3
     ([Some(57), Some(2)], Always, Start),           // fork
@@ -50,6 +52,13 @@ pub const CALLS: [([Option<u32>; 2], When, Kind); 21] = [
     ([Some(326), Some(377)], Always, Other),        // copy_file_range
     ([Some(328), Some(379)], Always, Other),        // pwritev2
     ([Some(318), Some(355)], Above(1, 256), Other), // getrandom
+    ([Some(232), Some(256)], Above(3, 0), Wait),    // epoll_wait
+    ([Some(281), Some(319)], Above(3, 0), Wait),    // epoll_pwait
+    ([Some(441), Some(441)], Always, Wait),         // epoll_pwait2
+    ([Some(128), Some(177)], Always, Wait),         // rt_sigtimedwait
+    ([Some(65), None], Always, Wait),               // semop
+    ([Some(220), Some(420)], Always, Wait),         // semtimedop
+    ([Some(208), Some(247)], Always, Wait),         // io_getevents
 ];
 
 /// A program can make calls of the other width, which are not found. It must not escape the count so.

@@ -7,8 +7,8 @@
 //! or finished here. This knows x86-64 only, with its programs of 32 bits.
 //!
 //! The signal does not show every such call, since one thread may be woken and another take it. So
-//! the [calls] that can be left half done are stopped when they begin. A write is followed to its
-//! end, and for the others the ignored signals are blocked.
+//! the [calls] that can be left half done are stopped when they begin. A write or a wait is followed
+//! to its end, and for the others the ignored signals are blocked.
 
 use super::calls::{self, Kind};
 use libc::{c_int, pid_t};
@@ -144,6 +144,17 @@ pub fn after_signal(thread: pid_t, signal: c_int) -> (Option<Write>, c_int) {
         registers.set(thread);
     }
     (Write::go_on(thread, registers), 0)
+}
+
+/// Has a call that has just failed with `EINTR` made again, unless a handler runs in its thread.
+pub fn after_call(thread: pid_t) {
+    let failed = Registers::of(thread).filter(|it| it.result() == -i64::from(libc::EINTR));
+    let Some(mut registers) = failed else { return };
+    registers.0[RAX] = RESTART as u64;
+    registers.set(thread);
+    // The kernel restarts a call only where it looks for signals, and this sends the thread there.
+    // SAFETY: this request takes no pointers.
+    unsafe { libc::ptrace(libc::PTRACE_INTERRUPT, thread, 0usize, 0usize) };
 }
 
 fn bit(signal: c_int) -> u64 {

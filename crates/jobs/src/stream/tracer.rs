@@ -9,7 +9,7 @@
 //! Tracing has one effect of that kind too, which [`interrupted`](super::interrupted) undoes.
 
 use super::calls::Kind;
-use super::interrupted::{Registers, Shield, Write, after_signal};
+use super::interrupted::{Registers, Shield, Write, after_call, after_signal};
 use super::watch::Watch;
 use libc::{c_int, pid_t};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -120,6 +120,7 @@ impl Tracer<'_> {
                         request = libc::PTRACE_SYSCALL;
                     }
                     Kind::Write => write = write.or(Some(Write::BEGUN)),
+                    Kind::Wait => request = libc::PTRACE_SYSCALL,
                     Kind::Read if !registers.reads_a_device(thread) => {}
                     Kind::Read | Kind::Other => {
                         self.shielded.insert(thread, Shield::raise(thread, registers));
@@ -130,6 +131,7 @@ impl Tracer<'_> {
             (libc::PTRACE_EVENT_STOP, _) => request = libc::PTRACE_LISTEN,
             // A call that has started a traced thread is let go at its event, and does not get here.
             (0, AT_CALL) if was_starting => self.check_result(thread),
+            (0, AT_CALL) if write.is_none() => after_call(thread),
             (0, AT_CALL) => write = write.and_then(|write| write.step(thread)),
             (0, _) => (write, deliver) = after_signal(thread, signal),
             _ => {}

@@ -369,6 +369,32 @@ signal.setitimer(signal.ITIMER_REAL, 0); print('mask', not signal.pthread_sigmas
 }
 
 #[test]
+fn no_wait_fails_for_an_ignored_signal_that_another_thread_takes() {
+    let program = "import select, signal, threading
+(source, to), failed = os.pipe(), []
+if not os.fork():
+    for it in [signal.SIGCONT, signal.SIGWINCH] * 50: os.kill(os.getppid(), it); time.sleep(0.01)
+    os._exit(0)
+os.close(to); poll = select.epoll(); poll.register(source); libc = ctypes.CDLL(None)
+def wait(call):
+    while call(poll.fileno(), ctypes.create_string_buffer(12), 1, -1, None) < 0: failed.append(call)
+threads = [threading.Thread(target=wait, args=[it]) for it in [libc.epoll_wait, libc.epoll_pwait]]
+[it.start() for it in threads]; [it.join() for it in threads]; print(len(failed))";
+    assert_eq!(python(&with_one_line(), program).unwrap(), "0\n");
+}
+
+#[test]
+fn a_handler_still_ends_a_wait_also_if_only_the_wait_lets_it_run() {
+    let program = "import select, signal
+poll, libc, event = select.epoll(), ctypes.CDLL(None), ctypes.create_string_buffer(12)
+signal.signal(signal.SIGALRM, lambda *_: None); signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)
+print(libc.epoll_wait(poll.fileno(), event, 1, -1)); signal.setitimer(signal.ITIMER_REAL, 0)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM]); signal.raise_signal(signal.SIGALRM)
+print(libc.epoll_pwait(poll.fileno(), event, 1, -1, bytes(128)), len(signal.sigpending()))";
+    assert_eq!(python(&with_one_line(), program).unwrap(), "-1\n-1 0\n");
+}
+
+#[test]
 fn a_long_write_still_ends_early_where_it_would_anywhere() {
     let program = "import signal
 data = bytes(1 << 22)
