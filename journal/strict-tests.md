@@ -101,3 +101,16 @@ Someone who did not change these has judged them.
 half a million inputs after it had opened its session, on the thread that sends the heartbeats, so the leader hung up after 3 s. On that core the leader also
 needs over 3 s for the request, so the test hung up in its turn. It now makes the request first, waits through silence, and tries again if the leader hangs up, as a client does.
 The requests and the assertions are the same. With that it passed twice in two runs on that core.
+
+## The tests that changed with the last limits
+
+Someone who did not change these has judged them.
+
+| test | verdict |
+|---|---|
+| `only_a_wrong_guess_and_its_neighbour_are_mapped_again…` | Stricter. For n wrong guesses it allowed 3n maps. It now allows n, or 3n − 2 if they spoil their ends. |
+| `a_long_copy_of_the_output_is_charged_to_the_switch…` | Stricter. It keeps every assertion, and adds one. |
+| `an_analysts_request_is_not_decoded_beyond_a_limit_on_memory` | Stricter. Any end of the session used to satisfy it. It now needs the decoder's own refusal, for both kinds of request, and then an answer in the same session. Its new half failed on one core with fourteen busy loops. Since 3639050e it passed there, in one run, which took 47 s. |
+| `no_refusal_is_sent_and_no_entry_listed_before_the_audit_log_has_it` | Stricter than `a_refusal_that_was_sent…`. A report that is asked for before the commit must still have the entry, and now neither reply may come before that commit. |
+| The oracle in `mpileup.rs` | As strict. It still decides every entry. It only takes no read for a mate that begins past its contig's end, and so has no entry in the pileup. |
+| `awkward_pairs_follow_the_written_rule` | As strict. Its generator has moved into a function, with the same seed, size and names. |
