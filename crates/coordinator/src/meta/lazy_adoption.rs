@@ -166,7 +166,10 @@ fn prove(file: &mut DataFile, worker: String, copy: &HashedCopy, has_others: boo
     // another copy can vouch for what it holds now.
     let is_written = found.modified_ns != listed.modified_ns
         || (found != listed && (is_replaced || *has_other_bytes));
-    let was_read = file.unproved.readers.iter().any(|(_, read)| *read == worker);
+    // A full list may have lost the only job that read this copy.
+    let readers = &file.unproved.readers;
+    let was_read =
+        readers.len() >= MAX_REMEMBERED_READERS || readers.iter().any(|(_, read)| *read == worker);
     let found = PlainFile { path: listed.path.clone(), ..*found };
     if *bytes != file.bytes || (is_written && (was_read || !has_others)) {
         file.unproved.differing.push(worker);
@@ -445,6 +448,26 @@ mod tests {
             assert_eq!(meta.repeated_job(&spec(*job)), Ok(Some(*job)));
         }
         assert_eq!(meta.jobs.len() as u64, last);
+    }
+
+    #[test]
+    fn a_job_is_told_that_its_copy_was_written_however_many_have_since_read_another() {
+        let mut meta = sealed();
+        for job in (1..=MAX_REMEMBERED_READERS as u64 + 1).map(JobId) {
+            let inputs = vec![Input::Dataset("reads".into())];
+            let spec = JobSpec::new(job.to_string(), Program::new("sort", ""), inputs);
+            meta.apply(&Change::Submit { spec: spec.into(), unix_ms: 0 });
+            let worker = if job == JobId(1) { "a" } else { "b" };
+            take(&mut meta, AdoptionStep::Read(job, vec![(0, worker.into())]));
+            meta.end(job, &crate::meta::Ending::Committed(vec![]), &JobReport::default(), 0, &None);
+        }
+        for (worker, modified_ns) in [("a", 1), ("b", 0)] {
+            let (listed, bytes, hash, has_other_bytes) = Default::default();
+            let (found, id) = (PlainFile { modified_ns, ..PlainFile::default() }, Some(inode(1)));
+            let copy = HashedCopy { listed, found, bytes, hash, id, has_other_bytes };
+            take(&mut meta, AdoptionStep::Hashed(vec![(worker.into(), copy)]));
+        }
+        assert_eq!(meta.jobs[&JobId(1)].end.as_ref().unwrap().2.differing_files.len(), 1);
     }
 
     #[test]
