@@ -281,7 +281,7 @@ fn mutants_of_an_opening_never_panic_or_balloon() {
     };
     let spec = JobSpec::new("t", Program::new("sort", ""), vec![Input::Dataset("d".into())]);
     let relay = Opening::Relay("ada".into(), Role::Client, Request::Submit(spec).into());
-    assert_eq!(fuzz(&[Opening::Session(hello), Opening::Peer, relay]), 4);
+    assert_eq!(fuzz(&[Opening::Session(hello), Opening::Peer, relay]), 5);
 }
 
 #[test]
