@@ -3,31 +3,38 @@
 Each page says how a bug showed, what caused it, how it was fixed and which test shows it. What is still open is under
 [known issues](../README.md#known-issues).
 
+- [**Fix.** The witness of each run now has its file's inode and `ctime`. While those are what the client listed, nothing more is done. Once a run has](bug-whole-files-of-two-versions.md)
 - [--allow-absent left files out without naming their worker](bug-allow-absent-omits-without-warning.md)
 - [A CIGAR in the CG tag counted only in BAM](bug-long-cigar-in-sam.md)
 - [A CRAM slice without any checksum took any reference](bug-cram-without-any-checksum.md)
 - [A `bgzip` that was killed before its first block left a file that passed](bug-bgzip-killed-before-its-first-block.md)
+- [A `stream` reducer that hung was said to make progress](bug-watching-counts-as-progress.md)
 - [A backup of an empty cluster replaced the real one](bug-backup-of-nothing-replaces-the-real-one.md)
 - [A backup replaced a link or a device](bug-backup-to-a-pipe-is-not-a-backup.md)
 - [A base kept the counts of a changed copy](bug-base-forgets-a-changed-copy.md)
 - [A base outlived a mended index](bug-base-outlives-a-mended-index.md)
+- [A borrower could use held slots against other users](bug-borrower-abuses-held-slots.md)
 - [A client on a slow link lost every transfer while others waited](bug-slow-client-on-a-busy-cluster.md)
+- [A client that was cut off from the leader found none](bug-client-cut-from-the-leader.md)
 - [A client's slow storage failed its upload, and the firewall was blamed](bug-slow-client-disk-fails-upload.md)
 - [A command was refused for what its own first try had done](bug-lost-answer-then-refused.md)
 - [A copy that could not be read once was never compared](bug-unread-copy-is-never-compared.md)
 - [A copy that could not be read was counted for ever](bug-unreadable-copy-counts-as-good.md)
 - [A copy that was rewritten during a first night became the file](bug-first-night-counts-a-rewritten-copy.md)
 - [A crawling copy kept the port that its replacement needed](bug-job-waits-for-a-crawling-disk.md)
-- [A crawling port empties its queue after the margin (open)](bug-crawling-port-outlasts-the-margin.md)
+- [A crawling port emptied its queue after the margin](bug-crawling-port-outlasts-the-margin.md)
+- [A cut that leaves a valid file: no fix is possible](bug-cuts-that-leave-a-valid-file.md)
 - [A damaged copy that a check of the input met was never repaired](bug-dropped-copy-is-never-repaired.md)
 - [A damaged index crashed the client](bug-damaged-index-crashes-client.md)
 - [A damaged log silently forgot its last commit](bug-damaged-log-silently-forgets-last-commit.md)
 - [A data set's own `_SUCCESS` was emptied on S3](bug-s3-data-set-file-named-success.md)
 - [A delivery could not be stopped](bug-delivery-cannot-be-stopped.md)
+- [A disk that died under a flush was waited for](bug-disk-dies-under-a-flush.md)
 - [A download waited 120 s for each transfer that it had asked of a dead disk](bug-download-waits-for-a-dead-disk.md)
 - [A drain relied on an adopted copy that had rotted](bug-drain-relies-on-a-rotten-copy.md)
 - [A false hash poisoned another user's base](bug-false-hash-poisons-anothers-base.md)
 - [A file from a killed bgzip was taken for whole](bug-killed-bgzip-is-taken-whole.md)
+- [A file that could not be split was never mapped if no worker reached all of its blocks](bug-unsplittable-file-across-a-cut.md)
 - [A file that reached a job twice through adoption was counted twice](bug-adopted-file-counted-twice.md)
 - [A file that was moved or restored after its adoption was counted twice](bug-moved-file-counted-twice.md)
 - [A file that was rewritten under a job gave a mixture](bug-shared-file-rewritten-under-a-job.md)
@@ -36,6 +43,9 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A first night committed before its copies were compared](bug-first-night-commits-before-copies-are-compared.md)
 - [A flood erased its author's own read from the audit log](bug-flood-erases-own-read-from-audit.md)
 - [A full audit log of different entries slowed every scheduler](bug-full-audit-log-slows-every-scheduler.md)
+- [A job did without the only worker that could read its input](bug-only-reader-avoided.md)
+- [A job lost a small reference when its workers restarted](bug-small-reference-lost-in-a-restart.md)
+- [A job moved to the side that lacked its mount](bug-job-moves-to-the-side-without-the-mount.md)
 - [A job that was run again deleted its committed parts](bug-rollback-deletes-committed-parts.md)
 - [A job waited for ever if no worker reached all the others](bug-partial-partition-waits-for-ever.md)
 - [A job with regions reported the read counters of whole files](bug-regions-reuse-wrong-read-counters.md)
@@ -43,6 +53,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A kept run that did not join up failed its job](bug-kept-run-that-does-not-join.md)
 - [A killed client's uploads stayed on S3 for ever](bug-killed-client-leaves-s3-upload.md)
 - [A large piece of an index hung a delivery](bug-large-index-piece-hangs-delivery.md)
+- [A late deletion on S3 hit the next delivery's object](bug-s3-late-deletion-hits-the-same-bytes.md)
 - [A late mount failed a job that had only just begun](bug-late-mount-fails-a-new-job.md)
 - [A leader that no worker could reach led for ever](bug-leader-cut-from-workers.md)
 - [A leader whose clock said 1970 refused everyone](bug-leader-clock-1970-stops-cluster.md)
@@ -52,36 +63,49 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A long listing dropped every worker](bug-long-listing-drops-every-worker.md)
 - [A long name of a sample shut workers out](bug-long-sample-name-shuts-workers-out.md)
 - [A misspelt line was dropped in silence if its sample had other reads](bug-misspelt-line-of-a-sample-with-other-reads.md)
+- [A mount that was over a minute late failed a job](bug-very-late-mounts.md)
 - [A numbered contig was read as digits of a position](bug-region-list-swallows-numbered-contig.md)
 - [A partial partition took time that grew with the square of the workers](bug-partial-partition-stalls-a-job.md)
 - [A pause in writing kept transfers from ever ending](bug-a-pause-in-writing-breaks-transfers.md)
+- [A paused backup could replace a newer one](bug-paused-backup-replaces-a-newer-one.md)
 - [A paused client spoiled another's output on S3](bug-s3-paused-client-spoils-published-output.md)
 - [A paused sender made one late write](bug-late-write-after-a-pause.md)
 - [A plan could invent workers](bug-plan-invents-workers.md)
+- [A reduce that hung was waited for, though others could have done it](bug-hung-reduce-is-waited-for.md)
 - [A refused first night left its data set](bug-first-night-leaves-its-data-set.md)
+- [A removed output left its options after a restart](bug-removed-options-stay-after-a-restart.md)
 - [A repeated read group gave reads to another sample](bug-cram-repeated-read-group.md)
 - [A repeated removal deleted a new data set](bug-repeated-rm-deletes-new-data-set.md)
 - [A repeated upload was confirmed though its blocks were lost](bug-repeated-upload-after-restore-stores-nothing.md)
+- [A repeated upload was refused after one of its files was dropped](bug-repeated-upload-after-a-drop-is-refused.md)
 - [A replaced scheduler voted again](bug-replaced-scheduler-votes-again.md)
+- [A request over the limit on memory was not refused](bug-heavy-request-ends-its-session.md)
 - [A restore deleted the options of a newer output](bug-restore-deletes-options-of-newer-output.md)
 - [A restore let a revoked credential back in](bug-restore-readmits-revoked-credential.md)
 - [A resumed upload was confirmed without its blocks](bug-resumed-upload-confirmed-without-blocks.md)
 - [A revocation went to another cluster](bug-revoke-goes-to-another-cluster.md)
+- [A revoked credential was served just after a restore](bug-revoked-credential-just-after-a-restore.md)
 - [A rollback expired outputs that were to be kept](bug-rollback-expires-outputs.md)
 - [A running job lost its reference](bug-reference-replaced-under-a-job.md)
+- [A sandbox outlived its killed worker](bug-sandbox-outlives-a-killed-worker.md)
+- [A scheduler exited when its disk was full](bug-scheduler-exits-on-a-full-disk.md)
 - [A scheduler's folder could be read by every user of its machine](bug-scheduler-folder-is-public.md)
 - [A sheet's line for a missing read group was dropped](bug-sheet-line-for-a-missing-group.md)
 - [A sheet's path missed a data set's file](bug-sheet-path-misses-data-set-file.md)
 - [A site that was not shifted left was called 0/0](bug-unshifted-site-is-called-reference.md)
+- [A small reference that could not be saved failed its task](bug-small-cache-fails-tasks.md)
 - [A sparse CRAM was decoded with the wrong reference](bug-sparse-cram-other-reference.md)
 - [A split was raced only once](bug-two-hung-tries-of-one-split.md)
 - [A split went back for ever to a worker that could not fetch it](bug-remote-read-across-a-cut-for-ever.md)
 - [A stream program filled the disks](bug-stream-fills-the-disks.md)
 - [A stream program filled the table of processes](bug-stream-fills-the-process-table.md)
 - [A stream program read the worker's keyring](bug-stream-program-reads-workers-keyring.md)
+- [A stream program was refused a process unseen](bug-stream-program-refused-a-process-unseen.md)
+- [A stream program's memory had no limit](bug-stream-memory-has-no-limit.md)
 - [A survivor that had lagged deleted confirmed blobs](bug-lagging-survivor-sweeps-confirmed-blobs.md)
 - [A test of resuming failed by chance](bug-test-of-resuming-fails-by-chance.md)
 - [A token ignored `--reuse none`](bug-token-ignores-reuse-none.md)
+- [A transfer could start over for ever](bug-transfer-starts-over-for-ever.md)
 - [A worker replaced a user's file named `withdrawals`](bug-worker-replaces-a-file-named-withdrawals.md)
 - [A worker that kept restarting was given its lost work again](bug-crash-looping-worker.md)
 - [A worker that was never idle was never scrubbed](bug-busy-worker-is-never-scrubbed.md)
@@ -89,6 +113,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A worker's death used up a try](bug-dying-worker-uses-up-a-stream-tasks-tries.md)
 - [A worker's first start deleted its user's files](bug-worker-start-deletes-user-files.md)
 - [A write through a mapping outlived the caches](bug-mapped-write-outlives-the-caches.md)
+- [A write to S3 of over 120 s started over and over](bug-long-s3-write-starts-over.md)
 - [A wrong guess was counted at each return of its worker](bug-wrong-guess-returns-with-its-worker.md)
 - [A wrong path was waited for, if the job had several files](bug-wrong-path-of-several-files-waits.md)
 - [An adopted file that rotted was counted as it was](bug-adopted-file-rots-unnoticed.md)
@@ -100,10 +125,14 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [An old disk overruled a restored cluster](bug-old-disk-overrules-restored-cluster.md)
 - [An upload asked a dead disk for a block's second copy, for ever](bug-upload-waits-for-a-dead-disk.md)
 - [An upload waited 120 s for one worker's syncs](bug-upload-waits-for-slow-disk.md)
+- [An upload waited for a stalling disk to sync a large transfer](bug-upload-waits-for-a-large-sync.md)
 - [An upload with an adoption's token stored nothing](bug-put-with-adoptions-token-stores-nothing.md)
 - [Another file with the same times was taken for the old one](bug-another-file-with-the-same-times.md)
+- [CRAM under a false `M5`: no fix is possible](bug-cram-under-a-false-m5.md)
 - [CRAM's mate flags were not derived](bug-cram-mate-flags-not-derived.md)
 - [Contigs with odd names lost their rows](bug-odd-contig-names.md)
+- [Copies that were damaged in different chunks were not joined](bug-copies-damaged-in-different-chunks.md)
+- [Counting mates once refused CRAM 3.1](bug-mates-need-the-codec-for-names.md)
 - [Counts of a damaged copy were kept under the sound file's hash](bug-restored-file-keeps-damaged-counts.md)
 - [Different files at one path were mixed](bug-different-files-at-one-path.md)
 - [Eight seconds of 503 from S3 failed a job](bug-short-s3-outage.md)
@@ -111,10 +140,12 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Emptying the folder of kept runs ended reuse](bug-emptied-kept-folder-ends-reuse.md)
 - [Four adoptions blocked all others](bug-four-adoptions-block-all-others.md)
 - [Four of five schedulers waited for ever for the one that was gone](bug-five-schedulers-wait-for-the-one-that-is-gone.md)
+- [HTTP requests were not slowed down](bug-http-requests-are-not-paced.md)
 - [In Python a job stood for another cluster's](bug-python-job-of-another-cluster.md)
 - [In Python an empty selection meant everything](bug-python-empty-selection-means-all.md)
 - [Kept pileups locked a worker out](bug-kept-pileups-lock-a-worker-out.md)
 - [Large options lay open in the temporary folder](bug-options-lie-open-in-tmp.md)
+- [Late mounts failed a job after the whole cluster had restarted](bug-late-mounts-after-a-full-restart.md)
 - [Lazy adoptions escaped the quota](bug-lazy-adoptions-escape-the-quota.md)
 - [Listing the data sets stopped the leader](bug-listing-data-sets-stops-the-leader.md)
 - [Many kept runs made the leader drop healthy workers](bug-many-kept-runs-drop-all-workers.md)
@@ -136,15 +167,18 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [One unreachable holder blocked all repair](bug-repair-blocked-by-one-unreachable-holder.md)
 - [One worker without the reference held a job up](bug-reducer-without-the-reference.md)
 - [One wrong clock deleted outputs](bug-one-wrong-clock-deletes-outputs.md)
+- [Only the last 256 jobs were told that a copy differs](bug-only-the-last-readers-are-warned.md)
 - [Packet sizes could confirm a guess at another user's names](bug-compression-leaks-names.md)
+- [Proofs of indexes that a clock ended changed a command's repeat](bug-proofs-by-the-clock-change-a-repeat.md)
 - [Quick resets hid a transfer's progress](bug-quick-resets-hide-progress.md)
 - [Reads of storage outlived their slot](bug-storage-reads-outlive-their-slot.md)
 - [Regions skipped CRAM slices that had their reads](bug-cram-regions-skip-later-slices.md)
 - [Requests just under the limit on memory dropped every worker](bug-swelling-requests-drop-the-workers.md)
 - [Retired workers counted towards --expect-workers](bug-lazy-adoption-counts-retired-workers.md)
 - [SIGHUP left the hidden folder behind](bug-hangup-leaves-hidden-folder.md)
+- [Several analysts together filled the log](bug-several-analysts-fill-the-log.md)
 - [Sexes that named no sample were dropped](bug-sexes-that-name-no-sample.md)
-- [Slow disks miss their limit](bug-slow-disks-miss-their-limit.md)
+- [Slow disks missed their limit](bug-slow-disks-miss-their-limit.md)
 - [Slow syncs prevented every election](bug-no-election-with-slow-syncs.md)
 - [Slow syncs stopped repair and uploads](bug-slow-syncs-stop-repair.md)
 - [Small faults in the operator's commands](bug-operators-small-faults.md)
@@ -156,24 +190,32 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [The holder of the last adopted copy was shown as drained](bug-drained-with-last-adopted-copy.md)
 - [The new limits on stream programs gave short answers](bug-stream-limits-gave-short-answers.md)
 - [The repeat of an adopting edit was refused](bug-repeated-adopting-edit-is-refused.md)
+- [The repeat of an upload was told too soon that its file was lost](bug-upload-called-lost-too-soon.md)
 - [The report did not name a disk that the job had gone round](bug-report-names-no-disk-that-was-gone-round.md)
+- [The threads that render grew with the square of the cores](bug-rendering-threads-grow-with-the-square.md)
 - [The token of a lax adoption confirmed a strict one](bug-token-confirms-a-lax-adoption.md)
 - [The upload of a reference was given up for good](bug-reference-upload-is-given-up.md)
 - [There was no reserve below eight places](bug-no-reserve-below-eight-places.md)
 - [Tokens were forgotten too soon](bug-forgotten-tokens.md)
+- [Tracing cut a stream program's calls short](bug-tracing-cut-calls-short.md)
 - [Two machines that joined with fresh copies failed a job](bug-late-copies-fail-a-job.md)
 - [Two passing read errors failed a job](bug-late-mount-on-two-workers.md)
+- [Two quorums confirmed changes after `--presume-lost`](bug-two-quorums-after-presume-lost.md)
 - [Two short outages counted as one long one](bug-two-short-outages-count-as-one-long.md)
 - [Two short outages during one long split counted as one](bug-two-outages-during-one-long-split.md)
 - [Waiting loans wedged the leader](bug-waiting-loans-wedge-the-leader.md)
 - [With both ends paused, a slow link outlasted the margin](bug-both-ends-paused-on-a-slow-link.md)
 - [Workers could not rejoin after mapping a file of many samples](bug-many-samples-many-splits-lock-workers-out.md)
+- [`--overwrite` asked about input before the delivery, and not after it](bug-overwrite-asks-about-input-too-early.md)
 - [`--overwrite` deleted adopted files](bug-overwrite-deletes-adopted-input.md)
 - [`--overwrite` deleted input on S3](bug-overwrite-deletes-s3-input.md)
 - [`--overwrite` deleted input that it reached through a second mount](bug-overwrite-through-bind-mount.md)
+- [`--overwrite` replaced a delivered file that had been edited](bug-overwrite-replaces-an-edited-file.md)
+- [`--overwrite` replaced input that the leader did not recognize](bug-overwrite-misses-input-under-other-names.md)
 - [`--overwrite` still replaced some earlier outputs that were in use](bug-overwrite-misses-earlier-outputs.md)
 - [`--reuse none` did not retire older bases](bug-reuse-none-does-not-retire-bases.md)
 - [`cluster up` advised deleting the data](bug-cluster-up-advises-deleting-the-data.md)
 - [`init` overwrote credentials that were in use](bug-init-overwrites-credentials-in-use.md)
 - [`run --help` gave every job the same description](bug-run-help-misdescribes-jobs.md)
 - [`wait` and `fetch` with `--overwrite` deleted the job's input](bug-overwrite-by-wait-deletes-input.md)
+- [htsjdk's CRAM shortened reads without `SEQ`](bug-htsjdk-shortens-reads-without-seq.md)
