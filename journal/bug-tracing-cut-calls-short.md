@@ -28,7 +28,25 @@ The filter now stops such waits too, and one that ends so is restarted unless a 
 `epoll_pwait` brings its own mask. Each wait that may sleep costs two stops, which was not timed. The tests are
 `no_wait_fails_for_an_ignored_signal_that_another_thread_takes` and `a_handler_still_ends_a_wait_also_if_only_the_wait_lets_it_run`.
 
-**Left.** A SIGCONT wakes every traced thread, whatever its mask, so it shortens a shielded call although no stop came before it
-(`known-issues/lone-sigcont-shortens-a-traced-call`). Without a tracer, a stop and a SIGCONT do that. Each such call would have to be finished
-as a write is, which was not tried. By reading, a restarted wait begins its timeout again, so ignored signals put that off for as long as they
-keep coming, and a call on a socket that has a timeout can fail with `EINTR` if another thread takes the signal.
+**SIGCONT.** A SIGCONT wakes every traced thread, whatever its mask, so it shortened a shielded call although no stop came before it, and `recv` with
+`MSG_WAITALL` gave one byte of two. Each thread reports that signal to the tracer, which now finishes its call as it does a write
+(`jobs/src/stream/continued.rs`). It does so only where a further call keeps the meaning: not for datagrams, a terminal, or `sendfile` to a pipe. A handler
+still ends the call. The test is `a_sigcont_without_a_stop_leaves_no_call_half_done`. It costs a few more stops for each SIGCONT, and nothing without one.
+Reading showed one more mistake: a thread that the kernel has just set to make its call again holds the call's number where the result would be, and a
+signal at that instant made the tracer take it for a count of bytes. For programs of 64 bits the tracer now checks that the thread is at the end of its
+call. No test hits that instant.
+
+Two other designs were weighed and not built. Dropping a needless SIGCONT where it is sent would race with a stop, and could leave a process stopped for
+ever. Tracing without `PTRACE_SEIZE` has no such wake-up, but the tracer would have to poll for the end of every stop.
+
+**Left.** The tracer stays, since the bug that it fixed was worse: any shell script could give a short answer on a busy worker, and these need rare calls.
+
+- A lone SIGCONT still shortens `sendmmsg`, `recvmmsg`, `pwritev2` with flags, a receive that peeks or has room for descriptors, and the shielded calls of
+  32 bits (`known-issues/lone-sigcont-shortens-a-rare-call`). So it does `recv` before Linux 5.15, which does not name a Unix socket's type, and most
+  shielded calls of a process that has made itself undumpable. Finishing those was not tried.
+- A restarted wait begins its timeout again, so ignored signals put that off for as long as they keep coming
+  (`known-issues/ignored-signals-put-off-a-traced-timeout`). The tracer would have to keep each wait's deadline, which was not tried.
+- A call on a socket that has a timeout can fail with `EINTR` if another thread takes the signal
+  (`known-issues/traced-socket-with-a-timeout-is-interrupted`). Every small read and write would have to stop for the tracer, which was not tried.
+- By reading, a further call that meets the reset of a connection uses up that error, so that the program sees the stream's end instead. And a program
+  of 32 bits lacks the check that its thread is at the end of its call. No script shows these two.

@@ -8,9 +8,11 @@
 //!
 //! The signal does not show every such call, since one thread may be woken and another take it. So
 //! the [calls] that can be left half done are stopped when they begin. A write or a wait is followed
-//! to its end, and for the others the ignored signals are blocked.
+//! to its end, and for the others the ignored signals are blocked. No mask keeps a SIGCONT out, so
+//! after one they are [continued].
 
 use super::calls::{self, Kind};
+use super::continued;
 use libc::{c_int, pid_t};
 use std::fs::File;
 use std::os::unix::fs::{FileExt, FileTypeExt};
@@ -41,6 +43,9 @@ const IGNORED_BY_DEFAULT: [c_int; 4] = [libc::SIGCHLD, libc::SIGCONT, libc::SIGU
 pub struct Registers([u64; 27]);
 
 const RBX: usize = 5;
+const R10: usize = 7;
+const R9: usize = 8;
+const R8: usize = 9;
 const RAX: usize = 10;
 const RCX: usize = 11;
 const RDX: usize = 12;
@@ -49,6 +54,7 @@ const RDI: usize = 14;
 const CALL: usize = 15;
 const RIP: usize = 16;
 const CS: usize = 17;
+const ARGUMENTS_64: [usize; 6] = [RDI, RSI, RDX, R10, R8, R9];
 const CS_OF_64_BITS: u64 = 0x33;
 const GET_REGISTERS: u8 = 12;
 const SET_REGISTERS: u8 = 13;
@@ -102,7 +108,7 @@ impl Registers {
         let Writes { write, writev, sendto, address, word_bytes } = self.writes();
         let argument = |register: usize| self.0[register] & u64::MAX >> (64 - 8 * word_bytes);
         let (address, length) = (argument(address), argument(RDX));
-        let mut done = u64::try_from(self.result()).ok().filter(|done| *done > 0)?;
+        let done = self.done()?;
         let pieces = match self.call() {
             call if call == write || call == sendto => vec![(address, length)],
             call if call == writev => {
@@ -115,19 +121,41 @@ impl Registers {
             }
             _ => return None,
         };
-        for (address, length) in pieces {
-            match done.checked_sub(length) {
-                Some(beyond) => done = beyond,
-                None => return Some((address.wrapping_add(done), length - done)),
+        continued::next_piece(pieces, done)
+    }
+
+    /// How many bytes the call has moved. A thread that is about to make its call again, or to run a
+    /// handler, still shows the call but not its result. `syscall` leaves in `RCX` where it returns to.
+    fn done(&self) -> Option<u64> {
+        let is_at_end = self.has_32_bits() || self.0[RIP] == self.0[RCX];
+        u64::try_from(self.result()).ok().filter(|done| *done > 0 && is_at_end)
+    }
+
+    /// If these end a call that is half done, those with which a further call goes on.
+    fn further(&self, thread: pid_t) -> Option<Registers> {
+        let (writes, mut next) = (self.writes(), *self);
+        if let Some((address, bytes)) = self.unwritten(thread) {
+            next.0[RAX] =
+                if self.call() == writes.writev { writes.write } else { self.call() }.into();
+            (next.0[writes.address], next.0[RDX]) = (address, bytes);
+        } else {
+            let done = self.done().filter(|_| !self.has_32_bits())?;
+            let own = (self.call(), ARGUMENTS_64.map(|it| self.0[it]));
+            let (call, arguments) = continued::rest(thread, own, done)?;
+            next.0[RAX] = call.into();
+            for (register, argument) in ARGUMENTS_64.into_iter().zip(arguments) {
+                next.0[register] = argument;
             }
         }
-        None
+        next.0[RIP] = self.0[RIP].wrapping_sub(CALL_INSTRUCTION_BYTES);
+        Some(next)
     }
 }
 
 /// Looks at a thread that is about to get a signal. Returns the write that it is to finish, and the
-/// signal to deliver, which is 0 for none.
-pub fn after_signal(thread: pid_t, signal: c_int) -> (Option<Write>, c_int) {
+/// signal to deliver, which is 0 for none. It `was_finishing` if the signal has come between the
+/// parts of a call.
+pub fn after_signal(thread: pid_t, signal: c_int, was_finishing: bool) -> (Option<Write>, c_int) {
     // These say that a write cannot go on, and each further try would bring another.
     if [libc::SIGPIPE, libc::SIGXFSZ].contains(&signal) {
         return (None, signal);
@@ -135,8 +163,8 @@ pub fn after_signal(thread: pid_t, signal: c_int) -> (Option<Write>, c_int) {
     let in_call = Registers::of(thread).filter(|it| it.0[CALL] as i64 >= 0);
     let Some(mut registers) = in_call else { return (None, signal) };
     let has_failed = registers.result() == -i64::from(libc::EINTR);
-    if !(has_failed || registers.unwritten(thread).is_some()) || ignored(thread) & bit(signal) == 0
-    {
+    let is_half_done = was_finishing || registers.unwritten(thread).is_some();
+    if !(has_failed || is_half_done) || ignored(thread) & bit(signal) == 0 {
         return (None, signal);
     }
     if has_failed {
@@ -144,6 +172,11 @@ pub fn after_signal(thread: pid_t, signal: c_int) -> (Option<Write>, c_int) {
         registers.set(thread);
     }
     (Write::go_on(thread, registers), 0)
+}
+
+/// Looks at a thread that a SIGCONT has woken, and returns the call that it is to finish.
+pub fn after_continue(thread: pid_t) -> Option<Write> {
+    Write::go_on(thread, Registers::of(thread).filter(|it| !it.has_32_bits())?)
 }
 
 /// Has a call that has just failed with `EINTR` made again, unless a handler runs in its thread.
@@ -200,7 +233,7 @@ fn mask(request: u16, thread: pid_t, mask: &mut u64) {
 }
 
 /// A write that is followed to its end: the thread's own call, or a further one, which it makes
-/// without knowing it to write what its own has left.
+/// without knowing it to write what its own has left. After a SIGCONT, it may be a shielded call too.
 pub struct Write {
     /// As at the end of its own call, with all that has been written so far as the result.
     own: Option<Registers>,
@@ -212,11 +245,7 @@ impl Write {
     pub const BEGUN: Write = Write { own: None, has_begun: true };
 
     fn go_on(thread: pid_t, own: Registers) -> Option<Write> {
-        let ((address, bytes), writes, mut next) = (own.unwritten(thread)?, own.writes(), own);
-        next.0[RAX] = if own.call() == writes.writev { writes.write } else { own.call() }.into();
-        (next.0[writes.address], next.0[RDX]) = (address, bytes);
-        next.0[RIP] = own.0[RIP].wrapping_sub(CALL_INSTRUCTION_BYTES);
-        next.set(thread);
+        own.further(thread)?.set(thread);
         Some(Write { own: Some(own), has_begun: false })
     }
 

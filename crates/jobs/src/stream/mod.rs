@@ -6,6 +6,7 @@
 //! in a [sandbox].
 
 mod calls;
+mod continued;
 mod interrupted;
 mod limits;
 mod memory;

@@ -9,7 +9,7 @@
 //! Tracing has one effect of that kind too, which [`interrupted`](super::interrupted) undoes.
 
 use super::calls::Kind;
-use super::interrupted::{Registers, Shield, Write, after_call, after_signal};
+use super::interrupted::{Registers, Shield, Write, after_call, after_continue, after_signal};
 use super::watch::Watch;
 use libc::{c_int, pid_t};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -89,6 +89,7 @@ impl Tracer<'_> {
     fn stopped(&mut self, thread: pid_t, signal: c_int, event: c_int) {
         let (was_starting, mut write) =
             (self.starting.remove(&thread), self.writing.remove(&thread));
+        let was_finishing = write.is_some();
         // A SIGCONT makes every thread report, without stopping it.
         let is_for_tracer = signal == AT_CALL
             || event == libc::PTRACE_EVENT_SECCOMP
@@ -121,19 +122,23 @@ impl Tracer<'_> {
                     }
                     Kind::Write => write = write.or(Some(Write::BEGUN)),
                     Kind::Wait => request = libc::PTRACE_SYSCALL,
+                    // A further call is followed to its end, and needs no shield.
+                    Kind::Read | Kind::Other if was_finishing => {}
                     Kind::Read if !registers.reads_a_device(thread) => {}
                     Kind::Read | Kind::Other => {
                         self.shielded.insert(thread, Shield::raise(thread, registers));
                     }
                 }
             }
-            (libc::PTRACE_EVENT_STOP, libc::SIGTRAP) => {}
+            (libc::PTRACE_EVENT_STOP, libc::SIGTRAP) => {
+                write = write.or_else(|| after_continue(thread))
+            }
             (libc::PTRACE_EVENT_STOP, _) => request = libc::PTRACE_LISTEN,
             // A call that has started a traced thread is let go at its event, and does not get here.
             (0, AT_CALL) if was_starting => self.check_result(thread),
             (0, AT_CALL) if write.is_none() => after_call(thread),
             (0, AT_CALL) => write = write.and_then(|write| write.step(thread)),
-            (0, _) => (write, deliver) = after_signal(thread, signal),
+            (0, _) => (write, deliver) = after_signal(thread, signal, was_finishing),
             _ => {}
         }
         if let Some(write) = write {

@@ -369,6 +369,50 @@ signal.setitimer(signal.ITIMER_REAL, 0); print('mask', not signal.pthread_sigmas
 }
 
 #[test]
+fn a_sigcont_without_a_stop_leaves_no_call_half_done() {
+    let program = "import signal, socket
+size = 1 << 20; data = os.urandom(size); me = os.getpid()
+def slowly(step):
+    near, far = socket.socketpair()
+    if not os.fork():
+        near.close()
+        try:
+            for at in range(0, size, 1 << 15):
+                time.sleep(0.005); os.kill(me, signal.SIGCONT); time.sleep(0.005)
+                step(far, data[at:at + (1 << 15)])
+            os._exit(0)
+        finally: os._exit(1)
+    return near
+def reads(far, piece): assert far.recv(len(piece), socket.MSG_WAITALL) == piece
+def sends(far, piece): far.sendall(piece)
+def check(name, step, call):
+    with slowly(step) as near: is_whole = call(near)
+    print(name, os.wait()[1] == 0 and is_whole)
+file = open('file', 'wb+'); file.write(data); file.flush(); pieces = [data[:5], data[5:400_000], data[400_000:]]
+check('recv', sends, lambda it: it.recv(size, socket.MSG_WAITALL) == data)
+check('recv to the end', sends, lambda it: it.recv(2 * size, socket.MSG_WAITALL) == data)
+check('recvmsg', sends, lambda it: it.recvmsg(size, 0, socket.MSG_WAITALL)[0] == data)
+check('sendmsg', reads, lambda it: it.sendmsg(pieces) == size)
+check('sendfile', reads, lambda it: os.sendfile(it.fileno(), file.fileno(), 0, size) == size)
+random, nothing = os.open('/dev/urandom', 0), lambda *_: None
+check('read', nothing, lambda _: len(os.read(random, 32 * size)) == 32 * size)
+check('readv', nothing, lambda _: os.readv(random, [bytearray(16 * size)] * 2) == 32 * size)
+check('getrandom', nothing, lambda _: len(os.getrandom(32 * size)) == 32 * size)
+near, far = socket.socketpair(type=socket.SOCK_SEQPACKET)
+if not os.fork():
+    for _ in range(500): far.send(b'a'); os.kill(me, signal.SIGCONT)
+    os._exit(0)
+far.close(); print('messages', list(iter(lambda: near.recv(9, socket.MSG_WAITALL), b'')) == [b'a'] * 500)
+near, far = socket.socketpair(); far.send(b'a'); signal.signal(signal.SIGCONT, nothing)
+if not os.fork():
+    while os.getppid() == me: os.kill(me, signal.SIGCONT); time.sleep(0.01)
+    os._exit(0)
+print('handled', near.recv(2, socket.MSG_WAITALL) == b'a')";
+    let printed = python(&with_one_line(), program).unwrap();
+    assert_eq!(printed.matches("True").count(), 10, "{printed}");
+}
+
+#[test]
 fn no_wait_fails_for_an_ignored_signal_that_another_thread_takes() {
     let program = "import select, signal, threading
 (source, to), failed = os.pipe(), []
