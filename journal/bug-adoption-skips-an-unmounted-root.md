@@ -17,6 +17,7 @@ system below it had files. One whose file system is gone, together with that fil
 An independent attempt to break the fix found that one stray file hid a mount point that `/etc/fstab` names, if nothing had been listed there before. A mount point that
 is named must now be mounted, whatever it holds (`a_file_does_not_hide_a_mount_point_that_fstab_names_and_that_was_never_listed`), so a stale line there makes its worker absent.
 One that was only seen mounted, and has gained a file, is still believed: that is also how a disk is given up.
+`known-issues/remembered-mount-point-gains-a-file` shows it.
 
 **Test.** `a_worker_whose_folder_is_not_mounted_is_absent`, `a_folder_whose_files_were_deleted_is_empty_also_after_a_restart`,
 `a_mount_point_is_remembered_though_nothing_was_ever_adopted_from_it`, `a_file_that_was_written_into_a_bare_mount_point_does_not_hide_it` and

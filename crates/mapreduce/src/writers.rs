@@ -13,6 +13,8 @@ const F_SETSIG: libc::c_int = 10;
 /// The magic numbers of tmpfs, ramfs and hugetlbfs. A page that has been read through a mapping can be
 /// written there without a fault, even if the mapping is made later.
 const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
+/// The magic number of an overlay, which hides the file systems of its layers.
+const OVERLAY: u32 = 0x794c_7630;
 /// The magic numbers of ext4, XFS, Btrfs and ZFS. A lease on a network file system tells
 /// nothing of writers.
 const LOCAL_FILE_SYSTEMS: [u32; 4] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1];
@@ -25,7 +27,27 @@ pub fn shows_next_write(file: &File) -> bool {
 
 /// The same for a file that is so costly to read that it is better synced than not cached.
 pub(crate) fn shows_next_write_once_synced(file: &File) -> bool {
-    !file_system(file).is_some_and(|it| IN_MEMORY.contains(&it)) && sync(file)
+    match file_system(file) {
+        Some(OVERLAY) => sync_through_overlay(file),
+        Some(it) if IN_MEMORY.contains(&it) => false,
+        _ => sync(file),
+    }
+}
+
+/// A sync succeeds on a layer in memory, and a `volatile` overlay skips it. But a question about a file's
+/// extents goes to its layer, which can answer only if it has a disk, and can be told to write to that first.
+fn sync_through_overlay(file: &File) -> bool {
+    const FS_IOC_FIEMAP: u32 = 0xc020_660b;
+    const FIEMAP_FLAG_SYNC: u32 = 1;
+    #[repr(C)]
+    struct Fiemap {
+        start_and_length: [u64; 2],
+        flags: u32,
+        counts: [u32; 3],
+    }
+    let mut question = Fiemap { start_and_length: [0, 1], flags: FIEMAP_FLAG_SYNC, counts: [0; 3] };
+    // SAFETY: The descriptor is open, and this is a `struct fiemap` that asks for no extents to be stored.
+    unsafe { libc::ioctl(file.as_raw_fd(), FS_IOC_FIEMAP as _, &raw mut question) == 0 }
 }
 
 /// A file system that is read-only has nothing to sync, and may refuse to.

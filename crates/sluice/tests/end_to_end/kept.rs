@@ -384,6 +384,49 @@ with open(sys.argv[1], 'r+b') as file, mmap.mmap(file.fileno(), 0) as mapping:
 }
 
 #[test]
+fn an_overlay_hides_no_write_through_a_mapping_and_keeps_its_caches_if_it_has_a_disk() {
+    let script = r#"mkdir -p lower layer merged; [ $1 = disk ] || mount -t tmpfs none layer
+        mkdir layer/upper layer/work
+        mount -t overlay none -o lowerdir=lower,upperdir=layer/upper,workdir=layer/work,volatile merged ||
+            { echo no overlay; exit; }
+        cp cohort/s.sam merged
+        trap 'sluice cluster down --dir inner >&2' EXIT
+        sluice cluster up --dir inner --workers 2 --threads 1 --schedulers 1 >&2
+        python3 edit.py "$2"
+        sluice status 3 --cluster inner --json"#;
+    let edit = "import mmap, subprocess, sys, time
+def count(): subprocess.run(sys.argv[1], shell=True, check=True, stdout=sys.stderr)
+with open('merged/s.sam', 'r+b') as file, mmap.mmap(file.fileno(), 0) as mapping:
+    mapping[0] = mapping[0]; time.sleep(3); count()
+    mapping[:999] = mapping[:999].replace(b'C\tI', b'G\tI'); time.sleep(3); count(); count()";
+    if !has_tool("unshare --map-root-user --mount true") {
+        return;
+    }
+    for layer in ["memory", "disk"] {
+        let sandbox = Sandbox::new();
+        write_reads(&sandbox, "cohort/s.sam", "", &[(7, "C", "")]);
+        sandbox.write("cohort/reference.fa", format!(">c\n{}\n", "A".repeat(10_000)));
+        sandbox.write("script", script);
+        sandbox.write("edit.py", edit);
+        let count =
+            format!("sluice run {VARIANTS} --cluster inner --overwrite -o counts merged/s.sam");
+        let said = sandbox
+            .shell(&format!("unshare --map-root-user --mount sh -e script {layer} '{count}'"));
+        // Not every file system can be an upper layer.
+        if said.trim() != "no overlay" {
+            let vcf = String::from_utf8(sandbox.vcf("counts")).unwrap();
+            assert!(vcf.contains("\t7\t.\tA\tG\t"), "{layer}: {vcf}");
+            let status: serde_json::Value = serde_json::from_str(&said).unwrap();
+            assert_eq!(
+                status["report"]["reused_bytes"].as_u64() > Some(0),
+                layer == "disk",
+                "{said}"
+            );
+        }
+    }
+}
+
+#[test]
 fn nothing_that_is_cached_hides_a_second_write_through_a_mapping() {
     let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
     write_reads(&sandbox, "cohort/s.sam", "", &[(7, "C", "")]);
