@@ -12,6 +12,7 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -123,17 +124,24 @@ CASES = {
 }
 
 
-def run(case, options):
-    story, workers, rate, *more = CASES[case]
-    folder = options.folder.resolve() / case
+@contextmanager
+def lab_for(case, programs, parent):
+    _, workers, rate, *more = CASES[case]
+    folder = parent.resolve() / case
     folder.mkdir(parents=True)
-    lab = Lab(options.programs.resolve(), folder, workers, schedulers=3)
+    lab = Lab(programs.resolve(), folder, workers, schedulers=3)
     shape = [f"--workers={workers}", "--slots=3", "--port-rate=20Mbit", f"--speeds={rate}"]
     lab.command("up", *shape, *more, "--keep-files")
     try:
-        jobs = story(lab)
+        yield lab
     finally:
         lab.command("down")
+
+
+def run(case, options):
+    story = CASES[case][0]
+    with lab_for(case, options.programs, options.folder) as lab:
+        jobs = story(lab)
     logs = "".join((lab.node_folder(node) / "log").read_text() for node in lab.schedulers)
     print(
         json.dumps({"case": case, "broken_transfers": logs.count("transfer broke"), "jobs": jobs})

@@ -29,3 +29,5 @@ The check showed the gap for clients with real processes (`known-issues/paused-c
 to hold a slot. But that worker resets the connection first, and so cannot tell a paused client from a sound one. Each upload under way at an election would idle a slot for 15 s. This was not built.
 A client that runs on its crawling link kept its slot when the leader was paused, and when it was cut off.
 With four slots and two dead workers, a small upload just after the leader's death took 19 s. The cluster never forgets a worker's name, so retired workers add to this for good.
+Leaving out those that are drained would break the bound: the log says only that a drain has begun, and a draining worker still sends its blocks and its map outputs.
+A safe fix needs a new entry in the log, which says that such a worker has gone, and which is undone before it gets another slot. That was not built.

@@ -114,3 +114,18 @@ Someone who did not change these has judged them.
 | `no_refusal_is_sent_and_no_entry_listed_before_the_audit_log_has_it` | Stricter than `a_refusal_that_was_sent…`. A report that is asked for before the commit must still have the entry, and now neither reply may come before that commit. |
 | The oracle in `mpileup.rs` | As strict. It still decides every entry. It only takes no read for a mate that begins past its contig's end, and so has no entry in the pileup. |
 | `awkward_pairs_follow_the_written_rule` | As strict. Its generator has moved into a function, with the same seed, size and names. |
+
+## The last changes to the schedulers' and the slow disks' tests
+
+Someone who did not change these has judged them.
+
+| test | verdict |
+|---|---|
+| `full_schedulers` | As strict. No assertion or limit has changed, and the operator now has half the room in which to cancel and remove. A reserve that is whole again may rightly admit work, so the old scene was wrong. Moving the reserve, in place of emptying it, keeps the disk full. |
+| `an_analysts_request_is_not_decoded_beyond_a_limit_on_memory` | As strict about memory, which is its subject. All three answers must come in one session, within 60 s. A leader that always hangs up fails it. One that does so now and then passes, and it no longer asks for an answer within 3 s. |
+| `what_a_failed_write_or_sync_has_thrown_away_is_written_again` | Stricter. It keeps the failed sync, and adds each failed write. |
+| `mutants_of_an_opening_never_panic_or_balloon` | Stricter. There are five kinds of opening now, and the fuzzer must reach all of them. |
+| `overtaking-100` and `overtaking-150` | Easier than before, since the lab no longer charges for blobs. That is right for the large job, whose three charged reads left it no time. It was not needed for the small jobs, so these two are as strict only together with the two `uncached` cases. |
+| `uncached-100` | It is not a wrong test, so leaving it out of `make test` hid a miss. Its small jobs now run as a known issue, with the same lab and limit. Its large job is still run only by hand, and `uncached-150` guards the same fix. |
+
+The small jobs' 3 s in the other slow-disk cases are time on the clock, so a host that is busy enough can still fail them.
