@@ -121,6 +121,45 @@ started after a rollback told the repeat of an upload that no worker had one of 
 - The run with a stalling disk was repeated four times too, and **broke B10 and L9** in one, where an upload stood for 97 s. In another a
   call took 76 s. That was [a bug](bug-upload-waits-for-a-large-sync.md). It has been fixed, and `make test` now has this run.
 
+## The repeat on 997775d5
+
+An independent check made each run once on commit 997775d5, "Expect the fuzzer to reach the new kind of opening too", with the seed 120000
+and the same limits, on a busy machine. **All nine held.** The recounted peak was never above the three slots.
+
+| Run | Seed | Fault commands | Of those, under load | Calls | Jobs | Folders compared | Transfers | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| `rollback` | 120001 | 237 | 214 | 1,917 | 235 | 401 | 4,545 | held |
+| `restore`, five schedulers | 120002 | 232 | 194 | 1,930 | 236 | 414 | 4,106 | held |
+| `plain` | 120003 | 255 | 250 | 1,293 | 146 | 412 | 6,468 | held |
+| `nightly` | 120004 | 265 | 261 | 1,455 | 138 | 346 | 4,598 | held |
+| `waves` | 120005 | 40 | 32 | 2,830 | 12 | 26 | 1,338 | held |
+| `delivery` | 120006 | 75 | 30 | 237 | 11 | 25 | 897 | held |
+| `disk` | 120007 | 13 | 9 | 1,918 | 225 | 715 | 8,774 | held |
+| `partition` | 120008 | 12 | 8 | 2,056 | 252 | 801 | 9,452 | held |
+| Total | | 1,129 | 998 | 13,636 | 1,255 | 3,140 | 40,178 | |
+
+In the ninth run, 18 cuts of the power (seed 120009) lost nothing of 195 confirmations.
+
+The tutorial's commands ran as printed. A cluster that 12c2300b had made, with uploads, edits, adoptions, shares and seven outputs, was killed
+and started with the new program, and then restored from the old program's backup. Both times its data sets and shares were listed as before, and
+its uploads and outputs were read back byte for byte. A new count equalled the old one. From the old disks, an unfinished job also ended
+rightly, and repeats with old tokens succeeded. `--overwrite` refuses a folder that 12c2300b delivered, as [documented](../docs/command-line.md).
+
+**T6 no longer holds as listed,** for a client whose machine falls silent. That is the recorded cost of
+[keeping the bound on slow links](bug-crawling-port-outlasts-the-margin.md), and the documents now allow it, but the list says "about 2 s". The
+other cost, [after an election](bug-both-ends-paused-on-a-slow-link.md), goes against B11, since slots are idle while bytes wait.
+These times are from a lab with five workers and three slots of 8 Mbit/s, one for each program:
+
+| Case | 12c2300b | 997775d5 |
+|---|---|---|
+| A client is killed in an upload, twice. Its slot is free after | 1.8 s, 1.9 s | 2.1 s, 1.8 s |
+| It is cut off and then killed, as if it had lost power. Its slot is free after | 3.4 s | 18.4 s |
+| Two workers are dead, and the leader is killed. An upload of three bytes takes | 3.6 s | 18.7 s |
+
+Two more lines of the documents have become weaker. They were read, and not probed. Another user may now wait half a minute for a slot that a hostile
+analyst holds, where it was several seconds (L13). And the gaps in P4 now name a dead or silent sender alone, where they named two paused ends, or a port under
+a tenth of its rate (B4, T1, T2). The README lists those gaps as known issues.
+
 ## What these runs do not show
 
 They judge only the promises for which the list names "the check" or "the power cuts". The others rest on the project's own tests, and
