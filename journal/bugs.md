@@ -192,6 +192,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [The repeat of an adopting edit was refused](bug-repeated-adopting-edit-is-refused.md)
 - [The repeat of an upload was told too soon that its file was lost](bug-upload-called-lost-too-soon.md)
 - [The report did not name a disk that the job had gone round](bug-report-names-no-disk-that-was-gone-round.md)
+- [The tests' S3 server sometimes did not start](bug-tests-s3-server-loses-its-port.md)
 - [The threads that render grew with the square of the cores](bug-rendering-threads-grow-with-the-square.md)
 - [The token of a lax adoption confirmed a strict one](bug-token-confirms-a-lax-adoption.md)
 - [The upload of a reference was given up for good](bug-reference-upload-is-given-up.md)

@@ -23,7 +23,8 @@ cases in which a part was made before the last split was mapped, and fails if th
 54 of 300. One file in ten claims an order that it does not have.
 
 A long run of the finished engine compared 3,344 new cases, 1,034 of them with waves that ended early, and found nothing.
-It took 11 minutes on 4 cores; no run has lasted the full hour.
+It took 11 minutes on 4 cores. At commit 12109059, after the last change to how reads are counted, all three of the model's tests ran on
+new seeds for the full hour, at low priority on a very busy machine, and found nothing.
 
 Five faults that were planted in later speed-ups were each found within 60 cases: two in the rule by which the first
 stage skips single reads, two in the lookup of holes, and one in the backlog of unsorted reads.

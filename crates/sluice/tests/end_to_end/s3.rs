@@ -10,6 +10,7 @@ use std::process::{Child, Command};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
+use tokio::net::TcpSocket;
 
 const WEED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/python/bin/weed");
 const SECRET: &str = "a-secret-that-must-never-be-logged";
@@ -28,13 +29,22 @@ for name in "abc":
 struct Server {
     process: Child,
     ports: [u16; 8],
+    _reserved: [TcpSocket; 8],
+}
+
+/// Holds a free port, so that the kernel gives it to nobody else. A server that names it can still listen there.
+fn reserve_port() -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    socket
 }
 
 impl Server {
     /// Starts a server with the bucket `lab`, and gives the sandbox's commands its settings.
     fn start(sandbox: &mut Sandbox) -> Server {
-        let listeners = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+        let reserved = [(); 8].map(|()| reserve_port());
+        let ports = reserved.each_ref().map(|socket| socket.local_addr().unwrap().port());
         let user = |name: &str, actions: &[&str]| {
             let credentials = [serde_json::json!({ "accessKey": name, "secretKey": SECRET })];
             serde_json::json!({ "name": name, "credentials": credentials, "actions": actions })
@@ -55,13 +65,17 @@ impl Server {
             .stderr(File::create(sandbox.path("s3/log")).unwrap())
             .spawn()
             .unwrap();
-        let server = Server { process, ports };
+        let mut server = Server { process, ports, _reserved: reserved };
         sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{}", ports[6]));
         sandbox.set("AWS_ACCESS_KEY_ID", "analyst");
         sandbox.set("AWS_SECRET_ACCESS_KEY", SECRET);
         let cache = sandbox.path("cache");
         sandbox.set("XDG_CACHE_HOME", cache.to_string_lossy());
-        until("S3 is up", || s3(sandbox, "s3 '' -X PUT >&2 && echo up || true") == "up\n");
+        until("S3 is up", || {
+            let log = || fs::read_to_string(sandbox.path("s3/log")).unwrap();
+            assert!(server.process.try_wait().unwrap().is_none(), "S3 has exited: {}", log());
+            s3(sandbox, "s3 '' -X PUT >&2 && echo up || true") == "up\n"
+        });
         server
     }
 }
