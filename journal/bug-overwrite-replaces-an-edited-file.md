@@ -17,10 +17,7 @@ An object's metadata is fixed before its content is known, so on S3 `_SUCCESS` l
 earlier form show too little, so those outputs must be removed by hand once. On S3 there is one more HEAD request for each object, and an output
 whose ETags have changed, as by a copy to another bucket, is refused.
 
-**Left.** What an interrupted delivery has left on S3 has no `_SUCCESS`, and is known by its metadata alone. An object that is written between the last
-check and its replacement is not noticed, nor is a write through a descriptor that stays open after the last check of a folder.
-The scripts are `known-issues/s3-edited-leftover-is-overwritten` and `known-issues/overwrite-misses-a-write-after-its-last-check`. No fix was built for either. A record of each ETag
-in the scratch folder would miss an object that was completed just before a kill, and so refuse the delivery that repairs it. A conditional completion of each upload would
-close the second gap on S3, but only for stores that offer it, and a repeated request whose answer was lost could be taken for a stranger's write.
+**Left.** Two gaps were closed later: [an edited object without a `_SUCCESS`](bug-s3-edited-leftover-is-overwritten.md), and
+[a write after the last check](bug-overwrite-misses-a-late-write.md).
 
 An independent review found no way round the marks. It made the refusal say that an earlier release's marks do not count, and made the ETags in `_SUCCESS` independent of their quotes.

@@ -12,4 +12,4 @@ and shows its log.
 
 **Test.** Every test in `s3.rs` starts its server in this way. None forces the collision, and no limit or assertion was loosened.
 
-**Left.** Three scripts in `known-issues/` still let their ports go. A collision there sets no scene, and the script is tried again.
+**Left.** Nothing. Three scripts in `known-issues/` also let their ports go, and tests in `s3.rs` have since replaced them.

@@ -162,6 +162,9 @@ class Cluster:
             raise SluiceError(f"`sluice {verb[0]}` ended with status {child.returncode}: {said}") from None
         if child.returncode != 0:
             raise error_in(answer)
+        for line in streams[1].decode(errors="replace").splitlines():
+            if "they are kept in" in line:
+                warnings.warn(line, stacklevel=3)
         for warning in answer["report"].get("warnings", ()) if verb[0] == "wait" else ():
             warnings.warn(f"job {answer['job']}: {warning}", stacklevel=3)
         return answer

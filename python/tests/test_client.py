@@ -121,6 +121,15 @@ class Client(unittest.TestCase):
         self.assertEqual(some.to_pydict(), {"kmer": ["AAA", "AAC"], "count": [2, 1]})
         self.assertEqual((none.num_rows, none.schema), (0, some.schema))
 
+    def test_a_file_that_is_being_written_is_kept_with_a_warning(self):
+        job = self.cluster.submit("wordcount", ["text"])
+        with open(job.fetch("edited") / "part-00000.tsv", "a") as file:
+            with self.assertWarnsRegex(UserWarning, r"edited\.kept-"):
+                job.fetch("edited", overwrite=True)
+            file.write("mine")
+        [kept] = Path().glob("edited.kept-*/part-00000.tsv")
+        self.assertTrue(kept.read_text().endswith("mine"))
+
     def test_one_job_feeds_the_next(self):
         words = self.cluster.submit("wordcount", "text")
         words.wait(progress=None)

@@ -385,19 +385,50 @@ impl StagingFolder {
         parents.try_for_each(|parent| File::open(parent)?.sync_all()).map_err(at(path))
     }
 
-    /// Puts the output in the place of the folder at `path`, which goes with the staging folder.
+    /// Puts the output in the place of the folder at `path`, and deletes that.
     fn replace(&mut self, path: &Path) -> Result<()> {
+        // This is for a command that is killed. It also keeps a delivery to the folder above from
+        // taking this one for a leftover.
+        let note = "This folder may hold a user's own files. Look into it before you remove it.\n";
+        fs::write(self.root.join("README"), note).map_err(at(path))?;
         self.exchange(path).map_err(at(path))?;
-        // A file may have been added or edited since the last check. Under this name, none can be opened.
-        self.destination.check_marks(marks::first_unmarked(&self.folder())).or_else(|refusal| {
-            let restored = self.exchange(path);
-            // The check takes time, in which someone may have added a file to the new output too.
-            let unmarked = || marks::first_unmarked(&self.folder());
-            self.is_kept = restored.is_err() || !matches!(unmarked(), Ok(None));
-            restored.map_err(at(&self.folder()))?;
-            let kept = format!("{refusal}; see also what is kept in {}", self.folder().display());
-            Err(if self.is_kept { Error::Local(kept) } else { refusal })
-        })
+        // A file may have been added or edited since the last check.
+        let checked = self.destination.check_marks(marks::first_unmarked(&self.folder()));
+        if checked.is_err()
+            && let Err(error) = self.exchange(path)
+        {
+            self.is_kept = true;
+            return Err(at(&self.folder())(error));
+        }
+        // Whichever folder is now hidden has been visible, so someone may still be writing to it.
+        match (checked, self.remove_hidden(path)) {
+            (checked, None) => checked,
+            (Err(refusal), Some(kept)) => {
+                Err(Error::Local(format!("{refusal}; see also what is kept in {}", kept.display())))
+            }
+            (Ok(()), Some(kept)) => {
+                tracing::error!(
+                    "{} is replaced, but files of the old folder were being written to, or could not \
+                     be deleted; they are kept in {}",
+                    path.display(),
+                    kept.display()
+                );
+                Ok(())
+            }
+        }
+    }
+
+    /// Deletes what is Sluice's of the folder that was at `path`. Returns where the rest is kept.
+    fn remove_hidden(&mut self, path: &Path) -> Option<PathBuf> {
+        let (folder, aside) = (self.folder(), self.secret.join("aside"));
+        let removed = fs::create_dir(&aside).and_then(|()| marks::remove_marked(&folder, &aside));
+        if matches!(removed, Ok(true)) {
+            return None;
+        }
+        let kept = path.with_added_extension(format!("kept-{:.8}", crate::new_token()));
+        let is_aside = fs::read_dir(&aside).is_ok_and(|mut entries| entries.next().is_some());
+        self.is_kept = removed.is_err() && is_aside || fs::rename(&folder, &kept).is_err();
+        Some(if self.is_kept { self.secret.clone() } else { kept })
     }
 
     fn exchange(&mut self, path: &Path) -> io::Result<()> {
@@ -419,8 +450,6 @@ impl StagingFolder {
 impl Drop for StagingFolder {
     fn drop(&mut self) {
         if self.is_kept {
-            // This also keeps a delivery to the folder above from taking it for a leftover.
-            let _ = fs::write(self.root.join("README"), "This folder holds a user's own files.\n");
             return;
         }
         // After Ctrl-C, threads may still be making files here. The new name is one that they do
@@ -533,11 +562,30 @@ mod tests {
         let path = parent.path().join("out");
         let mut staging = Destination::new(&path, true).await.unwrap().stage().unwrap();
         fs::create_dir(&path).and_then(|()| fs::write(path.join("before"), "")).unwrap();
-        let during = staging.folder().join("during");
-        fs::write(&during, "").unwrap();
-        assert!(staging.replace(&path).unwrap_err().to_string().contains("out/before"));
+        fs::write(staging.folder().join("during"), "").unwrap();
+        let refusal = staging.replace(&path).unwrap_err().to_string();
         drop(staging);
-        assert!(names(&path) == ["before"] && during.exists());
+        assert!(refusal.contains("out/before") && names(&path) == ["before"]);
+        assert_eq!(names(refusal.split_once("is kept in ").unwrap().1.as_ref()), ["during"]);
+    }
+
+    #[tokio::test]
+    async fn what_is_written_from_within_a_folder_after_its_last_check_is_kept() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("out");
+        let stage = async || Destination::new(&path, true).await.unwrap().stage().unwrap();
+        let fill =
+            |it: &Path| ["a", "b"].iter().try_for_each(|name| fs::write(it.join(name), "ours"));
+        stage().await.publish(move |it| fill(it).map_err(disk(it))).await.unwrap();
+        let mut staging = stage().await;
+        staging.exchange(&path).unwrap();
+        for name in ["b", "notes"] {
+            fs::write(staging.folder().join(name), "mine").unwrap();
+        }
+        let kept = staging.remove_hidden(&path).unwrap();
+        drop(staging);
+        assert_eq!(BTreeSet::from_iter(names(&kept)), ["b", "notes"].map(String::from).into());
+        assert_eq!(fs::read(kept.join("b")).unwrap(), b"mine");
     }
 
     #[tokio::test]

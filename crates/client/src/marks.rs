@@ -7,14 +7,18 @@
 //! the output.
 
 use rayon::prelude::*;
-use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, getxattr};
+use rustix::fs::{
+    CWD, RenameFlags, XattrFlags, fgetxattr, fsetxattr, fstatfs, getxattr, renameat_with,
+};
+use sluice_mapreduce::remove_tree;
 use sluice_protocol::{ContentHash, STAGING_PREFIX};
 use sluice_storage::{Object, is_s3};
 use std::collections::{BTreeSet, HashSet};
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 const ATTRIBUTE: &str = "user.sluice";
@@ -80,45 +84,144 @@ pub fn delivered_among(paths: impl IntoIterator<Item: AsRef<Path>>) -> Vec<Strin
     firsts.filter(may_be_marked).collect()
 }
 
-/// The name of something in `folder` that is not as Sluice delivered it there, if there is any.
-pub(crate) fn first_unmarked(folder: &Path) -> io::Result<Option<PathBuf>> {
-    let (mut folders, mut files) = (vec![PathBuf::new()], Vec::new());
-    while let Some(within) = folders.pop() {
-        let mut entries = fs::read_dir(folder.join(&within))?.collect::<io::Result<Vec<_>>>()?;
-        if entries.is_empty() && within != Path::new("") {
-            return Ok(Some(within));
-        }
-        entries.sort_by_key(fs::DirEntry::file_name);
-        for entry in entries {
-            let (name, kind) = (within.join(entry.file_name()), entry.file_type()?);
-            if kind.is_dir() {
-                folders.extend((!is_staging(&entry.path())).then_some(name));
-            } else if kind.is_file() {
-                files.push(name);
-            } else {
-                return Ok(Some(name));
+/// What lies below a folder, by the names within it.
+#[derive(Default)]
+struct Contents {
+    files: Vec<PathBuf>,
+    /// Each comes after the one that holds it.
+    folders: Vec<PathBuf>,
+    /// The hidden folders of interrupted deliveries.
+    leftovers: Vec<PathBuf>,
+    /// What no delivery makes, such as a link or an empty folder.
+    others: Vec<PathBuf>,
+    /// The marks in the list, if that holds nothing else. It is then not among the files.
+    listed: BTreeSet<String>,
+}
+
+impl Contents {
+    fn of(folder: &Path) -> io::Result<Contents> {
+        let (mut unread, mut found) = (vec![PathBuf::new()], Contents::default());
+        while let Some(within) = unread.pop() {
+            let mut entries =
+                fs::read_dir(folder.join(&within))?.collect::<io::Result<Vec<_>>>()?;
+            if entries.is_empty() && within != Path::new("") {
+                found.others.push(within);
+                continue;
             }
+            entries.sort_by_key(fs::DirEntry::file_name);
+            for entry in entries {
+                let names = match entry.file_type()? {
+                    kind if kind.is_file() => &mut found.files,
+                    kind if !kind.is_dir() => &mut found.others,
+                    _ if is_staging(&entry.path()) => &mut found.leftovers,
+                    _ => &mut unread,
+                };
+                names.push(within.join(entry.file_name()));
+            }
+            found.folders.push(within);
         }
+        if found.files.iter().any(|name| name == Path::new(LIST)) {
+            found.listed = read_list(&folder.join(LIST));
+        }
+        found.files.retain(|name| found.listed.is_empty() || name != Path::new(LIST));
+        Ok(found)
     }
-    let list = fs::read_to_string(folder.join(LIST)).unwrap_or_default();
-    let listed = BTreeSet::from_iter(list.lines());
-    let is_mark = |it: &&str| it.len() == 2 * HALF && it.bytes().all(|it| it.is_ascii_hexdigit());
-    if !listed.is_empty() && listed.iter().all(is_mark) {
-        files.retain(|name| name != Path::new(LIST));
-    }
-    let is_marked = |name: &Path| {
-        let (file, mut buffer) = (File::open(folder.join(name))?, [0; 2 * HALF]);
-        let first = first_half(name, &file)?;
-        let bytes = fgetxattr(&file, ATTRIBUTE, &mut buffer).unwrap_or(0);
-        let in_list = listed.range(first.as_str()..).next().copied();
+
+    /// Whether this is the file that Sluice delivered under this name.
+    fn is_marked(&self, name: &Path, file: &File) -> io::Result<bool> {
+        let (first, mut buffer) = (first_half(name, file)?, [0; 2 * HALF]);
+        let bytes = fgetxattr(file, ATTRIBUTE, &mut buffer).unwrap_or(0);
+        let in_list = self.listed.range(first.clone()..).next().map(String::as_str);
         let mut marks = str::from_utf8(&buffer[..bytes]).into_iter().chain(in_list);
         match marks.find_map(|mark| mark.strip_prefix(&first)) {
-            Some(second) => io::Result::Ok(second == second_half(&file)?),
+            Some(second) => Ok(second == second_half(file)?),
             None => Ok(false),
         }
+    }
+}
+
+/// The marks in a list. There are none if it holds anything else.
+fn read_list(path: &Path) -> BTreeSet<String> {
+    let list = fs::read_to_string(path).unwrap_or_default();
+    let is_mark = |it: &str| it.len() == 2 * HALF && it.bytes().all(|it| it.is_ascii_hexdigit());
+    let marks = list.lines().map(|line| is_mark(line).then(|| line.to_owned()));
+    marks.collect::<Option<_>>().unwrap_or_default()
+}
+
+/// The name of something in `folder` that is not as Sluice delivered it there, if there is any.
+pub(crate) fn first_unmarked(folder: &Path) -> io::Result<Option<PathBuf>> {
+    let contents = Contents::of(folder)?;
+    if let Some(other) = contents.others.first() {
+        return Ok(Some(other.clone()));
+    }
+    let if_unmarked = |name: &PathBuf| {
+        let is_marked = contents.is_marked(name, &File::open(folder.join(name))?)?;
+        Ok((!is_marked).then(|| name.clone()))
     };
-    let if_unmarked = |name: PathBuf| is_marked(&name).map(|it| (!it).then_some(name)).transpose();
-    files.into_par_iter().find_map_first(if_unmarked).transpose()
+    contents.files.par_iter().find_map_first(|name| if_unmarked(name).transpose()).transpose()
+}
+
+/// Deletes what is as Sluice delivered it in a folder that has lost its name, and the folder too unless
+/// more is left in it. Returns whether it is gone.
+///
+/// A program may still be in the folder, or have one of its files open. So each file is first moved to
+/// `aside`, where nobody can open it. What is found there, with no writer left, cannot change any more.
+pub(crate) fn remove_marked(folder: &Path, aside: &Path) -> io::Result<bool> {
+    let contents = Contents::of(folder)?;
+    for name in &contents.folders {
+        // The user may have made the output read-only.
+        let path = folder.join(name);
+        let _ = fs::set_permissions(&path, Permissions::from_mode(path.metadata()?.mode() | 0o700));
+    }
+    let remove_if = |name: &Path, is_ours: &dyn Fn(&Path, &File) -> io::Result<bool>| {
+        let (path, token) = (folder.join(name), crate::new_token());
+        let moved = aside.join(&token);
+        match fs::rename(&path, &moved) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            renamed => renamed?,
+        }
+        // The second question is for an `open` that had found the file just before it moved.
+        let is_spent = |it: File| {
+            !has_writer(&it) && is_ours(&moved, &it).unwrap_or(false) && !has_writer(&it)
+        };
+        if moved.symlink_metadata()?.is_file() && File::open(&moved).is_ok_and(is_spent) {
+            return fs::remove_file(&moved);
+        }
+        renameat_with(CWD, &moved, CWD, &path, RenameFlags::NOREPLACE)
+            .or_else(|_| fs::rename(&moved, path.with_added_extension(token)))
+    };
+    let remove = |name: &PathBuf| remove_if(name, &|_, file| contents.is_marked(name, file));
+    contents.files.par_iter().try_for_each(remove)?;
+    if !contents.listed.is_empty() {
+        remove_if(LIST.as_ref(), &|path, _| Ok(!read_list(path).is_empty()))?;
+    }
+    for name in &contents.leftovers {
+        let _ = remove_tree(&folder.join(name));
+    }
+    // The kernel removes only a folder that is empty, and nothing can be made in it afterwards.
+    contents.folders.iter().rev().for_each(|name| _ = fs::remove_dir(folder.join(name)));
+    Ok(!folder.try_exists()?)
+}
+
+/// Whether any program is known to have this file open or mapped for writing.
+fn has_writer(file: &File) -> bool {
+    /// The kernel's numbers for NFS and SMB, which refuse a lease for other reasons too.
+    const REMOTE: [u32; 3] = [0x6969, 0xFF53_4D42, 0xFE53_4D42];
+    const F_SETSIG: libc::c_int = 10;
+    // SAFETY: the descriptor is open, and these commands take a number and touch no memory.
+    let control =
+        |command, value: i32| unsafe { libc::fcntl(file.as_raw_fd(), command, value) == 0 };
+    // The usual signal for a broken lease would end this process, and this one is ignored.
+    if fstatfs(file).is_ok_and(|it| REMOTE.contains(&(it.f_type as u32)))
+        || !control(F_SETSIG, libc::SIGURG)
+    {
+        return false;
+    }
+    if control(libc::F_SETLEASE, libc::F_RDLCK) {
+        control(libc::F_SETLEASE, libc::F_UNLCK);
+        return false;
+    }
+    io::Error::last_os_error().kind() == ErrorKind::WouldBlock
 }
 
 /// Whether this is the hidden folder that an interrupted delivery has left.

@@ -10,8 +10,11 @@
 //! ETags, and no two `_SUCCESS` have the same. Other objects may, so their deletions also
 //! [expire](crate::s3_deletion).
 //!
-//! An object is known as Sluice's by a mark in its metadata. Some tools keep the metadata of an object
-//! that they edit, so `_SUCCESS` also vouches for the ETag of each.
+//! An object is replaced only if it has Sluice's mark in its metadata, and a *voucher* for its ETag,
+//! since some tools keep the metadata of an object that they edit. The vouchers are in `_SUCCESS`.
+//! While there is none they are in a scratch folder, where they are put before any object changes,
+//! and from which the next delivery takes them over. Each is also a tag of its object, in case a user
+//! removes `_SUCCESS`. The store itself checks that what it replaces still has that ETag.
 
 use crate::error::{Error, Result};
 use crate::marks::not_ours;
@@ -19,9 +22,10 @@ use crate::s3_claim::Claim;
 use crate::s3_deletion;
 use rayon::prelude::*;
 use sluice_protocol::{ContentHash, MultipartUpload, STAGING_PREFIX, Secret};
-use sluice_storage::{Object, ObjectInfo};
+use sluice_storage::{Object, ObjectInfo, etag_of_chunks};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 const SUCCESS: &str = "_SUCCESS";
 /// Exists only while the uploads are being completed, and keeps two clients from doing so at once.
@@ -30,6 +34,13 @@ const CLAIM: &str = "_PUBLISHING";
 const INTACT: &str = "intact";
 /// There too, the objects that list the uploads.
 const RECORD_PREFIX: &str = "uploads-";
+/// The objects that name the files whose uploads are about to be begun. Such a plan is *open* until
+/// a record with its number lists every upload that may have come of it.
+const PLAN_PREFIX: &str = "beginning-";
+/// The objects that hold vouchers.
+const VOUCHERS_PREFIX: &str = "vouchers-";
+/// How often a prefix is listed before an object is taken to have no voucher.
+const MAX_LOOKS: usize = 4;
 /// A prefix with more objects than this is no earlier output, and is not overwritten.
 const MAX_OBJECTS: usize = 200_000;
 
@@ -41,6 +52,10 @@ pub(crate) struct S3Output {
     /// By the file's name within the output.
     uploads: BTreeMap<String, Upload>,
     has_begun: bool,
+    /// Whether there may be objects for which only the scratch folder vouches.
+    keeps_vouchers: bool,
+    /// The URLs of the plans under which an unanswered request may have begun an upload.
+    open_plans: Vec<String>,
 }
 
 struct Upload {
@@ -56,6 +71,8 @@ struct Contents {
     files: BTreeMap<String, ObjectInfo>,
     /// The URLs in the scratch folder of each other delivery, by that folder's name.
     rivals: BTreeMap<String, Vec<String>>,
+    /// All that were found, also for objects that have yet to appear.
+    vouchers: BTreeSet<String>,
 }
 
 /// The record of some uploads: the id of each, by the file's name.
@@ -66,8 +83,9 @@ impl S3Output {
     pub fn new(url: &str, overwrite: bool) -> Result<S3Output> {
         let prefix = Object::parse(url)?;
         let scratch = prefix.join(&format!("{STAGING_PREFIX}{}", crate::new_token()))?;
+        let (uploads, has_begun, keeps_vouchers, open_plans) = Default::default();
         let output =
-            S3Output { prefix, scratch, overwrite, uploads: BTreeMap::new(), has_begun: false };
+            S3Output { prefix, scratch, overwrite, uploads, has_begun, keeps_vouchers, open_plans };
         if output.prefix.is_bucket() {
             return Err(output.refuse("is a whole bucket; name a prefix inside it"));
         }
@@ -77,7 +95,7 @@ impl S3Output {
 
     /// Checks that the user may write there, and leaves nothing.
     pub fn try_writing(&self) -> Result<()> {
-        Ok(self.scratch.abort_upload(&self.scratch.begin_upload("trial")?)?)
+        Ok(self.scratch.abort_upload(&self.scratch.begin_upload("trial")?.0)?)
     }
 
     /// Refuses a file whose name has a meaning of its own under the prefix.
@@ -102,12 +120,22 @@ impl S3Output {
         if !std::mem::replace(&mut self.has_begun, true) {
             self.scratch.join(INTACT)?.write(Vec::new())?;
         }
+        let round = self.uploads.len();
+        let plan = files.iter().map(|name| (name.clone(), String::new()));
+        let plan_name = format!("{PLAN_PREFIX}{round}");
+        self.write_record(&plan_name, plan.collect())?;
+        let is_in_doubt = AtomicBool::new(false);
         let begin = |name: String| {
             let object = self.prefix.join(&name)?;
-            let id = object.begin_upload(&mark(&name))?;
-            Ok((name, Upload { object, id, etags: BTreeMap::new() }))
+            let begun = object.begin_upload(&mark(&name));
+            is_in_doubt.fetch_or(!matches!(begun, Ok((_, false))), SeqCst);
+            Ok((name, Upload { object, id: begun?.0, etags: BTreeMap::new() }))
         };
         let begun: Vec<Result<_>> = files.into_par_iter().map(begin).collect();
+        let is_open = is_in_doubt.into_inner();
+        if is_open {
+            self.open_plans.push(self.scratch.join(&plan_name)?.url());
+        }
         // All that did begin are noted before any error is returned, so that they are discarded.
         let mut describe = |(name, upload): (String, Upload)| {
             let described = MultipartUpload {
@@ -122,12 +150,17 @@ impl S3Output {
         let begun = Vec::from_iter(begun.into_iter().map(|it| it.map(&mut describe)));
         let begun = begun.into_iter().collect::<Result<Vec<_>>>()?;
         let record = Record::from_iter(begun.iter().map(|it| (it.0.clone(), it.1.id.0.clone())));
-        if !record.is_empty() {
-            let text = toml::to_string(&record).map_err(|it| Error::Local(it.to_string()))?;
-            let name = format!("{RECORD_PREFIX}{}", self.uploads.len());
-            self.scratch.join(&name)?.write(text.into())?;
-        }
+        let suffix = if is_open { "-partial" } else { "" };
+        self.write_record(&format!("{RECORD_PREFIX}{round}{suffix}"), record)?;
         Ok(begun)
+    }
+
+    fn write_record(&self, name: &str, record: Record) -> Result<()> {
+        if record.is_empty() {
+            return Ok(());
+        }
+        let text = toml::to_string(&record).map_err(|it| Error::Local(it.to_string()))?;
+        Ok(self.scratch.join(name)?.write(text.into())?)
     }
 
     /// Whether the output has a file of this name.
@@ -157,45 +190,77 @@ impl S3Output {
         })?;
         claim.hold(|| self.replace_objects(&claim, first, success))?;
         self.uploads.clear();
+        self.open_plans.clear();
         Ok(())
     }
 
     fn replace_objects(
-        &self,
+        &mut self,
         claim: &Claim,
         first: &BTreeSet<String>,
         success: MultipartUpload,
     ) -> Result<()> {
         let mut old = self.contents(self.overwrite)?;
         self.check_turn(claim)?;
+        let foreseen = self.uploads.iter().filter(|(name, _)| *name != SUCCESS);
+        let foreseen = foreseen.map(|(name, it)| voucher(name, etag_of_chunks(it.etags.values())));
+        self.keeps_vouchers = true;
+        self.write_vouchers(old.vouchers.iter().cloned().chain(foreseen))?;
+        self.abort_unrecorded(claim, &old.rivals)?;
         if !old.rivals.is_empty() {
             old.rivals.iter().try_for_each(|(folder, urls)| self.discard(folder, urls))?;
             // One of them may have completed an upload until now.
             old = self.contents(self.overwrite)?;
         }
         // The others are replaced by uploads, which a successor can stop more surely than a deletion.
-        old.files.retain(|name, _| name == SUCCESS || !self.has(name));
-        self.remove(claim, old.files)?;
+        let (replaced, doomed): (BTreeMap<_, _>, _) =
+            old.files.into_iter().partition(|(name, _)| name != SUCCESS && self.has(name));
+        let has_extras = doomed.keys().any(|name| name != SUCCESS);
+        self.remove(claim, doomed)?;
+        if has_extras {
+            // One that was edited meanwhile is still there, and would pass for a part of the output.
+            self.contents(self.overwrite)?;
+        }
 
-        self.complete(claim, first, success).or_else(|error| {
-            self.check_turn(claim)?;
-            // Otherwise an unanswered request could still make `_SUCCESS` appear.
-            let left = self.abort_uploads().and_then(|()| self.contents(true));
-            let _ = left.and_then(|left| self.remove(claim, left.files));
-            Err(error)
-        })
+        let completed = self.complete(claim, first, &replaced, success);
+        if completed.is_ok() {
+            self.keeps_vouchers = false;
+            return completed;
+        }
+        self.check_turn(claim)?;
+        // Otherwise an unanswered request could still make `_SUCCESS` appear.
+        let left = self.abort_uploads().and_then(|()| self.contents(true));
+        self.keeps_vouchers = left.and_then(|left| self.remove(claim, left.files)).is_err();
+        completed
     }
 
-    /// Makes the objects appear, and then `_SUCCESS`, whose first line is random.
+    fn write_vouchers(&self, vouchers: impl IntoIterator<Item = String>) -> Result<()> {
+        let object = self.scratch.join(&format!("{VOUCHERS_PREFIX}{}", crate::new_token()))?;
+        Ok(object.write(Vec::from_iter(vouchers).join("\n").into())?)
+    }
+
+    /// Makes the objects appear in place of the `old` ones, and then `_SUCCESS`, whose first line is
+    /// random.
     fn complete(
         &self,
         claim: &Claim,
         first: &BTreeSet<String>,
+        old: &BTreeMap<String, ObjectInfo>,
         success: MultipartUpload,
     ) -> Result<()> {
-        let complete = |(name, Upload { object, id, etags }): (&String, &Upload)| {
-            object.complete_upload(id, etags.values().cloned().collect())?;
-            Ok(voucher(name, &object.info()?) + "\n")
+        let has_tags = self.scratch.join(INTACT)?.tag().is_some();
+        let complete = |(name, upload): (&String, &Upload)| {
+            let etag = Some(self.complete_one(upload, &upload.etags, old.get(name))?);
+            let is_foreseen = etag == etag_of_chunks(upload.etags.values());
+            let voucher = voucher(name, etag);
+            if !is_foreseen {
+                self.write_vouchers([voucher.clone()])?;
+            }
+            if has_tags {
+                // A user need not have the right to do this.
+                let _ = upload.object.set_tag(&voucher);
+            }
+            Ok(voucher + "\n")
         };
         let mut text = crate::new_token() + "\n";
         for is_first in [true, false] {
@@ -206,8 +271,68 @@ impl S3Output {
         }
         let chunks = sluice_storage::upload(text.as_bytes(), text.len() as u64, success)?.chunks;
         self.check_turn(claim)?;
-        let Upload { object, id, .. } = &self.uploads[SUCCESS];
-        Ok(object.complete_upload(id, chunks.into_iter().map(|(_, etag)| etag).collect())?)
+        self.complete_one(&self.uploads[SUCCESS], &chunks.into_iter().collect(), None).map(drop)
+    }
+
+    /// Makes one object appear, unless someone has written under its name. Returns its ETag.
+    fn complete_one(
+        &self,
+        Upload { object, id, .. }: &Upload,
+        chunks: &BTreeMap<u32, String>,
+        old: Option<&ObjectInfo>,
+    ) -> Result<String> {
+        object.complete_upload(id, chunks.values().cloned().collect(), old).or_else(|failure| {
+            match object.find()?.and_then(|found| found.etag) {
+                // A request whose answer was lost is repeated, and then refused.
+                Some(etag) if Some(&etag) == etag_of_chunks(chunks.values()).as_ref() => {
+                    Ok(object.abort_upload(id).map(|()| etag)?)
+                }
+                Some(etag) if old.is_none_or(|old| old.etag.as_ref() != Some(&etag)) => {
+                    Err(self.refuse(&not_ours(object.url())))
+                }
+                _ => Err(failure.into()),
+            }
+        })
+    }
+
+    /// Aborts the uploads whose ids only the store knows, since their command died or got no answer.
+    /// They are empty, and have a name that a delivery has announced. Others may be a user's own.
+    fn abort_unrecorded(
+        &self,
+        claim: &Claim,
+        rivals: &BTreeMap<String, Vec<String>>,
+    ) -> Result<()> {
+        let mut open_plans = Vec::from_iter(&self.open_plans);
+        for (folder, urls) in rivals {
+            let scratch = self.prefix.join(folder)?.url();
+            let plans = format!("{scratch}/{PLAN_PREFIX}");
+            let is_open = |round| !urls.contains(&format!("{scratch}/{RECORD_PREFIX}{round}"));
+            open_plans
+                .extend(urls.iter().filter(|it| it.strip_prefix(&plans).is_some_and(is_open)));
+        }
+        let mut names = BTreeSet::new();
+        for plan in open_plans {
+            names.extend(read_record(plan)?.into_keys());
+        }
+        // That of `try_writing` has the name of a scratch folder.
+        names.insert(STAGING_PREFIX.into());
+        let base = self.prefix.url() + "/";
+        let find = |name: &String| {
+            let is_stray = |(url, id): &(String, Secret)| {
+                url.strip_prefix(&base).is_some_and(|it| it == name || is_scratch(it))
+                    && self.uploads.get(name).is_none_or(|own| own.id != *id)
+                    && matches!(Object::parse(url).and_then(|it| it.has_chunks(id)), Ok(false))
+            };
+            // A user need not have the right to list uploads.
+            let listed = self.prefix.join(name).and_then(|it| it.unfinished_uploads());
+            Vec::from_iter(listed.into_iter().flatten().filter(is_stray))
+        };
+        let strays: Vec<_> = names.par_iter().flat_map(find).collect();
+        self.check_turn(claim)?;
+        strays.par_iter().for_each(|(url, id)| {
+            let _ = Object::parse(url).and_then(|it| it.abort_upload(id));
+        });
+        Ok(())
     }
 
     fn abort_uploads(&self) -> Result<()> {
@@ -238,12 +363,9 @@ impl S3Output {
         scratch.delete([scratch.join(INTACT)?.url()])?;
         let records = format!("{}/{RECORD_PREFIX}", scratch.url());
         for url in urls.iter().filter(|url| url.starts_with(&records)) {
-            let Some((_, text)) = Object::parse(url)?.read_if_there()? else { continue };
-            let record: Record =
-                toml::from_str(&String::from_utf8_lossy(&text)).unwrap_or_default();
             let abort =
                 |(name, id): (String, _)| self.prefix.join(&name)?.abort_upload(&Secret(id));
-            record.into_par_iter().try_for_each(abort)?;
+            read_record(url)?.into_par_iter().try_for_each(abort)?;
         }
         s3_deletion::wait_for(&self.scratch, urls)?;
         Ok(scratch.delete(urls.iter().cloned())?)
@@ -251,6 +373,27 @@ impl S3Output {
 
     /// Lists the prefix, and refuses if publishing may not replace what is there.
     fn contents(&self, overwrite: bool) -> Result<Contents> {
+        let mut looks = 0;
+        loop {
+            let contents = self.list(overwrite)?;
+            let is_stranger = |(name, object): &(&String, &ObjectInfo)| {
+                let voucher = voucher(name, object.etag.clone());
+                !contents.vouchers.contains(&voucher)
+                    && Object::parse(&object.url).ok().and_then(|it| it.tag()) != Some(voucher)
+            };
+            let Some((_, stranger)) = contents.files.par_iter().find_first(is_stranger) else {
+                return Ok(contents);
+            };
+            // Another command may be publishing, and so moving the vouchers as they are read.
+            looks += 1;
+            if looks == MAX_LOOKS {
+                return Err(self.refuse(&not_ours(&stranger.url)));
+            }
+        }
+    }
+
+    /// The same, but it only reads the vouchers, and does not compare them.
+    fn list(&self, overwrite: bool) -> Result<Contents> {
         let (base, listed) = (self.prefix.url() + "/", self.prefix.list(MAX_OBJECTS)?);
         if listed.len() == MAX_OBJECTS {
             return Err(self.refuse("holds very many objects; choose another prefix"));
@@ -258,6 +401,7 @@ impl S3Output {
         // Consoles, and some servers, show a folder as an empty object.
         let folders = listed.iter().flat_map(|it| Path::new(&it.url).ancestors().skip(1));
         let (folders, mut contents) = (BTreeSet::from_iter(folders), Contents::default());
+        let mut with_vouchers = Vec::new();
         for object in
             listed.iter().filter(|it| it.bytes > 0 || !folders.contains(Path::new(&it.url)))
         {
@@ -268,21 +412,33 @@ impl S3Output {
             } else if name != top && !object.url.starts_with(&self.scratch.url()) {
                 contents.rivals.entry(top.into()).or_default().push(object.url.clone());
             }
+            if is_scratch(top) && name.starts_with(&format!("{top}/{VOUCHERS_PREFIX}")) {
+                with_vouchers.push(&object.url);
+            }
         }
         if !contents.files.is_empty() && !overwrite {
             return Err(self
                 .refuse("is not empty; choose another prefix, or pass --overwrite to replace it"));
         }
-        let vouchers = contents.files.get(SUCCESS).map_or(Ok(BTreeSet::new()), read_vouchers)?;
         contents.files.par_iter().try_for_each(|(name, object)| {
-            let is_edited = !vouchers.is_empty()
-                && name != SUCCESS
-                && !vouchers.contains(&voucher(name, object));
-            match is_edited || self.prefix.join(name)?.lacks_mark(&mark(name))? {
+            match self.prefix.join(name)?.lacks_mark(&mark(name))? {
                 true => Err(self.refuse(&not_ours(&object.url))),
                 false => Ok(()),
             }
         })?;
+        let texts = with_vouchers.into_par_iter().map(|url| read_text(url));
+        for text in texts.collect::<Result<Vec<_>>>()? {
+            contents.vouchers.extend(text.lines().map(String::from));
+        }
+        if let Some(success) = contents.files.get(SUCCESS) {
+            let text = read_text(&success.url)?;
+            let is_hash = |it: &str| it.len() >= 32 && it.bytes().all(|it| it.is_ascii_hexdigit());
+            if !text.lines().all(is_hash) {
+                return Err(self.refuse(&not_ours(&success.url)));
+            }
+            contents.vouchers.extend(text.lines().skip(1).map(String::from));
+            contents.vouchers.insert(voucher(SUCCESS, success.etag.clone()));
+        }
         Ok(contents)
     }
 
@@ -296,19 +452,20 @@ fn mark(name: &str) -> String {
     ContentHash::of(name.as_bytes()).to_string()
 }
 
-/// The line of `_SUCCESS` that stands for an object's content.
-fn voucher(name: &str, object: &ObjectInfo) -> String {
-    // Some stores quote an ETag in a header, but not in a listing.
-    let etag = object.etag.as_deref().unwrap_or_default().trim_matches('"');
+/// Says that Sluice has written the content with this ETag under this name.
+fn voucher(name: &str, etag: Option<String>) -> String {
+    let etag = etag.as_deref().unwrap_or_default().trim_matches('"');
     ContentHash::of(format!("{etag} {name}").as_bytes()).to_string()
 }
 
-/// There are none if another command has replaced `_SUCCESS` since it was listed.
-fn read_vouchers(success: &ObjectInfo) -> Result<BTreeSet<String>> {
-    let found = Object::parse(&success.url)?.read_if_there()?;
-    let (_, text) = found.filter(|it| it.0.etag == success.etag).unzip();
-    let text = String::from_utf8(text.unwrap_or_default()).unwrap_or_default();
-    Ok(text.lines().skip(1).map(String::from).collect())
+/// It is empty if another command has removed the object since it was listed.
+fn read_text(url: &str) -> Result<String> {
+    let (_, content) = Object::parse(url)?.read_if_there()?.unzip();
+    Ok(String::from_utf8_lossy(&content.unwrap_or_default()).into())
+}
+
+fn read_record(url: &str) -> Result<Record> {
+    Ok(toml::from_str(&read_text(url)?).unwrap_or_default())
 }
 
 fn is_scratch(name: &str) -> bool {
@@ -324,7 +481,13 @@ impl Drop for S3Output {
             && let Ok(fragments) = self.scratch.list(MAX_OBJECTS)
         {
             let urls = fragments.into_iter().map(|fragment| fragment.url);
-            let _ = self.scratch.delete(urls.filter(|url| s3_deletion::expiry(url).is_none()));
+            let vouchers = format!("{}/{VOUCHERS_PREFIX}", self.scratch.url());
+            let is_needed = |url: &String| {
+                s3_deletion::expiry(url).is_some()
+                    || self.open_plans.contains(url)
+                    || self.keeps_vouchers && url.starts_with(&vouchers)
+            };
+            let _ = self.scratch.delete(urls.filter(|url| !is_needed(url)));
         }
     }
 }

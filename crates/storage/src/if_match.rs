@@ -1,4 +1,5 @@
-//! What S3's library lacks: deletions that are conditional and expire, and patience with a long write.
+//! What S3's library lacks: conditions on deletions and completions, deletions that expire, some kinds
+//! of request, and patience with a long write.
 
 use crate::lease::UNDER_LEASE;
 use object_store::ClientOptions;
@@ -6,22 +7,34 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
 };
+use reqwest::StatusCode;
 use sluice_protocol::Secret;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 /// A request with a longer body may have timed out only because it was still being sent.
 const SHORT_BODY_BYTES: usize = 64 << 10;
 
 tokio::task_local! {
-    /// Holds for the deletions that this task makes.
+    /// Holds for the deletions that this task makes, and the uploads that it begins or completes.
     pub static CONDITION: Arc<Condition>;
+    /// Is sent in place of this task's HEAD request, and so has the library's settings and retries.
+    pub static SUBSTITUTE: Arc<Substitute>;
 }
 
-/// What the store checks before it deletes an object.
+/// A presigned request of a kind that the library cannot make.
+pub struct Substitute {
+    pub request: HttpRequest,
+    /// The body of its answer, once it has succeeded.
+    pub answer: Mutex<Vec<u8>>,
+}
+
+/// What the store checks before it deletes or replaces an object.
 pub struct Condition {
     /// The ETag that the object must have.
     etag: Option<String>,
+    /// Whether there must be no object yet.
+    is_new: bool,
     /// A presigned URL, which expires. It is used in place of a new signature.
     url: Option<Secret>,
     is_in_doubt: AtomicBool,
@@ -29,7 +42,11 @@ pub struct Condition {
 
 impl Condition {
     pub fn new(etag: Option<String>, url: Option<Secret>) -> Arc<Condition> {
-        Arc::new(Condition { etag, url, is_in_doubt: false.into() })
+        Arc::new(Condition { etag, is_new: false, url, is_in_doubt: false.into() })
+    }
+
+    pub fn absent() -> Arc<Condition> {
+        Arc::new(Condition { etag: None, is_new: true, url: None, is_in_doubt: false.into() })
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -44,11 +61,14 @@ impl Condition {
         if let Some(etag) = &self.etag {
             request.headers_mut().insert("if-match", etag.parse().map_err(unsent)?);
         }
+        if self.is_new {
+            request.headers_mut().insert("if-none-match", "*".parse().map_err(unsent)?);
+        }
         Ok(())
     }
 }
 
-/// Makes the usual HTTP clients, which also heed [`CONDITION`] and [`UNDER_LEASE`].
+/// Makes the usual HTTP clients, which also heed [`CONDITION`], [`SUBSTITUTE`] and [`UNDER_LEASE`].
 #[derive(Debug)]
 pub struct Connector;
 
@@ -95,17 +115,49 @@ impl Service {
             (answer, _) => answer,
         }
     }
+
+    async fn substitute(&self, substitute: &Substitute) -> Result<HttpResponse, HttpError> {
+        let answer = self.send(substitute.request.clone()).await?;
+        if answer.status() == StatusCode::NOT_IMPLEMENTED {
+            // The library would take this for an outage, and try again.
+            return Err(unsent(std::io::Error::other("the store does not offer this")));
+        }
+        if !answer.status().is_success() {
+            return Ok(answer);
+        }
+        let body = answer.into_body().bytes().await?;
+        *substitute.answer.lock().unwrap_or_else(PoisonError::into_inner) = body.into();
+        let mut head = HttpResponse::new(Vec::new().into());
+        head.headers_mut().insert("content-length", 0.into());
+        Ok(head)
+    }
 }
 
 #[async_trait::async_trait]
 impl HttpService for Service {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let Ok(substitute) = SUBSTITUTE.try_with(Arc::clone)
+            && request.method() == "HEAD"
+        {
+            return self.substitute(&substitute).await;
+        }
+        // The task's other requests are for credentials.
+        let is_of_upload = request.method() == "POST"
+            && request.uri().query().is_some_and(|query| query.starts_with("upload"));
         let condition = CONDITION.try_with(Arc::clone).ok();
-        let Some(condition) = condition.filter(|_| request.method() == "DELETE") else {
+        let Some(condition) = condition.filter(|_| request.method() == "DELETE" || is_of_upload)
+        else {
             return self.send(request).await;
         };
+        let plain = is_of_upload.then(|| request.clone());
         condition.apply(&mut request)?;
-        let answer = self.send(request).await;
+        let mut answer = self.send(request).await;
+        // Some stores have conditions for plain writes only.
+        if let Some(plain) = plain
+            && answer.as_ref().is_ok_and(|it| it.status() == StatusCode::NOT_IMPLEMENTED)
+        {
+            answer = self.send(plain).await;
+        }
         // A gateway may answer with an error of its own, and still pass the request on.
         let is_open = answer.as_ref().map_or(true, |it| it.status().is_server_error());
         condition.is_in_doubt.fetch_or(is_open, SeqCst);

@@ -14,7 +14,7 @@ mod step;
 
 pub use lease::Lease;
 pub use renderings::{RenderingKey, Renderings};
-pub use s3::{ExpiringDeletion, Object, ObjectInfo, is_s3};
+pub use s3::{ExpiringDeletion, Object, ObjectInfo, etag_of_chunks, is_s3};
 pub use sink::{UploadPlan, open_to_workers, upload};
 pub use step::{Exporter, failure_of, rendered_differently};
 

@@ -1,15 +1,19 @@
 //! Objects on S3, through calls that block and errors that hold no secrets.
 
-use crate::if_match::{CONDITION, Condition};
+use crate::if_match::{CONDITION, Condition, SUBSTITUTE, Substitute};
 use crate::{Lease, aws_settings};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use md5::{Digest, Md5};
+use object_store::client::HttpRequest;
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path as Key;
-use object_store::signer::{Method, Signer};
+use object_store::signer::{HeaderName, Method, SignedUrlOptions, Signer};
 use object_store::{
     Attribute, Attributes, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
     UpdateVersion,
 };
+use serde::Deserialize;
 use sluice_mapreduce::{Failure, Host, Result};
 use sluice_protocol::{ContentHash, Secret, StorageAccess};
 use std::collections::BTreeMap;
@@ -25,6 +29,10 @@ const MAX_CACHED_BUCKETS: usize = 64;
 
 /// The metadata by which an object is known to have been delivered by Sluice.
 const MARK: Attribute = Attribute::Metadata(std::borrow::Cow::Borrowed("sluice"));
+/// The tag that Sluice gives to an object once it is complete.
+const TAG: &str = "sluice";
+/// How long a presigned request may be sent, unless it is meant to expire.
+const SIGNATURE_LIFE: Duration = Duration::from_secs(3600);
 
 /// S3, or in tests a stand-in.
 trait Bucket: ObjectStore + MultipartStore {
@@ -257,6 +265,20 @@ impl Object {
         })
     }
 
+    /// The value of Sluice's tag, or an empty one. There is none if the store does not tell of tags.
+    pub fn tag(&self) -> Option<String> {
+        let tags = self.ask_for_listing(&[("tagging", "")]).ok()?.tag_set?.tag;
+        Some(tags.into_iter().find(|it| it.key == TAG).map(|it| it.value).unwrap_or_default())
+    }
+
+    /// Gives the object Sluice's tag, with a value of letters and digits. A store that knows nothing
+    /// of tags may take this for a write, so see first that [`Object::tag`] works there.
+    pub fn set_tag(&self, value: &str) -> Result<()> {
+        let tag = format!("<Tag><Key>{TAG}</Key><Value>{value}</Value></Tag>");
+        let body = format!("<Tagging><TagSet>{tag}</TagSet></Tagging>");
+        self.ask(&[("tagging", "")], Some(body)).map(drop)
+    }
+
     /// Writes the object, empty, and returns a time that the store's own clock has reached.
     pub fn touch(&self) -> Result<SystemTime> {
         self.write(Vec::new())?;
@@ -296,13 +318,15 @@ impl Object {
     }
 
     /// Begins a multipart upload, of which nothing is visible before it is completed. The object
-    /// will have this `mark` among its metadata.
-    pub fn begin_upload(&self, mark: &str) -> Result<Secret> {
+    /// will have this `mark` among its metadata. Also returns whether a try went unanswered, and so
+    /// may have begun another.
+    pub fn begin_upload(&self, mark: &str) -> Result<(Secret, bool)> {
         let options = Attributes::from_iter([(MARK, mark.to_owned())]).into();
         self.call(async |Object { store, key, .. }| {
-            store.create_multipart_opts(&key, options).await
+            let tries = Condition::new(None, None);
+            let id = CONDITION.scope(tries.clone(), store.create_multipart_opts(&key, options));
+            Ok((Secret(id.await?), tries.is_in_doubt()))
         })
-        .map(Secret)
     }
 
     /// Writes one chunk of an upload, and returns its ETag. Chunks are numbered from 0.
@@ -313,13 +337,34 @@ impl Object {
         })
     }
 
-    /// Makes the object appear, with the chunks that have these ETags.
-    pub fn complete_upload(&self, upload: &Secret, etags: Vec<String>) -> Result<()> {
+    /// Makes the object appear, with the chunks that have these ETags, and returns its own. S3 refuses
+    /// if the name stands for anything but the `old` object by then.
+    pub fn complete_upload(
+        &self,
+        upload: &Secret,
+        etags: Vec<String>,
+        old: Option<&ObjectInfo>,
+    ) -> Result<String> {
         let id = upload.0.clone();
         let chunks = etags.into_iter().map(|content_id| PartId { content_id }).collect();
+        let condition = old.map_or(Condition::absent(), |it| Condition::new(it.etag.clone(), None));
         self.call(async move |Object { store, key, .. }| {
-            store.complete_multipart(&key, &id, chunks).await.map(drop)
+            let made = CONDITION.scope(condition, store.complete_multipart(&key, &id, chunks));
+            Ok(quoted(&made.await?.e_tag.unwrap_or_default()))
         })
+    }
+
+    /// The URLs and the ids of the first unfinished uploads whose names begin with this one.
+    pub fn unfinished_uploads(&self) -> Result<Vec<(String, Secret)>> {
+        let bucket = Object { key: Key::default(), ..self.clone() };
+        let listing = bucket.ask_for_listing(&[("prefix", self.key.as_ref()), ("uploads", "")])?;
+        let describe = |it: Listing| (bucket.url() + &it.key, Secret(it.upload_id));
+        Ok(listing.upload.into_iter().map(describe).collect())
+    }
+
+    /// Whether any chunk of this upload has been written.
+    pub fn has_chunks(&self, upload: &Secret) -> Result<bool> {
+        Ok(!self.ask_for_listing(&[("uploadId", &upload.0)])?.part.is_empty())
     }
 
     /// Discards an upload and its chunks, unless it has been completed or discarded.
@@ -335,9 +380,34 @@ impl Object {
 
     fn describe(&self, found: ObjectMeta) -> ObjectInfo {
         let url = format!("{SCHEME}{}/{}", self.bucket, found.location);
-        // Some servers quote the tag in a listing and not in a header, or the other way round.
-        let etag = found.e_tag.map(|etag| format!("\"{}\"", etag.trim_matches('"')));
-        ObjectInfo { url, bytes: found.size, etag }
+        ObjectInfo { url, bytes: found.size, etag: found.e_tag.as_deref().map(quoted) }
+    }
+
+    /// Makes a request that the library lacks. One with a body is a PUT, and any other a GET.
+    fn ask(&self, query: &[(&str, &str)], body: Option<String>) -> Result<Vec<u8>> {
+        let mut options = SignedUrlOptions::new().with_query(query.iter().copied());
+        let invalid = |why: &dyn ToString| Error::NotSupported { source: why.to_string().into() };
+        self.call(async move |Object { store, key, .. }| {
+            let mut request = HttpRequest::new(body.clone().unwrap_or_default().into());
+            if let Some(body) = body {
+                let hash = BASE64_STANDARD.encode(Md5::digest(body));
+                let hash = hash.parse().map_err(|error| invalid(&error))?;
+                options = options.with_signed_header(HeaderName::from_static("content-md5"), hash);
+                *request.method_mut() = Method::PUT;
+                *request.headers_mut() = options.signed_headers.clone();
+            }
+            let (signer, method) = (signer_of(&*store)?, request.method().clone());
+            let url = signer.signed_url_opts(method, &key, SIGNATURE_LIFE, &options).await?;
+            *request.uri_mut() = url.as_str().parse().map_err(|error| invalid(&error))?;
+            let substitute = Arc::new(Substitute { request, answer: Mutex::default() });
+            SUBSTITUTE.scope(substitute.clone(), store.head(&key)).await?;
+            Ok(substitute.answer.lock().unwrap_or_else(PoisonError::into_inner).clone())
+        })
+    }
+
+    fn ask_for_listing(&self, query: &[(&str, &str)]) -> Result<Listing> {
+        let unread = |_| Failure::Fatal(format!("{}: S3's answer is no listing", self.url()));
+        quick_xml::de::from_reader(&*self.ask(query, None)?).map_err(unread)
     }
 
     fn call<T: Send + 'static, F>(&self, request: impl FnOnce(Object) -> F) -> Result<T>
@@ -377,8 +447,7 @@ impl ExpiringDeletion {
     pub fn sign(seen: &ObjectInfo, life: Duration) -> Result<ExpiringDeletion> {
         let (object, before) = (Object::parse(&seen.url)?, SystemTime::now());
         let url = object.call(async move |Object { store, key, .. }| {
-            let lacking = || Error::NotSupported { source: "it signs no requests".into() };
-            store.signer().ok_or_else(lacking)?.signed_url(Method::DELETE, &key, life).await
+            signer_of(&*store)?.signed_url(Method::DELETE, &key, life).await
         })?;
         let condition = Condition::new(seen.etag.clone(), Some(Secret(url.into())));
         Ok(ExpiringDeletion { object, condition, expires: SystemTime::now().max(before) + life })
@@ -393,6 +462,38 @@ impl ExpiringDeletion {
     pub fn is_in_doubt(&self) -> bool {
         self.condition.is_in_doubt()
     }
+}
+
+/// The ETag that S3 gives to an object whose chunks have these ETags. Some stores give another.
+pub fn etag_of_chunks<'a>(etags: impl ExactSizeIterator<Item = &'a String>) -> Option<String> {
+    let (count, mut hasher) = (etags.len(), Md5::new());
+    for etag in etags {
+        let hex = etag.split(|it: char| !it.is_ascii_hexdigit()).find(|it| it.len() == 32)?;
+        hasher.update(u128::from_str_radix(hex, 16).ok()?.to_be_bytes());
+    }
+    Some(quoted(&format!("{:x}-{count}", hasher.finalize())))
+}
+
+/// Some servers quote an ETag in a listing and not in a header, or the other way round.
+fn quoted(etag: &str) -> String {
+    format!("\"{}\"", etag.trim_matches('"'))
+}
+
+fn signer_of(store: &dyn Bucket) -> object_store::Result<&dyn Signer> {
+    store.signer().ok_or_else(|| Error::NotSupported { source: "it signs no requests".into() })
+}
+
+/// What Sluice needs of an answer that lists uploads, the chunks of one, or an object's tags.
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct Listing {
+    upload: Vec<Listing>,
+    part: Vec<Listing>,
+    tag_set: Option<Box<Listing>>,
+    tag: Vec<Listing>,
+    key: String,
+    upload_id: String,
+    value: String,
 }
 
 fn explain(url: &str, error: &Error) -> Failure {

@@ -407,7 +407,7 @@ mod tests {
         crate::s3::bucket_in_memory(bucket);
         let url = format!("s3://{bucket}/out/file");
         let upload = MultipartUpload {
-            id: Object::parse(&url).unwrap().begin_upload("").unwrap(),
+            id: Object::parse(&url).unwrap().begin_upload("").unwrap().0,
             url,
             scratch: format!("s3://{bucket}/out/.sluice-x"),
             key: Secret("Ada's".into()),
@@ -451,7 +451,7 @@ mod tests {
 
         let (_, etag) = write(&host, &of_ada, chunk_after(fragment), "!").unwrap().chunks.remove(0);
         let file = Object::parse(&of_ada.url).unwrap();
-        file.complete_upload(&of_ada.id, vec![etag]).unwrap();
+        file.complete_upload(&of_ada.id, vec![etag], None).unwrap();
         assert_eq!(file.read(None, None).unwrap(), b"hers!");
     }
 
@@ -545,7 +545,9 @@ mod tests {
         chunks.sort();
         assert_eq!(chunks.len(), file.len().div_ceil(chunk));
         let object = Object::parse(&upload.url).unwrap();
-        object.complete_upload(&upload.id, chunks.into_iter().map(|it| it.1).collect()).unwrap();
+        object
+            .complete_upload(&upload.id, chunks.into_iter().map(|it| it.1).collect(), None)
+            .unwrap();
         assert!(object.read(None, None).unwrap() == file);
     }
 

@@ -245,3 +245,37 @@ fn overwrite_spares_an_output_that_became_input_while_the_next_was_on_its_way() 
         sandbox.ok(&format!("cancel {job}"));
     }
 }
+
+#[test]
+fn overwrite_keeps_a_file_that_is_still_open_or_mapped_for_writing() {
+    let sandbox = Sandbox::new();
+    sandbox.shell("echo old >old; echo new >new");
+    sandbox.write(
+        "edit.py",
+        r#"
+import ctypes, mmap, os, subprocess, sys
+file = os.open("out/part-00000.tsv", os.O_RDONLY if sys.argv[1] == "read" else os.O_RDWR)
+if sys.argv[1] == "map":
+    map_file = ctypes.CDLL(None).mmap
+    map_file.restype = ctypes.c_void_p
+    page = map_file(None, ctypes.c_size_t(3), mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0))
+    os.close(file)
+subprocess.run("sluice run wordcount -o out --overwrite new 2>&1", shell=True, check=True)
+if sys.argv[1] == "map": ctypes.memmove(page, b"own", 3)
+if sys.argv[1] == "write": os.write(file, b"own")
+"#,
+    );
+    for way in ["write", "map", "read"] {
+        sandbox.ok("run wordcount -o out --overwrite old");
+        let said = sandbox.shell(&format!("python3 edit.py {way}"));
+        assert_eq!(sandbox.parts("out"), b"new\t1\n");
+        let mut kept = sandbox.names(".");
+        kept.retain(|name| name.starts_with("out.") || name.starts_with('.'));
+        assert_eq!(kept.len(), usize::from(way != "read"), "{way}: {kept:?}");
+        for folder in kept {
+            assert!(said.contains(&folder), "{said}");
+            assert_eq!(sandbox.parts(&folder), b"own\t1\n");
+            fs::remove_dir_all(sandbox.path(&folder)).unwrap();
+        }
+    }
+}

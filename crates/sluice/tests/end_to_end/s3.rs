@@ -4,9 +4,10 @@ use crate::sandbox::{Running, Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
 use sluice_protocol::Purpose;
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Command};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -480,6 +481,232 @@ fn overwrite_spares_an_object_that_was_edited_with_its_metadata_kept() {
     );
     sandbox.fails(run, "holds s3://lab/out/part-00000.tsv");
     assert_eq!(s3(&sandbox, "s3 /out/part-00000.tsv"), "mine\t1\n");
+}
+
+/// Starts a command, and returns when its request with these words is held up. The requests go on when
+/// the sender is dropped.
+fn held_at(
+    sandbox: &mut Sandbox,
+    server: &Server,
+    command: &str,
+    words: [&str; 2],
+) -> (Running, mpsc::Sender<()>) {
+    let (port, stalled, resume) = stalling(server.ports[6], words.map(String::from));
+    sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{port}"));
+    let running = sandbox.start(command);
+    sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{}", server.ports[6]));
+    stalled.recv_timeout(sandbox.timeout).unwrap();
+    (running, resume)
+}
+
+/// Sends the sandbox's requests, which must be text, to `answer`. That can ask the server for its own.
+fn gateway(
+    sandbox: &mut Sandbox,
+    server: &Server,
+    answer: impl Fn(&str, &dyn Fn() -> String) -> String + Send + Sync + 'static,
+) {
+    let (listener, port) = (TcpListener::bind("127.0.0.1:0").unwrap(), server.ports[6]);
+    sandbox.set("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
+    let serve = Arc::new(move |mut client: TcpStream| {
+        let (mut reader, mut request) = (BufReader::new(&client), String::new());
+        while reader.read_line(&mut request)? > 2 {}
+        let length = request.to_lowercase();
+        let length = length.lines().find_map(|it| it.strip_prefix("content-length: "));
+        reader.take(length.map_or(0, |it| it.parse().unwrap())).read_to_string(&mut request)?;
+        let pass_on = || {
+            let mut server = TcpStream::connect(("127.0.0.1", port)).unwrap();
+            let last = request.replacen("\r\n", "\r\nConnection: close\r\n", 1);
+            server.write_all(last.as_bytes()).unwrap();
+            std::io::read_to_string(server).unwrap()
+        };
+        client.write_all(answer(&request, &pass_on).as_bytes())
+    });
+    thread::spawn(move || {
+        for (client, serve) in listener.incoming().flatten().zip(std::iter::repeat(serve)) {
+            thread::spawn(move || serve(client));
+        }
+    });
+}
+
+fn bare_answer(status: &str) -> String {
+    format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+}
+
+/// Writes an object anew, as a tool that mounts a bucket does, with the metadata and tags that it had.
+fn edit_object(sandbox: &Sandbox, name: &str) {
+    let script = format!(
+        r#"mark=$(s3 /{name} -I | grep -i ^x-amz-meta | tr -d '\r') || mark=by:hand
+        tags=$(s3 '/{name}?tagging=') || true
+        echo mine >mine; s3 /{name} -T mine -H "${{mark,,}}"
+        [[ $tags != *'<Tag>'* ]] || s3 '/{name}?tagging=' -X PUT -H content-type:text/xml -d "$tags"
+        "#
+    );
+    s3(sandbox, &script);
+}
+
+#[test]
+fn overwrite_spares_an_object_that_is_written_after_its_last_look() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.shell("echo old >old; echo new >new; head -c 1000 /dev/zero >records");
+    let scenes = [
+        ("replaced", "wordcount new", "POST", "part-00000.tsv", "?uploadId"),
+        ("added", "wordcount new", "POST", "part-00000.tsv", "?uploadId"),
+        ("deleted", "sort records", "DELETE", "part-00000.tsv", "?"),
+        ("success", "wordcount new", "POST", "_SUCCESS", "?uploadId"),
+    ];
+    for (prefix, job, method, file, query) in scenes {
+        let (run, name) = (format!("--overwrite -o s3://lab/{prefix}"), format!("{prefix}/{file}"));
+        if prefix != "added" {
+            sandbox.ok(&format!("run wordcount old {run}"));
+        }
+        let words = [method, &format!("/{name}{query}")];
+        let (mut held, resume) = held_at(&mut sandbox, &server, &format!("run {job} {run}"), words);
+        edit_object(&sandbox, &name);
+        drop(resume);
+        let answer = held.ends();
+        assert!(
+            answer["error"].to_string().contains(&format!("holds s3://lab/{name}")),
+            "{answer}"
+        );
+        assert_eq!(s3(&sandbox, &format!("s3 /{name}")), "mine\n");
+        s3(&sandbox, &format!("s3 /{name} -X DELETE"));
+        sandbox.ok(&format!("run wordcount new {run}"));
+        assert_eq!(keys(&sandbox, prefix).len(), 2);
+    }
+}
+
+#[test]
+fn without_a_success_only_objects_that_sluice_has_written_are_replaced() {
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    sandbox.shell("echo word >text");
+    let run = "run wordcount text --overwrite -o s3://lab/out";
+    // A workflow manager removes the object that it looks for, before it runs a step again.
+    for _ in 0..2 {
+        sandbox.ok(run);
+        s3(&sandbox, "s3 /out/_SUCCESS -X DELETE");
+    }
+    edit_object(&sandbox, "out/part-00000.tsv");
+    sandbox.fails(run, "holds s3://lab/out/part-00000.tsv");
+    assert_eq!(s3(&sandbox, "s3 /out/part-00000.tsv; s3 /out/part-00000.tsv -X DELETE"), "mine\n");
+    sandbox.ok(run);
+    edit_object(&sandbox, "out/_SUCCESS");
+    sandbox.fails(run, "holds s3://lab/out/_SUCCESS");
+}
+
+#[test]
+fn what_killed_deliveries_leave_is_replaced_unless_it_is_edited() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    let part = "out/part-00000.tsv";
+    let run = |word: &str| format!("run wordcount {word} --overwrite -o s3://lab/out");
+    sandbox.shell("for word in a b c d; do echo $word >$word; done");
+    sandbox.ok(&run("a"));
+    // Two are killed before the old object is replaced, and the third before it has tagged the new one.
+    let words = ["POST", "part-00000.tsv?uploadId"];
+    let (killed, _never_resumed) = held_at(&mut sandbox, &server, &run("b"), words);
+    drop(killed);
+    s3(&sandbox, &format!("s3 /out/_PUBLISHING -X DELETE; s3 '/{part}?tagging=' -X DELETE"));
+    let (killed, _nor_this) = held_at(&mut sandbox, &server, &run("c"), words);
+    drop(killed);
+    s3(&sandbox, "s3 /out/_PUBLISHING -X DELETE");
+    let (killed, _never_tagged) = held_at(&mut sandbox, &server, &run("d"), ["PUT", "?tagging"]);
+    drop(killed);
+    assert_eq!(s3(&sandbox, &format!("s3 /out/_PUBLISHING -X DELETE; s3 /{part}")), "d\t1\n");
+    sandbox.ok(&run("a"));
+    assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", part]);
+
+    let (killed, _never_done) =
+        held_at(&mut sandbox, &server, &run("b"), ["POST", "_SUCCESS?uploadId"]);
+    drop(killed);
+    edit_object(&sandbox, part);
+    sandbox.fails(&run("a"), "holds s3://lab/out/part-00000.tsv");
+}
+
+#[test]
+fn the_winner_aborts_uploads_that_were_never_recorded_and_none_of_a_users() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.shell("echo word >text");
+    let run = "run wordcount text -o s3://lab/out";
+    let _never_resumed = [["PUT", "/uploads-"], ["DELETE", "uploadId"]]
+        .map(|words| held_at(&mut sandbox, &server, run, words).1);
+    s3(
+        &sandbox,
+        r#"s3 '/out/part-00000.tsv.mine?uploads=' -X POST
+        id=$(s3 '/out/part-00000.tsv?uploads=' -X POST | grep -oP '(?<=<UploadId>)[^<]*')
+        s3 "/out/part-00000.tsv?partNumber=1&uploadId=$id" -T text"#,
+    );
+    assert_eq!(keys(&sandbox, "no-such-object").len(), 4);
+    sandbox.ok(run);
+    let mut left = keys(&sandbox, "no-such-object");
+    left.sort();
+    assert_eq!(left, ["out/part-00000.tsv", "out/part-00000.tsv.mine"]);
+}
+
+#[test]
+fn a_delivery_whose_answers_are_lost_succeeds_and_leaves_no_upload() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.shell("echo word >text");
+    let requests = ["tsv?uploads", "tsv?uploadId", "_SUCCESS?uploads", "_SUCCESS?uploadId"];
+    let lost = Arc::new(requests.map(|words| (words, AtomicBool::new(false))));
+    let to_lose = lost.clone();
+    gateway(&mut sandbox, &server, move |request, pass_on| {
+        let (answer, is_post) = (pass_on(), request.starts_with("POST"));
+        match to_lose.iter().any(|it| is_post && request.contains(it.0) && !it.1.swap(true, SeqCst))
+        {
+            true => bare_answer("504 Gateway Timeout"),
+            false => answer,
+        }
+    });
+    sandbox.ok("run wordcount text -o s3://lab/out");
+    assert!(lost.iter().all(|it| it.1.load(SeqCst)));
+    assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
+}
+
+#[test]
+fn the_upload_of_a_delivery_that_failed_to_learn_its_id_is_aborted_by_the_next() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.shell("echo word >text");
+    gateway(&mut sandbox, &server, |request, pass_on| match pass_on() {
+        _ if request.contains("tsv?uploads") => bare_answer("400 Bad Request"),
+        answer => answer,
+    });
+    let run = "run wordcount text -o s3://lab/out";
+    sandbox.fails(run, "part-00000.tsv");
+    sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{}", server.ports[6]));
+    sandbox.ok(run);
+    assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
+}
+
+#[test]
+fn overwrite_works_on_a_store_that_lists_etags_without_quotes_and_offers_less() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.shell("echo old >old; echo new >new; printf '%0100d' 0 >records");
+    gateway(&mut sandbox, &server, |request, pass_on| {
+        let line = request.lines().next().unwrap_or_default();
+        let has_condition = request.contains("if-match:") || request.contains("if-none-match:");
+        let lists_uploads = line.starts_with("GET") && line.contains("uploads=&");
+        if line.contains("tagging") || lists_uploads || line.starts_with("POST") && has_condition {
+            return bare_answer("501 Not Implemented");
+        }
+        match line.contains("list-type") {
+            true => pass_on()
+                .replace("<ETag>&#34;", "     <ETag>")
+                .replace("&#34;</ETag>", "</ETag>     "),
+            false => pass_on(),
+        }
+    });
+    for job in ["sort records", "wordcount old", "wordcount new"] {
+        sandbox.ok(&format!("run {job} --overwrite -o s3://lab/out"));
+    }
+    assert!(!s3(&sandbox, "s3 '?list-type=2'").contains("&#34;"));
+    assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
+    assert_eq!(s3(&sandbox, "s3 /out/part-00000.tsv"), "new\t1\n");
 }
 
 #[test]
