@@ -6,12 +6,13 @@ Paths are below `crates/`.
 
 | where | what it destroys | why that is Sluice's own |
 |---|---|---|
-| `client/src/destination.rs`, publishing | the folder at `-o` | It is empty, or every file has its mark and none is input. That is checked again after the exchange. |
+| `client/src/destination.rs`, publishing | the folder at `-o` | It is empty, or every file has its mark and none is input. That is checked again after the exchange, and for each file as it is deleted (`marks.rs`), which must then have no writer. |
 | `client/src/destination.rs`, dropping | the hidden folder | It was made under a new name. It is kept if it has come to hold a user's file. |
 | `client/src/{delivery,export,download}.rs`, `mapreduce/src/{output,run}.rs`, `mapreduce/src/local/` | parts, runs and indexes | They lie in that hidden folder, or in a job's folder on a worker. |
 | `client/src/attachments.rs`, `jobs/src/stream/shipped.rs` | options and shipped files | They lie in a new private folder. |
 | `client/src/s3_input.rs` | a cached copy of the wrong length | Its folder is named by a hash, below `sluice/s3` in the cache. |
-| `client/src/s3_output.rs` | objects under the prefix | Each has its mark, and is deleted by its ETag, in a request that expires (`s3_deletion.rs`). Scratch folders have names of 128 random bits. |
+| `client/src/s3_output.rs` | objects under the prefix | Each has its mark and a voucher for its ETag. It is replaced by that ETag, or deleted by it, in a request that expires (`s3_deletion.rs`). Scratch folders have names of 128 random bits. |
+| `client/src/s3_output.rs` | unfinished uploads | A delivery has recorded the id, or has announced the name and the upload is empty. |
 | `client/src/s3_claim.rs` | `_PUBLISHING` | It is changed only by its ETag: by its holder, or with `--overwrite` after a minute without renewal. |
 | `storage/src/sink.rs` | ranges of a staged file, and fragments | The client made the file under a secret name, or put a ticket for the upload. |
 | `storage/src/renderings.rs` | renderings | This process made them under new names. |

@@ -390,13 +390,23 @@ impl StagingFolder {
         // This is for a command that is killed. It also keeps a delivery to the folder above from
         // taking this one for a leftover.
         let note = "This folder may hold a user's own files. Look into it before you remove it.\n";
-        fs::write(self.root.join("README"), note).map_err(at(path))?;
+        let _ = fs::write(self.root.join("README"), note);
+        let output = File::open(self.folder()).map_err(at(path))?;
         self.exchange(path).map_err(at(path))?;
+        self.settle(path, &output)
+    }
+
+    /// Undoes the exchange that has put `output` at `path` if need be, and deletes the other folder.
+    fn settle(&mut self, path: &Path, output: &File) -> Result<()> {
         // A file may have been added or edited since the last check.
         let checked = self.destination.check_marks(marks::first_unmarked(&self.folder()));
-        if checked.is_err()
-            && let Err(error) = self.exchange(path)
-        {
+        // That takes time. If another command has published meanwhile, its output must stay.
+        let inode = |found: io::Result<fs::Metadata>| found.ok().map(|it| it.ino());
+        let is_in_place = inode(output.metadata()) == inode(path.symlink_metadata());
+        let checked = if is_in_place { checked } else { Ok(()) };
+        let undone = if checked.is_err() { self.exchange(path) } else { Ok(()) };
+        // A power cut must not bring back a folder whose files have been deleted.
+        if let Err(error) = undone.and_then(|()| File::open(path.with_file_name(""))?.sync_all()) {
             self.is_kept = true;
             return Err(at(&self.folder())(error));
         }
@@ -567,6 +577,23 @@ mod tests {
         drop(staging);
         assert!(refusal.contains("out/before") && names(&path) == ["before"]);
         assert_eq!(names(refusal.split_once("is kept in ").unwrap().1.as_ref()), ["during"]);
+    }
+
+    #[tokio::test]
+    async fn an_exchange_is_not_undone_once_another_command_has_published() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("out");
+        let stage = async || Destination::new(&path, true).await.unwrap().stage().unwrap();
+        let mut first = stage().await;
+        fs::create_dir(&path).and_then(|()| fs::write(path.join("notes"), "")).unwrap();
+        let output = File::open(first.folder()).unwrap();
+        first.exchange(&path).unwrap();
+        publish(stage().await, "second").await.unwrap();
+        first.settle(&path, &output).unwrap();
+        drop(first);
+        assert_eq!(names(&path), ["second"]);
+        let kept = names(parent.path()).into_iter().find(|name| name.starts_with("out.kept-"));
+        assert_eq!(names(&parent.path().join(kept.unwrap())), ["notes"]);
     }
 
     #[tokio::test]
