@@ -160,6 +160,71 @@ Two more lines of the documents have become weaker. They were read, and not prob
 analyst holds, where it was several seconds (L13). And the gaps in P4 now name a dead or silent sender alone, where they named two paused ends, or a port under
 a tenth of its rate (B4, T1, T2). The README lists those gaps as known issues.
 
+## The repeats on ba68945f
+
+The product code of commit ba68945f, "Hold the ports of the tests' S3 server until it listens, and record the model's hour", was checked twice. With the seeds
+130001 to 130009, **all nine runs held,** with 1,129 fault commands, 1,398 jobs, 3,597 folders compared and 44,084 transfers. 18 cuts of the power lost nothing of
+188 confirmations.
+
+An independent check then made each run once on that commit, with the seed 140001 and the same limits, on a busy machine. **All nine held.** The recounted
+peak was never above the three slots.
+
+| Run | Seed | Fault commands | Of those, under load | Calls | Jobs | Folders compared | Transfers | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| `rollback` | 140002 | 228 | 204 | 2,009 | 226 | 422 | 4,666 | held |
+| `restore`, five schedulers | 140003 | 265 | 229 | 2,358 | 274 | 512 | 4,686 | held |
+| `plain` | 140004 | 257 | 252 | 1,701 | 198 | 545 | 7,029 | held |
+| `nightly` | 140005 | 252 | 248 | 1,873 | 194 | 464 | 5,435 | held |
+| `waves` | 140006 | 44 | 36 | 3,052 | 12 | 28 | 1,647 | held |
+| `delivery` | 140007 | 85 | 37 | 282 | 15 | 33 | 730 | held |
+| `disk` | 140008 | 12 | 5 | 2,346 | 292 | 992 | 10,673 | held |
+| `partition` | 140009 | 12 | 8 | 2,307 | 285 | 885 | 9,842 | held |
+| Total | | 1,155 | 1,019 | 15,928 | 1,496 | 3,881 | 44,708 | |
+
+In the ninth run, 18 cuts of the power (seed 140010) lost nothing of 192 confirmations.
+
+### Probes by hand
+
+**Four cases broke a promise on that commit,** and none was among the README's known issues.
+
+| promise | case |
+|---|---|
+| D7, D9, B1 | A worker was still `draining`, since it had the last copy of an adopted file, and then went down. `data adopt` and `run --adopt` took it for retired. The job committed without its files, with status 0, and nothing named it. |
+| X7, X9 | After a restore, the only worker to join was one that had been down at a revocation. The revoked analyst downloaded a data set. |
+| X6 | An operator unshared a folder, and removed the data set that an analyst had adopted from it. A restore repeated only the unsharing, and her job read those files again. |
+| B5, L3 | A leader whose limit on open files had been lowered could accept no connection. It kept its peers and its workers, and led on. For 90 s no command was served. |
+
+Four lesser ones were seen too:
+
+- Of two machines with one worker's name, the second is refused. If `--expect-workers` is met without it, an adoption leaves out its files without a word (D7).
+- A monitor sees the standard error of a failed `stream` job in its status, and so any data that the program printed there (X14).
+- A file that has content but states a length of 0, as those in `/proc` do, is uploaded and counted as empty (D1).
+- A `data put` that e0185c3 had made, and whose data set it had then edited, is refused when it is repeated after the upgrade (J7). Nothing changes.
+
+These held. Each is one way in, and no proof.
+
+| promises | case |
+|---|---|
+| B3, D1, D2, D3, D13, S2, S3, S10 | Two runs of 425 uploads, edits and jobs in all, with 38 faults, among them restarts of the whole cluster. Meanwhile an operator drained workers, changed the slots, took backups, and purged 1,729 times. Then three of six workers were emptied, first one and then two at once. |
+| A2, A4, A5, R1, R2, R4, T1, T7 | Two runs in the lab with 110 faults, and random options of `variants` over a changing mixture of BAM, CRAM and SAM. All 737 outputs equalled one machine's; 687 had reused pileups, and 239 a base. Ten more commands ended with the same error status as on one machine. The meter's peak was the three slots. |
+| A12 | 75 random pieces equalled the rows and columns of the whole, and the indexes found their rows. |
+| A6, A9, A10, J3, R3, X6, X12 | Objects on S3 were changed under a job, between jobs and under a token, and keys had odd characters or `..`. |
+| B7, L4, L10, S6 | A running worker's disk was unmounted, emptied or out of inodes, or its files were cut short. Disks were swapped, workers renamed, and the program replaced. A scheduler's log was spoilt in five ways. |
+| X4 to X9, X13, X14 | Links were moved under queued jobs in 16 ways. Groups, folders and outputs were unshared under jobs and before restores, and credentials expired under a waiting command. |
+| S1, S5, S7, S8, D10, D13 | Both holders were drained, also across elections. Three backups were restored out of order, and one was taken during an upload. An output expired while a queued job needed it. |
+| E2, E5, J8, O1, O3 | Options had extreme numbers, signals came early or in a failover, and the output's disk was full. |
+
+### A cluster of e0185c3
+
+The old program made a cluster of four workers and three schedulers. It had 20 data sets and outputs, with edits, three kinds of adoption, shares, a revocation, kept pileups,
+two running jobs, two queued ones and a backup. It was killed and started with ba68945f, and then restored from the old backup, with the workers' old disks.
+
+Both times the data sets, shares, slots and audit log were listed as before, and the revoked credential was refused. The uploads and 13 outputs were read back unchanged,
+whether the workers or the client wrote them. **No old pileup or base was used,** and new counts equalled the old ones. One old job could not be repeated, since its
+sites are not shifted left, which `--genotypes` now refuses. From the old disks, the unfinished `stream` and `wordcount` jobs ended rightly. The `variants` job, whose
+revision no worker has any more, was still unfinished after 90 s, and its `--input-timeout` was not waited for. From the backup all four failed, and said why.
+The old client could fetch the new outputs, and do all else that was tried but run `variants`.
+
 ## What these runs do not show
 
 They judge only the promises for which the list names "the check" or "the power cuts". The others rest on the project's own tests, and
