@@ -3,6 +3,7 @@
 //! would fall too.
 
 mod divisions;
+mod extremes;
 mod last_copy;
 mod outsider;
 mod privacy;

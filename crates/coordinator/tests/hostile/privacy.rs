@@ -7,7 +7,7 @@ use sluice_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-const OPERATOR: SessionId = SessionId(9);
+pub const OPERATOR: SessionId = SessionId(9);
 pub const GENOME: BlobId = BlobId(500);
 const OPTIONS: BlobId = BlobId(501);
 const PART: BlobId = BlobId(502);
@@ -318,7 +318,7 @@ fn knowing_the_hash_of_anothers_reference_lets_nobody_read_or_replace_it() {
 }
 
 /// An export of job 1's only part.
-fn export(destination: Option<&str>, steps: Vec<ExportStep>) -> Export {
+pub fn export(destination: Option<&str>, steps: Vec<ExportStep>) -> Export {
     Export {
         dataset: "job-1".into(),
         destination: destination.map(String::from),
@@ -330,7 +330,7 @@ fn export(destination: Option<&str>, steps: Vec<ExportStep>) -> Export {
     }
 }
 
-fn delivery(destination: Option<&str>, file: &str) -> Request {
+pub fn delivery(destination: Option<&str>, file: &str) -> Request {
     let target = Target::File(Secret(file.into()));
     Request::Export(export(
         destination,
