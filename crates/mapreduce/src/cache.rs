@@ -96,6 +96,8 @@ impl Cache {
 
     /// Adds what `make` writes, and returns its hash and the open file.
     pub fn insert(&self, make: Make<'_>) -> Result<(ContentHash, File)> {
+        // Someone may have removed the folder to make room.
+        Cache::open(&self.0).map_err(disk(&self.0))?;
         let draft =
             tempfile::NamedTempFile::with_prefix_in(DRAFT, &self.0).map_err(disk(&self.0))?;
         let writer = HashingWriter { file: draft.as_file(), hasher: ContentHasher::default() };

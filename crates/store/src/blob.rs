@@ -25,7 +25,12 @@ impl Draft {
     /// Creates an empty file for the blob `id`.
     pub fn create(store: &Store, id: BlobId) -> Result<Draft, Failure> {
         store.check_room(0)?;
-        let file = tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(store.folder());
+        let create =
+            || tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(store.folder());
+        let file = create().or_else(|error| match error.kind() {
+            std::io::ErrorKind::NotFound => store.begin_anew().and_then(|()| create()),
+            _ => Err(error),
+        });
         Ok(Draft { store: store.clone(), id, file: file.map_err(|error| store.failing(error))? })
     }
 

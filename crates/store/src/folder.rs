@@ -14,7 +14,7 @@ const FORMAT: u32 = 1;
 const FORMAT_PREFIX: &str = "format-";
 
 /// The folders in which a worker deletes files, and the files that it replaces.
-const OWN_NAMES: [&str; 13] = [
+const OWN_NAMES: [&str; 14] = [
     "blobs",
     "scratch",
     "kept",
@@ -24,6 +24,7 @@ const OWN_NAMES: [&str; 13] = [
     "damaged",
     "mismatched",
     "lock",
+    "revoked",
     "revoked.new",
     "sluice-mounts",
     "withdrawals",
@@ -56,22 +57,28 @@ impl Folder {
             ),
             TryLockError::Error(error) => error,
         })?;
-        if !is_marked {
-            // The mark goes first, so that no crash leaves our own files without one.
-            File::create(path.join(format!("{FORMAT_PREFIX}{FORMAT}")))?.sync_all()?;
-            sync_folder(&path)?;
-        }
         let (blobs, scratch) = (path.join("blobs"), path.join("scratch"));
-        for folder in [&blobs, &scratch] {
+        let folder = Folder { path, blobs, scratch, lock };
+        folder.lay_out().map(|()| folder)
+    }
+
+    /// Makes what is missing of the mark and the folders.
+    pub fn lay_out(&self) -> io::Result<()> {
+        let mark = self.path.join(format!("{FORMAT_PREFIX}{FORMAT}"));
+        if !mark.try_exists()? {
+            // The mark goes first, so that no crash leaves our own files without one.
+            File::create(mark)?.sync_all()?;
+            sync_folder(&self.path)?;
+        }
+        for folder in [&self.blobs, &self.scratch] {
             fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         }
-        Ok(Folder { path, blobs, scratch, lock })
+        Ok(())
     }
 
     /// The cluster that the folder has joined, if any.
     pub fn cluster(&self) -> io::Result<Option<u128>> {
-        let ids = names_after(CLUSTER_PREFIX, &self.path)?;
-        Ok(ids.iter().find_map(|id| u128::from_str_radix(id, 16).ok()))
+        cluster_of(&self.path)
     }
 
     /// Makes the membership durable, and with it the folders that blobs will be put in.
@@ -116,7 +123,7 @@ fn check_format(path: &Path) -> io::Result<bool> {
     let formats = names_after(FORMAT_PREFIX, path)?;
     let problem = match formats.iter().filter_map(|format| format.parse::<u32>().ok()).max() {
         Some(FORMAT) => return Ok(true),
-        None if names_after(CLUSTER_PREFIX, path)?.is_empty() => return Ok(false),
+        None if cluster_of(path)?.is_none() => return Ok(false),
         Some(format) if format > FORMAT => format!("a newer release of Sluice, in format {format}"),
         _ => "an older release of Sluice".to_owned(),
     };
@@ -148,6 +155,21 @@ fn check_unused(path: &Path, depth: u32) -> io::Result<()> {
         path.display()
     );
     Err(io::Error::new(ErrorKind::AlreadyExists, problem))
+}
+
+fn cluster_of(path: &Path) -> io::Result<Option<u128>> {
+    Ok(names_after(CLUSTER_PREFIX, path)?.iter().find_map(|id| parse_cluster(id)))
+}
+
+fn parse_cluster(id: &str) -> Option<u128> {
+    u128::from_str_radix(id, 16).ok().filter(|_| id.len() == 32)
+}
+
+/// Whether a worker gives this name to something in its folder.
+pub fn is_workers_name(name: &str) -> bool {
+    OWN_NAMES.contains(&name)
+        || name.strip_prefix(CLUSTER_PREFIX).and_then(parse_cluster).is_some()
+        || name.strip_prefix(FORMAT_PREFIX).is_some_and(|format| format.parse::<u32>().is_ok())
 }
 
 /// What follows `prefix` in the names of a folder's entries that begin with it.
@@ -185,7 +207,8 @@ mod tests {
 
     #[test]
     fn a_folder_with_someones_files_is_refused_untouched() {
-        let others = ["withdrawals", "withdrawals.new", "chunk-hashes/draft-1", "damaged/7"];
+        let others =
+            ["revoked", "withdrawals", "withdrawals.new", "chunk-hashes/draft-1", "damaged/7"];
         for file in
             ["scratch/ada", "kept/notes", "blobs/7", "cache/x", "lock"].iter().chain(&others)
         {
@@ -206,11 +229,11 @@ mod tests {
     #[test]
     fn a_new_disk_is_taken_and_known_again_before_it_has_joined() {
         let path = tempfile::tempdir().unwrap();
-        for folder in ["lost+found", "blobs", "kept/in-use"] {
+        for folder in ["lost+found", "cluster-1", "cluster-notes", "blobs", "kept/in-use"] {
             fs::create_dir_all(path.path().join(folder)).unwrap();
         }
         fs::write(Folder::claim(path.path()).unwrap().scratch.join("left"), "").unwrap();
-        Folder::claim(path.path()).unwrap();
+        assert_eq!(Folder::claim(path.path()).unwrap().cluster().unwrap(), None);
     }
 
     /// If these bytes change after a release, so must [`FORMAT`].

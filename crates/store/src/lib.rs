@@ -25,6 +25,7 @@ mod scrub;
 mod store;
 
 pub use blob::{Blob, BlobWriter, CHECK_ROOM_EVERY_BYTES, Draft};
+pub use folder::is_workers_name;
 pub use join::{Joiner, Remains};
 pub use scrub::Scrub;
 pub use store::Store;

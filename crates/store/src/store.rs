@@ -85,6 +85,14 @@ impl Store {
         }
     }
 
+    /// Makes the folder of blobs again, which someone has removed, and stops listing what was in it.
+    pub(crate) fn begin_anew(&self) -> io::Result<()> {
+        tracing::warn!("{} has been removed, and is made again", self.folder().display());
+        self.0.folder.lay_out()?;
+        self.blobs().into_iter().for_each(|id| _ = self.note_damaged(id, None));
+        self.cluster().map_or(Ok(()), |cluster| self.0.folder.join(cluster))
+    }
+
     /// A folder for files that need not outlive the process.
     pub fn scratch(&self) -> &Path {
         &self.0.folder.scratch

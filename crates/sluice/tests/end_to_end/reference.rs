@@ -101,6 +101,15 @@ fn a_received_copy_that_is_damaged_is_sent_again() {
 }
 
 #[test]
+fn it_is_packed_or_sent_again_after_the_workers_caches_have_been_removed() {
+    let sandbox = Sandbox::new();
+    let expected = sandbox.cohort(1_000_000);
+    cluster(&sandbox, 2);
+    sandbox.shell("rm -r cluster/worker-*/{cache,small-cache}");
+    count(&sandbox, &expected);
+}
+
+#[test]
 fn a_submitted_job_does_without_a_worker_that_lacks_it() {
     let sandbox = Sandbox::new();
     let expected = sandbox.cohort(4_000_000);
