@@ -466,12 +466,14 @@ impl Leader {
     }
 
     /// Whether neither work nor data would go with this worker. Adopted files are never copied, so
-    /// the last holder of one is needed until its data set is removed.
+    /// the last holder of one is needed until its data set is removed. A copy on the same machine
+    /// would be switched off with it.
     fn is_drained(&self, worker: NodeId) -> bool {
         let cluster = &self.cluster;
         let (workers, replicas, meta) = (cluster.workers(), cluster.replicas(), cluster.meta());
         let stays = |(name, copy): &(String, PlainFile)| {
             let other = workers.find(name).filter(|id| !workers[*id].draining);
+            let other = other.filter(|id| workers[*id].machine != workers[worker].machine);
             other.is_some_and(|id| cluster.is_sure_of_copy(id, copy, worker))
         };
         let goes_with_it = |file: &DataFile| {

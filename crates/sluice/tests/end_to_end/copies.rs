@@ -144,3 +144,37 @@ fn a_time_to_keep_outputs_needs_a_unit() {
         assert!(said.contains("needs a unit"), "{said}");
     }
 }
+
+#[test]
+fn an_adopted_copy_on_the_same_machine_does_not_let_a_worker_be_drained() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
+    sandbox.write("shared/reads/text", "word\n");
+    sandbox.write("other/reads/another", "word\n");
+    sandbox.shell(
+        r#"sed -i "s|^root = .*|root = ['$PWD/shared']|; s|^machine = .*|machine = 'one'|" cluster/worker-[12].toml
+           sed -i "s|^root = .*|root = ['$PWD/other']|" cluster/worker-3.toml"#,
+    );
+    sandbox.reconfigure_workers("");
+    // The third worker has the second file too, so its drain shows when the copies have been read.
+    sandbox.write("shared/reads/another", "word\n");
+    sandbox.ok("data adopt reads reads");
+    sandbox.ok("admin drain worker-1");
+    sandbox.ok("admin drain worker-3");
+    until("the third is drained", || sandbox.nodes().workers[2].drained);
+    assert!(!sandbox.nodes().workers[0].drained);
+}
+
+#[test]
+fn a_worker_whose_folder_is_emptied_while_it_runs_takes_copies_again_and_can_restart() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("text", "word");
+    sandbox.ok("data put first text");
+    sandbox.shell("cd cluster/worker-1; rm -r blobs format-* cluster-*");
+    sandbox.ok("data put second text");
+    until("both have two copies", || {
+        sandbox.ok("data ls")["datasets"][0]["copies"] == 2
+            && sandbox.names("cluster/worker-1/blobs").len() == 2
+    });
+    sandbox.signal("worker-1", Signal::KILL);
+    sandbox.restart();
+}
