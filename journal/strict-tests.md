@@ -129,3 +129,13 @@ Someone who did not change these has judged them.
 | `uncached-100` | It is not a wrong test, so leaving it out of `make test` hid a miss. Its small jobs now run as a known issue, with the same lab and limit. Its large job is still run only by hand, and `uncached-150` guards the same fix. |
 
 The small jobs' 3 s in the other slow-disk cases are time on the clock, so a host that is busy enough can still fail them.
+
+## Tests that had not been seen to fail, and one that allowed a hang-up
+
+With the four fixes taken out again, each of these failed: `neither_format_nor_order_nor_splits_change_the_counts` (CRAM 3.1's names),
+`the_inputs_alone_decide_which_indexes_are_proved`, `ctrl_c_is_heard_while_a_job_is_prepared` and
+`a_misspelt_line_of_a_sheet_is_named_however_many_read_groups_a_file_has`.
+
+`an_analysts_request_is_not_decoded_beyond_a_limit_on_memory` no longer tries again. The hang-ups were [the leader's fault](bug-decoding-counts-as-silence.md).
+
+`no_extreme_field_of_any_request_stops_the_leader` is new. It sets each number of each kind of request in turn to an extreme, and found no fault.

@@ -11,7 +11,7 @@ use crate::pacing::Pacing;
 use rustc_hash::FxHashMap;
 use sluice_consensus::Proposer;
 use sluice_coordinator::{Change, Command, Event, Leader, SessionId};
-use sluice_protocol::{FromLeader, Hello, Reply, Role, Time, ToLeader};
+use sluice_protocol::{FromLeader, HEARTBEAT_INTERVAL, Hello, Reply, Role, Time, ToLeader};
 use sluice_wire::{now, thread_time};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -35,6 +35,8 @@ pub enum Arrival {
     Refused(u64, sluice_protocol::Refusal),
     /// More of a long message.
     Progress,
+    /// A long message is whole. Until the next arrival the session is not read, so it is not silent.
+    Decoding,
     End,
 }
 
@@ -46,6 +48,8 @@ pub struct Driver {
     next_session: u64,
     /// What waits for a confirmation, and when it came. Each session limits its own share.
     held: VecDeque<(Time, SessionId, Event)>,
+    /// The sessions that are [decoding](Arrival::Decoding), and when the leader last heard so.
+    decoding: FxHashMap<SessionId, Time>,
     next_explanation: Time,
     pub pacing: Arc<Pacing>,
 }
@@ -69,6 +73,7 @@ impl Driver {
             sessions,
             next_session,
             held,
+            decoding: FxHashMap::default(),
             next_explanation,
             pacing,
         }
@@ -88,7 +93,11 @@ impl Driver {
     }
 
     pub fn arrived(&mut self, id: SessionId, arrival: Arrival) {
+        if self.decoding.remove(&id).is_some() {
+            self.handle(Event::Receiving(id));
+        }
         match arrival {
+            Arrival::Decoding => _ = self.decoding.insert(id, Time(0)),
             Arrival::Message(message) => self.received(id, message),
             Arrival::Progress => self.handle(Event::Receiving(id)),
             Arrival::Refused(number, why) => {
@@ -122,6 +131,12 @@ impl Driver {
                 self.send(id, FromLeader::SlowCommit(why.clone()));
             }
         }
+        for (id, heard) in &mut self.decoding {
+            if now() - *heard >= HEARTBEAT_INTERVAL {
+                *heard = now();
+                self.leader.handle(*heard, Event::Receiving(*id));
+            }
+        }
         self.handle(Event::Tick);
     }
 
@@ -136,7 +151,12 @@ impl Driver {
         for (_, id, event) in self.held.drain(..confirmed).collect::<Vec<_>>() {
             if let Some(session) = self.sessions.get_mut(&id) {
                 session.known = true;
+                let began = now();
                 self.handle(event);
+                // Nor was it silent while the leader worked on its request.
+                if now() - began >= HEARTBEAT_INTERVAL {
+                    self.handle(Event::Receiving(id));
+                }
             }
         }
     }

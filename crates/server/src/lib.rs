@@ -40,6 +40,8 @@ use tokio::signal::unix::{SignalKind, signal};
 /// A message costs its session about twice what it costs the leader, so more would be idle.
 const MAX_SESSION_THREADS: usize = 2;
 const MAX_WAITING_SESSIONS: usize = 256;
+/// The files beside the log that a scheduler truncates or replaces.
+const REPLACED_NAMES: [&str; 5] = ["reserve", "revoked", "revoked.new", "raft.new", "raft.copy"];
 
 /// Runs a scheduler until the process is told to end, or the scheduler fails.
 pub fn serve(config: Config, policies: Policies) -> Result<()> {
@@ -145,8 +147,21 @@ fn runtime(name: &str, threads: usize) -> Result<Runtime> {
         .build()?)
 }
 
+/// Whether a scheduler gives this name to something in its folder.
+pub fn is_schedulers_name(name: &str) -> bool {
+    name == "lock" || name.starts_with("raft.redb") || REPLACED_NAMES.contains(&name)
+}
+
 fn lock(folder: &Path) -> Result<File> {
     let path = folder.join("lock");
+    let has = |name: &&str| folder.join(name).symlink_metadata().is_ok();
+    let was_used = has(&"raft.redb") || path.metadata().is_ok_and(|lock| lock.len() == 0);
+    if let Some(name) = REPLACED_NAMES.into_iter().find(has).filter(|_| !was_used) {
+        bail!(
+            "no scheduler made {}, and a scheduler would take it over; give --dir a new folder",
+            folder.join(name).display()
+        );
+    }
     let file = std::os::unix::fs::DirBuilderExt::mode(&mut fs::DirBuilder::new(), 0o700)
         .recursive(true)
         .create(folder)

@@ -22,6 +22,9 @@ const MAX_UNANSWERED: isize = 1024;
 
 const MESSAGES_PER_WRITE: usize = 256;
 
+/// A message of this length may take long to decode, or wait long for its turn.
+const LONG_BYTES: usize = 256 << 10;
+
 /// A session that accepts no byte for this long is dropped.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -99,6 +102,14 @@ impl Link {
         unanswered: &AtomicIsize,
     ) -> io::Result<()> {
         while unanswered.load(Relaxed) <= MAX_UNANSWERED {
+            match receiver.next_frame_bytes().await? {
+                Some(..LONG_BYTES) => {}
+                Some(_) => self.pass_on(Arrival::Decoding).await,
+                None => {
+                    self.pass_on(Arrival::Progress).await;
+                    continue;
+                }
+            }
             let received = match &self.analyst {
                 Some((user, pacing)) => pacing.receive(user, &mut receiver).await,
                 None => receiver.recv_or_progress().await,
@@ -108,10 +119,7 @@ impl Link {
                 self.pass_on(Arrival::Refused(number, why)).await;
                 continue;
             }
-            let Some(message) = received? else {
-                self.pass_on(Arrival::Progress).await;
-                continue;
-            };
+            let Some(message) = received? else { continue };
             unanswered.fetch_add(message.is_request().into(), Relaxed);
             self.pass_on(Arrival::Message(message)).await;
         }

@@ -392,6 +392,22 @@ async fn a_request_that_is_too_large_is_refused_and_its_session_goes_on() {
 }
 
 #[tokio::test]
+async fn a_folder_with_someones_files_is_refused_untouched() {
+    let mut cluster = Cluster::started(1).await;
+    cluster.stop(1);
+    for name in ["reserve", "revoked"] {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join(name), "hers").unwrap();
+        let mut config = cluster.config(1);
+        config.dir = folder.path().into();
+        let open = move || Scheduler::open(&config, Default::default()).err();
+        let refusal = thread::spawn(open).join().unwrap().expect("it is taken over");
+        assert!(refusal.to_string().contains(name), "{refusal}");
+        assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+    }
+}
+
+#[tokio::test]
 async fn a_schedulers_folder_is_private() {
     let cluster = Cluster::started(1).await;
     let permissions = std::fs::metadata(cluster.config(1).dir).unwrap().permissions();
@@ -409,7 +425,7 @@ async fn an_analysts_request_is_not_decoded_beyond_a_limit_on_memory() {
     };
     // One more than a job may have, so that it is decoded but need not be planned.
     let largest = ToLeader::Request(1, plan((0..500_001).map(file).collect()));
-    let answers = answers_in_one_session(&cluster, &[largest]).await;
+    let answers = answers_in_one_session(&cluster, "ada", &[largest]).await;
     let [FromLeader::Reply(1, Err(refusal))] = &answers[..] else { panic!("it is not refused") };
     assert!(refusal.reason.contains("500000 files at most"), "{refusal}");
 
@@ -420,7 +436,7 @@ async fn an_analysts_request_is_not_decoded_beyond_a_limit_on_memory() {
         ToLeader::Try(it.into()),
         ToLeader::Request(1, Request::Jobs),
     ];
-    let answers = answers_in_one_session(&cluster, &messages).await;
+    let answers = answers_in_one_session(&cluster, "eve", &messages).await;
     for (number, answer) in [1, 300].iter().zip(&answers) {
         let FromLeader::Reply(to, Err(refusal)) = answer else { panic!("it is not refused") };
         assert!(to == number && refusal.reason.contains("bytes of memory"), "{refusal}");
@@ -428,37 +444,68 @@ async fn an_analysts_request_is_not_decoded_beyond_a_limit_on_memory() {
     assert!(matches!(answers[2], FromLeader::Reply(1, Ok(_))));
 }
 
-/// Sends an analyst's messages, each when the last is answered. A busy machine may need long to decode
-/// one. So this waits through silence, and begins again, as a client does, if the leader hangs up.
-async fn answers_in_one_session(cluster: &Cluster, messages: &[ToLeader]) -> Vec<FromLeader> {
-    let try_as = async |user: String| -> std::io::Result<Vec<FromLeader>> {
-        let security = cluster.credential(Role::Client, &user);
-        let stream = security.connect(&cluster.addresses[0], Role::Scheduler).await?;
-        let (mut downs, mut sender) = framed::<FromLeader, _>(stream, MAX_FRAME_BYTES).await?;
-        sender.send(&Opening::Session(hello())).await?;
-        downs.recv().await?;
-        let (mut sender, mut answers) = (sender.retype(), Vec::new());
-        for message in messages {
-            sender.send(message).await?;
-            answers.push(loop {
-                sender.send(&ToLeader::Heartbeat { clock: now(), free_bytes: 0 }).await?;
-                match timeout(HEARTBEAT_INTERVAL, downs.recv()).await {
-                    Err(_) | Ok(Ok(FromLeader::Heartbeat)) => {}
-                    Ok(answer) => break answer?,
-                }
-            });
-        }
-        Ok(answers)
+/// Each of these waits for the others, and for her debt to be paid off, with its heartbeats unread.
+#[tokio::test]
+async fn a_session_is_not_silent_while_its_long_message_waits_to_be_decoded() {
+    let cluster = Cluster::started(1).await;
+    let inputs = vec![Input::Dataset(String::new()); 2 << 20];
+    let request = Request::Plan(JobSpec::new("t", Program::new("sort", ""), inputs));
+    let frames = [frame(&ToLeader::Request(1, request))];
+    let ada = cluster.credential(Role::Client, "ada");
+    let mut sessions = tokio::task::JoinSet::new();
+    for _ in 0..7 {
+        let (ada, address, frames) = (ada.clone(), cluster.addresses[0].clone(), frames.clone());
+        sessions.spawn(async move { answers_to(&ada, &address, &frames).await });
+    }
+    sessions.join_all().await;
+}
+
+fn frame(message: &impl serde::Serialize) -> Vec<u8> {
+    let body = encoding::encode(encoding::Versions::SUPPORTED.newest, message).unwrap();
+    [&(body.len() as u32).to_le_bytes()[..], &body].concat()
+}
+
+/// The messages are encoded first, since that would hold up the heartbeats on a busy machine.
+async fn answers_in_one_session(
+    cluster: &Cluster,
+    user: &str,
+    messages: &[ToLeader],
+) -> Vec<FromLeader> {
+    let frames = Vec::from_iter(messages.iter().map(frame));
+    answers_to(&cluster.credential(Role::Client, user), &cluster.addresses[0], &frames).await
+}
+
+/// Sends each frame when the last is answered. The leader may take long, but must not hang up.
+async fn answers_to(security: &Security, address: &str, frames: &[Vec<u8>]) -> Vec<FromLeader> {
+    let stream = security.connect(address, Role::Scheduler).await.unwrap();
+    let (mut downs, mut ups) = tokio::io::split(stream);
+    let mut send = async |bytes: &[u8]| {
+        ups.write_all(bytes).await.expect("the leader has hung up");
+        ups.flush().await.expect("the leader has hung up");
     };
-    let keep_trying = async {
-        loop {
-            // A user who has been charged for an earlier try could be refused for that.
-            if let Ok(answers) = try_as(format!("ada-{}", rand::random::<u64>())).await {
-                return answers;
+    send(&[&sluice_wire::GREETING[..], &frame(&Opening::Session(hello()))].concat()).await;
+    downs.read_exact(&mut [0; 5]).await.unwrap();
+    let mut receive = async || loop {
+        let mut body = vec![0; downs.read_u32_le().await.expect("the leader has hung up") as usize];
+        downs.read_exact(&mut body).await.unwrap();
+        match encoding::decode(encoding::Versions::SUPPORTED.newest, &body).unwrap() {
+            FromLeader::Heartbeat => {}
+            message => break message,
+        }
+    };
+    receive().await;
+    let mut answers = Vec::new();
+    for bytes in frames {
+        send(bytes).await;
+        let mut answer = std::pin::pin!(timeout(2 * FOR_EVER, receive()));
+        answers.push(loop {
+            send(&frame(&ToLeader::Heartbeat { clock: now(), free_bytes: 0 })).await;
+            if let Ok(answer) = timeout(HEARTBEAT_INTERVAL, &mut answer).await {
+                break answer.unwrap();
             }
-        }
-    };
-    timeout(FOR_EVER, keep_trying).await.expect("every session has ended without the answers")
+        });
+    }
+    answers
 }
 
 #[tokio::test]

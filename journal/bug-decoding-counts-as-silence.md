@@ -1,0 +1,16 @@
+# The leader took its own delay for a session's silence
+
+**How it showed.** On a busy machine the leader now and then hung up on `an_analysts_request_is_not_decoded_beyond_a_limit_on_memory`, which had been made to try again.
+Seven long requests of one analyst at once show it on any machine.
+
+**Cause.** A session's heartbeats lie unread while its message waits for its turn or is decoded, and a request counted as a sign of life only from when the
+leader began on it. So three seconds of the leader's own work ended the session. The test also encoded its requests on the thread that sent its heartbeats.
+
+**Fix.** A session says when it has a whole message of 256 KiB or more, and counts as heard until that is decoded. It is also heard at the end of a request that took the
+leader long. The test encodes its requests first, and fails at any hang-up.
+
+**Test.** `a_session_is_not_silent_while_its_long_message_waits_to_be_decoded`.
+
+**Cost.** A node that dies just after it has sent a long message is missed that much later.
+
+**Left.** A leader whose thread does not run for three seconds sends no heartbeat either, so its nodes connect again.
