@@ -26,16 +26,17 @@ Paths are below `crates/`.
 | `worker/src/context.rs` | what is left in `scratch` | The folder is marked, and the name is one that a worker gives. |
 | `worker/src/kept.rs` | kept runs, also those of format 1 | Likewise. |
 | `worker/src/{inbox,compressed_part}.rs` | a job's files | They lie in that job's folder, which has a random name. |
-| `wire/src/validity.rs` | `revoked` and `revoked.new` in a node's folder | The node read the first at its start, and the list only grows. |
+| `wire/src/validity.rs` | `revoked` and `revoked.new` in a node's folder | A folder that has these before a node has used it is refused. The list only grows. |
 | `wire/src/authority.rs` | a holder's latest credential | `issue` and `renew` are asked to, and the key is that of `ca.pem`. `init` needs an empty folder. |
 | `consensus/src/disk.rs` | the draft of a log | It has a name of its own in the scheduler's folder. A damaged log is renamed, and kept. |
 | `consensus/src/disk.rs`, `keep_copy` | the copy that was kept at the previous catching up | That was a log of the same history. One of another history gets a new number, and is never overwritten. |
-| `server/src/lib.rs` | nothing | It no longer truncates `lock`. |
+| `consensus/src/room.rs` | the end of `reserve` | A folder that has it before a scheduler has used it is refused. |
+| `server/src/lib.rs` | nothing | It makes that refusal, and no longer truncates `lock`. |
 | `sluice/src/backup_file.rs` | an earlier backup | The new one continues it, or else it is kept under another name. It is locked meanwhile. |
 | `sluice/src/backup_file.rs` | the drafts of other backups to that file | Their names hold a hash of its name, and none was confirmed. |
 | `sluice/src/credentials.rs` | a revoked credential's file | Its serial number is the one that this authority's cluster has just revoked. |
 | `sluice/src/setup.rs`, `sluice/src/local_cluster/layout.rs` | nothing | They write settings into a folder that was empty. |
-| `sluice/src/local_cluster/mod.rs` | a local cluster, and its record | `down` removes the names that `up` made. A failed `up` removes only a cluster that it has just made. |
+| `sluice/src/local_cluster/mod.rs` | a local cluster, and its record | `down` removes the names that `up` and the nodes give. A failed `up` removes only a cluster that it has just made. |
 | `sluice/src/dashboard.rs` | the file of `report --html` | It is empty, or an earlier report. |
 | `deploy/systemd/install.sh` | the program, units, credentials and settings | That is its purpose. Settings that differ are kept. |
 | `deploy/slurm/sluice.sbatch` | the allocation's scratch folders and credentials | It made them under new names. |

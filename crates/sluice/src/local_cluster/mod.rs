@@ -241,19 +241,21 @@ impl LocalCluster {
             bail!("{} does not stop; is it another user's?", node.name);
         }
         self.check_none_is_unrecorded()?;
-        let endings = ["", ".toml", ".log"];
+        for node in &self.nodes {
+            let is_own = match node.command() {
+                "worker" => sluice_store::is_workers_name,
+                _ => sluice_server::is_schedulers_name,
+            };
+            remove_own(&self.dir.join(&node.name), is_own)?;
+        }
+        let is_issued = |name: &str| name.ends_with(".pem") || name == "issued.txt";
+        remove_own(&self.dir.join("credentials"), is_issued)?;
         let of_nodes =
-            self.nodes.iter().flat_map(|node| endings.map(|end| node.name.clone() + end));
+            self.nodes.iter().flat_map(|node| [".toml", ".log"].map(|end| node.name.clone() + end));
         let next_record = RECORD.replace(".json", ".next");
         // The record goes last, so that a `down` which was interrupted can be repeated.
-        for name in
-            of_nodes.chain(["credentials", Contact::FILE, &next_record, RECORD].map(String::from))
-        {
-            let path = self.dir.join(name);
-            if path.symlink_metadata().is_ok() {
-                sluice_mapreduce::remove_tree(&path)
-                    .with_context(|| format!("cannot delete {}", path.display()))?;
-            }
+        for name in of_nodes.chain([Contact::FILE, &next_record, RECORD].map(String::from)) {
+            remove(&self.dir.join(name))?;
         }
         let _ = fs::remove_dir(&self.dir);
         Ok(())
@@ -264,4 +266,27 @@ impl LocalCluster {
         fs::write(&next, serde_json::to_vec_pretty(self)?)?;
         Ok(fs::rename(next, self.dir.join(RECORD))?)
     }
+}
+
+/// Removes the entries of a folder that have our names, and then the folder unless it has others. A link
+/// to a folder is not ours.
+fn remove_own(folder: &Path, is_own: fn(&str) -> bool) -> Result<()> {
+    if folder.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+        for entry in folder.read_dir()? {
+            let entry = entry?;
+            if entry.file_name().to_str().is_some_and(is_own) {
+                remove(&entry.path())?;
+            }
+        }
+        let _ = fs::remove_dir(folder);
+    }
+    Ok(())
+}
+
+fn remove(path: &Path) -> Result<()> {
+    if path.symlink_metadata().is_ok() {
+        sluice_mapreduce::remove_tree(path)
+            .with_context(|| format!("cannot delete {}", path.display()))?;
+    }
+    Ok(())
 }

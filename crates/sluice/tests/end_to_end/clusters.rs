@@ -62,6 +62,16 @@ fn down_ends_and_deletes_only_what_is_its_own() {
 }
 
 #[test]
+fn down_spares_what_a_user_has_put_into_the_folders_of_nodes_and_credentials() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    let folders = ["credentials", "scheduler-1", "worker-1"];
+    folders.iter().for_each(|it| sandbox.write(&format!("cluster/{it}/hers/thesis"), ""));
+    sandbox.ok("cluster down --dir cluster");
+    assert_eq!(sandbox.names("cluster"), folders);
+    folders.iter().for_each(|it| assert_eq!(sandbox.names(&format!("cluster/{it}")), ["hers"]));
+}
+
+#[test]
 fn a_worker_removes_only_its_own_files_from_a_folder_that_it_has() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.signal("worker-1", Signal::KILL);
