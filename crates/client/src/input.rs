@@ -3,7 +3,8 @@
 use crate::error::{Error, Result, at};
 use sluice_protocol::{DataFile, FileId, FileStamp, Input, Location, PlainFile};
 use std::collections::{HashMap, HashSet};
-use std::fs::{self, Metadata};
+use std::fs::{self, File, Metadata};
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -32,6 +33,14 @@ impl LocalFile {
             if !metadata.is_file() {
                 return Err(refuse(
                     "this is not an ordinary file; name the files themselves".into(),
+                ));
+            }
+            let has_content =
+                || File::open(given).and_then(|mut it| it.read_exact(&mut [0])).is_ok();
+            if metadata.len() == 0 && has_content() {
+                return Err(refuse(
+                    "its length is given as 0, but it has content; copy it, and give the copy"
+                        .into(),
                 ));
             }
             let file = LocalFile::new(std::path::absolute(given).map_err(at(given))?, &metadata);

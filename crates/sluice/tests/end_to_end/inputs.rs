@@ -172,3 +172,11 @@ fn a_name_that_can_be_read_in_two_ways_is_refused() {
     sandbox.ok("fetch 1 --samples two,three --samples two,one -o out");
     assert!(String::from_utf8_lossy(&sandbox.vcf("out")).contains("T\ttwo,three\ttwo\tone\n"));
 }
+
+#[test]
+fn a_file_whose_length_hides_its_content_is_neither_stored_nor_counted_as_empty() {
+    let sandbox = Sandbox::new();
+    sandbox.fails("run wordcount -o out /proc/version", "it has content");
+    sandbox.up("--threads 1 --schedulers 1 --workers 2");
+    sandbox.fails("data put version /proc/version", "it has content");
+}

@@ -1,0 +1,14 @@
+# A file that gives its length as 0 was stored and counted as empty
+
+**How it showed.** `data put` of a file in `/proc` stored no byte, with status 0, and `run` counted no word of it. Some file systems in user space show
+their files in the same way.
+
+**Cause.** Only as many bytes are read as the file is said to have.
+
+**Fix.** The client tries to read a byte of each file of length 0, and refuses the file if it gets one.
+
+**Test.** `a_file_whose_length_hides_its_content_is_neither_stored_nor_counted_as_empty`.
+
+**Cost.** Each empty file is opened once more.
+
+**Left.** A length that is too small but not 0 is still believed, and so is any length that a worker finds in an adoption.
