@@ -96,7 +96,7 @@ impl Plain {
         hash: ContentHash,
     ) -> Result<Plain> {
         let path = PathBuf::from(&listed.path);
-        let (file, metadata) = open_regular(host, &path)?;
+        let (file, metadata) = open_copy(host, &path)?;
         let mut stamp = Stamp::of(&metadata);
         let hash_again = || match hashes.hash(&file, &path, &drop)? {
             (stamp, found) if found == hash => Ok(stamp),
@@ -131,7 +131,7 @@ impl Plain {
         bytes: u64,
     ) -> Result<Plain> {
         let path = PathBuf::from(&listed.path);
-        let (file, metadata) = open_regular(host, &path)?;
+        let (file, metadata) = open_copy(host, &path)?;
         let stamp = Stamp::of(&metadata);
         if stamp.listed(listed.path.clone()) != *listed || stamp.bytes != bytes {
             return Err(Failure::Touched(listed.path.clone()));
@@ -221,7 +221,8 @@ impl Plain {
     /// another's.
     pub fn check_unchanged(&self) -> Result<()> {
         let opened = self.file.metadata().map_err(|error| unreadable(&self.path, error))?;
-        for now in [opened, open_regular(&self.host, &self.path)?.1] {
+        let open = if self.is_hashed() { open_copy } else { open_regular };
+        for now in [opened, open(&self.host, &self.path)?.1] {
             let now = Stamp::of(&now);
             let is_same = match self.expected {
                 Expected::Untouched => now == self.opened,
@@ -304,6 +305,15 @@ pub fn open_regular(host: &Host, path: &Path) -> Result<(File, Metadata)> {
         metadata if metadata.is_file() => Ok((file, metadata)),
         _ => Err(Failure::Fatal(format!("{} is not a regular file", path.display()))),
     }
+}
+
+/// The same for a copy of an adopted file. That was such a file once, so if it no longer is, the fault is
+/// this copy's and not the job's.
+fn open_copy(host: &Host, path: &Path) -> Result<(File, Metadata)> {
+    open_regular(host, path).map_err(|failure| match failure {
+        Failure::Fatal(why) => Failure::Input(why),
+        other => other,
+    })
 }
 
 pub fn unreadable(path: &Path, error: io::Error) -> Failure {

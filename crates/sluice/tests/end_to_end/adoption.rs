@@ -328,6 +328,19 @@ fn an_outdated_copy_is_a_lost_one() {
 }
 
 #[test]
+fn a_copy_that_is_no_longer_a_file_under_a_root_is_a_lost_one() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1, 2, 3], "text", "aaa ".repeat(300_000));
+    sandbox.ok("data adopt reads reads");
+    sandbox.write("outside", "");
+    sandbox.shell(
+        r#"set -- */reads/text; [ $# = 3 ] && rm $1 $2 && mkdir $1 && ln -s "$PWD/outside" $2"#,
+    );
+    sandbox.ok(&format!("{COUNT} --split-size 100kB"));
+    assert_eq!(sandbox.parts("out"), b"aaa\t300000\n");
+}
+
+#[test]
 fn damaged_or_missing_hashes_of_chunks_cost_only_time() {
     let sandbox = cluster_without(&[]);
     lay(&sandbox, &[1], "text", "aaa ".repeat(300_000));
