@@ -69,7 +69,7 @@ pub fn doubts(report: &JobReport) -> Vec<String> {
         format!("these copies were unproved at the commit, as they could not be read: {copies}")
     });
     let differing = report.differing_files.values().cloned();
-    differing.chain(report.absent.warnings()).chain(unproved).collect()
+    differing.chain(report.absent.warnings()).chain(unproved).map(|it| on_one_line(&it)).collect()
 }
 
 /// All that is known of a job.
@@ -204,7 +204,7 @@ pub fn time(rows: &[TimeRow]) -> String {
 /// The job's own counters.
 /// Each of a job's warnings, after a line break.
 pub fn warnings(report: &JobReport) -> String {
-    report.warnings.iter().map(|what| format!("\n  warning: {what}")).collect()
+    report.warnings.iter().map(|what| format!("\n  warning: {}", on_one_line(what))).collect()
 }
 
 pub fn counters(report: &JobReport) -> String {
@@ -289,7 +289,7 @@ pub fn datasets(datasets: &[DatasetSummary]) -> String {
         let unproved = (*unproved_copies > 0).then(|| format!("copies to hash: {unproved_copies}"));
         let notes = [incomplete.clone(), differing, unproved].into_iter().flatten();
         let notes = notes.chain(dataset.absent.warnings());
-        notes.map(move |note| format!("{name}: {note}\n"))
+        notes.map(move |note| format!("{name}: {}\n", on_one_line(&note)))
     });
     headed(["NAME", "OWNER", "FILES", "SIZE", "COPIES"], rows) + &String::from_iter(notes)
 }
@@ -312,7 +312,7 @@ pub fn files(files: &[DataFile]) -> String {
         let readers = file.unproved.readers.iter();
         let readers =
             readers.map(|(job, worker)| format!("  job {job} read the copy on {worker}\n"));
-        Some(format!("{}\n{}", file.difference()?, String::from_iter(readers)))
+        Some(format!("{}\n{}", on_one_line(&file.difference()?), String::from_iter(readers)))
     });
     headed(["NAME", "SIZE", "WHERE"], rows) + &String::from_iter(differences)
 }

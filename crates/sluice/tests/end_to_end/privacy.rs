@@ -157,7 +157,10 @@ fn a_files_name_forges_no_line_of_the_log_and_commands_no_terminal() {
     let run = |line: &str| sandbox.shell(&format!("{program} {line} 2>&1 || true"));
     assert!(run(&format!("{EVE} run wordcount '{path}'")).contains(NOT_SHARED));
     let logs = sandbox.shell("cat cluster/*.log");
-    for text in [logs, run("jobs"), run("status 1"), run("report 1")] {
+    run(&format!("{EVE} data adopt --lazy lazy '{}'", sandbox.path("eve/x\nforged\n.").display()));
+    let listed = run("data ls");
+    assert!(listed.contains("forged"), "{listed}");
+    for text in [logs, listed, run("jobs"), run("status 1"), run("report 1")] {
         assert!(!text.contains('\x1b') && !text.lines().any(|line| line == "forged"), "{text}");
     }
 }
