@@ -225,6 +225,10 @@ sites are not shifted left, which `--genotypes` now refuses. From the old disks,
 revision no worker has any more, was still unfinished after 90 s, and its `--input-timeout` was not waited for. From the backup all four failed, and said why.
 The old client could fetch the new outputs, and do all else that was tried but run `variants`.
 
+This was repeated on commit bd6d72e7, "Escape the notes of data ls and a job's warnings, in which a name could forge a line", with the same results from the old disks and the
+backup. With an `--input-timeout` of 25 s, the old `variants` job failed after that time and named the revision. One more run with the operator's commands (144 jobs, 13 faults)
+and one with random options (132 outputs, 27 faults) held there. The four cases above still broke their promises.
+
 ## What these runs do not show
 
 They judge only the promises for which the list names "the check" or "the power cuts". The others rest on the project's own tests, and
