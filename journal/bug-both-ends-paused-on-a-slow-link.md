@@ -25,9 +25,11 @@ which is 20 ms of the port's rate and at least 32 kB.
 
 **An independent check.** The renamed test expects a hold for a silent sender alone, where the old one expected 2 s. That is stricter about the slots, and a cost in time that is recorded above.
 A sender or a borrower that is killed still frees its slot in about 2 s, and the tests of that are unchanged.
-The check showed the gap for clients with real processes (`known-issues/paused-client-is-unknown-to-a-new-leader`). It is not impossible to close: the worker that was receiving could tell the next leader
+The check showed the gap for clients with real processes. It is not impossible to close: the worker that was receiving could tell the next leader
 to hold a slot. But that worker resets the connection first, and so cannot tell a paused client from a sound one. Each upload under way at an election would idle a slot for 15 s. This was not built.
 A client that runs on its crawling link kept its slot when the leader was paused, and when it was cut off.
 With four slots and two dead workers, a small upload just after the leader's death took 19 s. The cluster never forgets a worker's name, so retired workers add to this for good.
 Leaving out those that are drained would break the bound: the log says only that a drain has begun, and a draining worker still sends its blocks and its map outputs.
 A safe fix needs a new entry in the log, which says that such a worker has gone, and which is undone before it gets another slot. That was not built.
+
+Both were built later: see [gone workers](bug-gone-workers-idle-a-new-leaders-slots.md) and [paused clients](bug-paused-client-is-unknown-to-a-new-leader.md).

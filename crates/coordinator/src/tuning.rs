@@ -313,6 +313,9 @@ pub const SILENT_SENDER_HOLD: Duration = Duration::from_secs(15);
 pub const CRAWLING_PORT_RATE: u64 = 500;
 /// ...and within this time. A client is not believed for longer, however often it says so.
 pub const QUEUE_HOLD: Duration = Duration::from_secs(30);
+/// How many interrupted uploads a new leader remembers for clients that are back before their
+/// receivers. Any further one costs a slot for [`SILENT_SENDER_HOLD`].
+pub const MAX_RETURNED_UPLOADS: usize = 1 << 16;
 /// A worker is believed for this long. A port that takes longer is stuck, and sends nothing.
 pub const WORKER_QUEUE_HOLD: Duration = Duration::from_secs(120);
 /// A pair that could not even connect is left alone for this long.

@@ -1,12 +1,13 @@
 //! The table of this node's transfers, and the leader's orders that change it.
 //!
 //! A transfer belongs to the session that prepared it: it reports to no other, and ends with it.
-//! Only what it has left in the port's queue is the next session's business too.
+//! Only what it may have left in a port's queue is the next session's business too.
 
 use crate::ItemStore;
 use crate::channel::Channel;
 use crate::connect;
 use crate::hand_off::HandOff;
+use crate::interrupted::{Interrupted, OpenUpload};
 use crate::lease::{Grantor, lease};
 use crate::pool::{ConnectionPool, MAX_INCOMING, within_file_limit};
 use crate::reports::Reports;
@@ -14,12 +15,13 @@ use crate::socket::open_window;
 use crate::stream::SharedStream;
 use crate::transfer::{ConnectMode, Transfer};
 use sluice_protocol::{
-    End, PeerId, Prepare, SocketLimits, Ticket, TransferEvent, TransferId, TransferOrder,
+    End, Item, PeerId, Prepare, SocketLimits, Ticket, TransferEvent, TransferId, TransferOrder,
 };
 use sluice_wire::{Security, Uplink};
 use socket2::{SockRef, Socket};
 use std::collections::HashMap;
 use std::io;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 use tokio::net::TcpListener;
@@ -38,6 +40,7 @@ pub struct Exchange {
     store: Arc<dyn ItemStore>,
     runtime: Handle,
     table: Arc<Table>,
+    interrupted: Interrupted,
     /// The data port's socket, for its options.
     port: Option<Socket>,
     _listening: Option<Task>,
@@ -56,7 +59,8 @@ impl Exchange {
         let listen = |listener| connect::listen(listener, security.clone(), table.clone());
         let _listening =
             listener.map(|listener| Task(runtime.spawn(listen(listener)).abort_handle()));
-        Exchange { security, store, runtime, table, port, _listening }
+        let interrupted = Interrupted::default();
+        Exchange { security, store, runtime, table, interrupted, port, _listening }
     }
 
     /// Starts to take orders from a new session, and ends all transfers and connections of
@@ -68,8 +72,11 @@ impl Exchange {
         let pool = Arc::<ConnectionPool>::default();
         let expiring = pool.clone();
         let expiry = self.runtime.spawn(async move { expiring.expire().await });
+        self.detach();
+        let reports = Reports::new(uplink);
+        self.interrupted.report(&reports);
         *self.table.lock() = Some(Attachment {
-            reports: Reports::new(uplink),
+            reports,
             socket_limits,
             sending: HandOff::default(),
             receiving: HandOff::default(),
@@ -102,6 +109,7 @@ impl Exchange {
                     attachment.suspended.insert(transfer, Suspended { stream, _expiry: None });
                 }
             }
+            TransferOrder::Forget(transfer) => self.interrupted.forget(transfer),
             TransferOrder::ResumeAt((transfer, offset)) => {
                 let entry = attachment.transfers.get(&transfer);
                 entry.and_then(|entry| entry.resumes_at.as_ref()?.set(offset).ok());
@@ -138,8 +146,12 @@ impl Exchange {
         let (grantor, lease) = lease();
         let stream = prepare.resumes.and_then(|it| attachment.take_stream(it)).unwrap_or_default();
         let resumes_at = prepare.resumes.map(|_| Arc::default());
+        let is_unfinished = Arc::new(AtomicBool::new(prepare.end == End::Sender));
+        let _upload = matches!(prepare.items[..], [Item::Upload { .. }, ..])
+            .then(|| self.interrupted.open(id, prepare.ticket, is_unfinished.clone()));
         let transfer = Transfer {
             id,
+            is_unfinished,
             stream: stream.clone(),
             resumes_at: resumes_at.clone(),
             end: prepare.end,
@@ -163,7 +175,14 @@ impl Exchange {
         });
         attachment.transfers.insert(
             id,
-            Entry { task: Task(task.abort_handle()), grantor, expected, stream, resumes_at },
+            Entry {
+                task: Task(task.abort_handle()),
+                grantor,
+                expected,
+                stream,
+                resumes_at,
+                _upload,
+            },
         );
     }
 }
@@ -218,6 +237,7 @@ struct Entry {
     resumes_at: Option<Arc<OnceLock<u64>>>,
     /// Until the other end has called.
     expected: Option<Expected>,
+    _upload: Option<OpenUpload>,
 }
 
 /// A prepared transfer that waits to be called.

@@ -23,6 +23,7 @@
 //! | `reports` | what the leader is told, and when |
 //! | `socket` | the socket, which cannot be read or written without a `Grant` |
 //! | `port_queue` | what a crawling port has yet to send, even after a reset |
+//! | `interrupted` | the uploads that ended early, of which a new leader must hear |
 //! | `stream` | what each end keeps from one try to the next |
 //! | `packing` | items, as a stream of bytes |
 //! | `disk` | the threads that make blocking calls, away from the socket |
@@ -33,6 +34,7 @@ mod disk;
 mod exchange;
 mod fence;
 mod hand_off;
+mod interrupted;
 mod item_store;
 mod lease;
 mod packing;

@@ -20,6 +20,7 @@ use sluice_protocol::{Behind, End, Item, PeerId, SocketLimits, Ticket, TransferE
 use sluice_wire::Security;
 use std::io::ErrorKind;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::oneshot;
@@ -58,6 +59,9 @@ pub(crate) enum ConnectMode {
 pub(crate) struct Transfer {
     pub id: TransferId,
     pub end: End,
+    /// For a receiver, whether it has a connection on which bytes may still come. For a sender,
+    /// whether its receiver might think so.
+    pub is_unfinished: Arc<AtomicBool>,
     /// The other end, if the connection may be a kept one and may be kept.
     pub peer: Option<PeerId>,
     /// The transfer that this one is chained behind.
@@ -155,6 +159,7 @@ impl Transfer {
             receipt => matches!(receipt, Ok(Ok(()))),
         };
         stream.outflow.take_if(|_| has_receipt);
+        self.is_unfinished.store(!has_receipt, SeqCst);
         // A client that hangs up early, or lies, leaves bytes in the switch. Its slot then waits
         // for the lease to run out.
         let Some(socket) = socket.if_acknowledged() else { return Ok(()) };
@@ -272,6 +277,7 @@ impl Transfer {
             self.drain(&mut socket, &grant, inflow, item_bytes).await
         };
         grant.run_until_expiry(self.report_local_error_first(receiving)).await?;
+        self.is_unfinished.store(false, SeqCst);
         let Some(Inflow { mut disk, chunk: last, .. }) = stream.inflow.take() else {
             return Ok(());
         };
@@ -318,6 +324,7 @@ impl Transfer {
     ) -> Result<(DataSocket, Grant), TransferError> {
         let turn = self.ahead().map(|ahead| self.hand_off.after(ahead));
         let mut socket = DataSocket::incoming(self.connect(mode).await?, &self.socket_limits)?;
+        self.is_unfinished.store(true, SeqCst);
         if self.behind.is_none() {
             socket.answer().await?;
             self.tell(TransferEvent::Ready);
@@ -357,6 +364,7 @@ impl Transfer {
             biased;
             outcome = &mut waiting => outcome.map(Some),
             _ = timeout(self.socket_limits.skip_after(), self.hand_off.stranded_by(ahead)) => {
+                self.is_unfinished.store(false, SeqCst);
                 self.tell(TransferEvent::Skipped);
                 self.hand_off.skip(self.id);
                 sleep(ABORT_TIMEOUT).await;

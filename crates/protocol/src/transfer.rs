@@ -136,7 +136,7 @@ pub enum End {
 }
 
 /// A random key that only the two ends of one transfer are told.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ticket(pub [u8; 32]);
 
 impl std::fmt::Debug for Ticket {
@@ -218,6 +218,10 @@ pub enum TransferOrder {
     /// grant.
     #[serde(with = "since::Variant::<5>")]
     ResumeAt((TransferId, u64)),
+    /// No slot is held for this upload any longer, so its receiver need not tell the next leader
+    /// that it was [`Interrupted`](TransferEvent::Interrupted).
+    #[serde(with = "since::Variant::<5>")]
+    Forget(TransferId),
 }
 
 /// A receiver can hold this many blobs open until the last byte has come, and sync them only then.
@@ -256,4 +260,10 @@ pub enum TransferEvent {
     /// even after the transfer or its session has ended, until it has said 0.
     #[serde(with = "since::Variant::<5>")]
     Queued(u64),
+    /// This upload, of an earlier session, ended before its last byte had come. Both ends say so
+    /// when a session begins. From the receiver it means that the client's machine may still be
+    /// sending. From the client it means that the connection is reset, and that it will speak of
+    /// whatever is [`Queued`](Self::Queued).
+    #[serde(with = "since::Variant::<5>")]
+    Interrupted(Ticket),
 }

@@ -188,7 +188,7 @@ impl World {
                     self.begin(id, node);
                 }
             }
-            TransferOrder::ResumeAt(..) => {}
+            TransferOrder::ResumeAt(..) | TransferOrder::Forget(_) => {}
             TransferOrder::Abort(id) | TransferOrder::Suspend(id) => {
                 let ends = self
                     .transfers

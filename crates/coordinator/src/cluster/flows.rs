@@ -110,6 +110,9 @@ impl Cluster {
                     let order = TransferOrder::ResumeAt((id, offset));
                     self.send(route.from.node, FromLeader::Transfer(order))
                 }
+                Action::Forget(id, worker) => {
+                    self.send(worker, FromLeader::Transfer(TransferOrder::Forget(id)))
+                }
                 Action::Report(route, items, outcome) => {
                     let is_setback = self.note_outcome(route, &outcome);
                     self.note_copies(route, &items, &outcome);

@@ -177,7 +177,7 @@ impl Cluster {
             now,
         );
         table.open(Flow::Repair, "", 0);
-        table.await_workers(meta.workers.iter().cloned());
+        table.await_workers(meta.workers.not_gone().cloned());
         let (mut workers, mut replicas) = (WorkerRegistry::default(), Replicas::default());
         let mut kept = KeptFiles::default();
         for entry in meta.datasets.values() {

@@ -139,6 +139,39 @@ impl Cluster {
         }
     }
 
+    /// Proposes to note the workers that have left, once no slot is held on their account.
+    pub fn note_gone_workers(&mut self) {
+        if self.proposed().any(|it| matches!(it, Change::WorkersGone(_))) {
+            return;
+        }
+        let is_gone = |name: &&String| {
+            let is_busy = |id| self.workers[id].up || self.table.keeps_a_slot_for(id);
+            !self.workers.find(name).is_some_and(is_busy) && !self.table.awaits(name)
+        };
+        let gone = Vec::from_iter(self.meta.workers.not_gone().filter(is_gone).cloned());
+        if !gone.is_empty() {
+            self.propose(Change::WorkersGone(gone), None);
+        }
+    }
+
+    /// Whether a later leader might take this worker to be gone. If so, this proposes to register it
+    /// again, and it must have no session until then.
+    pub fn must_register_again(&mut self, name: &String) -> bool {
+        let mut news = self.proposed().filter_map(|change| match change {
+            Change::WorkersGone(names) if names.contains(name) => Some(true),
+            Change::RegisterWorker(other) if other == name => Some(false),
+            _ => None,
+        });
+        let is_gone = self.meta.workers.is_gone(name);
+        let will_be_gone = news.clone().last().unwrap_or(is_gone);
+        let must_wait = is_gone || news.any(|says_gone| says_gone);
+        drop(news);
+        if will_be_gone {
+            self.propose(Change::RegisterWorker(name.clone()), None);
+        }
+        must_wait
+    }
+
     /// The id of the node that says hello. A worker always has the same, and a client a new one.
     pub fn identify(&mut self, hello: &Hello) -> NodeId {
         if hello.worker.is_some() {
@@ -272,6 +305,9 @@ impl Cluster {
         let state = self.sessions.get_mut(&node)?;
         state.last_heard = now;
         match message {
+            ToLeader::Transfer(transfer, TransferEvent::Interrupted(ticket)) => {
+                self.table.note_interrupted(now, (node, &state.name), transfer, ticket)
+            }
             ToLeader::Transfer(transfer, event) => {
                 if event == TransferEvent::Ready && is_worker {
                     self.reachability.connected(node, transfer);

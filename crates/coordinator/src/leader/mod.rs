@@ -61,6 +61,8 @@ pub struct Leader {
     adoptions: LazyAdoptions,
     operations: BTreeMap<RequestId, Operation>,
     tries: tries::Tries,
+    /// The workers that were gone, and wait for the log to say that they are back.
+    returning: Vec<(SessionId, Hello)>,
     /// Clients that wait for a job to end, and until when.
     watchers: Vec<(RequestId, JobId, Time)>,
     /// Transfers completed, and their bytes.
@@ -88,6 +90,7 @@ impl Leader {
             cluster,
             operations: BTreeMap::new(),
             tries: Default::default(),
+            returning: Vec::new(),
             watchers: Vec::new(),
             transfers: 0,
             transferred_bytes: BTreeMap::new(),
@@ -180,6 +183,7 @@ impl Leader {
             self.cluster.expire_outputs();
             self.attachments.expire(&mut self.cluster);
             self.cluster.end_abandoned_uploads();
+            self.cluster.note_gone_workers();
         }
     }
 }

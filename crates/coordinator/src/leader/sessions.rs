@@ -18,6 +18,9 @@ impl Leader {
         if self.cluster.must_withdraw_again(&hello) {
             return self.close_session(session, None);
         }
+        if hello.worker.is_some() && self.cluster.must_register_again(&hello.name) {
+            return self.returning.push((session, hello));
+        }
         let node = self.cluster.identify(&hello);
         if let Some(earlier) = self.cluster.session(node) {
             self.close_session(earlier.session, None);
@@ -29,12 +32,21 @@ impl Leader {
         }
     }
 
+    /// The log says that this worker is back.
+    pub(super) fn welcome_back(&mut self, name: &str) {
+        let waiting = self.returning.extract_if(.., |(_, hello)| hello.name == name);
+        for (session, hello) in Vec::from_iter(waiting) {
+            self.open(session, hello, Role::Worker);
+        }
+    }
+
     pub(super) fn close_session(&mut self, session: SessionId, reason: Option<String>) {
         self.cluster.hang_up(session, reason);
         self.end_session(session);
     }
 
     pub(super) fn end_session(&mut self, session: SessionId) {
+        self.returning.retain(|(waiting, _)| *waiting != session);
         let cluster = &mut self.cluster;
         let Some(node) = cluster.end_session(session) else { return };
         self.loans.borrower_left(cluster, node);

@@ -12,6 +12,7 @@ pub(crate) mod bases;
 pub(crate) mod duplicates;
 mod edits;
 mod input_paths;
+mod known_workers;
 mod lazy_adoption;
 pub(crate) mod limits;
 mod profiles;
@@ -62,7 +63,7 @@ pub struct MetaState {
     pub(crate) keep_outputs: Option<Option<Duration>>,
     pub(crate) draining: BTreeSet<String>,
     /// Every worker that has ever joined, so that a new leader knows who is missing.
-    pub(crate) workers: BTreeSet<String>,
+    pub(crate) workers: known_workers::KnownWorkers,
     pub(crate) uploads: Vec<PendingUpload>,
     pub(crate) access: AccessLists,
     pub(crate) audit: AuditLog,
@@ -214,7 +215,7 @@ pub enum Change {
     BeginUpload(PendingUpload),
     /// Gives up the upload with this first blob, or forgets it now that it is a data set.
     EndUpload(BlobId),
-    /// Notes a worker that has joined for the first time.
+    /// Notes a worker that has joined for the first time, or that was gone and is back.
     RegisterWorker(String),
     /// Made by the first leader after a time when most schedulers were not running.
     ///
@@ -272,6 +273,9 @@ pub enum Change {
     /// Since the latest [`Change::ColdStart`], the workers have shown what was withdrawn.
     #[serde(with = "since::Variant::<5>")]
     RightsChecked(()),
+    /// These workers have left, and no bytes of theirs can still be crossing the switch.
+    #[serde(with = "since::Variant::<5>")]
+    WorkersGone(Vec<String>),
 }
 
 impl Change {
@@ -487,7 +491,8 @@ impl MetaState {
             }
             Change::BeginUpload(pending) => self.uploads.push(pending.clone()),
             Change::EndUpload(first) => self.uploads.retain(|pending| pending.first != *first),
-            Change::RegisterWorker(worker) => _ = self.workers.insert(worker.clone()),
+            Change::RegisterWorker(worker) => self.workers.register(worker),
+            Change::WorkersGone(workers) => self.workers.note_gone(workers),
             Change::Holders(moves) => self.record_holders(moves),
             Change::Configure(Setting::Slots(slots)) => self.slots = Some(*slots),
             Change::Configure(Setting::KeepOutputs(keep)) => self.keep_outputs = Some(*keep),

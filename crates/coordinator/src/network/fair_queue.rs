@@ -100,7 +100,7 @@ impl FairQueue {
     }
 
     pub fn open(&mut self, flow: Flow, name: &str, priority: i32) {
-        let user = self.users.iter().position(|user| user.name == name).unwrap_or_else(|| {
+        let user = self.user_named(name).unwrap_or_else(|| {
             self.users.push(User { name: name.to_owned(), account: 0 });
             self.users.len() - 1
         });
@@ -124,6 +124,10 @@ impl FairQueue {
 
     pub fn is_open(&self, flow: Flow) -> bool {
         self.flows.iter().any(|queue| queue.flow == flow)
+    }
+
+    pub fn user_named(&self, name: &str) -> Option<UserId> {
+        self.users.iter().position(|user| user.name == name)
     }
 
     pub fn user_of(&self, flow: Flow) -> Option<UserId> {

@@ -261,6 +261,8 @@ pub enum Action {
     Suspend(TransferId, Route),
     /// Tell the sender how many bytes the receiver has already.
     ResumeAt(TransferId, Route, u64),
+    /// Tell this worker that no leader need hear of an upload that ended early.
+    Forget(TransferId, NodeId),
     /// Tell the flow's owner.
     Report(Route, Vec<Item>, Outcome),
 }

@@ -1,7 +1,7 @@
 //! The slot table's guarantees, as short scenarios.
 
 use super::*;
-use sluice_protocol::{BlobId, MAX_BLOBS_PER_TRANSFER, TransferEvent};
+use sluice_protocol::{BlobId, MAX_BLOBS_PER_TRANSFER, Ticket, TransferEvent};
 use std::time::Duration;
 
 const RATE: u64 = 1_000_000;
@@ -20,6 +20,8 @@ struct Scenario {
     received_bytes: u64,
     resumed_at: Vec<u64>,
     aborted: Vec<TransferId>,
+    /// The uploads that their receivers were told to forget.
+    forgotten: Vec<TransferId>,
     /// The size of what is wanted from now on.
     item_bytes: u64,
 }
@@ -46,6 +48,7 @@ impl Scenario {
             received_bytes: 0,
             resumed_at: Vec::new(),
             aborted: Vec::new(),
+            forgotten: Vec::new(),
             item_bytes: RATE,
         }
     }
@@ -106,6 +109,7 @@ impl Scenario {
                 Some(Action::Report(_, _, outcome)) => self.outcomes.push(outcome),
                 Some(Action::ResumeAt(_, _, offset)) => self.resumed_at.push(offset),
                 Some(Action::Abort(id, _)) => self.aborted.push(id),
+                Some(Action::Forget(id, _)) => self.forgotten.push(id),
                 Some(_) => {}
                 None => return,
             }
@@ -378,6 +382,90 @@ fn a_new_leader_holds_a_slot_for_what_is_queued_of_an_earlier_leaders_transfer()
         scenario.pass(Duration::from_secs(seconds));
         assert_eq!(scenario.granted.len(), grants);
     }
+}
+
+#[test]
+fn a_queue_is_believed_though_a_cold_start_has_lowered_the_numbers_of_transfers() {
+    let mut scenario = Scenario::just_elected(1);
+    scenario.want(1, 1, 11);
+    scenario.table.handle_event(
+        Time(0),
+        NodeId(0),
+        TransferId(1 << 60),
+        TransferEvent::Queued(9000),
+    );
+    scenario.pass(Duration::from_secs(10));
+    assert!(scenario.granted.is_empty());
+}
+
+#[test]
+fn a_new_leader_holds_a_slot_for_an_interrupted_upload_until_its_client_has_returned() {
+    let (id, ticket) = (TransferId(1 << 60), Ticket([7; 32]));
+    // In which second a client speaks of it, with which ticket, what it says is queued, and when the
+    // slot is free. The receiver speaks in the second second.
+    for (client_s, clients_ticket, queued_bytes, free_s) in [
+        (0, ticket, 0, 3),
+        (8, ticket, 0, 9),
+        (8, ticket, 9000, 27),
+        (8, Ticket([0; 32]), 0, 18),
+        (99, ticket, 0, 18),
+    ] {
+        let (mut scenario, client) = (Scenario::just_elected(1), NodeId(CLIENT));
+        scenario.want(1, 1, 11);
+        let mut seconds = 0;
+        while scenario.granted.is_empty() {
+            let Scenario { table, now, forgotten, .. } = &mut scenario;
+            if seconds == 1 {
+                table.note_interrupted(*now, (NodeId(10), "worker"), id, ticket);
+            }
+            if seconds == client_s {
+                table.note_interrupted(*now, (client, "ann"), id, clients_ticket);
+                if queued_bytes > 0 {
+                    table.handle_event(*now, client, id, TransferEvent::Queued(queued_bytes));
+                }
+            }
+            assert_eq!(table.keeps_a_slot_for(NodeId(10)), seconds > 0 && forgotten.is_empty());
+            assert!(seconds < 3 || forgotten.is_empty());
+            scenario.pass(Duration::from_secs(1));
+            seconds += 1;
+        }
+        assert_eq!((seconds, scenario.forgotten), (free_s, vec![id]), "{client_s} {queued_bytes}");
+    }
+}
+
+#[test]
+fn a_silent_clients_slot_is_free_once_it_has_returned_in_another_session() {
+    // Who speaks of Ann's upload after 5 s, and when its slot is free.
+    for (user, free_s) in [("ann", 6), ("bo", 18)] {
+        let mut scenario = Scenario::with_slots(1);
+        [(CLIENT, 10), (1, 11)].into_iter().for_each(|(from, to)| scenario.want(1, from, to));
+        let (began, id) = (scenario.now, scenario.granted[0].0);
+        scenario.table.node_left(began, NodeId(CLIENT));
+        let seconds =
+            scenario.seconds_until_refilled(|Scenario { table, now, forgotten, .. }, _| {
+                assert!(forgotten.is_empty() && table.keeps_a_slot_for(NodeId(10)));
+                if *now - began == Duration::from_secs(5) {
+                    table.note_interrupted(*now, (NodeId(CLIENT + 1), user), id, Ticket([7; 32]));
+                }
+                let now = *now;
+                table.note_silence(now, |node| {
+                    Some(if node == NodeId(CLIENT) { began } else { now })
+                });
+            });
+        assert_eq!((seconds, scenario.forgotten), (free_s, vec![id]), "{user}");
+    }
+}
+
+#[test]
+#[should_panic = "a liar has idled the slot"]
+fn a_client_that_lies_about_its_port_idles_its_slot_for_about_two_seconds() {
+    // This is expected to fail: see the README's known issues.
+    let mut scenario = Scenario::with_slots(1);
+    [(CLIENT, 10), (1, 11)].into_iter().for_each(|(from, to)| scenario.want(1, from, to));
+    scenario.sender_says(0, TransferEvent::Queued(u64::MAX));
+    scenario.table.node_left(scenario.now, NodeId(CLIENT));
+    let seconds = scenario.seconds_until_refilled(|_, _| {});
+    assert!(seconds <= 3, "a liar has idled the slot for {seconds} s");
 }
 
 #[test]

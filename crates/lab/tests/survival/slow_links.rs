@@ -119,6 +119,15 @@ fn a_crawling_port_keeps_its_slot_under_a_new_leader() {
 }
 
 #[test]
+fn a_crawling_port_keeps_its_slot_under_a_new_leader_though_its_client_is_paused() {
+    nothing_crosses_late(2_500_000, |scenario, [sender, _]| {
+        let leader = scenario.lab.leader().unwrap();
+        scenario.inflict([Fault::SlowLink(sender, CRAWLING), Fault::Pause(sender)]);
+        scenario.inflict([Fault::Kill(leader)]);
+    });
+}
+
+#[test]
 fn ends_that_are_paused_on_a_slow_link_keep_their_slot_under_a_new_leader() {
     nothing_crosses_late(12_500_000, |scenario, ends| {
         let leader = scenario.lab.leader().unwrap();

@@ -7,12 +7,15 @@
 //! - while the sender says that its port has packets queued, or for as long as the last that it
 //!   spoke of could need;
 //! - while the sender is silent, and so could not say that;
-//! - by a new leader, for each worker that it has not yet heard from.
+//! - by a new leader, for each worker that it has not yet heard from, unless the log says that it
+//!   is gone;
+//! - by a new leader, for each upload that a worker says was interrupted, until its client is heard.
 //!
 //! Each of these has a limit, since a machine that is dead is silent for ever. A hold keeps no
 //! ports.
 
 use super::*;
+use sluice_protocol::Ticket;
 
 #[derive(Default)]
 pub(super) struct Holds {
@@ -21,6 +24,30 @@ pub(super) struct Holds {
     empty_by: FxHashMap<NodeId, Time>,
     /// The workers that may be in an earlier leader's transfers, and until when.
     awaited: FxHashMap<String, Time>,
+    /// An earlier leader's uploads of which only the receiver has spoken.
+    interrupted: FxHashMap<Ticket, Upload>,
+    /// The clients that have spoken of such uploads. Nobody but the two ends knows a ticket.
+    returned: FxHashMap<Ticket, NodeId>,
+}
+
+/// An upload that ended early. Its receiver tells each new leader of it, until it may forget it.
+#[derive(Clone, Copy, PartialEq)]
+struct Upload {
+    id: TransferId,
+    receiver: NodeId,
+}
+
+impl Upload {
+    fn forget(self) -> Action {
+        Action::Forget(self.id, self.receiver)
+    }
+}
+
+impl GracePeriod {
+    fn upload(&self) -> Option<Upload> {
+        let is_upload = self.route.from.node.is_client() && !self.route.is_loan();
+        is_upload.then_some(Upload { id: self.transfer, receiver: self.route.to.node })
+    }
 }
 
 /// One slot.
@@ -31,6 +58,8 @@ struct Hold {
     port: Option<Port>,
     /// Who pays for it, if a client is the sender.
     payer: Option<UserId>,
+    /// The latest of the uploads that it is for.
+    upload: Option<Upload>,
     /// When the slot would have been free.
     since: Time,
     /// It lasts at least until then, so that a sender that wakes has time to look at its port.
@@ -42,7 +71,7 @@ struct Hold {
 impl Holds {
     /// The slots that are held. A worker can be in two transfers: one out and one in.
     pub fn slots(&self) -> usize {
-        self.held.len() + 2 * self.awaited.len()
+        self.held.len() + 2 * self.awaited.len() + self.interrupted.len()
     }
 
     pub fn payers(&self) -> impl Iterator<Item = UserId> {
@@ -50,9 +79,20 @@ impl Holds {
     }
 
     /// A port sends one packet at a time, so one slot is enough for all that it has queued.
-    fn add(&mut self, hold: Hold) {
-        self.held.retain(|it| (it.sender, it.port) != (hold.sender, hold.port));
+    /// Returns an upload for which this hold's own now stands.
+    fn add(&mut self, mut hold: Hold) -> Option<Upload> {
+        let same = self.held.extract_if(.., |it| (it.sender, it.port) == (hold.sender, hold.port));
+        let earlier = same.filter_map(|it| it.upload).last();
+        hold.upload = hold.upload.or(earlier);
+        let replaced = earlier.filter(|_| earlier != hold.upload);
         self.held.push(hold);
+        replaced
+    }
+
+    /// Takes a sender's port to be busy until then at least, unless the sender says otherwise.
+    fn suppose_busy(&mut self, sender: NodeId, until: Time) {
+        let empty_by = self.empty_by.entry(sender).or_insert(until);
+        *empty_by = until.max(*empty_by);
     }
 }
 
@@ -66,6 +106,63 @@ impl SlotTable {
     pub fn await_workers(&mut self, names: impl IntoIterator<Item = String>) {
         let until = self.opens + SILENT_SENDER_HOLD;
         self.holds.awaited.extend(names.into_iter().map(|name| (name, until)));
+    }
+
+    /// Whether this worker may still be in an earlier leader's transfers.
+    pub fn awaits(&self, name: &str) -> bool {
+        self.holds.awaited.contains_key(name)
+    }
+
+    /// Whether a slot is kept empty for bytes that this worker, which has left, sent or was sent.
+    pub fn keeps_a_slot_for(&self, worker: NodeId) -> bool {
+        self.grace_periods.iter().any(|grace| grace.route.touches(worker))
+            || self.holds.held.iter().any(|hold| hold.sender == worker)
+            || self.unsettled_uploads().any(|upload| upload.receiver == worker)
+    }
+
+    fn unsettled_uploads(&self) -> impl Iterator<Item = Upload> {
+        let held = self.holds.held.iter().filter_map(|hold| hold.upload);
+        let in_grace = self.grace_periods.iter().filter_map(GracePeriod::upload);
+        held.chain(in_grace).chain(self.holds.interrupted.values().copied())
+    }
+
+    /// After a cold start, an earlier leader's numbers may be higher as well as lower.
+    fn is_inherited(&self, id: TransferId) -> bool {
+        !(self.first_id..self.next_id).contains(&id.0)
+    }
+
+    /// A node with a new session, under this name, was an end of an upload that ended early.
+    pub fn note_interrupted(
+        &mut self,
+        now: Time,
+        (node, name): (NodeId, &str),
+        id: TransferId,
+        ticket: Ticket,
+    ) {
+        let upload = Upload { id, receiver: node };
+        let is_awaited = self.is_inherited(id) && now < self.opens + SILENT_SENDER_HOLD;
+        match (node.is_client(), is_awaited) {
+            (true, true) if self.holds.returned.len() < MAX_RETURNED_UPLOADS => {
+                self.holds.returned.insert(ticket, node);
+            }
+            (true, _) => self.sender_returned(now, node, name, id),
+            (false, true) => _ = self.holds.interrupted.insert(ticket, upload),
+            (false, false) if self.unsettled_uploads().any(|it| it == upload) => {}
+            (false, false) => self.actions.push_back(upload.forget()),
+        }
+    }
+
+    /// A client has another id in each session. The new one answers for this upload from now on.
+    fn sender_returned(&mut self, now: Time, client: NodeId, name: &str, id: TransferId) {
+        let Some(user) = self.queue.user_named(name) else { return };
+        let is_this = |upload: Option<Upload>| upload.is_some_and(|it| it.id == id);
+        let in_grace = self.grace_periods.iter_mut().filter(|it| it.user == user);
+        let in_grace = in_grace.filter(|it| is_this(it.upload())).map(|it| &mut it.route.from.node);
+        let held = self.holds.held.iter_mut().filter(|it| it.payer == Some(user));
+        let held = held.filter(|it| is_this(it.upload)).map(|it| &mut it.sender);
+        let Some(sender) = in_grace.chain(held).next() else { return };
+        let empty_by = self.holds.empty_by.get(&std::mem::replace(sender, client)).copied();
+        self.holds.suppose_busy(client, empty_by.unwrap_or(now).max(now + self.lease.margin));
     }
 
     /// A worker has opened a session. It has reset its earlier connections, and is about to say so
@@ -94,11 +191,12 @@ impl SlotTable {
         let needs = Duration::from_millis(lasts_ms(bytes, CRAWLING_PORT_RATE)).min(QUEUE_HOLD);
         self.holds.empty_by.insert(sender, now + needs + self.lease.margin);
         let (since, believed_until) = (self.opens, self.opens + longest_hold(sender));
-        if id.0 < self.first_id && now < believed_until {
+        if self.is_inherited(id) && now < believed_until {
             self.holds.add(Hold {
                 sender,
                 port: None,
                 payer: None,
+                upload: None,
                 since,
                 until: now,
                 believed_until,
@@ -108,24 +206,61 @@ impl SlotTable {
 
     /// Holds the slots whose grace periods are over, and frees those that are known to be quiet.
     pub(super) fn review_holds(&mut self, now: Time) {
-        for grace in self.grace_periods.iter().filter(|it| it.until <= now && it.chain.is_some()) {
+        let mut settled = self.review_interrupted(now);
+        for grace in self.grace_periods.iter().filter(|it| it.until <= now) {
+            if grace.chain.is_none() {
+                settled.extend(grace.upload());
+                continue;
+            }
             let Endpoint { node: sender, port } = grace.route.from;
             // A borrower does not watch the sender's port, so its word could only be a lie.
             let belief = if grace.route.is_loan() { Duration::ZERO } else { longest_hold(sender) };
-            self.holds.add(Hold {
+            settled.extend(self.holds.add(Hold {
                 sender,
                 port: Some(port),
+                upload: grace.upload(),
                 payer: sender.is_client().then_some(grace.user),
                 since: grace.until,
                 until: if grace.is_sender_silent { now + self.lease.margin } else { now },
                 believed_until: grace.until + belief,
-            });
+            }));
         }
-        let Holds { held, empty_by, awaited } = &mut self.holds;
+        let Holds { held, empty_by, awaited, .. } = &mut self.holds;
         empty_by.retain(|_, time| now < *time);
         awaited.retain(|_, until| now < *until);
-        held.retain(|it| {
+        let lasts = |it: &Hold| {
             now < it.until || (now < it.believed_until && empty_by.contains_key(&it.sender))
-        });
+        };
+        settled.extend(held.extract_if(.., |it| !lasts(it)).filter_map(|it| it.upload));
+        self.actions.extend(settled.into_iter().map(Upload::forget));
+    }
+
+    /// Hands each interrupted upload over to its client, if that has returned. It is about to say so
+    /// if its packets are still queued. Returns the uploads that are no longer waited for.
+    fn review_interrupted(&mut self, now: Time) -> Vec<Upload> {
+        let (holds, mut settled) = (&mut self.holds, Vec::new());
+        let is_late = now >= self.opens + SILENT_SENDER_HOLD;
+        for (ticket, upload) in std::mem::take(&mut holds.interrupted) {
+            if let Some(&sender) = holds.returned.get(&ticket) {
+                holds.suppose_busy(sender, now + self.lease.margin);
+                settled.extend(holds.add(Hold {
+                    sender,
+                    port: None,
+                    payer: None,
+                    upload: Some(upload),
+                    since: now,
+                    until: now,
+                    believed_until: self.opens + longest_hold(sender),
+                }));
+            } else if is_late {
+                settled.push(upload);
+            } else {
+                holds.interrupted.insert(ticket, upload);
+            }
+        }
+        if is_late {
+            holds.returned = FxHashMap::default();
+        }
+        settled
     }
 }

@@ -30,7 +30,7 @@ pub struct SlotTable {
     confirmed: Option<Time>,
     /// The time of the last tick.
     ticked: Time,
-    /// Transfers with lower numbers are an earlier leader's.
+    /// The number of this leader's first transfer.
     first_id: u64,
     next_id: u64,
     queue: FairQueue,
