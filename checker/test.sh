@@ -30,8 +30,7 @@ check run --seconds 40
 check owners --seconds 30 --analysts 4 --also edits lazy-adoption links overwrite users rollback
 check disk --seconds 140 --analysts 4 --also stalling-disk
 check partition --seconds 140 --analysts 4 --also lasting-partition
-# This omits uncached-100, whose small jobs wait 2.8 s for their disks, and have only 3 s. They are a known issue.
-if ! python3 -m checker.slow_disks "$scratch/slow" {killed,undisturbed}-10 overtaking-{100,150,400} uncached-150 loss-100; then
+if ! python3 -m checker.slow_disks "$scratch/slow"; then
     echo "The nodes' logs are in $scratch/slow" >&2
     exit 1
 fi

@@ -22,8 +22,8 @@ which the old engine misses. They allow one more round if two of the four copies
   met by this one's 157 s. It is `uncached-150` that guards the fix: with the cache the job takes 58 s. The old lab's 150 s is still not met, and cannot be.
 - *One change was undone.* Each limit had been extended by up to 10 s of the host's own stalls. On a busy host that made 13 s of the small jobs' 3 s, and the bug that those jobs once showed took 10 to 11 s.
   All eight cases met their plain limits at a load of 60 to 100 on 32 cores.
-- *`make test` omits `uncached-100`.* Its small jobs need 2.7 to 2.9 s as a rule, and one in 45 took 3.1 s at a load of 125. Its limits are kept for those who run it. In `uncached-150` the same jobs take 1.5 s.
-  The miss is an open bug, which we have not tried to fix. `known-issues/small-job-on-slow-disks-misses-its-limit` runs those jobs. It showed the miss in one of five runs on a busy machine, with 3.4 s.
+- *`make test` omitted `uncached-100`.* Its small jobs need 2.7 to 2.9 s as a rule, and one in 45 took 3.1 s at a load of 125. Its limits are kept for those who run it. In `uncached-150` the same jobs take 1.5 s.
+  That was the engine's doing, and [has since been fixed](bug-skipped-transfer-reads-twice.md). The case is back in `make test`.
 
 **Test.** `checker.slow_disks`, which `make test` now runs, and `a_sender_reads_ahead_while_it_waits_for_a_slot_but_only_so_far` in `exchange`.
 

@@ -16,3 +16,7 @@ under a new loan. Reads and file writes go on where they were. A chunk for S3 is
 **Cost,** only behind the switch: a connection for each request to S3, a copy of each chunk in memory, and a durable write for each 256 kB in place of each 4 MB.
 
 **Left.** The S3 library owns the socket, so its buffers have the kernel's sizes, and a pause in the midst of serving it allows one more turn of reads or writes.
+
+**The script that first showed it** often finds no reader to pause, and the engine is not the cause. It looks once for an established connection at its server of S3. That server closes each connection
+as soon as its kernel has the last byte, so for a fifth of the time the only one is in `FIN-WAIT-1`, while the port is busy. The share is the same with the programs of e0185c3. A copy of the script that
+also accepts this state showed the bug on those, and held in four of four runs after the fix.

@@ -865,6 +865,18 @@ fn only_its_receiver_can_skip_a_transfer_that_was_granted_at_once() {
 }
 
 #[test]
+fn a_transfer_that_is_skipped_for_its_senders_slow_disk_keeps_what_that_has_read() {
+    let mut scenario = Scenario { item_bytes: RATE / 100, ..Scenario::with_slots(3) };
+    scenario.want(1, 0, 1);
+    scenario.receiver_says(0, TransferEvent::Drained);
+    assert!(is_granted_at_once(&mut scenario, 0, 1));
+    scenario.sender_says(1, TransferEvent::WaitingForDisk);
+    scenario.receiver_says(1, TransferEvent::Skipped);
+    assert_eq!((scenario.granted.len(), scenario.table.counts().busy), (3, 1));
+    assert_eq!((scenario.aborted, scenario.resumed_at), (vec![], vec![0]));
+}
+
+#[test]
 fn a_jobs_last_transfer_keeps_its_slot_from_the_jobs_copies_if_it_must_be_tried_again() {
     let mut scenario = Scenario::with_a_chain(2);
     scenario.want_for(Purpose::OutputCopy, 1, 50, 51);

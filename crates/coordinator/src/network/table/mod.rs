@@ -260,12 +260,14 @@ impl SlotTable {
             (TransferEvent::Skipped, &mut Phase::Granted { chain, .. })
                 if self.chains[&chain].may_skip(node, id == chain) =>
             {
+                // Whatever a slow disk has read for it by now is kept for the next try.
+                let resume = transfer.disk_wait.and(transfer.next_resume(now, id));
                 // Like a drained transfer, it has nothing in the switch, so it needs no grace
                 // period.
                 transfer.phase = Phase::Drained;
                 let had_its_turn = self.chain(chain).skipped(id);
                 self.release(route, Some(chain));
-                self.try_again(now, id, had_its_turn);
+                self.try_again(now, id, had_its_turn, resume);
             }
             // Only the receiver can know the rest.
             _ if node != route.to.node => {}
@@ -604,7 +606,8 @@ impl SlotTable {
         let is_stranded =
             matches!(phase, Phase::Granted { chain, .. } if self.chains[chain].strands(id));
         // Without a quorum every lease runs out, through no fault of the ends.
-        self.try_again(now, id, !is_stranded && self.horizon(now).is_some());
+        let is_at_fault = !is_stranded && self.horizon(now).is_some();
+        self.try_again(now, id, is_at_fault, self.transfers[&id].next_resume(now, id));
     }
 }
 

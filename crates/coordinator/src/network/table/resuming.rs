@@ -22,11 +22,17 @@ impl SlotTable {
     }
 
     /// Ends a try. Its items wait for another, unless too many in a row have been of no use.
-    pub(super) fn try_again(&mut self, now: Time, id: TransferId, is_at_fault: bool) {
+    pub(super) fn try_again(
+        &mut self,
+        now: Time,
+        id: TransferId,
+        is_at_fault: bool,
+        resume: Option<Resume>,
+    ) {
         let transfer = &self.transfers[&id];
         let (route, slow_disk) = (transfer.batch.route, transfer.slow_disk(now, &self.lease));
         let client_disk = transfer.client_disk(now, &self.lease);
-        let resume = transfer.next_resume(now, id).filter(|_| self.can_resume(route));
+        let resume = resume.filter(|_| self.can_resume(route));
         let has_advanced = resume.is_some() && transfer.has_advanced();
         // A receiver whose disk is too slow breaks each try before it could be judged.
         let is_short = transfer.moved_bytes() < self.crawl_bytes(DISK_PATIENCE);
@@ -213,7 +219,7 @@ impl Transfer {
     }
 
     /// What the next try goes on from, if the ends have anything to keep.
-    fn next_resume(&self, now: Time, id: TransferId) -> Option<Resume> {
+    pub(super) fn next_resume(&self, now: Time, id: TransferId) -> Option<Resume> {
         let earlier = self.batch.resume;
         let has_waited = self.disk_wait.or(self.client_wait).is_some();
         let is_granted = matches!(self.phase, Phase::Granted { .. });
