@@ -16,6 +16,7 @@ Two relatives were fixed with it.
 **Test.** `a_crawling_port_keeps_its_slot_under_a_new_leader_though_its_client_is_paused` in `survival`. In `coordinator`, `a_new_leader_holds_a_slot_for_an_interrupted_upload_until_its_client_has_returned`,
 `a_silent_clients_slot_is_free_once_it_has_returned_in_another_session` and `a_queue_is_believed_though_a_cold_start_has_lowered_the_numbers_of_transfers`. In `exchange`,
 `both_ends_tell_each_new_leader_of_an_interrupted_upload_until_it_is_forgotten`.
+After this change `failover`, untimed on a busy machine, gave the right answer. A recount of its 6.4 million packets found the meter's 160,089 transfers, and its peak of 48 with 48 slots.
 
 **Cost.** A client that is lost together with the leader, or is of version 4, idles one slot for 15 s if it was uploading. Protocol 5 has one more event and one more order.
 
