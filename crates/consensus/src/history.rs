@@ -4,6 +4,9 @@
 //! founded anew or restored, and they recur after every disk was rolled back. So each of those
 //! events leaves a random mark in the state, and a starting member first decides which [`History`]
 //! to follow. Only then does it look for the most advanced log, among those of that history.
+//!
+//! Releases before version 5 left no marks. But they too began a random *epoch* at each of those
+//! events, so logs without marks are told apart by their [`Epochs`].
 
 use crate::MemberId;
 use serde::{Deserialize, Serialize};
@@ -42,6 +45,23 @@ pub struct Claim {
     pub latest: History,
     /// Whether it has caught up, and takes part in Raft.
     pub is_running: bool,
+    pub epochs: Epochs,
+}
+
+/// The epochs that a log had passed through when its member started, from its snapshot on. Earlier
+/// ones are forgotten, so two logs may be of one history although these do not show it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Epochs {
+    /// In order, as far as all of its entries go.
+    pub all: Vec<u64>,
+    /// The last of them that is known to be committed.
+    pub committed: Option<u64>,
+}
+
+impl Epochs {
+    fn has_in_order(&self, earlier: u64, later: u64) -> bool {
+        self.all.iter().skip_while(|it| **it != earlier).skip(1).any(|it| *it == later)
+    }
 }
 
 /// The history that a starting member follows.
@@ -49,6 +69,8 @@ pub struct Choice {
     pub history: History,
     /// Whether most members are running in it, so that it overrules its cluster's other histories.
     has_quorum: bool,
+    /// The epoch to follow, if the history has no marks, and those that some log is known to have left.
+    epoch: Option<(u64, BTreeSet<u64>)>,
 }
 
 /// What a member's disk is worth in the chosen history.
@@ -74,16 +96,42 @@ impl Choice {
             claims.iter().filter(|it| it.is_running && it.committed == *history).count()
         };
         let is_ours = |it: &History| it.origin.starts_with(cluster_of(&own.committed));
+        let choice = |history: &History, has_quorum| {
+            Choice { history: history.clone(), has_quorum, epoch: None }.with_epoch(own, claims)
+        };
         if let Some(&history) = last.iter().find(|it| running(it) > members / 2 && is_ours(it)) {
-            return Some(Choice { history: history.clone(), has_quorum: true });
+            return choice(history, true);
         }
         match Vec::from_iter(last.into_iter().filter(|it| it.continues(&own.committed)))[..] {
-            [history] => Some(Choice { history: history.clone(), has_quorum: false }),
+            [history] => choice(history, false),
             _ => None,
         }
     }
 
-    pub fn standing(&self, Claim { committed, latest, is_running }: &Claim) -> Standing {
+    /// Chooses an epoch as well, if the history has no marks. Of several that no log is known to have
+    /// left, a member can follow only its own.
+    fn with_epoch(self, own: &Claim, claims: &[&Claim]) -> Option<Choice> {
+        let logs = claims.iter().filter(|it| it.committed == self.history).map(|it| &it.epochs);
+        let all = BTreeSet::from_iter(logs.clone().filter_map(|it| it.committed));
+        if self.history.origin.len() > 1 || !self.history.starts.is_empty() || all.is_empty() {
+            return Some(self);
+        }
+        let is_left =
+            |it: &u64| all.iter().any(|next| logs.clone().any(|log| log.has_in_order(*it, *next)));
+        let (left, last): (BTreeSet<u64>, BTreeSet<u64>) = all.iter().copied().partition(is_left);
+        let only = last.first().copied().filter(|_| last.len() == 1);
+        let epoch = only.or(own.epochs.committed.filter(|it| last.contains(it)))?;
+        Some(Choice { epoch: Some((epoch, left)), ..self })
+    }
+
+    pub fn standing(&self, Claim { committed, latest, is_running, epochs }: &Claim) -> Standing {
+        if let (Some((chosen, left)), Some(theirs)) = (&self.epoch, epochs.committed)
+            && *committed == self.history
+            && !epochs.all.contains(chosen)
+        {
+            let is_behind = left.contains(&theirs) && !is_running;
+            return if is_behind { Standing::Behind } else { Standing::Foreign };
+        }
         let is_earlier = self.history.continues(committed);
         let shares_terms = is_earlier && !origins_differ(&self.history.origin, &committed.origin);
         let is_overruled = self.has_quorum && cluster_of(committed) == cluster_of(&self.history);
@@ -119,7 +167,7 @@ mod tests {
 
     fn stopped(origin: &[u128], starts: &[u64]) -> Claim {
         let history = History { origin: origin.to_vec(), starts: starts.to_vec() };
-        Claim { committed: history.clone(), latest: history, is_running: false }
+        Claim { committed: history.clone(), latest: history, ..Claim::default() }
     }
 
     fn running(origin: &[u128], starts: &[u64]) -> Claim {
@@ -158,6 +206,29 @@ mod tests {
         let unfinished =
             |mark| Claim { latest: stopped(&[1], &[mark]).latest, ..stopped(&[1], &[]) };
         let claims = [unfinished(7), unfinished(8), stopped(&[1], &[8])];
+        assert_eq!(standings(claims), Some([Behind, Current, Current]));
+    }
+
+    fn unmarked(all: &[u64], committed: u64) -> Claim {
+        let epochs = Epochs { all: all.to_vec(), committed: Some(committed) };
+        Claim { epochs, ..stopped(&[1], &[]) }
+    }
+
+    #[test]
+    fn logs_without_marks_are_compared_only_if_their_epochs_are_known_to_be_in_line() {
+        let claims = [unmarked(&[7], 7), unmarked(&[7], 7), unmarked(&[0], 0)];
+        assert_eq!(standings(claims), Some([Current, Current, Foreign]));
+        let claims = [stopped(&[], &[]), unmarked(&[7], 7), unmarked(&[0], 0)];
+        assert_eq!(standings(claims), None);
+        let claims = [unmarked(&[0], 0), unmarked(&[0, 7], 0), unmarked(&[7], 7)];
+        assert_eq!(standings(claims), Some([Behind, Current, Current]));
+        // The old release was stopped just after it had started.
+        assert_eq!(standings([(); 3].map(|()| unmarked(&[0, 7], 0))), Some([Current; 3]));
+    }
+
+    #[test]
+    fn a_log_without_marks_gives_way_once_the_others_have_one() {
+        let claims = [unmarked(&[0], 0), running(&[1], &[7]), stopped(&[1], &[7])];
         assert_eq!(standings(claims), Some([Behind, Current, Current]));
     }
 }

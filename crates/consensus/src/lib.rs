@@ -58,4 +58,8 @@ pub trait State: Default + Clone + Serialize + DeserializeOwned + Send + Sync + 
 
     /// The history that has led to this state. Logs of different histories are never compared.
     fn history(&self) -> History;
+
+    /// A number that is drawn anew whenever a history gains a mark, as it was even by the releases that
+    /// left no marks. A state without a history has none.
+    fn epoch(&self) -> Option<u64>;
 }

@@ -7,7 +7,7 @@
 //! Snapshots are written in it, so a member that can read the log can also read any other
 //! member's snapshot.
 
-use crate::history::Claim;
+use crate::history::{Claim, Epochs};
 use crate::raft::{Entry, LogId, Snapshot, SnapshotMeta, Types};
 use crate::store::{LogStore, RaftState, Write};
 use crate::{LeaderEvent, State};
@@ -66,10 +66,17 @@ impl<S: State> StateMachine<S> {
             }));
             // A leader proposes a chunk only once all before it are committed.
             let last = chunks.pop();
-            chunks.into_iter().try_for_each(|entry| applied.apply(entry, versions))?;
-            let committed = applied.state.history();
+            let mut all = Vec::from_iter(applied.state.epoch());
+            for entry in chunks {
+                applied.apply(entry, versions)?;
+                all.extend(applied.state.epoch());
+            }
+            let (committed, epoch) = (applied.state.history(), applied.state.epoch());
             last.into_iter().try_for_each(|entry| applied.apply(entry, versions))?;
-            Ok(Claim { committed, latest: applied.state.history(), is_running: false })
+            all.extend(applied.state.epoch());
+            all.dedup();
+            let epochs = Epochs { all, committed: epoch };
+            Ok(Claim { committed, latest: applied.state.history(), is_running: false, epochs })
         })
         .await
     }

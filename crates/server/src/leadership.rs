@@ -41,6 +41,10 @@ impl State for ReplicatedMeta {
         let (origin, starts) = self.0.history();
         History { origin, starts }
     }
+
+    fn epoch(&self) -> Option<u64> {
+        self.0.epoch()
+    }
 }
 
 pub struct Leadership {

@@ -1,6 +1,6 @@
 //! Disks of another cluster, or from the other side of a restore or a rollback.
 
-use crate::rig::{A_WHILE, Cluster};
+use crate::rig::{A_WHILE, Cluster, eventually};
 use std::fs;
 use std::thread::sleep;
 
@@ -60,4 +60,38 @@ fn a_disk_from_before_a_restore_catches_up_and_its_log_is_kept() {
 fn a_disk_from_before_a_rollback_catches_up_and_its_log_is_kept() {
     let lost = ["origin 1", "start 1", "abandoned", "a"];
     a_stray_disk_catches_up(&lost, &["origin 1", "start 2", "precious"]);
+}
+
+/// Starts all members at once, one of them with a disk of a history that has high terms and no marks.
+fn start_with_an_unmarked_stray(lost: &[&str], current: &[&str]) -> Cluster {
+    let mut cluster = Cluster::started(3);
+    commit_in_new_terms(&mut cluster, lost);
+    let stray = cluster.take_disks();
+    (1..=3).for_each(|id| cluster.start(id));
+    current.iter().for_each(|line| cluster.commit(line));
+    let has_all = |id| cluster.member(id).read_local(|it| it.has("precious"));
+    eventually("all have applied it", || (1..=3).all(has_all).then_some(()));
+    let mut disks = cluster.take_disks();
+    disks.insert(3, stray[&3].clone());
+    disks.iter().for_each(|(id, disk)| cluster.restart_with_disk(*id, disk));
+    cluster
+}
+
+#[test]
+fn a_disk_from_before_a_restore_that_left_no_mark_overwrites_no_log() {
+    let current = ["origin 1", "epoch 7", "precious"];
+    let mut cluster = start_with_an_unmarked_stray(&["origin 1", "epoch 0", "a", "b"], &current);
+    sleep(A_WHILE);
+    assert!(!(1..=3).any(|id| cluster.caught_up(id)));
+    cluster.kill(3);
+    fs::remove_file(cluster.disk(3)).unwrap();
+    cluster.start(3);
+    assert_eq!(cluster.diary(), current);
+}
+
+#[test]
+fn a_disk_from_before_a_rollback_that_left_no_mark_catches_up() {
+    let current = ["origin 1", "epoch 0", "epoch 7", "precious"];
+    let cluster = start_with_an_unmarked_stray(&["origin 1", "epoch 0", "a", "b"], &current);
+    assert_eq!(cluster.diary(), current);
 }

@@ -47,6 +47,10 @@ impl State for Diary {
             starts: marks("start ").collect::<Vec<u64>>(),
         }
     }
+
+    fn epoch(&self) -> Option<u64> {
+        self.0.iter().rev().find_map(|it| it.strip_prefix("epoch ")?.parse().ok())
+    }
 }
 
 struct Leadership {

@@ -365,6 +365,13 @@ impl MetaState {
         (self.cluster.iter().chain(&self.restores).copied().collect(), self.cold_starts.clone())
     }
 
+    /// What tells this state from those before its latest cold start or restore, whichever release made
+    /// that. A restored state does not pass for its backup, even before the cold start that follows.
+    pub fn epoch(&self) -> Option<u64> {
+        let is_started = self.cold_start_term.is_some();
+        self.cluster.map(|_| if is_started { self.id_offset } else { !self.id_offset })
+    }
+
     /// The credentials that have been revoked.
     pub fn revoked(&self) -> Vec<Serial> {
         self.revoked.keys().copied().collect()
