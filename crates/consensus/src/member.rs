@@ -328,7 +328,8 @@ impl<S: State> Member<S> {
             (Call::Append(request), _) if is_doubted(&request.vote) => Reply::CatchingUp,
             (Call::Snapshot(vote, ..), _) if is_doubted(&vote) => Reply::CatchingUp,
             (Call::Append(it), _)
-                if self.store.is_contradicted(&it.vote, it.prev_log_id, &it.entries) =>
+                if self.store.is_contradicted(&it.vote, it.prev_log_id, &it.entries)
+                    || self.peers.has_other_previous(card, &it) =>
             {
                 self.give_way_to(from).await?
             }

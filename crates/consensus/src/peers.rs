@@ -17,9 +17,9 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::MissingSchedulers;
 use sluice_protocol::encoding::{Version, since};
 use sluice_protocol::units::show_bytes;
+use sluice_protocol::{ContentHash, MissingSchedulers};
 use sluice_wire::{Opening, Receiver, Role, Sender, framed_with};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -72,6 +72,9 @@ pub struct Card {
     stranded: u32,
     /// Whether its disk is full, so that it lives on its [reserve](crate::room).
     is_short: bool,
+    /// With a [`Call::Append`], the hash of the entry that the new ones follow. Raft compares only its
+    /// term and index, which the clone of a leader gives to other entries.
+    previous: Option<ContentHash>,
 }
 
 /// What one member asks of another.
@@ -239,7 +242,25 @@ impl Peers {
         let (sync_time, stranded) = (self.store.sync_time(), self.stranded.load(Relaxed));
         let (origin, starts, voters) = (self.origin(), self.starts(), self.voters().clone());
         let is_short = self.store.room().is_short();
-        Card { origin, starts, roster, voters, is_fixed, sync_time, stranded, is_short }
+        Card {
+            origin,
+            starts,
+            roster,
+            voters,
+            is_fixed,
+            sync_time,
+            stranded,
+            is_short,
+            previous: None,
+        }
+    }
+
+    /// Whether this member has something else in the entry that a current leader's new ones follow.
+    pub fn has_other_previous(&self, card: &Card, append: &AppendEntriesRequest<Types>) -> bool {
+        let vote = self.store.read(|state| state.vote);
+        let ours = append.prev_log_id.and_then(|it| self.store.hash_of(it));
+        vote.is_some_and(|it| it.leader_id.term <= append.vote.leader_id.term)
+            && ours.zip(card.previous).is_some_and(|(ours, theirs)| ours != theirs)
     }
 
     fn starts(&self) -> usize {
@@ -560,7 +581,11 @@ impl Peers {
                 }
             }
         };
-        let call = (self.card(), call.clone());
+        let previous = match call {
+            Call::Append(append) => append.prev_log_id.and_then(|it| self.store.hash_of(it)),
+            _ => None,
+        };
+        let call = (Card { previous, ..self.card() }, call.clone());
         tokio::try_join!(sender.send(&call), answer).map(|((), answer)| answer)
     }
 

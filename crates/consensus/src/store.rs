@@ -14,6 +14,7 @@ use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};
 use serde::{Deserialize, Serialize};
+use sluice_protocol::ContentHash;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::ops::RangeBounds;
@@ -182,6 +183,17 @@ impl LogStore {
                 ours.log_id != id || entry.is_some_and(|it| bytes(it) != bytes(ours))
             })
         })
+    }
+
+    /// The hash of the chunk in this entry, if the log has it.
+    pub fn hash_of(&self, id: LogId) -> Option<ContentHash> {
+        let entry = self.read(|state| state.log.get(&id.index).cloned())?;
+        match entry.payload {
+            EntryPayload::Normal(chunk) if entry.log_id == id => {
+                Some(ContentHash::of(&chunk.bytes))
+            }
+            _ => None,
+        }
     }
 
     /// Queues a write, without waiting for the disk. A failure shows at the next write.

@@ -19,6 +19,9 @@ struct Rig {
     term: Term,
     now: Time,
     sent: Vec<(SessionId, FromLeader)>,
+    /// What the holder has on its disk.
+    blobs: Vec<BlobId>,
+    landmarks: Vec<Landmark>,
 }
 
 impl Rig {
@@ -54,7 +57,8 @@ impl Rig {
             meta.apply(&change);
         }
         let leader = leader(&meta, 1, Time(0), Duration::ZERO);
-        let mut rig = Rig { meta, leader, term: 1, now: Time(0), sent: Vec::new() };
+        let (sent, blobs, landmarks) = (Vec::new(), PARTS.into(), Vec::new());
+        let mut rig = Rig { meta, leader, term: 1, now: Time(0), sent, blobs, landmarks };
         rig.join(HOLDER, PARTS.into());
         rig
     }
@@ -62,12 +66,51 @@ impl Rig {
     fn elect(&mut self, wall_clock: Duration) {
         self.term += 1;
         self.leader = leader(&self.meta, self.term, self.now, wall_clock);
-        self.join(HOLDER, PARTS.into());
+        self.join(HOLDER, self.blobs.clone());
+    }
+
+    /// Gives the holder a blob with the first id of this term.
+    fn store(&mut self) -> BlobId {
+        self.blobs.push(BlobId((self.term << 40) + 1));
+        *self.blobs.last().unwrap()
+    }
+
+    /// Commits a data set of such a blob.
+    fn upload(&mut self, name: &str) -> BlobId {
+        let blob = self.store();
+        let hash = ContentHash::of(name.as_bytes());
+        let block = Block { blob, hash, range: 0..9, holders: vec![] };
+        let files = vec![DataFile::new(name.into(), 9, None, Location::Blocks(vec![block]))];
+        let dataset = Dataset { name: name.into(), files, copies: 2 }.into();
+        let (owner, token, absences) = Default::default();
+        let change = Change::Add { dataset, owner, token, absences };
+        self.meta.apply(&change);
+        self.happen(Event::Applied(change));
+        blob
+    }
+
+    /// The same, on the side of a cut that then loses. A scheduler that is cloned while it runs gives
+    /// two leaders a quorum each, and neither of them makes a cold start.
+    fn upload_with_a_clone(&mut self) -> BlobId {
+        let other_side = self.meta.clone();
+        let blob = self.upload("confirmed");
+        self.meta = other_side;
+        blob
+    }
+
+    fn deleted(&self) -> Vec<BlobId> {
+        let blobs = self.sent.iter().filter_map(|(_, it)| match it {
+            FromLeader::Delete(blobs) => Some(blobs.clone()),
+            _ => None,
+        });
+        blobs.flatten().collect()
     }
 
     fn join(&mut self, session: SessionId, blobs: Vec<BlobId>) {
         let name = format!("w{}", session.0);
-        let worker = Some(Inventory { blobs, free_bytes: 1 << 40, ..Inventory::default() });
+        let landmarks = if session == HOLDER { self.landmarks.clone() } else { Vec::new() };
+        let worker =
+            Some(Inventory { blobs, landmarks, free_bytes: 1 << 40, ..Inventory::default() });
         let hello = Hello {
             machine: name.clone(),
             name,
@@ -88,6 +131,7 @@ impl Rig {
                     self.leader.handle(self.now, Event::Applied(change));
                 }
                 Command::Send(_, FromLeader::Heartbeat) | Command::Close(_) => {}
+                Command::Send(HOLDER, FromLeader::Landmark(new)) => new.enter(&mut self.landmarks),
                 Command::Send(session, message) => self.sent.push((session, message)),
             }
         }
@@ -156,18 +200,77 @@ fn an_output_from_before_a_cold_start_is_set_aside_when_it_expires() {
     assert!(rig.has_deleted(), "it has not expired");
 }
 
-/// This is expected to fail: see the README's known issues. A scheduler that is cloned while it runs
-/// gives two leaders a quorum each, and neither of them makes a cold start.
 #[test]
-#[should_panic = "a confirmed output is deleted"]
-fn an_output_that_was_committed_with_the_vote_of_a_clone_is_set_aside() {
+fn a_blob_that_was_committed_with_the_vote_of_a_clone_is_set_aside_and_garbage_is_still_deleted() {
     let mut rig = Rig::new(None);
-    // The other side has the log as it was before the job.
-    rig.meta = MetaState::default();
-    rig.meta.apply(&Change::Found(1));
+    let confirmed = rig.upload_with_a_clone();
+    rig.elect(Duration::ZERO);
+    rig.upload("later");
+    rig.wait(100, Duration::from_secs(1));
+    rig.elect(Duration::ZERO);
+    let interrupted = rig.store();
     rig.elect(Duration::ZERO);
     rig.wait(100, Duration::from_secs(1));
-    assert!(!rig.has_deleted(), "a confirmed output is deleted");
+    assert_eq!(rig.deleted(), [interrupted]);
+
+    rig.ask_as_operator(Request::Purge);
+    assert_eq!(rig.deleted(), [interrupted, confirmed]);
+}
+
+#[test]
+fn so_is_one_that_the_clone_of_a_leader_has_committed_in_the_same_term() {
+    let mut rig = Rig::new(None);
+    rig.upload_with_a_clone();
+    rig.term -= 1;
+    rig.elect(Duration::ZERO);
+    rig.wait(100, Duration::from_secs(1));
+    assert!(!rig.has_deleted());
+}
+
+#[test]
+fn a_commit_that_the_log_has_or_has_removed_puts_no_garbage_in_doubt() {
+    for is_removed in [false, true] {
+        let mut rig = Rig::new(None);
+        let interrupted = rig.store();
+        rig.term += 1;
+        rig.leader = leader(&rig.meta, rig.term, rig.now, Duration::ZERO);
+        rig.join(HOLDER, PARTS.into());
+        rig.upload("kept");
+        if is_removed {
+            rig.ask_as_operator(Request::Remove("kept".into()));
+        }
+        rig.elect(Duration::ZERO);
+        rig.upload("later");
+        rig.wait(100, Duration::from_secs(1));
+        assert!(rig.deleted().contains(&interrupted));
+        assert_eq!(rig.landmarks.len(), 1);
+    }
+}
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "a confirmed blob is deleted"]
+fn a_clones_commit_is_set_aside_even_if_its_holder_was_cut_off_before_it_heard_of_it() {
+    let mut rig = Rig::new(None);
+    rig.upload_with_a_clone();
+    rig.landmarks.clear();
+    rig.elect(Duration::ZERO);
+    rig.wait(100, Duration::from_secs(1));
+    assert!(!rig.has_deleted(), "a confirmed blob is deleted");
+}
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "a confirmed blob is deleted"]
+fn a_leader_and_its_clone_give_their_blobs_different_ids() {
+    let mut rig = Rig::new(None);
+    let confirmed = rig.upload_with_a_clone();
+    rig.term -= 1;
+    rig.elect(Duration::ZERO);
+    rig.upload("rival");
+    rig.ask_as_operator(Request::Remove("rival".into()));
+    rig.wait(100, Duration::from_secs(1));
+    assert!(!rig.deleted().contains(&confirmed), "a confirmed blob is deleted");
 }
 
 #[test]

@@ -63,6 +63,9 @@ pub struct Inventory {
     /// Its copy of the rights that the cluster has taken away.
     #[serde(with = "since::OptionalField::<5>")]
     pub withdrawals: Vec<Withdrawal>,
+    /// The latest commits that it has been told of.
+    #[serde(with = "since::OptionalField::<5>")]
+    pub landmarks: Vec<Landmark>,
 }
 
 /// From a node to the leader.
@@ -297,6 +300,9 @@ pub enum FromLeader {
     /// Say which files lie at the paths of these shared files of an open job.
     #[serde(with = "since::Variant::<5>")]
     Witness((JobId, Vec<WitnessQuery>)),
+    /// To a worker: keep this, and show it to every later leader.
+    #[serde(with = "since::Variant::<5>")]
+    Landmark(NewLandmark),
 }
 
 /// What the catalog says of one worker's copy of an adopted file.

@@ -188,6 +188,9 @@ impl FromLeader {
                 Instead::Assume(ToLeader::Looked((number, vec![CopyState::Unsound; copies.len()])))
             }
             FromLeader::Withdrawn(all) => halves(all, FromLeader::Withdrawn),
+            FromLeader::Landmark(NewLandmark { latest, passed }) => {
+                halves(passed, |passed| FromLeader::Landmark(NewLandmark { latest, passed }))
+            }
             FromLeader::Revoked(serials) => halves(serials, FromLeader::Revoked),
             FromLeader::Hash(copies) => halves(copies, FromLeader::Hash),
             FromLeader::Identify((job, all)) => halves(all, |it| FromLeader::Identify((job, it))),

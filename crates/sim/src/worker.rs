@@ -145,6 +145,7 @@ pub(crate) struct ModelDisk {
     pub damaged: BTreeSet<BlobId>,
     pub unreadable: BTreeSet<BlobId>,
     pub kept: BTreeMap<KeptRun, KeptContent>,
+    pub landmarks: Vec<Landmark>,
 }
 
 impl Disk for ModelDisk {
@@ -243,6 +244,7 @@ impl Worker {
             speed: 200e6,
             free_bytes: FREE_BYTES - self.used_bytes,
             damaged: self.disk.damaged.union(&self.disk.unreadable).copied().collect(),
+            landmarks: self.disk.landmarks.clone(),
             ..self.state.take_inventory(&self.disk)
         }
     }
@@ -379,6 +381,7 @@ impl World {
                 }));
                 return self.report(node, ToLeader::Looked((*number, verdicts)));
             }
+            FromLeader::Landmark(new) => return new.enter(&mut self.worker(node).disk.landmarks),
             FromLeader::Redirect(_)
             | FromLeader::NoLeader(_)
             | FromLeader::Loan(..)

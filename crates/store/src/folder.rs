@@ -14,7 +14,7 @@ const FORMAT: u32 = 1;
 const FORMAT_PREFIX: &str = "format-";
 
 /// The folders in which a worker deletes files, and the files that it replaces.
-const OWN_NAMES: [&str; 14] = [
+const OWN_NAMES: [&str; 16] = [
     "blobs",
     "scratch",
     "kept",
@@ -26,6 +26,8 @@ const OWN_NAMES: [&str; 14] = [
     "lock",
     "revoked",
     "revoked.new",
+    "sluice-landmarks",
+    "sluice-landmarks.new",
     "sluice-mounts",
     "withdrawals",
     "withdrawals.new",

@@ -262,6 +262,7 @@ fn mutants_of_an_opening_never_panic_or_balloon() {
     let worker = Some(Inventory {
         damaged: Vec::new(),
         withdrawals: Vec::new(),
+        landmarks: Vec::new(),
         revisions: Default::default(),
         address: "a:1".into(),
         threads: 2,

@@ -34,6 +34,7 @@ mod pieces;
 mod plain;
 mod pool;
 mod progress;
+mod remembered;
 mod remote_ranges;
 mod run_queues;
 mod scrub;
@@ -46,7 +47,6 @@ mod storage_slots;
 mod sync_timer;
 mod tasks;
 mod unproved;
-mod withdrawals;
 mod witness;
 mod worker;
 

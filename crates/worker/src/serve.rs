@@ -8,17 +8,19 @@ use crate::item_store::WorkerItemStore;
 use crate::kept::{self, KeptFolder};
 use crate::list::{Listing, Listings};
 use crate::pool::Pool;
+use crate::remembered::Remembered;
 use crate::scrub::{self, SCRUB_EVERY, SCRUB_PAUSE};
 use crate::sync_timer::{self, SyncTimer};
 use crate::unproved::UnprovedCopies;
-use crate::withdrawals::Withdrawals;
 use crate::worker::Worker;
 use crate::{Config, look, speed, witness};
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sluice_exchange::Exchange;
 use sluice_mapreduce::{Cache, Host, Registry};
-use sluice_protocol::{FromLeader, Hello, Inventory, PROGRESS_INTERVAL, ToLeader};
+use sluice_protocol::{
+    FromLeader, Hello, Inventory, Landmark, PROGRESS_INTERVAL, ToLeader, Withdrawal,
+};
 use sluice_store::Store;
 use sluice_wire::{Dialer, Security, Session};
 use std::convert::Infallible;
@@ -104,7 +106,8 @@ struct Node {
     worker: Arc<Worker>,
     dialer: Dialer,
     security: Security,
-    withdrawals: Withdrawals,
+    withdrawals: Remembered<Withdrawal>,
+    landmarks: Remembered<Landmark>,
     exchange: Arc<Exchange>,
     /// The listings that were ordered in this session.
     listings: Listings,
@@ -163,7 +166,8 @@ impl Node {
             speed: speed::calibrate(budget.threads.min(cores)),
             dialer: Dialer::new(config.cluster.clone(), security.clone()),
             security: security.clone(),
-            withdrawals: Withdrawals::open(&config.dir),
+            withdrawals: Remembered::open(config.dir.join("withdrawals")),
+            landmarks: Remembered::open(config.dir.join("sluice-landmarks")),
             exchange: Arc::new(Exchange::new(
                 security,
                 Arc::new(WorkerItemStore(worker.clone())),
@@ -233,6 +237,7 @@ impl Node {
                     damaged: store.damaged(),
                     revisions: self.worker.registry.revisions(),
                     withdrawals: self.withdrawals.held(),
+                    landmarks: self.landmarks.held(),
                     ..held
                 }),
             }
@@ -323,6 +328,7 @@ impl Node {
                 spawn_blocking(move || store.drop_damaged(&blobs));
             }
             FromLeader::Withdrawn(more) => self.withdrawals.add(more),
+            FromLeader::Landmark(new) => self.landmarks.change(|held| new.enter(held)),
             FromLeader::Revoked(serials) => self.security.revoke(serials),
             FromLeader::Attach(file) => worker.arrivals.add(file),
             FromLeader::Goodbye(why) => {

@@ -95,3 +95,38 @@ fn a_disk_from_before_a_rollback_that_left_no_mark_catches_up() {
     let cluster = start_with_an_unmarked_stray(&["origin 1", "epoch 0", "a", "b"], &current);
     assert_eq!(cluster.diary(), current);
 }
+
+/// The clone of a leader fills its term with other entries than the original does.
+#[test]
+fn a_member_keeps_its_log_and_stops_if_its_leader_has_another_entry_of_the_same_term_and_index() {
+    let commit_first = |line| {
+        let cluster = Cluster::started(3);
+        cluster.commit(line);
+        let has_it = |id| cluster.member(id).read_local(|it| it.has(line));
+        eventually("all have applied it", || (1..=3).all(has_it).then_some(()));
+        // Each term begins with an entry, so with only one the line has the same index everywhere.
+        let terms = Vec::from_iter(cluster.records.lock().unwrap().iter().map(|it| it.term));
+        (terms, cluster)
+    };
+    let mut rivals = std::collections::BTreeMap::new();
+    let (mut cluster, rival) = loop {
+        let (terms, mut rival) = commit_first("rival");
+        rivals.insert(terms, rival.take_disks());
+        let (terms, cluster) = commit_first("own");
+        if let Some(rival) = rivals.remove(&terms).filter(|_| terms.len() == 1) {
+            break (cluster, rival);
+        }
+    };
+    let [_, follower, _] = cluster.roles();
+    cluster.restart_with_disk(follower, &rival[&follower]);
+    cluster.await_caught_up();
+    cluster.commit("next");
+    let has = |line| cluster.member(follower).read_local(|it| it.has(line));
+    eventually("it stops or goes on", || {
+        (has("next") || cluster.failure(follower).is_some()).then_some(())
+    });
+    assert!(!(has("next") && has("rival")), "it follows the leader with another state");
+    let kept = fs::read_dir(cluster.config(follower).folder).unwrap().map(|it| it.unwrap().path());
+    let mut kept = kept.filter(|it| *it != cluster.disk(follower)).flat_map(fs::read);
+    assert!(kept.any(|log| log.windows(5).any(|bytes| bytes == b"rival")));
+}

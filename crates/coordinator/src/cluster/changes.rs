@@ -211,11 +211,13 @@ impl Cluster {
         self.meta.apply(change);
         for (name, before) in touched.iter().zip(before) {
             let after = self.meta.datasets.get(name);
-            if self.replicas.follow(before.as_ref(), after, &mut self.workers) {
-                self.repair.review_soon(self.now);
-            }
+            let gained = self.replicas.follow(before.as_ref(), after, &mut self.workers);
             let removed = self.kept.follow(before.as_ref(), after);
             self.drop_kept(removed);
+            if !gained.is_empty() {
+                self.repair.review_soon(self.now);
+                self.set_landmark(gained);
+            }
         }
     }
 

@@ -12,6 +12,7 @@
 //! | [`workers`] | which workers are up, and how fast they are |
 //! | `health`, `reachability`, `links` | which workers to avoid |
 //! | [`replicas`], `repair`, `joins`, `pending_uploads` | where each blob lies, and why it is kept |
+//! | `landmarks` | whether another log has committed blobs that this one lacks |
 //! | `adopted` | whether the copies of adopted files are still there |
 //! | `expiry` | how old the outputs are |
 //! | [`kept`] | which workers have kept runs of which files |
@@ -25,6 +26,7 @@ mod flows;
 mod health;
 mod joins;
 pub(crate) mod kept;
+mod landmarks;
 mod links;
 mod missing_files;
 mod pending_uploads;
@@ -127,6 +129,7 @@ pub(crate) struct Cluster {
     reachability: ReachabilityChecks,
     links: links::Links,
     replicas: Replicas,
+    landmarks: landmarks::Landmarks,
     repair: Repair,
     joins: joins::Joins,
     adopted: adopted::AdoptedCopies,
@@ -206,6 +209,7 @@ impl Cluster {
             reachability: ReachabilityChecks::default(),
             links: Default::default(),
             replicas,
+            landmarks: Default::default(),
             repair: Repair::default(),
             joins: Default::default(),
             adopted: Default::default(),

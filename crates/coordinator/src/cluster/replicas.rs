@@ -6,7 +6,8 @@
 //! A blob that nothing owns is deleted only if it is known to be garbage. One that dates from
 //! before the latest [`Change::ColdStart`](crate::meta::Change::ColdStart) may belong to a data set that
 //! a rolled-back catalog has forgotten. It is *set aside*: it stays on its workers, unused, until
-//! an operator purges it or a newer catalog is restored.
+//! an operator purges it or a newer catalog is restored. So is one that a [rival log](super::landmarks)
+//! may have committed.
 
 use crate::cluster::Cluster;
 use crate::cluster::workers::WorkerRegistry;
@@ -203,7 +204,7 @@ impl Replicas {
         }
     }
 
-    /// Follows a change to a data set of the catalog, and returns whether it has gained blobs. The
+    /// Follows a change to a data set of the catalog, and returns the blobs that it has gained. The
     /// catalog's holders are believed only for workers that are down, since the others report for
     /// themselves.
     pub fn follow(
@@ -211,9 +212,9 @@ impl Replicas {
         before: Option<&Entry>,
         after: Option<&Entry>,
         workers: &mut WorkerRegistry,
-    ) -> bool {
+    ) -> Vec<BlobId> {
         let had = blocks(before.into_iter().flat_map(Entry::kept_files));
-        let (mut gone, mut has_gained) = (FxHashSet::from_iter(had.map(|it| it.1.blob)), false);
+        let (mut gone, mut gained) = (FxHashSet::from_iter(had.map(|it| it.1.blob)), Vec::new());
         if let Some(entry) = after {
             let name = Arc::<str>::from(entry.dataset.name.as_str());
             for (file, block) in blocks(entry.kept_files()).filter(|it| !gone.remove(&it.1.blob)) {
@@ -227,7 +228,8 @@ impl Replicas {
                 blob.bytes = block.extents(file.bytes).iter().map(|it| it.end - it.start).sum();
                 (blob.hash, blob.copies) = (block.hash, entry.dataset.copies);
                 blob.dataset = Some(name.clone());
-                (blob.owner, blob.copying, has_gained) = (Some(Owner::Catalog), None, true);
+                (blob.owner, blob.copying) = (Some(Owner::Catalog), None);
+                gained.push(block.blob);
             }
             // They are still kept and repaired, but no client may fetch them.
             for (_, block) in blocks(entry.retired_files()) {
@@ -239,7 +241,7 @@ impl Replicas {
             (blob.owner, blob.dataset) = (None, None);
             self.unowned.insert(id);
         }
-        has_gained
+        gained
     }
 
     /// Replaces what is known of a worker with the inventory that it has just reported.
@@ -555,7 +557,8 @@ impl Cluster {
 
     /// Whether no lost history can have put this blob into a data set that is still wanted.
     fn is_accounted_for(&self, id: BlobId) -> bool {
-        self.was_issued_since_cold_start(id) || self.meta.was_removed(id)
+        self.was_issued_since_cold_start(id) && !self.landmarks.is_in_doubt(id)
+            || self.meta.was_removed(id)
     }
 
     pub(super) fn was_issued_since_cold_start(&self, id: BlobId) -> bool {

@@ -3,6 +3,8 @@
 
 use crate::sandbox::{Sandbox, until};
 use sluice::local_cluster::Signal;
+use sluice_protocol::Landmark;
+use sluice_protocol::encoding::{Versions, encode_versioned};
 use sluice_store::checked;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
@@ -127,6 +129,30 @@ fn rolled_back_schedulers_reuse_no_id_and_destroy_nothing() {
     roll("older");
     sandbox.ok("admin purge");
     until("they are purged", || sandbox.blobs().is_empty());
+}
+
+/// A process cannot be cloned here, so a worker's folder is made to look as if a clone had used it.
+#[test]
+fn a_worker_that_has_heard_of_a_commit_which_the_log_lacks_keeps_its_blob() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    sandbox.write("text", "word");
+    sandbox.ok("data put text text");
+    let path = sandbox.path("cluster/worker-1/sluice-landmarks");
+    until("the worker has stored the commit", || path.exists());
+    sandbox.signal("worker-1", Signal::KILL);
+    let (version, mut held): (_, Vec<Landmark>) =
+        Versions::SUPPORTED.decode_versioned(&fs::read(&path).unwrap()).unwrap();
+    held[0].blob.0 -= 1;
+    fs::write(&path, encode_versioned(version, &held).unwrap()).unwrap();
+    let rival = sandbox.path(&format!("cluster/worker-1/blobs/{}", held[0].blob));
+    let mut blob = checked::Writer::new(File::create(&rival).unwrap(), held[0].blob.0);
+    blob.append(b"rival").unwrap();
+    blob.finish().unwrap();
+
+    sandbox.restart();
+    sandbox.ok("data rm text");
+    until("the removed blobs are gone", || sandbox.blobs().len() <= 1);
+    assert_eq!((sandbox.blobs(), sandbox.set_aside()), (vec![rival], 1));
 }
 
 #[test]

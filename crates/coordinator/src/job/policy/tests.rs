@@ -58,6 +58,7 @@ impl Fixture {
         let inventory = Inventory {
             damaged: Vec::new(),
             withdrawals: Vec::new(),
+            landmarks: Vec::new(),
             kept: Vec::new(),
             address: name.clone(),
             threads: 1,

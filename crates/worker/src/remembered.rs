@@ -1,5 +1,7 @@
-//! The worker's copy of the cluster's [`Withdrawal`]s, which it shows to every leader.
+//! The lists that a worker keeps for the schedulers, who may lose theirs. It shows them to every leader.
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use sluice_protocol::Withdrawal;
 use sluice_protocol::encoding::{Versions, encode_versioned};
 use std::collections::BTreeSet;
@@ -10,13 +12,12 @@ use std::path::{Path, PathBuf};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
-pub struct Withdrawals(watch::Sender<Vec<Withdrawal>>);
+pub struct Remembered<T>(watch::Sender<Vec<T>>);
 
-impl Withdrawals {
-    /// Reads the file in a worker's folder, and keeps it up to date from now on. If it cannot be
-    /// read, the leader sends its content again.
-    pub fn open(folder: &Path) -> Withdrawals {
-        let path = folder.join("withdrawals");
+impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Remembered<T> {
+    /// Reads a file in a worker's folder, and keeps it up to date from now on. If it cannot be
+    /// read, the leader sends what it knows again.
+    pub fn open(path: PathBuf) -> Remembered<T> {
         let read = fs::read(&path).and_then(|bytes| Versions::SUPPORTED.decode_versioned(&bytes));
         let held = read.map(|(_, held)| held).unwrap_or_else(|error| {
             if error.kind() != ErrorKind::NotFound {
@@ -26,15 +27,21 @@ impl Withdrawals {
         });
         let (sender, changes) = watch::channel(held);
         tokio::spawn(keep_saving(path, changes));
-        Withdrawals(sender)
+        Remembered(sender)
     }
 
-    pub fn held(&self) -> Vec<Withdrawal> {
+    pub fn held(&self) -> Vec<T> {
         self.0.borrow().clone()
     }
 
+    pub fn change(&self, change: impl FnOnce(&mut Vec<T>)) {
+        self.0.send_modify(change);
+    }
+}
+
+impl Remembered<Withdrawal> {
     pub fn add(&self, more: Vec<Withdrawal>) {
-        self.0.send_modify(|held| {
+        self.change(|held| {
             let ids = BTreeSet::from_iter(held.iter().map(|it| it.id));
             held.extend(more.into_iter().filter(|it| !ids.contains(&it.id)));
             Withdrawal::trim(held);
@@ -42,16 +49,19 @@ impl Withdrawals {
     }
 }
 
-async fn keep_saving(path: PathBuf, mut changes: watch::Receiver<Vec<Withdrawal>>) {
+async fn keep_saving<T: Clone + Serialize + Send + 'static>(
+    path: PathBuf,
+    mut changes: watch::Receiver<Vec<T>>,
+) {
     while changes.changed().await.is_ok() {
-        let (path, held) = (path.clone(), changes.borrow_and_update().clone());
-        if let Ok(Err(error)) = spawn_blocking(move || save(&path, &held)).await {
-            tracing::warn!(%error, "cannot store the list of withdrawn rights");
+        let (file, held) = (path.clone(), changes.borrow_and_update().clone());
+        if let Ok(Err(error)) = spawn_blocking(move || save(&file, &held)).await {
+            tracing::warn!(%error, "cannot store {}", path.display());
         }
     }
 }
 
-fn save(path: &Path, held: &Vec<Withdrawal>) -> io::Result<()> {
+fn save(path: &Path, held: &impl Serialize) -> io::Result<()> {
     let draft = path.with_extension("new");
     let mut file =
         File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;

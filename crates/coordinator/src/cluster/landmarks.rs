@@ -1,0 +1,80 @@
+//! Whether blobs have been committed in a log that has parted from this one.
+//!
+//! If a scheduler is cloned while it runs, two leaders can have a quorum each, and neither makes a
+//! cold start. To the one that wins, the other's commits would look like interrupted work. So a leader
+//! tells every worker of each commit of blobs, before it tells the client, and a worker shows the latest
+//! such [`Landmark`] whenever it joins. If this log has never had that blob, then no unknown blob that
+//! is as old is taken for garbage. The worker keeps that landmark, so later leaders know it too.
+
+use super::Cluster;
+use crate::network::NodeId;
+use sluice_protocol::{BlobId, FromLeader, Item, Landmark, NewLandmark};
+
+/// Most workers show the same landmark. One that is left out here only stays with its worker for longer.
+const MAX_PASSED: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Landmarks {
+    /// That of this leader's latest commit.
+    latest: Option<Landmark>,
+    /// Until there is one, those that workers have shown and that it will take the place of.
+    passed: Vec<Landmark>,
+    /// Another log may have committed blobs with ids up to this one.
+    doubted_up_to: Option<u64>,
+}
+
+impl Landmarks {
+    pub fn is_in_doubt(&self, blob: BlobId) -> bool {
+        Some(blob.0) <= self.doubted_up_to
+    }
+}
+
+impl Cluster {
+    /// Tells the workers that these blobs have entered the catalog.
+    pub(super) fn set_landmark(&mut self, gained: Vec<BlobId>) {
+        // One from before a cold start may leave the catalog without a record of its removal.
+        let newest = gained.into_iter().filter(|it| self.was_issued_since_cold_start(*it)).max();
+        let Some(Item::Blob { blob, hash, .. }) =
+            newest.and_then(|it| self.replicas.catalog_item(it))
+        else {
+            return;
+        };
+        let latest = Landmark { epoch: self.meta.id_offset, blob, hash, last_id: self.next_id };
+        let mut passed = std::mem::take(&mut self.landmarks.passed);
+        passed.extend(self.landmarks.latest.replace(latest));
+        let message = FromLeader::Landmark(NewLandmark { latest, passed });
+        self.workers.ids().for_each(|worker| self.send(worker, message.clone()));
+    }
+
+    /// Takes in the landmarks of a worker that joins.
+    pub(super) fn check_landmarks(&mut self, worker: NodeId, shown: &[Landmark]) {
+        let (passed, missed): (Vec<Landmark>, Vec<Landmark>) =
+            shown.iter().partition(|it| self.has_passed(it));
+        let last_id = missed.iter().map(|it| it.last_id).max();
+        if last_id > self.landmarks.doubted_up_to {
+            self.landmarks.doubted_up_to = last_id;
+            tracing::warn!(
+                worker = self.workers[worker].name,
+                "another leader has made a commit that this log lacks, so older blobs that are \
+                 unknown are set aside"
+            );
+        }
+        match self.landmarks.latest {
+            Some(latest) => self.send(worker, FromLeader::Landmark(NewLandmark { latest, passed })),
+            None => {
+                let all = &mut self.landmarks.passed;
+                all.retain(|it| !passed.contains(it));
+                all.extend(passed);
+                all.truncate(MAX_PASSED);
+            }
+        }
+    }
+
+    /// The blobs of another epoch are set aside in any case.
+    fn has_passed(&self, landmark: &Landmark) -> bool {
+        let in_catalog = self.replicas.catalog_item(landmark.blob);
+        landmark.epoch != self.meta.id_offset
+            || self.meta.was_removed(landmark.blob)
+            || matches!(in_catalog, Some(Item::Blob { hash, .. }) if hash == landmark.hash)
+    }
+}
