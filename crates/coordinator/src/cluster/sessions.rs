@@ -94,7 +94,7 @@ impl Cluster {
     /// so, this proposes to take them away again, and the worker must not serve anyone until then.
     pub fn must_withdraw_again(&mut self, Hello { name, worker, .. }: &Hello) -> bool {
         let held = worker.as_ref().map_or(&[][..], |inventory| &inventory.withdrawals);
-        let forgotten = self.meta.withdrawals.forgotten(held);
+        let forgotten = self.meta.withdrawals.forgotten(self.meta.id_offset, held);
         let count = forgotten.len();
         if count > 0 && !self.proposed().any(|it| matches!(it, Change::WithdrawAgain(_))) {
             tracing::warn!(

@@ -45,7 +45,6 @@ use std::time::Duration;
 const REMEMBERED_JOBS: usize = 10_000;
 /// How many ranges of removed blobs are remembered. One that is forgotten is at worst set aside.
 const REMEMBERED_REMOVALS: usize = 50_000;
-const MAX_REVOKED: usize = 100_000;
 
 /// The replicated state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

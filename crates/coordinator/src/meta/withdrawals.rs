@@ -5,12 +5,19 @@
 //! that worker is let in. One that it has seen is not, so a share that was given back stays.
 //!
 //! After a cold start, then, the rights are in doubt until the workers have joined, and analysts wait.
+//!
+//! Where it cannot be known what was withdrawn, too much is taken away rather than too little. If an
+//! owner's older withdrawals were forgotten, all of her shares go. A backup of an earlier release has
+//! no secret to check the seals with, so until the doubt ends the workers are believed.
 
 use super::{Change, MetaState, hash_of};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{ContentHash, Credential, Right, Sharing, Withdrawal};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// No epoch has this number. It is in [`Seen`] while workers may hold what another secret has sealed.
+const OTHER_SECRET: u64 = 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Withdrawals {
@@ -44,13 +51,23 @@ impl Withdrawals {
         self.latest.iter().filter(|it| !held.contains(&it.id)).cloned().collect()
     }
 
-    /// Those of a worker's that this cluster has made, and has forgotten.
-    pub fn forgotten(&self, held: &[Withdrawal]) -> Vec<Withdrawal> {
-        let is_sealed = |it: &&Withdrawal| self.seal(it.id, &it.owner, &it.right) == Some(it.seal);
-        held.iter().filter(|it| self.seen.lacks(it)).filter(is_sealed).cloned().collect()
+    /// Those of a worker's that this cluster has made, and has forgotten by this epoch.
+    pub fn forgotten(&self, epoch: u64, held: &[Withdrawal]) -> Vec<Withdrawal> {
+        let is_sealed = |it: &Withdrawal| self.seal(it.id, &it.owner, &it.right) == Some(it.seal);
+        let is_believed = |&Withdrawal { id: (theirs, _), .. }: &Withdrawal| {
+            self.seen.0.contains_key(&OTHER_SECRET)
+                && theirs != epoch
+                && (1 << 60..1 << 63).contains(&theirs)
+        };
+        let lacking = held.iter().filter(|it| self.seen.lacks(it));
+        lacking.filter(|it| is_sealed(it) || is_believed(it)).cloned().collect()
     }
 
     fn seal(&self, id: (u64, u64), owner: &str, right: &Right) -> Option<ContentHash> {
+        let right = match right.clone() {
+            Right::ShareAndOlder((resource, principal)) => Right::Share(resource, principal),
+            other => other,
+        };
         Some(hash_of(&(self.secret?, id, owner, right)))
     }
 
@@ -88,9 +105,13 @@ impl MetaState {
 
     pub(super) fn note_rights_checked(&mut self) {
         self.withdrawals.seen.0.insert(!self.id_offset, 0);
+        self.withdrawals.seen.0.remove(&OTHER_SECRET);
     }
 
     pub(super) fn set_secret(&mut self, secret: u128) {
+        if self.withdrawals.secret.is_none() && self.are_rights_in_doubt() {
+            self.withdrawals.seen.0.insert(OTHER_SECRET, 0);
+        }
         self.withdrawals.secret.get_or_insert(secret);
     }
 
@@ -110,23 +131,30 @@ impl MetaState {
     }
 
     pub(super) fn withdraw_again(&mut self, held: &[Withdrawal]) {
-        for withdrawal in self.withdrawals.forgotten(held) {
+        for withdrawal in self.withdrawals.forgotten(self.id_offset, held) {
             match withdrawal.right.clone() {
                 Right::Credential(serial, role) => _ = self.revoked.insert(serial, role),
                 Right::Share(resource, principal) => {
                     self.access.unshare(&Sharing { resource, with: vec![principal] })
                 }
+                Right::ShareAndOlder(_) => self.unshare_all_of(&withdrawal.owner),
             }
             self.withdrawals.keep(withdrawal);
         }
         Withdrawal::trim(&mut self.withdrawals.latest);
+    }
+
+    fn unshare_all_of(&mut self, owner: &str) {
+        let shared = self.access.iter().map(|(resource, _)| resource);
+        let hers = shared.filter(|it| self.owner(it).map_or("", String::as_str) == owner);
+        Vec::from_iter(hers.cloned()).iter().for_each(|resource| self.access.forget(resource));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use sluice_protocol::{Principal, Resource};
+    use sluice_protocol::{Dataset, Principal, Resource, Role, Serial};
 
     #[test]
     fn only_a_withdrawal_that_was_made_and_then_lost_is_made_again() {
@@ -147,5 +175,81 @@ mod tests {
         assert!(restored.access.lists(&folder, &bob));
         restored.apply(&Change::WithdrawAgain(held));
         assert!(!restored.access.lists(&folder, &bob));
+    }
+
+    fn with_bob(name: &str) -> Sharing {
+        let with = vec![Principal::User("bob".into())];
+        Sharing { resource: Resource::Dataset(name.into()), with }
+    }
+
+    /// Each owner has shared a data set of her own name with bob.
+    fn sharing(owners: &[&str]) -> MetaState {
+        let mut meta = MetaState::default();
+        meta.apply(&Change::Found(1));
+        for &owner in owners {
+            let dataset = Dataset { name: owner.into(), files: vec![], copies: 2 }.into();
+            let (token, absences) = Default::default();
+            meta.apply(&Change::Add { dataset, owner: owner.into(), token, absences });
+            meta.apply(&Change::Share(with_bob(owner)));
+        }
+        meta
+    }
+
+    fn is_shared(meta: &MetaState, name: &str) -> bool {
+        let Sharing { resource, with } = with_bob(name);
+        meta.access.lists(&resource, &with[0])
+    }
+
+    fn restored(backup: &MetaState) -> MetaState {
+        let (mut meta, rng) = (MetaState::default(), &mut rand::rng());
+        while let Some(change) =
+            meta.next_step_to_serve(1, 1, Some(backup), rng).or_else(|| meta.missing_secret(rng))
+        {
+            meta.apply(&change);
+        }
+        meta
+    }
+
+    #[test]
+    fn without_a_secret_in_the_backup_the_workers_are_believed_until_they_have_been_heard() {
+        let backup = sharing(&["ada"]);
+        let mut lost = restored(&backup);
+        lost.apply(&Change::RightsChecked(()));
+        let newer_backup = lost.clone();
+        lost.apply(&Change::Unshare(with_bob("ada")));
+        let held = lost.withdrawals.missing_from(&[]);
+        let mut meta = restored(&backup);
+        let mut later = meta.clone();
+        meta.apply(&Change::WithdrawAgain(held.clone()));
+        assert!(!is_shared(&meta, "ada"));
+
+        let invented = vec![Withdrawal { seal: ContentHash::default(), ..held[0].clone() }];
+        later.apply(&Change::RightsChecked(()));
+        for mut meta in [later, restored(&newer_backup)] {
+            meta.apply(&Change::WithdrawAgain(invented.clone()));
+            assert!(is_shared(&meta, "ada"));
+        }
+    }
+
+    #[test]
+    fn no_right_returns_however_many_have_been_withdrawn_since() {
+        let mut lost = sharing(&["ada", "eve"]);
+        lost.apply(&Change::Secret(7));
+        let backup = lost.clone();
+        lost.apply(&Change::Unshare(with_bob("eve")));
+        let revoked = (0..30_000).map(|it| Right::Credential(Serial(it), Role::Client));
+        lost.withdrawals.record(0, "", revoked);
+        let Sharing { resource, .. } = with_bob("another");
+        for _ in 0..3 {
+            let user = |number| Principal::User(format!("{number:200}"));
+            let flood = (0..5_000).map(|number| Right::Share(resource.clone(), user(number)));
+            lost.withdrawals.record(0, "eve", flood);
+        }
+        let held = lost.withdrawals.missing_from(&[]);
+        assert!(held.len() < 35_000);
+        let mut meta = restored(&backup);
+        meta.apply(&Change::WithdrawAgain(held));
+        assert!(is_shared(&meta, "ada") && !is_shared(&meta, "eve"));
+        assert_eq!(meta.revoked().len(), 30_000);
     }
 }
