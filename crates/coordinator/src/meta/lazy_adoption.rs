@@ -166,10 +166,11 @@ fn prove(file: &mut DataFile, worker: String, copy: &HashedCopy, has_others: boo
     // another copy can vouch for what it holds now.
     let is_written = found.modified_ns != listed.modified_ns
         || (found != listed && (is_replaced || *has_other_bytes));
-    // A full list may have lost the only job that read this copy.
+    // A full list may have lost the only job that read this copy. Old logs, whose hashes have no id,
+    // took no account of that, and must replay as they did.
     let readers = &file.unproved.readers;
-    let was_read =
-        readers.len() >= MAX_REMEMBERED_READERS || readers.iter().any(|(_, read)| *read == worker);
+    let is_full = readers.len() >= MAX_REMEMBERED_READERS && id.is_some();
+    let was_read = is_full || readers.iter().any(|(_, read)| *read == worker);
     let found = PlainFile { path: listed.path.clone(), ..*found };
     if *bytes != file.bytes || (is_written && (was_read || !has_others)) {
         file.unproved.differing.push(worker);
@@ -450,8 +451,9 @@ mod tests {
         assert_eq!(meta.jobs.len() as u64, last);
     }
 
-    #[test]
-    fn a_job_is_told_that_its_copy_was_written_however_many_have_since_read_another() {
+    /// Job 1 reads one copy, and more jobs than are remembered read the other. The first is then found
+    /// to have been written. Returns how many differing files job 1 is told of.
+    fn differing_after_many_readers(id: Option<FileId>) -> usize {
         let mut meta = sealed();
         for job in (1..=MAX_REMEMBERED_READERS as u64 + 1).map(JobId) {
             let inputs = vec![Input::Dataset("reads".into())];
@@ -463,11 +465,21 @@ mod tests {
         }
         for (worker, modified_ns) in [("a", 1), ("b", 0)] {
             let (listed, bytes, hash, has_other_bytes) = Default::default();
-            let (found, id) = (PlainFile { modified_ns, ..PlainFile::default() }, Some(inode(1)));
+            let (found, id) = (PlainFile { modified_ns, ..PlainFile::default() }, id.clone());
             let copy = HashedCopy { listed, found, bytes, hash, id, has_other_bytes };
             take(&mut meta, AdoptionStep::Hashed(vec![(worker.into(), copy)]));
         }
-        assert_eq!(meta.jobs[&JobId(1)].end.as_ref().unwrap().2.differing_files.len(), 1);
+        meta.jobs[&JobId(1)].end.as_ref().unwrap().2.differing_files.len()
+    }
+
+    #[test]
+    fn a_job_is_told_that_its_copy_was_written_however_many_have_since_read_another() {
+        assert_eq!(differing_after_many_readers(Some(inode(1))), 1);
+    }
+
+    #[test]
+    fn a_log_of_version_4_with_a_full_list_of_readers_replays_as_it_did() {
+        assert_eq!(differing_after_many_readers(None), 0);
     }
 
     #[test]
