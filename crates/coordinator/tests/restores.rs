@@ -8,14 +8,20 @@ use sluice_coordinator::{Change, Command, Event, Leader, LeaderInit, MetaState, 
 use sluice_protocol::*;
 use std::time::Duration;
 
-fn restored() -> Leader {
+/// The schedulers may have been restarted since, so many times.
+fn restored(restarts: Term) -> Leader {
     let (mut backup, mut meta) = (MetaState::default(), MetaState::default());
     [Change::Found(1), Change::RegisterWorker("w".into())].iter().for_each(|it| backup.apply(it));
-    while let Some(change) = meta.next_step_to_serve(1, 1, Some(&backup), &mut rand::rng()) {
-        meta.apply(&change);
+    let term = 1 + restarts;
+    for term in 1..=term {
+        while let Some(change) =
+            meta.next_step_to_serve(term, term, Some(&backup), &mut rand::rng())
+        {
+            meta.apply(&change);
+        }
     }
     let (settings, policies, seed) = Default::default();
-    Leader::new(LeaderInit { term: 1, meta, settings, policies, seed, now: Time(0), unix_ms: 0 })
+    Leader::new(LeaderInit { term, meta, settings, policies, seed, now: Time(0), unix_ms: 0 })
 }
 
 fn is_served(leader: &mut Leader, now: Time, role: Role, request: Request) -> bool {
@@ -28,14 +34,30 @@ fn is_served(leader: &mut Leader, now: Time, role: Role, request: Request) -> bo
 }
 
 #[test]
-fn an_operator_waits_only_for_workers_that_run_and_an_analyst_until_there_is_one() {
-    let (leader, later) = (&mut restored(), Time(0) + Duration::from_secs(60));
-    assert!(is_served(leader, Time(0), Role::Operator, Request::Cluster));
-    assert!(!is_served(leader, Time(0), Role::Operator, Request::Datasets));
-    assert!(is_served(leader, later, Role::Operator, Request::Datasets));
-    assert!(!is_served(leader, later, Role::Client, Request::Datasets));
+fn until_there_is_a_worker_an_operator_may_only_look_at_the_nodes() {
+    for restarts in [0, 1] {
+        let (leader, later) = (&mut restored(restarts), Time(0) + Duration::from_secs(60));
+        assert!(is_served(leader, Time(0), Role::Operator, Request::Cluster));
+        assert!(!is_served(leader, Time(0), Role::Operator, Request::Datasets));
+        assert!(!is_served(leader, later, Role::Operator, Request::Datasets));
+        assert!(!is_served(leader, later, Role::Client, Request::Datasets));
 
-    let worker = hello("w", "w", Some(Inventory::default()));
-    happen(leader, later, Event::Opened(SessionId(0), worker, Role::Worker));
-    assert!(is_served(leader, later, Role::Client, Request::Datasets));
+        let worker = hello("w", "w", Some(Inventory::default()));
+        happen(leader, later, Event::Opened(SessionId(0), worker, Role::Worker));
+        assert!(is_served(leader, later, Role::Client, Request::Datasets));
+        assert!(is_served(leader, later, Role::Operator, Request::Datasets));
+    }
+}
+
+#[test]
+fn a_new_worker_ends_the_wait_if_all_the_old_ones_are_lost() {
+    let leader = &mut restored(0);
+    let worker = hello("new", "new", Some(Inventory::default()));
+    happen(leader, Time(0), Event::Opened(SessionId(0), worker, Role::Worker));
+    let mut times = (1..=10).map(|seconds| Time(0) + Duration::from_secs(seconds));
+    assert!(times.any(|now| {
+        let heartbeat = ToLeader::Heartbeat { clock: now, free_bytes: 0 };
+        happen(leader, now, Event::Received(SessionId(0), heartbeat));
+        is_served(leader, now, Role::Operator, Request::Datasets)
+    }));
 }

@@ -108,16 +108,15 @@ impl Cluster {
     }
 
     /// Puts off a request whose right may have been withdrawn in a history that the log has lost. An
-    /// operator must be able to work without workers, so she waits only after a restore, and only as
-    /// long as a running worker may take to join.
+    /// operator must be able to work without workers after a restart, so she waits only after a restore.
     pub fn check_rights_known(&self, id: RequestId, request: &Request) -> Result<(), Refusal> {
-        let is_early = self.meta.is_just_restored() && self.now - self.began < REJOIN_TIME;
-        let must_wait = || !self.caller(id).is_operator || is_early && *request != Request::Cluster;
+        let is_for_all = self.meta.is_just_restored() && *request != Request::Cluster;
+        let must_wait = || !self.caller(id).is_operator || is_for_all;
         if !self.meta.are_rights_in_doubt() || !must_wait() {
             return Ok(());
         }
         let why = "the schedulers have started again, and wait for a worker to tell them which rights \
-                   have been withdrawn";
+                   have been withdrawn; if none is left, start one with an empty folder";
         Err(Refusal::unavailable(why, std::time::Duration::from_millis(250)))
     }
 

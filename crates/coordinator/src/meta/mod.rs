@@ -398,6 +398,7 @@ impl MetaState {
             (None, Some(backup)) => {
                 let mut restored = MetaState { cold_starts: Vec::new(), ..backup.clone() };
                 restored.restores.push(rng.random());
+                restored.note_restored();
                 Some(Change::Restore(Box::new(restored)))
             }
             // A new cluster has a new identity, so no earlier id can be taken for one of its own.

@@ -18,6 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// No epoch has this number. It is in [`Seen`] while workers may hold what another secret has sealed.
 const OTHER_SECRET: u64 = 1;
+/// Nor this one. It is there from a restore until the workers have been heard.
+const RESTORED: u64 = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Withdrawals {
@@ -98,14 +100,18 @@ impl MetaState {
         self.id_offset != 0 && !self.withdrawals.seen.0.contains_key(&!self.id_offset)
     }
 
-    /// Whether the latest cold start is the one that followed a restore.
+    /// Whether the workers have not been heard since the latest restore.
     pub(crate) fn is_just_restored(&self) -> bool {
-        !self.restores.is_empty() && self.cold_starts.len() == 1
+        self.withdrawals.seen.0.contains_key(&RESTORED)
+    }
+
+    pub(super) fn note_restored(&mut self) {
+        self.withdrawals.seen.0.insert(RESTORED, 0);
     }
 
     pub(super) fn note_rights_checked(&mut self) {
         self.withdrawals.seen.0.insert(!self.id_offset, 0);
-        self.withdrawals.seen.0.remove(&OTHER_SECRET);
+        self.withdrawals.seen.0.retain(|key, _| ![OTHER_SECRET, RESTORED].contains(key));
     }
 
     pub(super) fn set_secret(&mut self, secret: u128) {

@@ -198,12 +198,13 @@ fn a_restore_gives_back_no_revoked_credential_and_no_withdrawn_share() {
 
     wipe_and_restore(&sandbox, "before");
     sandbox.ok(&ada);
+    sandbox.ok("data ls secret");
     sandbox.fails(&eve, "revoked");
     sandbox.fails(&bob, "not shared");
 }
 
 #[test]
-fn until_a_worker_has_joined_a_restored_cluster_serves_only_operators() {
+fn until_a_worker_has_joined_a_restored_cluster_only_lists_its_nodes() {
     let sandbox = Sandbox::with_cluster("--threads 1 --workers 2 --schedulers 1");
     let [eve, bob, ada] = ["eve", "bob", "ada"].map(|user| {
         sandbox.ok(&format!("credentials issue cluster/credentials --user {user}"));
@@ -225,9 +226,9 @@ fn until_a_worker_has_joined_a_restored_cluster_serves_only_operators() {
         "rm -r cluster/scheduler-1; echo \"restore = '$PWD/before'\" >>cluster/scheduler-1.toml",
     );
     sandbox.cluster().start_node("scheduler-1").unwrap();
-    sandbox.ok("data ls secret");
-    for analyst in [&eve, &bob] {
-        sandbox.exits(3, &format!("{analyst} --timeout 2s"), "wait for a worker");
+    sandbox.ok("nodes");
+    for line in [&eve, &bob, "data ls secret"] {
+        sandbox.exits(3, &format!("{line} --timeout 2s"), "wait for a worker");
     }
     // The other worker stays away.
     sandbox.cluster().start_node("worker-1").unwrap();
