@@ -13,5 +13,21 @@ only if a majority is running in the other. Otherwise an operator must choose, s
 **Test.** `a_disk_from_before_a_restore_catches_up_and_its_log_is_kept` and
 `a_disk_from_before_a_rollback_catches_up_and_its_log_is_kept` in `consensus`.
 
-**Cost.** The log has new fields. Restores that an earlier release made have no mark, and cannot be told from the
-history that they replaced.
+**Cost.** The log has new fields.
+
+## A restore that an earlier release made
+
+**How it showed.** We restored three schedulers with the program of version 4, uploaded a data set, and upgraded. One of the three started with its disk from
+before the restore, which had a higher term. The data set was gone. If that disk came after the first start of the new program, it caught up, because that start leaves a mark.
+
+**Cause.** Neither log had a mark, so they passed for one history.
+
+**Fix.** The old release drew a random offset for its ids at each restore and each cold start. A starting scheduler lists these *epochs* as it replays its log.
+Among logs without marks, one whose epoch another log has left is behind, whatever its terms say. Logs whose epochs are not seen to be in line are foreign to each other,
+so nothing is overwritten and the operator chooses. We did not let a majority of disks decide, since the restored one may be the minority. Nothing new is stored.
+
+**Test.** `a_disk_from_before_a_restore_that_left_no_mark_overwrites_no_log` and `a_disk_from_before_a_rollback_that_left_no_mark_catches_up` in `consensus`,
+and the tests of `history.rs`. With the real old program, the case above now waits, says why, and keeps the data set once the stray folder is moved away.
+
+**Cost.** A snapshot has only its latest epoch. So a disk that merely missed a cold start of the old release, over 512 entries before the upgrade, is foreign too. Four others
+go on without it and it then catches up. Two others wait until it is moved away.

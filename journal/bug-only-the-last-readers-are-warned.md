@@ -13,3 +13,5 @@ still passed for unread once its readers had been pushed out. With a full list, 
 
 **Cost.** 33 bytes for such a job. It can be warned of a file that was added after it ran. A report still names ten files at most.
 Once 256 jobs have read a file, a copy that is written before it is hashed counts as differing even if none of them read it.
+At first that rule also changed how a log of version 4 replayed, so that schedulers with different snapshots could disagree about a copy. It now holds only for hashes
+that come with a file's id, which those logs lack (`a_log_of_version_4_with_a_full_list_of_readers_replays_as_it_did`).

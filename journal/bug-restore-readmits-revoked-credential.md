@@ -9,17 +9,33 @@ share had been withdrawn could download the data again.
 sent to every worker, which stores it. A worker shows them when it joins. If the log has never seen one, the leader
 makes it again, and lets that worker in only afterwards. The seal keeps a worker from inventing any, and the number
 keeps a share that was given back from being taken again. The time before the first worker joins
-has [its own page](bug-revoked-credential-just-after-a-restore.md). A backup of an earlier release lacks the secret, so nothing is made again after restoring one.
+has [its own page](bug-revoked-credential-just-after-a-restore.md).
 
 **Test.** `a_restore_gives_back_no_revoked_credential_and_no_withdrawn_share` in `end_to_end`, and the tests of
 `meta/withdrawals.rs`.
 
-**Cost.** A worker's hello grows by about 60 bytes for each withdrawal, up to 1 MB. Beyond that, the owner who has the
-most loses her older half. A share that was withdrawn and given back since the backup stays withdrawn after a restore.
+**Cost.** A worker's hello grows by about 60 bytes for each withdrawal, up to 1 MB. A share that was withdrawn and given back since the backup stays withdrawn after a restore.
 
-**Left.** Two scripts show what is still given back. We did not try to fix either.
+## A backup of an earlier release
 
-- `known-issues/withdrawn-share-returns-with-an-old-backup`. A backup without the secret cannot tell a worker's true copy from an invented one, so
-  believing the workers would let any one of them revoke every credential.
-- `known-issues/oldest-of-many-withdrawals-is-forgotten`. A fix could replace the forgotten half by one record that withdraws all of that owner's
-  shares, which needs a new kind of record. It would not do for revocations.
+**How it showed.** Such a backup lacks the secret, so no seal could be checked, and a withdrawn share came back.
+
+**Fix.** If the secret is made while the rights are in doubt, the workers are believed without a seal until that doubt ends. A right that is wrongly taken away can be
+given again, and a secret that is wrongly shown cannot be taken back.
+
+**Test.** `without_a_secret_in_the_backup_the_workers_are_believed_until_they_have_been_heard`.
+
+**Cost.** In those seconds a worker that lies can withdraw any share, and revoke any credential whose serial it knows. That is also so at the first start after an upgrade,
+which cannot be told from a rollback to the old release's disks.
+
+## More than 1 MB of withdrawals
+
+**How it showed.** The owner who had the most lost her older half, and a restore gave those rights back.
+
+**Fix.** The last of that half now stays, and stands for the others. If the log has never seen it, all of that owner's shares are withdrawn. Revocations no longer count
+towards the 1 MB, and are all kept.
+
+**Test.** `no_right_returns_however_many_have_been_withdrawn_since`.
+
+**Cost.** Such an owner must share again. A worker that lies can turn one lost withdrawal of hers into all. With the 100,000 revocations that are allowed, a hello grows by about 7 MB.
+The 1 MB must hold two records for each owner and epoch, so thousands of owners who all withdraw shares would still push some out.

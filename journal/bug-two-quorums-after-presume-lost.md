@@ -35,17 +35,8 @@ change, and then a cluster with most of its workers down or retired could not ev
 would shorten the time only where it reaches both sides and has lost its session.
 
 So what is left is made recoverable. Whenever a quorum may have been missed, the new side makes a cold start, uses new ids and sets unknown
-blobs aside, and the old side's logs are kept. A clone of a running machine causes no cold start, so there the winner deletes the
-loser's newer blobs as it does those of interrupted work. If clones have led in the same term, rule 2 may also miss the difference,
-because entries that have one term and index are not sent again. We cannot clone a process with its memory, so the deletion is shown
-on the leader alone, by `an_output_that_was_committed_with_the_vote_of_a_clone_is_set_aside` in `coordinator`, which is expected to fail.
-
-**An attempt at the clone's blobs.** We let a leader delete only the blobs of its own term and those whose removal the log records. That saves the
-clone's blobs, but every change of leader then leaves its interrupted work behind, and `an_upload_whose_client_never_returns_leaves_nothing` failed, so we took it
-out again. No rule of the leader alone can do better: it and the workers receive the same
-messages whether the last leader committed those blobs with a clone's vote, or died just before it proposed them. A fix would have each commit wait until
-the holders have stored that it was made, and would delete such a blob only on a recorded removal. That adds a round trip and a sync to every commit,
-and a list to every worker's folder and hello. It was not built.
+blobs aside, and the old side's logs are kept. A clone of a running machine causes no cold start, and has
+[a page of its own](bug-clone-deletes-confirmed-blobs.md).
 
 **An independent attempt to break the fix** used real clusters of three and five that had lost one and two schedulers. The flag was followed for the
 schedulers' own folders, also twice over and after a rename, and for a restore. It was refused for a copy, and replacing the lost ones then ended the wait.
