@@ -5,14 +5,11 @@
 **Cause.** Bubblewrap asks for a parent-death signal only after it has forked. Its child asks later still, and until then waits for a
 word from its parent, which never comes if that has died.
 
-**Fix.** The signal is asked for before bubblewrap is run. Bubblewrap then waits for its last argument, which it gets once it is
-[traced](bug-stream-program-refused-a-process-unseen.md), and without which it fails before it forks. The kernel kills all traced
-processes when their tracer ends.
+**Fix.** A small shell is started first, and bubblewrap joins its process group. When its pipe from the worker closes, it kills that group and
+the sandbox's process 1. The first fix had relied on [the tracer](bug-tracer-gave-wrong-answers.md), whose end killed all that it traced.
 
 **Test.** `a_sandbox_that_is_still_being_made_ends_with_its_maker`.
 
-**Cost.** None beyond that of the tracing.
+**Cost.** One more process for each command.
 
-**Left.** Where the sandbox is not traced, only the first of the two gaps is closed.
-
-An independent reader went through the fix and ran its test on an overloaded machine, and found no fault.
+**Left.** The gap is open again if that shell is killed at the same moment as the worker.

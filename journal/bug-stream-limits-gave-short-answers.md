@@ -16,4 +16,4 @@ worker may have. A first try left only half a share between them, which 600 help
 **Cost.** Between two counts, commands can have more than their shares. The counting takes time for each thread.
 
 That left a command which went from its share to the kernel's limit and back between two counts, and several that reached the worker's
-limit together. [A tracer](bug-stream-program-refused-a-process-unseen.md) now sees both.
+limit together. [A tracer](bug-stream-program-refused-a-process-unseen.md) saw both, and [a bound on the count](bug-tracer-gave-wrong-answers.md) does now.

@@ -25,7 +25,6 @@ that failed with `EINTR` (`jobs/src/stream/interrupted.rs`).
 32-core machine, two runs of a mapper that starts 2,000 processes took 5.2 and 8.4 s, against 5.7 and 5.3 s. Sorting 8 million lines
 through `cat` took 2.0 and 2.1 s, against 1.6 and 1.9 s. A command cannot trace its own processes.
 
-**Left.** The tracer knows only x86-64, since no other processor was at hand to test it on. It cannot trace what a debugger has
-taken already, nor where `ptrace` is forbidden. There the processes are counted as before (`known-issues/untraced-stream-program-refused-unseen`).
-
-An independent attempt to break the fix found [three ways to lose data, a hang and a needless refusal](bug-tracing-cut-calls-short.md), which are fixed.
+**Left.** The tracer knew only x86-64, and could not trace under a debugger or where `ptrace` is forbidden. An independent attempt to break it found
+[three ways to lose data, a hang and a needless refusal](bug-tracing-cut-calls-short.md). It has since been
+[replaced](bug-tracer-gave-wrong-answers.md), and so have the first three of these tests.

@@ -39,14 +39,5 @@ call. No test hits that instant.
 Two other designs were weighed and not built. Dropping a needless SIGCONT where it is sent would race with a stop, and could leave a process stopped for
 ever. Tracing without `PTRACE_SEIZE` has no such wake-up, but the tracer would have to poll for the end of every stop.
 
-**Left.** The tracer stays, since the bug that it fixed was worse: any shell script could give a short answer on a busy worker, and these need rare calls.
-
-- A lone SIGCONT still shortens `sendmmsg`, `recvmmsg`, `pwritev2` with flags, a receive that peeks or has room for descriptors, and the shielded calls of
-  32 bits (`known-issues/lone-sigcont-shortens-a-rare-call`). So it does `recv` before Linux 5.15, which does not name a Unix socket's type, and most
-  shielded calls of a process that has made itself undumpable. Finishing those was not tried.
-- A restarted wait begins its timeout again, so ignored signals put that off for as long as they keep coming
-  (`known-issues/ignored-signals-put-off-a-traced-timeout`). The tracer would have to keep each wait's deadline, which was not tried.
-- A call on a socket that has a timeout can fail with `EINTR` if another thread takes the signal
-  (`known-issues/traced-socket-with-a-timeout-is-interrupted`). Every small read and write would have to stop for the tracer, which was not tried.
-- By reading, a further call that meets the reset of a connection uses up that error, so that the program sees the stream's end instead. And a program
-  of 32 bits lacks the check that its thread is at the end of its call. No script shows these two.
+**Left.** Nothing, since [the tracer is gone](bug-tracer-gave-wrong-answers.md). It had still shortened rare calls after a SIGCONT, put off timeouts,
+and interrupted sockets that have one. The tests that are named here remain.

@@ -56,7 +56,7 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
     }
 }
 
-/// The name for a thread that only keeps looking at a task. Its time is not taken for progress.
+/// The name for a thread or process that only keeps looking at a task. Its time is not taken for progress.
 pub const WATCH_THREAD: &str = "sluice-watch";
 
 /// What the machine that opens a job allows it.

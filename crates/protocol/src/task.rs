@@ -476,8 +476,8 @@ pub enum Failure {
     #[error("{0}")]
     #[serde(with = "since::Variant::<5>")]
     Outage(String),
-    /// Something that this worker had kept or noted proved wrong, and has been dropped. A retry can
-    /// help, even here.
+    /// Something that this worker had kept or noted proved wrong, or a try's result is in doubt, and
+    /// it has been dropped. A retry can help, even here.
     #[error("{0}")]
     #[serde(with = "since::Variant::<5>")]
     Damaged(String),

@@ -29,18 +29,24 @@ impl Usage {
             text.split_whitespace().skip(first).take(count).flat_map(str::parse::<u64>).sum()
         };
         let ticks = |stat: &str, count| stat.rsplit_once(')').map_or(0, |it| sum(it.1, 11, count));
+        let time_of_watch = |stat: &str| match stat.contains(&format!(" ({WATCH_THREAD}) ")) {
+            true => ticks(stat, 2) as f64 / TICKS_PER_S,
+            false => 0.0,
+        };
         let mut usage = Usage::default();
         for pid in process_tree(executor) {
             let read = |name| fs::read_to_string(format!("/proc/{pid}/{name}")).unwrap_or_default();
-            usage.cpu_s += ticks(&read("stat"), 4) as f64 / TICKS_PER_S;
+            let stat = read("stat");
+            usage.cpu_s += ticks(&stat, 4) as f64 / TICKS_PER_S;
             usage.io_bytes += sum(&read("io"), 0, 4);
+            if pid != executor {
+                usage.cpu_s -= time_of_watch(&stat);
+            }
         }
         for thread in fs::read_dir(format!("/proc/{executor}/task")).into_iter().flatten().flatten()
         {
-            let stat = fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
-            if stat.contains(&format!(" ({WATCH_THREAD}) ")) {
-                usage.cpu_s -= ticks(&stat, 2) as f64 / TICKS_PER_S;
-            }
+            usage.cpu_s -=
+                time_of_watch(&fs::read_to_string(thread.path().join("stat")).unwrap_or_default());
         }
         usage
     }
@@ -86,12 +92,18 @@ mod tests {
     }
 
     #[test]
-    fn the_time_of_a_thread_that_only_watches_is_not_counted() {
+    fn the_time_of_a_thread_or_a_child_that_only_watches_is_not_counted() {
         let script = r#"printf %s "$0" >/proc/$$/comm
             until read -ra stat </proc/$$/stat; ((stat[13] + stat[14] >= 20)); do :; done; echo; read"#;
-        for (name, counts) in [("task", true), (WATCH_THREAD, false)] {
+        let (itself, child) = (r#"exec bash -c "$0" "$1""#, r#"bash -c "$0" "$1"; exit"#);
+        for (how, name, counts) in [
+            (itself, "task", true),
+            (itself, WATCH_THREAD, false),
+            (child, "task", true),
+            (child, WATCH_THREAD, false),
+        ] {
             let mut command = Command::new("bash");
-            command.args(["-c", script, name]).stdin(Stdio::piped()).stdout(Stdio::piped());
+            command.args(["-c", how, script, name]).stdin(Stdio::piped()).stdout(Stdio::piped());
             let mut child = command.spawn().unwrap();
             child.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
             let cpu_s = Usage::of(Pid::from_child(&child)).cpu_s;

@@ -166,7 +166,7 @@ impl Context<'_> {
             // The wait for a file begins when the cluster is found to lack it.
             (Blame::Job | Blame::Nobody, _) | (_, Failure::LacksFile(..)) => return,
             (_, Failure::Disk(_)) => "room on the workers' disks",
-            (Blame::Machine, _) => "a worker whose disk keeps what it is given",
+            (Blame::Machine, _) => "a worker whose work can be trusted",
             (Blame::Storage, _) => "input that cannot be read",
         };
         let reason = format!("waiting for {what} ({name}: {failure})");

@@ -78,10 +78,8 @@ pub fn is_short() -> bool {
     bytes(&machine, &["MemAvailable:"]) < (bytes(&machine, &["MemTotal:"]) / 32).min(4 << 30)
 }
 
-/// How many processes the kernel has killed for lack of memory, in any cgroup.
-pub fn kills_by_kernel() -> u64 {
-    let counters = fs::read_to_string("/proc/vmstat").unwrap_or_default();
-    counters.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok()).unwrap_or(0)
+pub fn of_machine() -> u64 {
+    bytes(&fs::read_to_string("/proc/meminfo").unwrap_or_default(), &["MemTotal:"])
 }
 
 /// Whether two threads have one address space, as after `vfork`.

@@ -5,15 +5,12 @@
 //! reducer reads a partition's records, sorted, and prints the part. All of them run
 //! in a [sandbox].
 
-mod calls;
-mod continued;
-mod interrupted;
 mod limits;
+mod machine;
 mod memory;
 mod sandbox;
 mod script;
 mod shipped;
-mod tracer;
 mod watch;
 
 use limits::Shares;

@@ -7,23 +7,25 @@
 //!
 //! Where the sandbox cannot be made, the command is not run. There is no weaker fallback.
 
-use super::limits::{self, Shares};
+use super::limits::{self, Room, Shares};
+use super::machine::Machine;
 use super::memory::Scale;
-use super::tracer;
-use super::watch::Watch;
+use super::watch::{Verdict, Watch, Writes};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{
-    Pid, PidfdFlags, PidfdGetfdFlags, Resource, Rlimit, Signal, getrlimit, pidfd_getfd, pidfd_open,
-    set_parent_process_death_signal, setrlimit,
+    Pid, PidfdFlags, PidfdGetfdFlags, Resource, Rlimit, Signal, getrlimit, kill_process_group,
+    pidfd_getfd, pidfd_open, setrlimit,
 };
 use serde::Deserialize;
-use std::io::{self, PipeReader, PipeWriter, Read, Write};
+use sluice_mapreduce::WATCH_THREAD;
+use std::fs::DirEntry;
+use std::io::{self, PipeReader, Read, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStderr, ChildStdin, ChildStdout, Command, Stdio};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 /// Where a command finds the files that were shipped with its job.
@@ -50,14 +52,10 @@ const SYSTEM: [&str; 14] = [
 const SEARCH_PATH: &str = "/usr/local/bin:/usr/bin:/bin";
 const START_TIMEOUT: Timespec = Timespec { tv_sec: 60, tv_nsec: 0 };
 
-/// The shell script that is process 1 of the sandbox. `$0` is the user's command.
-///
-/// It prints a line to say that the sandbox is made, and waits for a line in answer. When it ends,
-/// the kernel kills everything in the sandbox, so `cat` keeps it alive until every process has
-/// closed the output. Without `pipefail`, a crash early in a pipeline would pass for a short
-/// answer. It opens the list of shared memory for the [`Scale`], as that must be done from within.
-const INIT: &str = r#"set -o pipefail; test -e /proc/sysvipc/shm && exec 9</proc/sysvipc/shm
-echo; read && exec 9<&- && /bin/bash -o pipefail -c "$0" | /bin/cat"#;
+/// The shell script that is process 1 of the sandbox. It prints a line to say that the sandbox is made,
+/// and waits for a line in answer.
+const INIT: &str = include_str!("init.bash");
+/// Where it has opened the list of shared memory for the [`Scale`].
 const SEGMENTS_FD: i32 = 9;
 
 /// What a command sees of this machine, besides the system's programs.
@@ -78,8 +76,11 @@ pub struct Sandbox {
     pub stdout: Option<ChildStdout>,
     pub stderr: Option<ChildStderr>,
     pub watch: Arc<Watch>,
-    /// The thread that has started bubblewrap, traces it, and returns its status.
-    tracer: Option<JoinHandle<io::Result<i32>>>,
+    bwrap: Child,
+    guard: Guard,
+    /// Where process 1 says why it has ended the command.
+    verdict_of_init: PipeReader,
+    watcher: Option<JoinHandle<Option<&'static str>>>,
 }
 
 impl Sandbox {
@@ -89,62 +90,75 @@ impl Sandbox {
         variable: (&str, &str),
         mounts: &Mounts<'_>,
         shares: Shares,
+        room: Room,
     ) -> io::Result<Self> {
-        let (info, info_writer) = io::pipe()?;
-        let ((go, go_writer), (filter, filter_writer)) = (io::pipe()?, io::pipe()?);
+        let guard = Guard::start()?;
+        let ((info, info_writer), (verdict_of_init, verdict_writer)) = (io::pipe()?, io::pipe()?);
+        let (filter, mut filter_writer) = io::pipe()?;
+        filter_writer.write_all(&limits::filter())?;
+        drop(filter_writer);
         let mut bwrap = bubblewrap(mounts);
         bwrap.args(["--info-fd", &info_writer.as_raw_fd().to_string()]);
-        bwrap.args(["--args", &go.as_raw_fd().to_string()]);
         bwrap.args(["--seccomp", &filter.as_raw_fd().to_string()]);
-        // Only within the sandbox does this count its own processes alone.
-        let init = match limits::counts_processes_apart() {
-            true => format!("ulimit -u {} 2>/dev/null; {INIT}", shares.process_ceiling),
-            false => INIT.into(),
-        };
-        bwrap.args(["--", "/bin/bash", "-c", &init, command]).envs([variable]);
-        bwrap.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).process_group(0);
+        // Under this name, the time that process 1 spends in looking is not taken for progress.
+        let shell = format!("/{WATCH_THREAD}");
+        bwrap.args(["--symlink", "/bin/bash", &shell, "--remount-ro", "/"]);
+        bwrap.args(["--", &shell, "-c", INIT, "bash", command]).args(shares.for_init());
+        bwrap.arg(verdict_writer.as_raw_fd().to_string()).envs([variable]);
+        bwrap.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        bwrap.process_group(guard.group().as_raw_pid());
         let prepare = move || {
-            // Bubblewrap asks for this itself, but only after it has forked.
-            set_parent_process_death_signal(Some(Signal::KILL))?;
             // A worker limits its executors' memory. Runtimes such as Java's reserve far more than
             // they use, and would not start under that limit.
             let maximum = getrlimit(Resource::Data).maximum;
             setrlimit(Resource::Data, Rlimit { current: maximum, maximum })?;
             fcntl_setfd(&filter, FdFlags::empty())?;
-            fcntl_setfd(&go, FdFlags::empty())?;
+            fcntl_setfd(&verdict_writer, FdFlags::empty())?;
             Ok(fcntl_setfd(&info_writer, FdFlags::empty())?)
         };
         // SAFETY: between fork and exec, the closure only makes system calls, the last three of
         // which let bubblewrap inherit the pipes. It neither allocates nor locks.
         unsafe { bwrap.pre_exec(prepare) };
-
-        let (sender, started) = mpsc::channel();
-        let tracer = thread::Builder::new().name("tracer".into()).spawn(move || {
-            let mut child =
-                bwrap.spawn().map_err(|error| io::Error::other(format!("bwrap: {error}")))?;
-            drop(bwrap);
-            let watch = take_hold(&child, shares, filter_writer, go_writer).inspect_err(|_| {
-                let _ = child.kill().and_then(|()| child.wait());
-            })?;
-            let pid = Pid::from_child(&child).as_raw_pid();
-            let _ = sender.send((child, watch.clone()));
-            tracer::follow(pid, &watch)
+        let mut child =
+            bwrap.spawn().map_err(|error| io::Error::other(format!("bwrap: {error}")))?;
+        drop(bwrap);
+        let pid = Pid::from_child(&child);
+        let exit = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| {
+            let _ = child.kill().and_then(|()| child.wait());
         })?;
-        let Ok((Child { stdin, stdout, stderr, .. }, watch)) = started.recv() else {
-            return Err(join(tracer).expect_err("it sends before it follows"));
+        let mut sandbox = Sandbox {
+            stdin: child.stdin.take(),
+            stdout: child.stdout.take(),
+            stderr: child.stderr.take(),
+            watch: Arc::new(Watch::new(pid.as_raw_pid(), exit, shares)),
+            bwrap: child,
+            guard,
+            verdict_of_init,
+            watcher: None,
         };
-        let mut sandbox = Sandbox { stdin, stdout, stderr, watch, tracer: Some(tracer) };
-        sandbox.handshake(info)?;
+        sandbox.handshake(info, room)?;
         Ok(sandbox)
     }
 
-    /// Waits for the command's end, and returns its status as a shell would.
+    /// Waits for the command's end, and returns its status as a shell would. Only then is it certain
+    /// that the watch has no verdict.
     pub fn wait(&mut self) -> io::Result<i32> {
-        join(self.tracer.take().ok_or(io::ErrorKind::NotFound)?)
+        if let Some(watcher) = self.watcher.take() {
+            let trouble = watcher.join().map_err(|_| io::Error::other("its watch has failed"))?;
+            match io::read_to_string(&self.verdict_of_init)?.trim_end() {
+                "" => trouble.into_iter().for_each(|why| self.watch.stop(Verdict::Trouble(why))),
+                "excess" => self.watch.stop_for_processes(),
+                _ => self.watch.stop(Verdict::Doubt(
+                    "may have been refused a process, since it started too many between two counts",
+                )),
+            }
+        }
+        let status = self.bwrap.wait()?;
+        Ok(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)))
     }
 
     /// Waits until the sandbox is made, takes hold of its process 1, and lets the command start.
-    fn handshake(&mut self, info: PipeReader) -> io::Result<()> {
+    fn handshake(&mut self, info: PipeReader, room: Room) -> io::Result<()> {
         #[derive(Deserialize)]
         struct Info {
             #[serde(rename = "child-pid")]
@@ -162,14 +176,18 @@ impl Sandbox {
             return Err(io::Error::other(io::read_to_string(stderr)?.trim_end()));
         }
         let Info { init } = serde_json::from_reader(io::BufReader::new(info))?;
+        self.guard.tell(init)?;
         let init = Pid::from_raw(init).ok_or(io::ErrorKind::InvalidData)?;
         let (init, watch) = (pidfd_open(init, PidfdFlags::empty())?, self.watch.clone());
         let segments = pidfd_getfd(&init, SEGMENTS_FD, PidfdGetfdFlags::empty()).ok();
         let _ = watch.init.set(init);
         let scale = Scale::new(segments.map(Into::into));
-        thread::Builder::new()
-            .name(sluice_mapreduce::WATCH_THREAD.into())
-            .spawn(move || watch.run(scale))?;
+        let (mut machine, writes) = (Machine::new(), Writes::of(&watch));
+        let run = move || {
+            watch.run(scale, &mut machine, &room, writes);
+            machine.trouble()
+        };
+        self.watcher = Some(thread::Builder::new().name(WATCH_THREAD.into()).spawn(run)?);
         stdin.write_all(b"\n")
     }
 }
@@ -181,30 +199,40 @@ impl Drop for Sandbox {
     }
 }
 
-/// Traces bubblewrap, which is waiting for one more argument, and then gives it that. Without it,
-/// bubblewrap fails before it forks. So however early this process dies, it leaves no other behind.
-fn take_hold(
-    bwrap: &Child,
-    shares: Shares,
-    mut filter: PipeWriter,
-    mut go: PipeWriter,
-) -> io::Result<Arc<Watch>> {
-    let pid = Pid::from_child(bwrap);
-    let watch = Watch::new(pid.as_raw_pid(), pidfd_open(pid, PidfdFlags::empty())?, shares);
-    let is_traced = tracer::attach(pid.as_raw_pid());
-    // If bubblewrap has failed already, its own words say more than a broken pipe.
-    let _ = (filter.write_all(&limits::filter(is_traced)))
-        .and_then(|()| go.write_all(b"--unshare-user\0"));
-    Ok(Arc::new(watch))
+/// A process that kills the sandbox if this one dies, at whatever moment. Bubblewrap's parent-death signals
+/// are not enough: its child asks for one late, and until then would wait for a dead parent for ever.
+struct Guard(Child);
+
+impl Guard {
+    fn start() -> io::Result<Guard> {
+        // Bubblewrap joins its group. Process 1 leaves that, so the guard is told its id. Standing in
+        // that process's folder, it cannot mistake a later one of the same id for it.
+        let script =
+            "read init && cd /proc/$init; read end; test -e stat && kill -9 $init; kill -9 0";
+        let mut shell = Command::new("/bin/sh");
+        shell.args(["-c", script]).env_clear().current_dir("/").process_group(0);
+        shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(Guard)
+    }
+
+    fn group(&self) -> Pid {
+        Pid::from_child(&self.0)
+    }
+
+    fn tell(&self, init: i32) -> io::Result<()> {
+        self.0.stdin.iter().try_for_each(|mut pipe| pipe.write_all(format!("{init}\n").as_bytes()))
+    }
 }
 
-fn join(tracer: JoinHandle<io::Result<i32>>) -> io::Result<i32> {
-    tracer.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+impl Drop for Guard {
+    fn drop(&mut self) {
+        let _ = kill_process_group(self.group(), Signal::KILL);
+        let _ = self.0.wait();
+    }
 }
 
 fn bubblewrap(mounts: &Mounts<'_>) -> Command {
     let mut bwrap = Command::new("bwrap");
-    bwrap.args(["--unshare-all", "--disable-userns", "--cap-drop", "ALL"]);
+    bwrap.args(["--unshare-all", "--unshare-user", "--disable-userns", "--cap-drop", "ALL"]);
     bwrap.args(["--as-pid-1", "--die-with-parent", "--new-session"]);
     bwrap.env_clear().env("PATH", SEARCH_PATH);
     bwrap.envs([("HOME", "/tmp"), ("TMPDIR", "/tmp"), ("LC_ALL", "C")]);
@@ -214,14 +242,28 @@ fn bubblewrap(mounts: &Mounts<'_>) -> Command {
     for path in SYSTEM.map(Path::new) {
         bind_system_path(&mut bwrap, path, &hidden);
     }
+    for path in settings_of_java() {
+        bind_system_path(&mut bwrap, &path, &hidden);
+    }
     bwrap.arg("--ro-bind").arg(mounts.shipped).arg(SHIPPED);
     bwrap.arg("--bind").arg(mounts.home).arg("/tmp");
     // What it put in a tmpfs would be memory that belongs to no process.
     bwrap.args(["--dev", "/dev", "--bind"]).arg(mounts.shared_memory).arg("/dev/shm");
     bwrap.args(["--remount-ro", "/dev"]);
     // Under a worker that runs as root, the command would own the kernel's settings in /proc.
-    bwrap.args(["--proc", "/proc", "--remount-ro", "/proc", "--remount-ro", "/"]);
+    bwrap.args(["--proc", "/proc", "--remount-ro", "/proc"]);
     bwrap
+}
+
+/// Distributions move these out of Java's own folder, and much of Java fails without them. Those for
+/// remote management are left out, since they can hold passwords.
+fn settings_of_java() -> Vec<PathBuf> {
+    let entries = |folder: &Path| folder.read_dir().into_iter().flatten().flatten();
+    let named = |it: &DirEntry, start: &str| it.file_name().to_string_lossy().starts_with(start);
+    let versions = entries("/etc".as_ref()).filter(|it| named(it, "java-"));
+    let settings =
+        versions.flat_map(|it| entries(&it.path())).filter(|it| !named(it, "management"));
+    settings.map(|it| it.path()).collect()
 }
 
 /// Binds `path` read-only if it exists, and covers whatever is `hidden` below it.

@@ -3,6 +3,7 @@
 
 use super::limits::{Room, Shares};
 use super::sandbox::{Mounts, SHIPPED, Sandbox};
+use super::watch::Verdict;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use sluice_mapreduce::{Failure, Result, TempFolder, Workspace, disk, unwritable};
 use std::io::{self, Read, Write};
@@ -47,7 +48,8 @@ impl Launcher {
         let room = Room::of(&workspace.folder);
         let mounts = Mounts { home, shared_memory, shipped, hidden: &self.secrets };
         // Another try may find a worker that can make a sandbox, or this one may recover.
-        let sandbox = Sandbox::start(command, variable, &mounts, self.shares).map_err(|error| {
+        let sandbox = Sandbox::start(command, variable, &mounts, self.shares, room.clone());
+        let sandbox = sandbox.map_err(|error| {
             Failure::Retryable(format!(
                 "{who} was not run, because this machine cannot make a sandbox for it ({error}); \
                  `stream` needs bubblewrap 0.8 or later, and permission to make user namespaces"
@@ -76,21 +78,26 @@ impl Script {
         out: &mut dyn Write,
     ) -> Result<()> {
         let outcome = self.pump(feed, out).map_err(io::Error::downcast);
-        let what = match outcome {
-            _ if let Some(verdict) = self.sandbox.watch.verdict() => verdict.into(),
-            Ok(0) => return Ok(()),
-            Ok(status) => format!("failed with status {status}"),
-            Err(Ok(failure)) => return Err(failure),
-            Err(Err(error)) if error.kind() == io::ErrorKind::StorageFull => {
-                return Err(self.make_room());
+        let what = match (self.sandbox.watch.verdict(), outcome) {
+            (Some(Verdict::Excess(what)), _) => what.clone(),
+            (Some(&Verdict::LittleRoom(free)), _) => return Err(self.make_room(free)),
+            // This does not use up the task's tries.
+            (Some(Verdict::Doubt(why)), _) | (Some(Verdict::Trouble(why)), Ok(0)) => {
+                return Err(Failure::Damaged(format!("{} {why}", self.who)));
             }
-            Err(Err(error)) if error.kind() == io::ErrorKind::TimedOut => {
+            (Some(Verdict::Trouble(why)), Ok(status)) => {
+                format!("failed with status {status}. It {why}")
+            }
+            (None, Ok(0)) => return Ok(()),
+            (None, Ok(status)) => format!("failed with status {status}"),
+            (_, Err(Ok(failure))) => return Err(failure),
+            (_, Err(Err(error))) if error.kind() == io::ErrorKind::TimedOut => {
                 format!(
                     "neither read nor printed for {} s (see --hang-timeout)",
                     self.timeout.as_secs()
                 )
             }
-            Err(Err(error)) => format!("could not be read or written: {error}"),
+            (_, Err(Err(error))) => format!("could not be read or written: {error}"),
         };
         let stderr = String::from_utf8_lossy(&self.stderr_tail);
         Err(Failure::Retryable(match stderr.trim_end() {
@@ -100,9 +107,8 @@ impl Script {
     }
 
     /// Ends a command on a disk that is nearly full. The room that this frees tells whose fault that was.
-    fn make_room(self) -> Failure {
+    fn make_room(self, before: u64) -> Failure {
         let Script { who, sandbox, room, folder, .. } = self;
-        let before = room.free_bytes();
         drop((sandbox, folder));
         match room.free_bytes().saturating_sub(before) >= room.reserve() / 4 {
             true => Failure::Retryable(format!(
@@ -124,9 +130,6 @@ impl Script {
         let mut chunk = vec![0; CHUNK_BYTES];
         let (mut running, mut idle) = (true, Duration::ZERO);
         loop {
-            if self.room.is_short() {
-                return Err(io::ErrorKind::StorageFull.into());
-            }
             let Sandbox { stdin, stdout, stderr, watch, .. } = &mut self.sandbox;
             if stdin.is_some() && sent == input.len() {
                 input.clear();
@@ -149,7 +152,7 @@ impl Script {
                     stderr.as_ref().map(|pipe| (pipe.as_fd(), PollFlags::IN)),
                     running.then(|| (watch.exit.as_fd(), PollFlags::IN)),
                 ],
-                if is_over { Duration::ZERO } else { left.min(self.room.look_every()) },
+                if is_over { Duration::ZERO } else { left },
             )?;
             idle =
                 if writable || printed { Duration::ZERO } else { idle + waiting_since.elapsed() };

@@ -1,21 +1,39 @@
-//! Counts a sandbox's processes and weighs its memory, and kills it if it has too much of either.
+//! Counts a sandbox's processes, weighs its memory and looks at its disk, and kills it if it takes too
+//! much of any.
 //!
-//! A limit never makes a call fail, since a script that ignored the error would give a short answer.
-//! It ends the whole command, and leaves a verdict that fails the task whatever the command's status.
+//! A script that ignores a failed call gives a short answer. So a limit ends the whole command, and
+//! leaves a [`Verdict`] that fails the try whatever the command's status. Nothing here touches the
+//! command's calls. Where one of them may have been refused, the verdict is doubt.
 
-use super::limits::Shares;
+use super::limits::{Room, Shares};
+use super::machine::Machine;
 use super::memory::{self, Scale};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Signal, pidfd_send_signal};
 use sluice_protocol::units::show_bytes;
-use std::fs;
+use std::fs::{self, File};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// A look that takes long is followed by a longer rest, up to this.
 const MAX_REST: Duration = Duration::from_millis(250);
+/// About what a command can write into the page cache.
+const WRITTEN_BYTES_PER_S: f64 = 2e9;
+
+/// Why a try has failed. The texts are the rest of a sentence about the command.
+pub enum Verdict {
+    /// It took more than its share.
+    Excess(String),
+    /// Its disk had only so many bytes left.
+    LittleRoom(u64),
+    /// It was stopped, because it may have been refused something while nobody looked.
+    Doubt(&'static str),
+    /// It ran to its end, but on a machine that may have refused it something.
+    Trouble(&'static str),
+}
 
 /// What the threads that serve one sandbox share.
 pub struct Watch {
@@ -25,8 +43,7 @@ pub struct Watch {
     /// A pidfd of the sandbox's process 1, from before the command starts.
     pub init: OnceLock<OwnedFd>,
     shares: Shares,
-    kills_at_start: u64,
-    verdict: OnceLock<String>,
+    verdict: OnceLock<Verdict>,
 }
 
 #[derive(Default)]
@@ -39,53 +56,40 @@ pub struct Count {
 
 impl Watch {
     pub fn new(root: i32, exit: OwnedFd, shares: Shares) -> Watch {
-        let (init, verdict) = Default::default();
-        Watch { root, exit, init, shares, kills_at_start: memory::kills_by_kernel(), verdict }
+        Watch { root, exit, init: OnceLock::new(), shares, verdict: OnceLock::new() }
     }
 
-    /// Why the command was stopped, as the rest of a sentence about it.
-    pub fn verdict(&self) -> Option<&str> {
-        self.verdict.get().map(|it| &**it)
+    pub fn verdict(&self) -> Option<&Verdict> {
+        self.verdict.get()
     }
 
-    pub fn stop(&self, verdict: String) {
+    pub fn stop(&self, verdict: Verdict) {
         let _ = self.verdict.set(verdict);
         self.kill();
     }
 
+    pub fn stop_for_processes(&self) {
+        let share = self.shares.processes;
+        self.stop(Verdict::Excess(format!(
+            "had more than the {share} processes and threads that it may"
+        )));
+    }
+
     /// Killing bubblewrap would rely on a parent-death signal, which a hostile command can turn off
-    /// in a process 1 that nobody traces. Bubblewrap exits once the pid namespace is empty.
+    /// in process 1 with ptrace. Bubblewrap exits once the pid namespace is empty.
     pub fn kill(&self) {
         let _ = pidfd_send_signal(self.init.get().unwrap_or(&self.exit), Signal::KILL);
     }
 
-    /// One more than the command's share, which is bubblewrap's own.
-    pub fn max_threads(&self) -> u64 {
-        self.shares.processes + 1
-    }
-
-    /// If not, this stops the command.
-    pub fn allows_threads(&self, threads: u64) -> bool {
-        if threads > self.max_threads() {
-            let share = self.shares.processes;
-            self.stop(format!("had more than the {share} processes and threads that it may"));
-        }
-        threads <= self.max_threads()
-    }
-
-    /// A script may have killed its own helper, or may not know that the kernel has.
-    pub fn one_was_killed(&self) {
-        if memory::kills_by_kernel() > self.kills_at_start {
-            self.stop("had a process killed while its machine ran out of memory".into());
-        }
+    /// The count includes bubblewrap itself.
+    fn is_too_many(&self, count: &Count) -> bool {
+        count.threads > self.shares.max_threads() + 1
     }
 
     /// Counts no further than is needed to see that there are too many.
-    pub fn count(&self) -> Count {
+    fn count(&self) -> Count {
         let (mut left, mut count) = (vec![(self.root, 0)], Count::default());
-        while let Some((process, parent)) =
-            left.pop().filter(|_| count.threads <= self.max_threads())
-        {
+        while let Some((process, parent)) = left.pop().filter(|_| !self.is_too_many(&count)) {
             let mut youngest = process;
             for entry in
                 fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten()
@@ -103,16 +107,44 @@ impl Watch {
         count
     }
 
-    /// Keeps looking until the sandbox has ended. The tracer has counted most threads before they
-    /// began, but not those that the kernel starts for a program.
-    pub fn run(&self, mut scale: Scale) {
-        let mut rest = LOOK_EVERY;
-        while !self.ends_within(rest) {
-            let (began, count) = (Instant::now(), self.count());
-            if self.allows_threads(count.threads) {
-                self.check_memory(&count, &mut scale);
+    /// Keeps looking until the sandbox has ended, and once more then. Process 1 counts too, but a
+    /// hostile command could subvert it.
+    pub fn run(&self, mut scale: Scale, machine: &mut Machine, room: &Room, mut writes: Writes) {
+        let (mut free, mut looked) = (room.free_bytes(), Instant::now());
+        let (mut due, mut has_ended) = (looked + LOOK_EVERY, false);
+        // What it would have had to write since the last count to come close to filling the disk.
+        let spare_of = |free: u64| free.saturating_sub(room.reserve() / 2);
+        let mut spare_at_count = spare_of(free);
+        while !has_ended {
+            has_ended =
+                self.ends_within(room.look_every().min(machine.look_every()).min(LOOK_EVERY));
+            machine.look_if_due();
+            let spare = spare_of(free);
+            free = room.free_bytes();
+            let absence = std::mem::replace(&mut looked, Instant::now()).elapsed();
+            if free < room.reserve() {
+                return self.stop(Verdict::LittleRoom(free));
             }
-            rest = (began.elapsed() * 4).clamp(LOOK_EVERY, MAX_REST);
+            let is_late = absence.as_secs_f64() * WRITTEN_BYTES_PER_S > spare as f64;
+            if looked < due && !is_late && !has_ended {
+                continue;
+            }
+            let count = self.count();
+            if self.is_too_many(&count) && self.is_too_many(&self.count()) {
+                return self.stop_for_processes();
+            }
+            // It may have filled the disk and then removed its files.
+            let has_written_much = writes.since_last_look(&count) > spare_at_count;
+            if has_written_much && is_late {
+                let free = room.free_bytes();
+                return self.stop(match free < room.reserve() {
+                    true => Verdict::LittleRoom(free),
+                    false => Verdict::Doubt("may have filled its disk between two looks"),
+                });
+            }
+            spare_at_count = spare_of(free);
+            self.check_memory(&count, &mut scale);
+            due = Instant::now() + (looked.elapsed() * 4).clamp(LOOK_EVERY, MAX_REST);
         }
     }
 
@@ -129,14 +161,43 @@ impl Watch {
         // Pages that pass from a process that ends to its siblings can be weighed twice, but only once.
         if at_most > limit && scale.exactly(count) > limit && scale.exactly(&self.count()) > limit {
             let limit = show_bytes(limit);
-            self.stop(format!(
+            self.stop(Verdict::Excess(format!(
                 "held more than the {limit} of memory that it may{when} (see the worker's --memory)"
-            ));
+            )));
         }
     }
 
     fn ends_within(&self, span: Duration) -> bool {
         let span = Timespec::try_from(span).unwrap_or_default();
         poll(&mut [PollFd::new(&self.exit, PollFlags::IN)], Some(&span)) == Ok(1)
+    }
+}
+
+/// How much a sandbox has written, to files or anywhere else.
+pub struct Writes {
+    /// Bubblewrap's figures, which end up including all others. Once it has ended, only root can open them.
+    of_root: Option<File>,
+    total: u64,
+}
+
+impl Writes {
+    pub fn of(watch: &Watch) -> Writes {
+        Writes { of_root: File::open(format!("/proc/{}/io", watch.root)).ok(), total: 0 }
+    }
+
+    /// A process's figure includes the children that it has waited for. Parents are read first, so none
+    /// counts twice.
+    fn since_last_look(&mut self, count: &Count) -> u64 {
+        let mut root = [0; 512];
+        let length = self.of_root.as_ref().and_then(|it| it.read_at(&mut root, 0).ok());
+        let root = String::from_utf8_lossy(&root[..length.unwrap_or(0)]).into_owned();
+        let others = count.processes.iter().skip(1).map(|(thread, _)| memory::read(*thread, "io"));
+        let written = |figures: String| -> Option<u64> {
+            figures.lines().find_map(|line| line.strip_prefix("wchar: ")?.parse().ok())
+        };
+        let more = ([root].into_iter().chain(others).filter_map(written).sum::<u64>())
+            .saturating_sub(self.total);
+        self.total += more;
+        more
     }
 }

@@ -277,25 +277,99 @@ fn with_least_shares() -> Fixture {
 }
 
 #[test]
-#[cfg(target_arch = "x86_64")]
-fn a_command_is_stopped_at_its_share_of_processes_however_briefly_it_passes_it() {
+fn a_command_that_passes_its_share_of_processes_is_stopped_or_is_refused_none() {
     let fixture = with_least_shares();
-    let helpers = |at_once: u32, times: u32| {
-        let start = format!("for _ in range({at_once}): os.fork() or os._exit(0)");
+    // Python fails if a process is refused.
+    let helpers = |at_once: u32, times: u32, seconds: u32| {
+        let start =
+            format!("for _ in range({at_once}): os.fork() or (time.sleep({seconds}), os._exit(0))");
         let wait = format!("for _ in range({at_once}): os.wait()");
         python(&fixture, &format!("for _ in range({times}):\n {start}\n {wait}\nprint('done')"))
     };
-    assert_eq!(helpers(3, 300).unwrap(), "done\n");
+    let too_many = "the 8 processes and threads that it may";
+    assert_eq!(helpers(3, 300, 0).unwrap(), "done\n");
+    assert_eq!(helpers(5, 1, 1).unwrap(), "done\n");
+    assert!(helpers(6, 1, 60).unwrap_err().contains(too_many));
     for _ in 0..10 {
-        assert!(helpers(7, 1).unwrap_err().contains("the 8 processes and threads that it may"));
+        match helpers(7, 1, 0) {
+            Ok(printed) => assert_eq!(printed, "done\n"),
+            Err(why) => assert!(why.contains(too_many), "{why}"),
+        }
     }
 }
 
 #[test]
-#[cfg(target_arch = "x86_64")]
 fn a_process_cannot_leave_the_count() {
-    let untraced = "ctypes.CDLL(None).syscall(56, 0x800011, 0, 0, 0, 0) or os._exit(0)";
-    assert!(python(&with_one_line(), untraced).unwrap_err().contains("cannot be traced"));
+    let mut ways = vec![
+        "os.fork() or (os.setsid(), os.fork() or time.sleep(60), os._exit(0)); os.wait()",
+        "import threading; threading.Thread(target=time.sleep, args=[60]).start()",
+        "os.fork() or os._exit(0)",
+    ];
+    if cfg!(target_arch = "x86_64") {
+        ways.push("ctypes.CDLL(None).syscall(56, 0x800011, 0, 0, 0, 0) or time.sleep(60)");
+    }
+    for way in ways {
+        let outcome =
+            python(&with_least_shares(), &format!("for _ in range(7): {way}\ntime.sleep(60)"));
+        assert!(outcome.is_err_and(|why| why.contains("threads that it may")), "{way}");
+    }
+}
+
+#[test]
+fn a_command_begins_untraced_and_heeds_an_interrupt() {
+    let mapper = "grep TracerPid /proc/self/status
+        perl -e 'print $SIG{INT} // q(heeded), qq(\\n)'";
+    assert_eq!(printed(&with_one_line(), mapper), "TracerPid:\t0\nheeded\n");
+}
+
+#[test]
+fn ignored_signals_do_not_put_off_a_timeout() {
+    let program = "import select, signal
+if not (child := os.fork()):
+    while True: os.kill(os.getppid(), signal.SIGWINCH); time.sleep(0.002)
+signal.alarm(60)
+print(ctypes.CDLL(None).epoll_wait((it := select.epoll()).fileno(), bytes(12), 1, 1000))
+os.kill(child, signal.SIGKILL)";
+    assert_eq!(python(&with_one_line(), program).unwrap(), "0\n");
+}
+
+#[test]
+fn a_sigcont_does_not_shorten_a_receive_that_has_room_for_descriptors() {
+    let program = "import signal, socket
+near, far = socket.socketpair()
+if not os.fork():
+    for _ in range(50): far.send(b'a'); time.sleep(0.005); os.kill(os.getppid(), signal.SIGCONT); time.sleep(0.005)
+    os._exit(0)
+print(len(near.recvmsg(50, 64, socket.MSG_WAITALL)[0]))";
+    assert_eq!(python(&with_one_line(), program).unwrap(), "50\n");
+}
+
+#[test]
+fn an_ignored_signal_does_not_interrupt_a_socket_that_has_a_timeout() {
+    let program = "import signal, socket, struct, threading
+(near, far), failed, libc = socket.socketpair(), [], ctypes.CDLL(None)
+near.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack('ll', 100, 0))
+if not os.fork():
+    for _ in range(50): os.kill(os.getppid(), signal.SIGCONT); time.sleep(0.02)
+    far.send(b'ab'); os._exit(0)
+def wait():
+    while libc.recv(near.fileno(), ctypes.create_string_buffer(1), 1, 0) < 0: failed.append(1)
+threads = [threading.Thread(target=wait) for _ in range(2)]
+[it.start() for it in threads]; [it.join() for it in threads]; print(len(failed))";
+    assert_eq!(python(&with_one_line(), program).unwrap(), "0\n");
+}
+
+#[test]
+fn java_runs_a_source_file_as_it_does_outside() {
+    let fixture = with_one_line();
+    let source = r#"class Hash { public static void main(String[] all) throws Exception {
+        System.out.println(java.security.MessageDigest.getInstance("MD5").digest().length); } }"#;
+    let file = fixture.write("Hash.java", source);
+    // Only a JDK that is installed among the system's programs can be seen.
+    if fixture.shell("/usr/bin/java Hash.java 2>/dev/null || true") == b"16\n" {
+        let options = ["stream", "--file", &file, "--mapper", "java Hash.java"];
+        fixture.expect(&options, &["input"], &[WHOLE], b"16\n");
+    }
 }
 
 #[test]

@@ -136,24 +136,6 @@ fn a_program_that_ignores_a_refused_process_gives_no_short_answer() {
 
 #[test]
 #[cfg(target_arch = "x86_64")]
-fn a_process_that_the_kernel_refuses_for_any_reason_fails_the_program() {
-    let sandbox = Sandbox::new();
-    sandbox.write("line", "word\n");
-    let as_user = match sandbox.shell("id -u").trim() {
-        "0" => "setpriv --reuid 65534 --regid 65534 --clear-groups",
-        _ => "",
-    };
-    // Its own limit stands for a machine that others have filled.
-    let mapper = r#"prlimit --nproc=1 perl -e "fork // print qq(short\n)""#;
-    let said = sandbox.shell(&format!(
-        "cp {SLUICE} program && chmod -R a+rwX . && HOME=$PWD TMPDIR=$PWD {as_user} \
-         ./program run stream --cluster= --mapper '{mapper}' -o out line 2>&1 || true"
-    ));
-    assert!(said.contains("the kernel refused it a process"), "{said}");
-}
-
-#[test]
-#[cfg(target_arch = "x86_64")]
 fn a_program_of_32_bits_loses_no_output_when_its_children_end() {
     let sandbox = Sandbox::new();
     sandbox.write("line", "word\n");
@@ -215,14 +197,11 @@ fn a_program_is_held_to_its_workers_memory() {
 }
 
 #[test]
-#[cfg(target_arch = "x86_64")]
 fn a_sandbox_that_is_still_being_made_ends_with_its_maker() {
     let sandbox = Sandbox::new();
     sandbox.write("line", "word\n");
     // Like bubblewrap between its fork and the child's request for a parent-death signal, but for long.
-    // Only that which reads its last argument from a pipe is sure to be traced by then.
     let slow = r#"#!/bin/bash
-while (($#)); do [ "$1" = --args ] && cat <&"$2" >/dev/null; shift; done
 sleep 240 & echo $! >HERE/pid.new; mv HERE/pid.new HERE/pid; wait"#;
     sandbox.write("bwrap", slow.replace("HERE", sandbox.path("").to_str().unwrap()));
     if !has_tool("unshare --user --map-root-user --mount true") {

@@ -29,6 +29,7 @@ mod own_copies;
 mod privacy;
 mod progress;
 mod reference;
+mod refused_calls;
 mod requests;
 mod s3;
 mod same_answer;

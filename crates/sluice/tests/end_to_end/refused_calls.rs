@@ -1,0 +1,139 @@
+//! A `stream` script may ignore a call that was refused. Its short answer is never the job's.
+
+use crate::sandbox::{Sandbox, has_tool};
+
+const SLUICE: &str = env!("CARGO_BIN_EXE_sluice");
+const OWN_MOUNTS: &str = "unshare --user --map-root-user --mount";
+
+/// `start` runs a job, with any words before it. Each try of its mapper waits until the scene has a
+/// command to `tell` it. `finish` lets all further tries print "whole", and shows what came of the job.
+const STAGE: &str = r#"
+export HOME=$PWD TMPDIR=$PWD
+start() {
+    "$@" ./program run stream --cluster= --mapper 'mkfifo go; . ./go' -o out line >said 2>&1 &
+    job=$!
+}
+await() { until eval "$1"; do kill -0 $job 2>/dev/null || return; sleep 0.02; done; }
+ready() { await 'go=$(find "$TMPDIR" -name go -type p 2>/dev/null | grep .)'; }
+tell() { ready && { rm "$go"; echo "$1"; } >"$go"; }
+children() { cat /proc/$1/task/*/children; }
+bubblewrap() { for it in $(children $job); do grep -qx bwrap /proc/$it/comm && echo $it; done; }
+finish() { while tell 'echo whole'; do :; done; wait $job && cat out/part-* || cat said; }
+"#;
+
+/// It starts so many helpers at once, and says whether it got them all.
+const CARELESS: &str = r#"exec perl -e 'pipe R, W;
+    for (1..$ARGV[0]) { $pid = fork // ($short = 1, next); $pid or close(W), <R>, exit }
+    select undef, undef, undef, $ARGV[1]; close W; 1 while wait > 0;
+    print $short ? qq(short\n) : qq(whole\n); open F, q(>), q(over)'"#;
+
+fn play(shell: &str, scene: &str) -> String {
+    let sandbox = Sandbox::new();
+    sandbox.write("line", "word\n");
+    sandbox.write("careless", CARELESS);
+    sandbox.write("scene", format!("{STAGE}{scene}"));
+    sandbox.shell(&format!("cp {SLUICE} program && chmod -R a+rwX . && {shell} bash scene"))
+}
+
+/// The words that run a program as a user who has no other processes, and may have so many. Only root
+/// can do that.
+fn as_new_user(processes: u32) -> Option<String> {
+    let id = 3_000_000 + rand::random::<u32>() % 1_000_000;
+    let words =
+        format!("prlimit --nproc={processes} setpriv --reuid {id} --regid {id} --clear-groups");
+    has_tool("setpriv --version").then_some(words).filter(|_| rustix::process::getuid().is_root())
+}
+
+#[test]
+fn a_try_that_meets_its_own_limit_between_two_counts_is_made_again() {
+    let Some(user) = as_new_user(8000) else { return };
+    // The job is paused too, so that it sees nothing.
+    let scene = format!(
+        r#"start {user}; ready; init=$(children $(bubblewrap)); kill -STOP $init $job
+        tell "$(<careless) 3500 0"; await 'test -e ${{go%go}}over'; kill -CONT $init
+        await '! test -e /proc/${{init% }}'; kill -CONT $job; finish"#
+    );
+    assert_eq!(play("", &scene), "whole\n");
+}
+
+#[test]
+fn a_try_is_made_again_if_others_took_all_of_its_users_processes_however_briefly() {
+    let Some(user) = as_new_user(3000) else { return };
+    let scene = format!(
+        r#"start {user}; ready; kill -STOP $job
+        exec 5> >(exec {user} perl -e 'while (defined($pid = fork)) {{ $pid or <STDIN>, exit }}
+            open F, q(>), q(full); <STDIN>; 1 while wait > 0; unlink q(full)')
+        await 'test -e full'; tell "$(<careless) 3 0"; await 'test -e ${{go%go}}over'
+        exec 5>&-; await '! test -e full'; kill -CONT $job; finish"#
+    );
+    assert_eq!(play("", &scene), "whole\n");
+}
+
+#[test]
+fn commands_that_burst_together_give_no_short_answer() {
+    // Five pass their shares. Ten keep within theirs, which together are more than the user may have.
+    for (commands, helpers) in [(5, 30), (10, 4)] {
+        let Some(user) = as_new_user(if commands == 5 { 150 } else { 130 }) else { return };
+        let scene = format!(
+            r#"for n in $(seq {commands}); do echo word >line-$n; done
+            for round in 1 2 3; do
+                {user} ./program run stream --cluster= --threads {commands} -o out-$round line-* \
+                    --mapper "sleep 0.\$(printf %09d \$((249999999 - 10#\$(date +%N) % 250000000)))
+                    $(<careless) {helpers} 0" 2>&1 && cat out-$round/part-*
+            done; true"#
+        );
+        let outcome = play("", &scene);
+        assert!(!outcome.lines().any(|it| it == "short"), "{outcome}");
+        assert!(outcome.contains("whole") || outcome.contains("the mapper of"), "{outcome}");
+    }
+}
+
+#[test]
+fn a_try_is_made_again_if_its_cgroup_has_refused_a_process_or_lost_one_for_lack_of_memory() {
+    if !has_tool(&format!("{OWN_MOUNTS} true")) {
+        return;
+    }
+    for (controller, counter) in [("pids", "max"), ("memory", "oom_kill")] {
+        // These files stand for the kernel's, in either version of cgroups.
+        let scene = format!(
+            r#"mount -t tmpfs tmpfs /sys/fs/cgroup && mkdir /sys/fs/cgroup/{controller} || exit
+            count() {{ echo {counter} $1 | tee /sys/fs/cgroup/{{.,{controller}}}/{controller}.events >/dev/null; }}
+            count 7; start; ready; count 8; tell 'echo short'; finish"#
+        );
+        assert_eq!(play(OWN_MOUNTS, &scene), "whole\n", "{controller}");
+    }
+}
+
+#[test]
+fn a_try_that_fills_its_disk_and_empties_it_while_nobody_looks_is_made_again() {
+    if !has_tool(&format!("{OWN_MOUNTS} true")) {
+        return;
+    }
+    let scene = r#"mkdir disk && mount -t tmpfs -o size=64m tmpfs disk || exit
+        cd disk; ln -s ../program ../line .; TMPDIR=$PWD; start; ready; kill -STOP $job
+        tell 'head -c 99000000 /dev/zero >file; sleep 0.1; echo short; rm file; : >over'
+        await 'test -e ${go%go}over'; kill -CONT $job; finish"#;
+    assert_eq!(play(OWN_MOUNTS, scene), "whole\n");
+}
+
+#[test]
+fn a_program_may_hold_more_than_the_usual_budget_unless_its_machine_is_short_of_memory() {
+    if !has_tool(&format!("{OWN_MOUNTS} true")) {
+        return;
+    }
+    // A sandbox can only be made while one mount of /proc has nothing on top of it.
+    let scene = r#"mkdir proc && mount --rbind /proc proc && mount --make-rprivate proc || exit
+        available() { printf 'MemTotal: 16000000 kB\nMemAvailable: %9d kB\n' $1 1<>meminfo; }
+        available 9000000; mount --bind meminfo /proc/meminfo || exit
+        trap './program cluster down --dir cluster >/dev/null 2>&1' EXIT
+        ./program cluster up --dir cluster --schedulers 1 --workers 2 --threads 2 --allow-stream >/dev/null
+        hold() {
+            ./program run stream --cluster cluster -o out-$1 line 2>&1 \
+                --mapper "python3 -c 'import time; held = b\"x\" * ($1 << 20); time.sleep($2)'"
+        }
+        hold 1100 1 >said && echo held || cat said
+        available 100000; hold 400 60; true"#;
+    let outcome = play(OWN_MOUNTS, scene);
+    assert!(outcome.starts_with("held\n"), "{outcome}");
+    assert!(outcome.contains("while its machine is short of memory"), "{outcome}");
+}
