@@ -28,7 +28,7 @@ Paths are below `crates/`.
 | `worker/src/{inbox,compressed_part}.rs` | a job's files | They lie in that job's folder, which has a random name. |
 | `wire/src/validity.rs` | `revoked` and `revoked.new` in a node's folder | A folder that has these before a node has used it is refused. The list only grows. |
 | `wire/src/authority.rs` | a holder's latest credential | `issue` and `renew` are asked to, and the key is that of `ca.pem`. `init` needs an empty folder. |
-| `consensus/src/disk.rs` | the draft of a log | It has a name of its own in the scheduler's folder. A damaged log is renamed, and kept. |
+| `consensus/src/disk.rs` | the draft of a log | It has a name of its own in the scheduler's folder. A damaged log is renamed to a name that is free, and kept. |
 | `consensus/src/disk.rs`, `keep_copy` | the copy that was kept at the previous catching up | That was a log of the same history. One of another history gets a new number, and is never overwritten. |
 | `consensus/src/room.rs` | the end of `reserve` | A folder that has it before a scheduler has used it is refused. |
 | `server/src/lib.rs` | nothing | It makes that refusal, and no longer truncates `lock`. |

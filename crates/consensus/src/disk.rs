@@ -93,7 +93,7 @@ impl Disk {
             ))),
             Err(error) if is_damage(&error) => {
                 tracing::error!("{} is damaged, and is set aside: {error}", path.display());
-                fs::rename(&path, damaged_file(folder))?;
+                set_aside(&path, folder)?;
                 create(folder, members).map_err(failed)?;
                 let database = open_database(&path, &room).map_err(failed)?;
                 Ok((Disk { database, path, room }, RaftState::default()))
@@ -176,6 +176,16 @@ fn keep_copy(path: &Path, for_good: bool) -> io::Result<()> {
         );
     }
     Ok(())
+}
+
+/// Renames a damaged file. One that was set aside before may know more, so this one then gets a number.
+fn set_aside(path: &Path, folder: &Path) -> io::Result<()> {
+    let (mut aside, mut number) = (damaged_file(folder), 1);
+    while aside.try_exists()? {
+        number += 1;
+        aside = folder.join(format!("{DAMAGED_FILE}-{number}"));
+    }
+    fs::rename(path, aside)
 }
 
 fn is_damage(error: &redb::Error) -> bool {
@@ -307,6 +317,17 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_second_damaged_log_does_not_replace_the_first() {
+        let folder = tempfile::tempdir().unwrap();
+        for content in ["first", "second"] {
+            fs::write(folder.path().join(FILE), content).unwrap();
+            Disk::open(folder.path(), &BTreeSet::from([1])).unwrap();
+        }
+        assert_eq!(fs::read(damaged_file(folder.path())).unwrap(), b"first");
+        assert_eq!(fs::read(folder.path().join("raft.redb.damaged-2")).unwrap(), b"second");
+    }
 
     #[test]
     fn no_flipped_bit_silently_undoes_the_last_write() {
