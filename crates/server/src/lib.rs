@@ -34,6 +34,7 @@ use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -140,11 +141,15 @@ impl Scheduler {
 }
 
 fn runtime(name: &str, threads: usize) -> Result<Runtime> {
-    Ok(Builder::new_multi_thread()
+    let runtime = Builder::new_multi_thread()
         .worker_threads(threads)
         .thread_name(name)
+        .thread_keep_alive(Duration::from_secs(u32::MAX.into()))
         .enable_all()
-        .build()?)
+        .build()?;
+    // With this thread in hand, blocking work waits if the machine can start no more. Tokio would panic.
+    runtime.spawn_blocking(|| ());
+    Ok(runtime)
 }
 
 /// Whether a scheduler gives this name to something in its folder.

@@ -46,15 +46,18 @@ impl Revocations {
         Ok(())
     }
 
-    /// Takes effect at once. The file is written on another thread, since the disk may be slow.
+    /// Takes effect at once. The file is written on another thread if one can be had, since the disk may be slow.
     pub fn add(self: &Arc<Self>, serials: impl IntoIterator<Item = Serial>) {
         if self.insert(serials) {
             let revocations = self.clone();
-            std::thread::spawn(move || {
+            let save = move || {
                 if let Err(error) = revocations.save() {
                     tracing::warn!(%error, "cannot store the list of revoked credentials");
                 }
-            });
+            };
+            if std::thread::Builder::new().spawn(save.clone()).is_err() {
+                save();
+            }
         }
     }
 

@@ -114,8 +114,15 @@ impl Listing {
         };
         // It has a thread of its own, so that no number of listings holds up the disk's other work.
         let (sender, mut work) = tokio::sync::oneshot::channel();
-        _ = std::thread::Builder::new().name("listing".into()).spawn(move || sender.send(list()));
+        let unstarted = Arc::new(Mutex::new(Some(move || sender.send(list()))));
+        let mut has_thread = false;
         let found = loop {
+            // The machine may have none to spare for a while.
+            if !has_thread {
+                let (unstarted, thread) = (unstarted.clone(), std::thread::Builder::new());
+                let run = move || lock(&unstarted).take().map(|list| list());
+                has_thread = thread.name("listing".into()).spawn(run).is_ok();
+            }
             match tokio::time::timeout(REPORT_EVERY, &mut work).await {
                 Ok(Ok(found)) => break found.map_err(|failure| failure.to_string()),
                 Ok(Err(_)) => break Err("the worker could not run the listing".into()),

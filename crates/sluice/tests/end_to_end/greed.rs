@@ -251,3 +251,28 @@ fn renderings_that_run_side_by_side_share_the_threads() {
     std::thread::sleep(std::time::Duration::from_secs(1));
     assert!(rendering().iter().sum::<usize>() < 30, "{:?}", rendering());
 }
+
+#[test]
+fn nodes_outlast_a_time_in_which_their_machines_can_start_no_thread() {
+    let sandbox = Sandbox::unprivileged();
+    sandbox.up("--schedulers 1 --workers 2 --threads 1");
+    sandbox.write("reads/words", "a b a\n");
+    sandbox.ok("credentials issue cluster/credentials --scheduler spare");
+    let limit = |soft: &str| {
+        for node in sandbox.cluster().nodes() {
+            let pid = node.process.as_ref().unwrap().pid;
+            sandbox.shell(&format!("prlimit --pid {pid} --nproc={soft}:"));
+        }
+    };
+    // Tokio ends a thread that has been idle for ten seconds, unless it is told not to.
+    std::thread::sleep(std::time::Duration::from_secs(11));
+    limit("1");
+    sandbox.ok("credentials revoke cluster/credentials scheduler-spare");
+    for node in ["scheduler-1", "worker-1", "worker-2"] {
+        until("it is stored", || sandbox.path(&format!("cluster/{node}/revoked")).exists());
+    }
+    let adoption = sandbox.start(&format!("data adopt reads {}", sandbox.path("reads").display()));
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    limit("$(ulimit -Su)");
+    adoption.ends_with(0);
+}
