@@ -9,7 +9,7 @@ counting the blobs that were gone, until a read or the scrub met each.
 **Fix.** The cache is opened again before each new file. The store makes its folder again when a new blob finds it missing, with the marks of its format and
 its cluster if those have gone too, and at once reports all that was in it as lost.
 
-**Test.** `it_is_packed_or_sent_again_after_the_workers_caches_have_been_removed` and
+**Test.** `it_is_sent_again_after_the_workers_caches_have_been_removed` and
 `a_worker_whose_folder_is_emptied_while_it_runs_takes_copies_again_and_can_restart`.
 
 **Cost.** None.

@@ -101,10 +101,10 @@ fn a_received_copy_that_is_damaged_is_sent_again() {
 }
 
 #[test]
-fn it_is_packed_or_sent_again_after_the_workers_caches_have_been_removed() {
+fn it_is_sent_again_after_the_workers_caches_have_been_removed() {
     let sandbox = Sandbox::new();
-    let expected = sandbox.cohort(1_000_000);
-    cluster(&sandbox, 2);
+    let expected = sandbox.cohort(4_000_000);
+    cluster(&sandbox, 4);
     sandbox.shell("rm -r cluster/worker-*/{cache,small-cache}");
     count(&sandbox, &expected);
 }
