@@ -9,7 +9,7 @@ leader began on it. So three seconds of the leader's own work ended the session.
 **Fix.** A session says when it has a whole message of 256 KiB or more, and counts as heard until that is decoded. It is also heard at the end of a request that took the
 leader long. The test encodes its requests first, and fails at any hang-up.
 
-**Test.** `a_session_is_not_silent_while_its_long_message_waits_to_be_decoded`.
+**Test.** `a_session_is_not_silent_while_its_long_message_waits_to_be_decoded`. The strict form of the other test passed on one core beside fourteen busy loops, in one run.
 
 **Cost.** A node that dies just after it has sent a long message is missed that much later.
 

@@ -1,3 +1,13 @@
+# A job counted whole files of two versions
+
+**How it showed.** An independent check had a job commit a mixture of old and new files, which had one length and time of writing, in three
+ways. One worker had other files at their paths. Their folder was swapped under the job. They were rewritten in place while the workers'
+clocks were an hour ahead of the storage's.
+
+**Cause.** Only workers that read the same file are compared, and a file that is mapped whole has one reader. At first sight a worker
+takes a file whose `ctime` is not the listed one for a copy of its own, unless that time lies within the job by its wall clock. To rename a folder moves
+no file's `ctime`. Nothing is compared with the client's file.
+
 **Fix.** The witness of each run now has its file's inode and `ctime`. While those are what the client listed, nothing more is done. Once a run has
 others, the job does not commit until one worker, the referee, has given its own witness of every shared file, and each agrees with the runs', by its view
 or by a hash of every byte (`coordinator/src/job/input/referee.rs`). So the output is what that one machine would count, whatever any clock says.
