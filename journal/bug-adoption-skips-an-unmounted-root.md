@@ -16,20 +16,26 @@ system below it had files. One whose file system is gone, together with that fil
 
 An independent attempt to break the fix found that one stray file hid a mount point that `/etc/fstab` names, if nothing had been listed there before. A mount point that
 is named must now be mounted, whatever it holds (`a_file_does_not_hide_a_mount_point_that_fstab_names_and_that_was_never_listed`), so a stale line there makes its worker absent.
-One that was only seen mounted, and has gained a file, is still believed: that is also how a disk is given up.
-`known-issues/remembered-mount-point-gains-a-file` shows it.
+One that was only seen mounted was still believed once it had gained a file, because that was also how a disk was given up. Now it too must be mounted,
+whatever it holds. A disk is given up by removing the folder, by moving a listed file to the same path, or by an empty file `.sluice-not-mounted`
+(`a_file_does_not_hide_a_mount_point_that_was_only_seen`).
+
+A second look at the argument below found it sound, but its premise too wide. A worker that started before its disk was mounted, and listed nothing while it was,
+had "never seen" a mount that was there for months. Workers now look every 5 s (`a_mount_that_came_after_its_worker_had_started_is_remembered`).
 
 **Test.** `a_worker_whose_folder_is_not_mounted_is_absent`, `a_folder_whose_files_were_deleted_is_empty_also_after_a_restart`,
 `a_mount_point_is_remembered_though_nothing_was_ever_adopted_from_it`, `a_file_that_was_written_into_a_bare_mount_point_does_not_hide_it` and
 `an_empty_folder_is_a_bare_mount_point_if_it_should_have_been_mounted_at_boot`.
 
 **Cost.** A worker whose folder was deleted or made anew, or whose disk was replaced, is absent for that folder until its files are dropped from their data sets. So is
-one that an earlier build listed and that is emptied before its next listing. The empty mount point of a retired disk must be removed.
+one that an earlier build listed and that is emptied before its next listing. The mount point of a retired disk must be removed or marked, and so must a folder on which something was mounted only for a while.
+A mark that is left there hides the disk again if it is later put back and then goes missing.
 
 **Left.** No adoption can refuse a mount point that nothing on its machine names and that was never seen mounted. Take two clusters. In one, a
 worker has an empty folder because it has no input tonight. In the other, someone means to mount a disk on that folder by hand, and has not. Every file
 that a worker or the leader can read is the same in both, and so is the request. Any rule therefore gives both the same answer, and the first is ordinary use,
 which must be accepted. That other workers have a mount at that path does not tell them apart either, since machines are mixed.
+Nor does the folder's age, or that it has never held a file: one that was made on every machine for later input is the same in both.
 
 Only the user knows, and can say so by naming the files. `data adopt` and `run --adopt` name the workers that have no file of the data set, which is
 a warning and no fix; `submit` and `data adopt --lazy` end too early to do so. `known-issues/mount-point-never-seen-mounted` used to accept such a

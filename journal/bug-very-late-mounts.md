@@ -8,10 +8,14 @@ submitted meanwhile failed after 63 s with "No such file or directory".
 **Fix.** A worker reports a missing shared file as an outage if its root is empty, is missing or is no longer mounted, or if a mount point
 above the file is bare that the machine is set up to mount, or that the worker has seen mounted. The job then waits for `--input-timeout`, and its status gives that reason.
 
-**Test.** `input_under_an_empty_or_missing_root_is_late_and_no_wrong_path` in `worker`.
+A mount point below a root that nothing had told of still failed the job. But a bare mount point is an empty folder, and a wrong path seldom ends in one: a
+folder that only the client has is missing from a parent that has other things in it. So any empty folder between the root and the file now counts as an outage.
 
-**Cost.** If everything under a root is deleted after a job was submitted, the job fails only after `--input-timeout`.
+**Test.** `input_under_an_empty_or_missing_root_is_late_and_no_wrong_path` in `worker`, and
+`a_mount_below_a_root_is_waited_for_though_no_worker_has_ever_seen_it` in `sluice`.
 
-**Left.** Any other mount point below a root looks like a folder whose files were deleted, or that only the client has.
-That the client saw the file tells nothing, since it has seen every file that it submits. Waiting there would make each such mistake take half an hour
-to fail. `known-issues/late-mount-below-a-root` shows it.
+**Cost.** If everything in the input's folder is deleted after a job was submitted, or the workers have an empty folder where the client has the file,
+the job fails only after `--input-timeout`. Its status names the folder at once.
+
+**Left.** An unknown mount point that has other files in it is, to every worker, the same as a folder that lacks the file, and that must fail at once.
+That the client saw the file tells nothing, since it has seen every file that it submits. `known-issues/late-mount-over-other-files` shows it.

@@ -19,6 +19,8 @@ use std::sync::Mutex;
 
 /// Beyond so many, the folders in which the catalog has no files are forgotten.
 const MAX_FOLDERS: usize = 20_000;
+/// A file of this name in a former mount point says that nothing is to be mounted there any more.
+const GIVEN_UP: &str = ".sluice-not-mounted";
 
 pub struct Mounts {
     /// The roots that this process has seen to be mount points.
@@ -80,32 +82,47 @@ impl Mounts {
                 });
             }
         }
-        let roots = host.roots.iter().filter(|it| !sluice_storage::is_s3(it));
-        let roots = Vec::from_iter(roots.map(|it| real_path(it)));
-        let is_under_root = |point: &&PathBuf| roots.iter().any(|root| point.starts_with(root));
-        let mut gone = &lock(&self.memory).points - &mounted;
-        gone.retain(|point| !point.exists() && point.parent().is_some_and(Path::exists));
+        let points = under_roots(host, &mounted);
+        let known_before = lock(&self.memory).clone();
+        let mut gone = &known_before.points - &mounted;
+        gone.retain(|point| {
+            known_before.is_given_up(point)
+                || !point.exists() && point.parent().is_some_and(Path::exists)
+        });
 
         let mut memory = lock(&self.memory);
         let before = memory.clone();
         memory.points.retain(|point| !gone.contains(point));
-        memory.points.extend(mounted.iter().filter(is_under_root).cloned());
+        memory.points.extend(points);
         if memory.folders.len() + folders.len() > MAX_FOLDERS {
             let needed = BTreeSet::from_iter(known.iter().flat_map(|it| Path::new(it).ancestors()));
             memory.folders.retain(|folder, _| needed.contains(folder.as_path()));
         }
         memory.folders.extend(folders.into_iter().filter_map(|(at, it)| Some((at.into(), it?))));
-        if *memory != before
-            && let Err(error) = self.save(&memory)
-        {
-            tracing::warn!(%error, "cannot store the list of mount points");
+        if *memory != before {
+            self.save(&memory);
         }
     }
 
-    fn save(&self, memory: &Memory) -> io::Result<()> {
-        let mut draft = tempfile::NamedTempFile::new_in(self.store.scratch())?;
-        draft.write_all(&postcard::to_extend(memory, Vec::new()).map_err(io::Error::other)?)?;
-        Ok(draft.persist(memory_path(&self.store)).map(drop)?)
+    /// Notes what has been mounted since the worker started. It forgets nothing.
+    pub fn look(&self, host: &Host) {
+        let points = under_roots(host, &mounted());
+        let mut memory = lock(&self.memory);
+        if !points.is_subset(&memory.points) {
+            memory.points.extend(points);
+            self.save(&memory);
+        }
+    }
+
+    fn save(&self, memory: &Memory) {
+        let write = || -> io::Result<()> {
+            let mut draft = tempfile::NamedTempFile::new_in(self.store.scratch())?;
+            draft.write_all(&postcard::to_extend(memory, Vec::new()).map_err(io::Error::other)?)?;
+            Ok(draft.persist(memory_path(&self.store)).map(drop)?)
+        };
+        if let Err(error) = write() {
+            tracing::warn!(%error, "cannot store the list of mount points");
+        }
     }
 
     /// Why a listing of `folder` may lack files, if it may. It has found the folder or not, and the
@@ -120,7 +137,9 @@ impl Mounts {
         let known = || known.iter().map(Path::new);
         let (memory, mounted) = (lock(&self.memory).clone(), mounted());
         let wanted = wanted_points(Path::new("/etc"));
-        let bare = bare_mount_points(wanted.iter().chain(&memory.points), &mounted);
+        let mut seen = &memory.points - &mounted;
+        seen.retain(|point| !memory.is_given_up(point));
+        let bare = bare_mount_points(wanted.iter().chain(&seen), &mounted);
         let roots = host.roots.iter().filter(|it| !sluice_storage::is_s3(it));
         for root in roots {
             let (path, real, shown) = (root.join(folder), real_path(root), root.display());
@@ -154,6 +173,12 @@ impl Mounts {
                     point.display()
                 ));
             }
+            if let Some(point) = unmounted(seen.iter(), &mounted).iter().find(is_missing) {
+                return Some(format!(
+                    "{} is no longer mounted (if nothing is to be, make an empty file {GIVEN_UP} in it)",
+                    point.display()
+                ));
+            }
             if is_mount_point(root) {
                 lock(&self.roots).insert(root.clone());
             } else if lock(&self.roots).contains(root) {
@@ -174,7 +199,8 @@ impl Mounts {
     }
 
     /// Turns the refusal of a shared file into an outage, if the storage that should have it is not
-    /// there. The job's client has seen the file, so an empty root is no sign of a wrong path.
+    /// there. The job's client has seen the file, so an empty folder on the way to it is no
+    /// sign of a wrong path: it may be a mount point that nothing has told of.
     pub fn excuse(&self, host: &Host, file: &str, failure: Failure) -> Failure {
         let path = Path::new(file);
         if !matches!(failure, Failure::Unreadable(_))
@@ -183,16 +209,24 @@ impl Mounts {
         {
             return failure;
         }
-        let is_bare =
-            |root: &&PathBuf| real_path(path).starts_with(real_path(root)) && is_empty(root);
-        let bare_root = || host.roots.iter().find(is_bare);
+        let real = real_path(path);
+        let is_under_root =
+            |it: &&Path| host.roots.iter().any(|root| it.starts_with(real_path(root)));
+        let bare = || real.ancestors().take_while(is_under_root).find(|it| is_empty(it));
         self.doubt(host, file, None, &[])
-            .or_else(|| bare_root().map(|root| format!("its root {} is empty", root.display())))
+            .or_else(|| bare().map(|folder| format!("the folder {} is empty", folder.display())))
             .map_or(failure, |why| Failure::Outage(format!("{file} is not there, and {why}")))
     }
 }
 
 impl Memory {
+    /// Whether the disk that was mounted at `point` is not to come back: someone has said so, or has
+    /// moved a file that was listed on it to the same path.
+    fn is_given_up(&self, point: &Path) -> bool {
+        point.join(GIVEN_UP).exists()
+            || self.folders.values().any(|it| it.point == point && it.file.exists())
+    }
+
     /// Why a folder may lack files, if some of the `known` ones are in or below it.
     fn doubt<'a>(
         &self,
@@ -237,6 +271,12 @@ fn points(table: &Path) -> BTreeSet<PathBuf> {
 
 fn mounted() -> BTreeSet<PathBuf> {
     points(Path::new("/proc/self/mounts"))
+}
+
+fn under_roots(host: &Host, points: &BTreeSet<PathBuf>) -> BTreeSet<PathBuf> {
+    let roots = host.roots.iter().filter(|it| !sluice_storage::is_s3(it));
+    let roots = Vec::from_iter(roots.map(|it| real_path(it)));
+    points.iter().filter(|it| roots.iter().any(|root| it.starts_with(root))).cloned().collect()
 }
 
 /// Where the file system that has a folder is mounted.

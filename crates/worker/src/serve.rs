@@ -86,6 +86,7 @@ pub async fn serve_until(
         never = scrub::scrub(&worker, &exchange, &exports) => match never {},
         never = scrub::read_damaged_again(&worker.store) => match never {},
         never = sweep_kept(&worker) => match never {},
+        never = watch_mounts(&worker) => match never {},
         () = end => {}
     }
     node.exchange.detach();
@@ -339,6 +340,15 @@ impl Node {
             }
         }
         Ok(())
+    }
+}
+
+/// A mount may come after the worker has started, and be gone again before anything is adopted from it.
+async fn watch_mounts(worker: &Arc<Worker>) -> Infallible {
+    loop {
+        sleep(Duration::from_secs(5)).await;
+        let worker = worker.clone();
+        _ = spawn_blocking(move || worker.mounts.look(&worker.host)).await;
     }
 }
 

@@ -203,6 +203,41 @@ fn a_file_that_was_written_into_a_bare_mount_point_does_not_hide_it() {
 }
 
 #[test]
+fn a_file_does_not_hide_a_mount_point_that_was_only_seen() {
+    if !crate::sandbox::has_tool("bwrap --dev-bind / / true") {
+        return;
+    }
+    let sandbox = cluster_without(&[3]);
+    with_a_mount(&sandbox, "true");
+    lay(&sandbox, &[3], "run/stray", "b");
+    for folder in ["reads", "reads/run"] {
+        sandbox.fails(&format!("data adopt reads {folder}"), "no longer mounted");
+    }
+    // The disk is given up.
+    sandbox.write("root-3/reads/.sluice-not-mounted", "");
+    assert_eq!(sandbox.ok("data adopt reads reads")["files"], 1);
+}
+
+#[test]
+fn a_mount_that_came_after_its_worker_had_started_is_remembered() {
+    if !crate::sandbox::has_tool("unshare --map-root-user --mount true") {
+        return;
+    }
+    let sandbox = cluster_without(&[3]);
+    lay(&sandbox, &[1], "a", "a");
+    let script = r#"(cd cluster; exec sluice worker --config worker-3.toml) >mounted.log 2>&1 &
+        trap "kill $!" EXIT
+        until grep -qs 'in session' mounted.log; do sleep 0.05; done
+        mount -t tmpfs none root-3/reads
+        timeout 60 sh -c 'until grep -qs root-3/reads cluster/worker-3/sluice-mounts; do sleep 0.1; done' || :"#;
+    sandbox.write("script", script);
+    sandbox.shell("unshare --map-root-user --mount sh -e script");
+    until("it has left", || sandbox.workers_up() == 2);
+    sandbox.restart();
+    sandbox.fails("data adopt reads reads", "nothing is mounted there");
+}
+
+#[test]
 fn a_file_does_not_hide_a_mount_point_that_fstab_names_and_that_was_never_listed() {
     if !crate::sandbox::has_tool("bwrap --dev-bind / / --bind /etc/fstab /etc/fstab true") {
         return;

@@ -57,6 +57,20 @@ fn a_path_that_no_worker_has_ever_read_fails_the_job_at_once() {
 }
 
 #[test]
+fn a_mount_below_a_root_is_waited_for_though_no_worker_has_ever_seen_it() {
+    let sandbox = cluster();
+    sandbox.signal("worker", Signal::KILL);
+    until("the workers have left", || sandbox.workers_up() == 0);
+    sandbox.write("copy", "#!/bin/sh\ncat");
+    sandbox.ok("submit stream --file copy --mapper copy in/numbers");
+    sandbox.shell("mv in away; mkdir in");
+    sandbox.restart();
+    until_it_waits_for(&sandbox, "in is empty");
+    sandbox.shell("mv -T away in");
+    commits(&sandbox);
+}
+
+#[test]
 fn a_wait_ends_with_its_cause_though_the_job_has_got_no_further() {
     let sandbox = cluster();
     sandbox.ok("data put in in/numbers");
