@@ -6,7 +6,7 @@ used for ever.
 **Cause.** Only the first write to a clean page moves the `ctime`.
 
 **Fix.** Before a file is read for a cache, `shows_next_write` asks for a read lease, which the kernel refuses while the file is
-open or mapped for writing. Nothing is then cached. Where leases tell nothing, as for another user's file or on NFS, it syncs the
+open or mapped for writing. Nothing is then cached. Where leases tell nothing, as for another user's file, it syncs the
 file, so that the next write faults. A reference is always synced, since it is costly to pack again.
 
 On tmpfs, ramfs and hugetlbfs nothing is cached. An independent check found that neither a lease nor a sync tells anything of another user's file there.
@@ -16,11 +16,20 @@ the `ctime` never moves.
 An overlay hides its layers, and a sync through it succeeds without effect if the layer is on tmpfs or the mount is `volatile`. There the worker asks for the
 file's extents with `FIEMAP_FLAG_SYNC`, which reaches the layer itself and writes its pages back. If the layer cannot answer, nothing is cached.
 
-**Test.** `kept::nothing_that_is_cached_hides_a_second_write_through_a_mapping`,
+On a network file system the writer may be on another machine or on the server, which no lease or sync of ours reaches, and some such systems put off or make up
+their times. A FUSE file system whose times never move showed it: the second job gave the first one's counts. So times are now trusted only on a list
+of local file systems. That rule covers pileups, bases, packed references, proofs of indexes and the hashes by which workers compare files. Earlier notes
+and proofs are not used. To hash the file at each reuse would also be right, but would save none of the reading.
+
+**Test.** `kept::nothing_is_kept_of_a_file_on_a_network_file_system_since_its_times_need_not_move`, `kept::nothing_that_is_cached_hides_a_second_write_through_a_mapping`,
 `kept::an_overlay_hides_no_write_through_a_mapping_and_keeps_its_caches_if_it_has_a_disk` and
 `kept::nothing_is_kept_of_a_file_on_tmpfs_since_a_later_mapping_can_write_it_unseen`.
 
 **Cost.** Four system calls for each split, or one `fdatasync`. Each reference is packed once more. Input on tmpfs is read by every job, and a
 reference there is packed and an index proved each time. So it is under an overlay whose layer does not tell extents, such as SquashFS or NFS.
 
-**Left.** A mapping on another NFS client cannot be seen until that client writes its pages back. That was not tried.
+**So it is on NFS, Lustre and every other network file system,** which is the larger cost: a second night on files that are named by their paths there takes as long as the
+first. Files that are adopted with their hashes keep their pileups and bases, from the first job that reads them after they are hashed. None of this was timed.
+
+**Left.** No real NFS server was tried. An adopted file that is written without moving its times is not noticed until it is read: the kept counts are those of the
+content that was adopted, which is what the data set names. A write of that kind while a job reads a file by its path cannot be seen either, as P1 assumes.

@@ -30,8 +30,8 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 /// A file's time tells when it was last used. It is set seldom, since an upload of the file would
 /// take that for a change.
 const TOUCH_INTERVAL: Duration = Duration::from_secs(3600);
-/// Notes of format 1 may be of a source that was written through a mapping afterwards.
-const NOTE_FORMAT: u32 = 2;
+/// Notes and proofs of earlier formats may be of a source that was written through a mapping afterwards.
+const NOTE_FORMAT: u32 = 3;
 const LOCK: &str = "lock";
 /// A sparse table of the hashes of what has been proved. Each has one slot, which a later one may take.
 const PROOFS: &str = "proofs";
@@ -144,7 +144,8 @@ impl Cache {
     /// while the source is untouched.
     pub fn prove_once(&self, claim: &str, source: &File, prove: impl FnOnce() -> bool) -> bool {
         let Ok(before) = stamp_of(source) else { return false };
-        let ContentHash(key) = ContentHash::of(format!("{:?}", (claim, before)).as_bytes());
+        let ContentHash(key) =
+            ContentHash::of(format!("{:?}", (NOTE_FORMAT, claim, before)).as_bytes());
         let slot = u32::from_le_bytes(key.as_chunks().0[0]) % PROOF_SLOTS;
         let (at, mut found) = (u64::from(slot) * key.len() as u64, ContentHash::default().0);
         let mut options = File::options();

@@ -2,7 +2,9 @@
 //!
 //! A write through a memory mapping moves the `ctime` only if it is the first to its page since that
 //! page was written to the disk. So nothing that is made from a file may be cached while a writer may
-//! hold such a page. On a file system in memory such a write need never move it, so nothing is cached.
+//! hold such a page. That can be ruled out only on a disk of this machine. On a file system in memory
+//! such a write need never move the `ctime`, and on a network file system the writer may be on another
+//! machine, which no lease or sync of ours reaches. Nothing is cached from those, or from an unknown kind.
 
 use std::fs::File;
 use std::io;
@@ -10,14 +12,12 @@ use std::os::fd::AsRawFd;
 
 /// The `fcntl` command that chooses the signal by which a lease's holder hears of a writer.
 const F_SETSIG: libc::c_int = 10;
-/// The magic numbers of tmpfs, ramfs and hugetlbfs. A page that has been read through a mapping can be
-/// written there without a fault, even if the mapping is made later.
-const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
 /// The magic number of an overlay, which hides the file systems of its layers.
 const OVERLAY: u32 = 0x794c_7630;
-/// The magic numbers of ext4, XFS, Btrfs and ZFS. A lease on a network file system tells
-/// nothing of writers.
+/// The magic numbers of ext4, XFS, Btrfs and ZFS.
 const LOCAL_FILE_SYSTEMS: [u32; 4] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1];
+/// Those of F2FS, bcachefs, SquashFS and EROFS, which are local too, and are synced without a lease.
+const OTHER_LOCAL_FILE_SYSTEMS: [u32; 4] = [0xf2f5_2010, 0xca45_1a4e, 0x7371_7368, 0xe0f5_e1e2];
 
 /// Makes sure that the next write to a file moves its `ctime`, or returns false. Call it before the
 /// file, which must be open for reading only, is read.
@@ -29,8 +29,10 @@ pub fn shows_next_write(file: &File) -> bool {
 pub(crate) fn shows_next_write_once_synced(file: &File) -> bool {
     match file_system(file) {
         Some(OVERLAY) => sync_through_overlay(file),
-        Some(it) if IN_MEMORY.contains(&it) => false,
-        _ => sync(file),
+        Some(it) if LOCAL_FILE_SYSTEMS.contains(&it) || OTHER_LOCAL_FILE_SYSTEMS.contains(&it) => {
+            sync(file)
+        }
+        _ => false,
     }
 }
 

@@ -384,6 +384,30 @@ with open(sys.argv[1], 'r+b') as file, mmap.mmap(file.fileno(), 0) as mapping:
 }
 
 #[test]
+fn nothing_is_kept_of_a_file_on_a_network_file_system_since_its_times_need_not_move() {
+    if !has_tool("unshare --map-root-user --mount true <>/dev/fuse") {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    write_reads(&sandbox, "cohort/s.sam", "", &[(7, "C", "")]);
+    sandbox.write("cohort/reference.fa", format!(">c\n{}\n", "A".repeat(10_000)));
+    sandbox.write("frozen_times.py", include_str!("frozen_times.py"));
+    let count = format!("sluice run {VARIANTS} --cluster inner --overwrite -o counts remote/s.sam");
+    let script = format!(
+        "trap 'sluice cluster down --dir inner' EXIT
+        sluice cluster up --dir inner --workers 2 --threads 1 --schedulers 1
+        {count}; sed -i 's/C\tI/G\tI/' cohort/s.sam; {count}"
+    );
+    sandbox.write("script", script);
+    sandbox.shell(
+        "mkdir remote
+        unshare --map-root-user --mount python3 frozen_times.py cohort/s.sam remote 'sh -e script'",
+    );
+    let vcf = String::from_utf8(sandbox.vcf("counts")).unwrap();
+    assert!(vcf.contains("\t7\t.\tA\tG\t"), "{vcf}");
+}
+
+#[test]
 fn an_overlay_hides_no_write_through_a_mapping_and_keeps_its_caches_if_it_has_a_disk() {
     let script = r#"mkdir -p lower layer merged; [ $1 = disk ] || mount -t tmpfs none layer
         mkdir layer/upper layer/work
