@@ -26,5 +26,5 @@ unchanged, and holds with the old lab and the new.
 **Cost.** A reduce on a base that is only slow, or that waits for a thread, may be done twice, and its segments then cross the switch again.
 
 **An independent check** of the second cause struck a job just as its partitions moved: it restarted the other workers, killed the leader, and mended and restarted the bad one. Each job
-ended within 17 s with the right answer. If a part's other holder dies too, the job waits for the dead disk as it would for any stuck task, and gave its base up after 160 s.
-That was left, since doing without a base usually costs more than this.
+ended within 17 s with the right answer. If a part's other holder dies too, the job waited for the dead disk as it would for any stuck task, and gave its base up after 160 s.
+That broke B10 and R5, and [has been fixed](bug-base-with-one-hung-holder.md).

@@ -86,6 +86,33 @@ fn a_base_is_not_given_up_for_one_suspicion_and_one_timeout() {
     }
 }
 
+#[test]
+fn a_base_is_soon_given_up_if_one_holder_hangs_and_the_other_dies() {
+    for seed in 0..10 {
+        let mut world = staged_cluster(seed);
+        (2..WORKERS).for_each(|node| world.kill(node));
+        for night in 0..2 {
+            let client = world.submit("ada", 0);
+            let spec = world.spec_of(client);
+            (spec.series, spec.reducers) =
+                (Some(ContentHash::default()), (night == 0).then_some(2));
+            for (input, file) in spec.inputs.iter_mut().zip(0..) {
+                let Input::File(input) = input else { continue };
+                input.name = format!("f{file}.{} s{file}", if file == 0 { night } else { 0 });
+            }
+            if night == 1 {
+                (2..WORKERS).for_each(|node| world.start(node));
+                (0..2).for_each(|node| world.worker(node).speed = DEAD);
+                (0..2).for_each(|node| world.worker(node).health.send_rate = Some(0.01));
+                world.run(ms(2000 * (1 + seed)), |_| false);
+                world.kill(seed as usize % 2);
+            }
+            world.commits_within(ms(100_000), client, &format!("seed {seed}"));
+        }
+        assert!(world.marks.0.contains_key("a base was given up"), "seed {seed}");
+    }
+}
+
 /// Its stage maps are sound, but outlast the job's patience. No other worker has the mount.
 #[test]
 fn a_job_goes_back_to_a_silent_worker_if_no_other_can_do_its_work() {

@@ -119,8 +119,36 @@ pub(super) fn patience(view: &ReduceView, partition: Partition) -> Option<Durati
         return Some(Duration::ZERO);
     }
     let heard = entry.attempts.running()?.1.max(job.workers.get(&reducer)?.last_progress);
-    let bytes = part.bytes.saturating_add(entry.bytes);
+    let allowed = reading_time(cluster, part.bytes.saturating_add(entry.bytes));
+    Some(allowed.saturating_sub(cluster.now() - heard))
+}
+
+/// How long a reduce on a base may be silent before its disk is suspected.
+fn reading_time(cluster: &Cluster, bytes: u64) -> Duration {
     let crawl_s = bytes as f64 * CRAWL_FACTOR / cluster.settings().port_rate.max(1) as f64;
-    let crawl = Duration::from_secs_f64(crawl_s.min(MIN_TASK_TIMEOUT.as_secs_f64()));
-    Some((BASE_READ_PATIENCE + crawl).saturating_sub(cluster.now() - heard))
+    BASE_READ_PATIENCE + Duration::from_secs_f64(crawl_s.min(MIN_TASK_TIMEOUT.as_secs_f64()))
+}
+
+/// Whether a partition's reduce is silent, and only a worker that lacks the base's part could take over.
+///
+/// The base can be made again, so it is waited for no longer than any reduce. That is costly, so a
+/// shorter silence counts only if the job has another reason to suspect the worker.
+pub(in crate::job) fn is_holding_up(view: &ReduceView, partition: Partition) -> bool {
+    let (ReduceView { cluster, job, .. }, entry) = (*view, &view.partitions[partition]);
+    let holds_up = || {
+        let (part, reducer) = (job.base.as_ref()?.parts().get(partition as usize)?, entry.reducer?);
+        let heard = entry.attempts.running()?.1.max(job.workers.get(&reducer)?.last_progress);
+        let mut allowed = SILENT_REDUCE_PATIENCE;
+        if job.seems_hung(reducer) || cluster.is_stalled(reducer) {
+            allowed = allowed.min(reading_time(cluster, part.bytes.saturating_add(entry.bytes)));
+        }
+        let is_fit = |id: NodeId| id != reducer && !is_unwell(view, id) && job.crew.can_reduce(id);
+        let mut all = cluster.workers().schedulable_for(cluster.now(), &job.program);
+        Some(
+            cluster.now() - heard > allowed
+                && readers(cluster, &job.program, part).all(|id| id == reducer)
+                && all.any(|(id, _)| is_fit(id)),
+        )
+    };
+    holds_up() == Some(true)
 }

@@ -249,6 +249,12 @@ impl Stage {
             {
                 self.place(cx, partition, None);
             } else if self.wants_reduce(cx.cluster, partition)
+                && base::is_holding_up(&self.view(cx.job, cx.cluster), partition)
+            {
+                cx.set_seems_hung(reducer, true);
+                cx.give_up_base("the only holder of a part seems to hang");
+                self.prefer_another(cx, partition);
+            } else if self.wants_reduce(cx.cluster, partition)
                 && let Some(left) = placement::patience(&self.view(cx.job, cx.cluster), partition)
             {
                 // The worker's other partitions are judged then too.

@@ -1,0 +1,15 @@
+# A job waited for its base's last holder, which hung
+
+**How it showed.** One holder of a part of the base had a dead disk, and the other died. The job gave its base up only after 160 s, and in the simulator
+it ended after about 265 s.
+
+**Cause.** A silent reduce on a base moved only to the part's other holder. Without one, it had to time out twice.
+
+**Fix.** If only a worker without the part could take over, the job gives up its base after 50 s without progress, which is when any other reduce is tried
+elsewhere. If the worker already seems hung or its disk has stalled, 5 s and the time that a crawling disk would need are enough. The simulated jobs now end after 50 to 85 s.
+
+**Test.** `a_base_is_soon_given_up_if_one_holder_hangs_and_the_other_dies` in `sim`.
+
+**Cost.** A last holder that is only busy for that long costs the job its base.
+
+**Left.** If both holders are up and hang, the job still waits for them to time out, since one may be mended.
