@@ -23,4 +23,4 @@ only workers that missed a revocation are up, it is made again only when another
 
 An independent review read every way in to the leader's requests, and found that the HTTP API and lazy adoptions pass the same check. It saw `restores` and
 `a_submission_waits_for_what_the_leader_lacks` fail without their fixes. It found one more cost: Prometheus has an analyst's credential, so the leader's
-`/metrics` fails until a worker is up, and the alert `SluiceHasNoLeader` fires. An alarm is due then, so only its text has changed.
+`/metrics` failed until a worker was up. That [has been fixed](bug-metrics-fail-without-a-worker.md).

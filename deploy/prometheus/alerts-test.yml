@@ -32,3 +32,12 @@ tests:
           - { labels: '{alertname="SluiceJobIsHeldUp"}', value: 1 }
           - { labels: '{alertname="SluiceTransfersAreSlow"}', value: 1 }
           - { labels: '{alertname="SluiceSlotsStandIdle"}', value: 1 }
+  # After a restart of the whole cluster, a leader is elected and no worker comes.
+  - interval: 1m
+    input_series:
+      - { series: sluice_scheduler_leads, values: 1x5 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="SluiceServesNoAnalyst"}', value: 1 }

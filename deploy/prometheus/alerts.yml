@@ -7,7 +7,13 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: No scheduler leads, or no worker has joined since they restarted, so nothing runs. An operator's `sluice nodes` says what to start.
+          summary: No scheduler leads, so nothing runs. An operator's `sluice nodes` says what to start.
+      - alert: SluiceServesNoAnalyst
+        expr: sluice_scheduler_leads == 1 unless sluice_slots
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: No worker has joined since the schedulers restarted, so nothing runs. Start the workers.
       - alert: SluiceSchedulerIsDown
         expr: sluice_schedulers{state="down"} > 0
         for: 10m

@@ -167,9 +167,15 @@ async fn scrape<B: Backend>(leader: Leader<B>) -> Result<Response, Error> {
     let (mut text, health) = (metrics::Exposition::default(), leader.backend.health());
     health.into_iter().for_each(|health| text.scheduler(health));
     if health.is_none_or(|health| health.leads) {
-        text.cluster(&ask!(leader, Request::Cluster, Reply::Cluster(cluster) => cluster)?);
-        text.jobs(&ask!(leader, Request::Jobs, Reply::Jobs(jobs) => jobs)?);
-        text.datasets(&ask!(leader, Request::Datasets, Reply::Datasets(all) => all)?);
+        match ask!(leader, Request::Cluster, Reply::Cluster(cluster) => cluster) {
+            // A leader that serves no analyst yet can still speak for itself, as a follower does.
+            Err(error) if health.is_some() && error.refusal.code == RefusalCode::Unavailable => {}
+            cluster => {
+                text.cluster(&cluster?);
+                text.jobs(&ask!(leader, Request::Jobs, Reply::Jobs(jobs) => jobs)?);
+                text.datasets(&ask!(leader, Request::Datasets, Reply::Datasets(all) => all)?);
+            }
+        }
     }
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text.0)
         .into_response())

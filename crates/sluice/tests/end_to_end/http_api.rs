@@ -94,6 +94,20 @@ fn only_health_is_open_and_each_caller_has_the_rights_of_its_credential() {
 }
 
 #[test]
+fn a_leader_that_waits_for_its_first_worker_gives_an_analyst_its_own_metrics() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    sandbox.ok("credentials issue cluster/credentials --user prometheus");
+    sandbox.ok("data ls");
+    sandbox.signal("worker", Signal::KILL);
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.cluster().start_node("scheduler-1").unwrap();
+    sandbox.ok("nodes");
+    let (code, text) = curl(&sandbox, 0, "client-prometheus", "GET /metrics");
+    assert!(code == 200 && text.contains("sluice_scheduler_leads 1"), "{code}: {text}");
+    assert!(!text.contains("sluice_slots"), "{text}");
+}
+
+#[test]
 fn the_verdict_outlives_the_leader_and_a_lone_scheduler_is_healthy_but_not_ready() {
     let sandbox = Sandbox::new();
     let [leader, follower, last] = cluster(&sandbox);
