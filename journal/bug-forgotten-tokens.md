@@ -8,14 +8,19 @@ set had been removed and made anew. One analyst's 10,000 jobs pushed out everybo
 **Fix.** Tokens are kept in ledgers of their own, of 100,000 records each. In these and among the jobs, room is made at the
 cost of the user who has most. The token of a forgotten job is refused. So is an edit's token on a later data set of the
 same name: to make the edit might undo a later decision, and to call it done would let a script that rebuilds a data set
-leave files out in silence. Memory has to end somewhere, so a user's own requests can still push out her oldest tokens.
+leave files out in silence.
+
+A user's own requests could still push out her oldest tokens, and a repeat was then a new job or edit. A memory of bounded size has the same state after two
+different sets of tokens, so it must either redo a repeat or refuse a new request. It now does the second. Eight bytes of the hash of a token that is pushed out
+are kept for good, and its repeat is refused. When a user has 2 million of those in a ledger, her new tokens are refused too. A Bloom filter would hold a few times as
+many, but would refuse sound requests at random long before. Only the leader consults these hashes, so old logs replay as before, and a ledger without any is stored as before.
 
 **Test.** `an_edits_token_does_not_edit_a_later_data_set_of_the_same_name`,
-`an_edits_token_is_known_after_thousands_of_others` and `a_flood_pushes_out_only_the_records_of_its_own_user`.
+`an_edits_token_is_known_after_thousands_of_others`, `a_token_is_known_however_much_its_user_has_asked_since`,
+`spent_tokens_are_stored_and_refused_and_bounded` and `a_flood_pushes_out_only_the_records_of_its_own_user`.
 
 **Cost.** Up to about 20 MB of metadata. A script that rebuilds a data set needs new tokens for its edits.
 
-**Left.** `a_token_is_known_however_much_its_user_has_asked_since` is expected to fail; with real processes the flood takes minutes.
-No fix is possible while tokens are free text. A memory of bounded size has the same state after two
-different sets of tokens, so for a token that is in only one of them it must either redo a repeat or refuse a new request. A Bloom filter does the second, more and
-more often and in the end always, and so does a full ledger that refuses. Tokens with a date would let old ones be refused, but scripts choose their own.
+Each user can add up to 19 MB for jobs and as much for edits, which nothing removes. One who submits a job every minute needs a credential in a new name after four years.
+
+**Left.** A token that an earlier build has pushed out is gone. The refusal of a job's spent token has no test of its own beyond the ledger's, since it takes 100,000 jobs.

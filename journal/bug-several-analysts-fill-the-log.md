@@ -16,10 +16,14 @@ A measurement stops the leader for as long as it takes to go through the metadat
 
 **Left.** Operators are not refused. Neither are a job's end, an upload that has begun, and the further copies of a sealed adoption.
 
-Several analysts can still keep another's jobs out until somebody removes data sets, which breaks L13. Six who add a megabyte at a time shut out
-one who has 30 MB (`several_analysts_together_cannot_shut_out_one_who_has_a_large_cohort`, which is expected to fail). By reading, about three
-with the largest requests shut out everyone, since a request is not judged by its own size. No fix was tried. Judging that size would raise the number,
-but the room is finite and credentials are not, so only a share for each credential, fixed when it is issued, would end it.
+**Several analysts could then keep another's jobs out,** which breaks L13. Six who added a megabyte at a time shut out one who had 30 MB, and a few with
+the largest requests shut out everyone, since a request was not judged by its own size. Now it is. And the 64 MiB that had been left for one request too many are a
+reserve, which only jobs may use, and only while a user's jobs and outputs take at most 4 MiB. Her data sets do not count towards that.
+The tests are `several_analysts_together_cannot_shut_out_one_who_has_a_large_cohort` and `a_dozen_analysts_with_the_largest_requests_cannot_shut_out_a_small_job`.
+
+By arithmetic it now takes about twenty who work together, and `no_number_of_analysts_can_shut_out_a_small_job`, with thirty, is expected to fail. No rule
+of admission can end that. The room is finite and the leader does not know how many credentials there are. Each newcomer's small job must be accepted, and may not be
+thrown away, so enough newcomers fill any room. An analyst with more than 4 MiB of outputs must remove some to use the reserve, and there is none for new data sets.
 
 An independent attempt to break the fix had an operator take all the room while an analyst's adoption waited for its listing. The adoption
 failed with the reason, both could still remove data sets, and she was served again 10 s later

@@ -7,8 +7,9 @@
 //!   that in, so no kind of request can escape. Bytes that enter the log or a reply are charged too,
 //!   which bounds how fast the log and the send queues grow.
 //! - **Space.** The metadata of a user's unfinished jobs and data sets has a fixed limit. And
-//!   nobody may add to hers while she has more than is left for all. So the log is never full, and
-//!   those who have little are the last to be refused.
+//!   nobody may add to hers if she would then have more than is left for all. So the log is never full,
+//!   and those who have little are the last to be refused. Beyond that lies a reserve for jobs, which
+//!   no data set can take, and of which no analyst gets more than a sixteenth.
 //!
 //! Operators are exempt. No quota limits a user's share of the workers or of the switch.
 
@@ -23,9 +24,12 @@ use sluice_protocol::*;
 use std::time::Duration;
 
 const MAX_METADATA_BYTES: u64 = 256 << 20;
-/// What all metadata may take, encoded. With one more request and with 640 entries of the log, it fits
+/// What all metadata may take, encoded. With the reserve and with 640 entries of the log, it fits
 /// the 1 GiB that schedulers can send to each other.
 const ALL_METADATA_BYTES: u64 = 640 << 20;
+const RESERVE_BYTES: u64 = 64 << 20;
+/// A job may use the reserve if, with its user's other jobs and their outputs, it takes no more than this.
+const RESERVE_SHARE_BYTES: u64 = RESERVE_BYTES / 16;
 /// Measuring all metadata takes time, and is needed only to see what has been removed.
 const MEASURE_AT_MOST_EVERY: Duration = Duration::from_secs(10);
 /// Enough to share each of the jobs that are remembered with a few users or groups.
@@ -98,8 +102,13 @@ impl Cluster {
     }
 
     /// Refuses an analyst who already owns too much metadata, counting jobs that are on their way
-    /// into the log.
-    pub fn check_footprint(&mut self, client: NodeId) -> Result<(), Refusal> {
+    /// into the log, or for whose job or other request of so many `bytes` there is no room.
+    pub fn check_footprint(
+        &mut self,
+        client: NodeId,
+        bytes: u64,
+        is_job: bool,
+    ) -> Result<(), Refusal> {
         let Cluster { sessions, meta, proposed, .. } = &*self;
         let state = &sessions[&client];
         if state.role != Role::Client {
@@ -115,31 +124,41 @@ impl Cluster {
         }
         let verdict = footprint.check(&state.name);
         self.charge(client, cost_of_items(footprint.files));
-        verdict.and_then(|()| self.check_room_of(client))
+        verdict?;
+        let is_modest = is_job && footprint.stored_for_jobs + bytes <= RESERVE_SHARE_BYTES;
+        if is_modest && self.stored() + bytes <= ALL_METADATA_BYTES + RESERVE_BYTES {
+            return Ok(());
+        }
+        self.check_room_of(client, bytes)
     }
 
     /// [`Cluster::check_room`] for a session's user, if that is an analyst.
-    pub fn check_room_of(&mut self, client: NodeId) -> Result<(), Refusal> {
+    pub fn check_room_of(&mut self, client: NodeId, bytes: u64) -> Result<(), Refusal> {
         let analyst = self.sessions.get(&client).filter(|state| state.role == Role::Client);
-        analyst.map(|state| state.name.clone()).map_or(Ok(()), |user| self.check_room(&user))
+        analyst.map(|state| state.name.clone()).map_or(Ok(()), |user| self.check_room(&user, bytes))
     }
 
-    /// Refuses an analyst who has more metadata than is left for everybody. Adoptions ask again before
-    /// they add their files, whose number nobody knew when they began.
-    pub fn check_room(&mut self, user: &str) -> Result<(), Refusal> {
-        let is_ample = |stored: u64| stored <= ALL_METADATA_BYTES - MAX_METADATA_BYTES;
+    /// A bound on the size of all metadata, which is close unless there is ample room.
+    fn stored(&mut self) -> u64 {
         let usable = (self.quotas.stored)
             .filter(|(at, bytes)| is_ample(*bytes) || self.now - *at < MEASURE_AT_MOST_EVERY);
         let (at, stored) = usable.unwrap_or_else(|| {
             (self.now, size_of(&self.meta) + self.proposed().map(size_of).sum::<u64>())
         });
         self.quotas.stored = Some((at, stored));
+        stored
+    }
+
+    /// Refuses an analyst who, with so many more `bytes`, would have more metadata than is left for everybody.
+    /// Adoptions ask again before they add their files, whose number nobody knew when they began.
+    pub fn check_room(&mut self, user: &str, bytes: u64) -> Result<(), Refusal> {
+        let stored = self.stored();
         let left = ALL_METADATA_BYTES.saturating_sub(stored);
-        if is_ample(stored) || Footprint::of(&self.meta, user).bytes < left {
+        if is_ample(stored + bytes) || Footprint::of(&self.meta, user).bytes + bytes < left {
             return Ok(());
         }
         let problem = format!(
-            "the schedulers have room for only {} more metadata, and {user} has more than that; \
+            "the schedulers have room for only {} more metadata, and {user} would have more than that; \
              wait for jobs to end, or remove data sets with `sluice data rm`",
             show_bytes(left)
         );
@@ -201,6 +220,11 @@ impl Cluster {
     }
 }
 
+/// Whether so much metadata leaves room for anybody's whole quota.
+fn is_ample(stored: u64) -> bool {
+    stored <= ALL_METADATA_BYTES - MAX_METADATA_BYTES
+}
+
 /// The work of reading or writing a message of this size.
 pub(crate) fn cost_of_bytes(bytes: u64) -> Duration {
     COST_PER_REQUEST + times(COST_PER_BYTE, bytes)
@@ -239,6 +263,8 @@ struct Footprint {
     bytes: u64,
     /// The part of it that will go by itself, when jobs end.
     job_bytes: u64,
+    /// What the log holds of those jobs and of the outputs of earlier ones.
+    stored_for_jobs: u64,
     /// How many files were looked at to add it up.
     pub files: u64,
 }
@@ -249,15 +275,19 @@ impl Footprint {
         let mut footprint = Footprint::default();
         for record in meta.jobs.values().filter(|it| it.end.is_none() && it.spec.user == user) {
             footprint.add_job(meta, &record.spec);
-            footprint.bytes += size_of(&record.plan);
+            let plan_bytes = size_of(&record.plan);
+            footprint.bytes += plan_bytes;
+            footprint.stored_for_jobs += plan_bytes;
         }
         for entry in meta.datasets.values().filter(|entry| entry.owner == user) {
+            let bytes = entry.kept_files().map(weigh).sum::<u64>()
+                + size_of(&(&entry.adoption, &entry.making, &entry.input_paths))
+                + 2 * ITEM_BYTES * entry.edits() as u64;
+            footprint.bytes += ENTRY_BYTES + bytes;
             if let Origin::Job { program, .. } = &entry.origin {
                 footprint.bytes += size_of(program);
+                footprint.stored_for_jobs += size_of(program) + bytes;
             }
-            footprint.bytes += ENTRY_BYTES + entry.kept_files().map(weigh).sum::<u64>();
-            footprint.bytes += size_of(&(&entry.adoption, &entry.making, &entry.input_paths));
-            footprint.bytes += 2 * ITEM_BYTES * entry.edits() as u64;
             footprint.files += entry.dataset.files.len() as u64;
         }
         footprint
@@ -266,10 +296,10 @@ impl Footprint {
     pub fn add_job(&mut self, meta: &MetaState, spec: &JobSpec) {
         let files = meta.files(spec).unwrap_or_default();
         let listed = |input: &Input| if let Input::File(file) = input { weigh(file) } else { 0 };
-        let bytes = ENTRY_BYTES
-            + size_of(&(&spec.program, &spec.bound_hints, &spec.delivered_inputs))
-            + spec.inputs.iter().map(listed).sum::<u64>()
-            + ITEM_BYTES * plan_size(&files);
+        let stored = size_of(&(&spec.program, &spec.bound_hints, &spec.delivered_inputs))
+            + spec.inputs.iter().map(listed).sum::<u64>();
+        let bytes = ENTRY_BYTES + stored + ITEM_BYTES * plan_size(&files);
+        self.stored_for_jobs += stored;
         self.bytes += bytes;
         self.job_bytes += bytes;
         self.files += files.len() as u64;

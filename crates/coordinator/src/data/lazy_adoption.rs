@@ -242,7 +242,8 @@ impl Search {
             }
             if is_growing
                 && !caller.is_operator
-                && let Err(refusal) = cluster.check_room(&caller.user)
+                && let Err(refusal) =
+                    cluster.check_room(&caller.user, crate::meta::limits::size_of(&listings))
             {
                 return propose(cluster, failure(self.dataset, refusal.reason));
             }

@@ -167,6 +167,9 @@ impl Target {
     pub fn edited_before<'a>(&self, meta: &'a MetaState) -> Result<Option<&'a Entry>, Refusal> {
         let Some((_, request)) = self.edit else { return Ok(None) };
         let entry = meta.editable(&self.name)?;
-        Ok(meta.has_had(&self.name, &self.token, request)?.then_some(entry))
+        if meta.has_had(&self.name, &self.token, request)? {
+            return Ok(Some(entry));
+        }
+        meta.receipts.check_new_edit(entry, &self.token).map(|()| None)
     }
 }

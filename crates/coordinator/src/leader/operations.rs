@@ -6,6 +6,7 @@ use crate::cluster::RequestId;
 use crate::cluster::quota::cost_of_items;
 use crate::data::{Operation, OperationResult, Success};
 use crate::meta::blocks;
+use crate::meta::limits::size_of;
 use crate::network::{NodeId, Outcome, Route};
 use sluice_protocol::{Dataset, Exported, Failure, Item, Refusal, Reply};
 
@@ -124,8 +125,8 @@ impl Leader {
         match self.operations.remove(&request_id) {
             Some(Operation::Upload(upload)) => cluster.suspend_upload(&upload.pending),
             Some(Operation::Export(export)) => export.stop(cluster),
-            Some(Operation::Adoption(_)) if matches!(finish, Ok(Success::Change(_))) => {
-                finish = cluster.check_room_of(request_id.0).and(finish);
+            Some(Operation::Adoption(_)) if let Ok(Success::Change(change)) = &finish => {
+                finish = cluster.check_room_of(request_id.0, size_of(change)).and(finish);
             }
             _ => {}
         }

@@ -160,7 +160,7 @@ impl Leader {
                 } else {
                     Target { copies, ..new_dataset(name, &user, token)? }
                 };
-                self.cluster.check_footprint(request_id.0)?;
+                self.cluster.check_footprint(request_id.0, size_of(&files), false)?;
                 // The user's own blocks count twice, so that one user cannot use up the allowance.
                 let all = self.operations.values().chain(self.operations_of(&user));
                 let under_way = all.map(Operation::blocks).sum();
@@ -174,13 +174,14 @@ impl Leader {
                     None if Attachment::is_dataset(&name) => return Err(bad_name(&name)),
                     None => new_dataset(name, &user, token)?,
                 };
-                self.cluster.check_footprint(request_id.0)?;
+                self.cluster.check_footprint(request_id.0, size_of(&options), false)?;
                 let adoption = Adoption::new(dataset, folder, options);
                 return self.start_operation(request_id, &user, Operation::Adoption(adoption));
             }
             Request::RemoveFiles { name, token, files } => {
                 let dataset =
                     to_edit(meta, name, token, Edit { remove: files, replace: false }, &())?;
+                dataset.edited_before(meta)?;
                 return self.change(request_id, dataset.change(Vec::new()));
             }
             Request::Fetch(blobs) => {
@@ -334,6 +335,7 @@ impl Leader {
         if let Some(job) = self.cluster.meta().repeated_job(&spec)? {
             return Ok(Err(Box::new(self.status(job)?)));
         }
+        self.cluster.meta().receipts.check_new_job(&spec.user, &spec.token)?;
         let plan_size = check_job(self.cluster.meta(), &spec)?;
         self.cluster.charge(request_id.0, cost_of_items(plan_size));
         // A repeat must not be refused for want of the place that its own first try is about to
@@ -343,7 +345,7 @@ impl Leader {
             _ => false,
         };
         if !self.cluster.proposed().any(is_first_try) {
-            self.cluster.check_footprint(request_id.0)?;
+            self.cluster.check_footprint(request_id.0, size_of(&spec), true)?;
             self.jobs.admit(&self.cluster, &spec)?;
         }
         let submit = Change::Submit { spec: Arc::new(spec), unix_ms: self.cluster.unix_ms() };

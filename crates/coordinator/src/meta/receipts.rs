@@ -8,14 +8,20 @@
 //!
 //! All that one request does is one entry of the log, together with its receipt. Only such entries
 //! add to what is kept here, so a log from before they existed replays as it always did.
+//!
+//! When a token's record is pushed out, eight bytes of its hash stay, so that its repeat is refused. Only
+//! the leader looks at those, before it proposes, and so they do not change how a log replays either.
 
 use super::{Change, DatasetEdit, Entry, MetaState, dataset_identity, hash_of};
-use serde::{Deserialize, Serialize};
+use serde::de::{Error as _, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sluice_protocol::*;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// The most that one [`Ledger`] holds, for all users together.
 const MAX_LEDGER_WEIGHT: u64 = 100_000;
+/// A user who has had so many tokens pushed out of one [`Ledger`], which take 19 MB, gets no more into it.
+const MAX_SPENT: usize = 2_000_000;
 /// So many marks of files weigh as much as one record.
 const MARKS_PER_WEIGHT: usize = 16;
 
@@ -86,7 +92,48 @@ fn mark(name: &str, bytes: u64, hash: Option<ContentHash>, copy: &PlainFile) -> 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Ledger<T> {
     users: BTreeMap<String, Account<T>>,
+    totals: Totals,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Totals {
     weight: u64,
+    /// For each user, the tokens whose records have been pushed out.
+    spent: BTreeMap<String, BTreeSet<ContentId>>,
+}
+
+/// Earlier builds of version 5 stored only the weight. This bit of it says that the spent tokens follow.
+const HAS_SPENT: u64 = 1 << 63;
+
+impl Serialize for Totals {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.spent.is_empty() {
+            true => (self.weight,).serialize(serializer),
+            false => (self.weight | HAS_SPENT, &self.spent).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Totals {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Totals, D::Error> {
+        deserializer.deserialize_tuple(2, Totals::default())
+    }
+}
+
+impl<'de> Visitor<'de> for Totals {
+    type Value = Totals;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("the totals of a ledger")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut fields: A) -> Result<Totals, A::Error> {
+        let weight: u64 = fields.next_element()?.ok_or(A::Error::missing_field("weight"))?;
+        if weight & HAS_SPENT != 0 {
+            self.spent = fields.next_element()?.ok_or(A::Error::missing_field("spent"))?;
+        }
+        Ok(Totals { weight: weight & !HAS_SPENT, ..self })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,24 +145,43 @@ struct Account<T> {
 
 impl<T> Default for Ledger<T> {
     fn default() -> Self {
-        Ledger { users: BTreeMap::new(), weight: 0 }
+        Ledger { users: BTreeMap::new(), totals: Totals::default() }
     }
 }
 
 impl<T> Ledger<T> {
-    fn add(&mut self, user: &str, record: T, weight: u64) {
+    /// `token` says what stays of a record that is pushed out.
+    fn add(&mut self, user: &str, record: T, weight: u64, token: fn(&T) -> Option<ContentId>) {
         let empty = || Account { records: VecDeque::new(), weight: 0 };
         let account = self.users.entry(user.into()).or_insert_with(empty);
         account.records.push_back((weight, record));
         account.weight += weight;
-        self.weight += weight;
-        while self.weight > MAX_LEDGER_WEIGHT
-            && let Some(largest) = self.users.values_mut().max_by_key(|it| it.weight)
-            && let Some((weight, _)) = largest.records.pop_front()
+        self.totals.weight += weight;
+        while self.totals.weight > MAX_LEDGER_WEIGHT
+            && let Some((user, largest)) = self.users.iter_mut().max_by_key(|it| it.1.weight)
+            && let Some((weight, oldest)) = largest.records.pop_front()
         {
             largest.weight -= weight;
-            self.weight -= weight;
+            self.totals.weight -= weight;
+            if let Some(token) = token(&oldest) {
+                self.totals.spent.entry(user.clone()).or_default().insert(token);
+            }
             self.users.retain(|_, account| !account.records.is_empty());
+        }
+    }
+
+    /// Refuses a token that has no record, unless it is new and can be remembered for good.
+    fn check_new(&self, user: &str, token: ContentId, what: &str) -> Result<(), Refusal> {
+        match self.totals.spent.get(user) {
+            Some(spent) if spent.contains(&token) => Err(Refusal::conflict(format!(
+                "this token was used for {what} long ago, and the rest is forgotten; if you mean \
+                 to ask again, use a new token"
+            ))),
+            Some(spent) if spent.len() >= MAX_SPENT => Err(Refusal::conflict(format!(
+                "{user} has used over {MAX_SPENT} tokens for {what}, and no more can be remembered; \
+                 go on with a credential and data sets in another name"
+            ))),
+            _ => Ok(()),
         }
     }
 
@@ -127,7 +193,7 @@ impl<T> Ledger<T> {
 impl Receipts {
     /// Whether any entry of the log has left a receipt.
     pub fn are_kept(&self) -> bool {
-        self.commands.weight > 0
+        self.commands.totals.weight > 0
     }
 
     /// If this command has taken effect, the job that it was about, if any.
@@ -147,6 +213,17 @@ impl Receipts {
         self.edits.of(&entry.owner).find(|it| (it.dataset, it.token) == key)
     }
 
+    /// Refuses a job's token that is not known, unless it is certainly new.
+    pub fn check_new_job(&self, user: &str, token: &str) -> Result<(), Refusal> {
+        self.jobs.check_new(user, hash_of(&token).id(), "a job")
+    }
+
+    /// Refuses an edit's token that is not known, unless it is certainly new.
+    pub fn check_new_edit(&self, entry: &Entry, token: &str) -> Result<(), Refusal> {
+        let key = (hash_of(&entry.dataset.name), hash_of(&token));
+        self.edits.check_new(&entry.owner, hash_of(&key).id(), "an edit")
+    }
+
     pub fn note_removed(&mut self, entry: &Entry) {
         let Some(account) = self.edits.users.get_mut(&entry.owner) else { return };
         let dataset = hash_of(&entry.dataset.name);
@@ -163,7 +240,7 @@ impl Receipts {
         let weight = 1 + (marks.len() / MARKS_PER_WEIGHT) as u64;
         let (dataset, token, request) = (hash_of(&added.name), hash_of(token), *request);
         let made = MadeEdit { dataset, token, request, is_outlived: false, marks };
-        self.edits.add(owner, made, weight);
+        self.edits.add(owner, made, weight, |it| Some(hash_of(&(it.dataset, it.token)).id()));
     }
 }
 
@@ -246,7 +323,8 @@ impl MetaState {
                 Change::Submit { spec, .. } if self.job_of(spec).is_none() => {
                     self.apply(change);
                     if let Some(job) = self.job_of(spec) {
-                        self.receipts.jobs.add(&spec.user, (hash_of(&spec.token), job), 1);
+                        let record = (hash_of(&spec.token), job);
+                        self.receipts.jobs.add(&spec.user, record, 1, |it| Some(it.0.id()));
                     }
                 }
                 _ if let Some((name, token)) = change.new_dataset()
@@ -263,7 +341,7 @@ impl MetaState {
         }
         if let Some((user, nonce)) = &requested.asker {
             let job = requested.changes.iter().find_map(|change| self.job_in(change));
-            self.receipts.commands.add(user, (*nonce, job), 1);
+            self.receipts.commands.add(user, (*nonce, job), 1, |_| None);
         }
     }
 
@@ -290,8 +368,33 @@ impl MetaState {
 #[test]
 fn a_flood_pushes_out_only_the_records_of_its_own_user() {
     let mut ledger = Ledger::default();
-    ledger.add("ada", 0, 1);
-    (1..=2 * MAX_LEDGER_WEIGHT).for_each(|record| ledger.add("eve", record, 1));
+    ledger.add("ada", 0, 1, |_| None);
+    (1..=2 * MAX_LEDGER_WEIGHT).for_each(|record| ledger.add("eve", record, 1, |_| None));
     assert_eq!(Vec::from_iter(ledger.of("ada")), [&0]);
     assert_eq!(ledger.of("eve").count() as u64, MAX_LEDGER_WEIGHT - 1);
+}
+
+#[cfg(test)]
+#[test]
+fn spent_tokens_are_stored_and_refused_and_bounded() {
+    use sluice_protocol::encoding::{decode, encode};
+    let mut ledger = Ledger::default();
+    let add = |ledger: &mut Ledger<u64>, token, weight| {
+        ledger.add("e", token, weight, |it| Some(ContentId(*it)));
+    };
+    add(&mut ledger, 7, 3);
+    assert_eq!(
+        encode(5, &ledger).unwrap(),
+        [1, 1, b'e', 1, 3, 7, 3, 3],
+        "as earlier builds had it"
+    );
+    add(&mut ledger, 8, MAX_LEDGER_WEIGHT);
+    let stored = encode(5, &(&ledger, 9)).unwrap();
+    assert!(stored.ends_with(&[128, 1, 1, 1, b'e', 1, 7, 18]), "{stored:?}");
+    assert_eq!(decode::<(Ledger<u64>, i32)>(5, &stored).unwrap(), (ledger.clone(), 9));
+    let is_new =
+        |ledger: &Ledger<u64>, user, token| ledger.check_new(user, ContentId(token), "").is_ok();
+    assert!(!is_new(&ledger, "e", 7) && is_new(&ledger, "e", 6) && is_new(&ledger, "a", 7));
+    (0..MAX_SPENT as u64).for_each(|token| add(&mut ledger, 9 + token, MAX_LEDGER_WEIGHT));
+    assert!(!is_new(&ledger, "e", 6) && is_new(&ledger, "a", 6));
 }

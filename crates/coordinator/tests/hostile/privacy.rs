@@ -1,7 +1,7 @@
 //! Bob writes his own client, and tries to get at what is Ada's.
 
 use super::{CLIENT as ADA, OTHER_CLIENT as BOB, Scenario, WORKER, hello, inventory, put, spec};
-use sluice_coordinator::{Change, Command, DatasetEdit, Ending, Event, SessionId};
+use sluice_coordinator::{Change, Command, DatasetEdit, Ending, Event, SessionId, Settings};
 use sluice_protocol::RefusalCode::{Conflict, Forbidden, Invalid, NotFound};
 use sluice_protocol::*;
 use std::sync::Arc;
@@ -577,9 +577,7 @@ fn several_analysts_together_cannot_fill_the_log_or_shut_out_one_who_has_little(
     adopt(5, 0).unwrap();
 }
 
-/// This is expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "the others keep her job from running"]
 fn several_analysts_together_cannot_shut_out_one_who_has_a_large_cohort() {
     let mut scenario = scenario();
     let only = Arc::new((0..250).map(|it| format!("{it:04000}")).collect());
@@ -603,6 +601,50 @@ fn several_analysts_together_cannot_shut_out_one_who_has_a_large_cohort() {
         assert!(refusal.reason.contains("have room for only"), "{refusal}");
         panic!("the others keep her job from running");
     }
+}
+
+/// So many analysts each take all the room that they can get, with requests that are as large as will pass.
+/// Then one more submits a small job.
+fn submit_after_greedy_analysts(count: u64) {
+    let mut scenario = Scenario::with(Settings { max_queued: 10_000, ..Settings::default() });
+    for user in 0..=count {
+        let (session, name) = (SessionId(100 + user), format!("user-{user}"));
+        let folder = sharing(Resource::Folder("/".into()), &name);
+        scenario.happen(Event::Applied(Change::Share(folder)));
+        scenario.happen(Event::Opened(session, hello(&name, "desk", None), Role::Client));
+        let mut submit = |token: String, files: u64| {
+            let input = |number: u64| {
+                let path = format!("/{}", vec![format!("{number:0199}"); 20].join("/"));
+                let location = Location::Shared(PlainFile { path, ..PlainFile::default() });
+                Input::File(DataFile::new(number.to_string(), 1, None, location))
+            };
+            let spec = JobSpec { token, inputs: (0..files).map(input).collect(), ..spec(1) };
+            scenario.now = scenario.now + Duration::from_secs(60);
+            scenario.ask(session, Request::Submit(spec)).unwrap()
+        };
+        if user < count {
+            for files in [12_000, 4000, 900, 200, 50] {
+                let mut tries = (0..100).map(|number| submit(format!("{files}-{number}"), files));
+                let refusal = tries.find_map(Result::err).unwrap();
+                assert!(refusal.reason.contains("metadata"), "{refusal}");
+            }
+        } else if let Err(refusal) = submit("small".into(), 100) {
+            assert!(refusal.reason.contains("have room for only"), "{refusal}");
+            panic!("the others keep her job from running");
+        }
+    }
+}
+
+#[test]
+fn a_dozen_analysts_with_the_largest_requests_cannot_shut_out_a_small_job() {
+    submit_after_greedy_analysts(12);
+}
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the others keep her job from running"]
+fn no_number_of_analysts_can_shut_out_a_small_job() {
+    submit_after_greedy_analysts(30);
 }
 
 #[test]

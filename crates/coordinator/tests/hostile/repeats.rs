@@ -234,9 +234,7 @@ fn an_upload_is_not_called_lost_while_a_worker_that_may_have_it_is_yet_to_come()
     assert!(is_called_lost(&mut scenario));
 }
 
-/// This is one of the README's known issues.
 #[test]
-#[should_panic = "one token made two edits"]
 fn a_token_is_known_however_much_its_user_has_asked_since() {
     let mut scenario = Scenario::new();
     scenario.make("first", &["a", "b"]);
@@ -262,4 +260,5 @@ fn a_token_is_known_however_much_its_user_has_asked_since() {
     }
     let repeat = scenario.attempt(4, &drop_file("once", "b"), None);
     assert!(repeat.is_err(), "one token made two edits");
+    scenario.attempt(5, &drop_file("new", "b"), None).unwrap();
 }
