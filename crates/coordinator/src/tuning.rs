@@ -547,3 +547,7 @@ pub const MIN_PART_BYTES_PER_TRANSFER: u64 = 32 << 10;
 /// its worker may be slower, and for this much more.
 pub const COMPUTED_COPY_FACTOR: u32 = 4;
 pub const COMPUTED_COPY_SLACK: Duration = Duration::from_secs(1);
+
+/// For so long after its last call, adoptions miss a worker that was refused for having another's
+/// name. It calls every two seconds.
+pub const REMEMBER_NAMESAKE: Duration = Duration::from_secs(15);

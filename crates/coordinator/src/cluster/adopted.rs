@@ -9,7 +9,7 @@ use super::Cluster;
 use crate::meta::Entry;
 use crate::network::NodeId;
 use crate::tuning::*;
-use sluice_protocol::{AdoptedCopy, CopyState, FromLeader, PlainFile, Time};
+use sluice_protocol::{AdoptedCopy, CopyState, DataFile, FromLeader, PlainFile, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -75,7 +75,7 @@ impl Cluster {
 
     /// Whether the worker has also found it sound, since it joined and since the last drain began.
     /// While the worker that is `leaving` can still be kept, it must have read the copy for that.
-    pub fn is_sure_of_copy(&self, worker: NodeId, file: &PlainFile, leaving: NodeId) -> bool {
+    fn is_sure_of_copy(&self, worker: NodeId, file: &PlainFile, leaving: NodeId) -> bool {
         let is_current = |it: &Looks| {
             it.answers.get(file).is_some_and(|(state, order)| {
                 order.number > it.doubted
@@ -84,6 +84,26 @@ impl Cluster {
         };
         self.counts_copy(worker, file)
             && self.adopted.by_worker.get(&worker).is_some_and(is_current)
+    }
+
+    /// Whether a worker is draining, and no data would go with it. Adopted files are never copied, so
+    /// the last holder of one is needed until its data set is removed. A copy on the same machine
+    /// would be switched off with it.
+    pub fn is_drained_of_data(&self, worker: NodeId) -> bool {
+        let Cluster { workers, replicas, meta, .. } = self;
+        let stays = |(name, copy): &(String, PlainFile)| {
+            let other = workers.find(name).filter(|id| !workers[*id].draining);
+            let other = other.filter(|id| workers[*id].machine != workers[worker].machine);
+            other.is_some_and(|id| self.is_sure_of_copy(id, copy, worker))
+        };
+        let goes_with_it = |file: &DataFile| {
+            file.adopted_copies().any(|(name, _)| *name == workers[worker].name)
+                && !file.proved_copies().iter().any(stays)
+        };
+        workers[worker].draining
+            && replicas.held_by(worker).all(|(blob, _)| replicas.is_safe(blob, workers))
+            && replicas.damaged_on(worker).all(|blob| replicas.is_safe(blob, workers))
+            && !meta.datasets.values().flat_map(Entry::kept_files).any(goes_with_it)
     }
 
     /// A task has failed on this worker, perhaps for one of its copies.

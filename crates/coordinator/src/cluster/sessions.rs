@@ -1,7 +1,6 @@
 //! Sessions: who may open one, what is known of each, and how its node is sent anything.
 
 use super::quota::cost_of_bytes;
-use super::workers::WorkerInfo;
 use super::{Cluster, Command};
 use crate::meta::Change;
 use crate::meta::access::Caller;
@@ -57,7 +56,7 @@ impl SessionState {
 
 impl Cluster {
     /// Why this node may not open a session, if it may not.
-    pub fn check_hello(&self, hello: &Hello, role: Role) -> Result<(), String> {
+    pub fn check_hello(&mut self, hello: &Hello, role: Role) -> Result<(), String> {
         if hello.cluster.is_some_and(|theirs| theirs != self.meta.cluster().unwrap_or_default()) {
             return Err(
                 "this folder belongs to another cluster; check the addresses, or use an empty one. \
@@ -73,14 +72,21 @@ impl Cluster {
             (Role::Worker, Some(inventory)) => {
                 // Two workers of one name would replace each other for ever. A worker that has only
                 // moved gets in when its old session ends.
-                let is_another = |other: &WorkerInfo| {
-                    other.machine != hello.machine || other.address != inventory.address
-                };
-                match self.workers.find(&hello.name).map(|id| &self.workers[id]) {
-                    Some(other) if other.up && is_another(other) => Err(format!(
-                        "a worker {} is up on {}; give this one another name",
-                        other.name, other.machine
-                    )),
+                let place = (hello.machine.clone(), inventory.address.clone());
+                // If it was refused before, it may have been renamed since.
+                for id in self.workers.ids() {
+                    self.workers[id].namesake.take_if(|(refused, _)| *refused == place);
+                }
+                match self.workers.find(&hello.name).map(|id| &mut self.workers[id]) {
+                    Some(other)
+                        if other.up && (&other.machine, &other.address) != (&place.0, &place.1) =>
+                    {
+                        other.namesake = Some((place, self.now));
+                        Err(format!(
+                            "a worker {} is up on {}; give this one another name",
+                            other.name, other.machine
+                        ))
+                    }
                     _ => Ok(()),
                 }
             }

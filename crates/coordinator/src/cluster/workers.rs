@@ -31,6 +31,8 @@ pub(crate) struct WorkerInfo {
     /// Until then it may lack its mounts only because it is restarting.
     pub mounts_due: Time,
     pub draining: bool,
+    /// The machine and the address of another that was refused for having this name, and when.
+    pub(super) namesake: Option<((String, String), Time)>,
     pub(super) health: WorkerHealth,
     pub threads: u32,
     /// Threads that have a split, and one more while a split preempts another.
@@ -138,6 +140,7 @@ impl WorkerRegistry {
             since: None,
             mounts_due: Time(0),
             draining: false,
+            namesake: None,
             health: WorkerHealth::default(),
             threads: 1,
             mapping: 0,
@@ -292,6 +295,15 @@ impl Cluster {
         };
         let staying = self.meta.workers.difference(&self.meta.draining);
         if self.now - self.began < span { staying.filter(is_unseen).count() } else { 0 }
+    }
+
+    /// Describes the workers that keep calling under the name of another.
+    pub fn namesakes(&self) -> impl Iterator<Item = String> {
+        self.workers.iter().filter_map(|(_, worker)| {
+            let ((machine, _), refused) = worker.namesake.as_ref()?;
+            let is_calling = self.now - *refused < REMEMBER_NAMESAKE;
+            is_calling.then(|| format!("another {} on {machine}", worker.name))
+        })
     }
 
     /// How long after one worker the next is well overdue.

@@ -11,7 +11,7 @@ use crate::meta::limits::{check_job, check_name, check_request, size_of};
 use crate::meta::{
     Change, Ending, Entry, MetaState, Origin, blocks, hash_of, identity, output_name,
 };
-use crate::network::{Flow, NodeId};
+use crate::network::Flow;
 use crate::transfers::switch_probe::Probe;
 use serde::Serialize;
 use sluice_protocol::*;
@@ -467,27 +467,6 @@ impl Leader {
         }
     }
 
-    /// Whether neither work nor data would go with this worker. Adopted files are never copied, so
-    /// the last holder of one is needed until its data set is removed. A copy on the same machine
-    /// would be switched off with it.
-    fn is_drained(&self, worker: NodeId) -> bool {
-        let cluster = &self.cluster;
-        let (workers, replicas, meta) = (cluster.workers(), cluster.replicas(), cluster.meta());
-        let stays = |(name, copy): &(String, PlainFile)| {
-            let other = workers.find(name).filter(|id| !workers[*id].draining);
-            let other = other.filter(|id| workers[*id].machine != workers[worker].machine);
-            other.is_some_and(|id| cluster.is_sure_of_copy(id, copy, worker))
-        };
-        let goes_with_it = |file: &DataFile| {
-            file.adopted_copies().any(|(name, _)| *name == workers[worker].name)
-                && !file.proved_copies().iter().any(stays)
-        };
-        !self.jobs.depend_on(worker)
-            && replicas.held_by(worker).all(|(blob, _)| replicas.is_safe(blob, workers))
-            && replicas.damaged_on(worker).all(|blob| replicas.is_safe(blob, workers))
-            && !meta.datasets.values().flat_map(Entry::kept_files).any(goes_with_it)
-    }
-
     fn cluster_status(&self) -> ClusterStatus {
         let cluster = &self.cluster;
         let workers = cluster.workers().iter().map(|(id, worker)| WorkerStatus {
@@ -496,7 +475,7 @@ impl Leader {
             address: worker.address.clone(),
             up: worker.up,
             draining: worker.draining,
-            drained: worker.draining && self.is_drained(id),
+            drained: cluster.is_drained_of_data(id) && !self.jobs.depend_on(id),
             threads: worker.threads,
             mapping: worker.mapping,
             speed: worker.speed(),

@@ -5,6 +5,7 @@
 mod divisions;
 mod extremes;
 mod last_copy;
+mod namesakes;
 mod outsider;
 mod privacy;
 mod repeats;

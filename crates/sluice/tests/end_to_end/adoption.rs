@@ -99,6 +99,23 @@ fn a_retired_worker_is_not_one_of_those_that_are_expected() {
 }
 
 #[test]
+fn a_worker_that_is_down_is_not_retired_while_it_is_only_draining() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "a", "a");
+    lay(&sandbox, &[3], "b", "b");
+    sandbox.ok("data adopt old reads");
+    sandbox.ok("admin drain worker-3");
+    sandbox.signal("worker-3", Signal::KILL);
+    until("it has left", || sandbox.workers_up() == 2);
+    sandbox.exits(3, "data adopt new reads --timeout 1s", "(worker-3)");
+    let _running = sandbox.start(&format!("{COUNT} --adopt reads"));
+    until_it_waits(&sandbox, 1, "worker-3");
+    assert_eq!(sandbox.ok("data adopt some reads --allow-absent")["absent"]["down"][0], "worker-3");
+    sandbox.ok("data drop old b");
+    assert_eq!(sandbox.ok("data adopt rest reads --allow-absent")["absent"]["down"], json!([]));
+}
+
+#[test]
 fn the_data_set_and_its_jobs_name_the_workers_that_did_not_answer() {
     let sandbox = cluster_without(&[]);
     lay(&sandbox, &[1], "a", "a");
