@@ -13,7 +13,7 @@ use sluice_protocol::{FromLeader, Hello, SESSION_TIMEOUT};
 use sluice_wire::{
     Identity, MAX_FRAME_BYTES, Opening, Role, Security, compress, framed, move_to_current_runtime,
 };
-use sluice_wire::{PerUser, Receiver, Unauthenticated, accept_all};
+use sluice_wire::{PerUser, Receiver, Unauthenticated, accept_all_or_tell};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -96,7 +96,8 @@ impl Listener {
     /// Answers every connection to the port.
     pub async fn serve(self, socket: TcpListener) {
         let listener = Arc::new(self);
-        accept_all(socket, MAX_UNAUTHENTICATED, |tcp, unauthenticated| {
+        let tell = || listener.callers.note_deafness();
+        accept_all_or_tell(socket, MAX_UNAUTHENTICATED, tell, |tcp, unauthenticated| {
             let listener = listener.clone();
             async move { listener.answer(tcp, unauthenticated).await }
         })

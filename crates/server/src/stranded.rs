@@ -1,5 +1,5 @@
 //! Makes a leader give way if its workers cannot reach it, but can reach a follower, or if its disk
-//! is full and a follower's is not.
+//! is full and a follower's is not, or if it can accept no connection.
 //!
 //! A follower sends a worker to the leader. One that keeps coming back is *stranded*. Followers
 //! count those and tell the leader, which hands over if one of them has more than it is reached by.
@@ -7,6 +7,7 @@
 
 use crate::Handle;
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,9 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// In how many reviews in a row a follower must be the better leader.
 const REVIEWS: u32 = 4;
+/// A leader that can accept no connection hands over at most this often. Its successors may have too
+/// few descriptors as well, and the jobs must get on between the elections.
+const DEAF_HANDOVER_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_CALLERS: usize = 8192;
 
 /// The workers that reach this scheduler.
@@ -26,9 +30,15 @@ pub struct Callers {
     calls: Mutex<HashMap<u64, (Instant, Instant)>>,
     /// Each worker's session holds a clone of this.
     pub session: Arc<()>,
+    /// Whether the port has failed to accept a connection since the last review.
+    was_deaf: AtomicBool,
 }
 
 impl Callers {
+    pub fn note_deafness(&self) {
+        self.was_deaf.store(true, Ordering::Relaxed);
+    }
+
     pub fn note(&self, worker: &str, now: Instant) {
         let mut calls = self.calls();
         if calls.len() < MAX_CALLERS {
@@ -57,6 +67,7 @@ impl Callers {
 /// Reports the stranded workers while this scheduler follows, and acts on them while it leads.
 pub async fn watch(scheduler: Handle, callers: Arc<Callers>) {
     let (mut last_leader, mut reviews) = (None, 0);
+    let (mut deaf_reviews, mut next_deaf_handover) = (0, Instant::now());
     loop {
         tokio::time::sleep(REVIEW_INTERVAL).await;
         let leader = scheduler.other_leader();
@@ -70,6 +81,19 @@ pub async fn watch(scheduler: Handle, callers: Arc<Callers>) {
         {
             tracing::warn!("handing over to scheduler {successor}, whose disk has room");
             scheduler.member.hand_over(successor).await;
+        }
+        let is_deaf = callers.was_deaf.swap(false, Ordering::Relaxed) && scheduler.leads();
+        deaf_reviews = if is_deaf { REVIEWS.min(deaf_reviews + 1) } else { 0 };
+        if deaf_reviews == REVIEWS
+            && Instant::now() >= next_deaf_handover
+            && let Some((successor, _)) = scheduler.member.most_sought()
+        {
+            tracing::warn!(
+                "handing over to scheduler {successor}, since this one can accept no connection; \
+                 raise its limit on open files"
+            );
+            scheduler.member.hand_over(successor).await;
+            next_deaf_handover = Instant::now() + DEAF_HANDOVER_INTERVAL;
         }
         let better =
             scheduler.member.most_sought().filter(|it| scheduler.leads() && it.1 > reached);

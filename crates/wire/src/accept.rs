@@ -27,6 +27,18 @@ pub async fn accept_all<Answer>(
 ) where
     Answer: Future<Output = io::Result<()>> + Send + 'static,
 {
+    accept_all_or_tell(listener, max_unauthenticated, || {}, answer).await
+}
+
+/// Like [`accept_all`], and calls `tell` several times a second while it can accept nobody.
+pub async fn accept_all_or_tell<Answer>(
+    listener: TcpListener,
+    max_unauthenticated: usize,
+    tell: impl Fn(),
+    answer: impl Fn(TcpStream, Unauthenticated) -> Answer,
+) where
+    Answer: Future<Output = io::Result<()>> + Send + 'static,
+{
     let (pool, mut tasks) = (Pool::default(), JoinSet::new());
     for number in 0.. {
         let accepted = listener.accept().await;
@@ -40,6 +52,7 @@ pub async fn accept_all<Answer>(
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
+                tell();
                 sleep(ACCEPT_PAUSE).await;
                 continue;
             }

@@ -91,3 +91,17 @@ fn a_job_outlives_the_loss_of_all_scratch_files() {
     );
     commits(&sandbox);
 }
+
+#[test]
+fn a_leader_that_can_accept_no_connection_hands_over() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1");
+    sandbox.write("text", "word");
+    sandbox.ok("run wordcount text");
+    let nodes = "cluster/sluice-cluster.json";
+    let nodes: serde_json::Value =
+        serde_json::from_slice(&fs::read(sandbox.path(nodes)).unwrap()).unwrap();
+    let leader = sandbox.leader();
+    let node = nodes["nodes"].as_array().unwrap().iter().find(|it| it["name"] == leader).unwrap();
+    sandbox.shell(&format!("prlimit --pid {} --nofile=3:3", node["process"]["pid"]));
+    sandbox.ok("run wordcount text --timeout 60s");
+}
