@@ -18,6 +18,8 @@ use sluice_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// What a monitor sees in place of a text that may quote a job's input.
+const WITHHELD: &str = "only those who may read the job are told more";
 /// Requests that one session may have waiting.
 const MAX_WAITING: usize = 256;
 /// Requests that all of one analyst's sessions may have waiting.
@@ -95,7 +97,11 @@ impl Leader {
                     let why = "the audit log has yet to record what the job reads";
                     return Err(Refusal::unavailable(why, Duration::from_millis(100)));
                 }
-                Reply::Trace(Box::new(self.status(job)?), self.jobs.history(&self.cluster, job))
+                let mut trace = self.jobs.history(&self.cluster, job);
+                if let Some(trace) = trace.as_mut().filter(|_| !self.may_read(caller, job)) {
+                    Arc::make_mut(trace).faults.iter_mut().for_each(|it| it.what = WITHHELD.into());
+                }
+                Reply::Trace(Box::new(self.status_for(caller, job)?), trace)
             }
             Request::Cancel(job) => {
                 let status = self.status(job)?;
@@ -374,8 +380,8 @@ impl Leader {
         for (request_id, job, _) in due.collect::<Vec<_>>() {
             let caller = self.cluster.caller(request_id);
             let verdict = caller.check(self.cluster.meta(), Action::Inspect, &Resource::Job(job));
-            let reply = verdict.and_then(|()| self.status(job)).map(|it| Reply::Job(Box::new(it)));
-            self.cluster.reply(request_id, reply);
+            let status = verdict.and_then(|()| self.status_for(&caller, job));
+            self.cluster.reply(request_id, status.map(|it| Reply::Job(Box::new(it))));
         }
     }
 
@@ -386,11 +392,29 @@ impl Leader {
             if (record.end.is_none() || bytes < MAX_LISTING_BYTES)
                 && caller.may(meta, Action::Inspect, &Resource::Job(*job))
             {
-                jobs.extend(self.status(*job).inspect(|status| bytes += size_of(status)));
+                jobs.extend(
+                    self.status_for(caller, *job).inspect(|status| bytes += size_of(status)),
+                );
             }
         }
         jobs.reverse();
         jobs
+    }
+
+    fn may_read(&self, caller: &Caller, job: JobId) -> bool {
+        caller.may(self.cluster.meta(), Action::Read, &Resource::Job(job))
+    }
+
+    /// A monitor is not told why a job has failed, nor its warnings, since both may quote the input.
+    fn status_for(&self, caller: &Caller, job: JobId) -> Result<JobStatus, Refusal> {
+        let mut status = self.status(job)?;
+        if !self.may_read(caller, job) {
+            status.report.warnings.fill(WITHHELD.into());
+            if status.state == JobState::Failed {
+                status.message = Some(WITHHELD.into());
+            }
+        }
+        Ok(status)
     }
 
     pub(super) fn status(&self, job: JobId) -> Result<JobStatus, Refusal> {

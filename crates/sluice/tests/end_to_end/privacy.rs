@@ -206,3 +206,18 @@ fn overwrite_spares_the_input_of_another_users_unfinished_job() {
     sandbox.fails(&fetch, "holds a file, which is input");
     sandbox.signal("worker", Signal::CONT);
 }
+
+#[test]
+fn a_monitor_is_not_told_what_a_failed_program_has_printed() {
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --workers 2 --threads 1 --allow-stream");
+    sandbox.write("text", "GATTACA\n");
+    sandbox.shell("sluice credentials issue cluster/credentials --user mon");
+    sandbox.ok("share group:monitors mon");
+    sandbox.shell("! sluice run stream --mapper 'cat >&2; false' text");
+    for command in ["status 1", "jobs", "report 1"] {
+        let told = |who| sandbox.shell(&format!("sluice {who} {command} --json 2>&1 || true"));
+        assert!(told("").contains("GATTACA"), "{command}");
+        let monitor = told("--credential cluster/credentials/client-mon.pem");
+        assert!(monitor.contains("may read the job") && !monitor.contains("GATTACA"), "{monitor}");
+    }
+}
