@@ -111,6 +111,8 @@ fn a_member_keeps_its_log_and_stops_if_its_leader_has_another_entry_of_the_same_
     let mut rivals = std::collections::BTreeMap::new();
     let (mut cluster, rival) = loop {
         let (terms, mut rival) = commit_first("rival");
+        // No term may begin while they are being stopped.
+        rival.cut_off(&[1, 2, 3]);
         rivals.insert(terms, rival.take_disks());
         let (terms, cluster) = commit_first("own");
         if let Some(rival) = rivals.remove(&terms).filter(|_| terms.len() == 1) {
