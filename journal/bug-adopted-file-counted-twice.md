@@ -9,8 +9,8 @@ one length whenever a job or an adoption is accepted, and whenever a job's input
 old logs mean the same. The time of birth guards against inode numbers that are used again, and lets a device change its number.
 Files that an earlier release listed are compared by path, and by their two times.
 
-Files that were moved or restored after their adoption are [found by the job](bug-moved-file-counted-twice.md). An uploaded file is a copy, and
-so is a second file beside the path that it came from. Empty files of an earlier release are not compared by their times, which are often equal.
+Files that were moved or restored after their adoption are [found by the job](bug-moved-file-counted-twice.md). An uploaded file is known by
+[the file that it was read from](bug-upload-counted-beside-its-source.md). Empty files of an earlier release are not compared by their times, which are often equal.
 
 **Test.** `a_file_that_reaches_a_job_twice_is_refused_under_both_names`, `a_link_that_a_late_worker_lists_fails_the_job`, and for the other side
 `equal_files_are_two_and_so_are_equal_inodes_of_two_machines`.

@@ -69,6 +69,11 @@ impl LocalFile {
         }
     }
 
+    /// What tells later that an upload was read from this file, which is found to be `now`.
+    pub(crate) fn as_source(&self, now: &Metadata) -> FileId {
+        FileId::of_upload(now, self.modified_ns)
+    }
+
     pub(crate) fn stamp(&self) -> Option<FileStamp> {
         let LocalFile { bytes, modified_ns, changed_ns, .. } = *self;
         let name = self.path.file_name()?.to_str()?.into();

@@ -142,10 +142,12 @@ fn hash_once(
         }
         block_hashes.push(block.finish());
     }
-    if !listed.is_unchanged(&file.metadata()?) {
+    let now = file.metadata()?;
+    if !listed.is_unchanged(&now) {
         return Err(io::Error::other(CHANGED));
     }
-    Ok(UploadFile { name, bytes: listed.bytes, hash: whole.finish(), block_hashes })
+    let source = Some(listed.as_source(&now));
+    Ok(UploadFile { name, bytes: listed.bytes, hash: whole.finish(), block_hashes, source })
 }
 
 /// The files' names in the data set, which must all differ.

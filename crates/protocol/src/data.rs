@@ -38,8 +38,8 @@ pub struct DataFile {
     /// Its further copies, if it was adopted lazily and they are not known to be equal.
     #[serde(default, with = "since::Field::<4>")]
     pub unproved: Unproved,
-    /// Which file each adopted copy is, by its worker. That of a shared file is under
-    /// [`FileId::CLIENT`].
+    /// Which file each adopted copy is, by its worker. That of a shared file, or of the one that
+    /// an upload was read from, is under [`FileId::CLIENT`].
     #[serde(default, with = "since::OptionalField::<5>")]
     pub ids: BTreeMap<String, FileId>,
 }
@@ -47,7 +47,7 @@ pub struct DataFile {
 /// What tells one file of a machine from another, whatever they are called.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileId {
-    /// See [`FileId::machine`].
+    /// See [`FileId::machine`] and [`FileId::of_upload`].
     pub machine: u64,
     /// The number of its file system, which may change when that is mounted again.
     pub device: u64,
@@ -74,6 +74,17 @@ impl FileId {
         let born = file.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
         let born_ns = born.and_then(|it| i64::try_from(it.as_nanos()).ok()).filter(|it| *it > 0);
         FileId { machine, device: file.dev(), inode: file.ino(), born_ns, real_path: None }
+    }
+
+    /// That of a file which is uploaded. It may be written again while the upload stays as it was, so
+    /// its time of writing takes the place of the machine, which is not known for a client.
+    pub fn of_upload(file: &std::fs::Metadata, modified_ns: i64) -> FileId {
+        FileId::of(modified_ns.cast_unsigned(), file)
+    }
+
+    /// The time that was given to [`FileId::of_upload`].
+    pub fn uploaded_as_of(&self) -> i64 {
+        self.machine.cast_signed()
     }
 }
 
@@ -292,6 +303,9 @@ pub struct UploadFile {
     pub hash: ContentHash,
     /// The [`Block::hash`] of each of its [`block_ranges`].
     pub block_hashes: Vec<ContentHash>,
+    /// The file that it is read from, by [`FileId::of_upload`].
+    #[serde(default, with = "since::OptionalField::<5>")]
+    pub source: Option<FileId>,
 }
 
 /// The most blocks that a data set may have. Its listing has to fit in one message.

@@ -57,7 +57,9 @@ impl Upload {
             return Err(Refusal::overloaded(reason, Duration::from_secs(10)));
         }
         let Target { name, token, copies, edit, .. } = &dataset;
-        let request = hash_of(&(name, token, &files, block_bytes, copies, edit));
+        // An upload may be resumed from another copy of its files.
+        let contents = files.iter().map(|it| (&it.name, it.bytes, it.hash, &it.block_hashes));
+        let request = hash_of(&(name, token, Vec::from_iter(contents), block_bytes, copies, edit));
         let (pending, is_resumed) = cluster.begin_upload(&dataset.owner, request, count);
         let mut blocks = Vec::new();
         for (index, file) in (0..).zip(&files) {
@@ -182,6 +184,7 @@ impl Upload {
             blocks_by_file[*file as usize].push(Block { holders, ..block.clone() });
         }
         let files = self.files.iter().zip(blocks_by_file);
+        let id = |id: &FileId| (FileId::CLIENT.into(), FileId { real_path: None, ..id.clone() });
         files
             .map(|(file, blocks)| DataFile {
                 name: file.name.clone(),
@@ -189,7 +192,7 @@ impl Upload {
                 hash: Some(file.hash),
                 location: Location::Blocks(blocks),
                 unproved: Default::default(),
-                ids: Default::default(),
+                ids: file.source.iter().map(id).collect(),
             })
             .collect()
     }

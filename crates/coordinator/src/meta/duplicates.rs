@@ -1,8 +1,8 @@
 //! Finding a file that a job would count twice.
 //!
 //! Two files are one if some machine has both at one path or in one inode, or if they are what a data
-//! set would take for copies of each other. Equal content alone proves nothing, and neither do equal
-//! inode numbers on different machines.
+//! set would take for copies of each other. An upload stands for the inode that it was read from. Equal
+//! content alone proves nothing, and neither do equal inode numbers on different machines.
 //!
 //! The leader asks this before it accepts a job or an adoption, and again whenever a job's input
 //! gains files, copies or hashes. Applying the log never does, so an old log means what it meant.
@@ -10,6 +10,9 @@
 use super::{MetaState, Origin};
 use rustc_hash::FxHashMap;
 use sluice_protocol::*;
+
+/// A client could claim one [`Version`] for any number of files, and have each compared with all others.
+const MAX_OF_ONE_VERSION: usize = 8;
 
 /// A file, and the data set that it comes from, if any.
 pub(crate) type Named<'a> = (Option<&'a str>, &'a DataFile);
@@ -30,7 +33,11 @@ enum Clue<'a> {
     Inode(u64),
     Times(i64, i64),
     Name(&'a str),
+    Version(Version),
 }
+
+/// A file in one state: its inode and time of writing, and when it was made or else its device.
+type Version = (u64, i64, Result<i64, u64>);
 
 impl MetaState {
     /// Refuses input in which one file appears twice.
@@ -64,7 +71,11 @@ pub(crate) fn check_distinct(mut files: Vec<Named>) -> Result<(), Refusal> {
                 let is_it = |((_, other), other_place): &&(Named, Option<Place>)| {
                     file.hash.zip(other.hash).is_none_or(|(one, other)| one == other)
                         && match place.zip(*other_place) {
-                            Some((one, other)) => one.is(other),
+                            Some((one, another)) if one.is(another) => true,
+                            Some(_) => matches!(clue, Clue::Path(_)) && are_copies(file, other),
+                            None if let Clue::Version(_) = clue => {
+                                [file, other].iter().any(is_upload)
+                            }
                             None => are_copies(file, other),
                         }
                 };
@@ -77,7 +88,10 @@ pub(crate) fn check_distinct(mut files: Vec<Named>) -> Result<(), Refusal> {
                 }
             }
             for (clue, place) in clues.into_iter().filter(|_| dataset.is_some()) {
-                seen.entry(clue).or_default().push((named, place));
+                let most =
+                    if let Clue::Version(_) = clue { MAX_OF_ONE_VERSION } else { usize::MAX };
+                let all = seen.entry(clue).or_default();
+                all.extend((all.len() < most).then_some((named, place)));
             }
         }
     }
@@ -88,10 +102,20 @@ fn describe((dataset, file): Named) -> String {
     dataset.map_or(file.name.clone(), |dataset| format!("{} of data:{dataset}", file.name))
 }
 
+fn is_upload(file: &&DataFile) -> bool {
+    matches!(file.location, Location::Blocks(_))
+}
+
 fn clues(data: &DataFile) -> Vec<(Clue<'_>, Option<Place<'_>>)> {
     let shared = if let Location::Shared(file) = &data.location { Some(file) } else { None };
     let adopted = data.adopted_copies().map(|(worker, file)| (Some(&**worker), file));
     let mut clues = vec![(Clue::Name(&data.name), None)];
+    let version = |id: &FileId, modified_ns| {
+        let version = (id.inode, modified_ns, id.born_ns.ok_or(id.device));
+        (data.bytes > 0).then_some((Clue::Version(version), None))
+    };
+    let source = data.ids.get(FileId::CLIENT).filter(|_| is_upload(&data));
+    clues.extend(source.and_then(|id| version(id, id.uploaded_as_of())));
     for (worker, file) in adopted.chain(shared.map(|file| (None, file))) {
         let place = Place { worker, file, id: data.ids.get(worker.unwrap_or(FileId::CLIENT)) };
         let inode = place.id.map(|id| Clue::Inode(id.inode));
@@ -100,11 +124,12 @@ fn clues(data: &DataFile) -> Vec<(Clue<'_>, Option<Place<'_>>)> {
         let times = times.map(|(modified, changed)| Clue::Times(modified, changed));
         let all = place.paths().map(Clue::Path).chain(inode).chain(times);
         clues.extend(all.map(|clue| (clue, Some(place))));
+        clues.extend(place.id.and_then(|id| version(id, file.modified_ns)));
     }
     clues
 }
 
-/// Whether two files of one name and length would be copies of one file in one data set.
+/// Whether two files of one length, and of one name or path, would be copies of one file in one data set.
 fn are_copies(one: &DataFile, other: &DataFile) -> bool {
     let pairs = || one.adopted_copies().flat_map(|a| other.adopted_copies().map(move |b| (a, b)));
     // A file that is never to be hashed is known only by its path.
@@ -178,6 +203,8 @@ mod tests {
         assert!(is_same(DataFile { ids: [].into(), ..link() }), "an earlier release listed it");
         assert!(is_same(adopted("a", "/in/one", 8)), "it was restored");
         assert!(is_same(adopted("b", "/in/one", 8)), "it is another worker's copy");
+        let renamed = DataFile { name: "in/one".into(), ..adopted("b", "/in/one", 8) };
+        assert!(is_same(renamed), "that copy was adopted from the folder above");
         let neighbour = |id: &mut FileId| id.machine = FileId::machine("a");
         assert!(is_same(with_id(adopted("b", "/in/two", 7), neighbour)));
 

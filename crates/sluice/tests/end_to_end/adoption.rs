@@ -41,6 +41,27 @@ fn a_file_that_reaches_a_job_twice_is_refused_under_both_names() {
 }
 
 #[test]
+fn an_upload_is_the_file_that_it_was_read_from_until_that_is_written_again() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    sandbox.write("reads/run/one", "word");
+    sandbox.shell("ln reads/run/one hard; ln -s reads/run/one soft; cp -p reads/run/one copy");
+    sandbox.ok("data put uploaded reads/run/one");
+    sandbox.ok(&format!("data adopt adopted {}", sandbox.path("reads").display()));
+    for other in ["reads/run/one", "soft", "data:adopted"] {
+        sandbox.fails(&format!("run wordcount data:uploaded {other}"), "given twice");
+    }
+    for link in ["hard", "soft"] {
+        sandbox.ok(&format!("data add uploaded {link}"));
+        sandbox.fails("run wordcount data:uploaded", &format!("also as {link} of data:uploaded"));
+        sandbox.ok(&format!("data drop uploaded {link}"));
+    }
+    sandbox.ok("data add uploaded copy");
+    sandbox.shell("printf next > hard; touch -d 2001-01-01 hard");
+    sandbox.ok("run wordcount -o out data:uploaded hard");
+    assert_eq!(sandbox.parts("out"), b"next\t1\nword\t2\n");
+}
+
+#[test]
 fn a_file_that_was_moved_or_restored_after_its_adoption_is_still_counted_once() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     let at = |folder: &str| sandbox.path(folder).display().to_string();
