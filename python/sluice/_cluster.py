@@ -162,11 +162,8 @@ class Cluster:
             raise SluiceError(f"`sluice {verb[0]}` ended with status {child.returncode}: {said}") from None
         if child.returncode != 0:
             raise error_in(answer)
-        for line in streams[1].decode(errors="replace").splitlines():
-            if "they are kept in" in line:
-                warnings.warn(line, stacklevel=3)
-        for warning in answer["report"].get("warnings", ()) if verb[0] == "wait" else ():
-            warnings.warn(f"job {answer['job']}: {warning}", stacklevel=3)
+        for warning in _warnings_in(verb[0], answer, streams[1]):
+            warnings.warn(warning, stacklevel=3)
         return answer
 
 
@@ -235,6 +232,18 @@ class Job:
             return self.cluster._ask(["wait"], [str(self.id)], options)
         self.wait(progress=None)
         return self.cluster._ask(["fetch"], [str(self.id)], {**options, "regions": regions, "samples": samples})
+
+
+def _warnings_in(verb: str, answer: Mapping[str, Any], said: bytes) -> list[str]:
+    """Those about the input, such as absent workers, come on standard error. Those about the options are in the report."""
+    lines = said.decode(errors="replace").splitlines()
+    lines = [line for line in lines if line.startswith("warning: ") or "they are kept in" in line]
+    found = [line.removeprefix("warning: ") for line in lines]
+    if workers := answer.get("workers_without_files"):
+        found.append(f"data:{answer['name']} has no file on {', '.join(workers)}; see to the mounts if it should")
+    if verb == "wait":
+        return [f"job {answer['job']}: {one}" for one in [*found, *answer["report"].get("warnings", ())]]
+    return found
 
 
 def _flags(options: Mapping[str, Option]) -> Iterator[str]:

@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import tempfile
+import time
 import unittest
 from collections import Counter
 from contextlib import contextmanager
@@ -114,6 +115,16 @@ class Client(unittest.TestCase):
         self.cluster.drop("words", "b")
         self.assertEqual(self.cluster.files("words"), ["c"])
         self.assertEqual(rows(self.cluster.submit("wordcount", words).to_arrow()), [("c", 1)])
+
+    def test_workers_whose_files_were_left_out_are_named_in_a_warning(self):
+        Path("reads").mkdir()
+        Path("reads/words").write_text("word")
+        with self.paused("worker-2"):
+            while all(one["up"] for one in json.loads(run("sluice nodes --json"))["workers"]):
+                time.sleep(0.1)
+            run(f"sluice data adopt partly {os.path.abspath('reads')} --allow-absent")
+        with self.assertWarnsRegex(UserWarning, "left out.*worker-2"):
+            self.cluster.submit("wordcount", "data:partly").to_arrow()
 
     def test_kmers_are_text_even_if_there_are_none(self):
         Path("reads.fa").write_text(">read\nAAAAC\n")

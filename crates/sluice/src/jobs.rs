@@ -3,7 +3,7 @@
 use crate::global::Global;
 use crate::interrupt::{Interrupted, Interrupts};
 use crate::job_args::{OutputArgs, PieceArgs, Submission};
-use crate::outcome::{Outcome, say};
+use crate::outcome::{Outcome, on_one_line, say};
 use crate::progress::Progress;
 use crate::show;
 use anyhow::{Result, anyhow, ensure};
@@ -232,6 +232,9 @@ pub async fn fetch(
     let status = client.status(job).await?;
     let Some(name) = &status.output else { return Ok(without_output(&status)) };
     let Some(destination) = destination else {
+        let warnings =
+            show::doubts(&status.report).into_iter().chain(status.report.warnings.clone());
+        warnings.for_each(|it| say(format_args!("warning: {}", on_one_line(&it))));
         client.print_piece(name, &selection, registry, std::io::stdout()).await?;
         return Ok(Outcome::default());
     };
