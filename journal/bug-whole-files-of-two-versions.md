@@ -16,10 +16,14 @@ All workers are first asked about one file, so that the referee is one that sees
 mapped again, and the referee is then asked again, since the files may have changed meanwhile. If the hashes differ, the job fails. A referee that leaves, is silent
 for 30 s or cannot read some file is followed by another. If none can read a file for `--input-timeout`, the job fails.
 
+An attempt to break this found that a worker which had all of the client's files but one could be the referee, and vouch for its own odd file, though
+another worker had the client's. A worker that has found any file otherwise than listed now comes second, and its word is the last only if no worker is left that has found none so.
+
 The client does not hash its files, since that would pass all input through one machine, and through the switch without a slot.
 
 **Test.** In `own_copies`: `files_that_are_mapped_whole_are_held_to_those_that_the_client_listed`,
-`a_folder_that_is_swapped_under_a_job_is_not_counted_in_both_versions`, and for sound use `equal_copies_of_small_files_are_counted_though_no_worker_has_the_clients`.
+`a_folder_that_is_swapped_under_a_job_is_not_counted_in_both_versions`, `a_worker_that_has_all_but_one_of_the_clients_files_does_not_vouch_for_itself`,
+and for sound use `equal_copies_of_small_files_are_counted_though_no_worker_has_the_clients`.
 The check's three scripts showed the bug before, and now end with a failed job that names the file. With equal and with differing copies on three workers, jobs also
 ended rightly while the schedulers were paused in turn, the one worker with the client's files was killed or paused, or another's copies were deleted.
 
@@ -28,4 +32,6 @@ all. Where workers have copies of their own, or a mount that numbers inodes diff
 mapped before that was noticed are mapped again. Version 5 has two more messages and one more field.
 
 **Left.** If no worker that is up sees the client's files, the answer is that of one worker's. So a folder that is swapped after all who saw the old one have left
-can give the answer of the new files, though never a mixture. A referee that cannot read some of the files vouches only for the rest. The simulator's runs have no witnesses.
+can give the answer of the new files, though never a mixture. `known-issues/no-worker-has-the-clients-file` shows it. Only the client can read its own file, so there are
+two complete fixes, and neither was built. One refuses every job whose client has copies of its own, which is sound use. In the other the client hashes all input of every job before it submits,
+since it may be gone by the time that a hash is wanted. A referee that cannot read some of the files vouches only for the rest. The simulator's runs have no witnesses.

@@ -267,6 +267,18 @@ pub trait ReadAt: Sync {
     fn identity(&self) -> Option<u128> {
         None
     }
+
+    /// The inode and the `ctime`, in nanoseconds, of an ordinary file. They tell whether it is the
+    /// very file that the client [inspected](JobFactory::inspect_inputs).
+    fn stamp(&self) -> Option<(u64, i64)> {
+        None
+    }
+}
+
+/// A file's [`ReadAt::stamp`].
+pub fn inode_and_ctime(file: &std::fs::Metadata) -> (u64, i64) {
+    use std::os::unix::fs::MetadataExt;
+    (file.ino(), file.ctime().saturating_mul(1_000_000_000).saturating_add(file.ctime_nsec()))
 }
 
 /// What a mapper is to read.

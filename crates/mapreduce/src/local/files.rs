@@ -83,6 +83,10 @@ impl ReadAt for OpenFile<'_> {
     fn identity(&self) -> Option<u128> {
         Some(u128::from(self.inode.0) << 64 | u128::from(self.inode.1))
     }
+
+    fn stamp(&self) -> Option<(u64, i64)> {
+        self.file.metadata().ok().as_ref().map(crate::inode_and_ctime)
+    }
 }
 
 fn unreadable(name: &str, error: io::Error) -> Failure {

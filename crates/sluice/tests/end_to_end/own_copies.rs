@@ -127,3 +127,57 @@ fn a_folder_that_is_swapped_under_a_job_is_not_counted_in_both_versions() {
     let is_refused = ["has changed", "is not the same"].iter().any(|it| said.contains(it));
     assert!(is_refused || ["old\n", "new\n"].contains(&said.as_str()), "{said}");
 }
+
+#[test]
+fn an_index_serves_equal_copies_of_its_file_and_no_other_file() {
+    let Some(sandbox) = first_worker_alone().filter(|_| has_tool("samtools --version")) else {
+        return;
+    };
+    sandbox.write("ref.fa", format!(">c\n{}\n", "A".repeat(400_000)));
+    for (file, step) in [("data/s.bam", 20), ("other.bam", 10)] {
+        let line = |read| format!("r\t0\tc\t{}\t60\t1M\t*\t0\t0\tC\tI\n", 1 + read * step);
+        let lines = String::from_iter((0..20_000).map(line));
+        sandbox.write("draft.sam", format!("@SQ\tSN:c\tLN:400000\n{lines}"));
+        sandbox.shell(&format!("samtools view --no-PG -u -o {file} draft.sam"));
+    }
+    let count = "variants --reference ref.fa --min-alt-reads 1 --regions c:150001-150100 \
+        --split-size 100kB --reuse none data/s.bam";
+    let said = sandbox.shell(&format!(
+        "samtools index data/s.bam; cp -a data own {START_OTHERS}
+        sluice run {count} -o equal >&2 || exit
+        sluice run {count} -o alone --cluster= >&2 || exit"
+    ));
+    assert!(sandbox.vcf("equal") == sandbox.vcf("alone"), "{said}");
+
+    sandbox.signal("worker-1", Signal::KILL);
+    let said = sandbox.shell(&format!(
+        "rm worker-?.log; cp other.bam own/s.bam; touch -r data/s.bam own/s.bam {START_OTHERS}
+        sluice run {count} -o other 2>&1 || true"
+    ));
+    assert!(said.contains("s.bam is not the file that was compared with its index"), "{said}");
+}
+
+/// A first night on such workers alone sees to it that the second takes the other file's pileups.
+#[test]
+fn a_worker_that_has_all_but_one_of_the_clients_files_does_not_vouch_for_itself() {
+    let Some(sandbox) = first_worker_alone() else { return };
+    sandbox.signal("worker-1", Signal::KILL);
+    sandbox.write("ref.fa", ">c\nA\n");
+    for (file, base) in [("same.sam", 'C'), ("data/s.sam", 'C'), ("own/s.sam", 'G')] {
+        sandbox.write(file, format!("@SQ\tSN:c\tLN:1\nr\t0\tc\t1\t60\t1M\t*\t0\t0\t{base}\tI\n"));
+    }
+    sandbox.shell("touch -r data/s.sam own/s.sam");
+    let count = "sluice run variants --reference ref.fa --min-alt-reads 1 same.sam data/s.sam";
+    // Of equal workers the one that joined first is asked, and that may be the one with all files.
+    for (odd, other) in [("1 2", "3"), ("1 3", "2")] {
+        until("all are missed", || sandbox.workers_up() == 0);
+        let start_odd = START_OTHERS.replace("2 3", odd);
+        let start_other = START_OTHERS.replace("2 3", other).replace("--bind own", "--bind data");
+        let said = sandbox.shell(&format!(
+            "rm -rf out worker-?.log {start_odd}
+            {count} >&2 || true {start_other}
+            {count} -o out 2>said >&2 && zcat out/variants.vcf.gz | cut -sf5 || cat said"
+        ));
+        assert!(said == "ALT\nC\n" || said.contains("s.sam is not the same"), "{said}");
+    }
+}

@@ -184,7 +184,7 @@ impl<'a> Counter<'a> {
     /// Reads outside the regions are left out of the report too, which an index then does not
     /// change. Those on a contig that the reference lacks stay in, or a misspelt contig would give
     /// no rows and no error.
-    fn is_in_regions(&self, read: &Read<'_>, span: u64) -> bool {
+    pub fn is_in_regions(&self, read: &Read<'_>, span: u64) -> bool {
         let Some(regions) = &self.options.prepared.0.regions else { return true };
         if read.flags & UNMAPPED != 0 {
             return false;

@@ -8,9 +8,9 @@ use super::index_chunks::FileChunks;
 use super::split_reader::{RESTORE_ADVICE, SplitReader};
 use super::{as_uncertain_boundary, split_guesser, unknown_format};
 use crate::bgzf::{END_MARKER, virtual_offset};
-use crate::count::Counter;
+use crate::count::{Counter, Read};
 use crate::job::Counting;
-use sluice_mapreduce::{Emit, RecordBoundaries, Result};
+use sluice_mapreduce::{Emit, Failure, InputSplit, RecordBoundaries, Result};
 
 pub fn map(job: &Counting, file: SplitReader<'_>, out: &mut dyn Emit) -> Result<RecordBoundaries> {
     let split = file.split;
@@ -26,6 +26,9 @@ pub fn map(job: &Counting, file: SplitReader<'_>, out: &mut dyn Emit) -> Result<
     let after_gap = Some(chunks.skip(start)).filter(|next| *next > start);
     let known = split.first.or(after_header).or(after_gap);
     let mut counter = Counter::new(&job.options, job.reference()?, &header, split, out);
+    if !chunks.is_everything() && job.options.proved.0.lacks(split) {
+        check_skipped(split, &header, &chunks, &counter)?;
+    }
     let mut count = || {
         let contigs = header.contigs.len();
         let first = known.map_or_else(
@@ -33,9 +36,10 @@ pub fn map(job: &Counting, file: SplitReader<'_>, out: &mut dyn Emit) -> Result<
             Ok,
         )?;
         let first = chunks.skip(first);
+        let add = |read: &Read<'_>, place: &VirtualOffset| counter.add(read, place);
         Ok(RecordBoundaries {
             first,
-            next: count_records(&mut reader, first, &chunks, contigs, &mut counter)?,
+            next: for_each_read(&mut reader, first, &chunks, contigs, add)?,
         })
     };
     let boundaries =
@@ -46,13 +50,47 @@ pub fn map(job: &Counting, file: SplitReader<'_>, out: &mut dyn Emit) -> Result<
     Ok(boundaries)
 }
 
-/// Counts from the record at `first` to the split's end, and returns where the next record begins.
-fn count_records(
+/// Fails if the chunks leave out a read of this split that the job wants. They were proved on another
+/// file, which is most likely equal. The split still skips by them, so that it joins up with its neighbours.
+fn check_skipped(
+    split: &InputSplit<'_>,
+    header: &Header,
+    chunks: &FileChunks<'_>,
+    counter: &Counter<'_>,
+) -> Result<()> {
+    let (mut reader, contigs) = (BgzfReader::new(SplitReader::new(split)), header.contigs.len());
+    reader.file.reads_ahead = true;
+    let first = match virtual_offset(split.range.start, 0) <= header.end {
+        true => Ok(header.end),
+        false => split_guesser::first_record(&mut reader, split.range.start, contigs),
+    };
+    let check = |read: &Read<'_>, place: &VirtualOffset| {
+        let is_wanted = || read.span().is_ok_and(|span| counter.is_in_regions(read, span));
+        if chunks.skip(place.0) == place.0 || !is_wanted() {
+            return Ok(());
+        }
+        Err(Failure::Fatal(format!(
+            "{} is not the file that was compared with its index when the job was submitted; \
+             give every machine the same file, and submit the job again",
+            split.name
+        )))
+    };
+    match first
+        .and_then(|first| for_each_read(&mut reader, first, &chunks.everything(), contigs, check))
+    {
+        // A wrong guess looks like damage, and damage in what is skipped fails no job.
+        Ok(_) | Err(Failure::Input(_) | Failure::UncertainBoundary(_)) => Ok(()),
+        Err(failure) => Err(failure),
+    }
+}
+
+/// Reads from the record at `first` to the split's end, and returns where the next record begins.
+fn for_each_read(
     reader: &mut BgzfReader<'_>,
     first: u64,
     chunks: &FileChunks<'_>,
     contigs: usize,
-    counter: &mut Counter<'_>,
+    mut visit: impl FnMut(&Read<'_>, &VirtualOffset) -> Result<()>,
 ) -> Result<u64> {
     let split = reader.file.split;
     let end = split.range.end.min(split.file_bytes);
@@ -91,7 +129,7 @@ fn count_records(
         if !reader.fill(bytes)? {
             return Err(contradiction("it runs past the end of the file"));
         }
-        counter.add(&bam_record::parse(reader.take(bytes)?).map_err(contradiction)?, &place)?;
+        visit(&bam_record::parse(reader.take(bytes)?).map_err(contradiction)?, &place)?;
     }
 }
 

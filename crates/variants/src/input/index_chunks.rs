@@ -3,7 +3,8 @@
 //! A mapper sees only its one file, so the client consults the indexes and sends the answer along.
 //! This only saves reading. Nothing ties an index to its file, so it is believed only once every
 //! read of the file has borne it out. That proof is remembered while both stay as they are. A file whose
-//! index is missing, damaged, older or unproved is read whole.
+//! index is missing, damaged, older or unproved is read whole. A mapper that finds another file at
+//! the path than the one which was proved has to look at what it skips.
 
 use super::bam::read_header;
 use super::bam_record::{self, FIXED_BYTES, FixedFields};
@@ -14,11 +15,13 @@ use super::split_reader::SplitReader;
 use crate::bgzf::{Unzipped, virtual_offset};
 use crate::count::{Read as AlignedRead, UNMAPPED};
 use crate::reference::Reference;
-use crate::selection::{Region, Regions};
+use crate::selection::{Compressed, Region, Regions, checksum};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Cache, ContentHash, Failure, InputSplit, ReadAt, Result, Workspace};
-use std::collections::BTreeMap;
+use sluice_mapreduce::{
+    Cache, ContentHash, Failure, InputSplit, ReadAt, Result, Workspace, inode_and_ctime,
+};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, Metadata};
 use std::io::{BufRead, BufReader, Read};
 use std::ops::Range;
@@ -48,8 +51,27 @@ const END: Place = (u32::MAX, 1);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct IndexChunks(BTreeMap<String, (u64, Vec<Range<u64>>)>);
 
+/// The very files that bore their indexes out, by a hash of each one's name and [stamp](ReadAt::stamp).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ProvedFiles(BTreeSet<u64>);
+
+impl ProvedFiles {
+    pub fn are_none(files: &Compressed<ProvedFiles>) -> bool {
+        files.0.0.is_empty()
+    }
+
+    /// Whether a split is of a copy, or of a file that has taken the proved one's place.
+    pub fn lacks(&self, split: &InputSplit<'_>) -> bool {
+        split.file.stamp().is_some_and(|stamp| !self.0.contains(&checksum(&(split.name, stamp))))
+    }
+}
+
 impl IndexChunks {
-    pub fn plan(files: &[PathBuf], regions: &Regions, reference: &Reference) -> IndexChunks {
+    pub fn plan(
+        files: &[PathBuf],
+        regions: &Regions,
+        reference: &Reference,
+    ) -> (IndexChunks, ProvedFiles) {
         let mut regions = regions.clone();
         for gap in (14..u32::BITS).map(|shift| 1 << shift) {
             if regions.count() > MAX_QUERIES {
@@ -67,17 +89,19 @@ impl IndexChunks {
         };
         let planned =
             Vec::from_iter(files.iter().filter(fits)).into_par_iter().filter_map(|path| {
-                Some((
-                    path.to_str()?.to_owned(),
-                    query_index(path, &regions, reference, max_chunks, cache.as_ref())?,
-                ))
+                let name = path.to_str()?;
+                let (file, chunks) =
+                    query_index(path, &regions, reference, max_chunks, cache.as_ref())?;
+                let proved = checksum(&(name, inode_and_ctime(&file)));
+                Some(((name.to_owned(), (file.len(), chunks)), proved))
             });
-        IndexChunks(planned.collect())
+        let (chunks, proved) = planned.unzip();
+        (IndexChunks(chunks), ProvedFiles(proved))
     }
 
     /// A hash of what is skipped of a file of this name, if anything is.
     pub fn checksum(&self, name: &str) -> Option<u64> {
-        self.0.get(name).map(crate::selection::checksum)
+        self.0.get(name).map(checksum)
     }
 
     pub fn of(&self, split: &InputSplit<'_>) -> FileChunks<'_> {
@@ -96,6 +120,11 @@ pub struct FileChunks<'a> {
 }
 
 impl FileChunks<'_> {
+    /// All of the same file.
+    pub fn everything(&self) -> FileChunks<'static> {
+        FileChunks { chunks: None, end: self.end }
+    }
+
     pub fn is_everything(&self) -> bool {
         self.chunks.is_none()
     }
@@ -110,14 +139,14 @@ impl FileChunks<'_> {
     }
 }
 
-/// The file's length and its chunks, if it has an index that can be believed.
+/// The file as it was before the proof, and its chunks, if it has an index that can be believed.
 fn query_index(
     path: &Path,
     regions: &Regions,
     reference: &Reference,
     max_chunks: usize,
     cache: Option<&Cache>,
-) -> Option<(u64, Vec<Range<u64>>)> {
+) -> Option<(Metadata, Vec<Range<u64>>)> {
     let file = LocalFile(File::open(path).ok()?);
     let metadata = file.0.metadata().ok()?;
     let index = read_index(&find_index(path, &metadata)?)?;
@@ -151,7 +180,7 @@ fn query_index(
         Some(cache) => cache.prove_once(&claim, &file.0, prove),
         None => prove(),
     };
-    is_proved.then_some((metadata.len(), chunks))
+    is_proved.then_some((metadata, chunks))
 }
 
 /// The index that lies beside a file and is not older. A file that was moved or copied into place can keep an old

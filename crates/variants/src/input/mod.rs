@@ -15,7 +15,7 @@ mod split_guesser;
 mod split_reader;
 
 pub use header::{Header, HeaderCache};
-pub use index_chunks::IndexChunks;
+pub use index_chunks::{IndexChunks, ProvedFiles};
 pub use samples::{ReadGroup, Samples};
 
 use crate::bgzf;

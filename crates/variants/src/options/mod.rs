@@ -6,7 +6,7 @@ mod thresholds;
 pub use pileup::PileupOptions;
 pub use thresholds::Thresholds;
 
-use crate::input::IndexChunks;
+use crate::input::{IndexChunks, ProvedFiles};
 use crate::job::Counting;
 use crate::output::{Style, check_contig_names};
 use crate::reference::Reference;
@@ -81,6 +81,10 @@ pub struct Variants {
     #[serde(default)]
     pub(crate) style: Compressed<Style>,
 
+    #[arg(skip)]
+    #[serde(default, skip_serializing_if = "ProvedFiles::are_none")]
+    pub(crate) proved: Compressed<ProvedFiles>,
+
     /// What the client found doubtful in the files that the options name.
     #[arg(skip)]
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -132,6 +136,8 @@ impl Variants {
             format: _,
             style: _,
             warnings: _,
+            // This can only fail a map.
+            proved: _,
         } = self;
         // The sheet and the chunks differ for each file, and so are in each map's note.
         let Prepared { reference, regions, sites: _, sheet: _, index_chunks: _ } = prepared;
@@ -241,7 +247,7 @@ impl JobFactory for Variants {
         if let Some(regions) = &prepared.regions {
             let host = Host { roots: vec!["/".into()], cache: Cache::of_user(), ..Host::default() };
             let reference = Reference::open(&self.reference, prepared.reference, &host)?;
-            prepared.index_chunks = IndexChunks::plan(files, regions, &reference);
+            (prepared.index_chunks, self.proved.0) = IndexChunks::plan(files, regions, &reference);
         }
         Ok(())
     }

@@ -132,3 +132,22 @@ fn no_changed_byte_of_an_index_loses_a_read_or_fails_the_job() {
         }
     }
 }
+
+#[test]
+fn an_index_is_not_believed_of_a_file_that_has_taken_the_place_of_the_proved_one() {
+    let mut bench = bench!();
+    write_bam(&bench, "other.bam", &["a", "b"], 30);
+    write_bam(&bench, "proved.bam", &["a", "b"], 110);
+    let expected = bench.run(OPTIONS, &["proved.bam"]).unwrap().rows();
+    for split_bytes in [None, Some(50_000)] {
+        bench.split_bytes = split_bytes;
+        let run_with = |file: &str| {
+            bench.shell("cp proved.bam s.bam; samtools index s.bam");
+            let swap = || _ = bench.shell(&format!("cp {file} new; mv new s.bam"));
+            bench.run_job(&*bench.job_after(OPTIONS, &["s.bam"], swap).unwrap(), &["s.bam"])
+        };
+        assert_eq!(run_with("proved.bam").unwrap().rows(), expected);
+        let failure = run_with("other.bam").err().expect("reads were skipped").to_string();
+        assert!(failure.contains("s.bam is not the file"), "{failure}");
+    }
+}

@@ -74,7 +74,8 @@ fn run_format(
     bytes: u64,
     worker: &Worker,
 ) -> io::Result<Vec<u8>> {
-    let file = InputFile { name: String::new(), bytes, identity: None, shortcut: None };
+    let file =
+        InputFile { name: String::new(), bytes, identity: None, stamp: None, shortcut: None };
     let part = PartBytes { file: &SplitFile::new(file, worker), bytes };
     let out = &mut io::BufWriter::with_capacity(MAX_READ_BYTES / 4, worker);
     let returned = match call {
@@ -298,6 +299,7 @@ struct SplitFile<'a> {
     name: String,
     bytes: u64,
     identity: Option<u128>,
+    stamp: Option<(u64, i64)>,
     shortcut: Mutex<Option<ShortcutReader>>,
     worker: &'a Worker,
     /// How long the mapper has waited for it.
@@ -305,9 +307,10 @@ struct SplitFile<'a> {
 }
 
 impl<'a> SplitFile<'a> {
-    fn new(InputFile { name, bytes, identity, shortcut }: InputFile, worker: &'a Worker) -> Self {
+    fn new(file: InputFile, worker: &'a Worker) -> Self {
+        let InputFile { name, bytes, identity, stamp, shortcut } = file;
         let shortcut = Mutex::new(shortcut.and_then(ShortcutReader::open));
-        SplitFile { name, bytes, identity, shortcut, worker, reading: Mutex::default() }
+        SplitFile { name, bytes, identity, stamp, shortcut, worker, reading: Mutex::default() }
     }
 
     fn split(
@@ -331,6 +334,10 @@ impl<'a> SplitFile<'a> {
 impl ReadAt for SplitFile<'_> {
     fn identity(&self) -> Option<u128> {
         self.identity
+    }
+
+    fn stamp(&self) -> Option<(u64, i64)> {
+        self.stamp
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {

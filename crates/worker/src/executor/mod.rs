@@ -145,6 +145,8 @@ pub struct InputFile {
     pub bytes: u64,
     /// See [`sluice_mapreduce::ReadAt::identity`].
     pub identity: Option<u128>,
+    /// See [`sluice_mapreduce::ReadAt::stamp`].
+    pub stamp: Option<(u64, i64)>,
     pub shortcut: Option<Shortcut>,
 }
 

@@ -207,8 +207,9 @@ impl Runner<'_> {
         };
         let copy = (file, input.stamp().map(|it| it.hash()));
         let identity = Some(short_hash(format!("{copy:?}").as_bytes()));
-        let call =
-            call(InputFile { name: name.into(), bytes, identity, shortcut: input.shortcut() });
+        let (stamp, shortcut) =
+            (input.seen().map(|it| (it.inode, it.file.changed_ns)), input.shortcut());
+        let call = call(InputFile { name: name.into(), bytes, identity, stamp, shortcut });
         let result = self.call(call, Services { read: Some(&read), ..Services::default() });
         // This failure comes first, because a file that is being rewritten also looks damaged.
         input.check_unchanged().and(result)
@@ -297,6 +298,7 @@ impl Runner<'_> {
             name: blob.to_string(),
             bytes,
             identity: None,
+            stamp: None,
             shortcut: input.shortcut(),
         });
         self.call(call(BaseFile { settled, part }), Services { read: Some(&read), ..services })

@@ -6,7 +6,8 @@
 //!
 //! So before such a job commits, one worker, the referee, gives its own [`Witness`] of every file, and
 //! each must agree with that of the runs. The output is then what that one machine would count. To find
-//! a referee that sees the client's files, all workers are first asked about one of them.
+//! a referee that sees the client's files, all workers are first asked about one of them. A worker may
+//! have only some of those, so its word is the last only if no other seems to have them all.
 
 use super::*;
 
@@ -16,6 +17,8 @@ pub(super) struct Referees {
     inquiries: BTreeMap<NodeId, Inquiry>,
     /// The workers that have found some file as the client listed it.
     like_client: BTreeSet<NodeId>,
+    /// Those that have found some file otherwise.
+    unlike_client: BTreeSet<NodeId>,
     /// The files that a referee has agreed with. One that it cannot read is left to the next.
     agreed: BTreeSet<u32>,
     /// Since when no referee has read a further file although one was refused, and why it last was.
@@ -44,6 +47,16 @@ impl Referees {
         self.inquiries.remove(&worker);
     }
 
+    fn note(&mut self, worker: NodeId, is_as_listed: bool) {
+        let all = if is_as_listed { &mut self.like_client } else { &mut self.unlike_client };
+        all.insert(worker);
+    }
+
+    /// Whether all that a worker has looked at is as the client listed it.
+    fn is_like_client(&self, worker: NodeId) -> bool {
+        self.like_client.contains(&worker) && !self.unlike_client.contains(&worker)
+    }
+
     /// A file is begun again, so what referees have said no longer counts.
     pub fn begin_again(&mut self) {
         let referees = self.inquiries.values_mut().filter(|it| it.role == Role::Referee);
@@ -61,9 +74,9 @@ impl MapStage {
 
     /// Notes whether a run is of the listed file. At the first that is not, the search for a referee begins.
     pub(super) fn note_origin(&mut self, cx: &mut Context, file: u32, run: Witness, by: NodeId) {
-        if self.is_as_listed(file, run) {
-            self.referees.like_client.insert(by);
-        } else if !std::mem::replace(&mut self.witnesses.has_unlisted, true) {
+        let is_as_listed = self.is_as_listed(file, run);
+        self.referees.note(by, is_as_listed);
+        if !is_as_listed && !std::mem::replace(&mut self.witnesses.has_unlisted, true) {
             for worker in self.candidates(cx) {
                 self.ask_to_witness(cx, worker, [file].into(), Role::Candidate);
             }
@@ -111,12 +124,16 @@ impl MapStage {
         if let Some((worker, _)) = inquiries.iter().find(is_at_work) {
             return Some(*worker);
         }
-        // A referee that has answered without settling the matter could not read some file.
+        // A referee that has answered without settling the matter could not read some file, or lacks one
+        // of the client's.
         let failed_at =
             |id| inquiries.get(&id).filter(|it| it.role == Role::Referee).map(|it| it.last_news);
         let is_free = |id: &NodeId| inquiries.get(id).is_none_or(|it| it.awaited.is_empty());
         let free = self.candidates(cx).into_iter().filter(is_free);
-        let Some(best) = free.min_by_key(|id| (failed_at(*id), !like_client.contains(id))) else {
+        let rank = |id: &NodeId| {
+            (failed_at(*id), !self.referees.is_like_client(*id), !like_client.contains(id))
+        };
+        let Some(best) = free.min_by_key(rank) else {
             return Some(reader);
         };
         match failed_at(best).zip(refusal.as_ref()) {
@@ -140,9 +157,8 @@ impl MapStage {
         (*last_news, self.comparison.look_at) = (cx.now(), cx.now());
         let is_candidate = *role == Role::Candidate;
         for (file, answer) in answers {
-            if answer.as_ref().is_ok_and(|it| self.is_as_listed(file, *it)) {
-                self.referees.like_client.insert(worker);
-            }
+            let is_as_listed = answer.as_ref().is_ok_and(|it| self.is_as_listed(file, *it));
+            self.referees.note(worker, is_as_listed);
             let Some(&(first, _)) = self.witnesses.first.get(&file) else { continue };
             match answer {
                 Ok(found) if is_candidate => {
@@ -165,10 +181,17 @@ impl MapStage {
                 }
             }
         }
-        let Referees { inquiries, agreed, is_settled, .. } = &mut self.referees;
+        let referees @ Referees { inquiries, agreed, .. } = &self.referees;
         let Inquiry { awaited, role, .. } = &inquiries[&worker];
-        *is_settled |= *role == Role::Referee
+        let knows_better = |id: NodeId| {
+            let is_fresh = |it: &Inquiry| it.role != Role::Referee && it.awaited.is_empty();
+            referees.is_like_client(id) && inquiries.get(&id).is_none_or(is_fresh)
+        };
+        let is_settled = *role == Role::Referee
             && awaited.is_empty()
-            && self.witnesses.first.keys().all(|file| agreed.contains(file));
+            && self.witnesses.first.keys().all(|file| agreed.contains(file))
+            && (referees.is_like_client(worker)
+                || !self.candidates(cx).into_iter().any(knows_better));
+        self.referees.is_settled |= is_settled;
     }
 }

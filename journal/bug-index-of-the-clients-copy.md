@@ -1,0 +1,15 @@
+# An index was believed of a file on which it had not been proved
+
+**How it showed.** The workers had another BAM file at the client's path, with its length and time of writing. `--regions` then skipped by the client's index, and
+the job committed rows that neither file has. A file that was replaced between the proof and the first read did the same, on one machine too.
+
+**Cause.** The [proof](bug-index-of-other-reads.md) is of the client's file, but its chunks were applied to any file of that name and length.
+
+**Fix.** The options name each proved file's inode and `ctime`. A mapper that finds others reads the whole of its split first, and fails the job if a read that the
+job wants lies outside the chunks. It then counts by the chunks as before, so that its split joins up with those of workers that see the proved file.
+
+**Test.** `an_index_serves_equal_copies_of_its_file_and_no_other_file` and `an_index_is_not_believed_of_a_file_that_has_taken_the_place_of_the_proved_one`.
+
+**Cost.** A worker with a copy of its own, or a mount that numbers inodes differently, gains nothing from an index. Nothing changes for the others.
+
+**Left.** That look guesses where a split's first record begins, and nothing confirms the guess. So it can miss a read of a file that both differs and misleads the guess.
