@@ -11,4 +11,6 @@ to its other decoders without our checks.
 **Test.** `neither_format_nor_order_nor_splits_change_the_counts` now has 3.1 from samtools and from htsjdk. `mutants_are_refused_or_decoded_and_do_not_affect_later_streams`
 decodes names of five styles from the library's encoder, and their mutants.
 
+An independent check had samtools write 477 files in version 3.1, with names of sixteen styles and five settings of its encoder. All gave the rows of their SAM.
+
 **Cost.** With this option, a mapper reserves 28 bytes for each byte of a slice's names.

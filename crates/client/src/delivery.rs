@@ -168,6 +168,7 @@ impl Client {
         if *selection == Selection::default() {
             self.download(&output.dataset, &paths).await?;
         } else {
+            self.check_unambiguous(&output, &selection.regions).await?;
             let mut selection = selection.clone();
             output.format.prepare_selection(&mut selection)?;
             let plan = self.context(&output, ExportStep::PlanSelection(selection)).await?;
@@ -175,6 +176,20 @@ impl Client {
             paths.retain(|path| !matches!(path.try_exists(), Ok(false)));
         }
         Ok((output, paths))
+    }
+
+    /// Fails if a file of regions is named like a region of this output.
+    async fn check_unambiguous(&mut self, output: &Output, regions: &[String]) -> Result<()> {
+        for text in regions.iter().filter(|it| !it.contains('/') && PathBuf::from(it).is_file()) {
+            let as_region = Selection { regions: vec![text.clone()], samples: Vec::new() };
+            if self.context(output, ExportStep::PlanSelection(as_region)).await.is_ok() {
+                return Err(Error::Local(format!(
+                    "--regions {text}: this is both a file and a region; \
+                     write ./{text} for the file, or the contig's name in braces"
+                )));
+            }
+        }
+        Ok(())
     }
 
     async fn context(&mut self, output: &Output, step: ExportStep) -> Result<Vec<u8>> {

@@ -61,7 +61,7 @@ impl Cautions {
         files: impl Iterator<Item = &'a str> + Clone,
     ) -> Result<Vec<String>, String> {
         let unmatched = self.check_paths(files)?;
-        let mut warnings = Vec::from_iter(self.warnings.iter().map(|it| quoted(it)));
+        let mut warnings = Vec::new();
         for Roster { labels: listed, if_none, if_unlisted, if_absent } in &self.rosters {
             if let Some(reason) =
                 about(if_none, labels.iter()).filter(|_| listed.is_disjoint(labels))
@@ -75,6 +75,7 @@ impl Cautions {
         let unmarked = self.marks.iter().filter(|(mark, _)| !marks.contains(mark));
         let names = BTreeSet::from_iter(unmarked.map(|(_, name)| name));
         warnings.extend(about(&self.if_unmarked, names.into_iter()));
+        warnings.extend(self.warnings.iter().map(|it| quoted(it)));
         Ok(warnings)
     }
 

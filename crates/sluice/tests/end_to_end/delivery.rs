@@ -193,6 +193,8 @@ fn a_piece_is_what_bcftools_cuts_from_the_whole_and_little_else_moves() {
 
     let moved = sandbox.moved(Purpose::Download);
     sandbox.fails("fetch 1 --regions /dev/null -o none", "has no regions");
+    sandbox.write(first, format!("{last} 4999 5500\n"));
+    sandbox.fails(&format!("fetch 1 --regions {first} -o none"), "both a file and a region");
     sandbox.fails("fetch 1 --regions chrNone:1-5 -o none", "chrNone");
     sandbox.fails("fetch 1 --samples S001,nobody -o none", "`nobody` is not a sample");
     assert_eq!((sandbox.moved(Purpose::Download), hidden_names(&sandbox)), (moved, vec![]));

@@ -180,3 +180,53 @@ fn a_file_whose_length_hides_its_content_is_neither_stored_nor_counted_as_empty(
     sandbox.up("--threads 1 --schedulers 1 --workers 2");
     sandbox.fails("data put version /proc/version", "it has content");
 }
+
+#[test]
+fn options_that_come_to_nothing_get_a_warning_also_when_the_output_is_printed() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    sandbox.write("ref.fa", ">X\nAAAA\n");
+    sandbox.write("man.sam", "@SQ\tSN:X\tLN:4\nr\t0\tX\t1\t60\t1M\t*\t0\t0\tC\tI\n");
+    sandbox.write("sexes", "man M\n");
+    sandbox.write("table", "X 1 4 male 1\n");
+    sandbox.write("places.vcf", "X\t1\t.\tA\t.\n");
+    sandbox.write("empty.bed", "");
+    for (options, warning) in [
+        ("--genotypes --sexes sexes", "changes nothing"),
+        ("--genotypes --sexes sexes --ploidy-file table", "changes nothing"),
+        ("--genotypes --ploidy X", "taken for F"),
+        ("--sites places.vcf --only-sites", "--sites has no"),
+        ("--regions empty.bed", "--regions holds no"),
+        ("--genotypes --sexes sexes --ploidy X", ""),
+        ("--genotypes --ploidy 1", ""),
+    ] {
+        let job = &sandbox.ok(&format!("run variants --reference ref.fa {options} man.sam"))["job"];
+        let said = sandbox.shell(&format!("sluice fetch {job} 2>&1 >/dev/null"));
+        assert!(said.contains(warning), "{options}: {said}");
+        assert_eq!(said.contains("warning"), !warning.is_empty(), "{options}: {said}");
+    }
+}
+
+/// Each file has one pair, of which a different mate is a duplicate. CRAM keeps no names for them.
+#[test]
+fn nameless_mates_in_two_files_of_one_name_are_not_taken_for_each_others() {
+    if !crate::sandbox::has_tool("samtools --version") {
+        return;
+    }
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    sandbox.write("ref.fa", ">c\nAAAAAAAA\n");
+    for (folder, first, second) in [("one", 99, 147 + 1024), ("two", 99 + 1024, 147)] {
+        let read = |flags, at, mate, length| {
+            format!("r\t{flags}\tc\t{at}\t60\t6M\t=\t{mate}\t{length}\tCCCCCC\tIIIIII\n")
+        };
+        let reads = read(first, 1, 3, 8) + &read(second, 3, 1, -8);
+        sandbox.write(&format!("{folder}/s.sam"), format!("@SQ\tSN:c\tLN:8\n{reads}"));
+        sandbox.shell(&format!(
+            "samtools view --no-PG -T ref.fa -O cram,lossy_names=1 -o {folder}/s.cram {folder}/s.sam"
+        ));
+        sandbox.ok(&format!("data put {folder} {folder}/s.cram"));
+    }
+    let count = "run variants --reference ref.fa --count-mates-once --min-alt-reads 1";
+    sandbox.ok(&format!("{count} -o paths one/s.cram two/s.cram"));
+    sandbox.ok(&format!("{count} -o sets data:one data:two"));
+    assert!(sandbox.vcf("sets") == sandbox.vcf("paths"));
+}

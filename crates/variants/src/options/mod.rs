@@ -163,7 +163,11 @@ impl Variants {
     /// What the options ask for that can be judged only when all files and samples are known.
     pub(crate) fn cautions(&self) -> Cautions {
         let mut cautions = Cautions { warnings: self.warnings.clone(), ..Cautions::default() };
-        if let Some(ploidy) = self.style.0.genotypes.as_ref().filter(|_| self.sexes.is_some()) {
+        let ploidy = self.style.0.genotypes.as_ref();
+        if self.sexes.is_none() && ploidy.is_some_and(Ploidy::goes_by_sex) {
+            cautions.warnings.push("without --sexes, all samples are taken for F".into());
+        }
+        if let Some(ploidy) = ploidy.filter(|_| self.sexes.is_some()) {
             cautions.rosters.push(Roster {
                 labels: ploidy.samples().cloned().collect(),
                 if_none: "--sexes lists none of the job's samples; spell them as it does".into(),
@@ -234,6 +238,15 @@ impl JobFactory for Variants {
                 }
                 Ok(())
             })?;
+        }
+        if prepared.regions.as_ref().is_some_and(|regions| regions.count() == 0) {
+            self.warnings.push("--regions holds no position of the reference".into());
+        } else if self.sites.is_some() && prepared.sites.count() == 0 {
+            self.warnings.push("--sites has no SNV or indel in ALT, within any --regions".into());
+        }
+        if self.style.0.genotypes.as_ref().is_some_and(Ploidy::overlooks_males) {
+            let advice = "give --ploidy, or a --ploidy-file that names M or F";
+            self.warnings.push(format!("--sexes changes nothing for its males; {advice}"));
         }
         if self.only_sites {
             prepared.regions = Some(prepared.sites.regions());

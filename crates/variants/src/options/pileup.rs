@@ -79,6 +79,11 @@ fn parse_flags(list: &str) -> Result<u16, String> {
             Some("0x" | "0X") => (&text[2..], 16),
             Some("0o") => (&text[2..], 8),
             Some("0b") => (&text[2..], 2),
+            Some(start) if start.starts_with('0') => {
+                return Err(format!(
+                    "samtools would take {text} for octal; drop the 0, or write 0o or 0x"
+                ));
+            }
             _ => (text, 10),
         };
         let bit = FLAG_NAMES.iter().position(|name| name.eq_ignore_ascii_case(text));

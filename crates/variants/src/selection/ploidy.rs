@@ -129,7 +129,7 @@ impl Ploidy {
     /// Reads lines of a sample and its sex or ploidy, or a pedigree.
     pub fn read_sexes(&mut self, path: &Path) -> Result<()> {
         let named = self.rules.values().flatten().map(|rule| rule.sex.as_str());
-        let known = BTreeSet::from_iter(named.clone().chain(["M", "F", "0", "1", "2"]));
+        let known = BTreeSet::from_iter(named.chain(["M", "F", "0", "1", "2"]));
         let mut commented = BTreeMap::new();
         for_each_line_or_comment(path, |line| {
             let entry = |fields: Vec<&str>| match fields[..] {
@@ -157,7 +157,7 @@ impl Ploidy {
         })?;
         let has_only_digits = self.sexes.values().all(|sex| digit(sex).is_some());
         let has_ones = self.sexes.values().any(|sex| sex == "1");
-        if has_only_digits && has_ones && named.into_iter().any(|sex| sex != ANY) {
+        if has_only_digits && has_ones && self.goes_by_sex() {
             return Err(Failure::Input(format!(
                 "{}: a digit is a sample's ploidy everywhere, so the table by sex would apply to \
                  none of these; if they are PLINK's codes, write M for 1 and F for 2",
@@ -166,6 +166,17 @@ impl Ploidy {
         }
         self.sexes.append(&mut commented);
         Ok(())
+    }
+
+    /// Whether any rule is for one sex only.
+    pub fn goes_by_sex(&self) -> bool {
+        self.rules.values().flatten().any(|rule| rule.sex != ANY)
+    }
+
+    /// Whether a sample is male, and no rule tells that from female.
+    pub fn overlooks_males(&self) -> bool {
+        self.sexes.values().any(|sex| sex == "M")
+            && !self.rules.values().flatten().any(|rule| rule.sex == "M" || rule.sex == "F")
     }
 
     /// The samples whose sex or ploidy is given.

@@ -44,6 +44,7 @@ impl SampleSheet {
         } else {
             b','
         };
+        check_quotes(&text, delimiter).map_err(bad)?;
         let mut table = csv::ReaderBuilder::new()
             .delimiter(delimiter)
             .trim(csv::Trim::All)
@@ -160,6 +161,25 @@ impl SampleSheet {
         }
         Ok(())
     }
+}
+
+/// A stray quotation mark, such as one for "ditto", makes the lines after it part of one cell. A note
+/// may have several lines too, but hardly with as many delimiters as a line of the table.
+fn check_quotes(text: &str, delimiter: u8) -> std::result::Result<(), String> {
+    let mut table = csv::ReaderBuilder::new();
+    table.delimiter(delimiter).has_headers(false).flexible(true);
+    for (line, number) in table.from_reader(text.as_bytes()).records().flatten().zip(1u64..) {
+        let holds_a_line = |cell: &str| {
+            let delimiters = cell.bytes().filter(|byte| *byte == delimiter).count();
+            cell.contains(['\n', '\r']) && delimiters + 1 >= line.len()
+        };
+        if line.iter().any(holds_a_line) {
+            return Err(format!(
+                "a quotation mark in line {number} makes the next line part of a cell, so remove it"
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// A path without `.` and doubled slashes.

@@ -135,3 +135,36 @@ fn a_site_that_is_not_shifted_left_gets_no_genotype() {
     bench.write("sites.vcf", "two\t10\t.\tCAA\tCA\ntwo\t1\t.\tGG\tG\n");
     assert!(bench.run(options, &["s.sam"]).unwrap().rows()[1].starts_with("two 10 CA C 1/1"));
 }
+
+#[test]
+fn a_stray_quotation_mark_does_not_swallow_a_line_of_a_sheet() {
+    let bench = bench!();
+    write_lane(&bench, &["bc-11", "bc-12"]);
+    let (options, files) = ("--sample-sheet @sheet", ["lane1.sam"]);
+    for delimiter in [",", "\t"] {
+        let write = |first: &str, second: &str| {
+            let lines = format!("mother;lane1.sam;;{first}\nchild;lane1.sam;bc-12;{second}\n");
+            bench.write(
+                "sheet",
+                format!("sample;file;read_group;note\n{lines}").replace(';', delimiter),
+            );
+        };
+        for (first, second) in [("\"", "\""), ("\"urgent", "")] {
+            write(first, second);
+            bench.refuses(options, &files, &["sheet", "quotation mark in line 2"]);
+        }
+        write("\"two lines,\nof a note\"", "a 5\" tube");
+        assert_eq!(bench.run(options, &files).unwrap().samples(), ["child", "mother"]);
+    }
+}
+
+#[test]
+fn flags_that_samtools_would_read_as_octal_are_refused() {
+    let bench = bench!();
+    bench.write("s.sam", SMALL_HEADER);
+    let failure = bench.run("--exclude-flags 0400", &["s.sam"]).err().expect("0400 was taken");
+    assert!(failure.to_string().contains("octal"), "{failure}");
+    for flags in ["0", "0o400", "0x100,0"] {
+        bench.run(&format!("--exclude-flags {flags}"), &["s.sam"]).unwrap();
+    }
+}

@@ -28,6 +28,7 @@ use records::{NO_NAME, RecordDecoder};
 use rustc_hash::FxHashSet;
 use sluice_mapreduce::{Emit, Failure, RecordBoundaries, Result};
 use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The size of the file definition: the magic number, the version and a file ID.
 const FILE_DEFINITION_BYTES: u64 = 26;
@@ -212,6 +213,8 @@ impl ContainerReader<'_> {
         if slices.iter().map(|slice| slice.span.records).sum::<usize>() != container.span.records {
             return Err(corrupt());
         }
+        // Data sets may have several files of one name.
+        let hash = if options.count_mates_once { xxh3_64(body) } else { 0 };
         for (number, slice) in slices.iter().enumerate() {
             if !self.is_in_regions(&slice.span) {
                 continue;
@@ -247,7 +250,14 @@ impl ContainerReader<'_> {
                 false => Vec::new(),
             };
             let embedded_reference = block(slice.embedded_reference);
-            self.count_slice(file, (offset, number), slice, records(), &mates, embedded_reference)?;
+            self.count_slice(
+                file,
+                (offset, hash, number),
+                slice,
+                records(),
+                &mates,
+                embedded_reference,
+            )?;
             self.contents = contents;
         }
         Ok(container.bytes())
@@ -269,7 +279,7 @@ impl ContainerReader<'_> {
     fn count_slice(
         &mut self,
         file: &SplitReader<'_>,
-        (offset, number): (u64, usize),
+        (offset, hash, number): (u64, u64, usize),
         slice: &Slice<'_>,
         mut records: RecordDecoder<'_>,
         mates: &[FromMate],
@@ -332,7 +342,8 @@ impl ContainerReader<'_> {
                 (read.mate, read.flags) = (*mate, read.flags | flags);
                 // A writer may drop the names of mates that it has linked.
                 if let Some(template) = template.filter(|_| read.name == NO_NAME) {
-                    made_up_name = format!("{}:{offset}:{number}:{template}", file.split.name);
+                    made_up_name =
+                        format!("{}:{offset}:{hash}:{number}:{template}", file.split.name);
                     read.name = made_up_name.as_bytes();
                 }
             }

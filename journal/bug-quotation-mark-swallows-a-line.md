@@ -1,0 +1,12 @@
+# A quotation mark in a sample sheet swallowed the next line
+
+**How it showed.** A sheet had a column of notes, with `"` for "ditto", or with a note that began with one. The child's line was lost, and its reads went to the mother
+without a warning.
+
+**Cause.** In CSV a cell that begins with a quotation mark goes on to the next one, or to the end of the file. In the last column that leaves every line with the right number of cells.
+
+**Fix.** A sheet is refused if a cell has a line break and at least as many delimiters as a line of the table.
+
+**Test.** `a_stray_quotation_mark_does_not_swallow_a_line_of_a_sheet`.
+
+**Cost.** A true note of several lines with that many commas is refused too.
