@@ -2,16 +2,19 @@
 
 **How it showed.** With `cache` removed from the workers' folders, as one might do to make room, no `variants` job ended until they were restarted.
 With `blobs` removed, the worker never stored a blob again. Repair could not use it, so a drain of one of the two others never ended. It went on
-counting the blobs that were gone, until a read or the scrub met each.
+counting the blobs that were gone, until a read or the scrub met each. With its marks removed too, it went on writing, and then refused its own folder at
+its next start. And with a file in the place of one worker's `scratch`, a job never ended, and said that it had one second to go.
 
-**Cause.** Both folders were made only at the start.
+**Cause.** Both folders were made only at the start. The error for a path through a file was blamed on the job, which may choose such a name, so
+segments were sent to that worker again and again.
 
-**Fix.** The cache is opened again before each new file. The store makes its folder again when a new blob finds it missing, with the marks of its format and
-its cluster if those have gone too, and at once reports all that was in it as lost.
+**Fix.** The cache is opened again before each new file. The store makes its folder again within a second, with the marks of its format and
+its cluster if those have gone too, and at once reports all that was in it as lost. Any failure to make a job's folder is the machine's.
 
-**Test.** `it_is_sent_again_after_the_workers_caches_have_been_removed` and
+**Test.** `it_is_sent_again_after_the_workers_caches_have_been_removed`, `a_job_goes_round_a_worker_whose_scratch_is_no_folder` and
 `a_worker_whose_folder_is_emptied_while_it_runs_takes_copies_again_and_can_restart`.
 
-**Cost.** None.
+**Cost.** One `stat` each second.
 
-**Left.** Until the worker is next given a blob, the loss is found only by reads and the scrub, like any other damage.
+**Left.** Single blobs that are removed are found only by reads and the scrub, like any other damage. A worker that is killed within a second of the removal may
+still refuse its folder, and names what to delete.

@@ -85,11 +85,16 @@ impl Store {
         }
     }
 
+    /// Whether someone has removed the folder of blobs, and perhaps the marks with it.
+    pub fn is_removed(&self) -> bool {
+        self.folder().try_exists().is_ok_and(|exists| !exists)
+    }
+
     /// Makes the folder of blobs again, which someone has removed, and stops listing what was in it.
-    pub(crate) fn begin_anew(&self) -> io::Result<()> {
-        tracing::warn!("{} has been removed, and is made again", self.folder().display());
-        self.0.folder.lay_out()?;
+    pub fn begin_anew(&self) -> io::Result<()> {
         self.blobs().into_iter().for_each(|id| _ = self.note_damaged(id, None));
+        self.0.folder.lay_out()?;
+        tracing::warn!("{} had been removed, and is made again", self.folder().display());
         self.cluster().map_or(Ok(()), |cluster| self.0.folder.join(cluster))
     }
 

@@ -7,8 +7,8 @@
 use crate::inbox::Inbox;
 use crate::remote_ranges::RemoteRanges;
 use crate::sightings::Sightings;
-use sluice_mapreduce::{Host, Result, disk, remove_tree};
-use sluice_protocol::{BlobId, Program};
+use sluice_mapreduce::{Host, Result, remove_tree};
+use sluice_protocol::{BlobId, Failure, Program};
 use sluice_store::Store;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -34,8 +34,7 @@ impl JobContext {
 
     /// The job's folder, which this creates if need be.
     pub fn folder(&self) -> Result<&Path> {
-        fs::create_dir_all(&self.folder).map_err(disk(&self.folder))?;
-        Ok(&self.folder)
+        make_folder(&self.folder).map(|()| self.folder.as_path())
     }
 
     /// Where a part's [compressed form](crate::compressed_part) lies, if it has one.
@@ -61,6 +60,11 @@ impl Drop for JobContext {
     fn drop(&mut self) {
         remove_scratch(&self.folder);
     }
+}
+
+/// Makes a job's folder. No job chooses its name, so whatever goes wrong is this machine's fault.
+pub fn make_folder(folder: &Path) -> Result<()> {
+    fs::create_dir_all(folder).map_err(|why| Failure::Disk(format!("{}: {why}", folder.display())))
 }
 
 /// Starts to remove what an earlier process left in the scratch folder. The worker does not wait

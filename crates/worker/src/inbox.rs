@@ -9,7 +9,7 @@ use crate::disk::SegmentLocation;
 use crate::lock;
 use rustix::fs::{FallocateFlags, fallocate};
 use sluice_mapreduce::{Result, disk};
-use std::fs::{self, File};
+use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -50,8 +50,8 @@ impl Inbox {
                     None => self.first_path.clone(),
                     Some(_) => self.first_path.with_extension(rand::random::<u64>().to_string()),
                 };
-                let folder = path.parent().map_or(Ok(()), fs::create_dir_all);
-                let file = folder.and_then(|()| File::create(&path)).map_err(disk(&path))?;
+                path.parent().map_or(Ok(()), crate::context::make_folder)?;
+                let file = File::create(&path).map_err(disk(&path))?;
                 tail.insert(Tail { path: path.into(), file: Arc::new(file), end: 0 })
             }
         };
@@ -94,6 +94,7 @@ impl Drop for Reservation {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::fs;
 
     #[test]
     fn what_comes_after_the_file_was_deleted_can_be_read() {

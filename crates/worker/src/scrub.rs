@@ -134,12 +134,15 @@ fn take_turn(
     (!is_idle()).then(|| began + began.elapsed() * BUSY_SHARE)
 }
 
-/// Reads the copies that have failed, for as long as they are kept.
+/// Reads the copies that have failed, for as long as they are kept. It also notices if all have been
+/// removed.
 pub async fn read_damaged_again(store: &Store) -> Infallible {
     // For each, the seconds since it was first seen, and after how many it is read next.
     let mut ages = BTreeMap::<BlobId, (u32, u32)>::new();
     loop {
         sleep(Duration::from_secs(1)).await;
+        let own = store.clone();
+        _ = spawn_blocking(move || own.is_removed().then(|| own.begin_anew())).await;
         let (earlier, mut due) = (std::mem::take(&mut ages), Vec::new());
         for blob in store.damaged() {
             let (age_s, mut next_s) = earlier.get(&blob).copied().unwrap_or_default();

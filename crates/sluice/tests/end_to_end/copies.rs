@@ -170,6 +170,7 @@ fn a_worker_whose_folder_is_emptied_while_it_runs_takes_copies_again_and_can_res
     sandbox.write("text", "word");
     sandbox.ok("data put first text");
     sandbox.shell("cd cluster/worker-1; rm -r blobs format-* cluster-*");
+    until("it is noticed", || sandbox.path("cluster/worker-1/format-1").exists());
     sandbox.ok("data put second text");
     until("both have two copies", || {
         sandbox.ok("data ls")["datasets"][0]["copies"] == 2

@@ -105,3 +105,11 @@ fn a_leader_that_can_accept_no_connection_hands_over() {
     sandbox.shell(&format!("prlimit --pid {} --nofile=3:3", node["process"]["pid"]));
     sandbox.ok("run wordcount text --timeout 60s");
 }
+
+#[test]
+fn a_job_goes_round_a_worker_whose_scratch_is_no_folder() {
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --workers 3 --threads 1");
+    sandbox.shell("seq 100000 199999 >numbers; cd cluster/worker-1; rm -r scratch; touch scratch");
+    sandbox.ok("run wordcount --split-size 50kB --reducers 6 -o out numbers");
+    assert_eq!(sandbox.parts("out").len(), 100_000 * "100000\t1\n".len());
+}
