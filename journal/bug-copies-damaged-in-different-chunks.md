@@ -29,3 +29,6 @@ not joined. In the simulator a blob has no chunks, so every join there falls sho
 An independent attempt to break the fix damaged both copies of ten blocks. The file was fetched whole although all nodes were killed three times during the joins, and also with two of three
 workers' folders made immutable. A removal during the joins left nothing. Read errors were not tried. Joining took about a second for each block: with 96 blocks and immutable folders, the fetch
 had not ended after 150 s, though joins went on. Both tests in `sluice` had not ended after 100 s with the old program, and both in `store` fail if the receiver ignores its own copy.
+
+That slowness had a cause: the leader looked for the next join only twice a second, and each worker has one at a time. It now looks as soon as one ends, after a pause
+that grows with the number of damaged blobs. In `a_join_follows_the_last_without_a_pause`, six joins that take no time spanned 1.5 s before. The 96 blocks were not tried again.

@@ -486,6 +486,9 @@ pub const SPARE_COPIES: usize = 1;
 pub const REPAIRS_PER_SLOT: usize = 4;
 /// A copy that has failed is tried again after this long.
 pub const REPAIR_BACKOFF: Duration = Duration::from_millis(500);
+/// When a join ends, the next follows after this long for each damaged blob, since the leader goes over all
+/// of them, and after [`REPAIR_BACKOFF`] at most.
+pub const JOIN_PAUSE_PER_BLOB: Duration = Duration::from_micros(20);
 /// Damaged copies that could not be joined are tried again, since a read that failed may succeed. The
 /// wait doubles from the first of these up to the second.
 pub const JOIN_BACKOFF: Duration = Duration::from_secs(10);

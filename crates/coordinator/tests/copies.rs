@@ -315,3 +315,37 @@ fn a_transfer_of_many_blobs_is_not_given_up_while_each_is_synced_in_time() {
     rig.wait(130, Duration::from_secs(1));
     assert!(rig.sent.contains(&abort), "a disk that hangs is waited for without end");
 }
+
+/// Its workers' joins take no time, and all fall short.
+#[test]
+fn a_join_follows_the_last_without_a_pause() {
+    let mut rig = Rig::new(None);
+    rig.join(OTHER, PARTS.into());
+    rig.wait(300, Duration::from_millis(100));
+    rig.sent.clear();
+    for (worker, blob) in [HOLDER, OTHER].into_iter().flat_map(|it| PARTS.map(|blob| (it, blob))) {
+        rig.happen(Event::Received(worker, ToLeader::LostBlob(blob)));
+    }
+    let mut granted = std::collections::BTreeMap::new();
+    for _ in 0..500 {
+        rig.wait(1, Duration::from_millis(10));
+        for (worker, message) in std::mem::take(&mut rig.sent) {
+            let (id, events) = match message {
+                FromLeader::Transfer(TransferOrder::Prepare(it)) => {
+                    (it.transfer, vec![TransferEvent::Ready])
+                }
+                FromLeader::Transfer(TransferOrder::Grant(id, _)) => {
+                    granted.entry(id).or_insert(rig.now);
+                    (id, vec![TransferEvent::Drained, TransferEvent::Stored])
+                }
+                _ => continue,
+            };
+            for event in events {
+                rig.happen(Event::Received(worker, ToLeader::Transfer(id, event)));
+            }
+        }
+    }
+    let times = Vec::from_iter(granted.into_values());
+    assert_eq!(times.len(), 2 * PARTS.len(), "{times:?}");
+    assert!(times[times.len() - 1] - times[0] < Duration::from_millis(500), "{times:?}");
+}

@@ -27,16 +27,18 @@ struct Tries {
 
 impl Cluster {
     pub(super) fn start_joins(&mut self) {
-        if self.now < self.joins.look_at {
-            return;
-        }
-        self.joins.look_at = self.now + REPAIR_BACKOFF;
         let under_way = self.joins.receivers.len();
         self.joins.receivers.retain(|to, blob| self.replicas.is_copying_to(*blob, *to));
         if self.joins.receivers.len() < under_way {
             // Repair has passed those blobs over, even if a good copy has come back meanwhile.
             self.repair.review_soon(self.now);
+            let rest = JOIN_PAUSE_PER_BLOB * self.joins.tries.len() as u32;
+            self.joins.look_at = self.joins.look_at.min(self.now + rest);
         }
+        if self.now < self.joins.look_at {
+            return;
+        }
+        self.joins.look_at = self.now + REPAIR_BACKOFF;
         let mut earlier = std::mem::take(&mut self.joins.tries);
         for (blob, holders) in self.replicas.only_damaged(&self.workers) {
             let mut tries = earlier.remove(&blob).unwrap_or_default();
