@@ -168,9 +168,13 @@ fn an_adopted_copy_on_the_same_machine_does_not_let_a_worker_be_drained() {
 fn a_worker_whose_folder_is_emptied_while_it_runs_takes_copies_again_and_can_restart() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.write("text", "word");
+    let empty = || sandbox.shell("cd cluster/worker-1; rm -r format-* cluster-* blobs");
+    empty();
+    until("it is noticed, though no blob comes", || {
+        sandbox.names("cluster/worker-1").iter().any(|name| name.starts_with("cluster-"))
+    });
     sandbox.ok("data put first text");
-    sandbox.shell("cd cluster/worker-1; rm -r blobs format-* cluster-*");
-    until("it is noticed", || sandbox.path("cluster/worker-1/format-1").exists());
+    empty();
     sandbox.ok("data put second text");
     until("both have two copies", || {
         sandbox.ok("data ls")["datasets"][0]["copies"] == 2
