@@ -11,4 +11,8 @@ output and exits 0. The first then puts the old folder back, and deletes the sec
 
 **Cost.** None.
 
-**Left.** The look and the exchange are two system calls, and the kernel has no conditional rename. A command that is paused between them can still do this. No user's file is lost then, and the second output can be fetched again.
+An independent attempt to break this held a command between the look and the exchange, and the second output was still deleted. The kernel has no conditional rename, so the command now looks at what the
+exchange has brought it, and puts that back unless it is its own. The test is `an_output_that_is_published_just_before_an_exchange_is_undone_is_put_back`. The attempt also found that where the folder above cannot be
+synced, as when it cannot be read, the old output stayed in a hidden folder. It is now kept in `DIR.kept-*`, which `an_old_output_is_kept_in_sight_if_the_exchange_cannot_be_synced` shows.
+
+**Left.** Between those two exchanges the old folder has the name again. If the command is killed just then, the second output stays whole in its hidden folder, which has a `README`.

@@ -401,14 +401,19 @@ impl StagingFolder {
         // A file may have been added or edited since the last check.
         let checked = self.destination.check_marks(marks::first_unmarked(&self.folder()));
         // That takes time. If another command has published meanwhile, its output must stay.
-        let inode = |found: io::Result<fs::Metadata>| found.ok().map(|it| it.ino());
-        let is_in_place = inode(output.metadata()) == inode(path.symlink_metadata());
-        let checked = if is_in_place { checked } else { Ok(()) };
-        let undone = if checked.is_err() { self.exchange(path) } else { Ok(()) };
+        let undone = match checked.is_err() && is_at(output, path) {
+            true => self.undo(path, output),
+            false => Ok(false),
+        };
+        self.is_kept |= undone.is_err();
+        let checked = if undone.map_err(at(&self.folder()))? { checked } else { Ok(()) };
         // A power cut must not bring back a folder whose files have been deleted.
-        if let Err(error) = undone.and_then(|()| File::open(path.with_file_name(""))?.sync_all()) {
-            self.is_kept = true;
-            return Err(at(&self.folder())(error));
+        if let Err(error) = File::open(path.with_file_name("")).and_then(|it| it.sync_all()) {
+            let (kept, error) = (self.keep(path), at(path)(error));
+            return Err(Error::Local(format!(
+                "{error}; see also what is kept in {}",
+                kept.display()
+            )));
         }
         // Whichever folder is now hidden has been visible, so someone may still be writing to it.
         match (checked, self.remove_hidden(path)) {
@@ -428,6 +433,16 @@ impl StagingFolder {
         }
     }
 
+    /// Takes `output` back from `path`, and returns whether it was there. No rename can depend on that,
+    /// so another command's output that has come in its place is put back.
+    fn undo(&mut self, path: &Path, output: &File) -> io::Result<bool> {
+        self.exchange(path)?;
+        if is_at(output, &self.folder()) {
+            return Ok(true);
+        }
+        self.exchange(path).map(|()| false)
+    }
+
     /// Deletes what is Sluice's of the folder that was at `path`. Returns where the rest is kept.
     fn remove_hidden(&mut self, path: &Path) -> Option<PathBuf> {
         let (folder, aside) = (self.folder(), self.secret.join("aside"));
@@ -435,10 +450,15 @@ impl StagingFolder {
         if matches!(removed, Ok(true)) {
             return None;
         }
+        self.is_kept = removed.is_err() && fs::read_dir(&aside).is_ok_and(|it| it.count() > 0);
+        Some(self.keep(path))
+    }
+
+    /// Gives the hidden folder a name beside `path` if it can, and returns where it is.
+    fn keep(&mut self, path: &Path) -> PathBuf {
         let kept = path.with_added_extension(format!("kept-{:.8}", crate::new_token()));
-        let is_aside = fs::read_dir(&aside).is_ok_and(|mut entries| entries.next().is_some());
-        self.is_kept = removed.is_err() && is_aside || fs::rename(&folder, &kept).is_err();
-        Some(if self.is_kept { self.secret.clone() } else { kept })
+        self.is_kept = self.is_kept || fs::rename(self.folder(), &kept).is_err();
+        if self.is_kept { self.secret.clone() } else { kept }
     }
 
     fn exchange(&mut self, path: &Path) -> io::Result<()> {
@@ -468,6 +488,12 @@ impl Drop for StagingFolder {
         let doomed = if fs::rename(&self.root, &hidden).is_ok() { &hidden } else { &self.root };
         let _ = remove_tree(doomed).or_else(|_| remove_tree(doomed));
     }
+}
+
+/// Whether an open folder has this name.
+fn is_at(folder: &File, path: &Path) -> bool {
+    let inode = |found: io::Result<fs::Metadata>| found.ok().map(|it| it.ino());
+    inode(folder.metadata()) == inode(path.symlink_metadata())
 }
 
 /// Follows the links in as much of `path` as exists.
@@ -594,6 +620,20 @@ mod tests {
         assert_eq!(names(&path), ["second"]);
         let kept = names(parent.path()).into_iter().find(|name| name.starts_with("out.kept-"));
         assert_eq!(names(&parent.path().join(kept.unwrap())), ["notes"]);
+    }
+
+    #[tokio::test]
+    async fn an_output_that_is_published_just_before_an_exchange_is_undone_is_put_back() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("out");
+        let stage = async || Destination::new(&path, true).await.unwrap().stage().unwrap();
+        let mut first = stage().await;
+        fs::create_dir(&path).and_then(|()| fs::write(path.join("notes"), "")).unwrap();
+        let output = File::open(first.folder()).unwrap();
+        first.exchange(&path).unwrap();
+        publish(stage().await, "second").await.unwrap();
+        assert!(!first.undo(&path, &output).unwrap());
+        assert_eq!([names(&path), names(&first.folder())], [["second"], ["notes"]]);
     }
 
     #[tokio::test]

@@ -279,3 +279,14 @@ if sys.argv[1] == "write": os.write(file, b"own")
         }
     }
 }
+
+#[test]
+fn an_old_output_is_kept_in_sight_if_the_exchange_cannot_be_synced() {
+    let sandbox = Sandbox::unprivileged();
+    sandbox.shell("echo word >text");
+    sandbox.ok("run wordcount -o drop/out text");
+    sandbox.shell("chmod 333 drop");
+    sandbox.fails("run wordcount -o drop/out --overwrite text", "drop/out.kept-");
+    sandbox.shell("chmod 755 drop");
+    assert!(!sandbox.names("drop").iter().any(|name| name.starts_with('.')));
+}
