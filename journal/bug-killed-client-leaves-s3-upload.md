@@ -18,3 +18,5 @@ upload with which a command tests its rights. To abort all uploads under the pre
 `the_upload_of_a_delivery_that_failed_to_learn_its_id_is_aborted_by_the_next` and `a_delivery_whose_answers_are_lost_succeeds_and_leaves_no_upload`. It costs another write for each round, and a listing for each delivery.
 
 **Left.** A user who may not list uploads cannot find these. An upload of her own is aborted if it has one of those very names and no chunk yet; her tool then fails, and nothing that was confirmed is lost.
+
+An independent attempt to break this killed a client after each of its writes. The next delivery left no upload if it could list them, and succeeded if it could not.

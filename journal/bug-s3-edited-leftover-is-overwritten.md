@@ -17,4 +17,9 @@ if the store and the user's rights allow that. A store is first asked for the ta
 **Cost.** A request to tag each object, in place of one to look at it, and a few for each delivery. Amazon charges a little for tags, and copying a tagged object can need the right to read them. Without tags, an output whose `_SUCCESS` was removed must be removed by hand.
 So must an object that appeared just as its client was killed or lost the answer, on a store whose ETags do not follow from the chunks.
 
-**Left.** Nothing is known.
+An output whose `_SUCCESS` is from before there were vouchers must be removed by hand too, as a folder of that build must.
+
+**Left.** The refusal on a store with other ETags is [a known issue](bug-conditional-completion-on-other-stores.md).
+
+An independent attempt to break this killed a client after each of its writes, with and without the rights to tag and to list uploads, and the next `--overwrite` always succeeded.
+It found that a store which leaves the ETag out of a completion's answer made the vouchers wrong, which is fixed.

@@ -181,29 +181,23 @@ impl S3Output {
         if let Some((name, _)) = self.uploads.iter().find(|(_, upload)| !is_whole(upload)) {
             return Err(Error::InvalidReply(format!("a chunk of {name} was never written")));
         }
-        let (_, success) = self.begin_any(vec![SUCCESS.into()])?.remove(0);
         let claim = Claim::take(self.prefix.join(CLAIM)?, self.overwrite)?.ok_or_else(|| {
             self.refuse(
                 "is being written by another command, or was when that died; choose another \
                  prefix, or pass --overwrite",
             )
         })?;
-        claim.hold(|| self.replace_objects(&claim, first, success))?;
+        claim.hold(|| self.replace_objects(&claim, first))?;
         self.uploads.clear();
         self.open_plans.clear();
         Ok(())
     }
 
-    fn replace_objects(
-        &mut self,
-        claim: &Claim,
-        first: &BTreeSet<String>,
-        success: MultipartUpload,
-    ) -> Result<()> {
+    fn replace_objects(&mut self, claim: &Claim, first: &BTreeSet<String>) -> Result<()> {
         let mut old = self.contents(self.overwrite)?;
         self.check_turn(claim)?;
-        let foreseen = self.uploads.iter().filter(|(name, _)| *name != SUCCESS);
-        let foreseen = foreseen.map(|(name, it)| voucher(name, etag_of_chunks(it.etags.values())));
+        let foreseen =
+            self.uploads.iter().map(|(name, it)| voucher(name, etag_of_chunks(it.etags.values())));
         self.keeps_vouchers = true;
         self.write_vouchers(old.vouchers.iter().cloned().chain(foreseen))?;
         self.abort_unrecorded(claim, &old.rivals)?;
@@ -214,12 +208,17 @@ impl S3Output {
         }
         // The others are replaced by uploads, which a successor can stop more surely than a deletion.
         let (replaced, doomed): (BTreeMap<_, _>, _) =
-            old.files.into_iter().partition(|(name, _)| name != SUCCESS && self.has(name));
+            old.files.into_iter().partition(|(name, _)| self.has(name));
         let has_extras = doomed.keys().any(|name| name != SUCCESS);
         self.remove(claim, doomed)?;
         if has_extras {
             // One that was edited meanwhile is still there, and would pass for a part of the output.
             self.contents(self.overwrite)?;
+        }
+        // Not earlier: Amazon refuses a conditional completion if the name was deleted during the upload.
+        let (_, success) = self.begin_any(vec![SUCCESS.into()])?.remove(0);
+        if !self.open_plans.is_empty() {
+            self.abort_unrecorded(claim, &BTreeMap::new())?;
         }
 
         let completed = self.complete(claim, first, &replaced, success);
@@ -271,7 +270,12 @@ impl S3Output {
         }
         let chunks = sluice_storage::upload(text.as_bytes(), text.len() as u64, success)?.chunks;
         self.check_turn(claim)?;
-        self.complete_one(&self.uploads[SUCCESS], &chunks.into_iter().collect(), None).map(drop)
+        let success = &self.uploads[SUCCESS];
+        match self.complete_one(success, &chunks.into_iter().collect(), None) {
+            // If the answer was lost, its text tells whose it is, whatever ETag the store has given it.
+            Err(_) if read_text(&success.object.url()).is_ok_and(|found| found == text) => Ok(()),
+            completed => completed.map(drop),
+        }
     }
 
     /// Makes one object appear, unless someone has written under its name. Returns its ETag.

@@ -350,7 +350,12 @@ impl Object {
         let condition = old.map_or(Condition::absent(), |it| Condition::new(it.etag.clone(), None));
         self.call(async move |Object { store, key, .. }| {
             let made = CONDITION.scope(condition, store.complete_multipart(&key, &id, chunks));
-            Ok(quoted(&made.await?.e_tag.unwrap_or_default()))
+            let etag = match made.await?.e_tag {
+                Some(etag) if !etag.trim_matches('"').is_empty() => etag,
+                // Some releases of Ceph leave it out of this answer.
+                _ => store.head(&key).await?.e_tag.unwrap_or_default(),
+            };
+            Ok(quoted(&etag))
         })
     }
 

@@ -3,6 +3,7 @@
 use crate::sandbox::{Running, Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
 use sluice_protocol::Purpose;
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -513,19 +514,19 @@ fn gateway(
         let length = request.to_lowercase();
         let length = length.lines().find_map(|it| it.strip_prefix("content-length: "));
         reader.take(length.map_or(0, |it| it.parse().unwrap())).read_to_string(&mut request)?;
-        let pass_on = || {
-            let mut server = TcpStream::connect(("127.0.0.1", port)).unwrap();
-            let last = request.replacen("\r\n", "\r\nConnection: close\r\n", 1);
-            server.write_all(last.as_bytes()).unwrap();
-            std::io::read_to_string(server).unwrap()
-        };
-        client.write_all(answer(&request, &pass_on).as_bytes())
+        client.write_all(answer(&request, &|| ask(port, &request)).as_bytes())
     });
     thread::spawn(move || {
         for (client, serve) in listener.incoming().flatten().zip(std::iter::repeat(serve)) {
             thread::spawn(move || serve(client));
         }
     });
+}
+
+fn ask(port: u16, request: &str) -> String {
+    let mut server = TcpStream::connect(("127.0.0.1", port)).unwrap();
+    server.write_all(request.replacen("\r\n", "\r\nConnection: close\r\n", 1).as_bytes()).unwrap();
+    std::io::read_to_string(server).unwrap()
 }
 
 fn bare_answer(status: &str) -> String {
@@ -707,6 +708,93 @@ fn overwrite_works_on_a_store_that_lists_etags_without_quotes_and_offers_less() 
     assert!(!s3(&sandbox, "s3 '?list-type=2'").contains("&#34;"));
     assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
     assert_eq!(s3(&sandbox, "s3 /out/part-00000.tsv"), "new\t1\n");
+}
+
+#[test]
+fn overwrite_works_on_a_store_where_a_deletion_spoils_the_uploads_of_that_name() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.shell("echo old >old; echo new >new; printf '%0100d' 0 >records");
+    // As Amazon does, it refuses a conditional completion if the name was deleted since the beginning.
+    let deleted = Mutex::new(BTreeSet::new());
+    gateway(&mut sandbox, &server, move |request, pass_on| {
+        let [method, target] = [0, 1].map(|index| request.split(' ').nth(index).unwrap_or(""));
+        let (name, query) = target.split_once('?').unwrap_or((target, ""));
+        let mut deleted = deleted.lock().unwrap();
+        match method {
+            "DELETE" if !query.contains("uploadId") => _ = deleted.insert(name.to_owned()),
+            "POST" if query.starts_with("uploads") => _ = deleted.remove(name),
+            "POST" if request.contains("match:") && deleted.contains(name) => {
+                return bare_answer("409 Conflict");
+            }
+            _ => {}
+        }
+        pass_on()
+    });
+    for job in ["sort records", "wordcount old", "wordcount new"] {
+        sandbox.ok(&format!("run {job} --overwrite -o s3://lab/out"));
+    }
+    assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
+    assert_eq!(s3(&sandbox, "s3 /out/part-00000.tsv"), "new\t1\n");
+}
+
+#[test]
+fn overwrite_works_on_a_store_that_completes_an_upload_without_telling_its_etag() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.shell("echo word >text");
+    gateway(&mut sandbox, &server, |request, pass_on| {
+        let mut answer = pass_on();
+        if request.starts_with("POST")
+            && let (Some(from), Some(to)) = (answer.find("<ETag>"), answer.find("</ETag>"))
+        {
+            answer.replace_range(from..to, &format!("{:>1$}", "<ETag>", to - from));
+        }
+        answer
+    });
+    for _ in 0..2 {
+        sandbox.ok("run wordcount text --overwrite -o s3://lab/out");
+    }
+}
+
+/// Starts a store whose ETags do not follow from the chunks. It loses its first answer to a request
+/// with these words.
+fn store_with_opaque_etags(sandbox: &mut Sandbox, words: &'static str) -> Server {
+    let server = Server::start(sandbox);
+    let (port, is_lost) = (server.ports[6], AtomicBool::new(false));
+    gateway(sandbox, &server, move |request, _| {
+        let answer = ask(port, &request.replace("-9\"", "-1\""));
+        match request.starts_with("POST") && request.contains(words) && !is_lost.swap(true, SeqCst)
+        {
+            true => bare_answer("504 Gateway Timeout"),
+            false => answer.replace("-1\"", "-9\"").replace("-1&#34;", "-9&#34;"),
+        }
+    });
+    server
+}
+
+#[test]
+fn overwrite_works_on_a_store_with_opaque_etags_that_loses_its_answer_for_success() {
+    let mut sandbox = Sandbox::new();
+    let _server = store_with_opaque_etags(&mut sandbox, "_SUCCESS?uploadId");
+    sandbox.shell("echo old >old; echo new >new; printf '%0100d' 0 >records");
+    for job in ["sort records", "wordcount old", "wordcount new"] {
+        sandbox.ok(&format!("run {job} --overwrite -o s3://lab/out"));
+    }
+    assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
+}
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "its own object is taken for a stranger's"]
+fn a_delivery_can_be_repeated_on_a_store_with_opaque_etags_that_loses_its_answer_for_a_part() {
+    let mut sandbox = Sandbox::new();
+    let _server = store_with_opaque_etags(&mut sandbox, "tsv?uploadId");
+    sandbox.shell("echo word >text");
+    let run = "run wordcount text --overwrite -o s3://lab/out";
+    sandbox.start(run).ends();
+    let error = sandbox.start(run).ends()["error"].to_string();
+    assert!(!error.contains("not as Sluice delivered"), "its own object is taken for a stranger's");
 }
 
 #[test]
