@@ -10,8 +10,13 @@ use std::time::Duration;
 
 /// The schedulers may have been restarted since, so many times.
 fn restored(restarts: Term) -> Leader {
+    restored_with(&["w"], restarts)
+}
+
+fn restored_with(workers: &[&str], restarts: Term) -> Leader {
     let (mut backup, mut meta) = (MetaState::default(), MetaState::default());
-    [Change::Found(1), Change::RegisterWorker("w".into())].iter().for_each(|it| backup.apply(it));
+    backup.apply(&Change::Found(1));
+    workers.iter().for_each(|&name| backup.apply(&Change::RegisterWorker(name.into())));
     let term = 1 + restarts;
     for term in 1..=term {
         while let Some(change) =
@@ -60,4 +65,29 @@ fn a_new_worker_ends_the_wait_if_all_the_old_ones_are_lost() {
         happen(leader, now, Event::Received(SessionId(0), heartbeat));
         is_served(leader, now, Role::Operator, Request::Datasets)
     }));
+}
+
+/// Lets the first of these workers join alone. Returns the leader and the time a while later.
+fn with_one_of(workers: &[&str]) -> (Leader, Time) {
+    let (mut leader, mut now) = (restored_with(workers, 0), Time(0));
+    let worker = hello(workers[0], workers[0], Some(Inventory::default()));
+    happen(&mut leader, now, Event::Opened(SessionId(0), worker, Role::Worker));
+    for _ in 0..30 {
+        now = now + Duration::from_secs(1);
+        let heartbeat = ToLeader::Heartbeat { clock: now, free_bytes: 0 };
+        happen(&mut leader, now, Event::Received(SessionId(0), heartbeat));
+        happen(&mut leader, now, Event::Tick);
+    }
+    (leader, now)
+}
+
+#[test]
+fn a_few_workers_that_may_have_missed_a_revocation_do_not_end_the_wait() {
+    let (mut leader, now) = with_one_of(&["stale", "b", "c"]);
+    assert!(!is_served(&mut leader, now, Role::Client, Request::Datasets));
+    assert!(!is_served(&mut leader, now, Role::Operator, Request::Datasets));
+    let drain = || Request::Configure(Setting::Drain("c".into(), true));
+    assert!(!is_served(&mut leader, now, Role::Client, drain()));
+    assert!(is_served(&mut leader, now, Role::Operator, drain()));
+    assert!(is_served(&mut leader, now, Role::Client, Request::Datasets));
 }

@@ -121,6 +121,14 @@ impl Cluster {
         if !self.meta.are_rights_in_doubt() || !must_wait() {
             return Ok(());
         }
+        if self.have_workers_had_time() && self.are_too_few_back() {
+            if matches!(request, Request::Configure(Setting::Drain(..))) {
+                return Ok(());
+            }
+            let why = "the schedulers were restored, and wait for half of the workers to tell them \
+                       which rights have been withdrawn; start them, or drain those that are lost";
+            return Err(Refusal::unavailable(why, std::time::Duration::from_millis(250)));
+        }
         let why = "the schedulers have started again, and wait for a worker to tell them which rights \
                    have been withdrawn; if none is left, start one with an empty folder";
         Err(Refusal::unavailable(why, std::time::Duration::from_millis(250)))
@@ -135,13 +143,26 @@ impl Cluster {
             return;
         }
         let is_up = |name: &String| self.workers.find(name).is_some_and(|id| self.workers[id].up);
-        let first =
-            self.workers.iter().filter(|(_, it)| it.up).filter_map(|(_, it)| it.since).min();
         if self.meta.workers.iter().all(is_up)
-            || first.is_some_and(|at| self.now - at > REJOIN_TIME)
+            || (self.have_workers_had_time() && !self.are_too_few_back())
         {
             self.propose(Change::RightsChecked(()), None);
         }
+    }
+
+    fn have_workers_had_time(&self) -> bool {
+        let arrivals = self.workers.iter().filter(|(_, it)| it.up).filter_map(|(_, it)| it.since);
+        arrivals.min().is_some_and(|first| self.now - first > REJOIN_TIME)
+    }
+
+    /// Whether those that have joined since a restore may all have missed what most workers were told.
+    fn are_too_few_back(&self) -> bool {
+        let staying = self.meta.workers.iter().filter(|it| !self.meta.draining.contains(*it));
+        let is_back = |name: &&String| {
+            self.workers.find(name).is_some_and(|id| self.workers[id].since.is_some())
+        };
+        let (back, away): (Vec<_>, Vec<_>) = staying.partition(is_back);
+        self.meta.is_just_restored() && back.len() < away.len()
     }
 
     /// Proposes to note the workers that have left, once no slot is held on their account.
