@@ -36,6 +36,9 @@ pub enum Right {
     /// It keeps the seal that it had as a [`Right::Share`].
     #[serde(with = "since::Variant::<5>")]
     ShareAndOlder((Resource, Principal)),
+    /// A data set of adopted files that an operator has removed, by its name and its id.
+    #[serde(with = "since::Variant::<5>")]
+    Adoption((String, String)),
 }
 
 impl Withdrawal {

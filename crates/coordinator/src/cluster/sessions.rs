@@ -108,6 +108,14 @@ impl Cluster {
                 count,
                 "repeating revocations and unsharings that were lost"
             );
+            for withdrawal in &forgotten {
+                if let Right::Adoption(dataset @ (name, _)) = &withdrawal.right
+                    && self.meta.has_exactly(dataset)
+                    && !self.proposed().any(|it| matches!(it, Change::Remove(it) if it == name))
+                {
+                    self.propose(Change::SetAside(name.clone()), None);
+                }
+            }
             self.propose(Change::WithdrawAgain(forgotten), None);
         }
         count > 0

@@ -275,6 +275,9 @@ pub enum Change {
     /// These workers have left, and no bytes of theirs can still be crossing the switch.
     #[serde(with = "since::Variant::<5>")]
     WorkersGone(Vec<String>),
+    /// Records a [`Right::Adoption`] as withdrawn, if the data set of this name and id is gone.
+    #[serde(with = "since::Variant::<5>")]
+    TakenBack((String, String)),
 }
 
 impl Change {
@@ -487,6 +490,7 @@ impl MetaState {
             Change::Revoke(all) => self.revoke(all),
             Change::Secret(secret) => self.set_secret(*secret),
             Change::WithdrawAgain(held) => self.withdraw_again(held),
+            Change::TakenBack(dataset) => self.note_taken_back(dataset),
             Change::RightsChecked(()) => self.note_rights_checked(),
             Change::Share(sharing) => self.access.share(sharing),
             Change::Unshare(sharing) => self.unshare(sharing),

@@ -300,7 +300,7 @@ impl MetaState {
         }
         match &changes[..] {
             [Change::Edit(edit)] => self.check_edit(&self.sparing_uploads(edit)?),
-            [change] => self.check(change),
+            [change] | [change, Change::TakenBack(_)] => self.check(change),
             [begin, submit] => {
                 let supposed = self.suppose(begin)?;
                 let verdict = self.check(submit);

@@ -20,6 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const OTHER_SECRET: u64 = 1;
 /// Nor this one. It is there from a restore until the workers have been heard.
 const RESTORED: u64 = 2;
+/// Removals are remembered under an owner of their own, so that they push out no share.
+const OWNER_OF_REMOVALS: &str = "(removed data sets)";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Withdrawals {
@@ -136,6 +138,16 @@ impl MetaState {
         self.access.unshare(sharing);
     }
 
+    /// Whether the catalog has the data set of this name and id.
+    pub(crate) fn has_exactly(&self, (name, id): &(String, String)) -> bool {
+        self.datasets.get(name).is_some_and(|entry| entry.id() == *id)
+    }
+
+    pub(super) fn note_taken_back(&mut self, dataset: &(String, String)) {
+        let right = (!self.has_exactly(dataset)).then(|| Right::Adoption(dataset.clone()));
+        self.withdrawals.record(self.id_offset, OWNER_OF_REMOVALS, right);
+    }
+
     pub(super) fn withdraw_again(&mut self, held: &[Withdrawal]) {
         for withdrawal in self.withdrawals.forgotten(self.id_offset, held) {
             match withdrawal.right.clone() {
@@ -144,6 +156,8 @@ impl MetaState {
                     self.access.unshare(&Sharing { resource, with: vec![principal] })
                 }
                 Right::ShareAndOlder(_) => self.unshare_all_of(&withdrawal.owner),
+                // The leader has set the data set aside, in the entry before this one.
+                Right::Adoption(_) => {}
             }
             self.withdrawals.keep(withdrawal);
         }

@@ -204,6 +204,29 @@ fn a_restore_gives_back_no_revoked_credential_and_no_withdrawn_share() {
 }
 
 #[test]
+fn a_restore_gives_back_no_adopted_files_that_an_operator_has_taken_away() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
+    sandbox.write("tumours/jane", "genome\n");
+    let folder = sandbox.path("tumours").display().to_string();
+    sandbox.ok("credentials issue cluster/credentials --user eve");
+    sandbox.ok(&format!("share {folder} eve"));
+    let eve = "--credential cluster/credentials/client-eve.pem";
+    for name in ["taken", "kept", "slip"] {
+        sandbox.ok(&format!("{eve} data adopt {name} {folder}"));
+    }
+    sandbox.ok("admin backup before");
+    sandbox.ok(&format!("{eve} data rm slip"));
+    sandbox.ok("data rm taken");
+    // The workers have heard of that by the time that they have stored this.
+    sandbox.ok("data put later tumours/jane");
+
+    wipe_and_restore(&sandbox, "before");
+    sandbox.ok(&format!("{eve} run wordcount data:kept"));
+    sandbox.ok(&format!("{eve} run wordcount data:slip"));
+    sandbox.fails(&format!("{eve} run wordcount data:taken"), "taken");
+}
+
+#[test]
 fn until_a_worker_has_joined_a_restored_cluster_only_lists_its_nodes() {
     let sandbox = Sandbox::with_cluster("--threads 1 --workers 2 --schedulers 1");
     let [eve, bob, ada] = ["eve", "bob", "ada"].map(|user| {
