@@ -24,3 +24,6 @@ After this change `failover`, untimed on a busy machine, gave the right answer. 
 So it can from a worker that restarts on a crawling link while the leader changes. Waiting for every worker that has just started would close this, but then nothing would move for 17 s after each restart of a cluster.
 A borrower has no other end that could speak of it, so a new leader does not wait for one that is paused. The test `a_new_leader_holds_the_slot_of_a_silent_borrower_as_the_old_one_would` is expected to fail.
 That would need an entry in the log for each borrower, and was not built.
+
+An independent attempt to break the fix restarted the leader six times under three sound uploads. They went on after 2.4 s each time, and kept to the slots. It did not close the two gaps either.
+A receiver could keep its tickets on its disk, but every upload would then wait for that disk before it connects, and a worker that is wiped would still forget.

@@ -163,6 +163,60 @@ fn a_worker_that_was_gone_has_no_session_until_the_log_says_that_it_is_back() {
     }
 }
 
+#[test]
+fn a_worker_that_comes_and_goes_spends_none_of_a_full_disks_reserve() {
+    let mut scenario = Scenario { is_stuck: true, ..Scenario::new() };
+    scenario.leader.note_full_disk(Some(1));
+    scenario.worker_dies();
+    scenario.pass_s(2);
+    scenario.worker_calls();
+    assert_eq!((&scenario.alive[..], scenario.proposed.len()), (&[WORKER][..], 0));
+    // Once there is room, the log catches up.
+    scenario.worker_dies();
+    scenario.is_stuck = false;
+    scenario.leader.note_full_disk(None);
+    scenario.pass_s(2);
+    assert_eq!(scenario.idle_s_after_an_election(), 3);
+}
+
+#[test]
+fn a_thousand_workers_that_were_gone_are_all_welcomed_back_for_one_entry_each() {
+    let mut scenario = Scenario::new();
+    let all_call = |scenario: &mut Scenario, first: u64| {
+        for number in 0..1000 {
+            let name = format!("w{number}");
+            let hello = rig::hello(&name, &name, Some(Inventory::default()));
+            scenario.happen(Event::Opened(SessionId(first + number), hello, Role::Worker));
+        }
+    };
+    all_call(&mut scenario, 1000);
+    scenario.alive.clear();
+    scenario.pass_s(6);
+    scenario.is_stuck = true;
+    // Each calls twice, and the leader does not learn that the first connection is dead.
+    [2000, 3000].into_iter().for_each(|first| all_call(&mut scenario, first));
+    assert_eq!((scenario.alive.len(), scenario.proposed.len()), (0, 1000));
+    (0..1000).for_each(|_| scenario.commit_one());
+    assert!((3000..4000).all(|session| scenario.alive.contains(&SessionId(session))));
+}
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the slot of an unknown worker was lent again"]
+fn a_new_leader_holds_slots_for_a_worker_whose_first_registration_was_not_committed() {
+    let mut scenario = Scenario::new();
+    scenario.worker_dies();
+    scenario.pass_s(2);
+    scenario.is_stuck = true;
+    let hello = rig::hello("new", "new", Some(Inventory::default()));
+    scenario.happen(Event::Opened(WORKER, hello, Role::Worker));
+    let borrow = ToLeader::BorrowForStorage { number: 0, access: StorageAccess::Write, bytes: 1 };
+    scenario.happen(Event::Received(WORKER, borrow));
+    let was_granted = scenario.granted.contains(&WORKER);
+    let idle_s = scenario.idle_s_after_an_election();
+    assert!(!was_granted || idle_s > 15, "the slot of an unknown worker was lent again");
+}
+
 /// This is expected to fail: see the README's known issues.
 #[test]
 #[should_panic = "the slot of a silent borrower was lent again"]

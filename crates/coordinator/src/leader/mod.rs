@@ -183,7 +183,10 @@ impl Leader {
             self.cluster.expire_outputs();
             self.attachments.expire(&mut self.cluster);
             self.cluster.end_abandoned_uploads();
-            self.cluster.note_gone_workers();
+            // The log's reserve is for requests that make room, and may not last for a worker's return.
+            if self.full_disk.is_none() {
+                self.cluster.note_gone_workers();
+            }
         }
     }
 }
