@@ -8,14 +8,17 @@ journal/bug-slow-disks-miss-their-limit.md how their limits are reckoned.
 
 import argparse
 import json
+import os
+import shutil
 import sys
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from random import Random
+from tempfile import TemporaryDirectory
 
 from .lab import Lab
 from .workloads import read_parts
@@ -28,7 +31,7 @@ class Sort:
         self.lab, self.name = lab, lab.unique("records")
         random = Random(self.name)
         records = [random.randbytes(100) for _ in range(size_bytes // 100)]
-        file = lab.folder / self.name
+        file = lab.inputs / self.name
         file.write_bytes(b"".join(records))
         self.answer = lab.expect(self.name, b"".join(sorted(records)))
         self.began = lab.now()
@@ -124,28 +127,44 @@ CASES = {
 }
 
 
+def memory():
+    """A folder in memory, if there is one that has room and from which programs may run."""
+    if os.path.isdir("/dev/shm"):
+        it = os.statvfs("/dev/shm")
+        if it.f_bavail * it.f_frsize > 4 << 30 and not it.f_flag & os.ST_NOEXEC:
+            return "/dev/shm"
+
+
 @contextmanager
 def lab_for(case, programs, parent):
+    """A small job waits for about fifteen syncs in turn. The nodes' files are in memory, so that
+    these do not wait for the host's disk, which others use too. The lab still charges for each read
+    of a blob. It does not for other files under /dev, so the input stays on the disk."""
     _, workers, rate, *more = CASES[case]
     folder = parent.resolve() / case
     folder.mkdir(parents=True)
-    lab = Lab(programs.resolve(), folder, workers, schedulers=3)
     shape = [f"--workers={workers}", "--slots=3", "--port-rate=20Mbit", f"--speeds={rate}"]
-    lab.command("up", *shape, *more, "--keep-files")
-    try:
-        yield lab
-    finally:
-        lab.command("down")
+    with TemporaryDirectory(dir=memory() or folder) as files:
+        lab = Lab(programs.resolve(), Path(files), workers, schedulers=3)
+        lab.inputs = folder
+        lab.command("up", *shape, *more, "--keep-files")
+        try:
+            yield lab
+        finally:
+            lab.command("down")
+            for node in lab.schedulers + lab.workers:
+                shutil.copy(lab.node_folder(node) / "log", folder / f"{node}.log")
+            for record in lab.folder.glob("events.jsonl"):
+                shutil.copy(record, folder)
 
 
 def run(case, options):
     story = CASES[case][0]
     with lab_for(case, options.programs, options.folder) as lab:
         jobs = story(lab)
-    logs = "".join((lab.node_folder(node) / "log").read_text() for node in lab.schedulers)
-    print(
-        json.dumps({"case": case, "broken_transfers": logs.count("transfer broke"), "jobs": jobs})
-    )
+        logs = "".join((lab.node_folder(node) / "log").read_text() for node in lab.schedulers)
+    broken = logs.count("transfer broke")
+    print(json.dumps({"case": case, "broken_transfers": broken, "jobs": jobs}), flush=True)
     return all(job["met"] for job in jobs)
 
 
@@ -155,5 +174,6 @@ if __name__ == "__main__":
     parser.add_argument("cases", nargs="*", help=f"some of {', '.join(CASES)} [default: all]")
     parser.add_argument("--programs", type=Path, default=Path("target/release"))
     options = parser.parse_intermixed_args()
-    with ThreadPoolExecutor(len(CASES)) as pool:
-        sys.exit(not all([*pool.map(lambda case: run(case, options), options.cases or CASES)]))
+    # Threads would not do: one that sorts 30 MB stops those that are timing a small job.
+    with ProcessPoolExecutor(len(CASES)) as pool:
+        sys.exit(not all([*pool.map(partial(run, options=options), options.cases or CASES)]))

@@ -11,4 +11,8 @@ the sender has not called within 400 ms. The sender reads before it calls, which
 
 **Cost.** None.
 
-**Left.** The limit is by the wall clock, and three reads need 1.8 s of it. A host that stalls for about a second can still fail the case.
+**Left.** The limit is by the wall clock, and three reads need 1.8 s of it. A host that stands still for about a second can fail the case.
+
+**An independent check** found that the case could fail by chance. A small job waits for about fifteen syncs in turn, and those went to the host's disk: with 100 ms added to each, all of 12 jobs took over 3.3 s.
+The labs now keep their nodes' files in memory, where the host has room for that. Every read is charged as before, and no limit has changed. Each case also has a process of its own,
+so that none stops another's thread while it sorts 30 MB. A busy processor mattered little: at a load of 45 to 160 on 32 cores, small jobs took 1.9 to 2.3 s before this change and after it.

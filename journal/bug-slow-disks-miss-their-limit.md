@@ -19,11 +19,20 @@ which the old engine misses. They allow one more round if two of the four copies
 **An independent check of these changes.**
 
 - *The replacement stands.* Three charged reads take all of the 150 s, so the old cases were wrong. Their limits are kept with a cache, and `uncached-150` is missed by the old engine's 211 s and
-  met by this one's 157 s. It is `uncached-150` that guards the fix: with the cache the job takes 58 s. The old lab's 150 s is still not met, and cannot be.
+  met by this one's 157 s. It is `uncached-150` that guards the fix: with the cache the job takes 58 s. The old lab's 150 s is still not met.
 - *One change was undone.* Each limit had been extended by up to 10 s of the host's own stalls. On a busy host that made 13 s of the small jobs' 3 s, and the bug that those jobs once showed took 10 to 11 s.
   All eight cases met their plain limits at a load of 60 to 100 on 32 cores.
 - *`make test` omitted `uncached-100`.* Its small jobs need 2.7 to 2.9 s as a rule, and one in 45 took 3.1 s at a load of 125. Its limits are kept for those who run it. In `uncached-150` the same jobs take 1.5 s.
   That was the engine's doing, and [has since been fixed](bug-skipped-transfer-reads-twice.md). The case is back in `make test`.
+
+**Why 150 s without a cache is a wrong limit, and not an open bug.** A second independent check went over this.
+
+- No document promises that time. P5 says that a slow disk costs only time. The figure came from an earlier check whose source was lost, and the lab for it was [rebuilt by inference](slow-disks.md).
+- Four disks of 150 kB/s read 30 MB in 50 s. Mapping, copying and delivering follow each other, so the limit leaves no time at all for anything else. At 100 kB/s it is short by 75 s.
+- Two of those three reads are not made on a real machine. In a sort of 30 MB the four workers read 83 MB through system calls, and their kernel's count of bytes from the device stayed at 0.
+- An engine could meet the limit at 150 kB/s, by keeping a second copy of each new part in its own memory. That would repeat what the kernel does, for the lab's sake alone.
+
+So the limit stands where the lab has a cache, and the cases without one are held to the rounds that they must take. The README no longer lists it.
 
 **Test.** `checker.slow_disks`, which `make test` now runs, and `a_sender_reads_ahead_while_it_waits_for_a_slot_but_only_so_far` in `exchange`.
 
