@@ -30,6 +30,10 @@ check run --seconds 40
 check owners --seconds 30 --analysts 4 --also edits lazy-adoption links overwrite users rollback
 check disk --seconds 140 --analysts 4 --also stalling-disk
 check partition --seconds 140 --analysts 4 --also lasting-partition
+if ! python3 -m checker.paused_reader "$scratch/reader"; then
+    echo "The nodes' logs are in $scratch/reader" >&2
+    exit 1
+fi
 if ! python3 -m checker.slow_disks "$scratch/slow"; then
     echo "The nodes' logs are in $scratch/slow" >&2
     exit 1

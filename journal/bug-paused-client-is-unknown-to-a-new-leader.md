@@ -27,3 +27,5 @@ That would need an entry in the log for each borrower, and was not built.
 
 An independent attempt to break the fix restarted the leader six times under three sound uploads. They went on after 2.4 s each time, and kept to the slots. It did not close the two gaps either.
 A receiver could keep its tickets on its disk, but every upload would then wait for that disk before it connects, and a worker that is wiped would still forget.
+
+That check also ran the test in `survival` against the programs of ba68945f. It failed in four of six runs.

@@ -15,4 +15,4 @@ the sender has not called within 400 ms. The sender reads before it calls, which
 
 **An independent check** found that the case could fail by chance. A small job waits for about fifteen syncs in turn, and those went to the host's disk: with 100 ms added to each, all of 12 jobs took over 3.3 s.
 The labs now keep their nodes' files in memory, where the host has room for that. Every read is charged as before, and no limit has changed. Each case also has a process of its own,
-so that none stops another's thread while it sorts 30 MB. A busy processor mattered little: at a load of 45 to 160 on 32 cores, small jobs took 1.9 to 2.3 s before this change and after it.
+so that none stops another's thread while it sorts 30 MB. A busy processor mattered little: at a load of 45 to 160 on 32 cores, small jobs took 1.9 to 2.4 s before this change and after it.
