@@ -22,12 +22,40 @@ for garbage would notice one that is wrongly taken for unknown.
 **Cost.** For each commit of blobs, every worker gets about 130 bytes and syncs the small file `sluice-landmarks`. Nothing waits for that. An append is 33 bytes longer,
 and both ends hash one entry. If the latest commit is set aside or its removal is forgotten, older garbage can be set aside where it could have been deleted.
 
-**Left.** Two tests in `crates/coordinator/tests/copies.rs` are expected to fail.
+## Two blobs with one id
 
-- A holder may be cut off or die between a commit and the storing of its landmark. Its copy is deleted if it joins the winner before any worker that has the news.
-  The blob is lost if that goes for all of its holders. To close this, every reply that shows a commit would have to wait until the holders have synced its
-  landmark, and copy the blobs elsewhere if one does not answer. That was not built.
-- A leader and its clone have the same counter and the same random numbers, so they can give one id to two blobs. The winner then treats the other's blob as a copy
-  of its own, and can delete it as surplus or when its own is removed. We did not try to fix that, since it needs ids that no state of the leader determines.
+**How it showed.** An independent attempt to break the fix gave two leaders of one term an upload each. When the loser's holder joined, the winner counted four copies
+of one blob, and deleted one as surplus. That can hit the winner's own copies too. Removing the winner's data set deleted the loser's blob.
 
-The hash of one entry also misses logs of one term that differ earlier but agree in that entry.
+**Cause.** Ids are made of the term and a counter. A leader and its clone share both, and so do two leaders that a voter and its clone have elected in one term.
+
+**Fix.** Take a worker that shows a landmark which the log lacks. If it has a blob with an id up to that landmark's last, and this log did not put it there, the id is
+*ambiguous*. No copy of it is surplus, a removal only sets it aside, and its holders are not recorded, so that later leaders judge alike. A leader also skips the ids
+that the other has used in its term. A landmark whose removal may merely have been forgotten makes nothing ambiguous, so a cluster that had no clone is not affected.
+
+**Test.** `a_clones_blob_is_set_aside_when_another_with_its_id_is_removed`, which was expected to fail before, and in the same file
+`neither_of_two_blobs_with_one_id_is_a_surplus_copy_of_the_other`, `a_leader_skips_the_ids_that_its_clone_has_used_but_none_of_another_term` and
+`a_removal_that_is_forgotten_keeps_no_other_removed_blob_from_being_deleted`.
+
+**Cost.** After a clone, some removed blobs wait for a purge, and some keep more copies than they need. Nothing new is sent or stored.
+
+## Left
+
+Two tests in `crates/coordinator/tests/copies.rs` are expected to fail.
+
+**A holder that missed the news.** A holder may be cut off or die between a commit and the storing of its landmark. Its copy is deleted if it joins the winner before any
+worker that has the news. The blob is lost if that goes for all of its holders.
+
+No fix is possible that deletes interrupted work and confirms a commit without waiting for the holders. Take two runs that agree until the holders are cut off from a leader.
+In one, that leader dies before its proposal leaves it. In the other, it commits with a clone's vote, confirms, and stays cut off. The next leader and the holders have the same
+disks and get the same messages in both, whatever was sent before the cut, and the blobs must go in the first and stay in the second. Giving up the first was tried, as told above.
+Giving up the second means that no reply, listing or later leader may show a commit until a holder of each blob has synced its landmark. A commit whose holders have gone
+would be in the catalog for good without ever being shown, and every commit would wait for the workers' disks. That was not built.
+
+**One id, where the landmark is taken for passed.** After a cold start every older landmark is dropped, so an ambiguous id is an ordinary one again. To keep them would
+set removed data aside after every restore and rollback, which look the same. A landmark also passes if the winner has already removed a blob of its own with just that id.
+And the other side's blob counts as a copy until a read finds its hash wrong. Ids that no state of a leader determines would end all three, but they would neither ascend nor
+form ranges, which the rules for garbage rest on. That was not built either.
+
+The hash of one entry also misses logs of one term that differ earlier but agree in that entry. The independent attempt tried it on sound clusters of three and five, through
+compactions, a scheduler that was 560 changes behind, and kills of the leader. No scheduler stopped, no landmark was taken for unknown, and all removed blobs were deleted.

@@ -142,8 +142,8 @@ impl Rig {
         for _ in 0..steps {
             self.now = self.now + step;
             let heartbeat = ToLeader::Heartbeat { clock: self.now, free_bytes: 1 << 40 };
-            let heartbeats = [HOLDER, OTHER].map(|it| Event::Received(it, heartbeat.clone()));
-            let events = heartbeats.into_iter().chain([Event::Quorum(self.now), Event::Tick]);
+            let heartbeats = (0..4).map(|it| Event::Received(SessionId(it), heartbeat.clone()));
+            let events = heartbeats.chain([Event::Quorum(self.now), Event::Tick]);
             events.for_each(|event| self.happen(event));
         }
     }
@@ -259,10 +259,8 @@ fn a_clones_commit_is_set_aside_even_if_its_holder_was_cut_off_before_it_heard_o
     assert!(!rig.has_deleted(), "a confirmed blob is deleted");
 }
 
-/// This is expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "a confirmed blob is deleted"]
-fn a_leader_and_its_clone_give_their_blobs_different_ids() {
+fn a_clones_blob_is_set_aside_when_another_with_its_id_is_removed() {
     let mut rig = Rig::new(None);
     let confirmed = rig.upload_with_a_clone();
     rig.term -= 1;
@@ -271,6 +269,84 @@ fn a_leader_and_its_clone_give_their_blobs_different_ids() {
     rig.ask_as_operator(Request::Remove("rival".into()));
     rig.wait(100, Duration::from_secs(1));
     assert!(!rig.deleted().contains(&confirmed), "a confirmed blob is deleted");
+
+    rig.ask_as_operator(Request::Purge);
+    assert!(rig.deleted().contains(&confirmed));
+}
+
+/// The holder has a clone's blob, and three others have one with the same id that is in the catalog.
+/// Another leader is then elected, perhaps after a cold start.
+fn meet_two_blobs_with_one_id(is_cold: bool) {
+    let mut rig = Rig::new(None);
+    let blob = rig.upload_with_a_clone();
+    let join_others = |rig: &mut Rig| {
+        rig.join(SessionId(1), [&PARTS[..], &[blob]].concat());
+        rig.join(SessionId(2), [&PARTS[..], &[blob]].concat());
+        rig.join(SessionId(3), vec![blob]);
+    };
+    rig.leader = leader(&rig.meta, rig.term, rig.now, Duration::ZERO);
+    join_others(&mut rig);
+    rig.blobs.pop();
+    rig.upload("rival");
+    rig.wait(100, Duration::from_secs(1));
+    rig.join(HOLDER, rig.blobs.clone());
+    rig.wait(100, Duration::from_secs(1));
+    assert!(!rig.has_deleted(), "one blob is taken for a surplus copy of the other");
+
+    if is_cold {
+        let cold_start = rig.meta.next_step_to_serve(2, 2, None, &mut rand::rng()).unwrap();
+        rig.meta.apply(&cold_start);
+    }
+    rig.elect(Duration::ZERO);
+    join_others(&mut rig);
+    rig.wait(100, Duration::from_secs(1));
+    assert!(!rig.has_deleted(), "a confirmed blob is deleted");
+}
+
+#[test]
+fn neither_of_two_blobs_with_one_id_is_a_surplus_copy_of_the_other() {
+    meet_two_blobs_with_one_id(false);
+}
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "a confirmed blob is deleted"]
+fn two_blobs_with_one_id_are_still_kept_after_a_cold_start() {
+    meet_two_blobs_with_one_id(true);
+}
+
+#[test]
+fn a_leader_skips_the_ids_that_its_clone_has_used_but_none_of_another_term() {
+    for (ahead, is_skipped) in [(1000, true), (1 << 40, false)] {
+        let mut rig = Rig::new(None);
+        rig.upload_with_a_clone();
+        rig.landmarks[0].last_id += ahead;
+        rig.term -= 1;
+        rig.elect(Duration::ZERO);
+        rig.upload("rival");
+        assert_eq!(rig.landmarks[1].last_id >= rig.landmarks[0].last_id, is_skipped);
+    }
+}
+
+#[test]
+fn a_removal_that_is_forgotten_keeps_no_other_removed_blob_from_being_deleted() {
+    let mut rig = Rig::new(None);
+    rig.upload("forgotten");
+    let part = |number: u64| {
+        let (blob, hash) = (BlobId((2 << 40) + 2 * number), ContentHash::default());
+        let block = Block { blob, hash, range: 0..9, holders: vec![] };
+        DataFile::new(number.to_string(), 9, None, Location::Blocks(vec![block]))
+    };
+    let files = (0..50_000).map(part).collect();
+    let dataset = Dataset { name: "many".into(), files, copies: 2 }.into();
+    let (owner, token, absences) = Default::default();
+    rig.meta.apply(&Change::Add { dataset, owner, token, absences });
+    for name in ["forgotten", "many", "job-1"].map(String::from) {
+        rig.meta.apply(&Change::Remove(name));
+    }
+    rig.elect(Duration::ZERO);
+    rig.wait(100, Duration::from_secs(1));
+    assert_eq!(rig.deleted(), PARTS);
 }
 
 #[test]

@@ -5,10 +5,15 @@
 //! tells every worker of each commit of blobs, before it tells the client, and a worker shows the latest
 //! such [`Landmark`] whenever it joins. If this log has never had that blob, then no unknown blob that
 //! is as old is taken for garbage. The worker keeps that landmark, so later leaders know it too.
+//!
+//! Two leaders of one term issue the same ids. So what such a worker holds, without this log having put
+//! it there, may be another blob than the one that has its id here. That id is *ambiguous*, and only a
+//! purge deletes any of its copies.
 
-use super::Cluster;
+use super::{COUNTER_BITS, Cluster};
 use crate::network::NodeId;
-use sluice_protocol::{BlobId, FromLeader, Item, Landmark, NewLandmark};
+use rustc_hash::FxHashSet;
+use sluice_protocol::{BlobId, FromLeader, Inventory, Item, Landmark, NewLandmark};
 
 /// Most workers show the same landmark. One that is left out here only stays with its worker for longer.
 const MAX_PASSED: usize = 256;
@@ -21,11 +26,16 @@ pub(super) struct Landmarks {
     passed: Vec<Landmark>,
     /// Another log may have committed blobs with ids up to this one.
     doubted_up_to: Option<u64>,
+    ambiguous: FxHashSet<BlobId>,
 }
 
 impl Landmarks {
     pub fn is_in_doubt(&self, blob: BlobId) -> bool {
         Some(blob.0) <= self.doubted_up_to
+    }
+
+    pub fn is_ambiguous(&self, blob: BlobId) -> bool {
+        self.ambiguous.contains(&blob)
     }
 }
 
@@ -46,10 +56,13 @@ impl Cluster {
         self.workers.ids().for_each(|worker| self.send(worker, message.clone()));
     }
 
-    /// Takes in the landmarks of a worker that joins.
-    pub(super) fn check_landmarks(&mut self, worker: NodeId, shown: &[Landmark]) {
+    /// Takes in the landmarks of a worker that joins, before its blobs are counted.
+    pub(super) fn check_landmarks(&mut self, worker: NodeId, inventory: &Inventory) {
         let (passed, missed): (Vec<Landmark>, Vec<Landmark>) =
-            shown.iter().partition(|it| self.has_passed(it));
+            inventory.landmarks.iter().partition(|it| self.has_passed(it));
+        for landmark in &missed {
+            self.note_ambiguous_ids(worker, landmark, &inventory.blobs);
+        }
         let last_id = missed.iter().map(|it| it.last_id).max();
         if last_id > self.landmarks.doubted_up_to {
             self.landmarks.doubted_up_to = last_id;
@@ -67,6 +80,21 @@ impl Cluster {
                 all.extend(passed);
                 all.truncate(MAX_PASSED);
             }
+        }
+    }
+
+    fn note_ambiguous_ids(&mut self, worker: NodeId, missed: &Landmark, held: &[BlobId]) {
+        if self.meta.may_have_forgotten_removal(missed.blob) {
+            return;
+        }
+        let issued = self.meta.id_offset..=missed.last_id;
+        let is_strange =
+            |it: &&BlobId| issued.contains(&it.0) && !self.replicas.is_held_by(**it, worker);
+        self.landmarks.ambiguous.extend(held.iter().filter(is_strange));
+        // Whatever a worker says, most of this term's ids are left.
+        let first_id = self.meta.id_offset + (self.term << COUNTER_BITS);
+        if missed.last_id < first_id + (1 << (COUNTER_BITS - 2)) {
+            self.next_id = self.next_id.max(missed.last_id);
         }
     }
 

@@ -52,6 +52,8 @@ impl Cluster {
         {
             self.repair.recorded = self.now;
             let moved = std::mem::take(&mut self.replicas.moved).into_iter();
+            // A later leader finds an id ambiguous only if the catalog does not name that holder.
+            let moved = moved.filter(|blob| !self.landmarks.is_ambiguous(*blob));
             let holders =
                 moved.map(|blob| (blob, self.replicas.holder_names(blob, &self.workers))).collect();
             self.propose(Change::Holders(holders), None);
@@ -143,6 +145,7 @@ impl Cluster {
                 let (kept, surplus) = staying.split_at(staying.len().min(most));
                 if workers.machines(kept.iter().copied()) >= wanted.into()
                     && !self.replicas.pinned.contains(&blob)
+                    && !self.landmarks.is_ambiguous(blob)
                 {
                     for &holder in surplus {
                         self.replicas.remove(blob, holder);

@@ -557,8 +557,8 @@ impl Cluster {
 
     /// Whether no lost history can have put this blob into a data set that is still wanted.
     fn is_accounted_for(&self, id: BlobId) -> bool {
-        self.was_issued_since_cold_start(id) && !self.landmarks.is_in_doubt(id)
-            || self.meta.was_removed(id)
+        let is_ours = self.was_issued_since_cold_start(id) && !self.landmarks.is_in_doubt(id);
+        (is_ours || self.meta.was_removed(id)) && !self.landmarks.is_ambiguous(id)
     }
 
     pub(super) fn was_issued_since_cold_start(&self, id: BlobId) -> bool {

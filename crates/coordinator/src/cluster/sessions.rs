@@ -267,7 +267,7 @@ impl Cluster {
         if let Some(message) = self.meta.revocations_for_workers() {
             self.send(node, message);
         }
-        self.check_landmarks(node, &inventory.landmarks);
+        self.check_landmarks(node, inventory);
         self.replicas.set_inventory(node, &inventory.blobs, &inventory.damaged);
         self.kept.forget(node);
         self.note_kept(node, &inventory.kept, &[]);

@@ -832,6 +832,11 @@ impl MetaState {
         self.removed_blobs.range(..=blob.0).next_back().is_some_and(|(_, end)| blob.0 < *end)
     }
 
+    /// Whether [`Self::was_removed`] may be wrong about this blob. The lowest ids are forgotten first.
+    pub(crate) fn may_have_forgotten_removal(&self, blob: BlobId) -> bool {
+        self.removed_blobs.range(blob.0..).nth(REMEMBERED_REMOVALS - 1).is_some()
+    }
+
     fn record_holders(&mut self, moves: &[(BlobId, Vec<String>)]) {
         let moves: FxHashMap<_, _> = moves.iter().map(|(blob, holders)| (*blob, holders)).collect();
         for entry in self.datasets.values_mut() {
