@@ -31,3 +31,7 @@ and the tests of `history.rs`. With the real old program, the case above now wai
 
 **Cost.** A snapshot has only its latest epoch. So a disk that merely missed a cold start of the old release, over 512 entries before the upgrade, is foreign too. Four others
 go on without it and it then catches up. Two others wait until it is moved away.
+
+**An independent attempt to break the fix** upgraded real clusters of three and five from version 4: at once and one by one, after a restore, from a backup, and with one scheduler
+lagging, down or empty. All kept their data. Only the case under "Cost" waited: one of three had been down since before a start with `--presume-lost`, and came back at the upgrade.
+No rule can spare it. One short log of an unknown epoch beside two long ones is also what a restored disk beside two old ones looks like.
