@@ -39,3 +39,5 @@ towards the 1 MB, and are all kept.
 
 **Cost.** Such an owner must share again. A worker that lies can turn one lost withdrawal of hers into all. With the 100,000 revocations that are allowed, a hello grows by about 7 MB.
 The 1 MB must hold two records for each owner and epoch, so thousands of owners who all withdraw shares would still push some out.
+
+An independent review read both of these fixes, restored a backup of version 4 on real schedulers, and found no fault. It did not try a worker that lies.
