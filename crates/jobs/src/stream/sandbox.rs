@@ -112,6 +112,9 @@ impl Sandbox {
             // they use, and would not start under that limit.
             let maximum = getrlimit(Resource::Data).maximum;
             setrlimit(Resource::Data, Rlimit { current: maximum, maximum })?;
+            // Whoever started this process may have left files open in it. Linux can do this since 5.11.
+            // SAFETY: this only sets a flag of each descriptor.
+            unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
             fcntl_setfd(&filter, FdFlags::empty())?;
             fcntl_setfd(&verdict_writer, FdFlags::empty())?;
             Ok(fcntl_setfd(&info_writer, FdFlags::empty())?)

@@ -117,6 +117,12 @@ fn a_try_that_fills_its_disk_and_empties_it_while_nobody_looks_is_made_again() {
 }
 
 #[test]
+fn a_command_gets_no_file_that_was_left_open_for_sluice() {
+    let scene = "echo secret >key; exec 77<key; start; tell 'cat <&77; echo whole'; finish";
+    assert_eq!(play("", scene), "whole\n");
+}
+
+#[test]
 fn a_program_may_hold_more_than_the_usual_budget_unless_its_machine_is_short_of_memory() {
     if !has_tool(&format!("{OWN_MOUNTS} true")) {
         return;

@@ -1,0 +1,13 @@
+# A stream program got the files that were left open for its worker
+
+**How it showed.** A mapper that listed `/proc/self/fd` had a pipe of the shell that had started Sluice. It could read a file that was left open in that way.
+
+**Cause.** Sluice's own files are closed when it starts a program. Those that it has inherited are not, and bubblewrap passes them on.
+
+**Fix.** Before bubblewrap starts, all descriptors but the standard three and its own pipes are marked to be closed.
+
+**Test.** `a_command_gets_no_file_that_was_left_open_for_sluice`.
+
+**Cost.** None.
+
+**Left.** The call that does this needs Linux 5.11.
