@@ -13,3 +13,5 @@ the sandbox's process 1. The first fix had relied on [the tracer](bug-tracer-gav
 **Cost.** One more process for each command.
 
 **Left.** The gap is open again if that shell is killed at the same moment as the worker.
+
+An independent attempt to break the fix killed 200 runs at random moments of their first 120 ms, and found no process left.

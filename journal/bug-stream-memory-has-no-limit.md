@@ -24,3 +24,4 @@ means to hide memory, since it can unmap all but one page, or fill sockets. A pr
 looks, and while its executor is paused for a small job.
 
 An independent reader found no fault in the weighing, and did not make a machine short either.
+A later one found that [neighbours could get a sound command stopped](bug-neighbours-make-stream-tries-fail.md).

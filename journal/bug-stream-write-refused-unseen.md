@@ -14,7 +14,17 @@ go with it still count as its own. The limit on memory refuses no call, and need
 
 **Cost.** The kernel's count of what was written includes pipes. So a try that moves more through them in one pause than its disk has free is made again.
 
-**Left.** A refusal can leave no trace: one `fallocate` of more than is free, others that fill the disk between two looks, a quota, or an allocation under
-strict overcommit (`known-issues/stream-write-refused-without-a-trace`). These are the machine's refusals, which the program would meet in a pipeline too.
-The kernel keeps no count of them, so only following each call could see them, and that gave wrong answers of its own. A filter that turns `fallocate`
-off was weighed and not built, since a script could ignore that error as well.
+**An independent attempt to break the fix** found three more ways to a short answer, which are fixed.
+
+- A `fallocate` of more than is free can fail at once, and leave no trace. A seccomp filter now holds each one of over half of the reserve, which is 2 GiB on
+  most disks, until a thread has compared it with the free room (`jobs/src/stream/allocations.rs`). This needs no tracing. The test is
+  `a_command_may_allocate_what_its_disk_has_and_is_stopped_if_it_asks_for_more`. It costs a thread for each command. A program that would have coped with the refusal is
+  stopped too. A handled signal can interrupt the call while it is held, which its manual allows.
+- During a pause, it may be a neighbour that fills the disk and empties it. A pause of over a second that is long enough for that now repeats the try, whatever
+  the command has written: `a_try_is_made_again_if_others_could_fill_its_disk_and_empty_it_during_a_pause`.
+- By reading: a shorter pause was missed if it came before the first look, or in the middle of one. No test can aim at those moments.
+
+**Left.** A refusal can still leave no trace (`known-issues/stream-write-refused-without-a-trace`): the disk is filled and emptied within a second, by others or by
+several allocations that each fit, or a quota or strict overcommit refuses. A large `fallocate` is not held for a 32-bit program, before Linux 5.5, or in a container
+that holds calls itself. The kernel keeps no count of these refusals, so only following each write could see them, and that gave wrong answers of its own.
+Doubting every late look would repeat sound tries without end on a busy machine with a small disk.

@@ -31,5 +31,9 @@ at once failed in that way under `ulimit -u 100`, and ran under 1,000 and 4,096.
 delay the others' commands. In single runs on that machine, 2 GB through three pipes took 2.3 s, where the tracer had not finished in 40 s, and starting
 100,000 threads in turn took 9 s against 20 s.
 
-**Left.** A worker in a container sees neither its user's processes outside nor the cgroups above its own, so it cannot watch those limits. No test uses a
+**Left.** A worker in a container sees neither its user's processes outside nor the cgroups above its own, so it cannot watch those limits. No test in the suites uses a
 real cgroup, or a bash older than 5.2.
+
+**An independent attempt to break the fix** signalled and killed process 1 and its children, left orphans, and started threads in turn under `ulimit -u 4096` at a load
+of 100. It got no short answer and no needless failure. It found the three replaced tests sound. With the workers in real cgroups of 4,915 processes, it found that
+[neighbours' fork bombs harm sound commands](bug-neighbours-make-stream-tries-fail.md). It also found [files that reach the sandbox](bug-stream-program-inherits-open-files.md).

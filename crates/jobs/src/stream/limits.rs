@@ -1,8 +1,9 @@
 //! What a user's command may take of its machine. None of these limits needs root or a cgroup.
 
-use super::{machine, memory};
+use super::machine;
 use sluice_mapreduce::Host;
-use std::fs;
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -29,7 +30,8 @@ pub struct Shares {
 #[derive(Clone, Copy)]
 pub struct MemoryShare {
     pub most: u64,
-    /// If all commands took the most, that could be more than the machine has.
+    /// If all commands took the most, that could be more than the machine has. Those that keep
+    /// within this are not the cause.
     pub when_short: u64,
 }
 
@@ -39,12 +41,12 @@ impl Shares {
         let commands = host.budget.map_or(0, |it| it.tasks).max(cores + 2) as u64;
         let all = machine::workers_processes();
         let processes = (all / 2 / commands).max(MIN_PROCESSES);
-        let memory = host.budget.map(|it| MemoryShare {
-            most: it.memory_bytes.max(match it.memory_bytes < USUAL_BUDGET_BYTES {
+        let memory = host.budget.map(|it| {
+            let most = it.memory_bytes.max(match it.memory_bytes < USUAL_BUDGET_BYTES {
                 true => MIN_MEMORY_BYTES,
-                false => memory::of_machine() / 2,
-            }),
-            when_short: (it.memory_bytes / it.tasks as u64).max(MIN_MEMORY_BYTES),
+                false => machine::workers_memory() / 2,
+            });
+            MemoryShare { most, when_short: (most / it.tasks as u64).max(MIN_MEMORY_BYTES) }
         });
         Shares { processes, spare_processes: (all / 8).max(32), memory }
     }
@@ -60,21 +62,14 @@ impl Shares {
         let sure = self.max_threads() + self.spare_processes;
         // A process counts against the limit before it has an id, and each thread may be starting one.
         let ceiling = sure + self.processes;
-        let (sure, ceiling) = match counts_processes_apart() && !machine::is_root() {
+        // Before Linux 5.14, a limit in the sandbox would count the worker's processes too.
+        let (sure, ceiling) = match machine::has_linux(5, 14) && !machine::is_root() {
             true => (sure, ceiling.to_string()),
             false => (u32::MAX.into(), String::new()),
         };
         let rest_s = (self.spare_processes as f64 * 5e-6).clamp(0.002, 0.02);
         [self.max_threads().to_string(), sure.to_string(), ceiling, format!("{rest_s:.3}")]
     }
-}
-
-/// Whether the kernel counts the processes of a sandbox apart from the others of its user, as it has
-/// since Linux 5.14. If not, a limit would count the worker's too.
-fn counts_processes_apart() -> bool {
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
-    let mut numbers = release.split(['.', '-']).map(|it| it.parse::<u32>().unwrap_or(0));
-    (numbers.next(), numbers.next()) >= (Some(5), Some(14))
 }
 
 /// The room on the disk of a command's folder, as it was when the command began.
@@ -103,6 +98,10 @@ impl Room {
 
     pub fn free_bytes(&self) -> u64 {
         free_bytes(&self.folder)
+    }
+
+    pub fn holds(&self, file: &Metadata) -> bool {
+        self.folder.metadata().is_ok_and(|it| it.dev() == file.dev())
     }
 }
 

@@ -3,6 +3,8 @@
 //! The kernel tells that only to the command, which may ignore it. So a command's answer is in doubt
 //! whenever something of the kind has happened near it.
 
+use super::memory;
+use super::watch::Verdict;
 use rustix::process::{Resource, getrlimit, getuid};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -82,15 +84,16 @@ impl Machine {
         room(self.limit_of_kernel, all).min(room(self.limit_of_user, own))
     }
 
-    /// Why the command's answer cannot be trusted, as the rest of a sentence about it.
-    pub fn trouble(&self) -> Option<&'static str> {
+    /// Why the command's answer cannot be trusted.
+    pub fn trouble(&self) -> Option<Verdict> {
         if self.may_have_been_full() || self.refusals.iter().any(Counter::has_risen) {
-            return Some(
+            return Some(Verdict::Doubt(
                 "may have been refused a process, since its worker was close to its limit on them",
-            );
+            ));
         }
-        (self.kills.iter().any(Counter::has_risen))
-            .then_some("may have had a process killed, since its worker ran out of memory")
+        (self.kills.iter().any(Counter::has_risen)).then_some(Verdict::Trouble(
+            "may have had a process killed, since its worker ran out of memory",
+        ))
     }
 }
 
@@ -117,10 +120,23 @@ pub fn workers_processes() -> u64 {
     of_groups.chain(getrlimit(Resource::Nproc).current).fold(limit_of_kernel(), u64::min)
 }
 
+/// The least of the machine's memory and of the cgroups' limits on it.
+pub fn workers_memory() -> u64 {
+    let files = (cgroups("memory").into_iter())
+        .flat_map(|group| ["memory.max", "memory.limit_in_bytes"].map(|it| group.join(it)));
+    files.filter_map(|file| number(file, "")).fold(memory::of_machine(), u64::min)
+}
+
 /// The kernel holds its own root to no limit of a user. That of a user namespace is another.
 pub fn is_root() -> bool {
     let map = fs::read_to_string("/proc/self/uid_map").unwrap_or_default();
     getuid().is_root() && map.split_whitespace().eq(["0", "0", "4294967295"])
+}
+
+pub fn has_linux(major: u32, minor: u32) -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
+    let mut numbers = release.split(['.', '-']).map(|it| it.parse::<u32>().unwrap_or(0));
+    (numbers.next(), numbers.next()) >= (Some(major), Some(minor))
 }
 
 fn limit_of_kernel() -> u64 {

@@ -5,6 +5,7 @@
 //! reducer reads a partition's records, sorted, and prints the part. All of them run
 //! in a [sandbox].
 
+mod allocations;
 mod limits;
 mod machine;
 mod memory;

@@ -7,6 +7,7 @@
 //!
 //! Where the sandbox cannot be made, the command is not run. There is no weaker fallback.
 
+use super::allocations::Allocations;
 use super::limits::{self, Room, Shares};
 use super::machine::Machine;
 use super::memory::Scale;
@@ -25,7 +26,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStderr, ChildStdin, ChildStdout, Command, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 /// Where a command finds the files that were shipped with its job.
@@ -80,7 +81,7 @@ pub struct Sandbox {
     guard: Guard,
     /// Where process 1 says why it has ended the command.
     verdict_of_init: PipeReader,
-    watcher: Option<JoinHandle<Option<&'static str>>>,
+    watcher: Option<JoinHandle<Option<Verdict>>>,
 }
 
 impl Sandbox {
@@ -122,18 +123,12 @@ impl Sandbox {
         // SAFETY: between fork and exec, the closure only makes system calls, the last three of
         // which let bubblewrap inherit the pipes. It neither allocates nor locks.
         unsafe { bwrap.pre_exec(prepare) };
-        let mut child =
-            bwrap.spawn().map_err(|error| io::Error::other(format!("bwrap: {error}")))?;
-        drop(bwrap);
-        let pid = Pid::from_child(&child);
-        let exit = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| {
-            let _ = child.kill().and_then(|()| child.wait());
-        })?;
+        let (mut child, watch) = spawn(bwrap, shares, room.clone())?;
         let mut sandbox = Sandbox {
             stdin: child.stdin.take(),
             stdout: child.stdout.take(),
             stderr: child.stderr.take(),
-            watch: Arc::new(Watch::new(pid.as_raw_pid(), exit, shares)),
+            watch,
             bwrap: child,
             guard,
             verdict_of_init,
@@ -149,7 +144,7 @@ impl Sandbox {
         if let Some(watcher) = self.watcher.take() {
             let trouble = watcher.join().map_err(|_| io::Error::other("its watch has failed"))?;
             match io::read_to_string(&self.verdict_of_init)?.trim_end() {
-                "" => trouble.into_iter().for_each(|why| self.watch.stop(Verdict::Trouble(why))),
+                "" => trouble.into_iter().for_each(|it| self.watch.stop(it)),
                 "excess" => self.watch.stop_for_processes(),
                 _ => self.watch.stop(Verdict::Doubt(
                     "may have been refused a process, since it started too many between two counts",
@@ -200,6 +195,32 @@ impl Drop for Sandbox {
         self.watch.kill();
         let _ = self.wait();
     }
+}
+
+/// Starts bubblewrap from a thread of its own, which passes on the filter for [`Allocations`] and then
+/// judges them. The end of that thread would kill bubblewrap, so it stays for as long.
+fn spawn(mut bwrap: Command, shares: Shares, room: Room) -> io::Result<(Child, Arc<Watch>)> {
+    let start = move || {
+        let mut child =
+            bwrap.spawn().map_err(|error| io::Error::other(format!("bwrap: {error}")))?;
+        drop(bwrap);
+        let pid = Pid::from_child(&child);
+        let exit = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| {
+            let _ = child.kill().and_then(|()| child.wait());
+        })?;
+        io::Result::Ok((child, Arc::new(Watch::new(pid.as_raw_pid(), exit, shares))))
+    };
+    let (report, started) = mpsc::channel();
+    thread::Builder::new().spawn(move || {
+        let allocations = Allocations::of_this_thread(&room);
+        let outcome = start();
+        let watch = outcome.as_ref().ok().map(|(_, watch)| watch.clone());
+        let _ = report.send(outcome);
+        if let Some(watch) = watch {
+            allocations.judge(&watch, &room);
+        }
+    })?;
+    started.recv().map_err(io::Error::other)?
 }
 
 /// A process that kills the sandbox if this one dies, at whatever moment. Bubblewrap's parent-death signals

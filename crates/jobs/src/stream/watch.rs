@@ -20,6 +20,8 @@ use std::time::{Duration, Instant};
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// A look that takes long is followed by a longer rest, up to this.
 const MAX_REST: Duration = Duration::from_millis(250);
+/// A busy machine seldom keeps the watch waiting for so long. A pause does.
+const LONG_ABSENCE: Duration = Duration::from_secs(1);
 /// About what a command can write into the page cache.
 const WRITTEN_BYTES_PER_S: f64 = 2e9;
 
@@ -29,9 +31,9 @@ pub enum Verdict {
     Excess(String),
     /// Its disk had only so many bytes left.
     LittleRoom(u64),
-    /// It was stopped, because it may have been refused something while nobody looked.
+    /// It may have been refused something, so that neither its answer nor its failure means anything.
     Doubt(&'static str),
-    /// It ran to its end, but on a machine that may have refused it something.
+    /// The same for its answer. Its failure counts, since it may be the cause of the trouble.
     Trouble(&'static str),
 }
 
@@ -110,7 +112,7 @@ impl Watch {
     /// Keeps looking until the sandbox has ended, and once more then. Process 1 counts too, but a
     /// hostile command could subvert it.
     pub fn run(&self, mut scale: Scale, machine: &mut Machine, room: &Room, mut writes: Writes) {
-        let (mut free, mut looked) = (room.free_bytes(), Instant::now());
+        let (mut free, mut looked) = (room.free_bytes(), writes.began);
         let (mut due, mut has_ended) = (looked + LOOK_EVERY, false);
         // What it would have had to write since the last count to come close to filling the disk.
         let spare_of = |free: u64| free.saturating_sub(room.reserve() / 2);
@@ -125,21 +127,23 @@ impl Watch {
             if free < room.reserve() {
                 return self.stop(Verdict::LittleRoom(free));
             }
-            let is_late = absence.as_secs_f64() * WRITTEN_BYTES_PER_S > spare as f64;
-            if looked < due && !is_late && !has_ended {
+            let is_late = |by: Duration| by.as_secs_f64() * WRITTEN_BYTES_PER_S > spare as f64;
+            if looked < due && !is_late(absence) && !has_ended {
                 continue;
             }
             let count = self.count();
             if self.is_too_many(&count) && self.is_too_many(&self.count()) {
                 return self.stop_for_processes();
             }
-            // It may have filled the disk and then removed its files.
+            // It may have filled the disk and then removed its files. So may others, given time.
             let has_written_much = writes.since_last_look(&count) > spare_at_count;
-            if has_written_much && is_late {
+            // A pause may also have come during this very look.
+            let absence = absence.max(looked.elapsed());
+            if is_late(absence) && (has_written_much || absence > LONG_ABSENCE) {
                 let free = room.free_bytes();
                 return self.stop(match free < room.reserve() {
                     true => Verdict::LittleRoom(free),
-                    false => Verdict::Doubt("may have filled its disk between two looks"),
+                    false => Verdict::Doubt("may have found its disk full between two looks"),
                 });
             }
             spare_at_count = spare_of(free);
@@ -178,11 +182,14 @@ pub struct Writes {
     /// Bubblewrap's figures, which end up including all others. Once it has ended, only root can open them.
     of_root: Option<File>,
     total: u64,
+    /// Before the command was let go. The watch's thread may get to run much later.
+    began: Instant,
 }
 
 impl Writes {
     pub fn of(watch: &Watch) -> Writes {
-        Writes { of_root: File::open(format!("/proc/{}/io", watch.root)).ok(), total: 0 }
+        let of_root = File::open(format!("/proc/{}/io", watch.root)).ok();
+        Writes { of_root, total: 0, began: Instant::now() }
     }
 
     /// A process's figure includes the children that it has waited for. Parents are read first, so none

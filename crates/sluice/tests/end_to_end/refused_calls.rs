@@ -105,6 +105,25 @@ fn a_try_is_made_again_if_its_cgroup_has_refused_a_process_or_lost_one_for_lack_
 }
 
 #[test]
+fn a_command_that_fails_while_others_take_all_processes_loses_no_try() {
+    if !has_tool(&format!("{OWN_MOUNTS} true")) {
+        return;
+    }
+    let scene = r#"mount -t tmpfs tmpfs /sys/fs/cgroup && mkdir /sys/fs/cgroup/pids || exit
+        count() { echo max $1 | tee /sys/fs/cgroup/{.,pids}/pids.events >/dev/null; }
+        trap './program cluster down --dir cluster >/dev/null 2>&1' EXIT
+        ./program cluster up --dir cluster --schedulers 1 --workers 2 --threads 1 --allow-stream >/dev/null
+        count 0
+        # A pipe would block the scene if a backup try were stopped.
+        ./program run stream --cluster cluster -o out line >said 2>&1 \
+            --mapper ': >ready; until test -e go; do sleep 0.02; done; . ./go' & job=$!
+        ready() { await 'at=$(find . -name ready 2>/dev/null | grep -m1 .)'; }
+        tell() { ready && echo "$1" >"$at" && mv "$at" "${at%ready}go"; kill -0 $job 2>/dev/null; }
+        for n in 1 2 3 4; do ready; count $n; tell 'exit 1'; done; finish"#;
+    assert_eq!(play(OWN_MOUNTS, scene), "whole\n");
+}
+
+#[test]
 fn a_try_that_fills_its_disk_and_empties_it_while_nobody_looks_is_made_again() {
     if !has_tool(&format!("{OWN_MOUNTS} true")) {
         return;
@@ -114,6 +133,37 @@ fn a_try_that_fills_its_disk_and_empties_it_while_nobody_looks_is_made_again() {
         tell 'head -c 99000000 /dev/zero >file; sleep 0.1; echo short; rm file; : >over'
         await 'test -e ${go%go}over'; kill -CONT $job; finish"#;
     assert_eq!(play(OWN_MOUNTS, scene), "whole\n");
+}
+
+#[test]
+fn a_try_is_made_again_if_others_could_fill_its_disk_and_empty_it_during_a_pause() {
+    if !has_tool(&format!("{OWN_MOUNTS} true")) {
+        return;
+    }
+    let scene = r#"mkdir disk && mount -t tmpfs -o size=64m tmpfs disk || exit
+        cd disk; ln -s ../program ../line .; TMPDIR=$PWD; start; ready; kill -STOP $job; sleep 1.1
+        cat /dev/zero >other 2>/dev/null; tell 'echo whole >file; cat file; : >over'
+        await 'test -e ${go%go}over'; rm other; kill -CONT $job; finish"#;
+    assert_eq!(play(OWN_MOUNTS, scene), "whole\n");
+}
+
+#[test]
+fn a_command_may_allocate_what_its_disk_has_and_is_stopped_if_it_asks_for_more() {
+    if !has_tool(&format!("{OWN_MOUNTS} true")) {
+        return;
+    }
+    let scene = r#"mkdir disk && mount -t tmpfs -o size=64m tmpfs disk || exit
+        cd disk; ln -s ../program ../line .; TMPDIR=$PWD
+        run() {
+            ./program run stream --cluster= --mapper "$1; wc -c <file" --overwrite \
+                -o out line >said 2>&1 && cat out/part-* || grep -o 'would have filled the disk' said
+        }
+        run 'for size in 30M 40M 40M; do fallocate -l $size file; done; fallocate -p -l 1T file'
+        run 'fallocate -l 100M file'
+        run 'fallocate -l 4G file'
+        run 'fallocate -l 40M other; fallocate -l 40M file; rm other'"#;
+    let stopped = "would have filled the disk\n".repeat(3);
+    assert_eq!(play(OWN_MOUNTS, scene), format!("{}\n{stopped}", 40 << 20));
 }
 
 #[test]
@@ -129,8 +179,8 @@ fn a_program_may_hold_more_than_the_usual_budget_unless_its_machine_is_short_of_
     }
     // A sandbox can only be made while one mount of /proc has nothing on top of it.
     let scene = r#"mkdir proc && mount --rbind /proc proc && mount --make-rprivate proc || exit
-        available() { printf 'MemTotal: 16000000 kB\nMemAvailable: %9d kB\n' $1 1<>meminfo; }
-        available 9000000; mount --bind meminfo /proc/meminfo || exit
+        memory() { printf 'MemTotal: %9d kB\nMemAvailable: %9d kB\n' $1 $2 1<>meminfo; }
+        memory 16000000 9000000; mount --bind meminfo /proc/meminfo || exit
         trap './program cluster down --dir cluster >/dev/null 2>&1' EXIT
         ./program cluster up --dir cluster --schedulers 1 --workers 2 --threads 2 --allow-stream >/dev/null
         hold() {
@@ -138,8 +188,13 @@ fn a_program_may_hold_more_than_the_usual_budget_unless_its_machine_is_short_of_
                 --mapper "python3 -c 'import time; held = b\"x\" * ($1 << 20); time.sleep($2)'"
         }
         hold 1100 1 >said && echo held || cat said
-        available 100000; hold 400 60; true"#;
+        memory 16000000 100000; hold 401 1 >said && echo spared || cat said
+        memory 2000000 10000; hold 400 60
+        memory 16000000 9000000; mount -t tmpfs tmpfs /sys/fs/cgroup && mkdir /sys/fs/cgroup/memory || exit
+        echo $((2 << 30)) | tee /sys/fs/cgroup/{.,memory}/memory.max >/dev/null
+        hold 1101 60; true"#;
     let outcome = play(OWN_MOUNTS, scene);
-    assert!(outcome.starts_with("held\n"), "{outcome}");
+    assert!(outcome.starts_with("held\nspared\n"), "{outcome}");
+    assert!(outcome.contains("of memory that it may (see"), "{outcome}");
     assert!(outcome.contains("while its machine is short of memory"), "{outcome}");
 }

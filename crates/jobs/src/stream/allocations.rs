@@ -1,0 +1,105 @@
+//! Sees a command ask for more room than its disk has.
+//!
+//! A refused write leaves a full disk behind, which the watch finds. A refused `fallocate` can leave
+//! nothing. So the kernel holds each large one until it has been compared with the free room. No
+//! other call is held, and nothing is traced.
+
+use super::limits::Room;
+use super::machine;
+use super::watch::{Verdict, Watch};
+use rustix::event::{PollFd, PollFlags, poll};
+use sluice_protocol::units::show_bytes;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+
+/// Where the held calls are announced, if this machine can hold them.
+pub struct Allocations(Option<OwnedFd>);
+
+impl Allocations {
+    /// Those of this thread, for good, and of all processes that it starts from now on.
+    pub fn of_this_thread(room: &Room) -> Allocations {
+        // An older kernel could hold a call, but not let it go on.
+        if !machine::has_linux(5, 5) {
+            return Allocations(None);
+        }
+        // A smaller one fits as long as the disk has its reserve.
+        let mut rules = rules(u32::try_from(room.reserve() / 2).unwrap_or(u32::MAX));
+        let program = libc::sock_fprog { len: rules.len() as u16, filter: rules.as_mut_ptr() };
+        let (mode, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_NEW_LISTENER);
+        // SAFETY: the program outlives the call, which returns a new descriptor or fails.
+        Allocations(unsafe {
+            libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1usize, 0usize, 0usize, 0usize);
+            let listener = libc::syscall(libc::SYS_seccomp, mode, flags, &program);
+            (listener >= 0).then(|| OwnedFd::from_raw_fd(listener as i32))
+        })
+    }
+
+    /// Returns only when the sandbox has ended.
+    pub fn judge(self, watch: &Watch, room: &Room) {
+        loop {
+            let both = [&watch.exit].into_iter().chain(&self.0);
+            let mut ready = Vec::from_iter(both.map(|it| PollFd::new(it, PollFlags::IN)));
+            if poll(&mut ready, None).is_err() {
+                continue;
+            }
+            match &self.0 {
+                Some(listener) if ready[0].revents().is_empty() => judge_one(listener, watch, room),
+                _ => return,
+            }
+        }
+    }
+}
+
+fn judge_one(listener: &OwnedFd, watch: &Watch, room: &Room) {
+    // SAFETY: this is a structure of integers.
+    let mut call: libc::seccomp_notif = unsafe { std::mem::zeroed() };
+    // SAFETY: it is of the type that the request fills in.
+    if unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call) } < 0 {
+        return;
+    }
+    let [descriptor, _, offset, length, ..] = call.data.args;
+    let needed = match std::fs::metadata(format!("/proc/{}/fd/{}", call.pid, descriptor as i32)) {
+        Ok(file) if !room.holds(&file) => 0,
+        // What the file has already is not taken again.
+        Ok(file) => length.min(offset.saturating_add(length).saturating_sub(file.blocks() * 512)),
+        Err(_) => length,
+    };
+    if needed > room.free_bytes().saturating_sub(room.reserve()) {
+        let needed = show_bytes(needed);
+        return watch.stop(Verdict::Excess(format!(
+            "was stopped, because it asked for {needed} more, which would have filled the disk"
+        )));
+    }
+    let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
+    let answer = libc::seccomp_notif_resp { id: call.id, val: 0, error: 0, flags };
+    // SAFETY: the request reads a structure of this type. It fails if the caller no longer waits.
+    let send =
+        || unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) };
+    while send() < 0 && std::io::Error::last_os_error().kind() == std::io::ErrorKind::Interrupted {}
+}
+
+/// A seccomp filter that holds a 64-bit program's `fallocate` if it takes room, and over `small` bytes of it.
+fn rules(small: u32) -> [libc::sock_filter; 12] {
+    const ARCHITECTURE: u32 = if cfg!(target_arch = "x86_64") { 0xc000_003e } else { 0xc000_00b7 };
+    const TAKES_NONE: i32 =
+        libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_COLLAPSE_RANGE | libc::FALLOC_FL_INSERT_RANGE;
+    // Where the kernel shows the call's number, its architecture, its mode and the halves of its length.
+    let [number, architecture, mode, low, high] = [0, 4, 24, 40, 44];
+    let rule = |code: u32, k, jt, jf| libc::sock_filter { code: code as u16, jt, jf, k };
+    let load = |place| rule(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, place, 0, 0);
+    let skip = |test, value, if_so, if_not| rule(libc::BPF_JMP | test, value, if_so, if_not);
+    [
+        load(architecture),
+        skip(libc::BPF_JEQ, ARCHITECTURE, 0, 9),
+        load(number),
+        skip(libc::BPF_JEQ, libc::SYS_fallocate as u32, 0, 7),
+        load(mode),
+        skip(libc::BPF_JSET, TAKES_NONE as u32, 5, 0),
+        load(high),
+        skip(libc::BPF_JGT, 0, 2, 0),
+        load(low),
+        skip(libc::BPF_JGT, small, 0, 1),
+        rule(libc::BPF_RET, libc::SECCOMP_RET_USER_NOTIF, 0, 0),
+        rule(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0),
+    ]
+}
