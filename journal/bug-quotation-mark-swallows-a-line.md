@@ -10,3 +10,6 @@ without a warning.
 **Test.** `a_stray_quotation_mark_does_not_swallow_a_line_of_a_sheet`.
 
 **Cost.** A true note of several lines with that many commas is refused too.
+
+An independent attempt to break this found a sound sheet refused, whose note was an address with commas on two lines. A sheet is now refused only if one of the
+further lines also has as many delimiters as a line of the table. The same test shows it.

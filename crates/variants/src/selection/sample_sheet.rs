@@ -164,16 +164,15 @@ impl SampleSheet {
 }
 
 /// A stray quotation mark, such as one for "ditto", makes the lines after it part of one cell. A note
-/// may have several lines too, but hardly with as many delimiters as a line of the table.
+/// may have several lines too, but hardly a further one with as many delimiters as a line of the table.
 fn check_quotes(text: &str, delimiter: u8) -> std::result::Result<(), String> {
     let mut table = csv::ReaderBuilder::new();
     table.delimiter(delimiter).has_headers(false).flexible(true);
     for (line, number) in table.from_reader(text.as_bytes()).records().flatten().zip(1u64..) {
-        let holds_a_line = |cell: &str| {
-            let delimiters = cell.bytes().filter(|byte| *byte == delimiter).count();
-            cell.contains(['\n', '\r']) && delimiters + 1 >= line.len()
-        };
-        if line.iter().any(holds_a_line) {
+        let has_all_columns = |text: &str| text.split(char::from(delimiter)).count() >= line.len();
+        let holds_a_line = |cell: &str| cell.contains(['\n', '\r']) && has_all_columns(cell);
+        let whole = Vec::from_iter(&line).join(&char::from(delimiter).to_string());
+        if line.iter().any(holds_a_line) && whole.split(['\n', '\r']).skip(1).any(has_all_columns) {
             return Err(format!(
                 "a quotation mark in line {number} makes the next line part of a cell, so remove it"
             ));

@@ -155,6 +155,8 @@ fn a_stray_quotation_mark_does_not_swallow_a_line_of_a_sheet() {
         }
         write("\"two lines,\nof a note\"", "a 5\" tube");
         assert_eq!(bench.run(options, &files).unwrap().samples(), ["child", "mother"]);
+        write("\"Ward 3, St James, Beckett Street,\nLeeds, UK\"", "");
+        assert_eq!(bench.run(options, &files).unwrap().samples(), ["child", "mother"]);
     }
 }
 
